@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"script/sandbox", "core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
-	{"front/resp", "script/rewrite"},
+	{"front/resp", "script/rewrite", "traffic"},
 	{"core/reply"},
 	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
 	{"format", "glob", "prefetch", "release", "typed"},

@@ -46,7 +46,7 @@ func encodeBatch(b *resp.Batch, r *request) {
 		r.leaveRoomForToken()
 		r.setToken(b.Token)
 	}
-	r.batch(key, mode, b.Commands)
+	r.batch(key, mode, b.Label, b.Commands)
 }
 
 func (call *Call) hasOwnToken() bool { return call.Batch != nil && call.Batch.Token != [16]byte{} }

@@ -101,12 +101,16 @@ func (c *Command) encodeSpelledOut(r *request) {
 			encoded = wire.AppendBytes(encoded, []byte(arg))
 		}
 	}
-	r.batch(c.Keys[0], mode, encoded)
+	r.batch(c.Keys[0], mode, "", encoded)
 }
 
-func (r *request) batch(key string, mode resp.BatchMode, commands []byte) {
+func (r *request) batch(key string, mode resp.BatchMode, label string, commands []byte) {
 	r.word("BATCH", key)
-	r.number(int64(mode))
+	word := strconv.AppendInt(make([]byte, 0, 160), int64(mode), 10)
+	if label != "" {
+		word = append(append(word, ' '), label...)
+	}
+	r.bytes(word)
 	r.commandsAt = len(r.body)
 	r.bytes(commands)
 }

@@ -42,13 +42,13 @@ type Server struct {
 	returned []*stream // Their batches have ended.
 }
 
-// New returns a server for a configuration that has Plain set. It fills in the Poller, and Plain.Forward.
+// New returns a server for a configuration that has Plain set. It fills in the Poller, Plain.Forward and Plain.AskLeaders.
 func New(config front.Config, logins *Logins) (*Server, error) {
 	poller, err := poll.New(front.TurnPace)
 	if err != nil {
 		return nil, err
 	}
-	config.Poller, config.Plain.Forward = poller, logins.forward
+	config.Poller, config.Plain.Forward, config.Plain.AskLeaders = poller, logins.forward, logins.askLeaders
 	return &Server{
 		Server: front.New(config), poller: poller, logins: logins, trouble: config.Plain.Trouble,
 		streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax),

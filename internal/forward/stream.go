@@ -83,6 +83,7 @@ func (st *stream) sendNext() {
 	st.pack()
 	head := st.queue[0]
 	credentials, caller := senderOf(head.Request).Identity()
+	st.batch.Label = senderOf(head.Request).Label()
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
 	st.server.logins.start(*credentials, &st.call)
 }

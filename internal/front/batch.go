@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 // runBatch submits a resp.Batch. It has no place in the connection's pipeline: the forwarder keeps each of its own
 // clients in order, and one client's setback must not turn away the requests of another.
 func (c *conn) runBatch(p *command.Parsed) error {
-	n, ok := resp.ParseInt(p.Args[2])
+	digits, label, _ := bytes.Cut(p.Args[2], []byte(" "))
+	n, ok := resp.ParseInt(digits)
 	if !ok || n < 0 || n > int64(resp.BatchModeMax) {
 		return command.ErrSyntax
 	}
@@ -43,6 +45,10 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	if err != nil {
 		k.release()
 		return err
+	}
+	k.relayFor(label)
+	if more := k.Len() - 1; more > 0 {
+		c.server.commands.Add(uint64(more))
 	}
 	c.submit(k, max(k.Len(), 1))
 	return nil

@@ -25,9 +25,11 @@ type call struct {
 	large   bool // which window it is in
 	alone   bool // the connection runs nothing else meanwhile
 	watch   watchRole
+	command uint16 // the Number of its row, if it is to be counted
 	text    []byte // the whole reply, if the call has no batch for the store
 
 	credentials *Credentials // as they were when the command came
+	relayedFor  string       // see Label
 
 	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
@@ -64,6 +66,7 @@ func (k *call) Answered(*group.Request) {
 	}
 	if k.Took > 0 { // A short command may have cost the store far more than its bytes show.
 		c.charge(k.Took)
+		c.server.slow.consider(k)
 	}
 	if values := k.Reply.Len() - 1; values > 1 { // The first item is their array.
 		c.parent.keyBytes = max(c.parent.keyBytes, min(k.replyBytes/values, largeBytesMin))

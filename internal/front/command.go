@@ -23,6 +23,8 @@ type row struct {
 	local func(c *conn, args [][]byte, b []byte) []byte
 	// slow makes its reply on a goroutine, while the connection runs nothing else. No reply at all stands for a null.
 	slow func(t task, args [][]byte) ([]byte, error)
+	// ofProcess marks such a command that is about the process, and so needs no cluster.
+	ofProcess bool
 
 	subcommands map[string]*row // Only those that need rows of their own.
 	inDatabase  *row            // If it is set, it takes this one's place in a numbered database.
@@ -60,11 +62,19 @@ func init() {
 		{Row: named("readwrite", 1), role: reader, local: agree},
 		{Row: named("client", -2), role: reader, local: client},
 		{Row: named("command", -1), role: reader, local: describe},
-		{Row: named("info", -1), role: reader, local: info},
+		{Row: named("info", -1), role: reader, slow: info, ofProcess: true},
+		{Row: named("slowlog", -2), role: reader, slow: slowlog, weight: surveyWeight},
+		{Row: named("role", 1), role: reader, local: tellRole},
+		{Row: named("reset", 1), role: anyone, local: reset},
 		{Row: named("config", -2), role: reader, local: config},
 		{Row: named("cluster", -2), role: reader, local: cluster},
 	} {
 		c.inDatabase, commands[c.Name] = commands[c.Name], &c
+	}
+	commands["client"].subcommands = map[string]*row{
+		"info": {Row: named("client|info", 2), role: reader, local: clientInfo},
+		"list": {Row: named("client|list", -2), role: reader, slow: clientList, weight: surveyWeight, ofProcess: true},
+		"kill": {Row: named("client|kill", -3), role: admin, slow: clientKill, weight: surveyWeight, ofProcess: true},
 	}
 	commands["cluster"].subcommands = map[string]*row{
 		"scan":            {Row: named("cluster|scan", -3), role: reader, slow: scanSlots, weight: surveyWeight},
@@ -142,12 +152,15 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 		}
 	}
 	c.server.commands.Add(1)
+	c.latest = p.Row
 	err := cmp.Or(c.permit(cmd, p, bytes), parseErr)
 	if err == nil {
 		err = c.run(cmd, p)
 	}
 	if err != nil {
 		c.reject(p.Row, err)
+	} else {
+		c.nameCall()
 	}
 	if k := c.tail; !k.done {
 		if !k.MayWait() { // It would keep its part of the window for as long as it waits.
@@ -168,12 +181,19 @@ func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
 	switch {
 	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
 		return errNotFirst
-	case needed > c.role:
-		return fmt.Errorf("NOPERM the '%s' command needs a user who is %s, and this one is %s", cmd.Name, needed, c.role)
+	case needed > c.role && cmd.role != security.Nobody:
+		return errRoleTooLow(cmd.Name, needed, c.role)
 	case cmd.weight > 0 && bytes > cmd.weight: // It would fill the window for as long as it asks group after group.
 		return fmt.Errorf("ERR the '%s' command may be at most %d KiB", cmd.Name, cmd.weight>>10)
 	}
 	return nil
+}
+
+func errRoleTooLow(name string, needed, role security.Role) error {
+	if role == security.Nobody { // It has sent RESET.
+		return resp.ServerError(errNoAuth)
+	}
+	return fmt.Errorf("NOPERM the '%s' command needs a user who is %s, and this one is %s", name, needed, role)
 }
 
 // run gives the connection one more call, unless it returns an error.
@@ -184,7 +204,7 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	switch {
 	case isExec(p.Row):
 		return c.exec(p)
-	case c.inMulti() && cmd.Name != "discard" && cmd.Name != "quit":
+	case c.inMulti() && cmd.Name != "discard" && cmd.Name != "quit" && cmd.Name != "reset":
 		return c.queue(p)
 	case cmd.Name == "watch":
 		return c.watchKeys(p)

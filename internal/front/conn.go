@@ -63,6 +63,7 @@ type conn struct {
 	line   *line             // in which it waits with that, or nil
 	inLine *list.Element
 
+	profile
 	session uint64
 	ticket  string   // for FIRST; no other connection ever has the same
 	first   kv.Token // of the last FIRST
@@ -86,7 +87,7 @@ func (c *conn) start() {
 	l := c.loop
 	l.readClock()
 	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
-	c.inAt, c.readableAt = l.now, l.now
+	c.inAt, c.readableAt, c.openedAt = l.now, l.now, l.now
 	l.open(c)
 	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
 	c.checkLogin()
@@ -258,6 +259,7 @@ func (c *conn) reply() error {
 		out = k.appendReply(out)
 		if !k.unshown.More() {
 			l.observe(k)
+			l.inspect(k)
 			c.pop().release()
 		}
 	}

@@ -2,10 +2,16 @@ package front
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/hex"
 	"fmt"
+	"maps"
+	"net"
 	"os"
+	"runtime"
 	"runtime/metrics"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,49 +20,117 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// info gives the fields of Redis's INFO that clients and meters look for.
-func info(c *conn, args [][]byte, b []byte) []byte {
-	s := c.loop.server
-	stats := s.Stats()
-	var usage unix.Rusage
-	unix.Getrusage(unix.RUSAGE_SELF, &usage)
-	sections := []struct{ name, fields string }{
-		{"Server", fmt.Sprintf("redis_version:%s server_name:tappet redis_mode:%s process_id:%d uptime_in_seconds:%.0f",
-			redisVersion, s.mode(), os.Getpid(), time.Since(s.started).Seconds())},
-		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d blocked_clients:%d", stats.Connections, s.config.ConnectionsMax, s.blocked.Load())},
-		{"Memory", fmt.Sprintf("used_memory:%d %s maxmemory:%d maxmemory_policy:noeviction", usedMemory(), residentMemory(), s.config.MemoryBytesMax)},
-		{"Persistence", "loading:0"},
-		{"Stats", fmt.Sprintf("total_connections_received:%d total_commands_processed:%d rejected_connections:%d acl_access_denied_auth:%d",
-			s.sessions.Load(), stats.Commands, stats.Dropped, stats.LoginsFailed)},
-		{"Replication", "role:master connected_slaves:0"},
-		{"CPU", fmt.Sprintf("used_cpu_sys:%f used_cpu_user:%f", float64(usage.Stime.Nano())/1e9, float64(usage.Utime.Nano())/1e9)},
-		{"Cluster", fmt.Sprintf("cluster_enabled:%d", wire.Bit(!s.isPlain()))},
-		{"Keyspace", s.keyspace()},
-	}
+// runID names this process for as long as it runs.
+var runID = func() string {
+	var id [20]byte
+	rand.Read(id[:])
+	return hex.EncodeToString(id[:])
+}()
+
+// infoSections have the fields of Redis's INFO that clients and meters look for, apart by spaces. They leave out those that Tappet does not measure.
+var infoSections = []struct {
+	name      string
+	fields    func(task) string
+	onlyInAll bool
+}{
+	{name: "Server", fields: task.serverInfo},
+	{name: "Clients", fields: task.clientsInfo},
+	{name: "Memory", fields: task.memoryInfo},
+	{name: "Persistence", fields: func(task) string { return "loading:0 rdb_bgsave_in_progress:0 aof_enabled:1 aof_rewrite_in_progress:0" }},
+	{name: "Stats", fields: task.statsInfo},
+	{name: "Replication", fields: func(task) string { return "role:master connected_slaves:0" }},
+	{name: "CPU", fields: cpuInfo},
+	{name: "Commandstats", fields: task.commandsInfo, onlyInAll: true},
+	{name: "Cluster", fields: func(t task) string { return fmt.Sprint("cluster_enabled:", wire.Bit(!t.isPlain())) }},
+}
+
+func info(t task, args [][]byte) ([]byte, error) {
 	asked := func(name string) bool {
 		return slices.ContainsFunc(args[1:], func(arg []byte) bool { return bytes.EqualFold(arg, []byte(name)) })
 	}
-	all := len(args) == 1 || asked("all") || asked("default") || asked("everything")
+	all, usual := asked("all") || asked("everything"), len(args) == 1 || asked("default")
 	var parts []string
-	for _, section := range sections {
-		if all || asked(section.name) {
-			lines := append([]string{"# " + section.name}, strings.Fields(section.fields)...)
-			parts = append(parts, strings.Join(lines, "\r\n")+"\r\n")
+	add := func(section, fields string) {
+		parts = append(parts, strings.Join(append([]string{"# " + section}, strings.Fields(fields)...), "\r\n")+"\r\n")
+	}
+	for _, section := range infoSections {
+		if all || usual && !section.onlyInAll || asked(section.name) {
+			add(section.name, section.fields(t))
 		}
 	}
-	return c.version.AppendText(b, strings.Join(parts, "\r\n"))
+	// Clients take every line of Keyspace for a database, so what qualifies it has a section of its own.
+	if keyspace := all || usual || asked("keyspace"); keyspace || asked("tappet") {
+		count, groups := t.keyCount()
+		if all || usual || asked("tappet") {
+			add("Tappet", fmt.Sprintf(groupsLine, count.Groups, groups))
+		}
+		if keyspace {
+			add("Keyspace", count.fields())
+		}
+	}
+	return t.version.AppendText(nil, strings.Join(parts, "\r\n")), nil
 }
 
-// keyspace has no line for an empty database, as in Redis. There too, an avg_ttl of 0 means unknown.
-func (s *Server) keyspace() string {
-	if s.config.Keys == nil {
-		return ""
+func (t task) serverInfo() string {
+	up := int(time.Since(t.started).Seconds())
+	_, port, _ := net.SplitHostPort(t.addr)
+	return fmt.Sprintf("redis_version:%s server_name:tappet redis_mode:%s os:%s arch_bits:%d process_id:%d run_id:%s tcp_port:%s "+
+		"server_time_usec:%d uptime_in_seconds:%d uptime_in_days:%d",
+		redisVersion, t.mode(), runtime.GOOS, strconv.IntSize, os.Getpid(), runID, port, time.Now().UnixMicro(), up, up/(24*60*60))
+}
+
+func (t task) clientsInfo() string {
+	return fmt.Sprintf("connected_clients:%d maxclients:%d blocked_clients:%d", t.connections.open(), t.config.ConnectionsMax, t.blocked.Load())
+}
+
+func (t task) memoryInfo() string {
+	used := usedMemory()
+	var peak uint64
+	t.loop.await(func() {
+		peak = max(t.loop.meter.memoryPeak, used)
+		t.loop.meter.memoryPeak = peak
+	})
+	fields := sizeFields("used_memory", used) + residentMemory() + sizeFields("used_memory_peak", max(peak, used))
+	if t.config.DataBytes != nil {
+		fields += fmt.Sprintf("used_memory_dataset:%d ", t.config.DataBytes())
 	}
-	all, expiring := s.config.Keys()
-	if all == 0 {
-		return ""
+	return fields + sizeFields("maxmemory", uint64(t.config.MemoryBytesMax)) + "maxmemory_policy:noeviction"
+}
+
+// sizeFields gives a number of bytes twice, the second time as Redis writes it for people.
+func sizeFields(name string, bytes uint64) string {
+	human := fmt.Sprint(bytes, "B")
+	for i, unit := range "KMGT" {
+		if size := uint64(1) << (10 * (i + 1)); bytes >= size {
+			human = fmt.Sprintf("%.2f%c", float64(bytes)/float64(size), unit)
+		}
 	}
-	return fmt.Sprintf("db0:keys=%d,expires=%d,avg_ttl=0", all, expiring)
+	return fmt.Sprintf("%s:%d %s_human:%s ", name, bytes, name, human)
+}
+
+func (t task) statsInfo() string {
+	stats := t.Stats()
+	var perSecond float64
+	t.loop.await(func() { perSecond = t.loop.meter.commandsPerSecond })
+	return fmt.Sprintf("total_connections_received:%d total_commands_processed:%d instantaneous_ops_per_sec:%.0f rejected_connections:%d "+
+		"evicted_keys:0 acl_access_denied_auth:%d", t.sessions.Load(), stats.Commands, perSecond, stats.Dropped, stats.LoginsFailed)
+}
+
+func cpuInfo(task) string {
+	var usage unix.Rusage
+	unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	return fmt.Sprintf("used_cpu_sys:%f used_cpu_user:%f", float64(usage.Stime.Nano())/1e9, float64(usage.Utime.Nano())/1e9)
+}
+
+func (t task) commandsInfo() string {
+	usage := new(Usage)
+	t.loop.await(func() { usage = t.loop.meter.usage() })
+	var fields strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(usage.Commands)) {
+		calls, micros := usage.Commands[name].Calls, usage.Commands[name].Wait.Microseconds()
+		fmt.Fprintf(&fields, "cmdstat_%s:calls=%d,usec=%d,usec_per_call=%.2f ", name, calls, micros, float64(micros)/float64(calls))
+	}
+	return fields.String()
 }
 
 // usedMemory counts the garbage that has not been collected yet too.
@@ -73,5 +147,5 @@ func residentMemory() string {
 	if _, err := fmt.Sscan(string(statm), &size, &resident); err != nil {
 		return ""
 	}
-	return fmt.Sprint("used_memory_rss:", resident*os.Getpagesize())
+	return sizeFields("used_memory_rss", uint64(resident*os.Getpagesize()))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/script"
+	"github.com/harrowgate/tappet/internal/traffic"
 )
 
 const (
@@ -57,12 +58,15 @@ type loop struct {
 
 	now           time.Duration // as of the last readClock
 	reads, writes Waits         // of this turn
+	meter         meter
+	sampler       traffic.Sampler
 
 	// Scratch space, which spares every connection its own.
-	in, out  []byte
-	args     [][]byte
-	parsed   command.Parsed
-	unpacked command.Parsed // for the commands inside a BATCH
+	in, out     []byte
+	args        [][]byte
+	sampledArgs [][]byte
+	parsed      command.Parsed
+	unpacked    command.Parsed // for the commands inside a BATCH
 }
 
 // An inbox is what other goroutines leave for a loop.
@@ -70,12 +74,13 @@ type inbox struct {
 	finished       []*call // tasks
 	prepared       []preparation
 	arrived        []*conn
+	errands        []func() // see await
 	tick, stopping bool
 }
 
 func newLoop(s *Server) *loop {
 	return &loop{
-		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}),
+		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
 	}
 }
@@ -132,6 +137,9 @@ func (l *loop) openInbox() {
 	for _, c := range in.arrived {
 		c.start()
 	}
+	for _, errand := range in.errands {
+		errand()
+	}
 	if in.stopping && !l.stopping {
 		l.stopping, l.ticks = true, 0
 		for c := range l.conns {
@@ -151,6 +159,7 @@ func (l *loop) openInbox() {
 func (l *loop) tick() {
 	l.ticks++
 	l.spare.shrink()
+	l.measure()
 	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
 	before := l.users
 	if users := l.server.config.Users; users != nil {

@@ -27,7 +27,7 @@ func (c *conn) checkCluster(cmd *row, args [][]byte) error {
 	}
 	needsName := c.server.needsName(cmd, args)
 	switch id := c.server.clusterID(); {
-	case id == "" && needsName && cmd.slow != nil:
+	case id == "" && needsName && cmd.slow != nil && !cmd.ofProcess:
 		return errors.New(errNoCluster) // it would run off the loop, and the node could have a cluster by then
 	case id == "":
 		return nil

@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"context"
+	"iter"
 	"slices"
 	"strings"
 
@@ -21,6 +22,8 @@ type Plain struct {
 	Trouble func() string
 	// Forward sends one step of a SCAN or its like, and waits for the reply.
 	Forward func(Credentials, *resp.Batch) error
+	// AskLeaders yields the answers of the nodes that lead to a question, until the context's deadline.
+	AskLeaders func(_ context.Context, _ Credentials, words ...string) iter.Seq[resp.Value]
 	// LearnLogin, if set, asks the cluster about a login that Config.Users lacks, and adds it there if it is right.
 	// It may block. An error means that the cluster did not say.
 	LearnLogin func(Credentials) error
@@ -34,6 +37,8 @@ type Sender interface {
 	group.Caller
 	// Identity returns who sent the request. Connections of one client have the same number, and numbers start at 1.
 	Identity() (_ *Credentials, client int)
+	// Label names the request's connection, for people to read.
+	Label() string
 	// MindsOrder is false after CLIENT UNORDERED, which lets the connection's requests run side by side.
 	MindsOrder() bool
 	// Context is for a request that MayWait, and ends if its client leaves.
@@ -69,6 +74,7 @@ func (c *conn) runPlain(cmd *row) bool {
 	case cmd.Name == "ping":
 		why = c.server.config.Plain.Trouble()
 	case cmd.Name == "cluster|scan" || cmd.Name == "cluster|countkeys": // The Go client sends these, and so does a proxy on a detour.
+	case strings.HasSuffix(cmd.Name, "keysinslot"):
 	case strings.HasPrefix(cmd.Name, "cluster"):
 		why = resp.NoClusterSupport
 	case cmd.Name == "tappet":

@@ -34,7 +34,7 @@ func TestRoles(t *testing.T) {
 	})
 	u := r.dial()
 	for name := range commands {
-		if name != "auth" && name != "quit" {
+		if name != "auth" && name != "quit" && name != "reset" {
 			r.dial().play(name + " -> NOAUTH…") // One connection may send too little before it logs in.
 		}
 	}

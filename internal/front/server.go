@@ -41,8 +41,9 @@ type Config struct {
 	ConnectionsMax int
 	// MemoryBytesMax is the node's limit on data, which clients may ask for.
 	MemoryBytesMax int64
-	// Keys returns at once how many keys the groups that the node leads have, and how many of those expire.
-	Keys func() (all, expiring int)
+	// Keys counts at once the keys of the groups that the node leads, and DataBytes what MemoryBytesMax bounds.
+	Keys      func() KeyCount
+	DataBytes func() int64
 	// Conditions returns at once what each group's leader says of it, by GroupID. It is called only after Attach.
 	Conditions func() []group.Condition
 	// AgreedTime returns the time by most of the node's peers. The default is this machine's.
@@ -83,6 +84,11 @@ type Server struct {
 
 	waitsMu       sync.Mutex
 	reads, writes Waits
+
+	addr            string // where it listens
+	usage           atomic.Pointer[Usage]
+	slow            slowLog
+	clusterKeyCount keyCountCache
 }
 
 type member struct {
@@ -114,6 +120,10 @@ func New(config Config) *Server {
 		s.connections = config.Beside.connections
 	}
 	s.loop = newLoop(s)
+	s.usage.Store(new(Usage))
+	if config.Users != nil {
+		s.loop.users = config.Users()
+	}
 	return s
 }
 
@@ -129,7 +139,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	s.tasks = ctx
+	s.tasks, s.addr = ctx, listener.Addr().String()
 	defer listener.Close()
 
 	running.Go(func() { s.loop.keepTime(ctx) })

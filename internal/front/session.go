@@ -88,7 +88,7 @@ func (c *conn) logIn(name, password []byte) error {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.login, c.role = login, role
+	c.login, c.role, c.user = login, role, nil
 	if server.isPlain() {
 		c.credentials = &Credentials{string(name), secret}
 	}
@@ -96,18 +96,20 @@ func (c *conn) logIn(name, password []byte) error {
 }
 
 func (c *conn) setName(name []byte) error {
-	if len(name) > clientNameBytesMax || bytes.ContainsFunc(name, func(r rune) bool { return r < '!' || r > '~' }) {
+	if len(name) > clientNameBytesMax || bytes.ContainsFunc(name, unfitForName) {
 		return resp.ServerError("ERR a client's name may be at most 256 printable characters, with no spaces")
 	}
-	c.name = string(name)
+	c.name, c.ownLabel = string(name), ""
 	return nil
 }
+
+func unfitForName(r rune) bool { return r < '!' || r > '~' }
 
 func client(c *conn, args [][]byte, b []byte) []byte {
 	var w command.Word
 	switch sub := string(w.Of(args[1])); {
 	case sub == "setinfo" && len(args) == 4:
-		return append(b, ok...)
+		return appendResult(b, c.setInfo(args[2], args[3]))
 	case sub == "setname" && len(args) == 3:
 		return appendResult(b, c.setName(args[2]))
 	case sub == "getname" && c.name == "":
@@ -128,7 +130,7 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 		return resp.AppendError(b, "ERR CLIENT TRACKING is not supported, because a cached read is a stale read; "+
 			"turn client-side caching off (in rueidis, DisableCache)")
 	}
-	return appendUnknownSubcommand(b, args, "GETNAME, GREETING, ID, SETINFO, SETNAME and TICKET")
+	return appendUnknownSubcommand(b, args, "GETNAME, GREETING, ID, INFO, KILL, LIST, SETINFO, SETNAME and TICKET")
 }
 
 // admitFirst lets a marked attempt in once: on one connection, and there only if its token is the newest.

@@ -44,6 +44,8 @@ func (s *Server) settings() []setting {
 		{"notify-keyspace-events", ""},
 		{"proto-max-bulk-len", strconv.Itoa(command.ValueBytesMax)},
 		{"save", ""},
+		{"slowlog-log-slower-than", strconv.FormatInt(slowTime.Microseconds(), 10)},
+		{"slowlog-max-len", strconv.Itoa(slowEntriesMax)},
 		{"timeout", "0"},
 	}
 }

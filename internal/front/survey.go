@@ -144,11 +144,14 @@ func randomKey(space keyspace, _ [][]byte) ([]byte, error) {
 	return nil, nil
 }
 
-// countKeysInSlot is `CLUSTER COUNTKEYSINSLOT slot`. A plain address does not run it.
+// countKeysInSlot is `CLUSTER COUNTKEYSINSLOT slot`.
 func countKeysInSlot(t task, args [][]byte) ([]byte, error) {
 	space, slot, err := t.keysFrom(args[2])
 	if err != nil {
 		return nil, err
+	}
+	if t.isPlain() {
+		return t.relay(slot, args)
 	}
 	reply, err := space.(localKeys).ask(slot, command.New(command.CountSlots, strconv.Itoa(int(slot))))
 	if err != nil {
@@ -166,6 +169,9 @@ func getKeysInSlot(t task, args [][]byte) ([]byte, error) {
 	most, ok := resp.ParseInt(args[3])
 	if !ok || most < 0 {
 		return nil, resp.ServerError("ERR Invalid number of keys")
+	}
+	if t.isPlain() {
+		return t.relay(slot, args)
 	}
 	return listKeys(space, scanQuery{pattern: []byte("*"), count: int(min(most, scanCountMax)), first: slot, last: slot}, most)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 // A task is what a command that runs off the loop may use.
@@ -17,6 +18,9 @@ type task struct {
 	*Server
 	session     uint64
 	credentials *Credentials
+	login       security.Login
+	role        security.Role
+	version     resp.Version
 }
 
 func (c *conn) spawn(cmd *row, args [][]byte) {
@@ -28,8 +32,9 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 		k.bytes += len(arg)
 	}
 	c.push(k)
+	t := task{c.server, c.session, c.credentials, c.login, c.role, c.version}
 	go func() {
-		text, err := cmd.slow(task{c.loop.server, c.session, k.credentials}, args)
+		text, err := cmd.slow(t, args)
 		switch {
 		case err != nil:
 			text = resp.AppendError(nil, err.Error())

@@ -138,6 +138,9 @@ func (b *Batch) WholeGroup() bool { return b.flags&WholeGroup != 0 }
 // HasToken reports whether the batch is to run only once. One that only reads may as well run again.
 func (b *Batch) HasToken() bool { return b.Writes() && b.Token != kv.Token{} }
 
+// Rows returns those of its commands. The caller must not change them.
+func (b *Batch) Rows() []*Row { return b.rows }
+
 // Len returns the number of its commands.
 func (b *Batch) Len() int { return len(b.rows) }
 

@@ -27,6 +27,8 @@ type Row struct {
 	// Run adds exactly one value to c.Reply, or returns the error that is to be the reply. In that case whatever it has changed
 	// or added is undone. The arguments begin with the name, and fit Arity. Commands that only steer a connection have no Run.
 	Run func(c *Call, args [][]byte) error
+	// Number is an index by which to count the command. Package front gives it out.
+	Number int
 
 	// findToken, if set, returns the index of the option ONCE, or 0 if the arguments lack it.
 	findToken func(args [][]byte) int

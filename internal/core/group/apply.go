@@ -26,12 +26,14 @@ type Contents struct {
 	Restoring bool `json:"restoring,omitempty"`
 	// Handed is the version of the latest handoff in which the group has taken or dropped slots.
 	Handed uint64 `json:"handed,omitempty"`
+	// Databases are the numbered databases' parts of Keys and Expiring.
+	Databases []kv.DatabaseKeys `json:"-"`
 }
 
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (g *Group) Measure() {
 	state := g.State()
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed()}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.Databases()}
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.

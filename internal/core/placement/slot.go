@@ -11,16 +11,21 @@ const Slots = 16384
 // Slot returns the key's slot. If the key has a non-empty {tag}, only the tag
 // is hashed, which is how a party's seats come to share a group.
 func Slot(key []byte) uint16 {
-	if open := bytes.IndexByte(key, '{'); open >= 0 {
-		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
-			key = key[open+1 : open+1+n]
-		}
-	}
 	var crc uint16
-	for _, b := range key {
+	for _, b := range Tag(key) {
 		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
 	}
 	return crc % Slots
+}
+
+// Tag returns the part of a key that is hashed: its tag, or else all of it.
+func Tag(key []byte) []byte {
+	if open := bytes.IndexByte(key, '{'); open >= 0 {
+		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
+			return key[open+1 : open+1+n]
+		}
+	}
+	return key
 }
 
 // Every key that matches a pattern with this beginning has the same tag.

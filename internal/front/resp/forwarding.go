@@ -14,7 +14,7 @@ const TryMax = 10 * time.Second
 //
 //	[[FIRST ticket] ONCE key token] BATCH key mode commands [elapsed]
 //
-// The key is any of the slot. The answer is in the Exact version of the protocol.
+// The key is any of the slot. The mode is a number, which a space and the Label may follow. The answer is in the Exact version of the protocol.
 // A command may block only if the batch says for how many microseconds it has waited already.
 type Batch struct {
 	Slot     uint16
@@ -22,6 +22,9 @@ type Batch struct {
 	Commands []byte // They are in the encoding of package command.
 	Writes   bool
 	Token    [16]byte // If this is not zero, the forwarder's client chose it, and every attempt keeps it.
+
+	// Label names the forwarder's client, for SLOWLOG and `tappet top`.
+	Label string
 
 	// Read, if set, is a command about the slot that changes nothing. It is sent as it is, in place of the BATCH.
 	Read []string

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -45,11 +46,14 @@ type Login struct {
 // NewLogin hashes the password. A fast hash is enough, because Users.Add draws
 // every password at random, and it means that strangers cannot make a node work.
 func NewLogin(name, password string) Login {
-	if name == "" {
-		name = "default" // whom Redis clients mean when they give only a password
-	}
-	return Login{name, sha256.Sum256([]byte(password))}
+	return Login{cmp.Or(name, defaultUser), sha256.Sum256([]byte(password))}
 }
+
+// Name returns the user's. Where there are no logins, everyone is the default user.
+func (l Login) Name() string { return cmp.Or(l.name, defaultUser) }
+
+// defaultUser is whom Redis clients mean when they give only a password.
+const defaultUser = "default"
 
 // Users are those who may connect. The zero value has none.
 type Users struct{ byName map[string]user }

@@ -1,0 +1,137 @@
+package front
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// usersMax bounds the users that are counted apart. All that come later count as otherUsers, which can be no user's name.
+const (
+	usersMax   = 100
+	otherUsers = "other users"
+)
+
+// A Tally counts commands that were answered here, and not sent on with MOVED.
+type Tally struct {
+	Calls uint64
+	// Wait is the time from their arrival to their replies. Commands that came as one batch share its time.
+	Wait time.Duration
+}
+
+// Usage is what a server has done since its start, by the name of the command and by that of the user. It must not be changed.
+type Usage struct {
+	Commands, Users map[string]Tally
+}
+
+// Usage is at most a tick old. It may be called from any goroutine.
+func (s *Server) Usage() Usage { return *s.usage.Load() }
+
+// commandNames gives each row its Number, and returns their names in that order. No client can name a row that keeps the number 0.
+var commandNames = sync.OnceValue(func() []string {
+	names := []string{""}
+	for _, cmd := range commands {
+		for _, r := range append(slices.Collect(maps.Values(cmd.subcommands)), cmd) {
+			r.Number, names = len(names), append(names, r.Name)
+		}
+		if cmd.inDatabase != nil {
+			cmd.inDatabase.Number = cmd.Number
+		}
+	}
+	return names
+})
+
+// A meter is the loop's own counts, which cost a request no lock and no lookup.
+type meter struct {
+	byCommand []Tally // The index is a row's Number.
+	byUser    map[string]*Tally
+
+	// These are as of the last tick.
+	tickedAt             time.Duration
+	commands, memoryPeak uint64
+	commandsPerSecond    float64
+}
+
+func newMeter() meter {
+	return meter{byCommand: make([]Tally, len(commandNames())), byUser: map[string]*Tally{}}
+}
+
+// nameCall notes the command that the latest call answers. One that was only queued counts with its transaction.
+func (c *conn) nameCall() {
+	if !c.inMulti() || c.latest.Name == "multi" {
+		c.tail.command = uint16(c.latest.Number)
+	}
+}
+
+// count takes a call whose reply has been written.
+func (m *meter) count(k *call, wait time.Duration) {
+	var rows []*command.Row
+	if k.Transaction || k.version == resp.Exact {
+		rows = k.Rows()
+	}
+	calls := len(rows)
+	if k.command != 0 && k.version != resp.Exact { // BATCH is only a wrapper.
+		calls++
+	}
+	if calls == 0 || k.Outcome == group.Moved {
+		return
+	}
+	c := k.conn
+	if c.user == nil {
+		c.user = m.tallyOf(c.login.Name())
+	}
+	c.commands += uint64(calls)
+	c.user.add(calls, wait)
+	if calls > 1 {
+		wait /= time.Duration(calls)
+	}
+	for _, row := range rows {
+		m.byCommand[row.Number].add(1, wait)
+	}
+	if calls > len(rows) {
+		m.byCommand[k.command].add(1, wait)
+	}
+}
+
+func (t *Tally) add(calls int, wait time.Duration) {
+	t.Calls += uint64(calls)
+	t.Wait += wait
+}
+
+func (m *meter) tallyOf(user string) *Tally {
+	if m.byUser[user] == nil && len(m.byUser) >= usersMax {
+		user = otherUsers
+	}
+	if m.byUser[user] == nil {
+		m.byUser[user] = new(Tally)
+	}
+	return m.byUser[user]
+}
+
+func (m *meter) usage() *Usage {
+	u := &Usage{map[string]Tally{}, map[string]Tally{}}
+	for number, t := range m.byCommand {
+		if t.Calls > 0 && number > 0 {
+			u.Commands[commandNames()[number]] = t
+		}
+	}
+	for name, t := range m.byUser {
+		u.Users[name] = *t
+	}
+	return u
+}
+
+// measure runs once in each tick.
+func (l *loop) measure() {
+	l.readClock()
+	m, commands := &l.meter, l.server.commands.Load()
+	m.commandsPerSecond = float64(commands-m.commands) / max(l.now-m.tickedAt, time.Millisecond).Seconds()
+	l.server.usage.Store(m.usage())
+	l.sampler.EndWindow(l.now)
+	m.tickedAt, m.commands, m.memoryPeak = l.now, commands, max(m.memoryPeak, usedMemory())
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front"
+)
+
+// keys counts those of the groups that the node leads.
+func (n *node) keys() (count front.KeyCount) {
+	l := n.loop.Load()
+	if l == nil {
+		return count
+	}
+	for _, r := range l.Status().Groups {
+		if r.Serving && r.Group != placement.Meta {
+			count.Groups++
+			count.Databases[0].Keys += r.Keys
+			count.Databases[0].Expiring += r.Expiring
+			for _, d := range r.Databases {
+				count.Databases[d.Number].Keys, count.Databases[d.Number].Expiring = d.Keys, d.Expiring
+				count.Databases[0].Keys -= d.Keys
+				count.Databases[0].Expiring -= d.Expiring
+			}
+		}
+	}
+	return count
+}
+
+func (n *node) dataBytes() int64 {
+	if l := n.loop.Load(); l != nil {
+		return l.Status().Bytes
+	}
+	return 0
+}
+
+// top is `TAPPET top`.
+func (n *node) top(context.Context, []byte) (any, error) { return n.server.Traffic(), nil }
