@@ -149,7 +149,7 @@ func (s storage) Entries(lo, hi, bytesMax uint64) ([]*pb.Entry, error) {
 	if lo <= s.log.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	return s.log.slice(lo, hi, bytesMax), nil
+	return s.discount(s.log.slice(lo, hi, bytesMax)), nil
 }
 
 func (s storage) Term(index uint64) (uint64, error) {

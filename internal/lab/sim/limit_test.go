@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-// The links are wide, and no write is refused. But a follower gets only so much of a group's log in a round trip, however far behind it is.
+// The links are wide, and no write is refused. A follower that is behind must get more of the log in a round trip than the others do.
 func TestAFollowerCatchesUpInAGroupAtItsLimit(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 128, `n5 still lacks \d\d+ entries`)
 	scenario(t, with(five, func(s *settings) { s.logBytes = 64 << 20 }), func(c stage) {
 		c.delayAll(100 * ms)
 		c.n5.kill()
