@@ -23,8 +23,8 @@ const (
 	largeBulksMax = 2        // but for so many, which may be of any size
 )
 
-// A group may have no majority until its snapshot has arrived, and both ends mostly wait to read. So they keep asking, and
-// learn at once of a machine that has restarted. A shorter limit would have recurring cuts end every snapshot.
+// endWhenSilent ends a transfer whose other end has been cut off for long, however patiently its save is waited for.
+// A shorter limit would have recurring cuts end every snapshot.
 func endWhenSilent(conn net.Conn) {
 	socket, _ := poll.Under(conn)
 	tcp.EndWhenSilent(socket.Conn, idleTimeout)
@@ -33,34 +33,32 @@ func endWhenSilent(conn net.Conn) {
 // SendBulk sends a head that would fit a frame and a body of any size, and returns once the
 // other node has accepted them. It may be called from any goroutine.
 func (t *Transport) SendBulk(to placement.NodeID, head []byte, body io.WriterTo) error {
-	conn, err := t.connect(to, forBulk)
+	out, err := t.newOutbound(to)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(t.ctx, func() { conn.Close() })()
-	endWhenSilent(conn)
+	defer out.end(nil)
 	known, _ := t.baselines.LoadOrStore(to, new(baseline))
-	c := &window{conn: patient{conn}, baseline: known.(*baseline)}
+	c := &window{conn: out, baseline: known.(*baseline)}
 	if err := wire.WriteChecked(c, "head", bytes.NewReader(head)); err != nil {
 		return err
 	}
 	if err := wire.WriteChecked(c, "body", body); err != nil {
 		return err
 	}
-	return t.awaitAcceptance(to, conn)
+	out.complete.Store(true)
+	return t.awaitAcceptance(to, out)
 }
 
 const saveTimeMax = 10 * time.Minute
 
 // awaitAcceptance passes over the last chunks' acknowledgements. A save may be stuck, and so is given up in time. But if each
 // were, a busy group would send snapshots for ever. So a peer gets twice as long as its last one took, or was waited for.
-func (t *Transport) awaitAcceptance(from placement.NodeID, conn net.Conn) (err error) {
+func (t *Transport) awaitAcceptance(from placement.NodeID, out *outbound) (err error) {
 	last, _ := t.saveTimes.LoadOrStore(from, time.Duration(0))
 	start, wait := time.Now(), min(max(2*last.(time.Duration), idleTimeout), saveTimeMax)
-	for answer := []byte{chunkReceived}; answer[0] != bulkAccepted && err == nil; {
-		_ = conn.SetReadDeadline(time.Now().Add(wait))
-		_, err = io.ReadFull(conn, answer)
+	for answer := byte(chunkReceived); answer != bulkAccepted && err == nil; {
+		answer, err = out.answer(wait)
 	}
 	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.saveTimes.Store(from, time.Since(start))
@@ -69,7 +67,12 @@ func (t *Transport) awaitAcceptance(from placement.NodeID, conn net.Conn) (err e
 }
 
 func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
-	endWhenSilent(conn.Conn)
+	transfer, err := readTransferID(from, conn)
+	if err != nil {
+		return err
+	}
+	in, end := t.newInbound(transfer, conn)
+	defer end()
 	known, _ := t.rooms.LoadOrStore(from, newRoom())
 	room := known.(*room)
 	select {
@@ -80,7 +83,7 @@ func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
 	case <-t.ctx.Done():
 		return t.ctx.Err()
 	}
-	c := &lodger{ctx: t.ctx, room: room, from: &acknowledger{conn: conn}}
+	c := &lodger{ctx: t.ctx, room: room, from: &acknowledger{conn: in}}
 	defer c.leave()
 	head, err := io.ReadAll(io.LimitReader(wire.ReadChecked(c, "head"), frameBytesMax))
 	if err != nil {
@@ -89,7 +92,7 @@ func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
 	if err := t.Bulk(from, head, wire.ReadChecked(c, "body")); err != nil {
 		return err
 	}
-	_, err = conn.Write([]byte{bulkAccepted})
+	_, err = in.Write([]byte{bulkAccepted})
 	return err
 }
 

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
@@ -103,7 +102,6 @@ func TestASilentConnectionIsGivenUpAfterTheIdleTimeout(t *testing.T) {
 }
 
 func TestADeadMachineBehindAProxyIsGivenUpInTime(t *testing.T) {
-	known.Bug(t, 120, `given up after \S+`)
 	start := time.Now()
 	err := sendBulkTo(t, func(conn *net.TCPConn) { go io.Copy(io.Discard, conn) }) // its kernel answers, and nothing else does
 	if took := time.Since(start); took > 5*time.Second {

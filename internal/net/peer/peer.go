@@ -29,7 +29,7 @@ const (
 	magic      = "tappet"
 	helloBytes = len(magic) + 4
 
-	forFrames, forBulk = 1, 2
+	forFrames, forBulk, forResuming = 1, 2, 3
 
 	// A slow dial is given time, but does not hold up the next: after a split,
 	// it may be waiting for TCP to try again.
@@ -56,6 +56,7 @@ type Transport struct {
 	dialers sync.WaitGroup
 
 	rooms, baselines, saveTimes sync.Map // by node
+	inbounds                    sync.Map // by transferID
 
 	mu     sync.Mutex
 	opened []*stream // for the loop to adopt
@@ -110,6 +111,8 @@ func (t *Transport) greet(conn net.Conn) error {
 		return fmt.Errorf("%w: it writes at level %d, and this node speaks %v", wire.ErrMalformed, rest[0], format.Spoken)
 	case rest[1] == forBulk:
 		return t.receiveBulk(from, patient{conn})
+	case rest[1] == forResuming:
+		return t.resumeBulk(from, patient{conn})
 	}
 	s := &stream{node: from, inbound: true}
 	if err := s.detach(conn); err != nil {
@@ -122,7 +125,9 @@ func (t *Transport) greet(conn net.Conn) error {
 // dial always hands the loop a stream: without a socket, if it failed.
 func (t *Transport) dial(to placement.NodeID) {
 	s := &stream{node: to, dialledAt: time.Now()}
-	conn, err := t.connect(to, forFrames)
+	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+	defer cancel()
+	conn, err := t.connect(ctx, to, forFrames, nil)
 	if err == nil {
 		err = s.detach(conn)
 	}
@@ -132,15 +137,14 @@ func (t *Transport) dial(to placement.NodeID) {
 	t.handOver(s)
 }
 
-func (t *Transport) connect(to placement.NodeID, purpose byte) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
-	defer cancel()
+// connect opens a connection, and sends the hello and the bytes that follow it.
+func (t *Transport) connect(ctx context.Context, to placement.NodeID, purpose byte, first []byte) (net.Conn, error) {
 	conn, err := t.Dial(ctx, to)
 	if err != nil {
 		return nil, err
 	}
 	hello := binary.LittleEndian.AppendUint16(append([]byte(magic), byte(format.First), purpose), uint16(t.Self))
-	if _, err := (patient{conn}).Write(hello); err != nil {
+	if _, err := (patient{conn}).Write(append(hello, first...)); err != nil {
 		conn.Close()
 		return nil, err
 	}

@@ -16,7 +16,7 @@ const (
 	baselineLife    = time.Minute // the route may change, but only an empty link can be timed anew
 
 	// What the receiver sends back.
-	chunkReceived, bulkAccepted = 0, 1
+	chunkReceived, bulkAccepted, pulse = 0, 1, 2
 )
 
 // A baseline is the quickest recent round trip to a peer: that with no queue.
