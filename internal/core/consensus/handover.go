@@ -25,7 +25,7 @@ func (r *Replica) Successors() (nodes []placement.NodeID) {
 		return nil
 	}
 	ids := slices.DeleteFunc(slices.Clone(r.config.Voters), func(id membership.ID) bool { return !r.couldSucceed(id) })
-	slices.SortFunc(ids, func(a, b membership.ID) int { return cmp.Compare(r.order(a), r.order(b)) })
+	slices.SortFunc(ids, r.byOrder)
 	for _, id := range ids {
 		nodes = append(nodes, id.Node())
 	}
@@ -53,13 +53,30 @@ func (r *Replica) HandOver(to placement.NodeID) {
 	}
 }
 
-// Resign ends a leadership without a word to anyone.
+// Resign ends a leadership at once, and gives up the entries that no follower has.
 func (r *Replica) Resign() {
 	r.process()
 	if r.lead != nil {
-		r.startRaft()
+		heir := r.heir()
+		if r.startRaft(); heir != 0 { // The others need not wait to miss it, and the heir needs no pre-vote.
+			r.send(Message{Kind: TimeoutNow, To: heir, Term: r.term})
+		}
 		// Even if all are unfit, the others get the time to miss it and to vote: its log may hold what stalled it.
 		r.campaignIn += unfitTicks
 		r.resignedTicks = 3 * r.roundTripTicks()
 	}
 }
+
+// heir is the voter with the longest log among those that are willing to lead, and could commit without this one; or 0.
+func (r *Replica) heir() (heir membership.ID) {
+	var longest uint64
+	for _, id := range slices.SortedFunc(slices.Values(r.config.Voters), r.byOrder) {
+		f, index := r.follower(id), r.flowedTo(id)
+		if f != nil && index >= r.commit && index > longest && r.live(f) && r.host.Health(id.Node()).Fit && r.host.CouldCommit(id.Node(), &r.config, r.id.Node()) {
+			heir, longest = id, index
+		}
+	}
+	return heir
+}
+
+func (r *Replica) byOrder(a, b membership.ID) int { return cmp.Compare(r.order(a), r.order(b)) }
