@@ -73,6 +73,16 @@ func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
 	}
 	in, end := t.newInbound(transfer, conn)
 	defer end()
+	if err := t.takeIn(from, in); err != nil {
+		return err
+	}
+	if _, err = in.Write([]byte{bulkAccepted}); err == nil {
+		_, _ = in.Read(make([]byte, 1)) // That answer may be lost too, so the transfer lasts until the sender hangs up.
+	}
+	return err
+}
+
+func (t *Transport) takeIn(from placement.NodeID, in *inbound) error {
 	known, _ := t.rooms.LoadOrStore(from, newRoom())
 	room := known.(*room)
 	select {
@@ -89,11 +99,7 @@ func (t *Transport) receiveBulk(from placement.NodeID, conn patient) error {
 	if err != nil {
 		return err
 	}
-	if err := t.Bulk(from, head, wire.ReadChecked(c, "body")); err != nil {
-		return err
-	}
-	_, err = in.Write([]byte{bulkAccepted})
-	return err
+	return t.Bulk(from, head, wire.ReadChecked(c, "body"))
 }
 
 var errNoRoom = errors.New("earlier snapshots are still being taken in")

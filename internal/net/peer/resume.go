@@ -31,7 +31,10 @@ var (
 )
 
 // A progress is how far a receiver has got.
-type progress struct{ Bytes, Acknowledged uint64 }
+type progress struct {
+	Bytes, Acknowledged uint64
+	Accepted            bool
+}
 
 // An outbound is the sender's end of a transfer. It is written the bytes, and what is read from it is the receiver's answers.
 type outbound struct {
@@ -120,11 +123,13 @@ func (o *outbound) listen(conn net.Conn) error {
 		n, err := conn.Read(heard)
 		for _, b := range heard[:n] {
 			o.hear(b)
-			patience = silenceMax
 		}
+		patience = silenceMax
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			patience = pulseEvery
-			conn, err = o.resume(conn)
+			silent := conn
+			if conn, err = o.resume(silent); conn == silent {
+				patience = pulseEvery
+			}
 		}
 		if err != nil {
 			return err
@@ -174,6 +179,9 @@ func (o *outbound) resume(silent net.Conn) (net.Conn, error) {
 	}()
 	for o.acknowledged.Load() < at.Acknowledged {
 		o.hear(chunkReceived)
+	}
+	if at.Accepted {
+		o.hear(bulkAccepted)
 	}
 	return conn, nil
 }
@@ -256,6 +264,7 @@ func (in *inbound) Write(answer []byte) (int, error) {
 	in.mu.Lock()
 	conn := in.conn
 	in.Acknowledged += wire.Bit(answer[0] == chunkReceived)
+	in.Accepted = in.Accepted || answer[0] == bulkAccepted
 	in.mu.Unlock()
 	n, err := conn.Write(answer)
 	in.mu.Lock()
