@@ -14,7 +14,8 @@ import (
 const (
 	loadBytesMax = 128 << 10      // a link that has so much in flight keeps no write waiting for long
 	paddingPause = 5 * sampleTime // reports remember for longer
-	// crossingTime is the longest that a group waits for an entry, if a rival could go on without it. The rest of the 5 s is for the election.
+	// crossingTime is the longest that a group waits for an entry, if a rival could go on without it. The rest of the 5 s is for the election,
+	// so on far links it is a round trip shorter.
 	crossingTime = 3 * time.Second
 )
 

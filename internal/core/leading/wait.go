@@ -155,7 +155,7 @@ func (p *Policy) sinceCommit(r Replica) time.Duration {
 
 // waited leaves out the time that its entries take to cross, too, up to crossingTime if the links are full.
 func (p *Policy) waited(r Replica) time.Duration {
-	wait, s, overtime := p.sinceCommit(r), &p.seats[r.Group()], time.Duration(0)
+	wait, s, overtime := p.sinceCommit(r), &p.seats[r.Group()], -min(p.roundTrip, stuck)
 	if s.ending {
 		overtime = min(3*p.roundTrip, overtimeMax)
 	}

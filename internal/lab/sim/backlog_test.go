@@ -392,10 +392,9 @@ func TestThreeServeThoughOnlyOneHasTwoLargeEntries(t *testing.T) {
 	})
 }
 
-// It is thrown away after 3 s, which leaves too little for an election over such links.
+// It must be thrown away early enough for an election over such links.
 func TestAGroupServesThoughItsFarLinksCannotCarryAWrite(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 40, `group 0 acknowledged no write for`)
 	scenario(t, roomy, func(c stage) {
 		c.spread()
 		c.delayAll(150 * ms)
