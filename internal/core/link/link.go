@@ -214,7 +214,7 @@ func (l *Link) Unanswered() time.Duration {
 func (l *Link) Rate() int { return int(time.Duration(l.carried) * time.Second / l.horizon()) }
 
 // Saturated reports whether the link carries all that it can, as it does not while its window is still opening.
-func (l *Link) Saturated() bool { return l.full || beyond(l.trip-l.queueBack, l.baseline) || l.bursting() && l.trip-l.queueBack > l.baseline*3/2+queueTime/2 && l.shown < l.carried }
+func (l *Link) Saturated() bool { return l.full || beyond(l.trip-l.queueBack, l.baseline) }
 
 // Backlog is how many bytes the link has in flight, if the group's entries wait behind those and they are moving; or 0.
 // Padding is left out, or nodes would go on padding for each other.
