@@ -58,7 +58,8 @@ func (r *Replica) Resign() {
 	r.process()
 	if r.lead != nil {
 		heir := r.heir()
-		if r.startRaft(); heir != 0 { // The others need not wait to miss it, and the heir needs no pre-vote.
+		r.startRaft()
+		if heir != 0 { // The others need not wait to miss it, and the heir needs no pre-vote.
 			r.send(Message{Kind: TimeoutNow, To: heir, Term: r.term})
 		}
 		// Even if all are unfit, the others get the time to miss it and to vote: its log may hold what stalled it.
