@@ -174,7 +174,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B117](bugs/117-five-dials.md) | The go-redis example missed the 5 s when a machine went dark |
 | [B118](bugs/118-a-backup-waits-for-itself.md) | A backup gave up while it waited for its own copy |
 | [B119](bugs/119-a-rush-at-a-starved-node.md) | A node that is short of CPU keeps a rush of new connections waiting (open) |
-| [B120](bugs/120-a-snapshot-on-a-dead-connection.md) | A snapshot on a dead connection stopped its group for 10 s (partly open) |
+| [B120](bugs/120-a-snapshot-on-a-dead-connection.md) | A snapshot on a dead connection stopped its group for 10 s |
 | [B121](bugs/121-jitter-and-snapshots.md) | Jitter shrinks a snapshot's window (open) |
 | [B122](bugs/122-the-examples-tokens.md) | One leap of its clock stopped the writes of the go-redis and ioredis examples |
 | [B123](bugs/123-swapped-addresses.md) | Nodes that had swapped addresses did not find each other |
@@ -182,7 +182,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B125](bugs/125-a-slow-save.md) | A snapshot that was slow to save was sent for ever |
 | [B126](bugs/126-disowned-and-not-told.md) | A directory that is disowned is not told while its group cannot commit (open) |
 | [B127](bugs/127-a-removed-machines-disk.md) | The simulator waited for the disk of a machine that had been removed |
-| [B128](bugs/128-a-group-at-its-limit.md) | A follower does not catch up in a group that is written at its limit (open) |
+| [B128](bugs/128-a-group-at-its-limit.md) | A follower does not catch up in a group that is written at its limit |
 | [B129](bugs/129-a-spare-file-that-is-gone.md) | A spare log file that was deleted stopped a running node's writes |
 | [B130](bugs/130-a-failed-sync-of-the-map.md) | A failed sync of the map's record did not end the process |
 | [B131](bugs/131-a-file-in-the-hollow.md) | A log file that is put back into a hollow keeps a lost group stopped (open) |

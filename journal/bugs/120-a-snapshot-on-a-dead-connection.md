@@ -1,7 +1,5 @@
 # B120: a snapshot on a dead connection stopped its group for 10 s
 
-**Partly open.**
-
 **How it showed.** Found by an independent tester of the core. Two of five nodes were down, and a third needed snapshots. While those were on their way, its machine died without a word and was back a second later,
 or a firewall forgot its connections. New ones worked at once, but some groups served only after 8.9 to 10 s.
 
@@ -13,7 +11,7 @@ The kernel also ends a connection after 10 s with no answer, however long [a sav
 
 **Tests.** `peer.TestBothEndsLearnOfAMachineThatHasRestarted`, `TestASilentConnectionIsGivenUpAfterTheIdleTimeout`, `TestAReceiverThatIsSlowToSaveIsWaitedFor`.
 
-**Still open** where no reset comes: behind a firewall that forgets, or a proxy that answers for a dead machine. That costs 10 s, as before. `peer.TestADeadMachineBehindAProxyIsGivenUpInTime` is marked.
+That left the cases in which no reset comes: a firewall that forgets, or a proxy that answers for a dead machine. The last section has their fix.
 
 **Tried and undone: giving up after 3 s of silence** (`9819f20`). That mended the firewall's case too, in 3.3 s. But a short cut looks the same, and a snapshot begins again from its first byte. Independent testers broke each form of it.
 
@@ -26,3 +24,20 @@ The kernel also ends a connection after 10 s with no answer, however long [a sav
 Each mend had made the next bug, and a snapshot that never arrives is worse than a wait of 10 s. With the limit gone, the last case took 16 s.
 
 **Review.** An independent tester of what is left found no snapshot that used to arrive and now does not, through lost packets and links that flap. It found the tests too lax, which `TestTheKernelAsksEverySecondBeneathTLSToo` mends.
+
+## A transfer outlives its connection
+
+Each attempt above failed because giving up cost the whole snapshot. Now it costs nothing (`peer/resume.go`). The receiver sends a byte twice a second, also while it saves. A sender that hears none for 1.5 s opens
+another connection, is told how much has arrived, and goes on from there. It keeps the chunks that are not acknowledged, which the window bounds.
+
+| The new connection | The sender |
+|---|---|
+| reaches the transfer | goes on, 1.5 s after the drop |
+| reaches a node that no longer has it | fails at once, and the leader begins again |
+| cannot be opened | keeps the old one, which may come back, and tries again. After 10 s the transfer ends, as before |
+| opens, and is silent too | fails after 3 s, unless all has been sent |
+
+The first version forgot a transfer once it had sent its acceptance, so a drop just then failed a snapshot that had arrived. The receiver now waits for the sender to hang up.
+
+**Tests.** `TestADeadMachineBehindAProxyIsGivenUpInTime`, without its mark. With a fake clock: `TestATransferGoesOnFromWhereEachConnectionWasDropped`, in which 1 MiB arrives whole through some 50 drops,
+`TestATransferOutlastsACutThatEndsItsConnection` and `TestAReceiverThatHasRestartedBehindAFirewallEndsTheTransferSoon`.

@@ -134,3 +134,32 @@ and whatever is put into the socket ahead of that holds up the heartbeats. That 
 
 A third tester saw 0 of 14 partial splits over 5 s, and tightened that test. The second also saw stops longer than those above, which it did not trace: 8.7 s, 11.1 s with jitter at 380 ms,
 and over 15 s when links shrank in the middle of a write. Builds without the last mends showed those more often.
+
+## A shorter election after a resignation
+
+Two changes end the stop of over 5 s at round trips of 300 ms.
+
+- **A leader that resigns names an heir,** with the message that ends a hand-over. The followers then need neither miss the leader nor hold a pre-vote. The heir is the willing voter with the longest log that could commit without the leader.
+- **The 3 s are a round trip shorter,** unless the entry is nearly across.
+
+The group's longest stop in the simulator, as median and worst, and how many seeds missed the 5 s:
+
+| | Before | With an heir | With both |
+|---|---|---|---|
+| 1 MiB on 200 kB/s, at 300 ms | 5.5, 5.9 (30 of 30) | 5.1, 5.5 (26 of 30) | |
+| The same with five groups | | 4.7, 5.0 (1 of 40) | 4.2, 4.5 (0) |
+| 700 kB | | 4.8, 6.2 (6 of 40) | 4.2, 4.6 (0) |
+| 600 kB | | 4.5, 4.7 (0) | 4.4, 4.6 (0) |
+| 1 MiB on wide links, at 300 and 400 ms | | 2.3, 2.6 and 3.2, 3.7 | the same |
+| 1 MiB on one uplink of 200 kB/s, at 500 ms | 6.6, 7.3 (30 of 30) | 5.9, 6.7 (30 of 30) | |
+
+**Cost.** The write of 600 kB is now thrown away with 23 seeds of 40, where it was with 1.
+
+**Tried, and dropped: taking a far link for full sooner** (`78cb9df0`, and two variants). At 500 ms the thin uplink's median stop fell from 6.3 s to between 4.9 and 5.1. But round trips that vary by half look like a queue too,
+so on wide links at 500 ms, the next write of 1 MiB was refused with 4 to 12 seeds of 40, in place of none.
+
+**Still open,** with their marks:
+
+- The thin uplink at 500 ms. After three bursts, which take 2 s, nothing tells it from a wide one.
+- Two large entries that only one node has. Its election takes 0.45 s, and the entries need 4.3 s of links that carry the other groups' writes too. No design that keeps those going gets under 5 s.
+- A majority that lacks 900 KiB at 300 ms, with a few seeds in a hundred. Neither change touches it.
