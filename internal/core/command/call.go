@@ -45,6 +45,9 @@ func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	caller, callerFailure, savepoint, mark := c.Reply, c.failure, c.Savepoint(), out.Mark()
 	c.Reply, c.failure = out, c.passed
 	c.fail(row.Run(c, args))
+	if edits := c.EditsSince(savepoint); len(edits) > 0 {
+		c.guardFeeds(row, edits)
+	}
 	if c.failed() {
 		copied := c.Written() + out.StringBytes()
 		c.Rollback(savepoint)

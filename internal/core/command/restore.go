@@ -115,7 +115,11 @@ func (c *Call) restoredExpiry(life []byte) int64 {
 	if millis == 0 {
 		return kv.Never
 	}
-	return expiryAfter(c.Restoration().ClosedAt, int64(millis))
+	expiry := expiryAfter(c.Restoration().ClosedAt, int64(max(millis, 0)))
+	if len(c.Declarations().Feeds) > 0 { // The key must arrive even if its life is over, for its expiry is then owed.
+		return max(expiry, c.Now().Milliseconds()+1)
+	}
+	return expiry
 }
 
 func mark(c *Call, args [][]byte) error {

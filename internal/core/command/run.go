@@ -88,9 +88,13 @@ func (x *Runner) run(r *Reply) {
 		}
 		r.Array(len(c.Batch.rows[c.Batch.watches:]))
 	}
+	left := len(c.Batch.rows[c.Batch.watches:])
 	for row, args := range c.Batch.afterWatches(&x.args) {
 		if x.spendOnKeys(row, args) {
 			c.Run(row, args, r)
+		}
+		if left--; left == 0 || c.Batch.Joined { // A feed shows a transaction as one step, and each joined request as its own.
+			c.reportEdits()
 		}
 		switch {
 		case r.Err != OK:

@@ -139,12 +139,17 @@ func (s stream) add(id entryID, fields [][]byte) {
 		s.setHeader(streamHeader{})
 	}
 	c := s.c
+	c.encodeFields(fields)
+	c.require(len(c.buffer) <= entryBytesMax, "ERR an entry may be at most 2 MiB")
+	s.put(s.nameOf(allEntries, id), c.buffer)
+}
+
+// encodeFields fills the call's buffer with the value of an entry.
+func (c *Call) encodeFields(fields [][]byte) {
 	c.buffer = binary.AppendUvarint(c.buffer[:0], uint64(len(fields)))
 	for _, field := range fields {
 		c.buffer = wire.AppendBytes(c.buffer, field)
 	}
-	c.require(len(c.buffer) <= entryBytesMax, "ERR an entry may be at most 2 MiB")
-	s.put(s.nameOf(allEntries, id), c.buffer)
 }
 
 // removing runs a function that drops entries, and then brings the header up to date. It returns how many went.

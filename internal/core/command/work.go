@@ -24,12 +24,13 @@ const errTooMuchWork Failure = "ERR this request would read or change too many e
 // work is what a batch has done so far.
 type work struct {
 	steps      int
+	upkeep     int // These steps take time, but count towards no limit.
 	scriptTime time.Duration
 	passed     error // The limit that it has passed, if any.
 }
 
 // took estimates how long the work has taken.
-func (w work) took() time.Duration { return time.Duration(w.steps)*stepTime + w.scriptTime }
+func (w work) took() time.Duration { return time.Duration(w.steps+w.upkeep)*stepTime + w.scriptTime }
 
 // fail makes err the running command's reply, unless that has failed already. The command may then carry on as if
 // nothing were wrong: its collections look empty and ignore writes, and Run undoes the rest.

@@ -28,9 +28,13 @@ func (g *Group) noteChanges(req *Request, draft *kv.Draft) {
 	case req.Flags()&command.Internal != 0:
 		blocked.stirAll()
 	default:
-		for change := range draft.Changed() {
-			blocked.stir(change.Key)
-		}
+		g.stirChanged(draft)
+	}
+}
+
+func (g *Group) stirChanged(draft *kv.Draft) {
+	for change := range draft.Changed() {
+		g.reign.blocked.stir(change.Key)
 	}
 }
 

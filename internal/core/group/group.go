@@ -70,6 +70,8 @@ type reign struct {
 	clocks  wallClocks
 	alone   bool // the last request to be served wrote to the group as a whole
 
+	reaped reaping
+
 	unconfirmed queue // reads
 
 	blocked   waitingRoom
@@ -153,6 +155,7 @@ func (g *Group) Tick() {
 	g.wakeDue()
 	if g.replica.Serving() {
 		g.proposeTime()
+		g.reap()
 	}
 	g.propose()
 	g.replica.Tick()
@@ -185,6 +188,7 @@ func (g *Group) Flush() {
 		g.replica.Flush()
 		g.dispatchWaiting()
 	}
+	g.reap()
 	g.propose()
 	g.replica.Flush()
 	if g.reign != nil {

@@ -32,6 +32,7 @@ func (s *State) Apply(entries ...[]byte) {
 		}
 	}
 	s.applyWindow()
+	s.reckon()
 	s.keys.shed()
 }
 
@@ -108,6 +109,9 @@ func (s *State) edit(e *Effect) {
 	slot := s.openSlot(e.Slot)
 	rank := e.rankIn(slot)
 	v, expiry, _ := slot.keys.get(rank, e.Key)
+	if slot.keys.keeps {
+		s.reckonLater(slot)
+	}
 	elements := s.borrow(v).elements()
 	inPlace := v.Large != nil && v.Large.epoch == s.epoch
 	if v.Large != nil && !inPlace {
@@ -154,7 +158,13 @@ func (s *State) seed(e *Effect) {
 }
 
 func (s *State) describe(e *Effect) {
-	s.openSlot(e.Slot).attributes[e.N], s.handed = bytes.Clone(e.Value), nil
+	slot := s.openSlot(e.Slot)
+	slot.attributes[e.N] = bytes.Clone(e.Value)
+	if Attribute(e.N) == Feeds {
+		s.declare(slot)
+	} else {
+		s.handed = nil
+	}
 }
 
 func (s *State) remember(e *Effect) {

@@ -20,12 +20,15 @@ type Draft struct {
 	needsStamp bool   // The draft has met an expiry that is not committed.
 	adds       bool
 	probes     int
+
+	editList
+	reporting bool
 }
 
 // Draft begins the overlay's one draft, at a time that would do for Stamp.
 func (o *Overlay) Draft(now time.Duration) *Draft {
 	d := &o.draft
-	*d = Draft{clock: clock{now}, over: o, effects: wire.Reusable(d.effects), record: d.record[:0]}
+	*d = Draft{clock: clock{now}, over: o, effects: wire.Reusable(d.effects), record: d.record[:0], editList: editList{edits: d.edits[:0]}}
 	d.start = d.savepoint()
 	return d
 }
@@ -46,11 +49,13 @@ func (d *Draft) Discard() { d.rollback(d.start) }
 type Savepoint struct {
 	effects, record int    // The lengths of the draft's lists.
 	changes         [4]int // The number of the last change in each of the overlay's layers.
+	edits, taken    int
 	adds            bool
 }
 
 func (d *Draft) savepoint() Savepoint {
-	p := Savepoint{effects: len(d.effects), record: len(d.record), adds: d.adds}
+	p := Savepoint{effects: len(d.effects), record: len(d.record), edits: len(d.edits), taken: d.taken, adds: d.adds}
+	d.fixed = len(d.edits)
 	for i, l := range d.over.layers() {
 		p.changes[i] = l.last()
 	}
@@ -60,6 +65,7 @@ func (d *Draft) savepoint() Savepoint {
 // rollback leaves needsStamp as it is, since even the error of a failed script may rest on an expiry.
 func (d *Draft) rollback(to Savepoint) {
 	d.effects, d.record, d.adds = d.effects[:to.effects], d.record[:to.record], to.adds
+	d.editList = editList{d.edits[:to.edits], to.taken, to.edits}
 	for i, l := range d.over.layers() {
 		for l.last() > to.changes[i] {
 			undone := l.undo()

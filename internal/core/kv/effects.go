@@ -43,6 +43,7 @@ const (
 	Describe                      // The slot's Attribute N becomes Value.
 
 	Retime // The slot's staged expiries pass into this log's time, from the giver's millisecond N.
+	Purge  // The slot's keys go that expire before a life of N would.
 	kindsEnd
 )
 
@@ -80,6 +81,7 @@ var kinds = [kindsEnd]struct {
 	Seed:          {true, noKeys, (*State).seed, (*Overlay).seed},
 	Describe:      {true, noKeys, (*State).describe, (*Overlay).describe},
 	Retime:        {true, allKeys, (*State).retime, nil},
+	Purge:         {true, noKeys, (*State).purge, (*Overlay).purge},
 }
 
 // slotFollows is set in the stored kind of an effect that names its slot. Logs from before 1.0

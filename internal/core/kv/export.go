@@ -37,12 +37,12 @@ func (x Export) Parts(bytes int) iter.Seq[[]byte] {
 }
 
 // hasLife reports whether the N of an effect is a key's life.
-func (k Kind) hasLife() bool { return k == Put || k == Create || k == Renew }
+func (k Kind) hasLife() bool { return k == Put || k == Create || k == Renew || k == Purge }
 
 func slotOfRecord(stored []byte) uint16 { return binary.BigEndian.Uint16(stored) }
 
 // Bytes returns about how much memory the slot's committed keys take.
-func (tx Tx) Bytes() int64 { return tx.committed().keys.bytes }
+func (tx Tx) Bytes() int64 { return tx.committed().keys.bytes + tx.committed().reserved }
 
 // Export returns all that some slots have now, with their retry records.
 func (s *State) Export(slots placement.SlotRange) Export {
@@ -101,7 +101,7 @@ func (f *Frozen) exportSlot(s *frozenSlot, yield func(Effect) bool) bool {
 		}
 	}
 	for r := range s.keys.all() {
-		if !f.expired(r.expiry) && !exportKey(s.number, r, yield) {
+		if (!f.expired(r.expiry) || len(s.declared.Feeds) > 0) && !exportKey(s.number, r, yield) {
 			return false
 		}
 	}

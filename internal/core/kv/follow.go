@@ -38,15 +38,21 @@ func (o *Overlay) base(slot uint16) *slot {
 }
 
 // find returns what a key will hold, even if that has expired.
-func (o *Overlay) find(slot uint16, key []byte) (h holding) {
+func (o *Overlay) find(slot uint16, key []byte) holding {
+	h, _ := o.lookUp(slot, key)
+	return h
+}
+
+// lookUp also tells a key that has expired from one that is not stored.
+func (o *Overlay) lookUp(slot uint16, key []byte) (h holding, stored bool) {
 	flushedUpTo, flushed := o.number(slot, flushKey)
 	if c := o.keys.get(space(slot), key); c != nil && c.number > int(flushedUpTo) {
-		return c.holding
+		return c.holding, c.expiry != deleted
 	}
 	if !flushed {
-		h.value, h.expiry, _ = o.state.slots.at(slot).get(key)
+		h.value, h.expiry, stored = o.state.slots.at(slot).get(key)
 	}
-	return h
+	return h, stored
 }
 
 // changedIn yields the latest change to each of a slot's keys since its last flush.
@@ -142,6 +148,7 @@ func (o *Overlay) newSeed(slot uint16) uint64 {
 
 func (o *Overlay) describe(e Effect, at clock) {
 	key := attributeKey(Attribute(e.N))
+	o.declared = o.declared || Attribute(e.N) == Feeds
 	o.slots.add(space(e.Slot), key, holding{value: Value{Small: e.Value}}, at, chargeFor(key, e.Value))
 }
 

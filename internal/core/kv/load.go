@@ -43,6 +43,7 @@ func Load(r io.Reader) (*State, error) {
 	if _, err := in.in.ReadByte(); err != io.EOF {
 		return nil, fmt.Errorf("reading the end of snapshot: %w", errors.Join(errDamaged, err))
 	}
+	s.reckon()
 	s.keys.written = 0
 	return s, nil
 }
@@ -78,6 +79,7 @@ func (r *snapshotReader) slots(s *State) {
 			b.add(rec)
 		})
 		b.finish()
+		s.declare(slot)
 	}
 }
 

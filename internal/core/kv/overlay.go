@@ -23,6 +23,8 @@ type Overlay struct {
 	deltas space  // The number of deltas made so far.
 	secret uint64 // The seeds of new slots come from this.
 
+	declared bool // It has shown a change to the feeds of some slot.
+
 	draft  Draft
 	buffer []byte
 
@@ -57,6 +59,9 @@ func (o *Overlay) Sealed() time.Duration { return o.sealed }
 
 // Open returns the size of the open entry.
 func (o *Overlay) Open() int { return len(o.entry) }
+
+// KeysWritten counts the changes to keys since the overlay was made.
+func (o *Overlay) KeysWritten() int { return o.keys.last() }
 
 // Empty reports whether all that was admitted has been applied.
 func (o *Overlay) Empty() bool { return o.stamped <= o.state.now }

@@ -22,6 +22,7 @@ func (t *tally) add(change tally) {
 type pool struct {
 	tally
 	schedule schedule[*table]
+	keeping  schedule[*table] // These tables are never swept.
 
 	pages   int
 	written int64   // The bytes that were stored since the last sweep.
@@ -57,7 +58,8 @@ func (p *pool) sweep(now clock, passed time.Duration) {
 
 // expired counts the records that expire by the given time.
 func (p *pool) expired(by int64) int {
-	return p.schedule.sum(0, by, func(t *table) int { return t.expired(by) })
+	count := func(t *table) int { return t.expired(by) }
+	return p.schedule.sum(0, by, count) + p.keeping.sum(0, by, count)
 }
 
 // shed lets go of a buffer that is out of proportion to what the pool holds now.

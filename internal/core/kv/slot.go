@@ -17,7 +17,7 @@ type Attribute uint8
 
 const (
 	Ownership Attribute = iota // The slot's version, and how far it is in a move between groups.
-	Feeds                      // The prefixes whose changes are reported, and since when.
+	Feeds                      // The slot's Declarations.
 
 	attributesEnd
 )
@@ -26,11 +26,15 @@ const (
 type slot struct {
 	description
 	keys table
+
+	reserved   int64 // This is its part of the state's.
+	unreckoned bool
 }
 
 // A description is what a slot has apart from its keys.
 type description struct {
 	attributes [attributesEnd][]byte
+	declared   Declarations // This is the attribute Feeds.
 	// The seed decides the order of the keys. It is secret, so that no client can pick keys that crowd together, and
 	// replicated, so that a position of Scan means the same everywhere. It changes only once, from 0, while the slot is empty.
 	seed uint64
@@ -88,7 +92,7 @@ func (s *State) openSlot(number uint16) *slot {
 		if *block == nil {
 			*block = new([slotsPerBlock]*slot)
 		}
-		opened = new(slot)
+		opened = &slot{keys: table{slot: number}}
 		(*block)[number%slotsPerBlock] = opened
 		s.keys.adopt(&opened.keys)
 	}

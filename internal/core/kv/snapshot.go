@@ -49,7 +49,7 @@ func (s *State) Freeze() *Frozen {
 // view returns the state's contents. Unless they are frozen, they are valid only until it changes.
 func (s *State) view(frozen bool) *Frozen {
 	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), retries: s.retries.view()}
-	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len())
+	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len()+s.keys.keeping.Len())
 	for number, slot := range s.slots.from(0) {
 		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view(frozen)})
 	}
@@ -73,7 +73,7 @@ func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 		w.slot(&f.slots[i])
 	}
 	w.numbers(0)
-	w.records(f.retries.all())
+	w.records(f.retries.all(), false)
 	w.numbers(0)
 	w.flush()
 	return w.written, w.err
@@ -129,7 +129,7 @@ func (w *snapshotWriter) slot(s *frozenSlot) {
 		}
 	}
 	w.numbers(0)
-	w.records(s.keys.all())
+	w.records(s.keys.all(), len(s.declared.Feeds) > 0)
 	w.numbers(0)
 }
 
@@ -146,9 +146,9 @@ func (w *snapshotWriter) blank(s *frozenSlot) bool {
 	return true
 }
 
-func (w *snapshotWriter) records(all iter.Seq[record]) {
+func (w *snapshotWriter) records(all iter.Seq[record], withExpired bool) {
 	for r := range all {
-		if w.expired(r.expiry) {
+		if w.expired(r.expiry) && !withExpired {
 			continue
 		}
 		w.numbers(uint64(r.value.Type)+1, uint64(r.expiry+1)&math.MaxInt64)

@@ -24,6 +24,9 @@ type State struct {
 	retries retryLog
 	ran     tokenTimes
 
+	reserved   int64 // This is the room that feeds have yet to fill.
+	unreckoned []*slot
+
 	restoration Restoration
 	handed      *uint64 // Handed keeps its result here until an attribute changes.
 	epoch       uint64  // The number of times that the state has been frozen.
@@ -49,8 +52,10 @@ func (s *State) Count() int { return s.countAt(s.clock) }
 func (s *State) countAt(c clock) int { return s.keys.records - s.keys.expired(c.now.Milliseconds()) }
 
 // Size returns the bytes of keys, values and retry records in memory, with their index. Room for growth adds
-// about a sixth. A large value counts twice while both its key and retry records refer to it.
-func (s *State) Size() int64 { return s.keys.bytes + s.retries.bytes + s.retries.largeBytes }
+// about a sixth. A large value counts twice while both its key and retry records refer to it. A feed counts as full.
+func (s *State) Size() int64 {
+	return s.keys.bytes + s.retries.bytes + s.retries.largeBytes + s.reserved
+}
 
 func (s *State) advance(to time.Duration) {
 	passed := max(0, to-s.now)
@@ -72,7 +77,7 @@ func (s *State) Due() (at time.Duration, ok bool) {
 	switch {
 	case s.keys.expiring > 0:
 		latest := s.now + tickGapExpiring
-		if soonest := s.keys.schedule.soonest(); soonest <= latest.Milliseconds() {
+		if soonest := min(s.keys.schedule.soonest(), s.keys.keeping.soonest()); soonest <= latest.Milliseconds() {
 			return max(time.Duration(soonest)*time.Millisecond, s.now+tickGapMin), true
 		}
 		return latest, true
@@ -87,7 +92,7 @@ type Item struct {
 	Slot       uint16
 	Type       Type
 	Key, Value []byte // Only a string has a Value. Tx.Elements reads a collection.
-	MillisLeft int64  // It is 0 for a key that has no expiry.
+	MillisLeft int64  // It is 0 for a key that has no expiry, and negative for one whose expiry is owed to a feed.
 }
 
 // All yields every key, in order of slot and then in Scan's order.
@@ -95,10 +100,13 @@ func (s *State) All() iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		for number, slot := range s.slots.from(0) {
 			for r := range slot.keys.from(0) {
-				if s.expired(r.expiry) {
+				if s.expired(r.expiry) && !slot.keys.keeps {
 					continue
 				}
 				item := Item{Slot: number, Type: r.value.Type, Key: r.key, MillisLeft: int64(s.lifeUntil(r.expiry))}
+				if s.expired(r.expiry) {
+					item.MillisLeft = -1
+				}
 				if item.Type == String {
 					item.Value = r.value.Bytes()
 				}

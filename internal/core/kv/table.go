@@ -20,6 +20,8 @@ type table struct {
 	timer
 	schedule schedule[*page]
 	shelf    shelf
+	slot     uint16
+	keeps    bool // Its expired records stay until they are removed. See owed.go.
 }
 
 // lastPageOf returns the index of the last page that may hold a rank. The table is not empty.
@@ -62,8 +64,11 @@ func (t *table) put(rank uint32, key []byte, v Value, expiry int64) {
 	p.thaw()
 	i, found := p.search(rank, key)
 	if found { // The old record's cell is left vacant, so the new one displaces nothing.
-		t.drop(p, p.cells[i])
-		p.vacate(i)
+		old := p.cells[i]
+		t.drop(p, old)
+		if p.vacate(i); t.keeps {
+			t.settle(p, old.expiry)
+		}
 	}
 	c := cell{expiry, rank, p.allocate(storedSize(key, v), &t.pool.scratch)}
 	p.insert(i, c)
@@ -90,8 +95,11 @@ func (t *table) remove(rank uint32, key []byte) {
 		return
 	}
 	p.thaw()
-	t.drop(p, p.cells[i])
-	p.remove(i)
+	old := p.cells[i]
+	t.drop(p, old)
+	if p.remove(i); t.keeps {
+		t.settle(p, old.expiry)
+	}
 	if p.small() || p.wasteful() {
 		t.join(at)
 		t.reschedule()
@@ -200,7 +208,7 @@ func (t *table) retime(replace func(expiry int64) int64) {
 func (t *table) reschedule() {
 	if soonest := t.schedule.soonest(); soonest != t.soonest {
 		t.soonest = soonest
-		heap.Fix(&t.pool.schedule, t.place)
+		heap.Fix(t.queue(), t.place)
 	}
 }
 

@@ -109,6 +109,14 @@ func (tx Tx) store(e Effect, expiry int64) {
 
 // write adds an effect to the draft, and has the overlay show it.
 func (tx Tx) write(e Effect) {
+	if tx.draft.notesEdits() {
+		tx.writeNoting(e)
+	} else {
+		tx.writeUnnoted(e)
+	}
+}
+
+func (tx Tx) writeUnnoted(e Effect) {
 	d := tx.draft
 	e.Slot = tx.slot
 	d.effects = e.append(d.effects)
@@ -144,8 +152,11 @@ func (tx Tx) Rename(from, to []byte) bool {
 	return present
 }
 
-// Flush deletes all of the slot's keys, in constant time.
-func (tx Tx) Flush() { tx.write(Effect{Kind: Flush}) }
+// Flush deletes all of the slot's keys, in constant time. That ends its feeds.
+func (tx Tx) Flush() {
+	tx.endFeeds()
+	tx.write(Effect{Kind: Flush})
+}
 
 // Attribute returns one of the slot's attributes, which is empty until it is set.
 func (tx Tx) Attribute(a Attribute) []byte {

@@ -21,6 +21,9 @@ func (t *target) write(ctx context.Context, state *kv.State) error {
 	for g := range fillers {
 		fillers[g].send = func(ops []op) error { return t.step(ctx, placement.GroupID(g), ops...) }
 	}
+	if err := t.eachFed(state, fillers, fillFeeds); err != nil {
+		return err
+	}
 	for item := range state.All() {
 		if !t.backup.latest.has(item.Slot, state.Tx(item.Slot).Tenure()) {
 			continue
@@ -29,6 +32,34 @@ func (t *target) write(ctx context.Context, state *kv.State) error {
 			return err
 		}
 	}
+	if err := flushAll(fillers); err != nil {
+		return err
+	}
+	return t.eachFed(state, fillers, renewFeeds)
+}
+
+func fillFeeds(d kv.Declarations) op { return op{Name: command.FillFeeds, Args: [][]byte{d.Encode()}} }
+
+func renewFeeds(d kv.Declarations) op { return opOf(command.RenewFeeds, int64(d.Era)) }
+
+// eachFed sends an op for each slot that has feeds.
+func (t *target) eachFed(state *kv.State, fillers []filler, opFor func(kv.Declarations) op) error {
+	for tx := range state.Used() {
+		declared := tx.Declarations()
+		if len(declared.Feeds) == 0 || !t.backup.latest.has(tx.Slot(), tx.Tenure()) {
+			continue
+		}
+		f, o := &fillers[t.slots.GroupOf(tx.Slot())], opFor(declared)
+		f.ops = append(f.ops, op{Name: o.Name, Slot: tx.Slot()})
+		f.extend(o.Args...)
+		if err := f.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return flushAll(fillers)
+}
+
+func flushAll(fillers []filler) error {
 	for g := range fillers {
 		if err := fillers[g].flush(); err != nil {
 			return err

@@ -1,0 +1,159 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// This file declares and ends feeds, and feed_entries.go writes their streams.
+
+// These are the commands by which a restore brings feeds. Like the others, they may be repeated.
+const (
+	// FillFeeds takes a slot's kv.Declarations. It comes before the slot's keys, so that none expires unreported.
+	FillFeeds = "restore-feeds"
+	// RenewFeeds takes the era in those. It comes after the keys, and begins a new era in each stream.
+	RenewFeeds = "restore-eras"
+)
+
+func init() {
+	const restores = Write | Internal | Restores
+	register(
+		Row{Name: "feed", Arity: -4, Flags: Write | Dated, Keys: oneKey, Run: declareFeed},
+		Row{Name: FillFeeds, Arity: 2, Flags: restores, Run: fillFeeds},
+		Row{Name: RenewFeeds, Arity: 2, Flags: restores | Dated, Run: renewFeeds},
+	)
+}
+
+const (
+	feedBytesDefault = 1 << 20
+	feedBytesMax     = 1 << 40
+	feedNameBytesMax = 256
+	slotFeedsMax     = 128
+	// keyFeedsMax lets one log entry hold the longest value, and each feed's copy of it and of the old one.
+	keyFeedsMax = 3
+
+	errFeedsStream Failure = "ERR this key is a feed's stream, which only the store writes; read it, or end the feed with DEL"
+)
+
+// declareFeed is FEED. For a feed that exists it only sets the limit, so an application may send it whenever it starts.
+func declareFeed(c *Call, args [][]byte) error {
+	f := c.parseFeed(args)
+	declared := c.Declarations()
+	feeds, at := slices.Clone(declared.Feeds), declared.Find(f.Stream)
+	growth := f.BytesMax
+	if at >= 0 {
+		c.require(bytes.Equal(feeds[at].Prefix, f.Prefix), "ERR this stream is the feed of another prefix; DEL it first, or choose another")
+		growth -= feeds[at].BytesMax
+		feeds[at] = f
+	} else {
+		c.require(!c.has(f.Stream), "BUSYKEY a feed needs a stream of its own, and this key exists")
+		c.require(len(feeds) < slotFeedsMax, "ERR a slot may have at most 128 feeds")
+		feeds = append(feeds, f)
+		c.require(!overlapTooMuch(feeds), "ERR a key may be in at most 3 feeds; let readers share one")
+	}
+	c.require(growth <= 0 || c.hasRoom == nil || c.hasRoom(growth), "OOM the memory limit leaves no room for this feed's MAXBYTES")
+	if c.failed() {
+		return nil
+	}
+	if at < 0 {
+		c.reportEdits() // The batch's earlier changes are not for this feed.
+		declared.Era = c.eraAfter(declared.Era)
+		c.stream(f.Stream).setHeader(streamHeader{floor: entryID{millis: declared.Era}})
+	}
+	if growth != 0 {
+		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era})
+	}
+	c.Reply.OK()
+	return nil
+}
+
+func (c *Call) parseFeed(args [][]byte) kv.Feed {
+	f, named := kv.Feed{Stream: args[1], BytesMax: feedBytesDefault}, false
+	for o := options(args[2:]); len(o) > 0 && !c.failed(); {
+		switch {
+		case !named && o.take("prefix", 1):
+			f.Prefix, named = o.next(), true
+		case o.take("maxbytes", 1):
+			f.BytesMax = int64(c.integer(o.next()))
+			c.require(0 < f.BytesMax && f.BytesMax <= feedBytesMax, "ERR MAXBYTES must be positive, and at most 1 TiB")
+		default:
+			c.fail(ErrSyntax)
+		}
+	}
+	c.require(named, ErrSyntax)
+	c.require(max(len(f.Stream), len(f.Prefix)) <= feedNameBytesMax, "ERR a feed's stream and its prefix may have at most 256 bytes each")
+	c.require(c.Slot() >= placement.Slots || fixesSlot(f.Prefix, c.Slot()),
+		"ERR the prefix must contain the same {tag} as the stream, as in FEED {t1}:changes PREFIX {t1}:seat:")
+	return f
+}
+
+// fixesSlot reports whether every key with the prefix is in the slot.
+func fixesSlot(prefix []byte, slot uint16) bool {
+	_, rest, _ := bytes.Cut(prefix, []byte("{"))
+	return bytes.IndexByte(rest, '}') > 0 && placement.Slot(prefix) == slot
+}
+
+func overlapTooMuch(feeds []kv.Feed) bool {
+	return slices.ContainsFunc(feeds, func(f kv.Feed) bool {
+		covering := 0
+		for _, other := range feeds {
+			if other.Covers(f.Prefix) {
+				covering++
+			}
+		}
+		return covering > keyFeedsMax
+	})
+}
+
+// eraAfter returns the first part of a new run of ids. It is a time, so that not even a restored cluster uses one again.
+func (c *Call) eraAfter(last uint64) uint64 { return max(uint64(c.UnixMilli()), last+1) }
+
+// mayWriteFeeds has the commands that may change a feed's stream. None of them touches its entries.
+var mayWriteFeeds = []string{"feed", "del", "unlink", "delex", "xgroup", "xreadgroup", "xack", "xclaim", "xautoclaim"}
+
+// guardFeeds follows a command that has made edits. It ends the feeds whose streams have gone, and has no feed report a stream.
+func (c *Call) guardFeeds(row *Row, edits []kv.Edit) {
+	if row.Flags&Scripted != 0 { // Each of its commands has come through here.
+		return
+	}
+	for i, e := range edits {
+		tx := c.In(e.Slot)
+		declared := tx.Declarations()
+		at := declared.Find(e.Key)
+		if at < 0 || e.Expired {
+			continue
+		}
+		c.require(slices.Contains(mayWriteFeeds, row.Name), errFeedsStream)
+		if !e.New.Present {
+			declared.Feeds = slices.Concat(declared.Feeds[:at], declared.Feeds[at+1:])
+			tx.Declare(declared)
+		}
+		edits[i] = kv.Edit{Slot: e.Slot}
+	}
+}
+
+func fillFeeds(c *Call, args [][]byte) error {
+	if len(c.Declarations().Feeds) == 0 {
+		c.Declare(kv.DecodeDeclarations(args[1]))
+	}
+	c.Reply.OK()
+	return nil
+}
+
+// renewFeeds makes sure that no reader's position survives a restore: the old cluster may have gone on from any of them.
+func renewFeeds(c *Call, args [][]byte) error {
+	if declared := c.Declarations(); declared.Era == uint64(c.integer(args[1])) {
+		declared.Era = c.eraAfter(declared.Era)
+		c.Declare(declared)
+		for _, f := range declared.Feeds {
+			w := c.openFeed(f)
+			w.next = entryID{millis: declared.Era}
+			w.add(opField, []byte("restored"), lastField, lastValue)
+		}
+	}
+	c.Reply.OK()
+	return nil
+}

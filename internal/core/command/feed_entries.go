@@ -1,0 +1,155 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// A feed's entry is an ordinary one of a stream. After its fields, where no command looks, it has the bytes of all
+// the entries so far. So the size of the stream is the difference between its ends, and an append writes nothing else.
+
+var (
+	opField, keyField, valueField, oldField = []byte("op"), []byte("key"), []byte("value"), []byte("old")
+	lastField, lastValue                    = []byte("last"), []byte("1")
+	setOp, delOp, expiredOp                 = []byte("set"), []byte("del"), []byte("expired")
+)
+
+// Reap removes about so many keys whose expiry is owed, and reports them to their feeds.
+func (x *Runner) Reap(d *kv.Draft, keysMax int) {
+	c := &x.call
+	c.Tx, c.work = d.Tx(0), work{}
+	d.Reap(keysMax)
+	c.upkeep += c.Written() / bytesPerRemoval * writeKeySteps
+	c.reportEdits()
+	c.watched.forgetWritten(d)
+}
+
+// bytesPerRemoval is about the size of the effect that removes a key.
+const bytesPerRemoval = 32
+
+// reportEdits appends the draft's new edits to their feeds. In each feed they end with an entry that is marked as the last.
+func (c *Call) reportEdits() {
+	edits := c.TakeEdits()
+	if len(edits) == 0 {
+		return
+	}
+	own := c.Tx
+	for len(edits) > 0 {
+		n := 1
+		for n < len(edits) && edits[n].Slot == edits[0].Slot {
+			n++
+		}
+		c.Tx = own.In(edits[0].Slot)
+		for _, f := range c.Declarations().Feeds {
+			c.report(f, edits[:n])
+		}
+		edits = edits[n:]
+	}
+	c.Tx = own
+}
+
+func (c *Call) report(f kv.Feed, edits []kv.Edit) {
+	concerns := func(e kv.Edit) bool { return (e.Old.Present || e.New.Present) && f.Covers(e.Key) }
+	next := slices.IndexFunc(edits, concerns)
+	if next < 0 {
+		return
+	}
+	c.Reporting(func() {
+		w := c.openFeed(f)
+		before := w.bytes
+		for next >= 0 && c.PassedLimit() == nil {
+			e := edits[next]
+			edits = edits[next+1:]
+			next = slices.IndexFunc(edits, concerns)
+			w.add(appendFields(make([][]byte, 0, 10), e, next < 0)...)
+		}
+		w.trim(w.bytes - before)
+	})
+}
+
+func appendFields(fields [][]byte, e kv.Edit, last bool) [][]byte {
+	op := delOp
+	if e.Expired {
+		op = expiredOp
+	} else if e.New.Present {
+		op = setOp
+	}
+	fields = append(fields, opField, op, keyField, e.Key)
+	if e.New.IsString {
+		fields = append(fields, valueField, e.New.Bytes)
+	}
+	if e.Old.IsString {
+		fields = append(fields, oldField, e.Old.Bytes)
+	}
+	if last {
+		fields = append(fields, lastField, lastValue)
+	}
+	return fields
+}
+
+// A feedWriter appends to a feed's stream.
+type feedWriter struct {
+	stream
+	bytesMax int64
+	next     entryID
+	bytes    int64 // All entries so far have taken this much.
+}
+
+func (c *Call) openFeed(f kv.Feed) feedWriter {
+	w := feedWriter{stream: stream{collection{c, f.Stream, kv.Stream}}, bytesMax: f.BytesMax}
+	if name, value := w.at(w.elements() - 1); bytes.HasPrefix(name, allEntries) {
+		w.next, w.bytes = idAtEnd(name).next(), bytesThrough(value)
+	} else {
+		w.next = w.header().floor.next()
+	}
+	return w
+}
+
+// entryOverheadBytes is what an entry takes beside its value.
+const entryOverheadBytes = 3 + idBytes
+
+func bytesThrough(entry []byte) int64 { return int64At(entry[len(entry)-8:], 0) }
+
+func bytesBefore(entry []byte) int64 {
+	return bytesThrough(entry) - int64(len(entry)) - entryOverheadBytes
+}
+
+func (w *feedWriter) add(fields ...[]byte) {
+	c := w.c
+	c.encodeFields(fields)
+	w.bytes += int64(len(c.buffer)) + 8 + entryOverheadBytes
+	c.buffer = binary.BigEndian.AppendUint64(c.buffer, uint64(w.bytes))
+	c.steps += changeSteps + len(c.buffer)/bytesPerStep
+	c.Elements(w.key).Put(w.nameOf(allEntries, w.next), c.buffer)
+	w.next = w.next.next()
+}
+
+// trimSlackBytes is how far below its limit a stream is cut, so that the header is seldom rewritten.
+const trimSlackBytes = 2 << 10
+
+// trim removes the oldest entries, but never the last. After a limit has been lowered it removes only a little more than was added.
+// The work does not count towards the batch's limit, or many small entries could keep a large one out for good.
+func (w *feedWriter) trim(added int64) {
+	if w.bytes <= w.bytesMax || w.c.PassedLimit() != nil {
+		return
+	}
+	entries, elements := w.entries(), w.c.Elements(w.key)
+	_, first := w.at(entries.from)
+	if first == nil || w.bytes-bytesBefore(first) <= w.bytesMax {
+		return
+	}
+	upTo := min(w.bytes-w.bytesMax+min(trimSlackBytes, w.bytesMax/16), bytesBefore(first)+added+8*trimSlackBytes)
+	h := w.header()
+	for name, value := range elements.Range(entries.from, entries.to-1, kv.Ascending) {
+		if bytesBefore(value) >= upTo {
+			break
+		}
+		elements.Remove(name)
+		h.removed++
+		w.c.upkeep += changeSteps
+	}
+	w.setHeader(h)
+}

@@ -1,0 +1,234 @@
+package command
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// A follower reads a feed from where it left off.
+type follower struct {
+	*leader
+	t      *testing.T
+	stream string
+	id     string
+}
+
+func newFollower(t *testing.T, options ...any) *follower {
+	f := &follower{newLeader(), t, "{t}feed", "0-0"}
+	f.Advance(stamp{Log: time.Second, Wall: 7000})
+	f.expect(cmd("feed", append([]any{f.stream, "prefix", "{t}"}, options...)...), "OK")
+	return f
+}
+
+func (f *follower) expect(b Batch, reply string) {
+	f.t.Helper()
+	if got := do(f.leader, b); !strings.HasPrefix(got, reply) {
+		f.t.Fatalf("got %s, want %s", got, reply)
+	}
+}
+
+func line(text string) Batch {
+	words := strings.Fields(text)
+	return New(words[0], words[1:]...)
+}
+
+var shownEntry = regexp.MustCompile(`\['(\d+-\d+)' \[(.*?)\]\]`)
+
+// news returns the entries since the last call, without the names of their fields op and key.
+func (f *follower) news() string {
+	var all []string
+	for _, m := range shownEntry.FindAllStringSubmatch(do(f.leader, cmd("xrange", f.stream, "("+f.id, "+")), -1) {
+		f.id, all = m[1], append(all, strings.NewReplacer("'op' ", "", "'key' ", "", "'last' '1'", ".", "{t}", "", "'", "").Replace(m[2]))
+	}
+	return strings.Join(all, ", ")
+}
+
+func (f *follower) sees(b Batch, entries string) {
+	f.t.Helper()
+	reply := do(f.leader, b)
+	if got := f.news(); got != entries {
+		f.t.Errorf("after the reply %s the feed has %q, want %q", reply, got, entries)
+	}
+}
+
+func (l *leader) pass(d time.Duration) { l.Advance(stamp{Log: l.Now() + d, Wall: l.Wall + d.Milliseconds()}) }
+
+func (l *leader) reap(keysMax int) {
+	overlay := kv.NewOverlay(l.State)
+	draft := overlay.Draft(l.Now())
+	l.runner.Reap(draft, keysMax)
+	draft.Admit()
+	l.State.Apply(overlay.Seal())
+}
+
+func TestAFeedHasEachKindOfChange(t *testing.T) {
+	f := newFollower(t)
+	for _, step := range [][2]string{
+		{"set {t}a 1", "set a value 1 ."},
+		{"set {t}a 2 nx", ""},
+		{"incr {t}a", "set a value 2 old 1 ."},
+		{"append {t}a x", "set a value 2x old 2 ."},
+		{"pexpire {t}a 5000", ""},
+		{"persist {t}a", ""},
+		{"mset {t}b 1 {t}c 2", "set b value 1, set c value 2 ."},
+		{"rename {t}b {t}c", "del b old 1, set c value 1 old 2 ."},
+		{"rename {t}c x{t}", "del c old 1 ."},
+		{"copy x{t} {t}b", "set b value 1 ."},
+		{"pexpire {t}b 0", "del b old 1 ."},
+		{"del {t}b", ""},
+		{"hset {t}h f 1 g 2", "set h ."},
+		{"incr {t}h", ""},
+		{"hdel {t}h f", "set h ."},
+		{"hdel {t}h g", "del h ."},
+		{"rpush {t}l 1 2 3", "set l ."},
+		{"lmove {t}l {t}m left left", "set l, set m ."},
+		{"sort {t}l store {t}a", "set a old 2x ."},
+		{"xgroup create {t}feed g 0", ""},
+		{"xreadgroup group g c streams {t}feed >", ""},
+		{"xgroup destroy {t}feed g", ""},
+		{"feed {t}other prefix {t}", ""},
+		{"set {t}z 1", "set z value 1 ."},
+		{"del {t}other", ""},
+	} {
+		f.sees(line(step[0]), step[1])
+	}
+	if f.id != "7000-17" {
+		t.Errorf("the last id is %s", f.id)
+	}
+	both := transaction(line("set {t}x 1"), line("lpop {t}x"), line("del {t}x"))
+	f.sees(both, "set x value 1, del x old 1 .")
+	both.Joined = true
+	f.sees(both, "set x value 1 ., del x old 1 .")
+}
+
+func TestOnlyTheStoreWritesAFeed(t *testing.T) {
+	f := newFollower(t)
+	f.sees(line("set {t}a 1"), "set a value 1 .")
+	for _, text := range []string{
+		"set {t}feed 1", "xadd {t}feed * f v", "xtrim {t}feed maxlen 0", "xdel {t}feed 7000-1", "xsetid {t}feed 9000-0", "pexpire {t}feed 9",
+		"pexpire {t}feed 0", "rename {t}feed {t}b", "rename {t}a {t}feed", "copy {t}a {t}feed replace", "mset {t}b 1 {t}feed 1",
+	} {
+		f.expect(line(text), string(errFeedsStream))
+	}
+	f.sees(line("set {t}a 2"), "set a value 2 old 1 .")
+}
+
+func TestFeedChecksItsArguments(t *testing.T) {
+	f := newFollower(t)
+	for _, step := range [][2]string{
+		{"feed {t}feed PREFIX {t} MAXBYTES 5000", "OK"},
+		{"feed {t}feed prefix {t}a", "ERR this stream is the feed of another"},
+		{"set {t}a 1", "OK"},
+		{"feed {t}a prefix {t}", "BUSYKEY"},
+		{"feed {t}b prefix {u}", "ERR the prefix must"},
+		{"feed t prefix t", "ERR the prefix must"},
+		{"feed {t}b maxbytes 9", "ERR syntax"},
+		{"feed {t}b prefix {t} maxbytes 0", "ERR MAXBYTES"},
+		{"feed {t}b prefix {t}x", "OK"},
+		{"feed {t}c prefix {t}xy", "OK"},
+		{"feed {t}d prefix {t}", "ERR a key may be in at most 3"},
+		{"feed {t}d prefix {t}z", "OK"},
+	} {
+		f.expect(line(step[0]), step[1])
+	}
+	f.runner.CheckRoomWith(func(int64) bool { return false })
+	f.expect(line("feed {t}e prefix {t}w"), "OOM")
+	f.expect(line("feed {t}d prefix {t}z"), "OK")
+}
+
+func TestAFeedThatIsDeclaredAgainHasNewIDsAndNoEarlierChanges(t *testing.T) {
+	f := newFollower(t)
+	f.sees(transaction(line("set {t}a 1"), line("del {t}feed"), line("feed {t}feed prefix {t}"), line("set {t}b 1")), "set b value 1 .")
+	flush := cmd(FlushSlots, line("get {t}").Slot)
+	flush.Slot = line("get {t}").Slot
+	f.expect(flush, "3")
+	f.expect(line("set {t}a 1 px 5"), "OK")
+	f.expect(line("exists {t}feed"), "0")
+	f.Advance(stamp{Log: f.Now() + 6*time.Millisecond, Wall: f.Wall})
+	f.sees(transaction(line("feed {t}feed prefix {t}"), line("set {t}a 2")), "set a value 2 .")
+	if f.reap(100); f.news() != "" || f.id != "7002-1" {
+		t.Errorf("the last id is %s", f.id)
+	}
+}
+
+func TestAnExpiryComesBeforeTheNextWriteWithItsParty(t *testing.T) {
+	f := newFollower(t)
+	f.expect(line("msetex 3 {t}a ann {t}b ann {t}c ann px 10"), "1")
+	f.expect(line("msetex 2 {t}d bob {t}e bob px 20"), "1")
+	f.expect(line("set x{t} 1 px 20"), "OK")
+	f.news()
+	for range 100 { // Any sweep would be done by then.
+		f.pass(time.Second)
+	}
+	f.leader = reload(t, f.leader)
+	f.sees(line("del {t}b"), "")
+	f.expect(line("mget {t}a {t}d"), "[nil nil]")
+	f.sees(line("set {t}b cy"), "expired a old ann, expired b old ann, expired c old ann, set b value cy .")
+	if f.reap(1); f.news() != "expired d old bob, expired e old bob ." {
+		t.Error("the reaper split a party, or missed it")
+	}
+	if f.reap(9); f.news() != "" || f.Keys() != 2 || f.Owes(time.Hour) {
+		t.Errorf("%d keys are left", f.Keys())
+	}
+}
+
+func TestAFeedKeepsToItsLimitWhichIsSetAside(t *testing.T) {
+	const limit = 100_000
+	f := newFollower(t, "maxbytes", limit)
+	empty := f.Size()
+	for i := range 5000 {
+		f.expect(cmd("set", "{t}a", strings.Repeat("v", i%100)), "OK")
+		if size := f.Size(); empty < limit || size > empty+limit/20 {
+			t.Fatalf("the state has grown from %d to %d bytes", empty, size)
+		}
+	}
+	if kept := len(f.news()); kept < limit/2 || f.id != "7000-5000" {
+		t.Errorf("the stream has %d bytes of text, up to %s", kept, f.id)
+	}
+	large := strings.Repeat("v", ValueBytesMax)
+	f.expect(line("feed {t}2 prefix {t}"), "OK")
+	f.expect(line("feed {t}3 prefix {t}"), "OK")
+	for range 2 {
+		f.expect(cmd("set", "{t}a", large), "OK")
+		f.expect(line("xlen {t}feed"), "1")
+	}
+	draft := kv.NewOverlay(f.State).Draft(f.Now())
+	del := line("del {t}a")
+	if f.runner.Run(draft, &del, Clocks{}, new(Reply)); !draft.Changes() || draft.Adds() {
+		t.Error("a full node would refuse a delete")
+	}
+	f.expect(line("del {t}a {t}feed {t}2 {t}3"), "4")
+	if f.Size() != 0 {
+		t.Errorf("%d bytes are left", f.Size())
+	}
+}
+
+func TestEveryHoldOfACrowdIsReportedOnce(t *testing.T) {
+	const holds = 6000
+	f := newFollower(t, "maxbytes", 1<<24)
+	for i := range holds {
+		f.expect(cmd("set", fmt.Sprint("{t}", i), i/4, "px", 10), "OK")
+	}
+	f.news()
+	f.pass(time.Second)
+	seen := map[string]bool{}
+	for f.Owes(f.Now()) {
+		f.reap(256)
+		entries := strings.Split(f.news(), ", ")
+		for _, entry := range entries {
+			key := strings.Fields(entry)[1]
+			if seen[key] || len(entries) > 512 {
+				t.Fatalf("%s came twice, or among %d", entry, len(entries))
+			}
+			seen[key] = true
+		}
+	}
+	if len(seen) != holds || f.Keys() != 1 {
+		t.Errorf("%d expiries were reported, and %d keys are left", len(seen), f.Keys())
+	}
+}

@@ -1,0 +1,110 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A Feed has the changes to one slot's keys with a prefix appended to a stream of that slot. This package keeps the
+// declarations, notes the changes (edits.go), and keeps expired keys until they are reported (owed.go).
+// Package command writes the stream. The rules are those of spec/feed.murphi.
+type Feed struct {
+	Stream, Prefix []byte
+	BytesMax       int64 // The state's Size counts this much for the stream from the start.
+}
+
+// Covers reports whether the key has the feed's prefix.
+func (f Feed) Covers(key []byte) bool { return bytes.HasPrefix(key, f.Prefix) }
+
+// Declarations are what a slot's attribute Feeds holds. They must not be changed in place.
+type Declarations struct {
+	Feeds []Feed
+	Era   uint64 // This is the latest that any of the slot's feeds has had. It outlasts them.
+}
+
+// Find returns the index of the feed that writes to a stream, or -1.
+func (d Declarations) Find(stream []byte) int {
+	return slices.IndexFunc(d.Feeds, func(f Feed) bool { return bytes.Equal(f.Stream, stream) })
+}
+
+func (d Declarations) cover(key []byte) bool {
+	return slices.ContainsFunc(d.Feeds, func(f Feed) bool { return f.Covers(key) })
+}
+
+// Encode returns the attribute.
+func (d Declarations) Encode() []byte {
+	b := wire.AppendUints(nil, d.Era)
+	for _, f := range d.Feeds {
+		b = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(b, f.Stream), f.Prefix), uint64(f.BytesMax))
+	}
+	return b
+}
+
+// DecodeDeclarations returns declarations that point into the attribute. An empty or damaged one has none.
+func DecodeDeclarations(attribute []byte) Declarations {
+	in := wire.NewDecoder(attribute)
+	d := Declarations{Era: in.Uint()}
+	for in.More() {
+		d.Feeds = append(d.Feeds, Feed{in.Bytes(), in.Bytes(), int64(in.Uint())})
+	}
+	if in.Err() != nil {
+		return Declarations{}
+	}
+	return d
+}
+
+// Declarations returns the slot's.
+func (tx Tx) Declarations() Declarations {
+	if tx.draft != nil && tx.draft.over.declared {
+		if c := tx.draft.over.slots.get(space(tx.slot), attributeKey(Feeds)); c != nil {
+			return DecodeDeclarations(c.value.Small)
+		}
+	}
+	return tx.committed().declared
+}
+
+// Declare replaces them. Replicas differ in which expired keys they still have, so a slot's first feed begins by dropping them all.
+func (tx Tx) Declare(d Declarations) {
+	if len(tx.Declarations().Feeds) == 0 && len(d.Feeds) > 0 {
+		tx.write(Effect{Kind: Purge, N: 1})
+	}
+	tx.SetAttribute(Feeds, d.Encode())
+}
+
+// endFeeds is for a slot whose streams are about to go.
+func (tx Tx) endFeeds() {
+	if d := tx.Declarations(); len(d.Feeds) > 0 {
+		tx.Declare(Declarations{Era: d.Era})
+	}
+}
+
+// declare follows a change to a slot's attribute Feeds.
+func (s *State) declare(slot *slot) {
+	slot.declared = DecodeDeclarations(slot.attributes[Feeds])
+	slot.keys.keepExpired(len(slot.declared.Feeds) > 0)
+	s.reckonLater(slot)
+}
+
+// reckonLater notes that the room which a slot's streams have yet to fill may have changed.
+func (s *State) reckonLater(slot *slot) {
+	if !slot.unreckoned {
+		slot.unreckoned, s.unreckoned = true, append(s.unreckoned, slot)
+	}
+}
+
+// reckon brings that up to date. As the room is set aside, a node that is full can still report deletes and expiries.
+func (s *State) reckon() {
+	for _, slot := range s.unreckoned {
+		s.reserved -= slot.reserved
+		slot.reserved, slot.unreckoned = 0, false
+		for _, f := range slot.declared.Feeds {
+			v, _, _ := slot.get(f.Stream)
+			elements := v.elements()
+			slot.reserved += max(0, f.BytesMax-int64(elements.Size()))
+		}
+		s.reserved += slot.reserved
+	}
+	s.unreckoned = s.unreckoned[:0]
+}

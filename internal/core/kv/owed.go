@@ -1,0 +1,184 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"iter"
+	"slices"
+	"time"
+)
+
+// No replica sweeps a slot that has a feed. A key that expires there is gone for readers like any other, but its expiry
+// is owed: every replica, snapshot and handoff keeps the key, until a leader reaps it, which logs its removal and the
+// report together. A leader does that before any write to the key, and otherwise a few hundred keys at a time.
+
+const (
+	partyKeysMax  = 64        // So many keys that expire at one instant are reaped together.
+	partyPagesMax = 32        // A write looks for them in no more pages.
+	sortedKeysMax = 2048      // Reap puts so many of one slot's keys in order.
+	reapBytesMax  = 256 << 10 // It stops at about so many bytes of keys and values.
+)
+
+// Owes reports whether a slot with a feed has a committed key that expires by the given log time.
+func (s *State) Owes(at time.Duration) bool { return clock{at}.expired(s.keys.keeping.soonest()) }
+
+// Reap removes about so many owed keys, and notes those that have a feed as edits.
+func (d *Draft) Reap(keysMax int) {
+	state, by := d.over.state, d.now.Milliseconds()
+	if state.restoration.Closed {
+		return
+	}
+	bytesLeft := reapBytesMax
+	var due []record
+	for t := range state.keys.keeping.due(by) {
+		tx := d.Tx(t.slot)
+		if !tx.Serves() {
+			continue
+		}
+		due = tx.appendDue(due[:0])
+		for i, r := range due {
+			if keysMax <= 0 && (r.expiry != due[i-1].expiry || !sameValue(r, due[i-1]) && keysMax <= -partyKeysMax) || bytesLeft <= 0 {
+				return
+			}
+			if tx.reap(r.key) {
+				keysMax, bytesLeft = keysMax-1, bytesLeft-len(r.key)-len(r.value.Bytes())
+			}
+			if keysMax <= -sortedKeysMax/8 {
+				return
+			}
+		}
+		if keysMax <= 0 {
+			return
+		}
+	}
+}
+
+func sameValue(a, b record) bool { return bytes.Equal(a.value.Small, b.value.Small) }
+
+// appendDue appends some of the slot's committed keys that have expired, in an order that has each party's together.
+func (tx Tx) appendDue(due []record) []record {
+	t, by := &tx.committed().keys, tx.draft.now.Milliseconds()
+	for p := range t.schedule.due(by) {
+		if due = t.appendExpiring(due, p, deleted, by); len(due) >= sortedKeysMax {
+			break
+		}
+	}
+	slices.SortFunc(due, byParty)
+	return due
+}
+
+func byParty(a, b record) int {
+	if a.expiry != b.expiry {
+		return cmp.Compare(a.expiry, b.expiry)
+	}
+	return cmp.Or(bytes.Compare(a.value.Small, b.value.Small), bytes.Compare(a.key, b.key))
+}
+
+// reapWithParty reaps a key, and the others of its slot that expired at the same instant. Of a crowd it takes those with the same value.
+func (tx Tx) reapWithParty(key []byte, expiry int64) {
+	t, pages := &tx.committed().keys, 0
+	var party []record
+	for p := range t.schedule.due(expiry) {
+		party = t.appendExpiring(party, p, expiry, expiry)
+		if pages++; pages == partyPagesMax {
+			break
+		}
+	}
+	own, crowd := record{value: tx.draft.over.find(tx.slot, key).value}, len(party) > partyKeysMax
+	party = slices.DeleteFunc(party, func(r record) bool { return r.value.Large != nil || crowd && !sameValue(r, own) })
+	party = party[:min(len(party), partyKeysMax)]
+	slices.SortFunc(party, byParty)
+	for _, r := range party {
+		tx.reap(r.key)
+	}
+	tx.reap(key)
+}
+
+// reap removes a key if its expiry is owed, and reports whether it was.
+func (tx Tx) reap(key []byte) bool {
+	d := tx.draft
+	h, stored := d.over.lookUp(tx.slot, key)
+	purged, _ := d.over.number(tx.slot, purgeKey)
+	if !stored || !d.expired(h.expiry) || h.expiry < int64(purged) {
+		return false
+	}
+	tx.writeUnnoted(Effect{Kind: Remove, Key: key})
+	if tx.Declarations().cover(key) {
+		d.note(Edit{Slot: tx.slot, Key: key, Old: contentOf(h.value, true), Expired: true})
+	}
+	return true
+}
+
+// purgeKey is in the overlay's layer of slots. Keys that expire before the millisecond that it holds are about to be dropped.
+var purgeKey = []byte{byte(Purge)}
+
+func (o *Overlay) purge(e Effect, at clock) {
+	o.setNumber(e.Slot, purgeKey, uint64(at.expiryAfter(e.N)), at)
+}
+
+func (s *State) purge(e *Effect) {
+	t, by := &s.openSlot(e.Slot).keys, s.expiryAfter(e.N)-1
+	for t.soonest <= by {
+		t.sweep(by)
+	}
+}
+
+// due yields the items in which something may expire by the given time. The soonest comes first.
+func (s schedule[T]) due(by int64) iter.Seq[T] {
+	return func(yield func(T) bool) { s.visit(0, by, yield) }
+}
+
+func (s schedule[T]) visit(i int, by int64, yield func(T) bool) bool {
+	return i >= len(s) || s[i].scheduled().soonest > by || yield(s[i]) && s.visit(2*i+1, by, yield) && s.visit(2*i+2, by, yield)
+}
+
+// appendExpiring appends those of a page's records that expire between two times, both included.
+func (t *table) appendExpiring(all []record, p *page, from, to int64) []record {
+	for _, c := range p.cells {
+		if from <= c.expiry && c.expiry <= to {
+			all = append(all, record{c.rank, p.key(c.extent), decodeValue(p.bytes(c.extent), &t.shelf), c.expiry})
+		}
+	}
+	return all
+}
+
+// queue returns the one of its pool's schedules that the table is in.
+func (t *table) queue() *schedule[*table] {
+	if t.keeps {
+		return &t.pool.keeping
+	}
+	return &t.pool.schedule
+}
+
+// keepExpired says whether the table is spared from sweeps.
+func (t *table) keepExpired(keeps bool) {
+	if t.keeps == keeps {
+		return
+	}
+	heap.Remove(t.queue(), t.place)
+	t.keeps = keeps
+	heap.Push(t.queue(), t)
+	if keeps {
+		for _, p := range t.pages {
+			t.settle(p, deleted)
+		}
+	}
+}
+
+// settle follows the removal of a record with the given expiry from a table that keeps. Elsewhere a page's soonest
+// may be too early, until a sweep puts it right. Here none will.
+func (t *table) settle(p *page, removed int64) {
+	if removed > p.soonest || removed == Never {
+		return
+	}
+	soonest := int64(Never)
+	for _, c := range p.cells {
+		if soonest = min(soonest, c.expiry); soonest == p.soonest {
+			return
+		}
+	}
+	p.soonest = soonest
+	heap.Fix(&t.schedule, p.place)
+	t.reschedule()
+}

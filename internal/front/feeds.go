@@ -1,0 +1,30 @@
+package front
+
+import (
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// listFeeds is `CLUSTER FEEDS slot`, which takes one step through the cluster's feeds. It replies with the
+// next slot, or 0, and with the stream, the prefix and the last id of each feed before that. A plain address does not run it.
+func listFeeds(t task, args [][]byte) ([]byte, error) {
+	space, slot, err := t.keysFrom(args[2])
+	if err != nil {
+		return nil, err
+	}
+	reply, _, err := space.(localKeys).askRun(command.ListFeeds, slot, placement.Slots-1)
+	if err != nil {
+		return nil, err
+	}
+	items := reply.Cursor()
+	feeds := int(items.Next().Int) / 3
+	out := resp.AppendArray(resp.AppendInt(resp.AppendArray(nil, 2), items.Next().Int%placement.Slots), feeds)
+	for range feeds {
+		out = resp.AppendArray(out, 3)
+		for range 3 {
+			out = resp.AppendBulk(out, items.Next().Bytes)
+		}
+	}
+	return out, nil
+}
