@@ -89,7 +89,7 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 	case "info":
 		return c.version.AppendText(b, clusterInfo(view, c.loop.server.config.Conditions()))
 	}
-	return appendUnknownSubcommand(b, args, "COUNTKEYS, COUNTKEYSINSLOT, FLUSHKEYS, GETKEYSINSLOT, INFO, KEYSLOT, MYID, NODES, SCAN, SHARDS and SLOTS")
+	return appendUnknownSubcommand(b, args, "COUNTKEYS, COUNTKEYSINSLOT, FEEDS, FLUSHKEYS, GETKEYSINSLOT, INFO, KEYSLOT, MYID, NODES, SCAN, SHARDS and SLOTS")
 }
 
 func appendSlots(b []byte, view *placement.View) []byte {

@@ -68,6 +68,7 @@ func init() {
 		"scan":            {Row: named("cluster|scan", -3), role: reader, slow: scanSlots, weight: surveyWeight},
 		"countkeys":       {Row: named("cluster|countkeys", 3), role: reader, slow: tally(keyspace.count).bySlot, weight: surveyWeight},
 		"flushkeys":       {Row: named("cluster|flushkeys", 3), role: admin, slow: tally(keyspace.flush).bySlot, weight: surveyWeight},
+		"feeds":           {Row: named("cluster|feeds", 3), role: reader, slow: listFeeds, weight: surveyWeight},
 		"countkeysinslot": {Row: named("cluster|countkeysinslot", 3), role: reader, slow: countKeysInSlot, weight: surveyWeight},
 		"getkeysinslot":   {Row: named("cluster|getkeysinslot", 4), role: reader, slow: getKeysInSlot, weight: listBytesMax},
 	}

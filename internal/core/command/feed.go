@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -38,19 +39,20 @@ const (
 	errFeedsStream Failure = "ERR this key is a feed's stream, which only the store writes; read it, or end the feed with DEL"
 )
 
-// declareFeed is FEED. For a feed that exists it only sets the limit, so an application may send it whenever it starts.
+// declareFeed is FEED. For a feed that exists it only sets the limit, if one is given, so an application may send it whenever it starts.
 func declareFeed(c *Call, args [][]byte) error {
 	f := c.parseFeed(args)
 	declared := c.Declarations()
 	feeds, at := slices.Clone(declared.Feeds), declared.Find(f.Stream)
-	growth := f.BytesMax
+	growth := cmp.Or(f.BytesMax, feedBytesDefault)
 	if at >= 0 {
 		c.require(bytes.Equal(feeds[at].Prefix, f.Prefix), "ERR this stream is the feed of another prefix; DEL it first, or choose another")
-		growth -= feeds[at].BytesMax
-		feeds[at] = f
+		f.BytesMax = cmp.Or(f.BytesMax, feeds[at].BytesMax)
+		growth, feeds[at] = f.BytesMax-feeds[at].BytesMax, f
 	} else {
 		c.require(!c.has(f.Stream), "BUSYKEY a feed needs a stream of its own, and this key exists")
 		c.require(len(feeds) < slotFeedsMax, "ERR a slot may have at most 128 feeds")
+		f.BytesMax = growth
 		feeds = append(feeds, f)
 		c.require(!overlapTooMuch(feeds), "ERR a key may be in at most 3 feeds; let readers share one")
 	}
@@ -71,7 +73,7 @@ func declareFeed(c *Call, args [][]byte) error {
 }
 
 func (c *Call) parseFeed(args [][]byte) kv.Feed {
-	f, named := kv.Feed{Stream: args[1], BytesMax: feedBytesDefault}, false
+	f, named := kv.Feed{Stream: args[1]}, false
 	for o := options(args[2:]); len(o) > 0 && !c.failed(); {
 		switch {
 		case !named && o.take("prefix", 1):

@@ -32,11 +32,6 @@ func (f *follower) expect(b Batch, reply string) {
 	}
 }
 
-func line(text string) Batch {
-	words := strings.Fields(text)
-	return New(words[0], words[1:]...)
-}
-
 var shownEntry = regexp.MustCompile(`\['(\d+-\d+)' \[(.*?)\]\]`)
 
 // news returns the entries since the last call, without the names of their fields op and key.
@@ -56,7 +51,9 @@ func (f *follower) sees(b Batch, entries string) {
 	}
 }
 
-func (l *leader) pass(d time.Duration) { l.Advance(stamp{Log: l.Now() + d, Wall: l.Wall + d.Milliseconds()}) }
+func (l *leader) pass(d time.Duration) {
+	l.Advance(stamp{Log: l.Now() + d, Wall: l.Wall + d.Milliseconds()})
+}
 
 func (l *leader) reap(keysMax int) {
 	overlay := kv.NewOverlay(l.State)
@@ -122,6 +119,7 @@ func TestFeedChecksItsArguments(t *testing.T) {
 	f := newFollower(t)
 	for _, step := range [][2]string{
 		{"feed {t}feed PREFIX {t} MAXBYTES 5000", "OK"},
+		{"feed {t}feed prefix {t}", "OK"},
 		{"feed {t}feed prefix {t}a", "ERR this stream is the feed of another"},
 		{"set {t}a 1", "OK"},
 		{"feed {t}a prefix {t}", "BUSYKEY"},
