@@ -108,19 +108,17 @@ func (c *Call) openFeed(f kv.Feed) feedWriter {
 	return w
 }
 
-// entryOverheadBytes is what an entry takes beside its value.
-const entryOverheadBytes = 3 + idBytes
+// entryCharge is about what an entry takes with its name, and with its share of the tree's index.
+func entryCharge(valueBytes int) int64 { return int64(valueBytes+3+idBytes) * 9 / 8 }
 
 func bytesThrough(entry []byte) int64 { return int64At(entry[len(entry)-8:], 0) }
 
-func bytesBefore(entry []byte) int64 {
-	return bytesThrough(entry) - int64(len(entry)) - entryOverheadBytes
-}
+func bytesBefore(entry []byte) int64 { return bytesThrough(entry) - entryCharge(len(entry)) }
 
 func (w *feedWriter) add(fields ...[]byte) {
 	c := w.c
 	c.encodeFields(fields)
-	w.bytes += int64(len(c.buffer)) + 8 + entryOverheadBytes
+	w.bytes += entryCharge(len(c.buffer) + 8)
 	c.buffer = binary.BigEndian.AppendUint64(c.buffer, uint64(w.bytes))
 	c.steps += changeSteps + len(c.buffer)/bytesPerStep
 	c.Elements(w.key).Put(w.nameOf(allEntries, w.next), c.buffer)

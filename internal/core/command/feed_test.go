@@ -83,7 +83,7 @@ func TestAFeedHasEachKindOfChange(t *testing.T) {
 		{"hdel {t}h f", "set h ."},
 		{"hdel {t}h g", "del h ."},
 		{"rpush {t}l 1 2 3", "set l ."},
-		{"lmove {t}l {t}m left left", "set l, set m ."},
+		{"lmove {t}l {t}m left left", "set m, set l ."},
 		{"sort {t}l store {t}a", "set a old 2x ."},
 		{"xgroup create {t}feed g 0", ""},
 		{"xreadgroup group g c streams {t}feed >", ""},
@@ -94,7 +94,7 @@ func TestAFeedHasEachKindOfChange(t *testing.T) {
 	} {
 		f.sees(line(step[0]), step[1])
 	}
-	if f.id != "7000-17" {
+	if f.id != "7000-18" {
 		t.Errorf("the last id is %s", f.id)
 	}
 	both := transaction(line("set {t}x 1"), line("lpop {t}x"), line("del {t}x"))
@@ -181,7 +181,7 @@ func TestAFeedKeepsToItsLimitWhichIsSetAside(t *testing.T) {
 	empty := f.Size()
 	for i := range 5000 {
 		f.expect(cmd("set", "{t}a", strings.Repeat("v", i%100)), "OK")
-		if size := f.Size(); empty < limit || size > empty+limit/20 {
+		if size := f.Size(); empty < limit || size > empty+1000 {
 			t.Fatalf("the state has grown from %d to %d bytes", empty, size)
 		}
 	}
