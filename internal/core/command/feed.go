@@ -87,7 +87,7 @@ func (c *Call) parseFeed(args [][]byte) kv.Feed {
 	}
 	c.require(named, ErrSyntax)
 	c.require(max(len(f.Stream), len(f.Prefix)) <= feedNameBytesMax, "ERR a feed's stream and its prefix may have at most 256 bytes each")
-	c.require(c.Slot() >= placement.Slots || fixesSlot(f.Prefix, c.Slot()),
+	c.require(c.Batch.Database() != 0 || fixesSlot(f.Prefix, c.Slot()),
 		"ERR the prefix must contain the same {tag} as the stream, as in FEED {t1}:changes PREFIX {t1}:seat:")
 	return f
 }

@@ -34,6 +34,10 @@ func (g *Group) noteChanges(req *Request, draft *kv.Draft) {
 
 func (g *Group) stirChanged(draft *kv.Draft) {
 	for change := range draft.Changed() {
+		if change.All {
+			g.reign.blocked.stirAll()
+			return
+		}
 		g.reign.blocked.stir(change.Key)
 	}
 }
