@@ -90,7 +90,7 @@ var plantedBugs = []plantedBug{
 		"core/command/run.go", "case b.HasToken():", "case b.HasToken() && !BUG:",
 		"RetryReachesALeaderThatHasOnlyASnapshot", wrongEffect},
 	{"retry records missing from a snapshot",
-		"core/kv/snapshot.go", "w.records(f.retries.all())", "if !BUG { w.records(f.retries.all()) }",
+		"core/kv/snapshot.go", "w.records(f.retries.all(), false)", "if !BUG { w.records(f.retries.all(), false) }",
 		"RetryReachesALeaderThatHasOnlyASnapshot", "states diverge|" + ranTwice},
 	{"forgotten tokens that run again when the clocks go back",
 		"core/command/once.go", "|| d.Spent(made)", "|| !BUG && d.Spent(made)",
