@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 // runBatch submits a resp.Batch. It has no place in the connection's pipeline: the forwarder keeps each of its own
 // clients in order, and one client's setback must not turn away the requests of another.
 func (c *conn) runBatch(p *command.Parsed) error {
-	n, ok := resp.ParseInt(p.Args[2])
+	digits, label, _ := bytes.Cut(p.Args[2], []byte(" "))
+	n, ok := resp.ParseInt(digits)
 	if !ok || n < 0 || n > int64(resp.BatchModeMax) {
 		return command.ErrSyntax
 	}
@@ -26,6 +28,9 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	mode, k := resp.BatchMode(n), c.newCall()
 	k.version, k.Transaction, k.Reply.RESP3 = resp.Exact, mode&resp.AsTransaction != 0, mode&resp.ForRESP3 != 0
 	k.Slot, k.Token, k.First = placement.Slot(p.Keys[0]), p.Token, p.First
+	if mode&resp.InDatabase != 0 {
+		k.Slot = placement.DatabaseAt(k.Slot).Slot(p.Keys[0])
+	}
 	k.Joined, k.Blocking = mode&resp.Joined != 0, blocking
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, func(b *command.Batch, row *command.Row, args [][]byte) error {
 		// A read ignores its token. That would be wrong for a resend, whose sender may have had another role at first.
@@ -40,6 +45,10 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	if err != nil {
 		k.release()
 		return err
+	}
+	k.relayFor(label)
+	if more := k.Len() - 1; more > 0 {
+		c.server.commands.Add(uint64(more))
 	}
 	c.submit(k, max(k.Len(), 1))
 	return nil

@@ -63,6 +63,7 @@ type conn struct {
 	line   *line             // in which it waits with that, or nil
 	inLine *list.Element
 
+	profile
 	session uint64
 	ticket  string   // for FIRST; no other connection ever has the same
 	first   kv.Token // of the last FIRST
@@ -72,6 +73,7 @@ type conn struct {
 	role    security.Role
 	txn     *transaction // It is nil until WATCH or MULTI.
 
+	database        placement.Database
 	credentials     *Credentials // Only a plain address keeps them.
 	unordered       bool         // It has sent CLIENT UNORDERED.
 	askedAboutLogin bool         // The cluster was asked about the login in the next command.
@@ -85,7 +87,7 @@ func (c *conn) start() {
 	l := c.loop
 	l.readClock()
 	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
-	c.inAt, c.readableAt = l.now, l.now
+	c.inAt, c.readableAt, c.openedAt = l.now, l.now, l.now
 	l.open(c)
 	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
 	c.checkLogin()
@@ -257,6 +259,7 @@ func (c *conn) reply() error {
 		out = k.appendReply(out)
 		if !k.unshown.More() {
 			l.observe(k)
+			l.inspect(k)
 			c.pop().release()
 		}
 	}

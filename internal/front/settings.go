@@ -37,13 +37,15 @@ func (s *Server) settings() []setting {
 		{"appendfsync", "always"},
 		{"appendonly", "yes"},
 		{"cluster-require-full-coverage", "no"},
-		{"databases", "1"},
+		{"databases", strconv.Itoa(s.databases())},
 		{"maxclients", strconv.Itoa(s.config.ConnectionsMax)},
 		{"maxmemory", strconv.FormatInt(s.config.MemoryBytesMax, 10)},
 		{"maxmemory-policy", "noeviction"},
 		{"notify-keyspace-events", ""},
 		{"proto-max-bulk-len", strconv.Itoa(command.ValueBytesMax)},
 		{"save", ""},
+		{"slowlog-log-slower-than", strconv.FormatInt(slowTime.Microseconds(), 10)},
+		{"slowlog-max-len", strconv.Itoa(slowEntriesMax)},
 		{"timeout", "0"},
 	}
 }

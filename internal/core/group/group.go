@@ -48,7 +48,8 @@ type Group struct {
 	reign      *reign // nil unless the replica leads
 	triedEarly bool   // to begin one, in this leadership
 
-	tickedAt consensus.Position // where the log ended at the last tick
+	tickedAt  consensus.Position // where the log ended at the last tick
+	busyTicks int                // in a row, in each of which it grew
 
 	waiting queue // for a leader that can serve them
 	decided queue // in order; they outlast the reign that decided them
@@ -71,6 +72,8 @@ type reign struct {
 	runner  command.Runner
 	clocks  wallClocks
 	alone   bool // the last request to be served wrote to the group as a whole
+
+	reaped reaping
 
 	unconfirmed queue // reads
 
@@ -155,6 +158,7 @@ func (g *Group) Tick() {
 	g.wakeDue()
 	if g.replica.Serving() {
 		g.proposeTime()
+		g.reap()
 	}
 	g.propose()
 	g.replica.Tick()
@@ -168,10 +172,14 @@ func (g *Group) Tick() {
 // shedTicks is how long a busy group keeps its buffers.
 const shedTicks = 50
 
-// shed lets go of buffers. A node may have thousands of groups, so one that is idle keeps none for longer than a tick.
+// shed lets go of buffers. A node may have thousands of groups, so one that is not busy keeps none for longer than a tick.
 func (g *Group) shed() {
-	busy := g.replica.LogEnd() != g.tickedAt
-	if g.tickedAt = g.replica.LogEnd(); busy && g.host.Ticks()%shedTicks != 0 {
+	if end := g.replica.LogEnd(); end != g.tickedAt {
+		g.tickedAt, g.busyTicks = end, g.busyTicks+1
+	} else {
+		g.busyTicks = 0
+	}
+	if g.busyTicks%shedTicks > 1 {
 		return
 	}
 	if g.replica.Shed(); g.reign != nil {
@@ -198,6 +206,7 @@ func (g *Group) Flush() {
 		g.replica.Flush()
 		g.dispatchWaiting()
 	}
+	g.reap()
 	g.propose()
 	g.replica.Flush()
 	if g.reign != nil {

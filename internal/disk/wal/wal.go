@@ -27,7 +27,7 @@ const (
 	segmentName        = "%016x.log"
 	stepsPerSegment    = 64 // in which a new one grows
 	growingBlocks      = 4  // about what the file system writes when a file grows
-	segmentsPerSpare   = 16
+	segmentsPerSpare   = 4
 	idleBufferBytesMax = 4 << 20
 )
 
