@@ -41,6 +41,7 @@ func (r *Replica) extendRun(m *Message) bool {
 
 // endRun brings the library up to date with everything.
 func (r *Replica) endRun() {
+	r.endSteady()
 	if r.run.entries > 0 {
 		seen := r.seenIndex()
 		merged := Message{
@@ -53,4 +54,4 @@ func (r *Replica) endRun() {
 }
 
 // seenIndex is where the log ends, as far as the library knows.
-func (r *Replica) seenIndex() uint64 { return r.log.last().Index - r.run.entries }
+func (r *Replica) seenIndex() uint64 { return r.log.last().Index - r.run.entries - r.steady.entries }

@@ -241,7 +241,7 @@ func (l *Log) surplus() (i int, ok bool) {
 			return i, true
 		}
 	}
-	return 0, l.spare(2 + len(l.segments)/segmentsPerSpare)
+	return 0, l.spare(max(2, len(l.segments)/segmentsPerSpare))
 }
 
 // spare reports whether the i'th oldest segment is no longer needed. A durable frame must say so first.
