@@ -56,6 +56,8 @@ type Options struct {
 	// Each is opened when first needed. The default is 1. While a node holds
 	// a request up, its other groups get a connection each, up to 64.
 	ConnsPerNode int
+	// ConnsApart is for Tappet's own forwarder. The calls of so many of those connections, the last, never share one with any other's.
+	ConnsApart int
 
 	// Timeout bounds a call that has no deadline of its own, not counting the timeout of a command that blocks. The default is 10 s.
 	Timeout time.Duration

@@ -44,13 +44,22 @@ func (l *link) held(now time.Time) bool {
 
 func (s *lanes) useFrom(now time.Time) { s.until.Store(new(now.Add(lanesLast))) }
 
-// laneFor returns the lane that a call should take, if any.
-func (n *node) laneFor(call *Call, now time.Time) *link {
-	if until := n.lanes.until.Load(); until == nil || now.After(*until) || call.request.isLarge() {
+// lanesOf returns the lanes for a node's ith link. One that is kept apart has its own, or a flood on it would follow the other links' calls into theirs.
+func (n *node) lanesOf(i int) *lanes {
+	if o := &n.client.options; o.ConnsPerNode-o.ConnsApart <= i && i < o.ConnsPerNode {
+		return &lanes{byGroup: map[uint16]*link{}}
+	}
+	return &n.lanes
+}
+
+// laneFor returns the lane that a call should take in place of the link, if any.
+func (l *link) laneFor(call *Call, now time.Time) *link {
+	n := l.node
+	if until := l.lanes.until.Load(); until == nil || now.After(*until) || call.request.isLarge() {
 		return nil
 	}
 	n.mu.Lock()
-	lane := n.lanes.byGroup[n.client.routes.group(call.slot)]
+	lane := l.lanes.byGroup[n.client.routes.group(call.slot)]
 	n.mu.Unlock()
 	if lane == nil || !lane.connected.Load() {
 		return nil
@@ -59,15 +68,15 @@ func (n *node) laneFor(call *Call, now time.Time) *link {
 }
 
 // openLane connects the slot's lane, unless another is being connected. It begins with what the held link knows of the node's pace.
-func (n *node) openLane(slot uint16, known pace, now time.Time) {
-	s, group := &n.lanes, n.client.routes.group(slot)
+func (l *link) openLane(slot uint16, known pace, now time.Time) {
+	n, s, group := l.node, l.lanes, l.node.client.routes.group(slot)
 	if s.opening.Swap(true) {
 		return
 	}
 	n.mu.Lock()
 	if s.byGroup[group] == nil {
 		if len(s.links) < lanesMax {
-			s.links = append(s.links, n.newLink(true))
+			s.links = append(s.links, n.newLink(s, true))
 		}
 		s.byGroup[group] = s.links[len(s.byGroup)%lanesMax]
 	}

@@ -122,13 +122,13 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	}
 	held := l.held(now)
 	if held {
-		l.node.lanes.useFrom(now)
+		l.lanes.useFrom(now)
 	}
 	var laneless []uint16 // the slot of the first call that lacks one, if any does
 	withdraw := func(call *Call) bool {
 		elsewhere := trouble != nil && call.raw == nil && c.routes.target(call.slot) != l.node
 		if !elsewhere && held && l.waitsForOthers(call) {
-			if elsewhere = l.node.laneFor(call, now) != nil; !elsewhere && laneless == nil {
+			if elsewhere = l.laneFor(call, now) != nil; !elsewhere && laneless == nil {
 				laneless = []uint16{call.slot}
 			}
 		}
@@ -156,7 +156,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	l.mu.Unlock()
 
 	for _, slot := range laneless {
-		l.node.openLane(slot, known, now)
+		l.openLane(slot, known, now)
 	}
 	if trouble != nil {
 		c.routes.doubt(l.node)

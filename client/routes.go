@@ -54,10 +54,8 @@ func (n *node) routesLink() *link { return n.link(len(n.links) - 1) }
 func (n *node) probeLink() *link  { return n.link(len(n.links) - 2) }
 
 func (n *node) linkFor(call *Call, now time.Time) *link {
-	if lane := n.laneFor(call, now); lane != nil {
-		return lane
-	}
-	return n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-ownLinks)))
+	usual := n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-ownLinks)))
+	return cmp.Or(usual.laneFor(call, now), usual)
 }
 
 func (n *node) link(i int) *link {
@@ -67,13 +65,13 @@ func (n *node) link(i int) *link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.links[i].Load() == nil {
-		n.links[i].Store(n.newLink(false))
+		n.links[i].Store(n.newLink(n.lanesOf(i), false))
 	}
 	return n.links[i].Load()
 }
 
-func (n *node) newLink(isLane bool) *link {
-	c, l := n.client, &link{node: n, isLane: isLane, wake: make(chan struct{}, 1)}
+func (n *node) newLink(s *lanes, isLane bool) *link {
+	c, l := n.client, &link{node: n, lanes: s, isLane: isLane, wake: make(chan struct{}, 1)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.links = append(c.links, l)

@@ -54,6 +54,7 @@ The simulator then found that time in a lane came on top of the group's 1.8 s, w
 
 **Time was first measured by the wall clock,** forgiving long gaps. On a starved machine, one-line scripts then ran out of time. Counting only processor time mended that, but then one flood in 14 moved a leader again, with a wait of 557 ms.
 The likely cause is that turns were much longer than their scripts reported. Now a stretch counts for up to twice the processor time used in it, and `leading` is told the real length of such turns. Of 28 floods since, at a load average of about 40, none moved a leader.
+That did not last either: [B225](bugs/225-slow-scripts-on-a-starved-node.md) has the present rule.
 
 ## The targets
 

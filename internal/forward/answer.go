@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -21,6 +22,7 @@ const (
 // settle answers the requests of a batch that has ended.
 func (st *stream) settle() {
 	result, values := &st.call.Result, &st.batch.Reply
+	st.leaveConnection()
 	why, final := "", false
 	if result.Outcome != client.Done {
 		why, final = explain(result)
@@ -28,7 +30,7 @@ func (st *stream) settle() {
 	switch {
 	case st.sent > 1 && (final || why == "" && values.First().Kind == reply.Error):
 		// The batch as a whole passed a limit, and changed nothing. Its commands did not ask to share a fate.
-		st.split = split{left: st.sent, most: st.sent / 2}
+		st.split = split{left: st.sent, most: max(1, st.sent/4)}
 	case why == "":
 		st.deliver(values.Cursor())
 	case final:
@@ -59,7 +61,22 @@ func (st *stream) deliver(items reply.Cursor) {
 		}
 		req.Answer(group.Done, 0)
 	}
+	wasSplit := st.split.left > 0
 	st.drop(st.sent)
+	if wasSplit {
+		st.renewDeadlines()
+	}
+}
+
+// renewDeadlines is for requests that have turned out to be more work than one batch may do. Had their size shown, they would still
+// be unread, and their time would not have begun. Their client has just had a reply, and if it has given up all the same, they get no more.
+func (st *stream) renewDeadlines() {
+	if len(st.queue) > 0 && senderOf(st.queue[0].Request).Waits() {
+		deadline := time.Now().Add(patience)
+		for i := range st.queue {
+			st.queue[i].deadline = deadline
+		}
+	}
 }
 
 // refuse fails so many requests from the head of the queue, because the batch failed.

@@ -22,8 +22,8 @@ import (
 const (
 	// A leader shares its time among connections. So up to this many clients of one user each get their own to it.
 	clientsApart = 32
-	// A slow script holds up all that follows it on its connection. So scripts are spread by their names over this many others.
-	scriptsApart = 8
+	// Scripts have this many others. See scriptRoutes.
+	scriptsApart = 24
 	// A step of a SCAN holds up its connection, so such steps have one more to themselves.
 	surveyor = clientsApart + scriptsApart + 1
 	// recheckEvery is how soon a change to the cluster's users is noticed.
@@ -112,7 +112,7 @@ func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
 	options := l.options()
 	id, _ := clusterid.Split(options.Password)
 	options.Username, options.Password = who.Username, clusterid.Password(id, who.Secret)
-	options.ConnsPerNode, options.ClusterTime = surveyor, true
+	options.ConnsPerNode, options.ConnsApart, options.ClusterTime = surveyor, scriptsApart, true
 	c, err := client.Dial(l.ctx, options)
 	if err != nil {
 		return nil, err

@@ -36,6 +36,7 @@ type Server struct {
 	streams   map[streamID]*stream // Each has a batch on its way.
 	unordered streamID             // This is the last id given to a request that minds no order.
 	spare     []*stream
+	scripts   scriptRoutes
 
 	room     *semaphore.Weighted // It counts returnedBytesMax.
 	mu       sync.Mutex

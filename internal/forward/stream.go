@@ -92,10 +92,19 @@ func (st *stream) sendNext() {
 func (st *stream) connectionFor(caller int) int {
 	for _, req := range st.queue[:st.sent] {
 		if scripts := req.Scripts(); len(scripts) > 0 {
-			return 1 + clientsApart + int(scripts[0].SHA()[0])%scriptsApart
+			return firstForScripts + st.server.scripts.take(scriptUse{scripts[0].SHA(), req.Session})
 		}
 	}
 	return 1 + caller%clientsApart
+}
+
+const firstForScripts = 1 + clientsApart
+
+// leaveConnection is for when the batch has ended.
+func (st *stream) leaveConnection() {
+	if st.call.Caller >= firstForScripts {
+		st.server.scripts.giveBack(st.call.Caller - firstForScripts)
+	}
 }
 
 // finished runs on a goroutine of the client. To wait for room there is what keeps it from reading further replies.

@@ -1,7 +1,7 @@
 # B140 to B149: what a close reading of the request path found
 
 A model that had written none of it read batches, streams, transactions, scripts, the overlay, the forwarder and the scans, and then tried each suspicion.
-B141 and B142 were shown against `front`'s test server, and the others on real processes. All but B149 are mended.
+B141 and B142 were shown against `front`'s test server, and the others on real processes. All are mended.
 
 | Bug | What a client saw | Cause and mend | Test |
 |---|---|---|---|
@@ -21,11 +21,16 @@ A script that had waited in vain for the compiler was also told that its node ha
 A reader's `Eval` is made read-only only on its first attempt. A read ignores its token, so a resend after a change of role could deny what the first attempt did.
 A reader's `Eval` whose first attempt is lost therefore ends as unknown.
 
-## B149 is half mended
+## B149 took three changes
 
-Clients at one address share a connection to each leader, and its replies come in order. Scripts now take eight connections of their own, chosen by SHA,
-so plain commands no longer wait in line with them. To choose by the client's connection would part the users of one script too, but a busy script's calls
-would then no longer share packets. Neither choice was timed. A whole mend needs replies that can come out of order.
+Clients at one address share a connection to each leader, and its replies come in order. First, scripts took eight connections of their own, chosen by SHA.
+Plain commands then no longer waited in line with them, but a quick call of the flood's own script did, and so did one other script in eight.
+
+To choose by the client's connection would let a hundred workers with one bad script fill every connection. So a batch now takes an idle one of 24, but no script and no client takes another
+while it has as many as are idle. That still failed in two starved runs of three, at the leader: it expected the quick call to be as slow as the script's last run, and served it after every lane of the flood.
+Lanes now go in order of all that they have waiting, so one call goes before a flood.
+
+A dozen connections that flood with one script still delay that script's other callers. To end that takes replies that can come out of order.
 
 ## What held
 

@@ -1,7 +1,7 @@
 # B226 and B227: two faults that a full run of the tests showed
 
-Both are **open** and marked. Neither gives a wrong answer. Each test failed once, in a run with nine packages side by side and a load average of 60 to 90
-on 32 cores, and had passed in the full run before. Neither cause was traced.
+B227 is mended, and B226 is **open** and marked. Neither gives a wrong answer. Each test failed once, in a run with nine packages side by side and a load average of 60 to 90
+on 32 cores, and had passed in the full run before.
 
 **B226.** In `TestARepairWaitsForRoomAndSaysSo`, an empty node joined to take over from a dead one. Some replicas were rebuilt, and the repair then waited for room
 until the test gave up. The five groups need 17.5 MB of the 18 MB that repairs may fill. So either the estimate of room counts a little too much,
@@ -9,6 +9,9 @@ or the newcomer was given a group that the repair did not need.
 
 **B227.** In `TestPipelinedScriptsDoNotShareTheLimitsOfOneRequest`, five of ten pipelined scripts that write 1 MB each ran out of the forwarder's time.
 Their deadlines all count from when they were read, and each batch waits for the one before it.
+Beside twelve busy loops on three cores it failed in 3 runs of 14. The ten were refused as one batch, and went again as two of 5 MB, which took up to 0.8 s each and held the loop for up to 260 ms.
+Ten `SET`s of that size would have been read one by one, each with its own time, but a script's size shows only when it runs. Now scripts that were joined may write 2 MiB together, a refused batch is split in four,
+and each part that is answered renews the time of those behind it, if their client is still connected. That is a new exception to the promise of 1.8 s. It then passed 8 such runs of 8.
 
 In the same run, `TestStrangersTakeNoMemoryLeadershipOrMetrics` saw three elections during its first flood, which looks like B31. That test is unchanged and unmarked.
 The full run now starts only four packages at a time, so that their floods starve each other less.

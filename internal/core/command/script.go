@@ -14,6 +14,9 @@ const ScriptTimeMax = 100 * time.Millisecond
 // These bound the different scripts of one batch, which are searched one by one, and may all have to be compiled.
 const scriptsMax, sourceBytesMax = 256, 1 << 20
 
+// Short scripts can write a lot. A forwarder that has joined such ones sends them again in smaller batches, each of which replicates in good time.
+const joinedWrittenBytesMax = 2 << 20
+
 // A Script is a program that runs commands. Its interpreter needs a clock, so it lies outside the core.
 type Script interface {
 	// SHA returns the script's name, which is the SHA-1 of its Source in lower-case hexadecimal.
@@ -105,6 +108,9 @@ func eval(c *Call, args [][]byte) error {
 	c.work = before // The time covers its commands' steps. So a limit that it has passed does not fail its neighbours.
 	c.scriptTime += took
 	if err != nil && c.Batch.Joined && passed { // Its neighbours may have used up what it lacked.
+		c.passed = errTooMuchWork
+	}
+	if c.Batch.Joined && c.Written() > joinedWrittenBytesMax {
 		c.passed = errTooMuchWork
 	}
 	if err != nil {

@@ -111,6 +111,7 @@ type Engine struct {
 	nextTick time.Duration
 	ticks    int
 	worked   time.Duration // see Worked
+	heldUp   time.Duration // by the last turn's requests; see pace.Pacer.Begin
 
 	replicas []*hosted // in order of group
 	byGroup  []*hosted // indexed by group; nil where there is none
@@ -197,7 +198,7 @@ func (e *Engine) touch(group placement.GroupID) *hosted {
 // Begin starts a turn. The clocks must have been read after its inputs arrived.
 func (e *Engine) Begin(now Time) {
 	e.now = now
-	e.pacer.Begin(now.Monotonic)
+	e.heldUp = e.pacer.Begin(now.Monotonic)
 }
 
 // NextTick is the monotonic time by which another turn is due, even with no input.
@@ -295,9 +296,17 @@ func (e *Engine) Drain() { e.leaving = true }
 
 // Flush ends a turn.
 func (e *Engine) Flush() {
+	if e.heldUp > 0 { // Heartbeats are overdue, and must not wait for another slow request.
+		e.flush()
+		e.heldUp = 0
+	}
 	e.pacer.Flush()
+	e.flush()
+}
+
+func (e *Engine) flush() {
 	if e.now.Monotonic >= e.nextTick {
-		e.tick()
+		e.tickOnTime()
 		defer e.shed()
 	} else if e.untendedTicks > 0 {
 		e.tendStates()
@@ -335,11 +344,19 @@ func (e *Engine) shed() {
 	}
 }
 
+// tickOnTime makes up missed ticks only if requests took their time, and only enough for a heartbeat.
+// Otherwise a few long turns in a row, of one tick each, would pass without any.
+func (e *Engine) tickOnTime() {
+	next := max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
+	for range max(1, min(e.heldUp, consensus.HeartbeatInterval)/consensus.TickInterval) {
+		e.tick()
+		e.nextTick = next
+	}
+}
+
 func (e *Engine) tick() {
 	e.tickLinks()
 	e.tickPolicy()
-	// Missed ticks are not made up.
-	e.nextTick = max(e.nextTick+consensus.TickInterval, e.now.Monotonic+consensus.TickInterval/2)
 	e.ticks++
 	e.retireReplicas()
 	e.foundGroups()

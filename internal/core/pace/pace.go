@@ -1,7 +1,7 @@
 // Package pace keeps costly requests, such as slow scripts, from holding up a node.
 //
 // A request's cost shows only once it has run. So a turn runs requests until they have taken TurnTime, and the rest wait,
-// each in the lane of its connection. The lanes that have had least go first. After a slow request, all that are expected
+// each in the lane of its connection. The lanes that ask least go first. After a slow request, all that are expected
 // to be slow wait for as long again, which leaves half of the node's time to others.
 //
 // Like the rest of the core, it has no clock: requests report what they Took.
@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 )
 
@@ -21,6 +22,10 @@ const (
 	TurnTime = 4 * time.Millisecond
 	// overrunTime is ample for the ordinary requests that gather during an election.
 	overrunTime = 50 * time.Millisecond
+	// longTurn is one in which the node misses a tick.
+	longTurn = 2 * consensus.TickInterval
+	// What a request Took may leave out its waits for a core. A turn that is longer still, by this factor, has had some other trouble.
+	starvedMax = 10
 	// memory is how long a connection's slow request is held against it, unless it sends a quick one first.
 	memory = 10 * time.Second
 )
@@ -40,8 +45,9 @@ type Pacer struct {
 	spent     time.Duration // In this turn.
 	occupied  time.Duration // See Tick.
 	restUntil time.Duration // No slow request begins before this.
+	ranSlow   bool          // This turn has run a slow request.
 
-	backlog   bool // Some request is waiting.
+	backlog   bool // Requests wait for Flush.
 	lanes     []*lane
 	bySession map[uint64]*lane
 }
@@ -62,12 +68,22 @@ type waiter struct {
 // New returns a Pacer with nothing waiting.
 func New(host Host) *Pacer { return &Pacer{host: host, bySession: map[uint64]*lane{}} }
 
-// Begin starts a turn.
-func (p *Pacer) Begin(now time.Duration) {
+// Begin starts a turn, and returns for how long requests have just held the node up, if that was long.
+// None then runs before Flush, so that the node can first be heard from. Any of them might be another slow one.
+func (p *Pacer) Begin(now time.Duration) (heldUp time.Duration) {
+	var length time.Duration
 	if p.spent >= TurnTime {
-		p.occupied += min(now-p.now, 4*p.spent) // Took leaves out any wait for a core, but the turn was that much longer.
+		length = min(now-p.now, starvedMax*p.spent)
 	}
-	p.now, p.spent = now, 0
+	if p.ranSlow {
+		p.restUntil = max(p.restUntil, now+length)
+	}
+	p.now, p.spent, p.ranSlow, p.occupied = now, 0, false, p.occupied+length
+	if length < longTurn {
+		return 0
+	}
+	p.backlog = true
+	return length
 }
 
 // Tick returns about how long requests have taken in the last 32 ticks, counting only the turns that they filled.
@@ -99,7 +115,7 @@ func (p *Pacer) Ran(req *group.Request) {
 
 // Flush spends the rest of the turn on requests that wait.
 func (p *Pacer) Flush() {
-	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.spent+a.expected(), b.spent+b.expected()) })
+	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.demand(), b.demand()) })
 	p.backlog = false
 	for _, l := range p.lanes {
 		p.serve(l)
@@ -164,7 +180,7 @@ func (p *Pacer) count(req *group.Request) (slow bool) {
 	p.spent += req.Took
 	slow = req.Took >= TurnTime
 	if slow {
-		p.restUntil = p.now + p.spent + req.Took
+		p.restUntil, p.ranSlow = p.now+p.spent+req.Took, true
 	}
 	return slow
 }
@@ -191,6 +207,9 @@ func (l *lane) charge(req *group.Request, now time.Duration) {
 		l.slowUntil += memory
 	}
 }
+
+// demand is what the lane has had, and would if all of its requests were like the next. So one call of a script goes before a flood of them.
+func (l *lane) demand() time.Duration { return l.spent + time.Duration(len(l.waiting))*l.expected() }
 
 // expected is how long the scripts of the lane's next request took when they last ran, for any connection.
 func (l *lane) expected() (sum time.Duration) {

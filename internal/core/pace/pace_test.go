@@ -85,3 +85,15 @@ func TestAFloodOfSlowRequestsLeavesHalfOfTheTimeToOthers(t *testing.T) {
 		t.Errorf("the flood took %v, %d were refused, and %d lanes are left", busy, len(n.refused), len(n.lanes))
 	}
 }
+
+// On a starved node, a request holds up its turn for much longer than it reports.
+func TestARestGoesByTheRealLengthOfTheTurn(t *testing.T) {
+	n := newNode()
+	n.turn(n.pipeline(1, 2, 30*ms)...)
+	n.clock += 100 * ms
+	for ended := n.clock; n.clock < ended+130*ms; n.turn() {
+		if len(n.ran) > 1 {
+			t.Fatalf("the next slow request ran within %v", n.clock-ended)
+		}
+	}
+}

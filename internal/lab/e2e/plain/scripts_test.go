@@ -9,7 +9,6 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const increment = `"return redis.call('INCR', KEYS[1])"`
@@ -69,7 +68,6 @@ func TestAScriptThatRunsTooLongFailsOnlyItself(t *testing.T) {
 // Each of these is well within the limits on writes and replies, but together they are not.
 func TestPipelinedScriptsDoNotShareTheLimitsOfOneRequest(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 227, `got "-(UNCERTAIN the write may|NOTDONE)`)
 	atBoth(t, lab.Config{}, func(t *testing.T, _ *lab.Cluster, addr string) {
 		s := connect(t, resp.Dialer{}, addr)
 		write := []string{`EVAL "return redis.call('SET', KEYS[1], ('x'):rep(1e6))" 1 n`, "OK"}

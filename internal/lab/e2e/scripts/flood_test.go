@@ -14,7 +14,6 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const endless = "while true do end"
@@ -40,7 +39,6 @@ func TestAFloodOfSlowRequestsMovesNoLeaderAndFailsNobodyElse(t *testing.T) {
 	for name, request := range floods {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			known.Sometimes(t, 225, "the terms went from|the script ran out of time")
 			c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6})
 			for i := range 50 {
 				e2e.AskLeader(t, c, "EVAL", "for i = 1, 1000 do redis.call('sadd', KEYS[1], i * 50 + ARGV[1]) end", "1", "{k}set", fmt.Sprint(i))
@@ -92,12 +90,10 @@ const slowIfAsked = "while ARGV[1] do end"
 
 // Replies come in order, so a request that shared the flood's connection to the leader would wait for all of it.
 func TestAFloodOfSlowScriptsFailsNoOtherCommandOfItsForwarder(t *testing.T) {
-	known.Sometimes(t, 225, "UNCERTAIN|TRYAGAIN|CLUSTERDOWN")
 	repeatBesideAFlood(t, "INCR", "k")
 }
 
 func TestAFloodOfSlowScriptsFailsNoQuickScriptOfItsForwarder(t *testing.T) {
-	known.Bug(t, 149, "UNCERTAIN|TRYAGAIN|CLUSTERDOWN")
 	repeatBesideAFlood(t, "EVAL", slowIfAsked, "1", "k")
 }
 

@@ -1,0 +1,59 @@
+package forward
+
+// A leader's replies come in order, so a slow script holds up all that follows it on its connection. Which scripts are slow shows only afterwards.
+// So scripts take connections of their own, and a flood is kept to a part of those: neither one script nor one
+// client's connection takes another while it has as many as are idle. Those that are left serve everybody else.
+type scriptRoutes [scriptsApart]scriptRoute
+
+// A scriptRoute is one such connection to each leader.
+type scriptRoute struct {
+	batches int // So many are on their way.
+	scriptUse
+}
+
+// A scriptUse is a script, and the client's connection that sent it. A route has that of the batch which found it idle.
+type scriptUse struct {
+	sha     string
+	session uint64
+}
+
+// take returns the route for a batch, which must be given back.
+func (routes *scriptRoutes) take(use scriptUse) int {
+	chosen := routes.choose(use)
+	if routes[chosen].batches++; routes[chosen].batches == 1 {
+		routes[chosen].scriptUse = use
+	}
+	return chosen
+}
+
+func (routes *scriptRoutes) giveBack(route int) { routes[route].batches-- }
+
+func (routes *scriptRoutes) choose(use scriptUse) int {
+	var idle, ofScript, ofSession int
+	emptiest, emptiestAlike := 0, -1
+	for i := range routes {
+		r := &routes[i]
+		switch {
+		case r.batches == 0:
+			idle++
+		case r.scriptUse == use:
+			return i
+		case r.sha == use.sha || r.session == use.session:
+			if r.sha == use.sha {
+				ofScript++
+			} else {
+				ofSession++
+			}
+			if emptiestAlike < 0 || r.batches < routes[emptiestAlike].batches {
+				emptiestAlike = i
+			}
+		}
+		if r.batches < routes[emptiest].batches {
+			emptiest = i
+		}
+	}
+	if emptiestAlike >= 0 && max(ofScript, ofSession) >= idle {
+		return emptiestAlike
+	}
+	return emptiest
+}
