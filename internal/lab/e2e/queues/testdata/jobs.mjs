@@ -1,4 +1,4 @@
-// Usage: node jobs.mjs cluster|plain HOST:PORT,...
+// Usage: node jobs.mjs cluster|plain|database HOST:PORT,...|URL
 // It adds and runs jobs of several kinds until its input ends. It then waits for the rest, and says how many never ran.
 import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, QueueEvents, Worker } from "bullmq";
@@ -7,7 +7,7 @@ import { Cluster, Redis } from "ioredis";
 const [mode, addr] = process.argv.slice(2);
 const redisOptions = { maxRetriesPerRequest: null }; // BullMQ requires this.
 const connection = mode === "cluster" ? new Cluster(addr.split(","), { redisOptions }) : new Redis(addr, redisOptions);
-const options = { connection, prefix: "{q}" };
+const options = mode === "database" ? { connection } : { connection, prefix: "{q}" };
 
 const added = new Set(), ran = new Set(), announced = new Set();
 const queue = new Queue(mode, options);

@@ -1,0 +1,52 @@
+"""Usage: REDIS_URL=… python3 jobs.py celery|rq
+It starts a worker, and adds jobs until its input ends. Each job records itself in the set "ran", and has a result."""
+import os
+import select
+import subprocess
+import sys
+import time
+
+import celery
+import redis
+import rq
+
+URL = os.environ["REDIS_URL"]
+store = redis.Redis.from_url(URL)
+app = celery.Celery("jobs", broker=URL, backend=URL)
+
+
+def book(number):
+    store.sadd("ran", number)
+    return number
+
+
+book_task = app.task(book, name="book")
+
+
+def add_to_celery(number):
+    result = book_task.apply_async([number], countdown=0.1 if number % 4 == 0 else None)
+    return lambda: result.get(timeout=60)
+
+
+def add_to_rq(number):
+    job = rq.Queue(connection=store).enqueue("jobs.book", number)
+    return lambda: job.result
+
+
+def main(library):
+    add, arguments = {
+        "celery": (add_to_celery, ["-m", "celery", "--quiet", "--app", "jobs", "worker", "--concurrency", "2"]),
+        "rq": (add_to_rq, ["-m", "rq.cli", "worker", "--quiet", "--url", URL, "--worker-class", "rq.SimpleWorker"]),
+    }[library]
+    subprocess.Popen(["setpriv", "--pdeathsig", "KILL", sys.executable, "-B", *arguments], cwd=os.path.dirname(__file__), stdout=sys.stderr)
+    results = []
+    while not select.select([sys.stdin], [], [], 0.03)[0]:
+        results.append(add(len(results)))
+    missing, deadline = dict(enumerate(results)), time.time() + 60
+    while missing and time.time() < deadline:
+        missing = {number: result for number, result in missing.items() if result() != number}
+    print(len(results), "jobs were added, and", len(missing), "never ran")
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])

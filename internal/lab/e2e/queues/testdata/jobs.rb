@@ -1,0 +1,23 @@
+# Usage: REDIS_URL=… ruby jobs.rb
+# It starts a worker, and adds jobs until its input ends. Each job records itself in the set "ran".
+require "sidekiq"
+
+class Book
+  include Sidekiq::Worker
+  def perform(number) = Sidekiq.redis { |redis| redis.sadd("ran", [number]) }
+end
+
+if Sidekiq.server?
+  Sidekiq.options[:poll_interval_average] = 0.2 # Otherwise a delayed job waits for 10 s or more.
+  Sidekiq.logger.level = :warn
+else
+  spawn("setpriv", "--pdeathsig", "KILL", "sidekiq", "--require", File.expand_path(__FILE__), out: :err)
+  input, added = Thread.new { $stdin.read }, 0
+  until input.join(0.01)
+    added += 1
+    added % 4 == 0 ? Book.perform_in(0.1, added) : Book.perform_async(added)
+  end
+  missing = -> { added - Sidekiq.redis { |redis| redis.scard("ran") } }
+  600.times { missing.() == 0 ? break : sleep(0.1) }
+  puts "#{added} jobs were added, and #{missing.()} never ran"
+end
