@@ -57,17 +57,16 @@ type Call struct {
 
 // begin reports whether the call is now in progress. If not, it is refused.
 func (c *Client) begin(call *Call, now time.Time) bool {
-	call.Result = Result{Saw: call.Saw[:0]}
-	call.setbacks, call.maybe, call.cause, call.blockedAt = 0, false, nil, time.Time{}
-	if call.deadline = call.Deadline; call.deadline.IsZero() {
-		call.deadline = now.Add(c.options.Timeout)
-	}
+	call.reset(now, c.options.Timeout)
 	if c.closed.Load() {
 		c.endings.add(func() { call.refuse(ErrClosed) }) // not pending, or callers who never stop would keep Close waiting
 		return false
 	}
-	c.addPending()
-	err := c.admit(call)
+	c.addPending(1)
+	err := call.prepare()
+	if err == nil && !c.reserve(1) {
+		err = ErrOverloaded
+	}
 	if err != nil {
 		c.endings.add(func() {
 			call.refuse(err)
@@ -77,20 +76,22 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 	return err == nil
 }
 
-// admit encodes the call, and gives it one of the PendingMax places. A call that is refused never holds one.
-func (c *Client) admit(call *Call) error {
-	if err := call.prepare(); err != nil {
-		return err
+func (call *Call) reset(now time.Time, timeout time.Duration) {
+	call.Result = Result{Saw: call.Saw[:0]}
+	call.setbacks, call.maybe, call.cause, call.blockedAt = 0, false, nil, time.Time{}
+	if call.deadline = call.Deadline; call.deadline.IsZero() {
+		call.deadline = now.Add(timeout)
 	}
-	if !call.request.fits(0, 0) {
-		return ErrTooLarge
-	}
-	for n := c.admitted.Load(); n < int64(c.options.PendingMax); n = c.admitted.Load() {
-		if c.admitted.CompareAndSwap(n, n+1) {
-			return nil
+}
+
+// reserve takes so many of the PendingMax places, or none.
+func (c *Client) reserve(places int) bool {
+	for n := c.admitted.Load(); n+int64(places) <= int64(c.options.PendingMax); n = c.admitted.Load() {
+		if c.admitted.CompareAndSwap(n, n+int64(places)) {
+			return true
 		}
 	}
-	return ErrOverloaded
+	return false
 }
 
 // prepare finds the call's slot, and encodes it.
@@ -101,13 +102,15 @@ func (call *Call) prepare() (err error) {
 			call.ctx = call.Batch.Interest
 		}
 		encodeBatch(call.Batch, &call.request)
-		return nil
-	}
-	call.slot, err = call.check()
-	if err == nil {
+	} else if call.slot, err = call.check(); err != nil {
+		return err
+	} else {
 		call.encode(&call.request)
 	}
-	return err
+	if !call.request.fits(0, 0) {
+		return ErrTooLarge
+	}
+	return nil
 }
 
 func (call *Call) writes() bool {
@@ -124,12 +127,10 @@ func (call *Call) refuse(cause error) {
 	}
 }
 
-func (c *Client) addPending() int {
-	n := c.pending.Add(1)
-	if n == 1 {
+func (c *Client) addPending(n int) {
+	if c.pending.Add(int64(n)) == int64(n) {
 		signal(c.busy)
 	}
-	return int(n)
 }
 
 // over returns why the call must end now, if it must.

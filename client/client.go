@@ -109,6 +109,7 @@ type Client struct {
 	routes   routes
 	budget   retryBudget
 	endings  endings
+	wave     wave
 	pending  atomic.Int64  // calls begun and not yet ended, with the client's own questions
 	admitted atomic.Int64  // the callers' calls that have no result yet
 	refused  atomic.Int64  // calls, ever, that an overloaded link did not take

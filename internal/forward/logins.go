@@ -60,13 +60,15 @@ func (l *Logins) Close() {
 	l.watchers.Wait()
 }
 
-// start is client.Go for the given user. It never blocks.
-func (l *Logins) start(who front.Credentials, call *client.Call) {
+// start is client.GoAll for the given user. It never blocks.
+func (l *Logins) start(who front.Credentials, calls ...*client.Call) {
 	if c, ok := l.clients.Load(who); ok {
-		c.(*client.Client).Go(call)
+		c.(*client.Client).GoAll(calls)
 		return
 	}
-	go l.startOnceAdmitted(who, call)
+	for _, call := range calls {
+		go l.startOnceAdmitted(who, call)
+	}
 }
 
 // forward sends a batch that belongs to no stream, and waits for its reply.

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/poll"
@@ -36,6 +37,8 @@ type Server struct {
 	streams   map[streamID]*stream // Each has a batch on its way.
 	unordered streamID             // This is the last id given to a request that minds no order.
 	spare     []*stream
+	leaving   []*client.Call
+	sender    front.Credentials // All that are leaving are this user's.
 
 	room     *semaphore.Weighted // It counts returnedBytesMax.
 	mu       sync.Mutex
@@ -92,8 +95,26 @@ func (s *Server) turn(requests []*group.Request) {
 	for _, st := range ready {
 		st.sendNext()
 	}
+	s.flush()
 	clear(ready)
 	s.spare = ready[:0]
+}
+
+// send adds a call to those that leave at the end of the turn. The calls of one user leave together, as long as no other's come between.
+func (s *Server) send(who *front.Credentials, call *client.Call) {
+	if *who != s.sender {
+		s.flush()
+		s.sender = *who
+	}
+	s.leaving = append(s.leaving, call)
+}
+
+func (s *Server) flush() {
+	if len(s.leaving) > 0 {
+		s.logins.start(s.sender, s.leaving...)
+		clear(s.leaving)
+		s.leaving = s.leaving[:0]
+	}
 }
 
 // giveBack hands the loop a stream whose batch has ended. It may be called from any goroutine.

@@ -84,7 +84,7 @@ func (st *stream) sendNext() {
 	head := st.queue[0]
 	credentials, caller := senderOf(head.Request).Identity()
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
-	st.server.logins.start(*credentials, &st.call)
+	st.server.send(credentials, &st.call)
 }
 
 // connectionFor returns the number of the connection to the leader that a client's present batch is to take.
