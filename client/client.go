@@ -31,6 +31,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 )
@@ -104,17 +106,14 @@ var (
 // A Client talks to one cluster for all its life: the one that its URL names, or else the one
 // that Options.Addrs belonged to when it was dialled. It is safe for any number of goroutines.
 type Client struct {
-	options  Options
-	cluster  string // set before any link is made
-	routes   routes
-	budget   retryBudget
-	endings  endings
-	wave     wave
-	pending  atomic.Int64  // calls begun and not yet ended, with the client's own questions
-	admitted atomic.Int64  // the callers' calls that have no result yet
-	refused  atomic.Int64  // calls, ever, that an overloaded link did not take
-	busy     chan struct{} // wakes the patrol when pending leaves zero
-	reading  chan struct{} // see readingMax
+	options Options
+	cluster string // set before any link is made
+	routes  routes
+	budget  retryBudget
+	endings endings
+	refused atomic.Int64  // calls, ever, that an overloaded link did not take
+	busy    chan struct{} // wakes the patrol when pending leaves zero
+	reading chan struct{} // see readingMax
 
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by
 	caughtUpAt time.Time    // the patrol's own: see unmet
@@ -123,6 +122,13 @@ type Client struct {
 	stop       context.CancelFunc
 	closed     atomic.Bool
 	patrolDone chan struct{}
+
+	// Every call changes these, so they share no cache line with what every call reads.
+	_        cpu.CacheLinePad
+	pending  atomic.Int64 // calls begun and not yet ended, with the client's own questions
+	admitted atomic.Int64 // the callers' calls that have no result yet
+	wave     wave
+	_        cpu.CacheLinePad
 
 	mu      sync.Mutex
 	links   []*link // only ever appended to

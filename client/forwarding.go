@@ -18,12 +18,12 @@ import (
 
 // This file has what Tappet's own forwarder needs of the client. Other programs have no use for it.
 
-// slotKeys has a short key for each slot. A batch need not name any of its own.
-var slotKeys = sync.OnceValue(func() *[placement.Slots]string {
-	keys := new([placement.Slots]string)
-	for n, missing := 0, len(keys); missing > 0; n++ {
-		key := strconv.FormatInt(int64(n), 36)
-		if slot := placement.Slot([]byte(key)); keys[slot] == "" {
+// slotKeys has a key for each slot, since a batch need not name any of its own. They lie side by side, for the cache's sake.
+var slotKeys = sync.OnceValue(func() *[placement.Slots][4]byte {
+	keys := new([placement.Slots][4]byte)
+	for n, missing := int64(36*36*36), len(keys); missing > 0; n++ {
+		key := [4]byte(strconv.AppendInt(make([]byte, 0, 4), n, 36))
+		if slot := placement.Slot(key[:]); keys[slot] == [4]byte{} {
 			keys[slot] = key
 			missing--
 		}
@@ -32,7 +32,7 @@ var slotKeys = sync.OnceValue(func() *[placement.Slots]string {
 })
 
 func encodeBatch(b *resp.Batch, r *request) {
-	key, mode := slotKeys()[placement.Home(b.Slot)], b.Mode
+	key, mode := string(slotKeys()[placement.Home(b.Slot)][:]), b.Mode
 	if placement.DatabaseOf(b.Slot) != 0 {
 		mode |= resp.InDatabase
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"sync"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // A wave sorts the calls of one GoAll by their links.
@@ -23,7 +25,8 @@ func (c *Client) GoAll(calls []*Call) {
 	now, w := time.Now(), &c.wave
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, call := range calls {
+	for i, call := range calls {
+		warmAhead(calls, i)
 		call.reset(now, c.options.Timeout)
 		switch err := call.prepare(); {
 		case err != nil:
@@ -41,6 +44,16 @@ func (c *Client) GoAll(calls []*Call) {
 		l.gathered = l.gathered[:0]
 	}
 	w.links = w.links[:0]
+}
+
+// warmAhead asks the processor for the calls after the ith, which another thread has had last.
+func warmAhead(calls []*Call, i int) {
+	if i+4 < len(calls) {
+		prefetch.Value(calls[i+4])
+	}
+	if i+2 < len(calls) {
+		prefetch.Start(calls[i+2].request.body)
+	}
 }
 
 func (w *wave) add(l *link, call *Call) {

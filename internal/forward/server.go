@@ -73,7 +73,8 @@ func (s *Server) turn(requests []*group.Request) {
 	ready := s.returned
 	s.returned = s.spare
 	s.mu.Unlock()
-	for _, st := range ready {
+	for i, st := range ready {
+		warmToSettle(ready[i:])
 		st.settle()
 	}
 
@@ -92,7 +93,8 @@ func (s *Server) turn(requests []*group.Request) {
 		st.queue = append(st.queue, queued{req, deadline})
 	}
 
-	for _, st := range ready {
+	for i, st := range ready {
+		warmToSend(ready[i:])
 		st.sendNext()
 	}
 	s.flush()

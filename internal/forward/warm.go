@@ -1,0 +1,28 @@
+package forward
+
+import "github.com/harrowgate/tappet/internal/prefetch"
+
+// A stream comes back from another thread, and its request has long left the cache. These functions ask
+// the processor for what the next few streams will need, one level of pointers at a time.
+
+func warmToSettle(next []*stream) {
+	if len(next) > 6 {
+		prefetch.Value(next[6])
+	}
+	if len(next) > 4 {
+		prefetch.Start(next[4].queue[:1:1])
+		next[4].batch.Reply.Warm()
+	}
+	if len(next) > 2 {
+		prefetch.Value(next[2].queue[0].Request)
+	}
+	if len(next) > 1 {
+		next[1].queue[0].Reply.Warm()
+	}
+}
+
+func warmToSend(next []*stream) {
+	if len(next) > 2 && len(next[2].queue) > 0 {
+		prefetch.Start(next[2].batch.Commands)
+	}
+}
