@@ -61,6 +61,24 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The replicas of {{ $value }} nodes that are down are not being rebuilt. 'tappet status' says why."}
 
+      - alert: TappetGroupsExposed
+        expr: min by (job) (tappet_cluster_groups_exposed) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The loss of one zone would stop {{ $value }} groups. It takes three zones or more, of nearly equal size, to outlive one."}
+
+      - alert: TappetCertificateEnding
+        expr: tappet_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days. Run 'tappet credentials renew'."}
+
+      - alert: TappetCertificateAboutToEnd
+        expr: min by (job) (tappet_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "A certificate ends within three days, and clients will then refuse its node. Run 'tappet credentials renew'."}
+
       - alert: TappetNodeNotReady
         expr: tappet_ready == 0
         for: 10m

@@ -21,8 +21,8 @@ const (
 	labelBytesMax      = 128
 )
 
-// Traffic says what has kept the server busy in the last few seconds. It may be called from any goroutine.
-func (s *Server) Traffic() traffic.Report { return s.loop.sampler.Report() }
+// Traffic returns samples of the last few seconds' requests. It may be called from any goroutine.
+func (s *Server) Traffic() traffic.Recent { return s.loop.sampler.Recent() }
 
 // Label names the connection that sent the call, by its address, a space and its name. If a forwarder has sent
 // the call, it is what that said of its own client, which nothing proves.

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
 )
@@ -36,4 +39,13 @@ func (n *node) dataBytes() int64 {
 }
 
 // top is `TAPPET top`.
-func (n *node) top(context.Context, []byte) (any, error) { return n.server.Traffic(), nil }
+func (n *node) top(_ context.Context, arg []byte) (any, error) {
+	var to cluster.Addressee
+	if err := json.Unmarshal(arg, &to); err != nil {
+		return nil, err
+	}
+	if v := n.member.View(); v == nil || to != (cluster.Addressee{Cluster: v.Map.Cluster, Node: v.Self}) {
+		return nil, errors.New("another node is at this address now")
+	}
+	return n.server.Traffic().Report(), nil
+}

@@ -22,11 +22,15 @@ const httpPatience, httpIdleMax = 10 * time.Second, 2 * time.Minute
 // serveHTTP answers the monitoring port, which changes nothing, until ctx ends.
 // Given credentials, a port beyond loopback takes TLS, and a password for all but the health checks.
 func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
+	c := n.config.Credentials
+	guarded := c != nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback()
 	watcher := monitor.New(n.sample, n.ready, n.member.OKToStop)
+	watcher.HidesTags = c != nil && !guarded
 	go watcher.Run(ctx, n.server.Stats, n.member.Load)
 
-	site := site{handler: watcher, log: n.config.Log}
-	if c := n.config.Credentials; c != nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	site := site{handler: watcher, log: n.config.Log, admins: c}
+	watcher.HandleFunc("GET "+profilesPath, site.profiles)
+	if guarded {
 		mux := http.NewServeMux()
 		mux.Handle("/healthz", watcher)
 		mux.Handle("/readyz", watcher)
@@ -39,7 +43,10 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 
 func (n *node) sample() monitor.Sample {
 	s := monitor.Sample{Unready: n.ready(), Clients: n.server.Stats(), MemoryBytesMax: n.config.MemoryBytesMax}
-	s.Unreachable = n.unreachablePeers()
+	s.Unreachable, s.Usage = n.unreachablePeers(), n.server.Usage()
+	if c := n.config.Credentials; c != nil {
+		s.CertificateEnds = c.Expires()
+	}
 	if n.plain != nil {
 		s.Plain = n.plain.Stats()
 		s.Clients.Dropped += s.Plain.Dropped
@@ -47,6 +54,7 @@ func (n *node) sample() monitor.Sample {
 	}
 	if l := n.loop.Load(); l != nil {
 		s.Self, s.Cluster, s.Node = n.member.View().Self, *n.member.Overview(), *l.Status()
+		s.HotTags = n.server.Traffic().HotTags
 	}
 	return s
 }
@@ -56,8 +64,9 @@ func (n *node) sample() monitor.Sample {
 type site struct {
 	handler     http.Handler
 	log         *slog.Logger
-	tls         *security.Port // these two may be nil
+	tls         *security.Port // these may be nil
 	credentials *security.Node
+	admins      *security.Node // is set even on loopback
 }
 
 // greet answers one request of a stranger's, and any number of a user's.
@@ -77,7 +86,7 @@ func (s site) greet(guest *lobby.Guest) {
 			io.WriteString(conn, "HTTP/1.0 400 Bad Request\r\n\r\n")
 			return
 		}
-		known := s.credentials != nil && s.credentials.IsUser(request)
+		known := s.credentials != nil && s.credentials.IsUser(request) || s.mayProfile(request)
 		if known {
 			guest.Recognize()
 			guest.SetDeadline(time.Now().Add(httpIdleMax))

@@ -3,11 +3,13 @@ package traffic
 import (
 	"cmp"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 )
 
 // rowsMax bounds each list of a node's report.
@@ -55,86 +57,119 @@ type Slow struct {
 // An estimate is a sum over all requests, from a sample of them.
 type estimate struct{ sum, variance float64 }
 
-func (e *estimate) add(value, chance float64) {
-	e.sum += value / chance
-	e.variance += value * value * (1 - chance) / (chance * chance)
+type estimates[K comparable] map[K]estimate
+
+func (all estimates[K]) add(key K, value, chance float64) {
+	e := all[key]
+	all[key] = estimate{e.sum + value/chance, e.variance + value*value*(1-chance)/(chance*chance)}
 }
 
 // known reports whether the standard error is at most a quarter of the sum. Among a million cold keys, a few are picked by chance.
-func (e *estimate) known() bool { return 16*e.variance <= e.sum*e.sum }
+func (e estimate) known() bool { return 16*e.variance <= e.sum*e.sum }
 
-// A group is the estimates for a tag or a client, and for its keys or its connections.
-type group struct {
-	commands, cost estimate
-	parts          map[string]*estimate
-}
+// Recent is the samples of the last few windows, the oldest first. It never changes.
+type Recent []window
 
-// at returns the value for a key, and adds a zero one if there is none.
-func at[K comparable, V any](m *map[K]*V, key K) *V {
-	if *m == nil {
-		*m = map[K]*V{}
-	}
-	if (*m)[key] == nil {
-		(*m)[key] = new(V)
-	}
-	return (*m)[key]
-}
-
-func (g *group) greatestPart() (name string, part *estimate) {
-	name = slices.MaxFunc(slices.Sorted(maps.Keys(g.parts)), func(a, b string) int { return cmp.Compare(g.parts[a].sum, g.parts[b].sum) })
-	return name, g.parts[name]
-}
-
-// Report covers the windows that have ended. It may be called from any goroutine.
-func (s *Sampler) Report() (r Report) {
-	closed := s.closed.Load()
-	if closed == nil {
-		return r
-	}
-	windows := *closed
-	seconds := max(windows[len(windows)-1].ended-windows[0].began, time.Millisecond).Seconds()
-	var tags map[Key]*group
-	var clients map[Client]*group
-	for _, w := range windows {
+// samples yields each with the number of commands a second that it has by itself.
+func (recent Recent) samples(yield func(_ *Sample, perSecond float64) bool) {
+	for _, w := range recent {
 		for i := range w.samples {
-			sample := &w.samples[i]
-			commands, cost := float64(sample.Commands)/seconds, sample.cost.Seconds()/seconds
-			r.PerSecond, r.Load = r.PerSecond+commands/sample.chance, r.Load+cost/sample.chance
-
-			client := at(&clients, sample.Client)
-			client.commands.add(commands, sample.chance)
-			client.cost.add(cost, sample.chance)
-			at(&client.parts, sample.Addr).add(cost, sample.chance)
-			sample.addKeys(&tags, commands)
-			if sample.Took >= SlowMin*time.Duration(max(1, sample.Runs)) {
-				r.Commands = append(r.Commands, sample.slow(seconds))
+			if !yield(&w.samples[i], float64(w.samples[i].Commands)/recent.seconds()) {
+				return
 			}
 		}
 	}
-	r.Tags, r.Clients = hotTags(tags), busyClients(clients)
+}
+
+func (recent Recent) seconds() float64 {
+	return max(recent[len(recent)-1].ended-recent[0].began, time.Millisecond).Seconds()
+}
+
+// Report works out the figures.
+func (recent Recent) Report() (r Report) {
+	type connection struct {
+		Client
+		addr string
+	}
+	commands, costs, connections := estimates[Client]{}, estimates[Client]{}, estimates[connection]{}
+	for s, perSecond := range recent.samples {
+		cost := s.cost.Seconds() / recent.seconds()
+		r.PerSecond, r.Load = r.PerSecond+perSecond/s.chance, r.Load+cost/s.chance
+		commands.add(s.Client, perSecond, s.chance)
+		costs.add(s.Client, cost, s.chance)
+		connections.add(connection{s.Client, s.Addr}, cost, s.chance)
+		if s.Took >= SlowMin*time.Duration(max(1, s.Runs)) {
+			r.Commands = append(r.Commands, s.slow(recent.seconds()))
+		}
+	}
+	busiest := map[Client]connection{}
+	for c, cost := range connections {
+		if cost.sum > connections[busiest[c.Client]].sum {
+			busiest[c.Client] = c
+		}
+	}
+	for c, cost := range costs {
+		if cost.known() {
+			r.Clients = append(r.Clients, BusyClient{c.printable(), commands[c].sum, cost.sum, printable(busiest[c].addr), connections[busiest[c]].sum})
+		}
+	}
+	r.Tags = recent.HotTags()
 	return Merge(r)
 }
 
-// addKeys counts the commands of one sample together, since they were picked together.
-func (s *Sample) addKeys(tags *map[Key]*group, commands float64) {
-	byTag, byKey := map[Key]float64{}, map[Key]float64{}
-	for _, key := range s.Keys {
-		if key != (Key{}) {
-			byTag[key.tag()] += commands / float64(len(s.Keys))
-			byKey[key] += commands / float64(len(s.Keys))
+// HotTags returns the hottest first.
+func (recent Recent) HotTags() (rows []HotTag) {
+	tags := recent.countKeys(Key.tag)
+	keys := recent.countKeys(func(k Key) Key {
+		if !k.HasTag || !tags[k.tag()].known() {
+			return Key{}
+		}
+		return k
+	})
+	hottest := map[Key]Key{}
+	for key, rate := range keys {
+		if rate.known() && rate.sum > keys[hottest[key.tag()]].sum {
+			hottest[key.tag()] = key
 		}
 	}
-	for tag, part := range byTag {
-		at(tags, tag).commands.add(part, s.chance)
+	for tag, rate := range tags {
+		if rate.known() {
+			rows = append(rows, HotTag{tag.describe(), !tag.HasTag, rate.sum, printable(hottest[tag].Name), keys[hottest[tag]].sum})
+		}
 	}
-	for key, part := range byKey {
-		at(&at(tags, key.tag()).parts, key.Name).add(part, s.chance)
+	return rank(rows)
+}
+
+// countKeys counts the commands for each class of key but the zero one. Those of one sample were picked together, so they count as one pick.
+func (recent Recent) countKeys(classOf func(Key) Key) estimates[Key] {
+	rates, own := estimates[Key]{}, map[Key]float64{}
+	for s, perSecond := range recent.samples {
+		for _, key := range s.Keys {
+			own[classOf(key)] += perSecond / float64(len(s.Keys))
+		}
+		for class, part := range own {
+			rates.add(class, part, s.chance)
+		}
+		clear(own)
 	}
+	delete(rates, Key{})
+	return rates
 }
 
 func (k Key) tag() Key {
 	k.Name = ""
 	return k
+}
+
+func (k Key) describe() string {
+	text := printable(k.Tag)
+	if k.HasTag {
+		text = "{" + text + "}"
+	}
+	if k.Database != 0 {
+		text = fmt.Sprintf("db%d %s", k.Database, text)
+	}
+	return text
 }
 
 func (s *Sample) slow(seconds float64) Slow {
@@ -148,34 +183,6 @@ func (s *Sample) slow(seconds float64) Slow {
 	return slow
 }
 
-func hotTags(tags map[Key]*group) (rows []HotTag) {
-	for tag, g := range tags {
-		if !g.commands.known() {
-			continue
-		}
-		row := HotTag{Tag: printable(tag.Tag), Tagless: !tag.HasTag, PerSecond: g.commands.sum}
-		if key, part := g.greatestPart(); tag.HasTag {
-			if row.Tag = "{" + row.Tag + "}"; part.known() {
-				row.Key, row.KeyPerSecond = printable(key), part.sum
-			}
-		}
-		if tag.Database != 0 {
-			row.Tag = fmt.Sprintf("db%d %s", tag.Database, row.Tag)
-		}
-		rows = append(rows, row)
-	}
-	return rows
-}
-
-func busyClients(clients map[Client]*group) (rows []BusyClient) {
-	for client, g := range clients {
-		if addr, part := g.greatestPart(); g.cost.known() {
-			rows = append(rows, BusyClient{client.printable(), g.commands.sum, g.cost.sum, printable(addr), part.sum})
-		}
-	}
-	return rows
-}
-
 func (c Client) printable() Client {
 	return Client{printable(c.User), printable(c.Name), printable(c.Host), c.Via}
 }
@@ -184,6 +191,15 @@ func (c Client) printable() Client {
 func printable(text string) string {
 	quoted := strconv.Quote(text)
 	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
+
+// FormatRate keeps no more digits than a sample can give.
+func FormatRate(perSecond float64) string {
+	if perSecond < 10 {
+		return humanize.FtoaWithDigits(perSecond+0.05, 1)
+	}
+	unit := math.Pow(10, math.Floor(math.Log10(perSecond))-1)
+	return humanize.Comma(int64(math.Round(perSecond/unit) * unit))
 }
 
 // Merge adds up the reports of several nodes.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -72,12 +73,12 @@ func shorten(text []byte) string {
 	return string(text)
 }
 
-// A Sampler is for one goroutine, but for Report. Its zero value is ready.
+// A Sampler is for one goroutine, but for Recent. Its zero value is ready.
 type Sampler struct {
 	untilNext time.Duration // So much cost may pass before the next pick.
 	gap       time.Duration // This is the mean of that. At 0, every request is picked.
 	open      window
-	closed    atomic.Pointer[[]window] // The oldest is first.
+	closed    atomic.Pointer[Recent]
 }
 
 type window struct {
@@ -119,12 +120,16 @@ func (s *Sampler) EndWindow(now time.Duration) {
 	s.gap = time.Duration(cost / samplesPerWindow)
 	s.draw()
 
-	var kept []window
-	if closed := s.closed.Load(); closed != nil {
-		kept = append(kept, (*closed)[len(*closed)/windowsKept:]...)
-	}
+	kept := s.Recent()
 	s.open.ended = now
-	kept = append(kept, s.open)
-	s.closed.Store(&kept)
-	s.open = window{began: now}
+	s.closed.Store(new(slices.Concat(kept[len(kept)/windowsKept:], Recent{s.open})))
+	s.open = window{began: now, samples: make([]Sample, 0, len(s.open.samples))}
+}
+
+// Recent returns the windows that have ended.
+func (s *Sampler) Recent() Recent {
+	if closed := s.closed.Load(); closed != nil {
+		return *closed
+	}
+	return nil
 }

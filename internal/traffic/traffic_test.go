@@ -42,7 +42,7 @@ func TestSamplesFindTheHotTheBusyAndTheSlowAmongMany(t *testing.T) {
 		}
 		s.EndWindow((second + 1) * time.Second)
 	}
-	r := s.Report()
+	r := s.Recent().Report()
 	if !near(r.PerSecond, perSecond, 0.1) {
 		t.Errorf("%.0f commands a second", r.PerSecond)
 	}
@@ -63,7 +63,7 @@ func TestSamplesFindTheHotTheBusyAndTheSlowAmongMany(t *testing.T) {
 	for second := range time.Duration(windowsKept) {
 		s.EndWindow((8 + second) * time.Second)
 	}
-	if r := s.Report(); r.PerSecond != 0 || len(r.Tags)+len(r.Clients)+len(r.Commands) != 0 {
+	if r := s.Recent().Report(); r.PerSecond != 0 || len(r.Tags)+len(r.Clients)+len(r.Commands) != 0 {
 		t.Errorf("after the load has ended: %+v", r)
 	}
 }
@@ -72,7 +72,7 @@ func TestNamesAreShortAndCannotSteerATerminal(t *testing.T) {
 	var s Sampler
 	s.see("\x1b[2J", "{\xff\n}"+strings.Repeat("k", 4000), 0)
 	s.EndWindow(time.Second)
-	r := s.Report()
+	r := s.Recent().Report()
 	if tag := r.Tags[0]; tag.Tag != `{\xff\n}` || tag.PerSecond != 1 || len(tag.Key) > 2*keyBytesMax || r.Clients[0].Name != `\x1b[2J` {
 		t.Errorf("%+v", r)
 	}

@@ -25,8 +25,11 @@ func (in *Injector) Disk(real wal.FS, dir string) wal.FS {
 func (in *Injector) Gauge(real loop.Gauge) loop.Gauge {
 	return func(dir string) engine.Space {
 		space := real(dir)
-		if in.current.Load().DiskFull {
+		switch s := in.current.Load(); {
+		case s.DiskFull:
 			space.FreeBytes = 0
+		case s.DiskEmpty:
+			space.FreeBytes = space.SizeBytes
 		}
 		return space
 	}

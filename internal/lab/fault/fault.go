@@ -40,6 +40,8 @@ type Conditions struct {
 	DiskHung  bool
 	DiskFull  bool
 	SyncFails bool
+	// DiskEmpty has the node find all of its disk free, so that a test need not depend on how full the machine's is.
+	DiskEmpty bool
 
 	WallStep   time.Duration // added to the wall clock
 	ClockDrift float64       // both clocks run this much fast (0.1 is 10%), or slow if negative

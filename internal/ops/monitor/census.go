@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -70,6 +72,18 @@ func (c *census) groups(matches func(group.Condition) bool) (ids []placement.Gro
 		}
 	}
 	return ids
+}
+
+// exposed counts the groups that the loss of one zone would stop, going by where the map puts them.
+func (c *census) exposed() (n int) {
+	zones := placement.Zones(func(id placement.NodeID) string { return c.nodes[id].Zone })
+	hasZones := slices.ContainsFunc(c.Nodes, func(n cluster.NodeOverview) bool { return n.Zone != c.Nodes[0].Zone })
+	for _, g := range c.Groups {
+		if hasZones && !zones.Spread(g.Members) {
+			n++
+		}
+	}
+	return n
 }
 
 // stalledRepairs counts the nodes that are down, and whose replicas the cluster cannot rebuild by itself.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/release"
 )
 
 const metricsFreshFor = 50 * time.Millisecond
@@ -54,6 +55,12 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("plain_commands_total", "Commands sent to the plain address.", float64(s.Plain.Commands))
 	out.counter("plain_requests_failed_total", "Those that it could not get done, or not for certain.", float64(s.Plain.Failed))
 	out.gauge("peers_unreachable", "Nodes of this one's cell that are up, but whose addresses for clients do not answer it.", float64(len(s.Unreachable)))
+	out.gauge("build_info", "Always 1. The label has the node's release.", 1, "version", release.Version())
+	if !s.CertificateEnds.IsZero() {
+		out.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate ends.", float64(s.CertificateEnds.Unix()))
+	}
+	out.usage("command", s.Usage.Commands)
+	out.usage("user", s.Usage.Users)
 	if s.Self == 0 {
 		return
 	}
@@ -84,6 +91,7 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out.gauge("cluster_groups_at_risk", "Groups that could not commit after one more failure, or cannot already.", float64(len(c.groups(group.Condition.AtRisk))))
 	out.gauge("cluster_spare_nodes", "How many more nodes could fail, whichever they are; -1 if some group cannot commit.", float64(c.spare()))
+	out.gauge("cluster_groups_exposed", "Groups that the loss of one zone would stop. It is 0 in a cluster with only one zone.", float64(c.exposed()))
 	out.gauge("cluster_repairs_stalled", "Nodes that are down, and whose replicas the cluster cannot rebuild by itself.", float64(c.stalledRepairs()))
 	out.gauge("cluster_groups_unsettled", "Groups that are moving between nodes, or have yet to.", float64(s.Cluster.Unsettled))
 }
@@ -104,6 +112,14 @@ func (out sink) replica(r *group.Status) {
 	out.counter("replica_reads_total", "Reads served as leader.", float64(r.Reads), group...)
 	out.counter("replica_tokens_refused_total", "Writes refused as leader, for a token that was too old or too new.", float64(r.TokensRefused), group...)
 	out.counter("replica_read_rounds_total", "Rounds in which a majority was asked to confirm those reads.", float64(r.Rounds), group...)
+}
+
+// usage counts a forwarded command at its leader, so that the nodes' figures add up.
+func (out sink) usage(label string, tallies map[string]front.Tally) {
+	for name, t := range tallies {
+		out.counter(label+"_calls_total", "Commands answered, by "+label+", as of up to a second ago.", float64(t.Calls), label, name)
+		out.counter(label+"_wait_seconds_total", "Time from reading those commands to writing their replies.", t.Wait.Seconds(), label, name)
+	}
 }
 
 func liveLag(r *group.Status) (lag uint64) {

@@ -19,26 +19,32 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/traffic"
 )
 
 // A Sample is what a node knows at one moment.
 type Sample struct {
-	Unready        error
-	Clients        front.Stats
-	Plain          front.Stats // zero without a plain address
-	MemoryBytesMax int64
-	Unreachable    []string // nodes that are up, but whose addresses for clients do not answer
+	Unready         error
+	Clients         front.Stats
+	Plain           front.Stats // zero without a plain address
+	Usage           front.Usage
+	MemoryBytesMax  int64
+	CertificateEnds time.Time // zero without credentials
+	Unreachable     []string  // nodes that are up, but whose addresses for clients do not answer
 
 	// Zero until the node belongs to a cluster and has read its disk.
 	Self    placement.NodeID
 	Node    engine.Status
 	Cluster cluster.Overview
+	HotTags func() []traffic.HotTag // the hottest first; only the page needs them
 }
 
 // A Monitor is an http.Handler that changes nothing.
 type Monitor struct {
 	http.ServeMux
 	sample func() Sample
+	// HidesTags is for a port that takes no password although the cluster has users, since a tag is part of a key.
+	HidesTags bool
 
 	mu    sync.Mutex
 	trend trend

@@ -47,6 +47,8 @@ func sampleOf(nodes, groups int, down ...placement.NodeID) Sample {
 	}
 	s.Node.Groups = []group.Status{{Status: consensus.Status{Group: 1, Serving: true}}}
 	s.Node.Disk = engine.Space{FreeBytes: 50e9, SizeBytes: 100e9}
+	s.CertificateEnds = time.Now().AddDate(1, 0, 0)
+	s.Usage = front.Usage{Commands: map[string]front.Tally{"get": {Calls: 1}}, Users: map[string]front.Tally{"app": {Calls: 1}}}
 	return s
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/traffic"
 )
 
 //go:embed page.html
@@ -42,7 +43,11 @@ var pageHeader = http.Header{
 func (m *Monitor) renderPage(w io.Writer) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return pageTemplate.Execute(w, newPage(m.sample(), &m.trend))
+	p := newPage(m.sample(), &m.trend)
+	if p.HidesTags = m.HidesTags; !p.HidesTags && p.HotTags != nil {
+		p.addTags(p.HotTags())
+	}
+	return pageTemplate.Execute(w, p)
 }
 
 // A page is what page.html shows.
@@ -59,6 +64,22 @@ type page struct {
 	Groups  []groupRow  // all that have keys
 	Busiest []groupRow
 	Compact bool
+
+	Tags      []tagRow
+	HidesTags bool
+}
+
+type tagRow struct {
+	Tag, PerSecond string
+	Share          int
+}
+
+// addTags leaves out the keys that have no tag, since the page shows no key.
+func (p *page) addTags(hottest []traffic.HotTag) {
+	hottest = slices.DeleteFunc(hottest, func(t traffic.HotTag) bool { return t.Tagless })
+	for _, t := range hottest[:min(len(hottest), len(p.Busiest))] {
+		p.Tags = append(p.Tags, tagRow{t.Tag, traffic.FormatRate(t.PerSecond), int(100 * t.PerSecond / hottest[0].PerSecond)})
+	}
 }
 
 type nodeRow struct {

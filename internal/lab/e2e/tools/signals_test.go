@@ -40,7 +40,7 @@ func (c watched) fillDisks(nodes ...*lab.Node) {
 	c.impose(fault.Conditions{DiskFull: true}, nodes)
 }
 
-func (c watched) makeRoom(nodes ...*lab.Node) { c.impose(fault.Conditions{}, nodes) }
+func (c watched) makeRoom(nodes ...*lab.Node) { c.impose(fault.Conditions{DiskEmpty: true}, nodes) }
 
 func (c watched) impose(conditions fault.Conditions, nodes []*lab.Node) {
 	for _, n := range nodes {

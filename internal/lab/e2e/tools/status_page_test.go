@@ -19,7 +19,8 @@ import (
 func TestStatusPageInABrowser(t *testing.T) {
 	t.Parallel()
 	e2e.RequireTool(t, "chromium")
-	c := e2e.StartCluster(t, lab.Config{Groups: 12})
+	c := e2e.StartCluster(t, lab.Config{Groups: 12, Prepare: e2e.WithFaults})
+	watched{c, t}.makeRoom(c.Nodes...)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox)
