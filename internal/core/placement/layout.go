@@ -22,11 +22,12 @@ type layout struct {
 
 func newLayout(m *Map, v *View) *layout {
 	l := &layout{m: m, v: v, cell: make([][]NodeID, len(m.Groups)), held: make([]int, len(m.Nodes)+1)}
-	if m.pinned() || m.hasDead() {
+	cells := m.cells()
+	short := func(cell []NodeID) bool { return len(cells) > 1 && len(cell) < Replicas }
+	if m.pinned() || m.hasDead() || slices.ContainsFunc(cells, short) {
 		l.active = m.active()
 		l.evenZones = m.evenZones(l.active)
 	}
-	cells := m.cells()
 	for c, groups := range m.shareOut(cells) {
 		for _, g := range groups {
 			l.cell[g] = cells[c]
