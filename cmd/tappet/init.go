@@ -19,9 +19,6 @@ import (
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
-// groupsPerNode lets each of a failed node's peers take over one of its groups.
-const groupsPerNode = placement.Replicas - 1
-
 func init() {
 	var founding admin.Founding
 	var timeout time.Duration
@@ -41,8 +38,8 @@ of the first cluster get errors, and never an empty store.
 In a script that may run again, give --id-file on a disk that outlasts the nodes. Once that file
 exists, init founds nothing. It prints the same URL if the cluster serves, and fails otherwise.
 
-By default there are 4 groups for each node, and at least 20. More cost CPU, and fewer share out a
-failed node's load unevenly. 'tappet split' can raise their number later, but nothing lowers it.`,
+There is no need to choose a number of groups. The default of 4 for each node, and at least 20, is
+the fastest, and the cluster adds more as it needs them. It never has fewer than it began with.`,
 		Args: needs(1, -1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			addrs, err := readAddresses(args)
@@ -50,7 +47,7 @@ failed node's load unevenly. 'tappet split' can raise their number later, but no
 				return err
 			}
 			if !cmd.Flags().Changed("groups") {
-				founding.Groups = min(groupsPerNode*max(len(addrs), placement.Replicas), placement.GroupsMax)
+				founding.Groups = placement.GroupsFor(len(addrs))
 			}
 			if founding.Groups < 1 || founding.Groups > placement.GroupsMax {
 				return exitError{2, fmt.Errorf("--groups must be from 1 to %d", placement.GroupsMax)}

@@ -39,7 +39,7 @@ func (m *Member) watch(ctx context.Context) error {
 			claims[i].Rate = rates.Of(claim.Group)
 			_, claims[i].TakerFull = m.movers.noRoom.Load(claim.Group)
 		}
-		m.gossip.SetNearlyFull(status.NearlyFull)
+		m.gossip.SetMemory(status.Memory)
 		m.gossip.Report(claims)
 		m.startMovers(ctx, v)
 	}

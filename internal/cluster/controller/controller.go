@@ -49,6 +49,7 @@ type steering struct {
 	uneven         bool
 	unevenSince    time.Duration
 	absences       absences
+	strains        strains
 	busy           bool
 	content        knowledge // with which the last round found nothing to do or to wait for
 }
@@ -76,7 +77,7 @@ func (c *Controller) Round() *Update {
 		c.steer(next, known)
 		changed := !next.SamePlaces(known.news.Map)
 		c.busy, c.content = changed || next.Moving() > 0 || len(next.Handoffs) > 0, known
-		if changed || c.newcomers > 0 || c.uneven || c.absences.counting() {
+		if changed || c.newcomers > 0 || c.uneven || len(c.strains) > 0 || c.absences.counting() {
 			c.content = knowledge{}
 		}
 		return nil
@@ -114,6 +115,8 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 	} else if n == 0 && !c.mixed { // too slow for every round
 		c.mixed = !next.MixAgain()
 	}
+	c.strains = c.strains.rebalance(next, v, leads, seen, now)
+	seen = append(seen, make([]placement.Sighting, len(next.Groups)-len(seen))...) // for the groups that it has added
 	next.StartMoves(v)
 	next.LeadFromZone(v)
 

@@ -12,7 +12,7 @@ func steerSplit(next *placement.Map, known knowledge, leads []news.Lead) {
 	}
 	commits := func(g placement.GroupID) bool { return leads[g].Commits && !known.view.Peer(leads[g].Node).Down }
 	next.FoundGroups(volunteers(known.news), commits)
-	next.StartHandoffs(func(g placement.GroupID) bool { return commits(g) && !leads[g].Restoring })
+	next.StartHandoffs(known.view, func(g placement.GroupID) bool { return commits(g) && !leads[g].Restoring })
 }
 
 // volunteers returns a function that gives the replica which a node has offered to a new group, or 0.

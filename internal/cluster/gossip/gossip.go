@@ -121,11 +121,11 @@ func (g *Gossip) Report(claims []news.Claim) {
 	g.changed()
 }
 
-// SetNearlyFull sets what the node's next reports say of its memory.
-func (g *Gossip) SetNearlyFull(nearlyFull bool) {
+// SetMemory sets what the node's next reports say of its memory.
+func (g *Gossip) SetMemory(memory placement.Memory) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.board.NearlyFull = nearlyFull
+	g.board.Memory = memory
 }
 
 func (g *Gossip) changed() {

@@ -12,16 +12,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-const (
-	// LookEvery is how often a node calls Look.
-	LookEvery = 100 * time.Millisecond
-
-	// LoadWindow is the time over which a group's load is measured. It is told to the cluster
-	// only when it has changed by both of the next two, so steady traffic makes no gossip.
-	LoadWindow        = 5 * time.Second
-	loadChangePercent = 15
-	loadChangeMin     = 100 // operations a second
-)
+// LookEvery is how often a node calls Look.
+const LookEvery = 100 * time.Millisecond
 
 // A Watcher keeps one node's view fresh.
 type Watcher struct {
@@ -67,7 +59,7 @@ func inMap(replicas []group.Status, m *placement.Map) []group.Status {
 func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 	last := w.view
 	v := &placement.View{
-		Map: w.news.Map, Self: last.Self, Slots: w.slots(replicas),
+		Map: w.news.Map, Self: last.Self, Slots: w.slots(replicas), Bytes: make([]int64, len(w.heard)),
 		Leaders: slices.Clone(last.Leaders), Peers: make([]placement.Presence, len(w.news.Map.Nodes)),
 	}
 	for _, added := range v.Map.Groups[len(v.Leaders):] {
@@ -76,10 +68,11 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 	for i, n := range v.Map.Nodes {
 		v.Peers[i] = placement.Presence{Addrs: w.news.Addrs(n.ID), Down: !w.news.Up[n.ID] || n.State == placement.Removed}
 		if r := w.news.Reports[n.ID]; r != nil {
-			v.Peers[i].NearlyFull = r.NearlyFull
+			v.Peers[i].Memory = r.Memory
 		}
 	}
 	for g, l := range w.heard {
+		v.Bytes[g] = l.Bytes
 		if l.Node != 0 {
 			v.Leaders[g] = l.Node
 		}
@@ -106,7 +99,7 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 		}
 	}
 	sameSlots := v.Slots == last.Slots || slices.Equal(v.Slots.Ranges(), last.Slots.Ranges())
-	if v.Map == last.Map && sameSlots && slices.Equal(v.Leaders, last.Leaders) && slices.Equal(v.Peers, last.Peers) {
+	if v.Map == last.Map && sameSlots && slices.Equal(v.Leaders, last.Leaders) && slices.Equal(v.Peers, last.Peers) && slices.Equal(v.Bytes, last.Bytes) {
 		return last
 	}
 	return v
@@ -124,13 +117,6 @@ func (w *Watcher) slots(replicas []group.Status) *placement.SlotTable {
 	return table
 }
 
-// A meter measures the load of a group while this node leads it.
-type meter struct {
-	since time.Duration
-	ops   uint64
-	load  int
-}
-
 func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []news.Claim) {
 	for _, r := range replicas {
 		if r.Volunteer != 0 {
@@ -142,24 +128,12 @@ func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []n
 		}
 		m := w.meters[r.Group]
 		if m == nil || r.Ops < m.ops {
-			// Until there is a measurement, the last leader's will do.
-			m = &meter{now, r.Ops, w.heard[r.Group].Load}
+			m = newMeter(&r, w.heard[r.Group].Sighting, now)
 			w.meters[r.Group] = m
 		}
-		m.measure(r.Ops, now)
-		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load, NoRoomAt: r.NoRoomAt, Handed: r.Handed}
+		m.measure(&r, sizeStep(w.view.Peer(w.view.Self).Memory, len(replicas)), now)
+		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load, Hot: m.hot, Bytes: m.bytes, Cut: r.Cut, NoRoomAt: r.NoRoomAt, Handed: r.Handed}
 		claims = append(claims, news.Claim{Group: r.Group, Term: r.Term, Sighting: seen, Condition: r.Condition()})
 	}
 	return claims
-}
-
-func (m *meter) measure(ops uint64, now time.Duration) {
-	if now-m.since < LoadWindow {
-		return
-	}
-	load := int(float64(ops-m.ops) / (now - m.since).Seconds())
-	if change := max(load-m.load, m.load-load); change > max(loadChangeMin, m.load*loadChangePercent/100) {
-		m.load = load
-	}
-	m.since, m.ops = now, ops
 }

@@ -408,9 +408,9 @@ type Status struct {
 	Local    time.Duration `json:"local"`     // the part of that for its own turn and disk, at its worst lately
 	Disk     Space         `json:"disk"`
 	// AgreedWall is the Unix millisecond by most of the node's peers, or by itself if it knows none.
-	AgreedWall int64 `json:"-"`
-	AwaitsMap  bool  `json:"-"` // see Engine.AwaitsMap
-	NearlyFull bool  `json:"-"` // see Engine.nearlyFull
+	AgreedWall int64            `json:"-"`
+	AwaitsMap  bool             `json:"-"` // see Engine.AwaitsMap
+	Memory     placement.Memory `json:"-"`
 }
 
 // Status describes the engine. The result shares no memory with it.
@@ -426,7 +426,7 @@ func (e *Engine) Status() *Status {
 			s.AgreedWall = h.AgreedWall()
 		}
 	}
-	s.NearlyFull = e.nearlyFull(s.Groups)
+	s.Memory = placement.Memory{Limit: e.MemoryBytesMax, Short: e.ShortOfMemory}
 	s.AgreedWall = cmp.Or(s.AgreedWall, e.now.Wall)
 	return s
 }

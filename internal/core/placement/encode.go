@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -55,6 +56,7 @@ func (m *Map) decode(b []byte) error {
 	if m.Level == 0 { // stored by a build from before format levels, which also had no table of slots
 		m.Level, m.Slots = format.First, EvenSlots(m.DataGroups())
 	}
+	m.SizedFor = cmp.Or(m.SizedFor, len(m.cells())) // An upgrade alone adds no groups.
 	if !format.Spoken.Has(m.Level) {
 		return fmt.Errorf("%w: it is at level %d, and this build speaks %v", ErrLevel, m.Level, format.Spoken)
 	}
@@ -85,11 +87,11 @@ func (m *Map) decode(b []byte) error {
 
 // SamePlaces reports whether the maps differ in nothing but their versions.
 func (m *Map) SamePlaces(other *Map) bool {
-	if m.Level != other.Level || m.Settings != other.Settings || !slices.Equal(m.Slots.ranges, other.Slots.ranges) || !slices.Equal(m.Handoffs, other.Handoffs) {
+	if m.Level != other.Level || m.Settings != other.Settings || m.SizedFor != other.SizedFor || !slices.Equal(m.Slots.ranges, other.Slots.ranges) || !slices.Equal(m.Handoffs, other.Handoffs) {
 		return false
 	}
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {
 		sameFounding := (a.Founding == nil) == (b.Founding == nil) && a.SeeksVoters() == b.SeeksVoters()
-		return sameFounding && a.Leader == b.Leader && a.Epoch == b.Epoch && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
+		return sameFounding && a.Leader == b.Leader && a.Epoch == b.Epoch && a.Cell == b.Cell && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
 	})
 }

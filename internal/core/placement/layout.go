@@ -14,6 +14,7 @@ type layout struct {
 	v    *View      // for who is down
 	cell [][]NodeID // by GroupID: the cell that it belongs in, which may have no nodes left
 	held []int      // by NodeID: replicas of data groups
+	room room
 
 	// The rest is set only if some groups may need substitutes.
 	active    []NodeID
@@ -21,7 +22,7 @@ type layout struct {
 }
 
 func newLayout(m *Map, v *View) *layout {
-	l := &layout{m: m, v: v, cell: make([][]NodeID, len(m.Groups)), held: make([]int, len(m.Nodes)+1)}
+	l := &layout{m: m, v: v, cell: make([][]NodeID, len(m.Groups)), held: make([]int, len(m.Nodes)+1), room: newRoom(m, v)}
 	cells := m.cells()
 	short := func(cell []NodeID) bool { return len(cells) > 1 && len(cell) < Replicas }
 	if m.pinned() || m.hasDead() || slices.ContainsFunc(cells, short) {
@@ -78,6 +79,7 @@ func (l *layout) suggest(g GroupID) []NodeID {
 
 // set changes the group's members in the map.
 func (l *layout) set(g GroupID, members []NodeID) {
+	l.room.add(l.v.bytesOf(g), without(members, l.m.Groups[g].Members...)...)
 	l.count(g, -1)
 	l.m.Groups[g].Members, l.m.Groups[g].Epoch = members, l.m.Version
 	l.count(g, +1)

@@ -66,6 +66,8 @@ func (m *Map) BalanceLeaders(v *View, seen []Sighting) (changed bool) {
 		load[leader] += idleLoad + seen[g].Load
 		leads[leader] = append(leads[leader], g)
 	}
+	slots := m.countSlots()
+	hotAlone := func(g GroupID) bool { return seen[g].Hot.Known && slots[g] == 1 }
 	for _, cell := range m.cells() {
 		if v.downs(cell...) > 0 {
 			continue
@@ -75,14 +77,14 @@ func (m *Map) BalanceLeaders(v *View, seen []Sighting) (changed bool) {
 		for _, from := range cell {
 			var best GroupID
 			var bestTo NodeID
-			bestGain := 0
+			bestGain, hasHotSlot := 0, slices.ContainsFunc(leads[from], hotAlone)
 			for _, g := range leads[from] {
 				weight := idleLoad + seen[g].Load
 				for _, to := range m.eligibleLeaders(&m.Groups[g], v) {
 					gap := load[from] - load[to]
 					uneven := 100*gap > unevenPercent*load[from]
 					lasts := 2*gap >= 3*weight // or the next round would move it back
-					matters := seen[g].Load >= idleLoad || len(leads[from]) > len(leads[to])+1
+					matters := seen[g].Load >= idleLoad || hasHotSlot || len(leads[from]) > len(leads[to])+1
 					if gain := weight * (gap - weight); uneven && lasts && matters && gain > bestGain && !m.Groups[g].Moving() {
 						best, bestTo, bestGain = g, to, gain
 					}

@@ -46,7 +46,9 @@ type Map struct {
 	Slots *SlotTable `json:"slots,omitempty"`
 	// Handoffs are the slots that are to change groups. Until that is over, the table has them with their givers.
 	Handoffs []Handoff `json:"handoffs,omitempty"`
-	Settings Settings  `json:"settings,omitzero"`
+	// SizedFor is the number of cells for which the number of groups was last chosen.
+	SizedFor int      `json:"sized_for,omitempty"`
+	Settings Settings `json:"settings,omitzero"`
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
 	Level format.Level `json:"level,omitempty"`

@@ -32,6 +32,7 @@ func Found(cluster string, nodes []Node, groups int) (*Map, error) {
 		}
 	}
 	m.ArrangeCells()
+	m.SizedFor = len(m.cells())
 	m.finish(NewView(m, 0))
 	m.appointLeaders()
 	m.gatherLeaders()

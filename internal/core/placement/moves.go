@@ -8,7 +8,11 @@ type Sighting struct {
 	// true however old the sighting is, so gossip may carry it.
 	Arrived uint64 `json:"arrived,omitempty"`
 	// Load is in operations a second.
-	Load int `json:"load,omitempty"`
+	Load int     `json:"load,omitempty"`
+	Hot  HotSlot `json:"hot,omitzero"`
+	// Bytes is about the size of the group.
+	Bytes int64 `json:"bytes,omitempty"`
+	Cut   Cut   `json:"cut,omitzero"`
 	// NoRoomAt is a node whose memory the group's move waits for, or 0.
 	NoRoomAt NodeID `json:"no_room_at,omitempty"`
 	// Handed is the version of the latest handoff in which the group has taken or dropped slots. That too stays true.
@@ -35,36 +39,40 @@ func (m *Map) FinishMoves(seen []Sighting) {
 // StartMoves sends some groups to where they should be. It starts no move onto
 // a node that is down or has no room in v, or that needs a majority which is not up.
 func (m *Map) StartMoves(v *View) {
-	busy := newTraffic(m, v)
-	leaving := func(id NodeID) bool { return !m.Node(id).wanted() }
-
-	l := newLayout(m, v)
+	busy, l := newTraffic(m, v), newLayout(m, v)
 	for _, id := range m.repairsFirst() {
 		g, members := &m.Groups[id], l.suggest(id)
-		arriving := without(members, g.Members...)
-		if slices.Equal(g.Members, members) || !v.canTake(arriving) || !v.MajorityUp(members) {
-			continue
-		}
-		if len(members) < len(g.Members) && m.Newcomers() > 0 {
-			continue // one of those is about to fill the place, and four voters can lose only one
-		}
-		mayWait := len(members) <= len(g.Members) && !slices.ContainsFunc(g.Members, leaving)
-		if spread := Zones(m.Zone).Spread; mayWait && spread(g.Members) && !spread(members) && !v.AllUp() {
-			continue // it would take any zone before a node that is down, and this move can wait
-		}
-		if g.Moving() {
-			// Only losing a member is reason to change course.
-			if slices.ContainsFunc(g.Members, leaving) {
-				g.Former = g.Holders()
-				l.set(id, members)
-			}
-		} else if v.MajorityUp(g.Members) && busy.admits(g.Members, arriving) {
-			g.Former = g.Members
+		switch {
+		case slices.Equal(g.Members, members):
+		case m.mayMove(g, members, v, busy):
+			moving := g.Moving()
+			g.Former = g.Holders()
 			l.set(id, members)
-			busy.add(g)
+			if !moving {
+				busy.add(g)
+			}
+		case m.anyDead(g.Members): // A repair that has to wait keeps its claim to the room.
+			l.room.add(v.bytesOf(id), without(members, g.Members...)...)
 		}
 	}
 	m.appointLeaders()
+}
+
+// mayMove reports whether a group may set out for other members now.
+func (m *Map) mayMove(g *Group, members []NodeID, v *View, busy *traffic) bool {
+	arriving, spread := without(members, g.Members...), Zones(m.Zone).Spread
+	loses := slices.ContainsFunc(g.Members, func(id NodeID) bool { return !m.Node(id).wanted() })
+	switch mayWait := len(members) <= len(g.Members) && !loses; {
+	case !v.canTake(arriving) || !v.MajorityUp(members):
+		return false
+	case len(members) < len(g.Members) && m.Newcomers() > 0:
+		return false // one of those is about to fill the place, and four voters can lose only one
+	case mayWait && spread(g.Members) && !spread(members) && !v.AllUp():
+		return false // it would take any zone before a node that is down, and this move can wait
+	case g.Moving():
+		return loses // Only losing a member is reason to change course.
+	}
+	return v.MajorityUp(g.Members) && busy.admits(g.Members, arriving)
 }
 
 // Unsettled counts the groups that are moving or have yet to.

@@ -120,10 +120,13 @@ func TestNothingIsRebuiltOnANodeThatIsNearlyFull(t *testing.T) {
 	m.DeclareDead(1)
 	v := viewWithDown(m, 1)
 	for i := range v.Peers {
-		v.Peers[i].NearlyFull = true
+		v.Peers[i].Memory.Limit = 1100 // Each holds 1,000.
+	}
+	for g := range v.Bytes {
+		v.Bytes[g] = 100
 	}
 	wantStages(t, v, NoSubstitute)
-	v.Peers[9].NearlyFull = false
+	v.Peers[9].Memory.Limit = 2400
 	wantStages(t, v, Rebuilding)
 	if got := len(v.goal().GroupsOn(10)); got != len(m.Groups) {
 		t.Errorf("the only node with room is to have %d replicas", got)

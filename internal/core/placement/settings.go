@@ -15,12 +15,15 @@ const (
 
 	// These two values mean the same for every setting.
 	valueOff, valueDefault = "off", "default"
+
+	valueOn = "on"
 )
 
 // Settings are what an operator can change in a running cluster. The zero value has every default.
 type Settings struct {
 	ReplaceAfter time.Duration `json:"replace_after,omitempty"` // Read it through Patience.
 	LeaderZone   string        `json:"leader_zone,omitempty"`
+	FixedGroups  bool          `json:"fixed_groups,omitempty"` // Only an operator splits groups.
 }
 
 // Patience returns how long a node must be down to be taken for dead, and whether any ever is.
@@ -44,6 +47,10 @@ var AllSettings = []Setting{
 	{
 		Name: "replace-after", Help: "how long a node is down before its replicas are rebuilt on others, or off (default 10m)",
 		Get: getReplaceAfter, Set: setReplaceAfter,
+	},
+	{
+		Name: "split-groups", Help: "whether groups split by themselves as nodes join or they grow large or hot: on (the default) or off",
+		Get: getSplitGroups, Set: setSplitGroups,
 	},
 }
 
@@ -90,5 +97,20 @@ func setLeaderZone(m *Map, zone string) error {
 	default:
 		return fmt.Errorf("leader-zone must be off, or a zone that 'tappet status' shows, and not %q", zone)
 	}
+	return nil
+}
+
+func getSplitGroups(s Settings) string {
+	if s.FixedGroups {
+		return valueOff
+	}
+	return valueOn
+}
+
+func setSplitGroups(m *Map, value string) error {
+	if value != valueOn && value != valueOff && value != valueDefault {
+		return fmt.Errorf("split-groups must be on or off, and not %q", value)
+	}
+	m.Settings.FixedGroups = value == valueOff
 	return nil
 }

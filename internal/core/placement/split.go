@@ -50,16 +50,21 @@ func (m *Map) Split(groups int, v *View) error {
 	case len(m.Handoffs) > 0:
 		return fmt.Errorf("the cluster is still splitting into %d groups; wait for that with 'tappet split --groups %[1]d'", had)
 	}
-	m.addGroups(groups, v)
-	m.Handoffs = planHandoffs(m.Slots, groups)
-	m.Slots = m.Slots.cutFor(m.Handoffs)
+	m.splitEvenly(groups, v)
 	return nil
 }
 
-func (m *Map) addGroups(groups int, v *View) {
+func (m *Map) splitEvenly(groups int, v *View) {
+	m.addGroups(groups, 0, v)
+	m.Handoffs = planHandoffs(m.Slots, groups)
+	m.Slots = m.Slots.cutFor(m.Handoffs)
+}
+
+// addGroups adds empty groups until there are so many. They are pinned to the cell, unless that is 0.
+func (m *Map) addGroups(groups, cell int, v *View) {
 	first := GroupID(len(m.Groups))
 	for m.DataGroups() < groups {
-		m.Groups = append(m.Groups, Group{Founding: &Founding{}})
+		m.Groups = append(m.Groups, Group{Cell: cell, Founding: &Founding{}})
 	}
 	l := newLayout(m, v)
 	for g := first; int(g) <= groups; g++ {
@@ -123,8 +128,12 @@ func (m *Map) FinishHandoffs(seen []Sighting) {
 }
 
 // StartHandoffs starts those whose groups are both ready and in no other, as far as their nodes are not too busy.
-func (m *Map) StartHandoffs(ready func(GroupID) bool) {
+//
+// A taker checks its room only for its own handoff. So a node gets a second only if it has room for both at their largest,
+// which is the size of their givers.
+func (m *Map) StartHandoffs(v *View, ready func(GroupID) bool) {
 	engaged, busy := make([]bool, len(m.Groups)), make([]int, len(m.Nodes)+1)
+	room, taking := newRoom(m, v), make([]bool, len(m.Nodes)+1)
 	nodesOf := func(h Handoff) []NodeID {
 		return append(without(m.Groups[h.Group].Members, m.Groups[h.To].Members...), m.Groups[h.To].Members...)
 	}
@@ -133,15 +142,23 @@ func (m *Map) StartHandoffs(ready func(GroupID) bool) {
 		for _, id := range nodesOf(h) {
 			busy[id]++
 		}
+		for _, id := range m.Groups[h.To].Members {
+			taking[id] = true
+			room.add(v.bytesOf(h.Group), id)
+		}
+	}
+	crowded := func(h Handoff) bool {
+		full := func(id NodeID) bool { return taking[id] && !room.fits(v.bytesOf(h.Group), id) }
+		overworked := func(id NodeID) bool { return busy[id] >= handoffsPerNodeMax }
+		return slices.ContainsFunc(m.Groups[h.To].Members, full) || slices.ContainsFunc(nodesOf(h), overworked)
 	}
 	for _, h := range m.Handoffs {
 		if h.Started() {
 			occupy(h)
 		}
 	}
-	full := func(id NodeID) bool { return busy[id] >= handoffsPerNodeMax }
 	for i, h := range m.Handoffs {
-		if !engaged[h.Group] && !engaged[h.To] && ready(h.Group) && ready(h.To) && !slices.ContainsFunc(nodesOf(h), full) {
+		if !engaged[h.Group] && !engaged[h.To] && ready(h.Group) && ready(h.To) && !crowded(h) {
 			m.Handoffs[i].Version = m.Version
 			occupy(h)
 		}

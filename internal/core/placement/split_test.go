@@ -39,7 +39,7 @@ func TestSplitsEndWithEvenSharesOfSlots(t *testing.T) {
 
 // handOverSome starts as many handoffs as may be, and finishes them.
 func handOverSome(t *testing.T, m *Map) *Map {
-	m.StartHandoffs(func(GroupID) bool { return true })
+	m.StartHandoffs(NewView(m, 0), func(GroupID) bool { return true })
 	seen, before := make([]Sighting, len(m.Groups)), len(m.Handoffs)
 	for _, h := range m.Handoffs {
 		if h.Started() && seen[h.Group].Handed+seen[h.To].Handed > 0 {

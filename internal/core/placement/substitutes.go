@@ -16,7 +16,7 @@ func (m *Map) pinGroups() {
 	}
 }
 
-// pinned reports whether a node has left a cell since the cells were last arranged.
+// pinned reports whether a node has left a cell, or a group been given one for its weight, since the cells were last arranged.
 func (m *Map) pinned() bool {
 	return slices.ContainsFunc(m.Groups, func(g Group) bool { return g.Cell != 0 })
 }
@@ -37,6 +37,7 @@ const (
 type seating struct {
 	*layout
 	group   *Group
+	bytes   int64
 	home    []NodeID // its cell
 	holders []NodeID
 	perZone int // the most members that a zone should have
@@ -46,7 +47,7 @@ type seating struct {
 // substitute returns the group's members, given the best that its own cell can offer.
 func (l *layout) substitute(g GroupID, offered []NodeID) []NodeID {
 	group := &l.m.Groups[g]
-	s := seating{layout: l, group: group, home: l.cell[g], holders: group.Holders(), perZone: l.perZone(group)}
+	s := seating{layout: l, group: group, bytes: l.v.bytesOf(g), home: l.cell[g], holders: group.Holders(), perZone: l.perZone(group)}
 	// Those that have a replica come next, so nothing is copied without need.
 	for _, id := range slices.Concat(offered, group.Members, group.Former) {
 		if len(s.seated) < Replicas && !slices.Contains(s.seated, id) && l.m.Node(id).wanted() && s.objection(id) == noObjection {
@@ -91,7 +92,7 @@ func (s *seating) objection(id NodeID) objection {
 		return isDown
 	case s.m.inZone(s.seated, id) >= s.perZone:
 		return crowdsZone
-	case !member && peer.NearlyFull, peer.NoRoom && (!member || s.group.awaits(id)):
+	case !member && !s.room.fits(s.bytes, id), peer.NoRoom && (!member || s.group.awaits(id)):
 		return lacksRoom
 	case s.m.Node(id).Dead:
 		return isDead

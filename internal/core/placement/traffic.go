@@ -7,7 +7,7 @@ import "slices"
 const movesPerNodeMax = 2
 
 // traffic is what the moves that are under way ask of each node. A repair has its receiver to itself,
-// because a node that is not nearly full promises room for only one more replica.
+// so that no other move slows it.
 type traffic struct {
 	m         *Map
 	v         *View

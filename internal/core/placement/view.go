@@ -11,6 +11,7 @@ type View struct {
 	Peers   []Presence // in step with Map.Nodes
 	// Slots is the table by which requests are routed: that of the map, after the handoffs whose takers are known to serve.
 	Slots *SlotTable
+	Bytes []int64 // by GroupID: about how large it is
 }
 
 // Presence is what was last heard of a node.
@@ -18,13 +19,12 @@ type Presence struct {
 	Addrs
 	Down   bool
 	NoRoom bool // some move waits for its memory
-	// NearlyFull means that one more replica could bring the node close to its memory limit.
-	NearlyFull bool
+	Memory Memory
 }
 
 // NewView returns the view of a node that knows only the map.
 func NewView(m *Map, self NodeID) *View {
-	v := &View{m, self, make([]NodeID, len(m.Groups)), make([]Presence, len(m.Nodes)), m.Slots}
+	v := &View{m, self, make([]NodeID, len(m.Groups)), make([]Presence, len(m.Nodes)), m.Slots, make([]int64, len(m.Groups))}
 	for g := range m.Groups {
 		v.Leaders[g] = m.Groups[g].Leader
 	}

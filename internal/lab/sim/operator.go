@@ -30,6 +30,7 @@ func (s *simulation) spreadGroups() *placement.Map {
 	if err != nil {
 		panic(err)
 	}
+	plan.Settings.FixedGroups = true // Each group has a load of its own, whose slot must stay with it.
 	return plan
 }
 

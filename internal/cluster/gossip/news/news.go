@@ -17,13 +17,12 @@ import (
 
 // A Report is what one node says of itself. It is immutable.
 type Report struct {
-	Node  placement.NodeID   `json:"-"`
-	Seq   uint64             `json:"-"` // a higher one replaces a lower
-	Addrs placement.Addrs    `json:"addrs"`
-	Hears []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
-	Leads []Claim            `json:"leads,omitempty"`
-	// NearlyFull asks that no lost replicas be rebuilt on the node.
-	NearlyFull bool `json:"nearly_full,omitempty"`
+	Node   placement.NodeID   `json:"-"`
+	Seq    uint64             `json:"-"` // a higher one replaces a lower
+	Addrs  placement.Addrs    `json:"addrs"`
+	Hears  []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
+	Leads  []Claim            `json:"leads,omitempty"`
+	Memory placement.Memory   `json:"memory,omitzero"`
 }
 
 // A Claim says that the reporting node leads a group. The highest term wins.
@@ -84,7 +83,7 @@ func (n *News) Leads() []Lead {
 
 // A Board keeps the newest map, and each node's newest report.
 type Board struct {
-	NearlyFull bool // for this node's own reports
+	Memory placement.Memory // for this node's own reports
 
 	self    placement.NodeID
 	addrs   placement.Addrs
@@ -129,7 +128,7 @@ func (b *Board) Pin(r *Report) { b.reports[r.Node] = r }
 // Said reports whether the newest report of this node, anywhere, says just this.
 func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
 	last := b.reports[b.self]
-	if last == nil || last.Seq != b.seq || last.NearlyFull != b.NearlyFull {
+	if last == nil || last.Seq != b.seq || last.Memory != b.Memory {
 		return false
 	}
 	return slices.Equal(last.Hears, linked) && slices.EqualFunc(last.Leads, claims, Claim.equal)
@@ -138,7 +137,7 @@ func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
 // Say makes this node's next report.
 func (b *Board) Say(linked []placement.NodeID, claims []Claim) *Report {
 	b.seq++
-	r := &Report{b.self, b.seq, b.addrs, linked, claims, b.NearlyFull}
+	r := &Report{b.self, b.seq, b.addrs, linked, claims, b.Memory}
 	b.Pin(r)
 	return r
 }

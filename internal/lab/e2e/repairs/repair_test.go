@@ -12,7 +12,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -122,7 +121,6 @@ func TestAZonesOutageStartsNoCopying(t *testing.T) {
 
 func TestARepairWaitsForRoomAndSaysSo(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 226, `the cluster is still .*Stage:no-node`)
 	c := e2e.StartCluster(t, lab.Config{Nodes: 6, Groups: 6, Flags: []string{"--memory-bytes", "20MB"}})
 	config(t, c, c.Nodes[0], "replace-after", "1s")
 	store := e2e.DialStore(t, c, client.Options{})
@@ -159,7 +157,7 @@ func TestLeadersKeepToTheirZoneWhileItIsWell(t *testing.T) {
 	e2e.Refuses(t, c, "the settings are leader-zone, replace-after", "config", url, "leader", "b")
 	e2e.Refuses(t, c, `and not "d"`, "config", url, "leader-zone", "d")
 	config(t, c, c.Nodes[0], "leader-zone", "b")
-	if got := config(t, c, c.Nodes[2]); got != "leader-zone b\nreplace-after 10m\n" {
+	if got := config(t, c, c.Nodes[2]); got != "leader-zone b\nreplace-after 10m\nsplit-groups on\n" {
 		t.Errorf("the settings are %q", got)
 	}
 	ledFromB := func(s *admin.Status) bool {

@@ -15,7 +15,6 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 )
@@ -101,7 +100,6 @@ func TestASplitEndsThoughMostNodesMovedWhileItWaited(t *testing.T) {
 // Each of four slots would fit twice, but not all of them at once.
 func TestASplitLeavesRoomForClients(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 205, "memory")
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 4, MemoryBytes: func(int) int64 { return 128 << 20 }})
 	store := e2e.DialStore(t, c, c.ClientOptions())
 	for _, r := range placement.EvenSlots(4).Ranges() {

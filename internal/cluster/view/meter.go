@@ -1,0 +1,64 @@
+package view
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+const (
+	// LoadWindow is the time over which a group's load is measured. It is told to the cluster
+	// only when it has changed by both of the next two, so steady traffic makes no gossip.
+	LoadWindow        = 5 * time.Second
+	loadChangePercent = 15
+	loadChangeMin     = 100 // operations a second
+
+	// A size is told as soon as it has changed by a step. The steps of all of a node's groups add up to this part of its limit.
+	sizeErrorParts = 32
+)
+
+// A meter measures a group while this node leads it. It keeps what was last told.
+type meter struct {
+	since     time.Duration
+	ops       uint64
+	favourite group.Favourite
+
+	load  int
+	hot   placement.HotSlot
+	bytes int64
+}
+
+// newMeter goes by the last leader's measurements until it has its own.
+func newMeter(r *group.Status, last placement.Sighting, now time.Duration) *meter {
+	return &meter{since: now, ops: r.Ops, favourite: r.Favourite, load: last.Load, hot: last.Hot, bytes: last.Bytes}
+}
+
+// sizeStep is for a node that has so many replicas.
+func sizeStep(memory placement.Memory, replicas int) int64 {
+	return min(cmp.Or(memory.Limit/int64(replicas), placement.LargeBytes), placement.LargeBytes) / sizeErrorParts
+}
+
+func (m *meter) measure(r *group.Status, sizeStep int64, now time.Duration) {
+	if max(r.Bytes-m.bytes, m.bytes-r.Bytes) > sizeStep {
+		m.bytes = r.Bytes
+	}
+	if now-m.since < LoadWindow {
+		return
+	}
+	ops := r.Ops - m.ops
+	load := int(float64(ops) / (now - m.since).Seconds())
+	if change := max(load-m.load, m.load-load); change > max(loadChangeMin, m.load*loadChangePercent/100) {
+		m.load = load
+	}
+	favoured := r.Favourite.Ops
+	if r.Favourite.Slot == m.favourite.Slot && favoured >= m.favourite.Ops {
+		favoured -= m.favourite.Ops
+	}
+	m.hot = placement.HotSlot{}
+	if m.load >= placement.BusyLoad && 2*favoured > ops {
+		m.hot = placement.HotSlot{Known: true, Slot: placement.Home(r.Favourite.Slot)}
+	}
+	m.since, m.ops, m.favourite = now, r.Ops, r.Favourite
+}

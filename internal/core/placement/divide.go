@@ -1,0 +1,161 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// LargeBytes is the size at which a group is divided, because a replica is saved and copied whole.
+const LargeBytes = 1 << 30
+
+// A Cut divides a group's data about in half. The slots from Slot upwards hold Bytes.
+type Cut struct {
+	Slot  uint16 `json:"slot"`
+	Bytes int64  `json:"bytes"`
+}
+
+// A HotSlot, if Known, has most of a busy group's load.
+type HotSlot struct {
+	Known bool   `json:"known"`
+	Slot  uint16 `json:"slot"`
+}
+
+// A division is the round's work on groups that are too hot or too large.
+type division struct {
+	*weighing
+	room    room
+	large   int64
+	slots   []int  // by GroupID: how many it owns
+	engaged []bool // by GroupID: it gives or takes in this round
+}
+
+func (w *weighing) divideGroups() {
+	m := w.m
+	d := division{w, newRoom(m, w.v), w.largeBytes(), m.countSlots(), make([]bool, len(m.Groups))}
+	for id := Meta + 1; int(id) < len(d.engaged); id++ {
+		leaves, bytes := d.surplus(id)
+		if leaves == nil {
+			continue
+		}
+		ranges, slots := m.Slots.pick(id, leaves)
+		if slots == 0 || slots == d.slots[id] {
+			continue
+		}
+		d.engaged[id] = true
+		to := d.quietGroup(bytes)
+		if to == Meta {
+			to = d.addGroup(bytes)
+		}
+		if to != Meta {
+			d.room.add(bytes, m.Groups[to].Members...)
+			for _, r := range ranges {
+				m.Handoffs = append(m.Handoffs, Handoff{SlotRange: r, To: to})
+			}
+		}
+	}
+	if len(m.Handoffs) > 0 {
+		m.Slots = m.Slots.cutFor(m.Handoffs)
+	}
+}
+
+// largeBytes is lower where there are cells to share the groups, since those can be no more even than a group is small.
+func (w *weighing) largeBytes() int64 {
+	if len(w.cells) == 1 {
+		return LargeBytes
+	}
+	return min(LargeBytes, w.v.leastLimit(w.m.active())/groupsPerNode)
+}
+
+// surplus says which slots should leave a group, if any, and how many bytes they hold at most.
+func (d *division) surplus(id GroupID) (leaves func(slot uint16) bool, bytes int64) {
+	s := d.seen[id]
+	hot := s.Load >= BusyLoad && 100*s.Load > (100+unevenPercent)*d.fairLoad && d.slots[id] > 1
+	switch {
+	case d.engaged[id]:
+	case s.Bytes > d.large && 4*min(s.Cut.Bytes, s.Bytes-s.Cut.Bytes) >= d.large:
+		return func(slot uint16) bool { return slot >= s.Cut.Slot }, s.Cut.Bytes
+	case !hot || !d.lasted(Strain{Group: id}):
+	case s.Hot.Known && d.m.GroupOf(s.Hot.Slot) == id:
+		// The hot slot is the one that stays. So its clients never wait, and its writes cannot outrun a copy.
+		return func(slot uint16) bool { return slot != s.Hot.Slot }, s.Bytes
+	default:
+		middle := d.m.Slots.nth(id, d.slots[id]/2)
+		return func(slot uint16) bool { return slot >= middle }, s.Bytes
+	}
+	return nil, 0
+}
+
+// quietGroup returns a group that can take on more, or Meta. Every group costs CPU, so none is added while there is
+// such a one. The group of a train that is no longer hot comes first, since it has the fewest slots.
+func (d *division) quietGroup(bytes int64) (best GroupID) {
+	for id := Meta + 1; int(id) < len(d.engaged); id++ {
+		s, members := d.seen[id], d.m.Groups[id].Members
+		quiet := s.Load <= d.fairLoad/groupsPerNode && s.Bytes+bytes <= d.large*(100-unevenPercent)/100
+		if quiet && !d.engaged[id] && d.canTake(bytes, members) && (best == Meta || cmp.Or(d.slots[id]-d.slots[best], s.Load-d.seen[best].Load) < 0) {
+			best = id
+		}
+	}
+	d.engaged[best] = true
+	return best
+}
+
+func (d *division) canTake(bytes int64, nodes []NodeID) bool {
+	return d.v.canTake(nodes) && d.room.fits(bytes, nodes...)
+}
+
+// addGroup adds one to the cell that has most room, and returns it. It returns Meta if no cell can take so many bytes.
+func (d *division) addGroup(bytes int64) GroupID {
+	m := d.m
+	able := slices.DeleteFunc(slices.Clone(d.cells), func(cell []NodeID) bool {
+		return len(cell) < min(Replicas, len(m.Present())) || !d.canTake(bytes, cell)
+	})
+	if len(able) == 0 || m.DataGroups() == GroupsMax {
+		return Meta
+	}
+	free := func(cell []NodeID) int64 { return d.v.leastLimit(cell) - d.room.held[cell[0]] }
+	cell, pin := slices.MaxFunc(able, func(a, b []NodeID) int { return cmp.Compare(free(a), free(b)) }), 0
+	if len(d.cells) > 1 {
+		m.pinGroups()
+		pin = m.Node(cell[0]).Cell
+	}
+	m.addGroups(m.DataGroups()+1, pin, d.v)
+	return GroupID(m.DataGroups())
+}
+
+// countSlots returns, by GroupID, how many slots each group owns.
+func (m *Map) countSlots() []int {
+	slots := make([]int, len(m.Groups))
+	for _, r := range m.Slots.ranges {
+		slots[r.Group] += r.Len()
+	}
+	return slots
+}
+
+// nth returns the slot of a group that has n of the group's slots before it.
+func (t *SlotTable) nth(id GroupID, n int) uint16 {
+	for _, r := range t.ranges {
+		if r.Group == id && n < r.Len() {
+			return r.First + uint16(n)
+		} else if r.Group == id {
+			n -= r.Len()
+		}
+	}
+	return Slots
+}
+
+// pick returns some of a group's slots, in ranges of which each can be one handoff, and their number.
+func (t *SlotTable) pick(id GroupID, wanted func(slot uint16) bool) (picked []SlotRange, slots int) {
+	for _, r := range t.ranges {
+		for slot := r.First; r.Group == id && slot <= r.Last; slot++ {
+			if !wanted(slot) {
+				continue
+			}
+			if n := len(picked); slot == r.First || n == 0 || picked[n-1].Last != slot-1 || picked[n-1].Len() == handoffSlotsMax {
+				picked = append(picked, SlotRange{First: slot, Group: id})
+			}
+			picked[len(picked)-1].Last = slot
+			slots++
+		}
+	}
+	return picked, slots
+}
