@@ -14,9 +14,6 @@ const (
 	LoadWindow        = 5 * time.Second
 	loadChangePercent = 15
 	loadChangeMin     = 100 // operations a second
-
-	// A size is told as soon as it has changed by a step. The steps of all of a node's groups add up to this part of its limit.
-	sizeErrorParts = 32
 )
 
 // A meter measures a group while this node leads it. It keeps what was last told.
@@ -35,9 +32,9 @@ func newMeter(r *group.Status, last placement.Sighting, now time.Duration) *mete
 	return &meter{since: now, ops: r.Ops, favourite: r.Favourite, load: last.Load, hot: last.Hot, bytes: last.Bytes}
 }
 
-// sizeStep is for a node that has so many replicas.
+// sizeStep is by how much a size changes before it is told, on a node that has so many replicas.
 func sizeStep(memory placement.Memory, replicas int) int64 {
-	return min(cmp.Or(memory.Limit/int64(replicas), placement.LargeBytes), placement.LargeBytes) / sizeErrorParts
+	return min(cmp.Or(memory.Limit/int64(replicas), placement.LargeBytes), placement.LargeBytes) / placement.SizeErrorParts
 }
 
 func (m *meter) measure(r *group.Status, sizeStep int64, now time.Duration) {
@@ -58,7 +55,7 @@ func (m *meter) measure(r *group.Status, sizeStep int64, now time.Duration) {
 	}
 	m.hot = placement.HotSlot{}
 	if m.load >= placement.BusyLoad && 2*favoured > ops {
-		m.hot = placement.HotSlot{Known: true, Slot: placement.Home(r.Favourite.Slot)}
+		m.hot = placement.HotSlot{Known: true, Slot: r.Favourite.Slot}
 	}
 	m.since, m.ops, m.favourite = now, r.Ops, r.Favourite
 }

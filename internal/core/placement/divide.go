@@ -27,11 +27,24 @@ type division struct {
 	large   int64
 	slots   []int  // by GroupID: how many it owns
 	engaged []bool // by GroupID: it gives or takes in this round
+
+	led      []int     // by NodeID: the load that it leads
+	heaviest []GroupID // by NodeID: the group that brings the most of that
 }
 
 func (w *weighing) divideGroups() {
 	m := w.m
-	d := division{w, newRoom(m, w.v), w.largeBytes(), m.countSlots(), make([]bool, len(m.Groups))}
+	d := division{
+		weighing: w, room: newRoom(m, w.v), large: w.largeBytes(), slots: m.countSlots(), engaged: make([]bool, len(m.Groups)),
+		led: make([]int, len(m.Nodes)+1), heaviest: make([]GroupID, len(m.Nodes)+1),
+	}
+	for id := Meta + 1; int(id) < len(m.Groups); id++ {
+		leader := m.Groups[id].Leader
+		d.led[leader] += w.seen[id].Load
+		if top := &d.heaviest[leader]; *top == Meta || w.seen[id].Load > w.seen[*top].Load {
+			*top = id
+		}
+	}
 	for id := Meta + 1; int(id) < len(d.engaged); id++ {
 		leaves, bytes := d.surplus(id)
 		if leaves == nil {
@@ -69,12 +82,11 @@ func (w *weighing) largeBytes() int64 {
 // surplus says which slots should leave a group, if any, and how many bytes they hold at most.
 func (d *division) surplus(id GroupID) (leaves func(slot uint16) bool, bytes int64) {
 	s := d.seen[id]
-	hot := s.Load >= BusyLoad && 100*s.Load > (100+unevenPercent)*d.fairLoad && d.slots[id] > 1
 	switch {
-	case d.engaged[id]:
+	case d.engaged[id] || d.slots[id] < 2:
 	case s.Bytes > d.large && 4*min(s.Cut.Bytes, s.Bytes-s.Cut.Bytes) >= d.large:
 		return func(slot uint16) bool { return slot >= s.Cut.Slot }, s.Cut.Bytes
-	case !hot || !d.lasted(Strain{Group: id}):
+	case !d.overloads(id) || !d.lasted(Strain{Group: id}):
 	case s.Hot.Known && d.m.GroupOf(s.Hot.Slot) == id:
 		// The hot slot is the one that stays. So its clients never wait, and its writes cannot outrun a copy.
 		return func(slot uint16) bool { return slot != s.Hot.Slot }, s.Bytes
@@ -83,6 +95,16 @@ func (d *division) surplus(id GroupID) (leaves func(slot uint16) bool, bytes int
 		return func(slot uint16) bool { return slot >= middle }, s.Bytes
 	}
 	return nil, 0
+}
+
+// overloads reports whether a group is the heaviest of a leader that has clearly more than its share, beside a member that has
+// clearly less. If that lasts, no whole group can change leaders to even them out.
+func (d *division) overloads(id GroupID) bool {
+	g := &d.m.Groups[id]
+	led := d.led[g.Leader]
+	lighter := func(member NodeID) bool { return 100*d.led[member] < (100-unevenPercent)*led }
+	return d.heaviest[g.Leader] == id && d.seen[id].Load >= BusyLoad && 100*led > (100+unevenPercent)*d.fairLoad &&
+		d.v.downs(g.Members...) == 0 && slices.ContainsFunc(d.m.eligibleLeaders(g, d.v), lighter)
 }
 
 // quietGroup returns a group that can take on more, or Meta. Every group costs CPU, so none is added while there is

@@ -1,9 +1,16 @@
 package placement
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
-// fillPercent is how much of a node's memory limit the controller lets moves and handoffs use up. The rest is for clients' writes.
-const fillPercent = 90
+const (
+	// fillMax is the part of a node's memory limit that the controller lets moves and handoffs use up. The rest is for clients' writes.
+	fillMax = 0.9
+	// SizeErrorParts says how exactly leaders report sizes. The errors of a node's groups add up to this part of its limit at most.
+	SizeErrorParts = 32
+)
 
 // Memory is what a node says of its own.
 type Memory struct {
@@ -13,7 +20,7 @@ type Memory struct {
 
 func (m Memory) limit() int64 {
 	if m.Limit == 0 {
-		return math.MaxInt64 / 100
+		return math.MaxInt64 / 4 // Sums of it do not overflow.
 	}
 	return m.Limit
 }
@@ -42,11 +49,32 @@ func (r room) add(bytes int64, nodes ...NodeID) {
 // fits reports whether each of the nodes can take so many more bytes.
 func (r room) fits(bytes int64, nodes ...NodeID) bool {
 	for _, id := range nodes {
-		if memory := r.v.Peer(id).Memory; memory.Short || r.held[id]+bytes > memory.limit()*fillPercent/100 {
+		if r.fill(id, bytes) > fillMax {
 			return false
 		}
 	}
 	return true
+}
+
+// fitsBeside reports whether a node can take a replica of a group that has these members. It may become as full as the fullest of
+// them, which limits the group's writes already. Otherwise an empty node could not take over from a dead one of the same size.
+func (r room) fitsBeside(members []NodeID, bytes int64, id NodeID) bool {
+	fill := r.fill(id, bytes)
+	asFull := func(member NodeID) bool { return r.share(member, 0)+1.0/SizeErrorParts >= fill }
+	return fill <= fillMax || fill < 1 && slices.ContainsFunc(members, asFull)
+}
+
+// fill is share, but a node that is short of memory counts as full.
+func (r room) fill(id NodeID, more int64) float64 {
+	if r.v.Peer(id).Memory.Short {
+		return 1
+	}
+	return r.share(id, more)
+}
+
+// share returns the part of its limit that a node would use with so many more bytes.
+func (r room) share(id NodeID, more int64) float64 {
+	return float64(r.held[id]+more) / float64(r.v.Peer(id).Memory.limit())
 }
 
 // bytesOf returns a group's size, or 0 if the group is newer than the view.

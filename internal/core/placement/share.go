@@ -81,7 +81,7 @@ func (w *weighing) passBytes(from, to *cellShare) bool {
 		bytes := w.seen[id].Bytes
 		return to.free(bytes) - from.free(-bytes)
 	})
-	if id == Meta || to.free(w.seen[id].Bytes) < to.limit/100*(100-fillPercent) {
+	if id == Meta || float64(to.free(w.seen[id].Bytes)) < float64(to.limit)*(1-fillMax) {
 		return false
 	}
 	w.pass(id, from, to)
@@ -106,10 +106,10 @@ func (w *weighing) passLoad(from, to *cellShare) {
 	}
 }
 
-// evenest returns the group whose move would leave the smallest gap between two cells, or Meta if none is worth its copying.
-// A group may be too small to matter, or so large that the gap would open the other way.
+// evenest returns the group whose move would leave the smallest gap between two cells, or Meta if none would narrow it.
+// It passes over those that would open half the gap the other way, since a small change could then send them back.
 func evenest(groups []GroupID, gap int64, gapAfter func(GroupID) int64) (best GroupID) {
-	least := gap - gap/16
+	least := gap
 	for _, id := range groups {
 		if after := gapAfter(id); after > -gap/2 && max(after, -after) < least {
 			best, least = id, max(after, -after)

@@ -5,7 +5,7 @@ import "slices"
 // Nobody has to choose the number of groups, or their cells. Four policies do, and each acts only where it gains:
 //
 //   - A new cell gets groups of its own (growWithCells).
-//   - A group that has more load than one node should lead, or is too large to copy easily, gives slots away (divide.go).
+//   - A group that overloads its leader, or is too large to copy easily, gives slots away (divide.go).
 //   - A cell that is filling up gives whole groups to one that has room (share.go).
 //   - So does a cell that has clearly more load than another.
 //
