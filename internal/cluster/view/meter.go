@@ -18,18 +18,18 @@ const (
 
 // A meter measures a group while this node leads it. It keeps what was last told.
 type meter struct {
-	since     time.Duration
-	ops       uint64
-	favourite group.Favourite
+	since  time.Duration
+	ops    uint64
+	demand group.Demand
 
-	load  int
-	hot   placement.HotSlot
-	bytes int64
+	load   int
+	centre placement.Centre
+	bytes  int64
 }
 
 // newMeter goes by the last leader's measurements until it has its own.
 func newMeter(r *group.Status, last placement.Sighting, now time.Duration) *meter {
-	return &meter{since: now, ops: r.Ops, favourite: r.Favourite, load: last.Load, hot: last.Hot, bytes: last.Bytes}
+	return &meter{since: now, ops: r.Ops, demand: r.Demand, load: last.Load, centre: last.Centre, bytes: last.Bytes}
 }
 
 // sizeStep is by how much a size changes before it is told, on a node that has so many replicas.
@@ -49,13 +49,17 @@ func (m *meter) measure(r *group.Status, sizeStep int64, now time.Duration) {
 	if change := max(load-m.load, m.load-load); change > max(loadChangeMin, m.load*loadChangePercent/100) {
 		m.load = load
 	}
-	favoured := r.Favourite.Ops
-	if r.Favourite.Slot == m.favourite.Slot && favoured >= m.favourite.Ops {
-		favoured -= m.favourite.Ops
+	favoured := r.Demand.FavouriteOps
+	if r.Demand.Favourite == m.demand.Favourite && favoured >= m.demand.FavouriteOps {
+		favoured -= m.demand.FavouriteOps
 	}
-	m.hot = placement.HotSlot{}
-	if m.load >= placement.BusyLoad && 2*favoured > ops {
-		m.hot = placement.HotSlot{Known: true, Slot: r.Favourite.Slot}
+	switch {
+	case m.load < placement.BusyLoad:
+		m.centre = placement.Centre{}
+	case 2*favoured > ops:
+		m.centre = placement.Centre{Slot: r.Demand.Favourite, Hot: true}
+	default:
+		m.centre = placement.Centre{Slot: r.Demand.Median}
 	}
-	m.since, m.ops, m.favourite = now, r.Ops, r.Favourite
+	m.since, m.ops, m.demand = now, r.Ops, r.Demand
 }

@@ -132,7 +132,7 @@ func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []n
 			w.meters[r.Group] = m
 		}
 		m.measure(&r, sizeStep(w.view.Peer(w.view.Self).Memory, len(replicas)), now)
-		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load, Hot: m.hot, Bytes: m.bytes, Cut: r.Cut, NoRoomAt: r.NoRoomAt, Handed: r.Handed}
+		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load, Centre: m.centre, Bytes: m.bytes, Cut: r.Cut, NoRoomAt: r.NoRoomAt, Handed: r.Handed}
 		claims = append(claims, news.Claim{Group: r.Group, Term: r.Term, Sighting: seen, Condition: r.Condition()})
 	}
 	return claims

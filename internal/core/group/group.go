@@ -56,7 +56,7 @@ type Group struct {
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
-	favourite  Favourite
+	demand     Demand
 	refusals   refusals
 }
 
@@ -275,8 +275,8 @@ type Status struct {
 	consensus.Status
 	Contents
 	Counts
-	Favourite Favourite     `json:"-"`
-	Cut       placement.Cut `json:"-"` // Only a leader knows it.
+	Demand Demand        `json:"-"`
+	Cut    placement.Cut `json:"-"` // Only a leader knows it.
 	// OutOfMemory means that the node would refuse a write that adds data. The host fills it in.
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
 	// NoRoomAt is a node that the group is to move onto, and that can take no more. The host fills it in.
@@ -296,7 +296,7 @@ type Counts struct {
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
 	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens()}
-	s.Favourite, s.Cut = g.favourite, g.cut()
+	s.Demand, s.Cut = g.demand, g.cut()
 	if g.keepsWaiting() {
 		s.Margin.Commits, s.Margin.Spare = false, 0
 	}

@@ -77,7 +77,7 @@ func (g *Group) answerAll(q *queue, outcome Outcome) {
 func (g *Group) answer(req *Request, outcome Outcome) {
 	if outcome == Done {
 		g.counts.Ops++
-		g.favourite.count(req.Slot)
+		g.demand.count(placement.Home(req.Slot))
 		g.counts.Reads += wire.Bit(!req.Writes())
 	}
 	g.end(req, outcome, g.replica.Leader())

@@ -1,28 +1,34 @@
 package group
 
-import "github.com/harrowgate/tappet/internal/core/placement"
+import (
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
 
 // This file finds out where in a group its load and its data lie, so that the controller can divide it.
 
-// A Favourite is the slot that has had most of the latest requests, if any has had over half.
-// It is found by Boyer and Moore's majority vote, which costs a request one comparison.
-type Favourite struct {
-	Slot uint16
-	Ops  uint64 // These are the requests that it has had since it became the favourite.
-	lead int
+// Demand says which slots the latest requests were for. It costs each request a few instructions.
+type Demand struct {
+	// Median takes one step towards the slot of each request, and so comes to lie in the middle of them.
+	Median uint16
+	// Favourite has had most of them, if any slot has had over half. This is Boyer and Moore's majority vote.
+	Favourite    uint16
+	FavouriteOps uint64 // These are counted from when it became the favourite.
+	lead         int
 }
 
 // favouriteLeadMax is about how many requests for other slots it takes to displace a favourite.
 const favouriteLeadMax = 1 << 12
 
-func (f *Favourite) count(slot uint16) {
+func (d *Demand) count(slot uint16) {
+	d.Median += uint16(wire.Bit(slot > d.Median) - wire.Bit(slot < d.Median))
 	switch {
-	case slot == f.Slot:
-		f.Ops, f.lead = f.Ops+1, min(f.lead+1, favouriteLeadMax)
-	case f.lead > 0:
-		f.lead--
+	case slot == d.Favourite:
+		d.FavouriteOps, d.lead = d.FavouriteOps+1, min(d.lead+1, favouriteLeadMax)
+	case d.lead > 0:
+		d.lead--
 	default:
-		*f = Favourite{slot, 1, 1}
+		d.Favourite, d.FavouriteOps, d.lead = slot, 1, 1
 	}
 }
 

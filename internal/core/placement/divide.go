@@ -14,10 +14,10 @@ type Cut struct {
 	Bytes int64  `json:"bytes"`
 }
 
-// A HotSlot, if Known, has most of a busy group's load.
-type HotSlot struct {
-	Known bool   `json:"known"`
-	Slot  uint16 `json:"slot"`
+// A Centre is a slot that has about as much of a busy group's load below it as above.
+type Centre struct {
+	Slot uint16 `json:"slot"`
+	Hot  bool   `json:"hot,omitempty"` // It has most of that load by itself.
 }
 
 // A division is the round's work on groups that are too hot or too large.
@@ -46,21 +46,21 @@ func (w *weighing) divideGroups() {
 		}
 	}
 	for id := Meta + 1; int(id) < len(d.engaged); id++ {
-		leaves, bytes := d.surplus(id)
-		if leaves == nil {
+		leaving := d.surplusOf(id)
+		if leaving == nil {
 			continue
 		}
-		ranges, slots := m.Slots.pick(id, leaves)
+		ranges, slots := m.Slots.pick(id, leaving.has)
 		if slots == 0 || slots == d.slots[id] {
 			continue
 		}
 		d.engaged[id] = true
-		to := d.quietGroup(bytes)
+		to := d.quietGroup(id, leaving)
 		if to == Meta {
-			to = d.addGroup(bytes)
+			to = d.addGroup(leaving.bytes)
 		}
 		if to != Meta {
-			d.room.add(bytes, m.Groups[to].Members...)
+			d.room.add(leaving.bytes, m.Groups[to].Members...)
 			for _, r := range ranges {
 				m.Handoffs = append(m.Handoffs, Handoff{SlotRange: r, To: to})
 			}
@@ -79,22 +79,27 @@ func (w *weighing) largeBytes() int64 {
 	return min(LargeBytes, w.v.leastLimit(w.m.active())/groupsPerNode)
 }
 
-// surplus says which slots should leave a group, if any, and how many bytes they hold at most.
-func (d *division) surplus(id GroupID) (leaves func(slot uint16) bool, bytes int64) {
-	s := d.seen[id]
-	switch {
+// A surplus is the slots that should leave a group.
+type surplus struct {
+	has   func(slot uint16) bool
+	bytes int64 // at most
+	load  int   // about
+}
+
+func (d *division) surplusOf(id GroupID) *surplus {
+	switch s := d.seen[id]; {
 	case d.engaged[id] || d.slots[id] < 2:
+		return nil
 	case s.Bytes > d.large && 4*min(s.Cut.Bytes, s.Bytes-s.Cut.Bytes) >= d.large:
-		return func(slot uint16) bool { return slot >= s.Cut.Slot }, s.Cut.Bytes
+		return &surplus{func(slot uint16) bool { return slot >= s.Cut.Slot }, s.Cut.Bytes, 0}
 	case !d.overloads(id) || !d.lasted(Strain{Group: id}):
-	case s.Hot.Known && d.m.GroupOf(s.Hot.Slot) == id:
+		return nil
+	case s.Centre.Hot && d.m.GroupOf(s.Centre.Slot) == id:
 		// The hot slot is the one that stays. So its clients never wait, and its writes cannot outrun a copy.
-		return func(slot uint16) bool { return slot != s.Hot.Slot }, s.Bytes
+		return &surplus{func(slot uint16) bool { return slot != s.Centre.Slot }, s.Bytes, 0}
 	default:
-		middle := d.m.Slots.nth(id, d.slots[id]/2)
-		return func(slot uint16) bool { return slot >= middle }, s.Bytes
+		return &surplus{func(slot uint16) bool { return slot > s.Centre.Slot }, s.Bytes, s.Load / 2}
 	}
-	return nil, 0
 }
 
 // overloads reports whether a group is the heaviest of a leader that has clearly more than its share, beside a member that has
@@ -109,11 +114,13 @@ func (d *division) overloads(id GroupID) bool {
 
 // quietGroup returns a group that can take on more, or Meta. Every group costs CPU, so none is added while there is
 // such a one. The group of a train that is no longer hot comes first, since it has the fewest slots.
-func (d *division) quietGroup(bytes int64) (best GroupID) {
+func (d *division) quietGroup(giver GroupID, leaving *surplus) (best GroupID) {
+	bytes, led := leaving.bytes, func(id GroupID) int { return d.led[d.m.Groups[id].Leader] }
 	for id := Meta + 1; int(id) < len(d.engaged); id++ {
 		s, members := d.seen[id], d.m.Groups[id].Members
 		quiet := s.Load <= d.fairLoad/groupsPerNode && s.Bytes+bytes <= d.large*(100-unevenPercent)/100
-		if quiet && !d.engaged[id] && d.canTake(bytes, members) && (best == Meta || cmp.Or(d.slots[id]-d.slots[best], s.Load-d.seen[best].Load) < 0) {
+		eases := leaving.load == 0 || led(id)+leaving.load < led(giver)
+		if quiet && eases && !d.engaged[id] && d.canTake(bytes, members) && (best == Meta || cmp.Or(d.slots[id]-d.slots[best], s.Load-d.seen[best].Load) < 0) {
 			best = id
 		}
 	}
@@ -151,18 +158,6 @@ func (m *Map) countSlots() []int {
 		slots[r.Group] += r.Len()
 	}
 	return slots
-}
-
-// nth returns the slot of a group that has n of the group's slots before it.
-func (t *SlotTable) nth(id GroupID, n int) uint16 {
-	for _, r := range t.ranges {
-		if r.Group == id && n < r.Len() {
-			return r.First + uint16(n)
-		} else if r.Group == id {
-			n -= r.Len()
-		}
-	}
-	return Slots
 }
 
 // pick returns some of a group's slots, in ranges of which each can be one handoff, and their number.

@@ -67,7 +67,7 @@ func (m *Map) BalanceLeaders(v *View, seen []Sighting) (changed bool) {
 		leads[leader] = append(leads[leader], g)
 	}
 	slots := m.countSlots()
-	hotAlone := func(g GroupID) bool { return seen[g].Hot.Known && slots[g] == 1 }
+	hotAlone := func(g GroupID) bool { return seen[g].Centre.Hot && slots[g] == 1 }
 	for _, cell := range m.cells() {
 		if v.downs(cell...) > 0 {
 			continue

@@ -8,8 +8,8 @@ type Sighting struct {
 	// true however old the sighting is, so gossip may carry it.
 	Arrived uint64 `json:"arrived,omitempty"`
 	// Load is in operations a second.
-	Load int     `json:"load,omitempty"`
-	Hot  HotSlot `json:"hot,omitzero"`
+	Load   int    `json:"load,omitempty"`
+	Centre Centre `json:"centre,omitzero"`
 	// Bytes is about the size of the group.
 	Bytes int64 `json:"bytes,omitempty"`
 	Cut   Cut   `json:"cut,omitzero"`

@@ -8,15 +8,16 @@ import (
 )
 
 // A world has a load and a size for each slot, and plays the controller and the groups around a map.
-// Every move and handoff takes one round, and every strain counts as having lasted.
+// Every move and handoff takes one round, and a strain has lasted after as many rounds as leaders get to move in.
 type world struct {
-	t      *testing.T
-	m      *Map
-	load   [Slots]int
-	bytes  [Slots]int64
-	limits func(NodeID) int64
-	noise  *rand.Rand // If set, each measurement of load is off by up to a twentieth.
-	copies int        // of whole groups and of ranges of slots
+	t        *testing.T
+	m        *Map
+	load     [Slots]int
+	bytes    [Slots]int64
+	limits   func(NodeID) int64
+	noise    *rand.Rand     // If set, each measurement of load is off by up to a twentieth.
+	strained map[Strain]int // for so many rounds
+	copies   int            // of whole groups and of ranges of slots
 }
 
 func newWorld(t *testing.T, nodes, groups int) *world {
@@ -53,15 +54,15 @@ func (w *world) look() (*View, []Sighting) {
 		s := &seen[w.m.GroupOf(slot)]
 		s.Load, s.Bytes = s.Load+w.load[slot], s.Bytes+w.bytes[slot]
 	}
-	above := make([]int64, len(seen))
+	above, loadAbove := make([]int64, len(seen)), make([]int, len(seen))
 	for slot := Slots - 1; slot >= 0; slot-- {
 		g := w.m.GroupOf(uint16(slot))
 		s := &seen[g]
 		if above[g] += w.bytes[slot]; min(above[g], s.Bytes-above[g]) > s.Cut.Bytes {
 			s.Cut = Cut{uint16(slot), above[g]}
 		}
-		if s.Load >= BusyLoad && 2*w.load[slot] > s.Load {
-			s.Hot = HotSlot{true, uint16(slot)}
+		if loadAbove[g] += w.load[slot]; s.Load >= BusyLoad && 2*loadAbove[g] > s.Load && s.Centre.Slot == 0 {
+			s.Centre = Centre{uint16(slot), 2*w.load[slot] > s.Load}
 		}
 	}
 	for g := range seen {
@@ -86,12 +87,14 @@ func (w *world) round() (changed bool) {
 	if w.copies += handed; handed == 0 { // Otherwise the measurements are out of date.
 		next.FoundGroups(func(GroupID, NodeID) ReplicaID { return 1 }, func(GroupID) bool { return true })
 		next.StartHandoffs(v, func(g GroupID) bool { return next.Groups[g].Founding == nil })
-		next.Rebalance(v, seen, true, func(Strain) bool { return true })
+		before := w.strained
+		w.strained = map[Strain]int{}
+		next.Rebalance(v, seen, true, func(s Strain) bool { w.strained[s] = before[s] + 1; return before[s] >= 11 })
 		next.StartMoves(v)
 		next.BalanceLeaders(v, append(seen, make([]Sighting, len(next.Groups)-len(seen))...))
 	}
 	changed, w.m = !next.SamePlaces(w.m), next
-	return changed
+	return changed || len(w.strained) > 0
 }
 
 // settle returns the number of copies that it took.
@@ -177,7 +180,7 @@ func TestOrdinarySkewOnOneCellCopiesNothing(t *testing.T) {
 		w := newWorld(t, 5, GroupsFor(5))
 		w.skew(2e6, seed)
 		if copies := w.settle(); copies > 0 {
-			t.Errorf("seed %d: %d copies were made, %f", seed, copies, w.busiest())
+			t.Errorf("seed %d: %d copies were made", seed, copies)
 		}
 	}
 }
