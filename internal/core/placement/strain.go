@@ -65,11 +65,13 @@ func (w *weighing) growWithCells() bool {
 	if len(w.cells) <= max(1, m.SizedFor) {
 		return false
 	}
+	had, nodes := m.DataGroups(), len(m.active())
+	// An operator who chose fewer than the default gets no more for this, until most nodes would lead nothing.
+	chosen := had < GroupsFor(m.SizedFor*Replicas) && 2*had >= nodes
 	m.SizedFor = len(w.cells)
-	groups := GroupsFor(len(m.active()))
-	if groups <= m.DataGroups() {
+	if chosen || had >= GroupsFor(nodes) {
 		return false
 	}
-	m.splitEvenly(groups, w.v)
+	m.splitEvenly(GroupsFor(nodes), w.v)
 	return true
 }

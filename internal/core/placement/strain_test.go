@@ -139,8 +139,8 @@ func (w *world) wantGroups(groups int) {
 }
 
 func TestGroupsGrowWithTheCells(t *testing.T) {
-	for _, atOnce := range []int{1, 2, 22} {
-		w := newWorld(t, 3, GroupsFor(3))
+	for _, c := range [][2]int{{GroupsFor(3), 1}, {GroupsFor(3), 2}, {GroupsFor(3), 22}, {6, 1}} {
+		w, atOnce := newWorld(t, 3, c[0]), c[1]
 		w.spread(10, 1000)
 		for len(w.m.Nodes) < 25 {
 			w.join(atOnce)
@@ -159,6 +159,7 @@ func TestTheNumberOfGroupsStaysWithoutReasonToChangeIt(t *testing.T) {
 		change        func(*world)
 	}{
 		"few were asked for":       {15, 4, func(*world) {}},
+		"few still suffice":        {5, 6, func(w *world) { w.join(5) }},
 		"no cell is new":           {5, 4, func(w *world) { w.join(4) }},
 		"there are enough already": {5, 60, func(w *world) { w.join(10) }},
 		"the load is small":        {5, 1, func(w *world) { w.load[1], w.load[9000] = 2400, 2400 }},

@@ -75,6 +75,7 @@ var Faults = []Fault{
 	{"replaced-node-wakes", "a frozen node is replaced by a new one of its name, and then wakes", wholeScene, (*attack).wakeReplaced},
 	{"replace-node", "a node joins and another is removed, with a crash during each move", wholeScene, (*attack).replace},
 	{"more-groups", "the cluster splits into more groups, and one node or all crash meanwhile", wholeScene, (*attack).addGroups},
+	{"dead-node", "a node dies for good and is rebuilt on a newcomer unaided, while others crash", wholeScene, (*attack).dieForGood},
 }
 
 // Named returns the faults with these names.

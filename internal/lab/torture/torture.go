@@ -163,6 +163,10 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 		return err
 	}
 	defer s.cluster.Close()
+	// Each group has a probe, whose slot must stay in it. So only a fault may add groups.
+	if err := s.configure(ctx, s.cluster.Nodes[0], "split-groups", "off"); err != nil {
+		return err
+	}
 
 	// The probes have a client of their own, so that they do not queue behind the load's backlog.
 	options := s.cluster.ClientOptions()

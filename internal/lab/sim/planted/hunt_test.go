@@ -46,7 +46,7 @@ var spreadBugs = []plantedBug{
 	{name: heirs, file: "core/consensus/leader.go", old: "acks.Release(&r.config,", new: "acks.Release(r.counted(),"},
 	{name: heirs, file: "core/consensus/leader.go", old: "answering.Reached(&r.config)", new: "answering.Reached(r.counted())"},
 
-	{name: oldSighting, file: "cluster/view/view.go", old: "m.measure(r.Ops, now)", new: `m.measure(r.Ops, now)
+	{name: oldSighting, file: "cluster/view/view.go", old: "m := w.meters[r.Group]", new: `m := w.meters[r.Group]
 		if BUG { r.Arrived = 0; for _, node := range r.Voters { if r.Settled { r.Arrived |= 1 << node } } }`},
 	{name: oldSighting, file: "core/placement/moves.go", old: "if seen[g].Arrived == m.Groups[g].Epoch {", new: `
 		awaited := m.Groups[g].Epoch

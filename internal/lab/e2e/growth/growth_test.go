@@ -1,0 +1,135 @@
+// Package growth tests what a cluster does by itself about new nodes, hot trains and cells that fill up.
+package growth
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+// The full trial is -nodes 25 -patient.
+var (
+	nodes   = flag.Int("nodes", 10, "to which the cluster grows")
+	patient = flag.Bool("patient", false, "also wait for what the cluster does only after half a minute of uneven load")
+	crashes = flag.Int("crashes", 0, "while the cluster grows")
+)
+
+func TestMain(m *testing.M) { e2e.Main(m) }
+
+func quietOn(nodes, groups int) func(*admin.Status) bool {
+	return func(s *admin.Status) bool {
+		return len(s.Groups) == groups+1 && s.Splitting.Slots == 0 && e2e.SettledOn(nodes)(s)
+	}
+}
+
+// busiest returns the load that the busiest node leads, as a multiple of the mean.
+func busiest(s *admin.Status) float64 {
+	var most, all float32
+	for _, n := range s.Nodes {
+		most, all = max(most, n.Load.PerSecond), all+n.Load.PerSecond
+	}
+	return float64(most) * float64(len(s.Nodes)) / float64(all)
+}
+
+func leadersAreEven(s *admin.Status) bool {
+	return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return 4*n.Leads*len(s.Nodes) > 5*len(s.Groups) })
+}
+
+func TestThreeNodesGrowWithNoCommandButJoin(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: placement.GroupsFor(3), MustBeNamed: true})
+	intact := e2e.PlantKeys(t, c)
+	report := e2e.WhileSelling(t, c, func() {
+		began := time.Now()
+		for len(c.Nodes) < *nodes {
+			_, err := c.Add(t.Context())
+			e2e.NoError(t, err)
+		}
+		for i := range *crashes {
+			time.Sleep(time.Second)
+			victim := c.Nodes[7*i%len(c.Nodes)]
+			victim.Kill()
+			e2e.NoError(t, victim.Start())
+		}
+		e2e.AwaitStatus(t, c.Nodes[0], quietOn(*nodes, placement.GroupsFor(*nodes)))
+		t.Logf("it had grown after %v", time.Since(began).Round(time.Second/10))
+		if *patient {
+			s := e2e.AwaitStatus(t, c.Nodes[0], leadersAreEven)
+			t.Logf("leaders were even after %v, and the busiest had %.2f times the mean", time.Since(began).Round(time.Second/10), busiest(s))
+		}
+	})
+	reads, writes := report.WorstSecond()
+	t.Logf("%d requests failed; in the worst second, reads took %v and writes %v", report.Failed(), reads, writes)
+	intact()
+}
+
+// All the data is for the slots of one group, and is half as much again as its cell can hold.
+func TestNoWriteIsRefusedWhileAnotherCellHasRoom(t *testing.T) {
+	t.Parallel()
+	const limit, valueBytes = 16 << 20, 64 << 10
+	c := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: 4, MemoryBytes: func(int) int64 { return limit }})
+	store, value := e2e.DialStore(t, c, c.ClientOptions()), strings.Repeat("v", valueBytes)
+	var keys []string
+	for i := 0; len(keys) < 3*limit/2/valueBytes; i++ {
+		if key := fmt.Sprint("seat", i); placement.Slot([]byte(key)) < placement.Slots/4 {
+			keys = append(keys, key)
+		}
+	}
+	for some := range slices.Chunk(keys, len(keys)/24) {
+		for _, key := range some {
+			e2e.NoError(t, store.Set(t.Context(), key, value, 0))
+		}
+		// No cluster can copy as fast as this could write. So it waits until the fullest cell has room for more.
+		e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool {
+			return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return n.Bytes == nil || *n.Bytes > limit*87/100 })
+		})
+	}
+	for _, key := range keys {
+		if got, _, err := store.Get(t.Context(), key); got != value {
+			t.Fatalf("%s has %d bytes, %v", key, len(got), err)
+		}
+	}
+}
+
+func TestAHotTrainGetsAGroupAndALeaderToItself(t *testing.T) {
+	if !*patient {
+		t.Skip("this takes a minute, so it needs -patient; controller.TestAHotTrain… checks the same on a fake clock")
+	}
+	const train = "{train:7}:seat"
+	c := e2e.StartCluster(t, lab.Config{Nodes: 5, Groups: placement.GroupsFor(5)})
+	store, slot := e2e.DialStore(t, c, c.ClientOptions()), fmt.Sprint(placement.Slot([]byte(train)))
+	ctx, stop := context.WithCancel(t.Context())
+	var crowd sync.WaitGroup
+	defer crowd.Wait()
+	defer stop()
+	for range 64 {
+		crowd.Go(func() {
+			for ctx.Err() == nil {
+				if r := store.Do(t.Context(), client.Command{Kind: client.Incr, Keys: []string{train}}); r.Err != nil {
+					t.Error(r.Err)
+					return
+				}
+			}
+		})
+	}
+	report := e2e.WhileSelling(t, c, func() {
+		began := time.Now()
+		s := e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool {
+			i := slices.IndexFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Slots == slot+"-"+slot })
+			return i > 0 && !slices.ContainsFunc(s.Groups[1:], func(g admin.GroupStatus) bool { return int(g.ID) != i && g.Leader == s.Groups[i].Leader })
+		})
+		t.Logf("that took %v, and there are %d groups", time.Since(began).Round(time.Second/10), len(s.Groups)-1)
+	})
+	t.Logf("%d other requests failed", report.Failed())
+}
