@@ -139,8 +139,8 @@ func (w *world) wantGroups(groups int) {
 }
 
 func TestGroupsGrowWithTheCells(t *testing.T) {
-	for _, c := range [][2]int{{GroupsFor(3), 1}, {GroupsFor(3), 2}, {GroupsFor(3), 22}, {6, 1}} {
-		w, atOnce := newWorld(t, 3, c[0]), c[1]
+	for _, atOnce := range []int{1, 2, 22} {
+		w := newWorld(t, 3, GroupsFor(3))
 		w.spread(10, 1000)
 		for len(w.m.Nodes) < 25 {
 			w.join(atOnce)
@@ -151,6 +151,13 @@ func TestGroupsGrowWithTheCells(t *testing.T) {
 			t.Errorf("after nodes joined %d at a time, the busiest leads %.2f times the mean", atOnce, w.busiest())
 		}
 	}
+}
+
+func TestAChosenNumberIsRaisedOnceMostNodesWouldLeadNothing(t *testing.T) {
+	w := newWorld(t, 5, 6)
+	w.join(10)
+	w.settle()
+	w.wantGroups(GroupsFor(15))
 }
 
 func TestTheNumberOfGroupsStaysWithoutReasonToChangeIt(t *testing.T) {
