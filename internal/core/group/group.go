@@ -56,6 +56,7 @@ type Group struct {
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
+	demand     Demand
 	refusals   refusals
 }
 
@@ -73,6 +74,7 @@ type reign struct {
 	reaped reaping
 
 	unconfirmed queue // reads
+	cutFinder   cutFinder
 
 	blocked   waitingRoom
 	overranAt time.Duration // the latest turn that had no time left to wake them
@@ -277,6 +279,8 @@ type Status struct {
 	consensus.Status
 	Contents
 	Counts
+	Demand Demand        `json:"-"`
+	Cut    placement.Cut `json:"-"` // Only a leader knows it.
 	// OutOfMemory means that the node would refuse a write that adds data. The host fills it in.
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
 	// NoRoomAt is a node that the group is to move onto, and that can take no more. The host fills it in.
@@ -296,6 +300,7 @@ type Counts struct {
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
 	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens()}
+	s.Demand, s.Cut = g.demand, g.cut()
 	if g.keepsWaiting() {
 		s.Margin.Commits, s.Margin.Spare = false, 0
 	}
