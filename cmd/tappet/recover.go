@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/internal/ops/rescue"
+)
+
+func init() {
+	var acceptLoss bool
+	var backup string
+	cmd := &cobra.Command{
+		Use:   "recover URL",
+		Short: "Bring back the groups that have lost their majority for good",
+		Long: `Founds each such group again on nodes that are up, from the newest log that has survived, or from
+a backup if none has. The other groups serve meanwhile. The lost nodes are removed, and can never
+come back with their data. Give the URL with the address of a node that is up.
+
+This can lose acknowledged writes, so first try to bring the nodes back. Without --accept-loss the
+command only says what it would do. It leaves alone any group of which a majority still answers.
+
+Make sure that the lost nodes are destroyed or powered off. Three that are only cut off are still
+a majority, and would go on selling the same seats.
+
+A cluster needs three nodes. If fewer are left, first start new ones with --join. If the command
+is interrupted, run it again.`,
+		Args: needs(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			plan, err := rescue.MakePlan(cmd.Context(), operator(), args[0], backup)
+			if err != nil {
+				return fmt.Errorf("%w (nothing was changed)", err)
+			}
+			plan.Print(os.Stdout)
+			if !acceptLoss {
+				return errors.New("nothing was changed; to do this, run the command again with --accept-loss")
+			}
+			if err := plan.Run(cmd.Context()); err != nil {
+				return err
+			}
+			fmt.Println("The groups serve again. The cluster now rebuilds their other replicas; see 'tappet status'.")
+			return nil
+		},
+	}
+	// This is what makes the command act. It is off because acknowledged writes can be lost. Give it once you have read the plan. See journal/recover.md.
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "carry the plan out, although it can lose acknowledged writes")
+	cmd.Flags().StringVar(&backup, "backup", "", "the `directory` of a backup, for the groups of which no replica has survived")
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,57 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// These change a state that no replica has yet, so that a group can be founded on it again. See spec/recover.md.
+
+// FitTo makes the state's tenures agree with a table of slots and the map that it follows from (F5).
+func (s *State) FitTo(group placement.GroupID, table *placement.SlotTable, m *placement.Map) {
+	involves := func(h placement.Handoff) bool { return h.Started() && (h.Group == group || h.To == group) }
+	var underWay *placement.Handoff
+	version := m.Version
+	if i := slices.IndexFunc(m.Handoffs, involves); i >= 0 {
+		underWay, version = &m.Handoffs[i], m.Handoffs[i].Version-1
+	}
+	used := map[uint16]bool{}
+	for tx := range s.Used() {
+		used[tx.Slot()] = true
+	}
+	for slot := range uint16(Slots) {
+		owner, was := table.GroupOf(slot), s.Tx(slot).Tenure()
+		moving := underWay != nil && underWay.Has(slot)
+		switch {
+		case moving && owner == underWay.Group: // The handoff goes on.
+		case moving && owner == group:
+			s.take(slot, was, underWay.Version)
+		case moving:
+			s.drop(slot, owner, underWay.Version)
+		case owner == group:
+			s.take(slot, was, version)
+		case used[slot] && was.Stage != Dropped:
+			s.drop(slot, owner, was.Version)
+		}
+	}
+}
+
+func (s *State) take(slot uint16, was Tenure, version uint64) {
+	if was.Stage == Staged { // The giver's time at the Take is lost, and 0 can only make holds longer.
+		s.force(Effect{Kind: Retime, Slot: slot})
+	}
+	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Ownership), Value: Tenure{Stage: Taken, Version: version}.encode()})
+}
+
+func (s *State) drop(slot uint16, owner placement.GroupID, version uint64) {
+	s.force(Effect{Kind: Flush, Slot: slot})
+	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Ownership), Value: Tenure{Stage: Dropped, Version: version, Partner: owner}.encode()})
+}
+
+// CloseFor closes an empty state to clients until the backup has been restored into it (F6).
+func (s *State) CloseFor(backup BackupID) {
+	s.force(Effect{Kind: Restore, Value: Restoration{Backup: backup, Closed: true}.append(nil)})
+}
+
+func (s *State) force(e Effect) { s.Apply(e.append(nil)) }

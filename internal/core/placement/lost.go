@@ -1,0 +1,74 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A Loss is an operator's word that some nodes will never serve again, although some groups have no majority without them.
+type Loss struct {
+	Nodes  []NodeID  `json:"nodes"`
+	Groups []GroupID `json:"groups"`
+	// Newcomers are nodes that wait to join, which they cannot do while group 0 is lost.
+	Newcomers []Node `json:"newcomers,omitempty"`
+}
+
+// IsLost reports whether the node has been given up, so that no other may talk to it.
+func (m *Map) IsLost(id NodeID) bool { return slices.Contains(m.Lost, id) }
+
+// Abandon fences the lost nodes, has them leave, and gives the lost groups members that are up. It is F2 of spec/recover.md.
+func (m *Map) Abandon(loss Loss, v *View) error {
+	for _, id := range loss.Nodes {
+		if m.Node(id) == nil || !v.Peer(id).Down {
+			return fmt.Errorf("node %d is not known to be down", id)
+		}
+	}
+	if slices.ContainsFunc(loss.Groups, func(g GroupID) bool { return int(g) >= len(m.Groups) }) {
+		return fmt.Errorf("the cluster has only %d groups", m.DataGroups())
+	}
+	v, err := m.admit(loss, v)
+	if err != nil {
+		return err
+	}
+	if left := without(m.active(), loss.Nodes...); len(left)-v.downs(left...) < VotersMin {
+		return fmt.Errorf("only %d nodes would be up, and a cluster needs %d; start more with --join and empty directories", len(left)-v.downs(left...), VotersMin)
+	}
+	for _, id := range without(loss.Nodes, m.Lost...) {
+		if m.Lost = append(slices.Clone(m.Lost), id); m.Node(id).State == Active {
+			m.dismiss(id)
+		}
+	}
+	l := newLayout(m, v)
+	for _, id := range loss.Groups {
+		g, members := &m.Groups[id], l.suggest(id)
+		if up := len(members) - v.downs(members...); up < VotersMin {
+			return fmt.Errorf("only %d nodes that are up could take group %d; start more with --join and empty directories", up, id)
+		}
+		g.Former = g.Holders()
+		l.set(id, members)
+	}
+	m.appointLeaders()
+	return nil
+}
+
+// admit adds the newcomers, each in the place of any lost node that bore its name. It returns a view in which they are up.
+func (m *Map) admit(loss Loss, v *View) (*View, error) {
+	with := &View{Map: m, Peers: slices.Clone(v.Peers)}
+	for _, n := range loss.Newcomers {
+		bearer := m.Named(n.Name)
+		if bearer != nil && !slices.Contains(loss.Nodes, bearer.ID) {
+			continue
+		}
+		if err := m.Add(n); err != nil {
+			return nil, err
+		}
+		with.Peers = append(with.Peers, Presence{Addrs: n.Addrs})
+		if bearer != nil && bearer.State == Active {
+			m.Replace(bearer.ID, NodeID(len(m.Nodes)))
+		}
+	}
+	if m.Newcomers() > 0 {
+		m.ArrangeCells()
+	}
+	return with, nil
+}

@@ -1,0 +1,67 @@
+package loop
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+var errRevived = errors.New("the group has changed since it was looked at")
+
+// Survivors describes the node's replicas, and returns the map that they follow, which is on the disk.
+func (l *Loop) Survivors(ctx context.Context) (*placement.Map, []group.Survivor, error) {
+	var saved *placement.Map
+	var survivors []group.Survivor
+	if err := l.await(ctx, func(e *engine.Engine) {
+		saved = e.Map
+		for id := range placement.GroupID(len(e.Map.Groups)) {
+			if g := e.Group(id); g != nil {
+				survivors = append(survivors, g.Survivor())
+			}
+		}
+	}); err != nil {
+		return nil, nil, err
+	}
+	return saved, survivors, nil
+}
+
+// Refound has a replica begin its group's history anew, from all of its log. That state is first given to prepare.
+func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State)) error {
+	install := order.Install()
+	var applied *kv.Frozen
+	var rest [][]byte
+	if err := l.await(ctx, func(e *engine.Engine) {
+		if g := e.Group(order.Group); g != nil && g.Replica().Needs(install) {
+			applied, rest = g.Whole()
+		}
+	}); err != nil {
+		return err
+	}
+	if applied == nil {
+		return errRevived
+	}
+	state, err := thaw(applied)
+	if err != nil {
+		return err
+	}
+	state.Apply(rest...)
+	prepare(state)
+	return l.install(install, state)
+}
+
+// thaw makes a state of its own from a frozen one.
+func thaw(frozen *kv.Frozen) (*kv.State, error) {
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() {
+		_, err := frozen.WriteTo(w)
+		w.CloseWithError(err)
+	}()
+	return kv.Load(r)
+}

@@ -1,0 +1,162 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/ops/backup"
+)
+
+// A Plan is what a rescue would do. Making one changes nothing.
+type Plan struct {
+	admin  admin.Admin
+	addr   string
+	backup *backup.Refill // or nil
+	survey *survey
+
+	loss     placement.Loss
+	refilled []placement.GroupID // from the backup; an earlier run may have founded them
+	stranded []placement.GroupID // which have neither a survivor nor a backup
+	waiting  int                 // groups that do not commit, although a majority of their replicas answers
+}
+
+// MakePlan looks at the cluster of the node at addr. The backup is a directory, or "" if there is none.
+func MakePlan(ctx context.Context, a admin.Admin, addr, backupDir string) (p *Plan, err error) {
+	p = &Plan{admin: a, addr: addr}
+	if p.survey, err = takeSurvey(ctx, a, addr); err != nil {
+		return nil, err
+	}
+	if backupDir != "" {
+		if p.backup, err = backup.OpenRefill(ctx, backupDir, a.Progress); err != nil {
+			return nil, err
+		}
+	}
+	for g := range placement.GroupID(len(p.survey.newest.Groups)) {
+		if err := p.judge(g); err != nil {
+			return nil, err
+		}
+	}
+	if slices.Contains(p.loss.Groups, placement.Meta) {
+		p.loss.Newcomers = p.survey.applicants
+	}
+	if len(p.loss.Groups)+len(p.refilled) == 0 {
+		return nil, p.whyNothing()
+	}
+	// This is a trial, so that a plan which cannot work is refused before it is shown.
+	return p, p.survey.newest.Next().Abandon(p.loss, p.survey.view())
+}
+
+// judge is F1.
+func (p *Plan) judge(g placement.GroupID) error {
+	s := p.survey
+	planned, source := s.newest.Groups[g], s.source(g)
+	if source.Restoring && source.Backup.InPlace() {
+		if p.backup == nil || p.backup.ID() != source.Backup {
+			return fmt.Errorf("group %d is being filled from a backup; give that one with --backup, to finish", g)
+		}
+		p.refilled = append(p.refilled, g)
+	}
+	missed, hasMajority := consensus.Missed(s.survivors(g))
+	needsBackup := !source.Replica.HasLog() && g != placement.Meta && planned.Founding == nil
+	switch {
+	case s.commits(g), planned.SeeksVoters():
+		return nil
+	case hasMajority:
+		p.waiting++
+		return nil
+	case needsBackup && p.backup == nil:
+		p.stranded = append(p.stranded, g)
+		return nil
+	case needsBackup:
+		p.refilled = append(p.refilled, g)
+	}
+	p.loss.Groups = append(p.loss.Groups, g)
+	for _, id := range slices.Concat(planned.Holders(), membership.Nodes(missed)) {
+		if !s.isUp(id) && !slices.Contains(p.loss.Nodes, id) {
+			p.loss.Nodes = append(p.loss.Nodes, id)
+		}
+	}
+	slices.Sort(p.loss.Nodes)
+	return nil
+}
+
+func (s *survey) view() *placement.View {
+	v := placement.NewView(s.newest, 0)
+	for i, n := range s.newest.Nodes {
+		v.Peers[i].Down = !s.isUp(n.ID)
+	}
+	return v
+}
+
+func (p *Plan) whyNothing() error {
+	switch {
+	case len(p.stranded) > 0:
+		return p.errStranded()
+	case p.waiting > 0:
+		return fmt.Errorf("%d groups do not commit, but a majority of each still answers, so nothing need be lost; 'tappet status' says what they wait for", p.waiting)
+	}
+	return errors.New("every group has a majority that answers, so there is nothing to recover")
+}
+
+func (p *Plan) errStranded() error {
+	if len(p.stranded) == 0 {
+		return nil
+	}
+	return fmt.Errorf("no node that is up has any data of groups %s; bring one of their nodes back, or give a backup with --backup", list(p.stranded))
+}
+
+// Print says what would be done, and what may be lost.
+func (p *Plan) Print(out io.Writer) {
+	s := p.survey
+	for _, g := range p.loss.Groups {
+		source := s.source(g)
+		switch slots := s.heard.Groups[g].Slots; {
+		case g == placement.Meta:
+			fmt.Fprintln(out, "Group 0 gets the newest map that any node has.")
+		case source.Replica.HasLog():
+			fmt.Fprintf(out, "Group %d (slots %s) goes on from the log of %s, which has %d keys and ends at entry %d.\n",
+				g, slots, s.newest.Node(source.Replica.ID.Node()).Name, source.Keys, source.Replica.End.Index)
+		case slices.Contains(p.refilled, g):
+			fmt.Fprintf(out, "Group %d (slots %s) has no survivor.\n", g, slots)
+		}
+	}
+	if len(p.loss.Groups) > 0 {
+		fmt.Fprintln(out, "\nAny write that only the lost nodes had is lost, even if it was acknowledged. Its seat can then be sold again.")
+	}
+	if len(p.refilled) > 0 {
+		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and lose every write since %s.\n",
+			list(p.refilled), p.backup.Cluster, p.backup.Started.Format("2006-01-02 15:04:05 MST"))
+		if p.backup.Unproven != "" {
+			fmt.Fprintf(out, "That backup is unproven: %s.\n", p.backup.Unproven)
+		}
+	}
+	if err := p.errStranded(); err != nil {
+		fmt.Fprintf(out, "Some groups stay stopped: %v.\n", err)
+	}
+	for _, n := range p.loss.Newcomers {
+		fmt.Fprintf(out, "%s, which waits at %s, joins the cluster.\n", n.Name, n.Client)
+	}
+	if len(p.loss.Nodes) > 0 {
+		var names []string
+		for _, id := range p.loss.Nodes {
+			names = append(names, s.newest.Node(id).Name)
+		}
+		fmt.Fprintf(out, "These nodes are given up for good: %s. They must be destroyed or powered off, because three that run unseen are a majority.\n", list(names))
+	}
+}
+
+func list[T any](items []T) string {
+	words := make([]string, len(items))
+	for i, item := range items {
+		words[i] = fmt.Sprint(item)
+	}
+	return strings.Join(words, ", ")
+}

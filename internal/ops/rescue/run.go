@@ -1,0 +1,139 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+const (
+	surveyEvery     = 200 * time.Millisecond
+	mapPatience     = 30 * time.Second
+	copyPatience    = 30 * time.Minute // A large group takes minutes to save, and then to copy.
+	refoundedAtOnce = 3                // A source holds a second copy of each.
+)
+
+// Run carries the plan out, and returns once the groups serve. If it fails, a new plan goes on from there.
+func (p *Plan) Run(ctx context.Context) error {
+	err := p.refound(ctx)
+	if err == nil && len(p.refilled) > 0 {
+		err = p.backup.Into(ctx, p.admin, p.addr, p.refilled)
+	}
+	if err != nil {
+		return fmt.Errorf("the recovery is unfinished: %w; keep the lost nodes off, and run this command again", err)
+	}
+	return p.errStranded()
+}
+
+func (p *Plan) refound(ctx context.Context) error {
+	if len(p.loss.Groups) == 0 {
+		return nil
+	}
+	s, err := p.fence(ctx)
+	if err != nil {
+		return err
+	}
+	patient := p.admin
+	patient.Timeout = copyPatience
+	encoded, slots := s.newest.Encode(), s.slots()
+	var calls errgroup.Group
+	calls.SetLimit(refoundedAtOnce)
+	for _, g := range p.loss.Groups {
+		calls.Go(func() error {
+			if _, hasMajority := consensus.Missed(s.survivors(g)); hasMajority { // another run has got here first
+				return nil
+			}
+			if s.source(g).Replica.HasLog() != p.survey.source(g).Replica.HasLog() {
+				return fmt.Errorf("the survivors of group %d have changed", g)
+			}
+			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), s.heard.Groups[g].Term), Map: encoded, Slots: slots}
+			order.Addressee = cluster.Addressee{Cluster: s.newest.Cluster, Node: order.Source.Node()}
+			if !s.source(g).Replica.HasLog() && slices.Contains(p.refilled, g) {
+				order.Backup = p.backup.ID()
+			}
+			return patient.Call(ctx, s.addrOf(order.Node), "refound", order, nil)
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	_, err = p.await(ctx, copyPatience, func(s *survey) error {
+		stopped := slices.DeleteFunc(slices.Clone(p.loss.Groups), s.commits)
+		for _, g := range stopped {
+			if _, hasMajority := consensus.Missed(s.survivors(g)); !hasMajority {
+				return final{fmt.Errorf("group %d has lost more nodes, or has changed by itself", g)}
+			}
+		}
+		if len(stopped) > 0 {
+			return fmt.Errorf("%d of %d groups have yet to be copied to a majority", len(stopped), len(p.loss.Groups))
+		}
+		return nil
+	})
+	return err
+}
+
+// fence is F2. It returns a survey in which every node has the new map, and the groups' new members have replicas.
+func (p *Plan) fence(ctx context.Context) (*survey, error) {
+	before := p.survey
+	var informed placement.NodeID
+	for _, n := range slices.Backward(before.heard.Nodes) {
+		if before.versions[n.ID] == before.newest.Version {
+			informed = n.ID
+		}
+	}
+	var version uint64
+	if err := p.admin.Call(ctx, before.addrOf(informed), "abandon", abandonment{before.newest.Cluster, p.loss}, &version); err != nil {
+		return nil, err
+	}
+	return p.await(ctx, mapPatience, func(s *survey) error {
+		for node, saved := range s.versions {
+			if saved < version {
+				return fmt.Errorf("%s has yet to save the new map", s.newest.Node(node).Name)
+			}
+		}
+		for _, n := range s.newest.Present() {
+			if wasUp := before.isUp(n.ID) || before.newest.Node(n.ID) == nil; wasUp && !s.isUp(n.ID) {
+				return fmt.Errorf("%s is not up", n.Name)
+			}
+		}
+		for _, g := range p.loss.Groups {
+			for _, node := range s.newest.Groups[g].Members {
+				if s.isUp(node) && !slices.ContainsFunc(s.replicas[g], func(r group.Survivor) bool { return r.Replica.ID.Node() == node }) {
+					return fmt.Errorf("%s has no replica of group %d yet", s.newest.Node(node).Name, g)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// A final error is one for which it is no use waiting.
+type final struct{ error }
+
+// await takes surveys until one is ready.
+func (p *Plan) await(ctx context.Context, patience time.Duration, ready func(*survey) error) (*survey, error) {
+	var said string
+	for start := time.Now(); ; {
+		s, err := takeSurvey(ctx, p.admin, p.addr)
+		if err == nil {
+			err = ready(s)
+		}
+		if err == nil || errors.As(err, new(final)) || time.Since(start) > patience || !pause.For(ctx, surveyEvery) {
+			return s, err
+		}
+		if err.Error() != said && time.Since(start) > time.Second && p.admin.Progress != nil {
+			said = err.Error()
+			p.admin.Progress(said)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+const (
+	askedAtOnce     = 64
+	identifyTimeout = 3 * time.Second
+)
+
+// A survey is what all the nodes that answer have.
+type survey struct {
+	heard      *cluster.Overview
+	newest     *placement.Map
+	versions   map[placement.NodeID]uint64 // of the map that each has saved
+	replicas   map[placement.GroupID][]group.Survivor
+	applicants []placement.Node
+}
+
+// takeSurvey fails unless every node either answers, or is down for the cluster too (F1).
+func takeSurvey(ctx context.Context, a admin.Admin, addr string) (*survey, error) {
+	o, err := a.Overview(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	s := &survey{heard: o, versions: map[placement.NodeID]uint64{}, replicas: map[placement.GroupID][]group.Survivor{}}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(askedAtOnce)
+	for _, n := range o.Nodes {
+		calls.Go(func() error {
+			r, err := ask(ctx, a, o.Cluster, n)
+			if r == nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			return s.add(n.ID, r)
+		})
+	}
+	if err := errors.Join(calls.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	if s.newest == nil || len(s.newest.Groups) != len(o.Groups) || len(s.newest.Present()) != len(o.Nodes) {
+		return nil, errors.New("the cluster's map is changing; try again")
+	}
+	return s, nil
+}
+
+// ask returns no report, and no error, for a node that is down.
+func ask(ctx context.Context, a admin.Admin, clusterID string, n cluster.NodeOverview) (*report, error) {
+	var id cluster.Identity
+	briefly := a
+	briefly.Timeout = identifyTimeout
+	err := briefly.Call(ctx, n.Client, "identify", nil, &id)
+	switch answers := err == nil && id.Cluster == clusterID && id.ID == n.ID; {
+	case !answers && !n.Up:
+		return nil, nil
+	case !answers:
+		return nil, fmt.Errorf("the cluster hears from %s, but this command cannot ask it at %s; run the command where it reaches every node", n.Name, n.Client)
+	case !n.Up:
+		return nil, fmt.Errorf("%s runs, but the cluster does not hear from it; wait if it is starting, and otherwise mend the network or power it off", n.Name)
+	}
+	r := new(report)
+	if err := a.Call(ctx, n.Client, "survivors", cluster.Addressee{Cluster: clusterID, Node: n.ID}, r); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (s *survey) add(node placement.NodeID, r *report) error {
+	m, err := placement.Decode(r.Map)
+	if err != nil {
+		return err
+	}
+	if s.versions[node] = m.Version; s.newest == nil || m.Version > s.newest.Version {
+		s.newest = m
+	}
+	for _, replica := range r.Replicas {
+		all := append(s.replicas[replica.Group], replica)
+		slices.SortFunc(all, func(a, b group.Survivor) int { return int(a.Replica.ID.Node()) - int(b.Replica.ID.Node()) })
+		s.replicas[replica.Group] = all
+	}
+	for _, n := range r.Applicants {
+		if !slices.ContainsFunc(s.applicants, func(known placement.Node) bool { return known.Name == n.Name }) {
+			s.applicants = append(s.applicants, n)
+		}
+	}
+	return nil
+}
+
+func (s *survey) isUp(node placement.NodeID) bool { return s.versions[node] != 0 }
+
+func (s *survey) addrOf(node placement.NodeID) string {
+	return s.heard.Nodes[slices.IndexFunc(s.heard.Nodes, func(n cluster.NodeOverview) bool { return n.ID == node })].Client
+}
+
+func (s *survey) survivors(g placement.GroupID) (all []consensus.Survivor) {
+	for _, r := range s.replicas[g] {
+		all = append(all, r.Replica)
+	}
+	return all
+}
+
+// source returns the group's replica that has the newest log, or a blank one.
+func (s *survey) source(g placement.GroupID) (source group.Survivor) {
+	newest := consensus.Newest(s.survivors(g))
+	for _, r := range s.replicas[g] {
+		if r.Replica.ID == newest.ID {
+			source = r
+		}
+	}
+	return source
+}
+
+func (s *survey) commits(g placement.GroupID) bool {
+	return slices.ContainsFunc(s.replicas[g], func(r group.Survivor) bool { return r.Serving && r.Margin.Commits })
+}
+
+// slots returns the table after every handoff of whose Take any replica or gossip knows (F5).
+func (s *survey) slots() *placement.SlotTable {
+	table := s.newest.Slots
+	for _, h := range s.newest.Handoffs {
+		shows := func(r group.Survivor) bool { return r.Handed >= h.Version }
+		if h.Started() && (s.heard.Slots.GroupOf(h.First) == h.To || slices.ContainsFunc(slices.Concat(s.replicas[h.Group], s.replicas[h.To]), shows)) {
+			table = table.After(h)
+		}
+	}
+	return table
+}
