@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/hostile"},
 	{"node"},
 	{"client/booking", "lab/scripted", "forward"},
-	{"client"},
+	{"client", "ops/rescue"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
 	{"cluster", "node/loop"},

@@ -10,23 +10,38 @@ import (
 )
 
 func init() {
-	root.AddCommand(&cobra.Command{
+	var partial bool
+	cmd := &cobra.Command{
 		Use:   "backup URL DIRECTORY",
 		Short: "Copy a serving cluster's data into a new directory",
 		Long: `Copies the data of the cluster at the URL, while it serves.
 
 The backup holds every write that was acknowledged before it began. Each slot is copied as it
 was at one instant, so no party is torn; different groups' instants differ by at most the time
-that the backup takes.`,
+that the backup takes.
+
+It fails if some group has stopped. With --partial it saves the others, says which it lacks, and
+then exits with status 3.`,
 		Args: needs(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			m, err := backup.Take(cmd.Context(), operator(), args[0], args[1])
-			if err == nil {
-				fmt.Printf("Saved %s.\n", describeBackup(m))
+			take := backup.Take
+			if partial {
+				take = backup.TakePartial
 			}
-			return err
+			m, err := take(cmd.Context(), operator(), args[0], args[1])
+			if err != nil {
+				return err
+			}
+			fmt.Printf("Saved %s.\n", describeBackup(m))
+			if m.Unproven != "" {
+				return exitError{3, fmt.Errorf("the backup is partial: %s", m.Unproven)}
+			}
+			return nil
 		},
-	})
+	}
+	// This saves what a damaged cluster still serves. It is off so that a nightly job never takes part of the data for all of it. See journal/recover.md.
+	cmd.Flags().BoolVar(&partial, "partial", false, "leave out the groups that have stopped")
+	root.AddCommand(cmd)
 }
 
 func describeBackup(m *backup.Manifest) string {

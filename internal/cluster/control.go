@@ -108,7 +108,7 @@ func (m *Member) remove(ctx context.Context, l Leaver) (Removal, error) {
 
 // insist carries out an operator's change, sitting out an election in the meta group.
 func (m *Member) insist(ctx context.Context, cluster string, change controller.Change) (*placement.Map, error) {
-	if err := m.checkAddressee(Addressee{Cluster: cluster}); err != nil {
+	if err := m.CheckAddressee(Addressee{Cluster: cluster}); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, insistTimeout)

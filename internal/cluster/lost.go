@@ -29,7 +29,7 @@ func (m *Member) Abandon(ctx context.Context, cluster string, loss placement.Los
 		}
 		return changed.Version, nil
 	}
-	if err := m.checkAddressee(Addressee{Cluster: cluster}); err != nil {
+	if err := m.CheckAddressee(Addressee{Cluster: cluster}); err != nil {
 		return 0, err
 	}
 	v := m.lookout()

@@ -90,6 +90,7 @@ type Member struct {
 	caller    chan string           // the address of a member that has called here for whoever bears the name
 	twin      chan string           // the address in a report of this node that another process has made
 	dismissed chan error            // a peer's word that this node runs elsewhere too
+	lost      chan struct{}         // the cluster has given this node up
 	obstacle  atomic.Pointer[error] // the latest thing that has kept it out of a cluster
 
 	unheardSince time.Time // since when group 0 has not answered its request to join
@@ -105,6 +106,8 @@ type Member struct {
 	streams *streams
 	movers  movers
 
+	applicants applicants
+
 	strangers, otherBuilds rate.Sometimes // they try twice a second
 	outages                outages
 
@@ -118,7 +121,7 @@ func Open(config Config) (*Member, error) {
 		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
 		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1),
-		twin: make(chan string, 1), dismissed: make(chan error, 1), newMap: make(chan struct{}, 1),
+		twin: make(chan string, 1), dismissed: make(chan error, 1), lost: make(chan struct{}, 1), newMap: make(chan struct{}, 1),
 	}
 	if err := m.readReservation(); err != nil {
 		return nil, err
@@ -141,6 +144,9 @@ func Open(config Config) (*Member, error) {
 	}
 	if err := m.checkZone(me); err != nil {
 		return nil, err
+	}
+	if saved.IsLost(self) {
+		return nil, m.errGivenUp()
 	}
 	if err := checkNotStopped(config.FS, config.Dir, saved.Cluster); err != nil {
 		return nil, err
@@ -195,6 +201,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { return m.followMap(ctx) })
 	tasks.Go(func() error { return m.stay(ctx) })
+	tasks.Go(func() error { return m.endIfLost(ctx) })
 	return tasks.Wait()
 }
 
@@ -219,7 +226,9 @@ func (m *Member) followMap(ctx context.Context) error {
 		case <-m.newMap:
 		}
 		latest := m.View().Map
-		if err := writeRecord(m.config.FS, m.config.Dir, m.admission.Self, latest); errors.Is(err, wal.ErrFatal) {
+		if latest.IsLost(m.admission.Self) {
+			offer(m.lost, struct{}{})
+		} else if err := writeRecord(m.config.FS, m.config.Dir, m.admission.Self, latest); errors.Is(err, wal.ErrFatal) {
 			return err
 		} else if err != nil {
 			m.config.Log.Error("cannot save the cluster's map; trying again", "reason", err)

@@ -54,6 +54,7 @@ type hello struct {
 type answer struct {
 	Error   string           `json:"error,omitempty"`
 	Refused bool             `json:"refused,omitempty"` // the error is a refusal
+	Lost    bool             `json:"lost,omitempty"`    // the caller has been given up
 	Levels  format.Range     `json:"levels"`            // as in a hello
 	Node    placement.NodeID `json:"node,omitempty"`
 	Addr    string           `json:"addr,omitempty"` // the one that the node advertises
@@ -96,7 +97,7 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 			a, err = m.consider(ctx, &h)
 		}
 		if err != nil {
-			a.Error, a.Refused = err.Error(), errors.As(err, new(controller.Refusal))
+			a.Error, a.Refused, a.Lost = err.Error(), errors.As(err, new(controller.Refusal)), errors.Is(err, errLost)
 		}
 		a.Levels = format.Spoken
 		if v := m.View(); v != nil && v.Map.Cluster == h.Cluster {
@@ -158,11 +159,13 @@ func (m *Member) screenBuild(h *hello) error {
 	return fmt.Errorf("%w: the node needs %v, and its caller speaks %v", errOtherBuild, needed, h.Levels)
 }
 
-// screenBranch turns away a node of another branch of the cluster; see tip.go.
+// screenBranch turns away a node of another branch of the cluster; see tip.go and lost.go.
 func (m *Member) screenBranch(h *hello) error {
 	err := cmp.Or(m.checkTip(h.Tip), m.checkTip(tip{h.From, h.FromNonce})) // the second, or it would pass for a twin
 	if err != nil {
 		m.strangers.Do(func() { m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "reason", err) })
+	} else if m.View().Map.IsLost(h.From) {
+		return errLost
 	}
 	return err
 }
@@ -179,6 +182,7 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 	case h.Purpose == forChange:
 		changed, err := m.request(ctx, h.Change, h.To == 0)
 		if err != nil {
+			m.applicants.note(h.Change)
 			return answer{}, err
 		}
 		return answer{Addr: m.config.Addrs.Peer, Nonce: m.nonce, GivesWay: h.Challenger != twin{} && m.givesWay(h.Challenger), Map: changed.Encode()}, nil
@@ -218,6 +222,9 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 	})
 	if h.Cluster != "" && m.checkTip(a.Tip) != nil { // then its refusal is void too
 		a, err = answer{}, errOtherBranch
+	} else if a.Lost {
+		offer(m.lost, struct{}{})
+		err = errLost
 	} else if a.Refused {
 		err = controller.Refuse(a.Error)
 	} else if a.Error != "" {

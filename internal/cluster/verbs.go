@@ -84,31 +84,35 @@ type GroupOverview struct {
 	group.Condition
 }
 
-type verb = func(ctx context.Context, arg []byte) (any, error)
+// A Verb is an administrative command. Its argument and its result are JSON.
+type Verb = func(ctx context.Context, arg []byte) (any, error)
+
+// Running makes a verb fail until the member runs.
+func (m *Member) Running(do Verb) Verb {
+	return func(ctx context.Context, arg []byte) (any, error) {
+		if err := m.started(); err != nil {
+			return nil, err
+		}
+		return do(ctx, arg)
+	}
+}
 
 // Verbs returns the administrative commands.
-func (m *Member) Verbs() map[string]verb {
-	running := func(do verb) verb {
-		return func(ctx context.Context, arg []byte) (any, error) {
-			if err := m.started(); err != nil {
-				return nil, err
-			}
-			return do(ctx, arg)
-		}
-	}
-	return map[string]verb{
+func (m *Member) Verbs() map[string]Verb {
+	running := m.Running
+	return map[string]Verb{
 		"identify": func(context.Context, []byte) (any, error) { return m.identity(), nil },
-		"reserve":  withArg(m.reserve),
-		"release":  withArg(m.release),
-		"found":    withArg(m.found),
+		"reserve":  WithArg(m.reserve),
+		"release":  WithArg(m.release),
+		"found":    WithArg(m.found),
 		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
 		"replicas": running(m.replicas),
-		"remove":   running(withArg(m.remove)),
-		"config":   running(withArg(m.configure)),
-		"split":    running(withArg(m.split)),
-		"upgrade":  running(withArg(m.upgrade)),
+		"remove":   running(WithArg(m.remove)),
+		"config":   running(WithArg(m.configure)),
+		"split":    running(WithArg(m.split)),
+		"upgrade":  running(WithArg(m.upgrade)),
 		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
-		"vouch":    running(withArg(m.vouch)),
+		"vouch":    running(WithArg(m.vouch)),
 	}
 }
 
@@ -118,7 +122,8 @@ type Addressee struct {
 	Node    placement.NodeID `json:"node,omitempty"` // 0: any member
 }
 
-func (m *Member) checkAddressee(to Addressee) error {
+// CheckAddressee fails unless a request is for this node.
+func (m *Member) CheckAddressee(to Addressee) error {
 	switch v := m.View(); {
 	case to.Cluster != v.Map.Cluster:
 		return fmt.Errorf("the node at this address belongs to another cluster, %s", v.Map.Cluster)
@@ -137,7 +142,7 @@ func (m *Member) replicas(_ context.Context, arg []byte) (any, error) {
 		}
 	}
 	if to != nil {
-		if err := m.checkAddressee(*to); err != nil {
+		if err := m.CheckAddressee(*to); err != nil {
 			return nil, err
 		}
 	}
@@ -186,7 +191,8 @@ func (m *Member) vouch(ctx context.Context, word Vouch) (any, error) {
 	return v, nil
 }
 
-func withArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) verb {
+// WithArg makes a verb of a function.
+func WithArg[Arg, Result any](do func(context.Context, Arg) (Result, error)) Verb {
 	return func(ctx context.Context, raw []byte) (any, error) {
 		var arg Arg
 		if err := json.Unmarshal(raw, &arg); err != nil {

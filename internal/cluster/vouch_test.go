@@ -43,7 +43,7 @@ func TestAVouchIsAnsweredWithWhatCameOfIt(t *testing.T) {
 
 func TestAVouchCountsOnceAndInOneProcess(t *testing.T) {
 	dir, store := t.TempDir(), &vouchedStore{}
-	start := func() map[string]verb {
+	start := func() map[string]Verb {
 		m := open(t, dir)
 		if err := m.admit(foundWith(t, m.nonce)); err != nil {
 			t.Fatal(err)
@@ -52,12 +52,12 @@ func TestAVouchCountsOnceAndInOneProcess(t *testing.T) {
 		close(m.running)
 		return m.Verbs()
 	}
-	word := func(node map[string]verb) []byte {
+	word := func(node map[string]Verb) []byte {
 		ticket, _ := node["ticket"](t.Context(), nil)
 		b, _ := json.Marshal(Vouch{Ticket: ticket.(string), Force: true})
 		return b
 	}
-	expect := func(what string, node map[string]verb, word []byte, counts bool) {
+	expect := func(what string, node map[string]Verb, word []byte, counts bool) {
 		before := store.vouches
 		if _, err := node["vouch"](t.Context(), word); (err == nil) != counts || (store.vouches > before) != counts {
 			t.Errorf("%s was taken %d times, with the error %v", what, store.vouches-before, err)

@@ -59,7 +59,7 @@ type Config struct {
 }
 
 // An AdminFunc runs on a goroutine of its own. Its result is sent as JSON.
-type AdminFunc func(ctx context.Context, argument []byte) (any, error)
+type AdminFunc = func(ctx context.Context, argument []byte) (any, error)
 
 // A Store runs requests for any goroutine, and answers each exactly once. Submit never blocks,
 // and does not keep the slice.

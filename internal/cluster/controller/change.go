@@ -26,7 +26,8 @@ type Change struct {
 	Groups int         `json:"groups,omitempty"`
 	Set    *Assignment `json:"set,omitempty"`
 	// Level is the format level to which the cluster is to be raised.
-	Level format.Level `json:"level,omitempty"`
+	Level format.Level    `json:"level,omitempty"`
+	Loss  *placement.Loss `json:"loss,omitempty"`
 	// Read changes nothing, but is answered from the meta group and not from gossip.
 	Read bool `json:"read,omitempty"`
 }
@@ -47,6 +48,9 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 	}
 	if c.Set != nil {
 		return c.Set.apply(next)
+	}
+	if c.Loss != nil {
+		return next.Abandon(*c.Loss, v)
 	}
 	if c.Level != 0 {
 		return raiseLevel(next, c.Level)

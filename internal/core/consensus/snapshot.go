@@ -161,7 +161,7 @@ func (r *Replica) SnapshotSent(to membership.ID, ok bool) {
 
 // Needs reports whether Install would have the replica rest on a snapshot. That is then past all that it has committed.
 func (r *Replica) Needs(m *Message) bool {
-	return m.To == r.id && !r.holds(m.position()) && m.Config.Has(r.id)
+	return m.To == r.id && !r.holds(m.position()) && m.Config.Has(r.id) && !r.revivedBefore(m)
 }
 
 // Install takes in a leader's snapshot. If the replica Needs it, the host must
@@ -187,6 +187,9 @@ func (r *Replica) Install(m *Message) {
 			r.writeBase(at, &r.config)
 			r.settledBy = r.written
 		}
+	}
+	if m.refounds() {
+		return
 	}
 	if m.Term >= r.term {
 		r.stepRaft(m) // to acknowledge it

@@ -49,8 +49,10 @@ func tenureOf(attribute []byte) Tenure {
 func (tx Tx) Tenure() Tenure { return tenureOf(tx.Attribute(Ownership)) }
 
 // SetTenure replaces it.
-func (tx Tx) SetTenure(t Tenure) {
-	tx.SetAttribute(Ownership, wire.AppendUints(nil, uint64(t.Stage), t.Version, uint64(t.Partner), t.Copy, t.Parts))
+func (tx Tx) SetTenure(t Tenure) { tx.SetAttribute(Ownership, t.encode()) }
+
+func (t Tenure) encode() []byte {
+	return wire.AppendUints(nil, uint64(t.Stage), t.Version, uint64(t.Partner), t.Copy, t.Parts)
 }
 
 // Serves reports whether commands may use the slot. In a draft a Give counts at once, and a Take only when it is committed.

@@ -10,8 +10,14 @@ type Restoration struct {
 	Progress int64
 }
 
-// A BackupID tells one backup from another. It is never 0.
+// A BackupID tells one backup from another. It is never 0, and its lowest bit is set unless it is for a refill.
 type BackupID uint64
+
+// ForRefill returns the id under which the backup fills a few groups of a cluster whose other groups serve.
+func (id BackupID) ForRefill() BackupID { return id &^ 1 }
+
+// IsRefill reports whether ForRefill made the id.
+func (id BackupID) IsRefill() bool { return id != 0 && id == id.ForRefill() }
 
 // Restoration returns how far the group's restore has got.
 func (s *State) Restoration() Restoration { return s.restoration }

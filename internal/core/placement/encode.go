@@ -85,7 +85,7 @@ func (m *Map) decode(b []byte) error {
 
 // SamePlaces reports whether the maps differ in nothing but their versions.
 func (m *Map) SamePlaces(other *Map) bool {
-	if m.Level != other.Level || m.Settings != other.Settings || !slices.Equal(m.Slots.ranges, other.Slots.ranges) || !slices.Equal(m.Handoffs, other.Handoffs) {
+	if m.Level != other.Level || len(m.Lost) != len(other.Lost) || m.Settings != other.Settings || !slices.Equal(m.Slots.ranges, other.Slots.ranges) || !slices.Equal(m.Handoffs, other.Handoffs) {
 		return false
 	}
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {

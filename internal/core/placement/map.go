@@ -47,6 +47,8 @@ type Map struct {
 	// Handoffs are the slots that are to change groups. Until that is over, the table has them with their givers.
 	Handoffs []Handoff `json:"handoffs,omitempty"`
 	Settings Settings  `json:"settings,omitzero"`
+	// Lost lists the nodes that an operator has given up. They may hold a majority of an earlier history, so no node talks to them.
+	Lost []NodeID `json:"lost,omitempty"`
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
 	Level format.Level `json:"level,omitempty"`

@@ -52,7 +52,10 @@ func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare 
 	}
 	state.Apply(rest...)
 	prepare(state)
-	return l.install(install, state)
+	if err := l.install(install, state); err != nil {
+		return err
+	}
+	return l.await(ctx, func(*engine.Engine) {}) // Events run in order, so the replica then has it.
 }
 
 // thaw makes a state of its own from a frozen one.

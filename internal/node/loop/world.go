@@ -86,7 +86,7 @@ func (w world) Answer(ended []*group.Request) { w.config.Clients.Answer(ended) }
 func (w world) AwaitAside()     { w.aside.pending.Wait() }
 func (w world) BusyAside() bool { return w.aside.batches.Load() > 0 }
 
-// receiveSnapshot loads a leader's snapshot and saves it if the engine says so.
+// receiveSnapshot loads a leader's snapshot, and installs it.
 func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
 	install, d := &consensus.Message{}, wire.NewDecoder(head)
 	if install.Decode(&d) != nil || install.Kind != consensus.Install || install.From.Node() != from {
@@ -97,6 +97,11 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 	if err != nil {
 		return err
 	}
+	return l.install(install, state)
+}
+
+// install saves a snapshot and hands it to the engine, if that wants it.
+func (l *Loop) install(install *consensus.Message, state *kv.State) (err error) {
 	var save bool
 	var refusal error
 	if err = l.await(l.ctx, func(e *engine.Engine) { save, refusal = e.Offer(install) }); err != nil {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,36 +21,63 @@ import (
 // Take copies the cluster of the node at addr into dir, which must be new or empty.
 // The copy holds every write that was acknowledged before the call.
 func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, error) {
+	return take(ctx, a, addr, dir, false)
+}
+
+// TakePartial is like Take, but leaves out the groups that do not commit. If there are any, the manifest says so, and the backup is unproven.
+func TakePartial(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, error) {
+	return take(ctx, a, addr, dir, true)
+}
+
+func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*Manifest, error) {
 	started := time.Now().UTC()
 	l, err := findLeaders(ctx, a, addr)
 	if err != nil {
 		return nil, err
 	}
 	m := &Manifest{Cluster: l.Cluster, Started: started, Groups: len(l.Groups) - 1}
-	if err := Write(dir, m, func(w *Writer) error { return copyCluster(ctx, l, w) }); err != nil {
+	c := &copier{leaders: l}
+	var lacks []string
+	for _, g := range l.Groups[1:] {
+		if partial && !g.Commits && !g.Founding {
+			c.stopped, lacks = append(c.stopped, g.ID), append(lacks, fmt.Sprintf("%d (slots %s)", g.ID, g.Slots))
+		}
+	}
+	if len(lacks) > 0 {
+		m.Unproven = fmt.Sprintf("it lacks all keys of the %d groups that had stopped: %s", len(lacks), abridge(lacks))
+	}
+	if err := Write(dir, m, func(w *Writer) error { c.writer = w; return c.copyCluster(ctx) }); err != nil {
 		return nil, err
 	}
 	return m, nil
 }
 
+// abridge keeps a list within what a manifest may hold.
+func abridge(items []string) string {
+	list := strings.Join(items, ", ")
+	if len(list) > manifestBytesMax/2 {
+		return list[:manifestBytesMax/2] + " and more"
+	}
+	return list
+}
+
 // copyCluster begins with the group that a restore closes first and opens last, so that it can tell if one has come between.
 // It ends with the groups that have been handed slots meanwhile.
-func copyCluster(ctx context.Context, l *leaders, w *Writer) error {
-	c, groups := &copier{leaders: l, writer: w}, l.Groups
+func (c *copier) copyCluster(ctx context.Context) error {
+	w, groups := c.writer, c.Groups
 	if err := c.copy(ctx, coordinator); err != nil {
 		return err
 	}
-	restoredBefore := w.restored()
-	err := eachGroup(ctx, 1, w.manifest.Groups, l.admin.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
+	err := eachGroup(ctx, 1, w.manifest.Groups, c.admin.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
 		if group == coordinator || groups[group].Founding {
 			return nil
 		}
 		return c.copy(ctx, group)
 	})
-	for lacking := w.Lacking(); err == nil && len(lacking) > 0; lacking = w.Lacking() {
+	for lacking := c.lacking(); err == nil && len(lacking) > 0; lacking = c.lacking() {
 		err = c.copy(ctx, lacking[0])
 	}
-	if err == nil && w.restored() != restoredBefore {
+	if err == nil && w.torn() {
 		return errors.New("the cluster was restored meanwhile, and some groups were copied before that")
 	}
 	return err
@@ -58,11 +86,21 @@ func copyCluster(ctx context.Context, l *leaders, w *Writer) error {
 // A copier saves groups from their leaders.
 type copier struct {
 	*leaders
-	writer *Writer
-	copies turns
+	writer  *Writer
+	copies  turns
+	stopped []placement.GroupID // which are left out
+}
+
+func (c *copier) leavesOut(group placement.GroupID) bool { return slices.Contains(c.stopped, group) }
+
+func (c *copier) lacking() []placement.GroupID {
+	return slices.DeleteFunc(c.writer.Lacking(), c.leavesOut)
 }
 
 func (c *copier) copy(ctx context.Context, group placement.GroupID) error {
+	if c.leavesOut(group) {
+		return nil
+	}
 	var tries []string
 	err := c.at(ctx, group, func(leader string) error {
 		return c.copies.run(func() error {

@@ -19,6 +19,7 @@ type target struct {
 	splitting bool
 	backup    *archive
 	id        kv.BackupID
+	leavesOut func(placement.GroupID) bool // or nil
 }
 
 func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive) (*target, error) {
@@ -39,7 +40,7 @@ func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, 
 
 // step runs ops as part of the restore. A group that some run has opened is past every step.
 func (t *target) step(ctx context.Context, group placement.GroupID, ops ...op) error {
-	if len(ops) == 0 {
+	if len(ops) == 0 || t.leavesOut != nil && t.leavesOut(group) {
 		return nil
 	}
 	_, err := t.run(ctx, group, t.id, ops...)

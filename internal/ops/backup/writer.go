@@ -95,8 +95,12 @@ func (w *Writer) readBack(group placement.GroupID) error {
 	return nil
 }
 
-// restored reports whether any group so far has been restored from a backup.
-func (w *Writer) restored() bool { return slices.Max(slices.Collect(maps.Values(w.origins))) != 0 }
+// torn reports whether the cluster was restored after its coordinator had been copied.
+func (w *Writer) torn() bool {
+	restored := func(id kv.BackupID) bool { return id != 0 && !id.IsRefill() }
+	origin, copied := w.origins[coordinator]
+	return copied && origin == 0 && slices.ContainsFunc(slices.Collect(maps.Values(w.origins)), restored)
+}
 
 func (w *Writer) finish() error {
 	for group := range w.sums {

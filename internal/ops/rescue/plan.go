@@ -58,7 +58,7 @@ func MakePlan(ctx context.Context, a admin.Admin, addr, backupDir string) (p *Pl
 func (p *Plan) judge(g placement.GroupID) error {
 	s := p.survey
 	planned, source := s.newest.Groups[g], s.source(g)
-	if source.Restoring && source.Backup.InPlace() {
+	if source.Restoring && source.Backup.IsRefill() {
 		if p.backup == nil || p.backup.ID() != source.Backup {
 			return fmt.Errorf("group %d is being filled from a backup; give that one with --backup, to finish", g)
 		}
@@ -134,6 +134,9 @@ func (p *Plan) Print(out io.Writer) {
 	if len(p.refilled) > 0 {
 		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and lose every write since %s.\n",
 			list(p.refilled), p.backup.Cluster, p.backup.Started.Format("2006-01-02 15:04:05 MST"))
+		if p.backup.Cluster != s.newest.Cluster {
+			fmt.Fprintf(out, "That backup is of another cluster than this one, %s.\n", s.newest.Cluster)
+		}
 		if p.backup.Unproven != "" {
 			fmt.Fprintf(out, "That backup is unproven: %s.\n", p.backup.Unproven)
 		}
