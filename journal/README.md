@@ -77,6 +77,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
+| [recover.md](recover.md) | bringing back groups that have lost their majority |
 | [salvage.md](salvage.md) | a backup from the directories of stopped nodes |
 
 | Proving it | |

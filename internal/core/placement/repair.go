@@ -129,7 +129,7 @@ func (v *View) explain(id NodeID, stage Stage) string {
 	case Rebuilding:
 		return "is taken for dead, and its replicas are being rebuilt on other nodes."
 	case NoMajority:
-		return "is down, and cannot be replaced while group 0 or one of its own groups lacks a majority. Bring nodes back."
+		return "is down, and cannot be replaced while group 0 or one of its own groups lacks a majority. Bring nodes back, or see 'tappet recover --help'."
 	case NoSubstitute:
 		where := ""
 		if zone := v.Map.Zone(id); zone != "" {

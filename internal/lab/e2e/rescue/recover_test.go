@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -36,10 +39,43 @@ func cellOf(t *testing.T, c *lab.Cluster, withMap bool) (cell, others []*lab.Nod
 	return cell, others
 }
 
-// awaitCopied waits until the node has all that has been committed.
-func awaitCopied(t *testing.T, n *lab.Node) {
-	e2e.AwaitStatus(t, n, func(s *admin.Status) bool {
-		return slices.ContainsFunc(s.Nodes, func(is admin.NodeStatus) bool { return is.Client == n.Addr && is.Lag != nil && *is.Lag == 0 })
+// awaitCopied waits until the node's logs have all that any other's has now.
+func awaitCopied(t *testing.T, c *lab.Cluster, n *lab.Node) {
+	id, _ := clusterid.Split(c.Login.Password)
+	logEnds := func(n *lab.Node) map[placement.GroupID]uint64 {
+		var report struct{ Replicas []group.Survivor }
+		e2e.NoError(t, admin.Admin{Dialer: resp.Dialer(c.Login)}.Call(t.Context(), n.Addr, "survivors", cluster.Addressee{Cluster: id}, &report))
+		ends := map[placement.GroupID]uint64{}
+		for _, r := range report.Replicas {
+			ends[r.Group] = r.Replica.End.Index
+		}
+		return ends
+	}
+	for _, other := range c.Nodes {
+		if !other.Running() {
+			continue
+		}
+		theirs := logEnds(other)
+		e2e.Eventually(t, func() error {
+			for g, end := range logEnds(n) {
+				if end < theirs[g] {
+					return fmt.Errorf("%s is behind %s in group %d", n.Name, other.Name, g)
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// awaitPlan waits until a run that changes nothing says all of these.
+func awaitPlan(t *testing.T, c *lab.Cluster, url string, wanted ...string) {
+	e2e.Eventually(t, func() error {
+		plan, err := c.Tappet(t.Context(), "recover", url)
+		lacks := func(text string) bool { return !strings.Contains(string(plan), text) }
+		if err == nil || !strings.Contains(err.Error(), "again with --accept-loss") || slices.ContainsFunc(wanted, lacks) {
+			return fmt.Errorf("%v:\n%s", err, plan)
+		}
+		return nil
 	})
 }
 
@@ -108,7 +144,7 @@ func TestThreeNodesOfOneCellAreLost(t *testing.T) {
 			e2e.SetEverywhere(t, c, patience, "old")
 			behind.Stop()
 			e2e.SetEverywhere(t, c, patience, "sold")
-			awaitCopied(t, current)
+			awaitCopied(t, c, current)
 			e2e.AwaitStatus(t, others[0], func(s *admin.Status) bool { return !s.Nodes[slices.Index(c.Nodes, behind)].Up })
 			e2e.Refuses(t, c, "a majority", "recover", url, "--accept-loss")
 
@@ -120,13 +156,7 @@ func TestThreeNodesOfOneCellAreLost(t *testing.T) {
 			e2e.NoError(t, behind.Start())
 			e2e.NoError(t, current.Start())
 			destroy(t, others[0], lost...)
-			e2e.Eventually(t, func() error {
-				plan, err := c.Tappet(t.Context(), "recover", url)
-				if err == nil || !strings.Contains(string(plan), "the log of "+current.Name) || !strings.Contains(err.Error(), "nothing was changed") {
-					return fmt.Errorf("%v:\n%s", err, plan)
-				}
-				return nil
-			})
+			awaitPlan(t, c, url, "the log of "+current.Name, "given up for good: "+lost[0].Name)
 
 			stop := keepWriting(t, c, others[0])
 			t.Log(run(t, c, "recover", url, "--accept-loss"))
@@ -158,15 +188,15 @@ func TestNewNodesJoinAClusterThatHasTooFewLeft(t *testing.T) {
 	survivor, lost := c.Nodes[0], slices.Clone(c.Nodes[1:])
 	url := c.URL(survivor.Addr)
 	e2e.SetEverywhere(t, c, patience, "sold")
-	awaitCopied(t, survivor)
+	awaitCopied(t, c, survivor)
 	destroy(t, survivor, lost...)
 	e2e.Refuses(t, c, "start more with --join", "recover", url, "--accept-loss")
 
 	for _, name := range []string{lost[0].Name, ""} {
-		n, err := c.AddAs(t.Context(), name)
+		_, err := c.AddAs(t.Context(), name)
 		e2e.NoError(t, err)
-		e2e.AwaitLog(t, &n.Process, "cannot join yet")
 	}
+	awaitPlan(t, c, url, c.Nodes[5].Addr+", joins", c.Nodes[6].Addr+", joins")
 	run(t, c, "recover", url, "--accept-loss")
 	if e2e.ReadEverywhere(t, c, patience, "sold") > 0 {
 		t.Fatal("some reads were not served")
