@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
@@ -14,15 +15,26 @@ const (
 	spareAhead    = 2 // The processor is asked for a spare call's buffer so many calls before it is used.
 )
 
+// makeCall gives a call room for a booking and its reply, all in one allocation. The collector
+// then has a third as many objects to find, and the store has one page of memory to look up.
+func makeCall() *call {
+	roomy := new(struct {
+		call
+		args  [192]byte
+		reply [80]byte
+	})
+	roomy.Batch = command.NewIn(&roomy.row, roomy.args[:])
+	roomy.Reply.Values = reply.NewIn(roomy.reply[:])
+	return &roomy.call
+}
+
 // spareCalls are a loop's calls that wait to be used again, the latest first.
 type spareCalls []*call
 
 func (s *spareCalls) get() *call {
 	last := len(*s) - 1
 	if last < 0 {
-		k := new(call)
-		k.Batch = command.NewIn(&k.row)
-		return k
+		return makeCall()
 	}
 	prefetch.Value((*s)[max(0, last-2*spareAhead)])
 	(*s)[max(0, last-spareAhead)].Batch.Warm()
@@ -63,7 +75,7 @@ func (k *call) empty() {
 	batch, reply, text := k.Emptied(), k.Reply, k.text[:0]
 	*k = call{}
 	if batch.HeldBytes()+reply.HeldBytes()+cap(text) > keptBytesMax {
-		k.Batch = command.NewIn(&k.row)
+		k.Batch = command.NewIn(&k.row, nil)
 		return
 	}
 	k.Batch, k.Reply, k.text = batch, reply, text

@@ -155,8 +155,8 @@ const pointerBytes = 8
 // Warm asks for its arguments, and the place for the next, to be brought into the processor's cache.
 func (b *Batch) Warm() { prefetch.Start(b.args[:0:min(len(b.args)+1, cap(b.args))]) }
 
-// NewIn returns an empty batch that keeps its first row in the given room, and so needs no allocation for that.
-func NewIn(room *[1]*Row) Batch { return Batch{rows: room[:0]} }
+// NewIn returns an empty batch that keeps its first row and its arguments in the given room, for as long as they fit.
+func NewIn(row *[1]*Row, args []byte) Batch { return Batch{rows: row[:0], args: args[:0]} }
 
 // Emptied returns an empty batch that reuses the buffers of this one.
 func (b *Batch) Emptied() Batch {

@@ -46,7 +46,7 @@ func (r *Replica) endRun() {
 		seen := r.seenIndex()
 		merged := Message{
 			Kind: Append, From: r.leader, To: r.id, Term: r.term, LogTerm: r.log.termAt(seen), Index: seen, Commit: r.run.commit,
-			Entries: r.log.slice(seen+1, r.log.last().Index+1, noLimit),
+			Entries: r.log.sliceIn(&r.boxes, seen+1, r.log.last().Index+1, noLimit),
 		}
 		must(r.stir().Step(r.shown.set(&merged)))
 	}

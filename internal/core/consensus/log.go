@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/fifo"
 )
 
 // A Position names one entry of a group's log.
@@ -34,6 +36,7 @@ func (e entry) size() int64 { return int64(len(e.data)) + entryBytesOverhead }
 type log struct {
 	base    Position // of the entry before entries[0]
 	entries []entry
+	memory  fifo.Memory[entry]
 	bytes   int64
 	chunks
 }
@@ -73,7 +76,7 @@ func (l *log) append(entries []*pb.Entry) error {
 	l.entries = l.entries[:kept]
 	for _, e := range entries {
 		added := entry{e.GetTerm(), e.GetType(), l.keep(e.GetIndex(), e.Data)}
-		l.entries, l.bytes = append(l.entries, added), l.bytes+added.size()
+		l.entries, l.bytes = l.memory.Append(l.entries, added), l.bytes+added.size()
 	}
 	return nil
 }
@@ -98,6 +101,10 @@ func (l *log) bytesIn(lo, hi uint64) (bytes int64) {
 
 // slice returns the entries of [lo, hi), or as many as fit, but at least one.
 func (l *log) slice(lo, hi, bytesMax uint64) []*pb.Entry {
+	return l.sliceIn(new(boxes), lo, hi, bytesMax)
+}
+
+func (l *log) sliceIn(b *boxes, lo, hi, bytesMax uint64) []*pb.Entry {
 	entries := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]
 	n := 0
 	for bytes := uint64(0); n < len(entries); n++ {
@@ -105,27 +112,7 @@ func (l *log) slice(lo, hi, bytesMax uint64) []*pb.Entry {
 			break
 		}
 	}
-	return raftEntries(lo, n, func(i int) entry { return entries[i] })
-}
-
-// raftEntries returns n entries as the library wants them, in two allocations.
-func raftEntries(first uint64, n int, at func(i int) entry) []*pb.Entry {
-	if n == 0 {
-		return nil
-	}
-	boxes := make([]struct {
-		pb.Entry
-		term, index uint64
-		kind        pb.EntryType
-	}, n)
-	entries := make([]*pb.Entry, n)
-	for i := range boxes {
-		box, e := &boxes[i], at(i)
-		box.term, box.index, box.kind = e.term, first+uint64(i), e.kind
-		box.Term, box.Index, box.Type, box.Data = &box.term, &box.index, &box.kind, e.data
-		entries[i] = &box.Entry
-	}
-	return entries
+	return b.pack(lo, n, func(i int) entry { return entries[i] })
 }
 
 // storage shows a replica to the library.
@@ -142,7 +129,7 @@ func (s storage) Entries(lo, hi, bytesMax uint64) ([]*pb.Entry, error) {
 	if lo <= s.log.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	return s.discount(s.log.slice(lo, hi, bytesMax)), nil
+	return s.discount(s.log.sliceIn(&s.boxes, lo, hi, bytesMax)), nil
 }
 
 func (s storage) Term(index uint64) (uint64, error) {

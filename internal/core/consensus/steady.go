@@ -76,6 +76,7 @@ func (r *Replica) proposeSteadily(data []byte) bool {
 	last, e := r.log.last(), s.latest[0]
 	*e.Term, *e.Index, e.Data = r.term, last.Index+1, data
 	must(r.log.append(s.latest))
+	e.Data = r.log.entries[len(r.log.entries)-1].data
 	r.writeEntries(s.latest)
 	s.entries, s.bytes = s.entries+1, s.bytes+bytes
 
@@ -117,7 +118,7 @@ func (r *Replica) endSteady() {
 	}
 	s.on, s.news, s.bytes, r.stirred = false, false, 0, true
 	if s.entries > 0 {
-		entries := r.log.slice(r.seenIndex()+1, r.log.last().Index+1, noLimit)
+		entries := r.log.sliceIn(&r.boxes, r.seenIndex()+1, r.log.last().Index+1, noLimit)
 		must(r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: entries}))
 	}
 	r.showFlow(r.id, &s.own)

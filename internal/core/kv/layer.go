@@ -7,13 +7,15 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/fifo"
 )
 
 // A layer is a list of uncommitted changes, numbered from 1, with a chained hash table over it. Each chain runs from
 // the latest change to the earliest, so a lookup finds a key's last, and dropping the oldest needs no unlinking.
 type layer struct {
-	changes []change // They lie in memory.
-	memory  []change
+	changes []change
+	memory  fifo.Memory[change]
 	dropped int           // The number of the change before changes[0].
 	chains  []links       // The latest change of each chain. There are at least as many as changes.
 	chunk   []byte        // Keys and small values share allocations.
@@ -107,10 +109,7 @@ func (l *layer) all(in space, after int) iter.Seq[*change] {
 
 // add copies the change's key and small value. The change will add so many bytes to the state.
 func (l *layer) add(in space, key []byte, h holding, at clock, bytes int) {
-	if len(l.changes) == cap(l.changes) {
-		l.makeRoom()
-	}
-	l.changes = append(l.changes, change{})
+	l.changes = l.memory.Append(l.changes, change{})
 	c := l.at(l.last())
 	h.value.Small = l.keep(h.value.Small)
 	c.space, c.key, c.holding, c.stamp = in, l.keep(key), h, at.now
@@ -121,16 +120,6 @@ func (l *layer) add(in space, key []byte, h holding, at clock, bytes int) {
 	} else {
 		l.link(c)
 	}
-}
-
-// makeRoom moves the changes to the start of their memory, which grows unless that leaves most of it free.
-func (l *layer) makeRoom() {
-	if n := len(l.changes); 2*n >= len(l.memory) {
-		l.memory = make([]change, 3*n+1)
-	}
-	moved := l.memory[:copy(l.memory, l.changes)]
-	clear(l.changes)
-	l.changes = moved
 }
 
 func (l *layer) rehash() {
@@ -211,8 +200,8 @@ func (l *layer) shed() {
 	if len(l.changes) == 0 {
 		*l = layer{dropped: l.dropped}
 	} else if len(l.chains) > chainsMin*len(l.changes) {
-		l.memory, l.filled = nil, nil
-		l.makeRoom()
+		l.memory, l.filled = fifo.Memory[change]{}, nil
+		l.changes = l.memory.Fit(l.changes)
 		l.rehash()
 	}
 }

@@ -31,6 +31,9 @@ type Values struct {
 	strings int // The bytes of all strings, even of those that were left out.
 }
 
+// NewIn returns an empty reply that is built in the given room, for as long as it fits.
+func NewIn(room []byte) Values { return Values{data: room[:0]} }
+
 // Add appends an item, and copies its bytes.
 func (v *Values) Add(it Item) {
 	if v.admit(len(it.Bytes)) {

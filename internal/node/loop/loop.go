@@ -84,6 +84,7 @@ type Loop struct {
 	posted    inputs // taken from it
 	appender  appender
 	aside     aside
+	crew      crew
 	shared    sync.Mutex // of the engine, while its groups run side by side
 	probe     probe
 	meter     workMeter

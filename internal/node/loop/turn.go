@@ -32,6 +32,7 @@ func (l *Loop) takeTurns() {
 		}
 		l.config.Poller.Wait(timeout)
 		arrived, requests := l.transport.Arrived(), clients.Take()
+		l.expect(len(requests))
 		l.inbox.moveTo(&l.posted)
 
 		// The clock is read after all input. Were the process paused between the

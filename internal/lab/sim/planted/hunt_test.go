@@ -53,9 +53,9 @@ var spreadBugs = []plantedBug{
 		if BUG { awaited = 0; for _, node := range m.Groups[g].Members { awaited |= 1 << node } }
 		if seen[g].Arrived == awaited {`},
 
-	{name: earlyTrust, file: "core/consensus/driver.go", old: "r.machine.Apply(Entries{entries})", new: `
+	{name: earlyTrust, file: "core/consensus/driver.go", old: "r.machine.Apply(entries)", new: `
 		if BUG && r.Current() { r.clearDoubt() }
-		r.machine.Apply(Entries{entries})`},
+		r.machine.Apply(entries)`},
 	{name: appliersTerm, file: "core/consensus/members.go", old: "Term: e.GetTerm(),", new: "Term: func() uint64 { if BUG { return r.term }; return e.GetTerm() }(),"},
 	{name: noGuards, file: "lab/sim/guards.go", old: "{ s.violated(format, args...) }", new: "{ if !BUG { s.violated(format, args...) } }"},
 }

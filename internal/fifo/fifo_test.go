@@ -1,0 +1,46 @@
+package fifo
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestItHoldsWhatAPlainSliceWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var m Memory[int]
+		var items, want []int
+		next := 1
+		t.Repeat(map[string]func(*rapid.T){
+			"append": func(t *rapid.T) {
+				for range rapid.IntRange(1, 200).Draw(t, "count") {
+					items, want, next = m.Append(items, next), append(want, next), next+1
+				}
+			},
+			"cut": func(t *rapid.T) {
+				n := rapid.IntRange(0, len(want)).Draw(t, "count")
+				items, want = items[n:], want[n:]
+			},
+			"fit": func(*rapid.T) { items = m.Fit(items) },
+			"": func(t *rapid.T) {
+				if !slices.Equal(items, want) {
+					t.Fatalf("it holds %v, want %v", items, want)
+				}
+			},
+		})
+	})
+}
+
+func TestASteadyQueueMakesNoGarbage(t *testing.T) {
+	var m Memory[int]
+	items := make([]int, 1000)
+	pass := func() {
+		for i := range 10_000 {
+			items = m.Append(items[1:], i)
+		}
+	}
+	if allocs := testing.AllocsPerRun(3, pass); allocs != 0 {
+		t.Errorf("it allocates %v times", allocs)
+	}
+}
