@@ -15,10 +15,16 @@ type boxes struct {
 	used int
 }
 
+// boxesMax is enough for two runs. A start or a follower that catches up may need any number, and gets others.
+const boxesMax = 2 * runEntriesMax
+
 // pack returns n entries, which are valid until empty is called.
 func (b *boxes) pack(first uint64, n int, at func(i int) entry) []*pb.Entry {
 	if n == 0 {
 		return nil
+	}
+	if b.used > 0 && b.used+n > boxesMax {
+		return raftEntries(first, n, at)
 	}
 	if b.used+n > len(b.all) {
 		b.grow(b.used + n)

@@ -136,7 +136,7 @@ func (s *simulation) auditMessage(from *process, m *consensus.Message) {
 	for _, e := range m.Entries {
 		at := consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		if first, ok := l.entries[at]; !ok {
-			l.entries[at] = logEntry{previousTerm, e.GetType(), e.Data}
+			l.entries[at] = logEntry{previousTerm, e.GetType(), bytes.Clone(e.Data)}
 			if e.GetType() == pb.EntryConfChangeV2 {
 				s.noteProposal(from, int(m.Group), e)
 			}
