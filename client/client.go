@@ -161,9 +161,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		c.Close()
 		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
 	}
-	if looksUpHosts {
-		go c.lookUpNodes()
-	}
+	go c.followNodes(looksUpHosts)
 	return c, nil
 }
 

@@ -59,6 +59,8 @@ func tokenTime(t *testing.T) time.Time {
 				fmt.Fprintf(conn, "$40\r\n%040d\r\n", 1)
 			case "SLOTS":
 				fmt.Fprint(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$1\r\nn\r\n:1\r\n")
+			case "NODES":
+				fmt.Fprint(conn, "$0\r\n\r\n")
 			case "TICKET":
 				fmt.Fprint(conn, "$1\r\nt\r\n")
 			default:

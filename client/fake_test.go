@@ -78,6 +78,10 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 			fmt.Fprintf(conn, "$40\r\n%08x%s\r\n", node+1, clusterid.Mark(f.id()))
 			continue
 		}
+		if command == "CLUSTER NODES" {
+			fmt.Fprint(conn, "$0\r\n\r\n")
+			continue
+		}
 		if command == "PING" {
 			fmt.Fprint(conn, "+PONG\r\n")
 			continue

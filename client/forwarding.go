@@ -128,25 +128,12 @@ func (c *Client) Greeting(ctx context.Context) (resp.Greeting, error) {
 	}
 }
 
-// Addrs returns the addresses of the client's seeds, and of the leaders that it has learned of. In a cluster with
-// few groups those may all be one node. It then adds the others, so that there is someone to ask when that fails.
+// Addrs returns the addresses of the client's seeds, and of the nodes that it has learned of.
 func (c *Client) Addrs() (addrs []string) {
-	const enough = 3
-	known := c.routes.known()
-	for _, n := range known {
+	for _, n := range c.routes.known() {
 		addrs = append(addrs, n.addr)
 	}
-	if len(known) >= enough {
-		return addrs
-	}
-	listed, _ := c.listNodes(known[0].addr) // A plain address lists none.
-	for _, addr := range listed {
-		if colon := strings.LastIndexByte(addr, ':'); colon >= 0 {
-			addrs = append(addrs, known[0].neighbour(addr[:colon], addr[colon+1:]))
-		}
-	}
-	slices.Sort(addrs)
-	return slices.Compact(addrs)
+	return addrs
 }
 
 // known returns each node that is worth asking, in a random order.

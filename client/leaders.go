@@ -44,7 +44,7 @@ func (c *Client) AskLeaders(ctx context.Context, words ...string) iter.Seq[resp.
 func (c *Client) awaitRoutes(ctx context.Context) {
 	ctx, answered := context.WithTimeout(ctx, askPatience)
 	defer answered()
-	c.routes.ask(time.Now(), func(error) { answered() })
+	c.routes.ask(time.Now(), func(*node, error) { answered() })
 	<-ctx.Done()
 }
 

@@ -98,11 +98,12 @@ type routes struct {
 	discovered atomic.Bool                    // until then, only discover asks
 	doubted    atomic.Bool                    // some node has given cause since the last question
 
-	mu      sync.Mutex
-	byAddr  map[string]*node
-	nodes   []*node // worth asking: the seeds, and the leaders in use or in the latest answer
-	nextAsk time.Time
-	guesses map[uint16]guess // by the first slot of a group
+	mu       sync.Mutex
+	byAddr   map[string]*node
+	nodes    []*node // worth asking: the seeds, the standbys, and the leaders in use or in the latest answer
+	standbys []*node // see leadersEnough
+	nextAsk  time.Time
+	guesses  map[uint16]guess // by the first slot of a group
 }
 
 // A guess is the latest time that a redirection was taken to be about all of a group's slots.
@@ -179,11 +180,15 @@ func (n *node) neighbour(host, port string) string {
 // discover asks the seeds until one has named a leader for every slot.
 func (r *routes) discover(ctx context.Context) error {
 	answers := make(chan error, len(r.client.options.Addrs))
+	var informant atomic.Pointer[node]
 	pace := time.NewTicker(askPatience)
 	defer pace.Stop()
 	last := errors.New("no node answered")
 	for {
-		r.ask(time.Now(), func(err error) {
+		r.ask(time.Now(), func(from *node, err error) {
+			if err == nil {
+				informant.Store(from)
+			}
 			select {
 			case answers <- err:
 			default:
@@ -193,6 +198,7 @@ func (r *routes) discover(ctx context.Context) error {
 		case last = <-answers:
 			if last == nil {
 				r.discovered.Store(true)
+				r.findStandbys(ctx, informant.Load())
 				return nil
 			}
 			<-pace.C
@@ -209,12 +215,12 @@ func (r *routes) refresh(now time.Time) {
 	due := !now.Before(r.nextAsk) && !r.client.closed.Load()
 	r.mu.Unlock()
 	if due && r.discovered.Load() && r.doubted.Swap(false) {
-		r.ask(now, func(error) {})
+		r.ask(now, func(*node, error) {})
 	}
 }
 
 // ask puts the question to a random node, if possible one that is not in doubt.
-func (r *routes) ask(now time.Time, then func(error)) {
+func (r *routes) ask(now time.Time, then func(*node, error)) {
 	r.mu.Lock()
 	var n *node
 	for _, i := range rand.Perm(len(r.nodes)) {
@@ -232,7 +238,7 @@ func (r *routes) ask(now time.Time, then func(error)) {
 			err = r.learn(n, now, answer)
 		}
 		n.asking.Store(false)
-		then(err)
+		then(n, err)
 	}, "CLUSTER", "SLOTS")
 }
 
@@ -250,6 +256,9 @@ func (r *routes) learn(from *node, askedAt time.Time, answer *reply) error {
 	r.nextAsk = time.Now().Add(max(askPauseMin, time.Duration(len(answer.items))*askPausePerRange))
 
 	named := map[*node]bool{}
+	for _, n := range r.standbys {
+		named[n] = true
+	}
 	for _, item := range answer.items {
 		if len(item.items) < 3 || len(item.items[2].items) < 2 {
 			continue
