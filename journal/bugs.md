@@ -191,6 +191,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B160](bugs/160-a-directory-from-the-image.md) | A copy goes unnoticed in a directory that came with the machine's image |
 | [B200 to B205](bugs/200-reading-splits-and-repairs.md) | Groups of two voters, an endless backup, a crash at every start and three more, from a close reading of splits and repairs (B205 is open) |
 | [B220 to B224](bugs/220-reading-the-queues.md) | Blocking pops that held up a shared connection, and four more, from a close reading of queues |
+| [B280](bugs/280-one-address-one-group.md) | A Go client that was given only the leader of a cluster with one group could not fail over |
 
 ## Wrong answers and lost data
 
