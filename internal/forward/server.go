@@ -37,6 +37,7 @@ type Server struct {
 	streams   map[streamID]*stream // Each has a batch on its way.
 	unordered streamID             // This is the last id given to a request that minds no order.
 	spare     []*stream
+	scripts   scriptRoutes
 	leaving   []*client.Call
 	sender    front.Credentials // All that are leaving are this user's.
 
