@@ -151,6 +151,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	c := &Client{options: options, busy: make(chan struct{}, 1), reading: make(chan struct{}, readingMax), patrolDone: make(chan struct{})}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.routes.init(c)
+	c.wave.places = map[*link]int{}
 	go c.patrol()
 
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)

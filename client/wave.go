@@ -7,10 +7,32 @@ import (
 	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
-// A wave sorts the calls of one GoAll by their links.
+// A wave sorts the calls of one GoAll by their links. It keeps nothing in the links, whose readers write to them all the time.
 type wave struct {
-	mu    sync.Mutex // It also guards each link's gathered.
-	links []*link    // These have gathered some.
+	mu     sync.Mutex
+	places map[*link]int // These say which of the lists is each link's.
+	lists  [][]*Call
+}
+
+func (w *wave) add(l *link, call *Call) {
+	place, found := w.places[l]
+	if !found {
+		place = len(w.places)
+		w.places[l] = place
+	}
+	if place == len(w.lists) {
+		w.lists = append(w.lists, nil)
+	}
+	w.lists[place] = append(w.lists[place], call)
+}
+
+func (w *wave) send() {
+	for l, place := range w.places {
+		l.queue(w.lists[place]...)
+		clear(w.lists[place])
+		w.lists[place] = w.lists[place][:0]
+	}
+	clear(w.places)
 }
 
 // GoAll is [Client.Go] for each of the calls, and does not keep the slice. It costs less, since the calls for one node leave in one write.
@@ -38,12 +60,7 @@ func (c *Client) GoAll(calls []*Call) {
 			w.add(c.routes.target(call.slot).linkFor(call, now), call)
 		}
 	}
-	for _, l := range w.links {
-		l.queue(l.gathered...)
-		clear(l.gathered)
-		l.gathered = l.gathered[:0]
-	}
-	w.links = w.links[:0]
+	w.send()
 }
 
 // warmAhead asks the processor for the calls after the ith, which another thread has had last.
@@ -54,11 +71,4 @@ func warmAhead(calls []*Call, i int) {
 	if i+2 < len(calls) {
 		prefetch.Start(calls[i+2].request.body)
 	}
-}
-
-func (w *wave) add(l *link, call *Call) {
-	if len(l.gathered) == 0 {
-		w.links = append(w.links, l)
-	}
-	l.gathered = append(l.gathered, call)
 }
