@@ -44,8 +44,8 @@ type Gossip struct {
 
 	mu      sync.Mutex
 	board   *news.Board
-	encoded []byte                      // the board's map, as it travels
-	reports map[placement.NodeID]sealed // and its reports
+	encoded []byte         // the board's map, as it travels
+	reports byNode[sealed] // and its reports
 	share   *rate.Limiter
 	links   map[*link]bool
 	dialing map[placement.NodeID]bool
@@ -57,7 +57,7 @@ type Gossip struct {
 func New(config Config) *Gossip {
 	g := &Gossip{
 		config: config, encoded: config.Map.Encode(),
-		reports: map[placement.NodeID]sealed{}, links: map[*link]bool{}, dialing: map[placement.NodeID]bool{},
+		links: map[*link]bool{}, dialing: map[placement.NodeID]bool{},
 		share: rate.NewLimiter(0, reportBurst),
 		board: news.NewBoard(config.Self, config.Addrs, config.Map, uint64(max(0, time.Now().UnixMicro()))),
 	}
@@ -117,7 +117,7 @@ func (g *Gossip) Report(claims []news.Claim) {
 	if !g.share.Allow() {
 		return
 	}
-	g.reports[g.config.Self] = seal(g.board.Say(linked, claims))
+	*g.reports.at(g.config.Self) = seal(g.board.Say(linked, claims))
 	g.changed()
 }
 

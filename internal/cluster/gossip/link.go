@@ -17,8 +17,9 @@ const (
 	heartbeat = time.Second
 	// silenceMax is how long a link may carry nothing before it counts as broken.
 	silenceMax = 3500 * time.Millisecond
-	// sendGap follows each message, so that a burst of news travels in batches.
-	sendGap = 20 * time.Millisecond
+	// A gap follows each message, so that a burst of news travels in batches. The more nodes there are, the more
+	// often there is news, and a message costs far more than a report in it. So the gap grows with the cluster.
+	gapMin, gapPerNode, gapMax = 20 * time.Millisecond, 250 * time.Microsecond, 250 * time.Millisecond
 )
 
 // A link is a connection with another node. Both ends behave alike.
@@ -30,9 +31,17 @@ type link struct {
 	woken   chan struct{}
 
 	// What the other end is known to have, under Gossip.mu.
-	seqs    map[placement.NodeID]uint64
+	seqs    byNode[uint64]
 	version uint64 // of the map; 0 until it has said
 	changes uint64 // Gossip.changes when it last had every report
+}
+
+// byNode is indexed by NodeID.
+type byNode[T any] []T
+
+func (b *byNode[T]) at(id placement.NodeID) *T {
+	*b = append(*b, make([]T, max(0, int(id)+1-len(*b)))...)
+	return &(*b)[id]
 }
 
 func (l *link) wake() {
@@ -48,7 +57,7 @@ func (g *Gossip) Serve(ctx context.Context, conn net.Conn, peer placement.NodeID
 }
 
 func (g *Gossip) talk(ctx context.Context, conn net.Conn, peer placement.NodeID, dialled bool) {
-	l := &link{conn: conn, peer: peer, dialled: dialled, since: time.Now(), woken: make(chan struct{}, 1), seqs: map[placement.NodeID]uint64{}}
+	l := &link{conn: conn, peer: peer, dialled: dialled, since: time.Now(), woken: make(chan struct{}, 1)}
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	g.mu.Lock()
@@ -72,7 +81,10 @@ func (g *Gossip) talk(ctx context.Context, conn net.Conn, peer placement.NodeID,
 }
 
 func (g *Gossip) speak(ctx context.Context, l *link) {
-	beat := time.NewTimer(0)
+	if g.digest().write(l.conn) != nil {
+		return
+	}
+	beat := time.NewTimer(heartbeat)
 	defer beat.Stop()
 	for {
 		due := false
@@ -83,34 +95,48 @@ func (g *Gossip) speak(ctx context.Context, l *link) {
 		case <-beat.C:
 			due = true
 		}
-		if msg := g.lacking(l); due || len(msg.encodedMap) > 0 || len(msg.reports) > 0 {
+		if msg, gap := g.lacking(l); due || len(msg.encodedMap) > 0 || len(msg.reports) > 0 {
 			if msg.write(l.conn) != nil {
 				return
 			}
 			beat.Reset(time.Until(pause.Beat(heartbeat)))
 			if !due {
-				time.Sleep(sendGap)
+				time.Sleep(time.Until(pause.Beat(gap)))
 			}
 		}
 	}
 }
 
-func (g *Gossip) lacking(l *link) *message {
+// digest opens a link. It says which reports this end has, so that a new link does not carry them all again.
+func (g *Gossip) digest() *message {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	msg := &message{version: g.board.Map().Version}
+	for _, r := range g.reports {
+		if r.seq != 0 {
+			msg.reports = append(msg.reports, sealed{node: r.node, seq: r.seq})
+		}
+	}
+	return msg
+}
+
+// lacking returns what the other end lacks, and the gap that is to follow it.
+func (g *Gossip) lacking(l *link) (_ *message, gap time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	msg := &message{version: g.board.Map().Version}
 	if l.version != 0 && l.version < msg.version {
 		msg.encodedMap, l.version = g.encoded, msg.version
 	}
-	if l.changes != g.changes { // or every heartbeat would look at every node
+	if l.version != 0 && l.changes != g.changes { // or every heartbeat would look at every node
 		l.changes = g.changes
-		for id, r := range g.reports {
-			if r.seq > l.seqs[id] {
-				msg.reports, l.seqs[id] = append(msg.reports, r), r.seq
+		for _, r := range g.reports {
+			if has := l.seqs.at(r.node); r.seq > *has {
+				msg.reports, *has = append(msg.reports, r), r.seq
 			}
 		}
 	}
-	return msg
+	return msg, min(max(time.Duration(len(g.board.Map().Nodes))*gapPerNode, gapMin), gapMax)
 }
 
 func (g *Gossip) listen(l *link) error {
@@ -136,14 +162,17 @@ func (g *Gossip) listen(l *link) error {
 func (g *Gossip) receive(l *link, msg *message) (err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l.version = max(l.version, msg.version)
-	if l.version < g.board.Map().Version {
+	if l.version == 0 || max(l.version, msg.version) < g.board.Map().Version {
 		l.wake()
 	}
+	l.version = max(l.version, msg.version)
 	fresh := false
 	for _, s := range msg.reports {
-		l.seqs[s.node] = max(l.seqs[s.node], s.seq)
-		if s.node == g.config.Self && s.seq > g.reports[s.node].seq && g.config.Outbid != nil {
+		has := l.seqs.at(s.node)
+		if *has = max(*has, s.seq); len(s.body) == 0 { // It is from a digest.
+			continue
+		}
+		if s.node == g.config.Self && s.seq > g.reports.at(s.node).seq && g.config.Outbid != nil {
 			if r, err := s.open(); err == nil {
 				g.config.Outbid(r.Addrs)
 			}
@@ -157,7 +186,7 @@ func (g *Gossip) receive(l *link, msg *message) (err error) {
 			break
 		}
 		g.board.Pin(r)
-		g.reports[s.node], fresh = s, true
+		*g.reports.at(s.node), fresh = s, true
 	}
 	if fresh {
 		g.changed()

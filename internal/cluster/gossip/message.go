@@ -21,7 +21,7 @@ type message struct {
 }
 
 // sealed is a report as it travels. It reaches a node over several links and leaves
-// over the rest, so only its author encodes it, and only its first copy is opened.
+// over the rest, so only its author encodes it, and only its first copy is opened. In a digest it has no body.
 type sealed struct {
 	node placement.NodeID
 	seq  uint64
@@ -39,7 +39,11 @@ func (s sealed) open() (*news.Report, error) {
 }
 
 func (m *message) write(w io.Writer) error {
-	b := wire.AppendBytes(wire.AppendUints(nil, m.version), m.encodedMap)
+	size := len(m.encodedMap) + 2*binary.MaxVarintLen64
+	for _, s := range m.reports {
+		size += len(s.body) + 2*binary.MaxVarintLen64
+	}
+	b := wire.AppendBytes(wire.AppendUints(make([]byte, 0, size), m.version), m.encodedMap)
 	for _, s := range m.reports {
 		b = wire.AppendBytes(wire.AppendUints(b, uint64(s.node), s.seq), s.body)
 	}
