@@ -47,6 +47,7 @@ type Gossip struct {
 	encoded []byte         // the board's map, as it travels
 	reports byNode[sealed] // and its reports
 	share   *rate.Limiter
+	routine *rate.Limiter // the part of that for what is not urgent
 	links   map[*link]bool
 	dialing map[placement.NodeID]bool
 	changes uint64     // to the map and the reports, so far
@@ -58,7 +59,7 @@ func New(config Config) *Gossip {
 	g := &Gossip{
 		config: config, encoded: config.Map.Encode(),
 		links: map[*link]bool{}, dialing: map[placement.NodeID]bool{},
-		share: rate.NewLimiter(0, reportBurst),
+		share: rate.NewLimiter(0, reportBurst), routine: rate.NewLimiter(0, reportBurst),
 		board: news.NewBoard(config.Self, config.Addrs, config.Map, uint64(max(0, time.Now().UnixMicro()))),
 	}
 	g.Report(nil)
@@ -99,8 +100,10 @@ func (g *Gossip) adopt(m *placement.Map, encoded []byte) {
 
 // Every report makes every node work, and nodes that are short of time lose links and
 // leaders, and so report more. So each has only its share of what the cluster may say.
+// A group that keeps falling behind and recovering has urgent news only after its last recovery was told, so it gets the smaller share.
 const (
 	clusterReportsPerSecond = 1000
+	routineReportsPerSecond = 100
 	reportBurst             = 3
 )
 
@@ -113,8 +116,10 @@ func (g *Gossip) Report(claims []news.Claim) {
 	if g.board.Said(linked, claims) {
 		return
 	}
-	g.share.SetLimit(clusterReportsPerSecond / rate.Limit(len(g.board.Map().Nodes)))
-	if !g.share.Allow() {
+	nodes := rate.Limit(len(g.board.Map().Nodes))
+	g.share.SetLimit(clusterReportsPerSecond / nodes)
+	g.routine.SetLimit(routineReportsPerSecond / nodes)
+	if g.share.Tokens() < 1 || !g.board.Urgent(linked, claims) && !g.routine.Allow() || !g.share.Allow() {
 		return
 	}
 	*g.reports.at(g.config.Self) = seal(g.board.Say(linked, claims))
