@@ -1,10 +1,6 @@
 package loop
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 // A workMeter tells the time that the loop spends computing from the time that it spends waiting, for a core or for anything else.
 type workMeter struct{ readAt, threadTime time.Duration }
@@ -12,10 +8,8 @@ type workMeter struct{ readAt, threadTime time.Duration }
 // lap returns the CPU time that the loop has used since the last call. A busy loop keeps its thread.
 // An idle one may not, and two threads' clocks then give a difference that is almost always impossible.
 func (m *workMeter) lap(now time.Duration) time.Duration {
-	var reading unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &reading) // If it fails, no time counts as work.
 	last := *m
-	*m = workMeter{now, time.Duration(reading.Nano())}
+	*m = workMeter{now, threadTime()}
 	worked := m.threadTime - last.threadTime
 	if worked < 0 || worked > now-last.readAt+time.Millisecond {
 		return 0
