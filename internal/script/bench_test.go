@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/lab/scripted"
 )
 
 var workloads = []struct {
@@ -14,6 +15,8 @@ var workloads = []struct {
 	args         string
 	want         int64
 }{
+	{name: "empty", source: `return 1`, want: 1},
+	{"bench", scripted.Source, "held:k3:ann", "ifeq held:k3:ann 0 sold:k3:ann", 1}, // This is what tappet bench --scripts sends.
 	{"release", `if redis.call("get",KEYS[1])==ARGV[1] then return redis.call("del",KEYS[1]) end return 0`, "held:k3:ann", "held:k3:ann", 1},
 	{"confirm", `for _,k in ipairs(KEYS) do if redis.call("get",k)~=ARGV[1] then return 0 end end
 		for i,k in ipairs(KEYS) do redis.call("set",k,ARGV[i+1]) end return 1`, "held:k3:ann", "held:k3:ann sold:k3:ann", 1},
