@@ -1,0 +1,224 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+const (
+	// tapPace is how often an idle tap asks for its node's claim. If nothing at all comes for tapPatience, other nodes are asked who leads.
+	tapPace, tapPatience = 100 * time.Millisecond, 250 * time.Millisecond
+	// tapSilenceMax is when its connection is given up. That loses messages, so it outlasts any mere pause.
+	tapSilenceMax = 5 * time.Second
+	// listenTopicsMax keeps one LISTEN far below the size of the largest command.
+	listenTopicsMax = 256
+)
+
+// A tap is a listener's connection to one node. It works in rounds: it sends what has changed, in resp.Listen, and
+// waits for the replies, while messages come in between. When the connection ends, so does the tap.
+type tap struct {
+	listener *Listener
+	node     *node
+	wake     chan struct{}
+	reads    atomic.Int64 // This rises whenever something has come.
+
+	// The listener's lock guards these.
+	topics             map[resp.Topic]struct{} // The node has these, or is about to.
+	changes            map[resp.Topic]int      // These are for the next round.
+	version, confirmed uint64                  // Every change makes a version, and a round confirms the latest.
+	claim              resp.Claim
+	doubted            bool // The node is silent, or the tap has ended.
+}
+
+// tapAt needs l.mu.
+func (l *Listener) tapAt(n *node) *tap {
+	if l.taps[n] == nil {
+		p := &tap{listener: l, node: n, wake: make(chan struct{}, 1), topics: map[resp.Topic]struct{}{}, changes: map[resp.Topic]int{}}
+		for t := range l.patterns {
+			p.set(t, l.topics[t])
+		}
+		l.taps[n] = p
+		go p.run()
+	}
+	return l.taps[n]
+}
+
+// set returns the version that has the change.
+func (p *tap) set(t resp.Topic, subscribers int) uint64 {
+	if p.changes[t], p.topics[t] = subscribers, struct{}{}; subscribers == 0 {
+		delete(p.topics, t)
+	}
+	return p.advance()
+}
+
+func (p *tap) advance() uint64 {
+	p.version++
+	signal(p.wake)
+	return p.version
+}
+
+// A round is so many commands, whose last reply confirms a version.
+type round struct {
+	commands int
+	version  uint64
+}
+
+func (p *tap) run() {
+	l, c := p.listener, p.node.client
+	ctx, end := context.WithCancel(c.ctx)
+	defer end()
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		p.retire()
+	}()
+	rounds, confirmed := make(chan round, 1), make(chan struct{}, 1)
+	go p.watch(ctx, end)
+	conn, err := c.connect(ctx, p.node.addr, c.cluster)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go func() {
+		defer end()
+		p.receive(conn, rounds, confirmed)
+	}()
+
+	for busyAt := time.Now(); ; {
+		commands, r := p.nextRound(&busyAt)
+		if r.commands == 0 {
+			return
+		}
+		rounds <- r
+		if _, err := conn.Write(commands); err != nil {
+			return
+		}
+		select {
+		case <-confirmed:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-p.wake:
+		case <-time.After(tapPace):
+		}
+	}
+}
+
+// retire needs the listener's lock. The next probe that finds the node makes a new tap.
+func (p *tap) retire() {
+	if l := p.listener; l.taps[p.node] == p {
+		delete(l.taps, p.node)
+	}
+	p.doubted = true
+	p.changes, p.topics = map[resp.Topic]int{}, map[resp.Topic]struct{}{}
+}
+
+func (p *tap) retired() bool { return p.listener.taps[p.node] != p }
+
+// nextRound returns no commands if the tap has long had no topics.
+func (p *tap) nextRound(busyAt *time.Time) (commands []byte, r round) {
+	p.listener.mu.Lock()
+	if len(p.topics)+len(p.changes) > 0 || p.confirmed < p.version {
+		*busyAt = time.Now()
+	} else if time.Since(*busyAt) > idleMax {
+		defer p.listener.mu.Unlock()
+		p.retire()
+		return nil, round{}
+	}
+	changes := p.changes
+	p.changes, r.version = map[resp.Topic]int{}, p.version
+	p.listener.mu.Unlock()
+
+	for topics := slices.Collect(maps.Keys(changes)); len(topics) > 0 || r.commands == 0; r.commands++ {
+		words, n := []string{resp.Listen}, min(len(topics), listenTopicsMax)
+		for _, t := range topics[:n] {
+			words = append(words, strconv.Itoa(int(t.Kind)), t.Name, strconv.Itoa(changes[t]))
+		}
+		commands, topics = resp.AppendCommand(commands, words...), topics[n:]
+	}
+	return commands, r
+}
+
+// watch doubts a node that has gone silent, and in the end gives it up. It counts ticks, so a pause of this process is not held against the node.
+func (p *tap) watch(ctx context.Context, end func()) {
+	const tick = 50 * time.Millisecond
+	defer end()
+	pace := time.NewTicker(tick)
+	defer pace.Stop()
+	for reads, silent := int64(0), time.Duration(0); silent < tapSilenceMax; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-pace.C:
+		}
+		if silent += tick; p.reads.Load() != reads {
+			reads, silent = p.reads.Load(), 0
+		}
+		p.listener.mu.Lock()
+		p.doubted = silent >= tapPace+tapPatience || p.retired()
+		p.listener.mu.Unlock()
+	}
+}
+
+// receive returns when the connection has ended, or the node has said something that it should not.
+func (p *tap) receive(conn *connection, rounds <-chan round, confirmed chan<- struct{}) {
+	var r reply
+	var current round
+	var messages []resp.Message
+	for bytes := 0; r.read(conn.from, 0) == nil; {
+		p.reads.Add(1)
+		m, isMessage := r.message()
+		if isMessage {
+			messages, bytes = append(messages, m), bytes+len(m.Name)+len(m.Channel)+len(m.Payload)+messageBytes
+		}
+		if len(messages) > 0 && (!isMessage || conn.from.Buffered() == 0 || bytes >= passBytesMax) {
+			p.listener.pass(p, messages)
+			messages, bytes = nil, 0
+		}
+		switch {
+		case isMessage:
+			continue
+		case r.kind != '$' || current.commands+len(rounds) == 0:
+			return
+		case current.commands == 0:
+			current = <-rounds
+		}
+		if current.commands--; current.commands == 0 {
+			p.confirm(current.version, resp.Claim(r.text))
+			signal(confirmed)
+		}
+	}
+}
+
+// Messages are passed on in lists of about passBytesMax, in which each counts for messageBytes besides its text.
+const passBytesMax, messageBytes = 64 << 10, 64
+
+func (p *tap) confirm(version uint64, claim resp.Claim) {
+	l := p.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p.confirmed, p.claim, p.doubted = version, claim, p.retired()
+	l.release()
+}
+
+func (r *reply) message() (m resp.Message, ok bool) {
+	n := len(r.items)
+	if n < 3 {
+		return m, false
+	}
+	m.Name, m.Channel, m.Payload = r.items[1].text, r.items[n-2].text, r.items[n-1].text
+	switch r.items[0].text {
+	case "pmessage":
+		m.Kind = resp.Pattern
+	case "smessage":
+		m.Kind = resp.ShardChannel
+	}
+	return m, true
+}

@@ -1,0 +1,94 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// To publish is to add a message to the batch's reply. The leader's connection sends it once the batch is done, so one that
+// was undone sends nothing. Messages are not logged, and a retry record has none, so a repeat of a token sends nothing either.
+// Both commands count as writes, since to run one twice is not the same as to run it once.
+func init() {
+	register(
+		Row{Name: "publish", Arity: 3, Flags: Write | Publishes, Run: publish},
+		Row{Name: "spublish", Arity: 3, Flags: Write | Publishes, Keys: oneKey, Run: publish},
+	)
+}
+
+const (
+	// ChannelBytesMax is the length of the longest channel's name.
+	ChannelBytesMax = kv.KeyBytesMax
+	// messageBytes is about what a message takes besides its text, if it has to be forwarded.
+	messageBytes = 512
+
+	ErrChannelSize     Failure = "ERR a channel's name may be at most 4 KiB"
+	errPublishesMuch   Failure = "ERR one request may publish at most 9 MiB, counting 512 bytes more for each message; nothing was done"
+	errMessagesWaiting Failure = "ERR too many messages are waiting to be sent, so nothing was done; pipeline fewer at a time"
+)
+
+// A Message is what one PUBLISH or SPUBLISH has to say.
+type Message struct {
+	Channel, Payload []byte
+	Sharded          bool
+}
+
+// An Audience knows who has subscribed at the node that runs a batch.
+type Audience interface {
+	// Receivers counts the subscriptions that a message would reach. It also returns how many
+	// bytes it may have compared to match patterns, and gives up once those are over the limit.
+	Receivers(m Message, comparedMax int) (receivers, compared int)
+}
+
+// ComparedMax is how many bytes one batch may compare in matching patterns.
+const ComparedMax = stepsMax * comparedPerStep
+
+const comparedPerStep = 16
+
+// An outbox has the messages of the running batch.
+type outbox struct {
+	messages []Message
+	bytes    int                          // This includes those that were undone.
+	budget   interface{ Spend(int) bool } // It is that of the batch's reply, or nil.
+}
+
+func publish(c *Call, args [][]byte) error {
+	channel, payload := args[1], args[2]
+	if len(channel) > ChannelBytesMax {
+		return ErrChannelSize
+	}
+	text := slices.Concat(channel, payload)
+	m := Message{text[:len(channel)], text[len(channel):], string(args[0]) == "spublish"}
+	var receivers, compared int
+	if c.Batch.Audience != nil {
+		receivers, compared = c.Batch.Audience.Receivers(m, ComparedMax)
+	}
+	if !c.spend(keepSteps+compared/comparedPerStep, len(text)) {
+		return nil
+	}
+	c.Reply.Count(receivers)
+	if receivers == 0 && placement.Slot(channel) == c.Slot() { // The subscribers of another slot's channel are known elsewhere.
+		return nil
+	}
+	box, bytes := &c.outbox, messageBytes+len(text)
+	switch box.bytes += bytes; {
+	case box.bytes > WrittenBytesMax:
+		c.passed = errPublishesMuch
+	case box.budget != nil && !box.budget.Spend(bytes):
+		c.passed = errMessagesWaiting
+	default:
+		box.messages = append(box.messages, m)
+	}
+	return c.passed
+}
+
+// ChannelSlot returns the slot of the channel that a batch's first PUBLISH names, if it has one.
+func (b *Batch) ChannelSlot(scratch *[][]byte) (slot uint16, ok bool) {
+	for row, args := range b.Commands(scratch) {
+		if row.Flags&Publishes != 0 {
+			return placement.Slot(args[1]), true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,34 @@
+package forward
+
+import (
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/poll"
+)
+
+// NewRelay returns a forwarder that runs on the loop of a cluster address, which has the given poller. It serves no port of its own.
+func NewRelay(poller *poll.Poller, logins *Logins) front.Relay {
+	return newForwarder(poller, logins, func() string { return "" })
+}
+
+func newForwarder(poller *poll.Poller, logins *Logins, trouble func() string) *Server {
+	return &Server{poller: poller, logins: logins, trouble: trouble, streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax)}
+}
+
+// Forward is part of front.Relay.
+func (s *Server) Forward(requests []*group.Request) {
+	if len(requests)+len(s.streams) > 0 {
+		s.turn(requests)
+	}
+}
+
+// Listen is part of front.Relay. The listener lasts until the logins are closed.
+func (s *Server) Listen(who front.Credentials, deliver func([]resp.Message) <-chan struct{}) front.Listener {
+	return client.NewListener(s.logins.ctx, func() (*client.Client, error) { return s.logins.await(who, time.Now().Add(patience)) }, deliver)
+}

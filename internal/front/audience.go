@@ -1,0 +1,138 @@
+package front
+
+import (
+	"strings"
+	"sync"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/glob"
+)
+
+// An audience is a table of subscriptions. A message passes through two of them:
+//
+//	publisher -> the leader of the channel's slot -> its hub -> a Listener -> one user's audience -> subscribers
+//
+// The hub is the audience of forwarders, each of which has one connection to it and gets one copy. Every address has an audience
+// for each user that has subscribed there, and a Listener that keeps its topics at the right hubs under that user's login.
+// So a message reaches only processes that want it, and subscribers never notice that a leader has changed.
+type audience struct {
+	listener Listener // A hub has none.
+
+	mu     sync.RWMutex // Only the loop changes the table, so it reads without the lock.
+	topics map[resp.Topic]*topic
+	// patterns goes by the text before a pattern's first wildcard, so that a message is tried only against those that it may fit.
+	patterns      map[string]map[*topic]struct{}
+	prefixLengths [glob.PatternBytesMax + 1]int // How many keys of patterns have each length.
+}
+
+type topic struct {
+	resp.Topic
+	subscribers int                // This counts each client of a forwarder, and counts a change before it is confirmed.
+	conns       map[*conn]struct{} // These get its messages now.
+}
+
+// A Listener subscribes at the leaders for one audience. See client.Listener.
+type Listener interface {
+	Set(subscribers map[resp.Topic]int, done func())
+}
+
+func newAudience() *audience {
+	return &audience{topics: map[resp.Topic]*topic{}, patterns: map[string]map[*topic]struct{}{}}
+}
+
+func literalPrefix(pattern string) string {
+	if wild := strings.IndexAny(pattern, `*?[\`); wild >= 0 {
+		return pattern[:wild]
+	}
+	return pattern
+}
+
+// count adds so many subscribers to a topic, and returns how many it has then.
+func (a *audience) count(name resp.Topic, more int) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t := a.topics[name]
+	if t == nil {
+		t = &topic{Topic: name, conns: map[*conn]struct{}{}}
+		a.add(t)
+	}
+	t.subscribers += more
+	return t.subscribers
+}
+
+func (a *audience) add(t *topic) {
+	if a.topics[t.Topic] = t; t.Kind != resp.Pattern {
+		return
+	}
+	prefix := literalPrefix(t.Name)
+	if a.patterns[prefix] == nil {
+		a.patterns[prefix] = map[*topic]struct{}{}
+		a.prefixLengths[len(prefix)]++
+	}
+	a.patterns[prefix][t] = struct{}{}
+}
+
+// seat starts or stops the sending of a topic's messages to a connection that has been counted in or out.
+func (a *audience) seat(c *conn, name resp.Topic, subscribed bool) {
+	t := a.topics[name]
+	switch {
+	case t == nil:
+	case subscribed:
+		t.conns[c] = struct{}{}
+	default:
+		if delete(t.conns, c); t.subscribers == 0 && len(t.conns) == 0 {
+			a.remove(t)
+		}
+	}
+}
+
+func (a *audience) remove(t *topic) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if delete(a.topics, t.Topic); t.Kind != resp.Pattern {
+		return
+	}
+	prefix := literalPrefix(t.Name)
+	if delete(a.patterns[prefix], t); len(a.patterns[prefix]) == 0 {
+		delete(a.patterns, prefix)
+		a.prefixLengths[len(prefix)]--
+	}
+}
+
+// match visits the topics that a message reaches. It returns the most bytes that it can have compared, and stops beyond the limit.
+func (a *audience) match(m command.Message, comparedMax int, visit func(*topic)) (compared int) {
+	own := resp.Topic{Kind: resp.Channel, Name: string(m.Channel)}
+	if m.Sharded {
+		own.Kind = resp.ShardChannel
+	}
+	if t := a.topics[own]; t != nil {
+		visit(t)
+	}
+	if m.Sharded || len(a.patterns) == 0 {
+		return 0
+	}
+	for n, prefixes := range a.prefixLengths[:min(len(m.Channel), glob.PatternBytesMax)+1] {
+		if prefixes == 0 {
+			continue
+		}
+		for t := range a.patterns[own.Name[:n]] {
+			pattern, channel := t.Name[n:], m.Channel[n:]
+			if compared += (len(pattern) + 1) * (len(channel) + 1); compared > comparedMax {
+				return compared
+			}
+			if glob.Match([]byte(pattern), channel) {
+				visit(t)
+			}
+		}
+	}
+	return compared
+}
+
+// Receivers makes a hub a command.Audience. The store calls it, on other threads.
+func (a *audience) Receivers(m command.Message, comparedMax int) (receivers, compared int) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	compared = a.match(m, comparedMax, func(t *topic) { receivers += t.subscribers })
+	return receivers, compared
+}

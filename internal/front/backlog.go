@@ -1,0 +1,192 @@
+package front
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+const (
+	// A subscriber that is this far behind is closed, as in Redis. So is the one that is furthest behind when all parcels together pass their pool.
+	backlogBytesMax = 32 << 20
+	parcelPoolBytes = 96 << 20
+	parcelBytes     = 64 // This is what one takes besides its text.
+
+	errBehind = "it has subscribed, and does not read its messages as fast as they come"
+)
+
+// A parcel is text that waits to be written. All the subscribers of a message share one, so fan-out copies nothing.
+type parcel struct {
+	text    []byte
+	holders int
+}
+
+// A backlog is what a subscriber has yet to be sent. While there is one, its replies go through it too.
+type backlog struct {
+	parcels []*parcel
+	sent    int // So much of the first has been written.
+	// later has the messages that wait for a reply: one that is partly written, or that of the command which may have published them.
+	later  []*parcel
+	behind int // These are the bytes of both lists.
+}
+
+func (p *parcel) bytes() int { return parcelBytes + cap(p.text) }
+
+func (s *subscriber) heldBytes() int { return s.bytes + 8*(cap(s.parcels)+cap(s.later)) }
+
+func (c *conn) hasBacklog() bool { return c.subscriber != nil && len(c.subscriber.parcels) > 0 }
+
+// broadcast sends messages of one topic to all its connections.
+func (l *loop) broadcast(t *topic, messages ...resp.Message) {
+	var byVersion [resp.V3 + 1]*parcel
+	for c := range t.conns {
+		if byVersion[c.version] == nil {
+			text := l.out[:0]
+			for _, m := range messages {
+				text = c.version.AppendMessage(text, m)
+			}
+			byVersion[c.version] = &parcel{text: bytes.Clone(text)}
+		}
+		s, k := c.subscriber, c.head
+		if len(s.later) > 0 || k != nil && (k.unshown.More() || k.Flags()&(command.Publishes|command.Scripted) != 0) {
+			c.queueParcel(&s.later, byVersion[c.version])
+		} else {
+			c.queueParcel(&s.parcels, byVersion[c.version])
+		}
+		if s.behind > backlogBytesMax {
+			c.dropBehind()
+		}
+	}
+	for l.parcelBytes > parcelPoolBytes {
+		slices.MaxFunc(slices.Collect(maps.Keys(l.conns)), func(a, b *conn) int { return a.behind() - b.behind() }).dropBehind()
+	}
+}
+
+func (c *conn) behind() int {
+	if c.subscriber == nil {
+		return 0
+	}
+	return c.subscriber.behind
+}
+
+func (c *conn) dropBehind() {
+	c.loop.warn(c, errBehind)
+	c.close()
+}
+
+func (c *conn) queueParcel(list *[]*parcel, p *parcel) {
+	if p.holders++; p.holders == 1 {
+		c.loop.parcelBytes += p.bytes()
+	}
+	c.subscriber.behind += p.bytes()
+	grows := len(*list) == cap(*list)
+	if *list = append(*list, p); grows || len(*list) == 1 { // Its go counts the list's memory.
+		c.loop.enqueue(c)
+	}
+}
+
+func (c *conn) releaseParcel(p *parcel) {
+	if p.holders--; p.holders == 0 {
+		c.loop.parcelBytes -= p.bytes()
+	}
+	c.subscriber.behind -= p.bytes()
+}
+
+// queueReplies puts replies behind the messages that have come so far. It keeps the slice.
+func (c *conn) queueReplies(text []byte) {
+	if c.phase != closed && len(text) > 0 {
+		c.queueParcel(&c.subscriber.parcels, &parcel{text: text})
+	}
+}
+
+// writeReplies is the end of conn.reply.
+func (c *conn) writeReplies(out []byte) (err error) {
+	if c.hasBacklog() {
+		c.queueReplies(bytes.Clone(out))
+	} else {
+		err = c.write(out)
+	}
+	if s := c.subscriber; s != nil && len(s.later) > 0 && (c.head == nil || !c.head.unshown.More()) {
+		s.parcels, s.later = append(s.parcels, s.later...), nil
+	}
+	return err
+}
+
+// canPush leaves parcels where they are until the client reads, since there they are no copies.
+func (c *conn) canPush() bool { return c.hasBacklog() && len(c.socket.Unsent()) == 0 }
+
+// pushBytesMax bounds what each of many subscribers can leave in its socket's buffer.
+const pushBytesMax = 32 << 10
+
+// pushBacklog writes one go's worth.
+func (c *conn) pushBacklog() error {
+	if !c.canPush() {
+		return nil
+	}
+	s, out := c.subscriber, c.loop.out[:0]
+	for len(s.parcels) > 0 && len(out) < pushBytesMax {
+		p := s.parcels[0]
+		piece := p.text[s.sent:min(len(p.text), s.sent+pushBytesMax-len(out))]
+		if out, s.sent = append(out, piece...), s.sent+len(piece); s.sent == len(p.text) {
+			c.releaseParcel(p)
+			s.parcels[0], s.parcels, s.sent = nil, s.parcels[1:], 0
+		}
+	}
+	if len(s.parcels) == 0 {
+		s.parcels = nil
+	}
+	return c.write(out)
+}
+
+// dropBacklog is for a connection that is closing.
+func (c *conn) dropBacklog() {
+	if s := c.subscriber; s != nil {
+		for _, p := range append(s.parcels, s.later...) {
+			c.releaseParcel(p)
+		}
+		s.backlog = backlog{}
+	}
+}
+
+// A delivery is messages from a Listener, which reads no more from that leader until they have been taken.
+type delivery struct {
+	audience *audience
+	messages []resp.Message
+	taken    chan struct{}
+}
+
+// receive may be called from any goroutine.
+func (l *loop) receive(a *audience, messages []resp.Message) (taken <-chan struct{}) {
+	d := &delivery{a, messages, make(chan struct{})}
+	l.post(func(in *inbox) { in.chores = append(in.chores, func() { l.deliveries = append(l.deliveries, d) }) })
+	return d.taken
+}
+
+// deliver passes on what the Listeners have brought, for at most a turn's time.
+func (l *loop) deliver() {
+	if len(l.deliveries) == 0 {
+		return
+	}
+	for end := l.spent() + turnTimeMax; len(l.deliveries) > 0; {
+		if l.spent() >= end {
+			l.poller.Wake()
+			return
+		}
+		d := l.deliveries[0]
+		name := d.messages[0].Topic
+		run := slices.IndexFunc(d.messages, func(m resp.Message) bool { return m.Topic != name })
+		if run < 0 {
+			run = len(d.messages)
+		}
+		if t := d.audience.topics[name]; t != nil {
+			l.broadcast(t, d.messages[:run]...)
+		}
+		if d.messages = d.messages[run:]; len(d.messages) == 0 {
+			close(d.taken)
+			l.deliveries = slices.Delete(l.deliveries, 0, 1)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package front
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A Relay is the part of a forwarder that publishing needs. Every address has one, since any node takes any channel.
+type Relay interface {
+	// Forward sends requests to their leaders, and answers earlier ones. A cluster address calls it in every turn.
+	Forward([]*group.Request)
+	// Listen returns a Listener that works under the given login.
+	Listen(who Credentials, deliver func([]resp.Message) (taken <-chan struct{})) Listener
+}
+
+// A route is a way by which a connection's messages reach their leaders. Each keeps its own order.
+type route uint8
+
+const (
+	byItself  route = iota + 1 // It is a lone PUBLISH.
+	inRequest                  // It is in a script or a transaction.
+)
+
+// changesRoute reports whether a command must wait for those before it, lest its messages overtake theirs.
+func (c *conn) changesRoute(cmd *row) bool {
+	next := inRequest
+	switch {
+	case cmd.Flags&command.Publishes != 0 && !c.inMulti():
+		next = byItself
+	case cmd.Flags&command.Scripted == 0 && !isExec(cmd.Row) && cmd.Name != "once":
+		return false
+	}
+	if c.route != 0 && c.route != next && c.head != nil {
+		return true
+	}
+	c.route = next
+	return false
+}
+
+// placeByChannel gives a batch that has no key the slot of its channel, and reports whether it did.
+// A cluster address then forwards it even to itself, so that its order does not depend on who leads.
+func (k *call) placeByChannel() bool {
+	c := k.conn
+	if k.Transaction && !c.server.isPlain() { // It would wait for its other channels on the connection that those need.
+		return false
+	}
+	k.Slot, _ = k.ChannelSlot(&c.loop.unpacked.Args)
+	clear(c.loop.unpacked.Args)
+	k.relayed = !c.server.isPlain()
+	return true
+}
+
+// relayWaitMax is how long a reply waits for its messages to reach other leaders. That keeps them
+// ahead of the client's next. A group that has stopped must not make another's write look uncertain.
+const relayWaitMax = 150 * time.Millisecond
+
+// sendMessages is for a call that is done. It reports whether the reply has to wait.
+func (k *call) sendMessages() (waits bool) {
+	l, messages := k.conn.loop, k.Reply.Messages
+	k.Reply.Messages = nil
+	var wait *relayWait
+	for _, m := range messages {
+		if placement.Slot(m.Channel) == k.Slot {
+			l.announce(m)
+			continue
+		}
+		if wait == nil {
+			wait = &relayWait{call: k}
+			wait.timer = time.AfterFunc(relayWaitMax, func() { l.post(func(in *inbox) { in.chores = append(in.chores, wait.end) }) })
+		}
+		wait.relay(m)
+	}
+	return wait != nil
+}
+
+// announce sends a message to the forwarders that listen here.
+func (l *loop) announce(m command.Message) {
+	channel, payload := string(m.Channel), string(m.Payload)
+	l.hub.match(m, command.ComparedMax, func(t *topic) {
+		l.broadcast(t, resp.Message{Topic: t.Topic, Channel: channel, Payload: payload})
+	})
+}
+
+// A relayWait holds the reply of a script or a transaction that has published on the channels of other slots.
+type relayWait struct {
+	call  *call // It is nil once the wait is over.
+	left  int
+	timer *time.Timer
+}
+
+// relay sends a PUBLISH on behalf of the call's client, who is charged for it but gets no reply.
+func (w *relayWait) relay(m command.Message) {
+	c := w.call.conn
+	k := c.newCall()
+	k.Batch = command.New("publish", m.Channel, m.Payload)
+	k.Slot, k.Session, k.Caller, k.credentials = placement.Slot(m.Channel), c.session, relayedMessage{k, w}, w.call.credentials
+	k.bytes = 2*callBytesMin + k.Bytes()
+	c.hold(calls, k.bytes)
+	c.loop.relayed = append(c.loop.relayed, &k.Request)
+	w.left++
+}
+
+func (w *relayWait) end() {
+	if k := w.call; k != nil {
+		w.call = nil
+		w.timer.Stop()
+		k.Answered(nil)
+	}
+}
+
+// A relayedMessage is the Sender of such a PUBLISH. If that fails, the message is lost.
+type relayedMessage struct {
+	*call
+	wait *relayWait
+}
+
+func (m relayedMessage) MindsOrder() bool { return true }
+
+func (m relayedMessage) Refuse(string) { m.Answered(nil) }
+
+func (m relayedMessage) Answered(*group.Request) {
+	c := m.conn
+	m.release()
+	if c.phase == closed {
+		c.leaveIfDone()
+	} else if c.paused {
+		c.loop.enqueue(c)
+	}
+	if m.wait.left--; m.wait.left == 0 {
+		m.wait.end()
+	}
+}
+
+// relay trades with a cluster address's forwarder. A plain address's gets all the requests, as its store.
+func (l *loop) relay() {
+	if s := l.server; s.config.Relay != nil && !s.isPlain() {
+		s.config.Relay.Forward(l.relayed)
+		clear(l.relayed)
+		l.relayed = l.relayed[:0]
+	}
+}

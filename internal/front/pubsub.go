@@ -1,0 +1,189 @@
+package front
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/glob"
+)
+
+// PUBSUB tells of the whole cluster at a plain address. At a cluster address it tells of that address's own clients,
+// as in Redis Cluster, where clients add up the answers of all the nodes.
+
+var pubsubHelp = []string{
+	"PUBSUB <subcommand> [<arg> ...]. Subcommands are:",
+	"CHANNELS [<pattern>]", "NUMPAT", "NUMSUB [<channel> ...]", "SHARDCHANNELS [<pattern>]", "SHARDNUMSUB [<shardchannel> ...]", "HELP",
+}
+
+const errTopicsTooMany resp.ServerError = "ERR over 4 MiB of channels match; give a narrower pattern"
+
+func pubsub(t task, args [][]byte) ([]byte, error) {
+	verb, operands, kind := strings.ToLower(string(args[1])), args[2:], resp.Channel
+	if strings.HasPrefix(verb, "shard") {
+		kind = resp.ShardChannel
+	}
+	switch {
+	case verb == "numsub" || verb == "shardnumsub":
+		return t.countSubscribers(kind, operands)
+	case (verb == "channels" || verb == "shardchannels") && len(operands) <= 1:
+		q := topicQuery{kind: kind, text: string(append(operands, []byte("*"))[0])}
+		found, err := t.findTopics(q)
+		return resp.AppendCommand(nil, slices.Sorted(maps.Keys(found))...), err
+	case verb == "numpat" && len(operands) == 0:
+		found, err := t.findTopics(topicQuery{kind: resp.Pattern, text: "*"})
+		return resp.AppendInt(nil, int64(len(found))), err
+	case verb == "help" && len(operands) == 0:
+		b := resp.AppendArray(nil, len(pubsubHelp))
+		for _, line := range pubsubHelp {
+			b = resp.AppendStatus(b, line)
+		}
+		return b, nil
+	case verb == "numpat" || verb == "help":
+		return nil, command.ErrArity("pubsub|" + verb)
+	case verb == "channels" || verb == "shardchannels":
+		return nil, fmt.Errorf("ERR unknown subcommand or wrong number of arguments for '%s'. Try PUBSUB HELP.", args[1])
+	}
+	return nil, fmt.Errorf("ERR unknown subcommand '%.128s'. Try PUBSUB HELP.", args[1])
+}
+
+func (t task) countSubscribers(kind resp.TopicKind, channels [][]byte) ([]byte, error) {
+	b := resp.AppendArray(nil, 2*len(channels))
+	for _, channel := range channels {
+		found, err := t.findTopics(topicQuery{kind, string(channel), true})
+		if err != nil {
+			return nil, err
+		}
+		b = resp.AppendInt(resp.AppendBulk(b, channel), int64(found[string(channel)]))
+	}
+	return b, nil
+}
+
+// A topicQuery asks for the topics of one kind that fit a pattern, or for the one with an exact name.
+type topicQuery struct {
+	kind  resp.TopicKind
+	text  string
+	exact bool
+}
+
+// topicCounts has the number of subscribers of each name.
+type topicCounts map[string]int
+
+func (found topicCounts) check() error {
+	bytes := 0
+	for name := range found {
+		bytes += len(name)
+	}
+	if bytes > listBytesMax {
+		return errTopicsTooMany
+	}
+	return nil
+}
+
+// findTopics is for PUBSUB.
+func (t task) findTopics(q topicQuery) (topicCounts, error) {
+	if !q.exact && len(q.text) > glob.PatternBytesMax {
+		return nil, errPatternSize
+	}
+	found := topicCounts{}
+	if !t.isPlain() {
+		t.loop.mu.Lock()
+		audiences := slices.Collect(maps.Values(t.loop.audiences))
+		t.loop.mu.Unlock()
+		for _, a := range audiences {
+			t.search(a, q, 0, placement.Slots-1, found)
+		}
+		return found, found.check()
+	}
+	first, last := placement.PatternSlots([]byte(q.text))
+	if q.exact {
+		first, last = placement.Slot([]byte(q.text)), placement.Slot([]byte(q.text))
+	}
+	for slot := first; slot <= last; {
+		covered, err := t.askHub(slot, q, found)
+		if err != nil {
+			return nil, err
+		}
+		slot = covered + 1
+	}
+	return found, nil
+}
+
+// search adds an audience's topics that belong to a range of slots. Patterns belong to all.
+func (t task) search(a *audience, q topicQuery, first, last uint16, found topicCounts) {
+	candidates := a.snapshot(q)
+	t.matching.Lock()
+	defer t.matching.Unlock()
+	for name, n := range candidates {
+		slot := placement.Slot([]byte(name))
+		if (q.kind == resp.Pattern || first <= slot && slot <= last) && (q.exact || glob.Match([]byte(q.text), []byte(name))) {
+			found[name] += n
+		}
+	}
+}
+
+// snapshot leaves the matching to its caller, since the loop may be waiting for the lock.
+func (a *audience) snapshot(q topicQuery) topicCounts {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	topics, counts := a.topics, topicCounts{}
+	if name := (resp.Topic{Kind: q.kind, Name: q.text}); q.exact {
+		topics = map[resp.Topic]*topic{name: a.topics[name]}
+	}
+	for name, t := range topics {
+		if name.Kind == q.kind && t != nil && t.subscribers > 0 {
+			counts[name.Name] = t.subscribers
+		}
+	}
+	return counts
+}
+
+// askHub adds what a slot's leader knows, and returns the last slot that this covers.
+func (t task) askHub(slot uint16, q topicQuery, found topicCounts) (last uint16, err error) {
+	if t.isPlain() {
+		items, err := clusterKeys{t}.ask(slot, "CLUSTER", "TOPICS", fmt.Sprint(slot), fmt.Sprint(q.kind), fmt.Sprint(q.exact), q.text)
+		if err != nil {
+			return 0, err
+		}
+		for last = uint16(items.Next().Int); items.More(); {
+			name := string(items.Next().Bytes)
+			found[name] = int(items.Next().Int)
+		}
+		return last, found.check()
+	}
+	local, err := t.localKeys(true)
+	if err == nil { // This shows that the node leads the slot.
+		_, err = local.ask(slot, command.New(command.CountSlots, fmt.Sprint(slot)))
+	}
+	if err != nil {
+		return 0, err
+	}
+	last = local.view.Slots.RangeOf(slot).Last
+	t.search(t.loop.hub, q, slot, last, found)
+	return last, found.check()
+}
+
+// hubTopics is `CLUSTER TOPICS slot kind exact text`, which is askHub for a plain address. The names and their counts follow the last slot.
+func hubTopics(t task, args [][]byte) ([]byte, error) {
+	_, slot, err := t.keysFrom(args[2])
+	if err != nil {
+		return nil, err
+	}
+	kind, err := strconv.ParseUint(string(args[3]), 10, 8)
+	q, found := topicQuery{resp.TopicKind(kind), string(args[5]), bytes.EqualFold(args[4], []byte("true"))}, topicCounts{}
+	if err != nil || !q.exact && len(q.text) > glob.PatternBytesMax {
+		return nil, command.ErrSyntax
+	}
+	last, err := t.askHub(slot, q, found)
+	b := resp.AppendInt(resp.AppendArray(nil, 1+2*len(found)), int64(last))
+	for name, n := range found {
+		b = resp.AppendInt(resp.AppendBulk(b, name), int64(n))
+	}
+	return b, err
+}

@@ -1,0 +1,75 @@
+package resp
+
+import "encoding/binary"
+
+// A Topic is what one subscription is to.
+type Topic struct {
+	Kind TopicKind
+	Name string
+}
+
+// A TopicKind says which of SUBSCRIBE, PSUBSCRIBE and SSUBSCRIBE names a topic. The numbers are sent in LISTEN.
+type TopicKind uint8
+
+const (
+	Channel TopicKind = iota
+	Pattern
+	ShardChannel
+	TopicKinds
+)
+
+// Prefix returns the letter, if any, that begins the names of the kind's commands and replies.
+func (k TopicKind) Prefix() string { return [...]string{"", "p", "s"}[k] }
+
+// A Message is one that has reached a topic.
+type Message struct {
+	Topic
+	Channel, Payload string
+}
+
+// AppendMessage appends a message as its subscriber gets it.
+func (v Version) AppendMessage(b []byte, m Message) []byte {
+	switch m.Kind {
+	case Pattern:
+		b = AppendBulk(AppendBulk(v.AppendPush(b, 4), "pmessage"), m.Name)
+	case ShardChannel:
+		b = AppendBulk(v.AppendPush(b, 3), "smessage")
+	default:
+		b = AppendBulk(v.AppendPush(b, 3), "message")
+	}
+	return AppendBulk(AppendBulk(b, m.Channel), m.Payload)
+}
+
+// AppendPush starts an array that answers no command. Its n elements must follow.
+func (v Version) AppendPush(b []byte, n int) []byte {
+	if v == V3 {
+		return appendNumber(b, '>', int64(n))
+	}
+	return AppendArray(b, n)
+}
+
+// Listen names the command by which a forwarder subscribes for all its clients together:
+//
+//	LISTEN [kind name subscribers]...
+//
+// It says how many subscribers each topic now has, and zero unsubscribes. The node then sends the messages
+// that it publishes, in RESP2. The reply is a string with the node's Claim.
+const Listen = "listen"
+
+// A Claim has the ranges of slots whose messages a node believes that it publishes.
+type Claim []byte
+
+// With returns the claim with one more range.
+func (c Claim) With(first, last uint16) Claim {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(c, first), last)
+}
+
+// Has reports whether a slot is in one of the ranges.
+func (c Claim) Has(slot uint16) bool {
+	for ; len(c) >= 4; c = c[4:] {
+		if binary.BigEndian.Uint16(c) <= slot && slot <= binary.BigEndian.Uint16(c[2:]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,265 @@
+package front
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/glob"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+const (
+	// subscriptionBytes is about what one takes besides its name, in its audience and in the Listener.
+	subscriptionBytes    = 768
+	subscriptionBytesMax = 64 << 20 // This is for one connection.
+
+	errSubscriptions command.Failure = "ERR one connection may have about 80,000 subscriptions; use a pattern, or more connections"
+	errPatternSize   command.Failure = "ERR a pattern may be at most 256 bytes"
+	errListenMixed   command.Failure = "ERR LISTEN is for Tappet's forwarders, and needs a connection of its own"
+)
+
+// A subscriber is what a connection has once it has sent SUBSCRIBE or its like.
+type subscriber struct {
+	audience *audience      // It is nil while there are no topics.
+	login    security.Login // The audience is this user's.
+	topics   map[resp.Topic]int
+	counts   [resp.TopicKinds]int
+	bytes    int
+	backlog
+}
+
+func subscriptionRows() (rows []row) {
+	for kind := range resp.TopicKinds {
+		var keys command.KeyRange
+		if kind == resp.ShardChannel { // Cluster clients route by this.
+			keys = command.KeyRange{First: 1, Last: -1, Step: 1}
+		}
+		for name, arity := range map[string]int{"subscribe": -2, "unsubscribe": -1} {
+			name = kind.Prefix() + name
+			rows = append(rows, row{
+				Row: &command.Row{Name: name, Arity: arity, Keys: keys}, role: security.ReadOnly,
+				subscribes: func(c *conn, args [][]byte) error { return c.subscribe(name, kind, args[1:]) },
+			})
+		}
+	}
+	return append(rows, row{Row: &command.Row{Name: resp.Listen, Arity: -1}, role: security.ReadOnly, subscribes: (*conn).listen})
+}
+
+// subscriptions returns how many topics of a kind the connection has.
+func (c *conn) subscriptions(kind resp.TopicKind) int {
+	if c.subscriber == nil {
+		return 0
+	}
+	return c.subscriber.counts[kind]
+}
+
+// onlySubscribes reports whether the client would take a reply for a message, and so may send only a few commands.
+func (c *conn) onlySubscribes() bool {
+	return c.subscriber != nil && c.version == resp.V2 && len(c.subscriber.topics) > 0
+}
+
+// runSubscribed runs a command that means something else on such a connection, and reports whether it was one.
+func (c *conn) runSubscribed(cmd *row, args [][]byte) bool {
+	switch {
+	case cmd.subscribes != nil || cmd.Name == "quit" || cmd.Name == "reset":
+		return false
+	case cmd.Name != "ping":
+		c.refuse(fmt.Sprintf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", cmd.Name))
+	case len(args) > 2:
+		c.refuse(command.ErrArity("ping").Error())
+	default:
+		c.say(resp.AppendCommand(c.loop.out[:0], "pong", string(slices.Concat(args[1:]...))))
+	}
+	return true
+}
+
+func checkTopic(t resp.Topic) error {
+	switch {
+	case t.Kind == resp.Pattern && len(t.Name) > glob.PatternBytesMax:
+		return errPatternSize
+	case len(t.Name) > command.ChannelBytesMax:
+		return command.ErrChannelSize
+	}
+	return nil
+}
+
+// subscribe runs any of the six commands that clients send.
+func (c *conn) subscribe(verb string, kind resp.TopicKind, names [][]byte) error {
+	s, adds := c.asSubscriber(c.loop.audienceOf(c.credentials)), !strings.HasSuffix(verb, "unsubscribe")
+	if s.audience.listener == nil {
+		return errListenMixed
+	}
+	topics, bytes := make([]resp.Topic, len(names)), s.bytes
+	for i, name := range names {
+		if topics[i] = (resp.Topic{Kind: kind, Name: string(name)}); !adds {
+			continue
+		}
+		if err := checkTopic(topics[i]); err != nil {
+			return err
+		}
+		if bytes += subscriptionBytes + len(name); bytes > subscriptionBytesMax {
+			return errSubscriptions
+		}
+	}
+	if len(names) == 0 {
+		topics = slices.DeleteFunc(slices.Collect(maps.Keys(s.topics)), func(t resp.Topic) bool { return t.Kind != kind })
+	}
+
+	var replies []byte
+	changed := map[resp.Topic]int{}
+	for _, t := range topics {
+		if adds {
+			s.set(t, 1, changed)
+		} else {
+			s.set(t, 0, changed)
+		}
+		replies = resp.AppendInt(resp.AppendBulk(resp.AppendBulk(c.version.AppendPush(replies, 3), verb), t.Name), s.shown(kind))
+	}
+	if len(topics) == 0 {
+		replies = resp.AppendInt(c.version.AppendNull(resp.AppendBulk(c.version.AppendPush(nil, 3), verb)), s.shown(kind))
+	}
+	c.confirm(changed, replies)
+	return nil
+}
+
+// shown is the number in a confirmation. Shard channels are counted apart from the rest.
+func (s *subscriber) shown(kind resp.TopicKind) int64 {
+	if kind == resp.ShardChannel {
+		return int64(s.counts[kind])
+	}
+	return int64(s.counts[resp.Channel] + s.counts[resp.Pattern])
+}
+
+// listen is resp.Listen. A plain address passes it on to the leaders, for a forwarder that cannot reach those.
+func (c *conn) listen(args [][]byte) error {
+	to := c.loop.hub
+	if c.server.isPlain() {
+		to = c.loop.audienceOf(c.credentials)
+	}
+	s, counts := c.asSubscriber(to), map[resp.Topic]int{}
+	if s.audience != to {
+		return errListenMixed
+	}
+	for words := range slices.Chunk(args[1:], 3) {
+		kind, isKind := resp.ParseInt(words[0])
+		n, isCount := resp.ParseInt(words[len(words)-1])
+		if len(words) < 3 || !isKind || !isCount || uint64(kind) >= uint64(resp.TopicKinds) || uint64(n) > connectionsDefault {
+			return command.ErrSyntax
+		}
+		t := resp.Topic{Kind: resp.TopicKind(kind), Name: string(words[1])}
+		if err := checkTopic(t); err != nil {
+			return err
+		}
+		counts[t] = int(n)
+	}
+	changed := map[resp.Topic]int{}
+	for t, n := range counts {
+		s.set(t, n, changed)
+	}
+	c.confirm(changed, resp.AppendBulk(nil, []byte(c.loop.claim())))
+	return nil
+}
+
+// claimLasts spares a large cluster's leader from going through all the groups for each of its listeners.
+const claimLasts = 5 * time.Millisecond
+
+// claim returns the slots that the node leads and can commit in. A leader that is cut off soon claims nothing.
+func (l *loop) claim() resp.Claim {
+	s, member := l.server, l.server.member.Load()
+	switch {
+	case s.isPlain() && s.config.Plain.Trouble() == "":
+		return resp.Claim{}.With(0, placement.Slots-1)
+	case member == nil:
+		return nil
+	case l.now < l.claimUntil:
+		return l.claimed
+	}
+	view := member.view()
+	conditions := s.config.Conditions()
+	l.claimed, l.claimUntil = nil, l.now+claimLasts
+	for _, r := range view.Slots.Ranges() {
+		if masterOf(view, r.Group) == view.Self && conditions[r.Group].Commits {
+			l.claimed = l.claimed.With(r.First, r.Last)
+		}
+	}
+	return l.claimed
+}
+
+// audienceOf returns a user's audience. Only users who have logged in get one, which bounds their number.
+func (l *loop) audienceOf(who *Credentials) *audience {
+	a := l.audiences[*who]
+	if a == nil {
+		a = newAudience()
+		a.listener = l.server.config.Relay.Listen(*who, func(messages []resp.Message) <-chan struct{} { return l.receive(a, messages) })
+		l.audiences[*who] = a
+	}
+	return a
+}
+
+// asSubscriber joins the given audience, unless the connection has topics in another.
+func (c *conn) asSubscriber(in *audience) *subscriber {
+	if c.subscriber == nil {
+		c.subscriber = new(subscriber)
+	}
+	s := c.subscriber
+	if len(s.topics) == 0 {
+		s.audience, s.login, s.topics = in, c.login, map[resp.Topic]int{}
+	}
+	return s
+}
+
+// set has the connection stand for so many subscribers of a topic. If that is news, it notes the audience's total in changed.
+func (s *subscriber) set(t resp.Topic, n int, changed map[resp.Topic]int) {
+	before := s.topics[t]
+	if n == before {
+		return
+	}
+	more := min(n, 1) - min(before, 1)
+	s.counts[t.Kind] += more
+	s.bytes += more * (subscriptionBytes + len(t.Name))
+	if s.topics[t] = n; n == 0 {
+		delete(s.topics, t)
+	}
+	changed[t] = s.audience.count(t, n-before)
+}
+
+// confirm replies once the leaders know of the changes. Messages start and stop at that very place among the replies.
+func (c *conn) confirm(changed map[resp.Topic]int, replies []byte) {
+	s, a, k := c.subscriber, c.subscriber.audience, c.newCall()
+	k.alone, k.bytes = true, len(replies)+len(changed)*subscriptionBytes
+	c.push(k)
+	finish := func() {
+		for t := range changed {
+			a.seat(c, t, s.topics[t] > 0)
+		}
+		c.queueReplies(replies)
+		k.Answered(nil)
+	}
+	if a.listener == nil || len(changed) == 0 {
+		finish()
+		return
+	}
+	a.listener.Set(changed, func() { c.loop.post(func(in *inbox) { in.chores = append(in.chores, finish) }) })
+}
+
+// unsubscribeAll ends the connection's subscriptions, and does not tell the client.
+func (c *conn) unsubscribeAll() {
+	s := c.subscriber
+	if s == nil || len(s.topics) == 0 {
+		return
+	}
+	changed := map[resp.Topic]int{}
+	for t := range s.topics {
+		s.set(t, 0, changed)
+		s.audience.seat(c, t, false)
+	}
+	if s.topics = nil; s.audience.listener != nil {
+		s.audience.listener.Set(changed, func() {})
+	}
+}
