@@ -38,18 +38,19 @@ type Call struct {
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
-	ctx       context.Context // only under Do, or for a batch that is blocked
-	request   request
-	slot      uint16
-	deadline  time.Time
-	queuedAt  time.Time        // for its latest attempt
-	blockedAt time.Time        // when its command began to wait, if it has
-	setbacks  int              // attempts that ended without an answer to the command
-	restTill  time.Time        // while resting
-	maybe     bool             // some attempt, or a copy of one, may have been applied or may yet be
-	cause     error            // of the last setback
-	turn      *turn            // only under Session.Go
-	recorded  func(history.Op) // takes its end, if it is being recorded
+	ctx        context.Context // only under Do, or for a batch that is blocked
+	request    request
+	slot       uint16
+	deadline   time.Time
+	queuedAt   time.Time        // for its latest attempt
+	blockedAt  time.Time        // when its command began to wait, if it has
+	setbacks   int              // attempts that ended without an answer to the command
+	restTill   time.Time        // while resting
+	maybe      bool             // some attempt, or a copy of one, may have been applied or may yet be
+	cause      error            // of the last setback
+	answeredBy *node            // once it is done
+	turn       *turn            // only under Session.Go
+	recorded   func(history.Op) // takes its end, if it is being recorded
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -257,7 +258,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		c.budget.earn()
-		call.Outcome = Done
+		call.Outcome, call.answeredBy = Done, from
 		c.end(call)
 		return
 	}

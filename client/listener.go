@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -95,9 +96,12 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, done func()) {
 	if everywhere {
 		w.slots = allSlots()
 	}
-	l.waiters = append(l.waiters, w)
-	l.seekSources(slices.Values(w.slots))
-	l.release()
+	if l.knows(w) {
+		done()
+	} else {
+		l.waiters = append(l.waiters, w)
+		l.seekSources(slices.Values(w.slots))
+	}
 	if !l.running {
 		l.running = true
 		go l.run()
@@ -157,7 +161,7 @@ func (l *Listener) review() (goesOn bool) {
 }
 
 // seekSources sends a probe for each group that has a slot with no sound source.
-func (l *Listener) seekSources(slots func(yield func(uint16) bool)) {
+func (l *Listener) seekSources(slots iter.Seq[uint16]) {
 	c := l.client
 	for slot := range slots {
 		if c == nil || l.sources[slot].sound(slot) {

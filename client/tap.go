@@ -40,10 +40,10 @@ type tap struct {
 func (l *Listener) tapAt(n *node) *tap {
 	if l.taps[n] == nil {
 		p := &tap{listener: l, node: n, wake: make(chan struct{}, 1), topics: map[resp.Topic]struct{}{}, changes: map[resp.Topic]int{}}
+		l.taps[n] = p
 		for t := range l.patterns {
 			p.set(t, l.topics[t])
 		}
-		l.taps[n] = p
 		go p.run()
 	}
 	return l.taps[n]
@@ -51,6 +51,9 @@ func (l *Listener) tapAt(n *node) *tap {
 
 // set returns the version that has the change.
 func (p *tap) set(t resp.Topic, subscribers int) uint64 {
+	if p.retired() {
+		return 0
+	}
 	if p.changes[t], p.topics[t] = subscribers, struct{}{}; subscribers == 0 {
 		delete(p.topics, t)
 	}
@@ -117,7 +120,7 @@ func (p *tap) retire() {
 		delete(l.taps, p.node)
 	}
 	p.doubted = true
-	p.changes, p.topics = map[resp.Topic]int{}, map[resp.Topic]struct{}{}
+	p.changes, p.topics = nil, nil
 }
 
 func (p *tap) retired() bool { return p.listener.taps[p.node] != p }
@@ -168,7 +171,7 @@ func (p *tap) watch(ctx context.Context, end func()) {
 }
 
 // receive returns when the connection has ended, or the node has said something that it should not.
-func (p *tap) receive(conn *connection, rounds <-chan round, confirmed chan<- struct{}) {
+func (p *tap) receive(conn *connection, rounds <-chan round, confirmed chan struct{}) {
 	var r reply
 	var current round
 	var messages []resp.Message

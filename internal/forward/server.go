@@ -42,17 +42,16 @@ type Server struct {
 	returned []*stream // Their batches have ended.
 }
 
-// New returns a server for a configuration that has Plain set. It fills in the Poller, and Plain.Forward.
+// New returns a server for a configuration that has Plain set. It fills in the Poller, the Relay and Plain.Forward.
 func New(config front.Config, logins *Logins) (*Server, error) {
 	poller, err := poll.New(front.TurnPace)
 	if err != nil {
 		return nil, err
 	}
-	config.Poller, config.Plain.Forward = poller, logins.forward
-	return &Server{
-		Server: front.New(config), poller: poller, logins: logins, trouble: config.Plain.Trouble,
-		streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax),
-	}, nil
+	s := newForwarder(poller, logins, config.Plain.Trouble)
+	config.Poller, config.Relay, config.Plain.Forward = poller, s, logins.forward
+	s.Server = front.New(config)
+	return s, nil
 }
 
 // Serve serves a TCP listener until ctx ends. It then answers the commands that it has taken, and closes the logins.

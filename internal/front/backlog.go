@@ -13,7 +13,8 @@ const (
 	// A subscriber that is this far behind is closed, as in Redis. So is the one that is furthest behind when all parcels together pass their pool.
 	backlogBytesMax = 32 << 20
 	parcelPoolBytes = 96 << 20
-	parcelBytes     = 64 // This is what one takes besides its text.
+	replyBehindMax  = 8 << 20 // Replies wait while the backlog is longer than this.
+	parcelBytes     = 64      // This is what one takes besides its text.
 
 	errBehind = "it has subscribed, and does not read its messages as fast as they come"
 )
@@ -43,6 +44,9 @@ func (c *conn) hasBacklog() bool { return c.subscriber != nil && len(c.subscribe
 func (l *loop) broadcast(t *topic, messages ...resp.Message) {
 	var byVersion [resp.V3 + 1]*parcel
 	for c := range t.conns {
+		if c.phase != serving { // It has left before its UNSUBSCRIBE was confirmed.
+			continue
+		}
 		if byVersion[c.version] == nil {
 			text := l.out[:0]
 			for _, m := range messages {
@@ -60,6 +64,10 @@ func (l *loop) broadcast(t *topic, messages ...resp.Message) {
 			c.dropBehind()
 		}
 	}
+	l.shedParcels()
+}
+
+func (l *loop) shedParcels() {
 	for l.parcelBytes > parcelPoolBytes {
 		slices.MaxFunc(slices.Collect(maps.Keys(l.conns)), func(a, b *conn) int { return a.behind() - b.behind() }).dropBehind()
 	}
@@ -106,7 +114,7 @@ func (c *conn) queueReplies(text []byte) {
 func (c *conn) writeReplies(out []byte) (err error) {
 	if c.hasBacklog() {
 		c.queueReplies(bytes.Clone(out))
-	} else {
+	} else if len(out) > 0 {
 		err = c.write(out)
 	}
 	if s := c.subscriber; s != nil && len(s.later) > 0 && (c.head == nil || !c.head.unshown.More()) {

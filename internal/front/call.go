@@ -24,6 +24,7 @@ type call struct {
 	done    bool
 	large   bool // which window it is in
 	alone   bool // the connection runs nothing else meanwhile
+	relayed bool // a cluster address has given it to its forwarder
 	watch   watchRole
 	text    []byte // the whole reply, if the call has no batch for the store
 
@@ -57,6 +58,9 @@ func (c *conn) say(reply []byte) {
 func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why)) }
 
 func (k *call) Answered(*group.Request) {
+	if len(k.Reply.Messages) > 0 && k.Outcome == group.Done && k.sendMessages() {
+		return
+	}
 	c := k.conn
 	k.countWeight(-1)
 	if k.Interest != nil {
@@ -124,7 +128,7 @@ func (k *call) appendError(b []byte, why string) []byte {
 		return k.appendAbort(b, why)
 	}
 	mayBeCut := k.sent >= segmentBytesMin || k.conn.midInput()
-	if alone := k.opens && k.next == nil && !mayBeCut; resent && !alone && k.conn.server.isPlain() {
+	if alone := k.opens && k.next == nil && !mayBeCut; resent && !alone && (k.relayed || k.conn.server.isPlain()) {
 		why = "NOTDONE" + why[len(code):] // No bar holds back the rest of its pipeline, so no client may resend it by itself.
 	} else if resent && k.opens && (k.passable || mayBeCut) {
 		if why == errThinLinks { // the guarantees promise this text, so only the space moves

@@ -23,19 +23,26 @@ type row struct {
 	local func(c *conn, args [][]byte, b []byte) []byte
 	// slow makes its reply on a goroutine, while the connection runs nothing else. No reply at all stands for a null.
 	slow func(t task, args [][]byte) ([]byte, error)
+	// subscribes changes the connection's subscriptions, and gives it one more call unless it returns an error.
+	subscribes func(c *conn, args [][]byte) error
+
+	route route // If it may publish, this says how.
 
 	subcommands map[string]*row // Only those that need rows of their own.
 	inDatabase  *row            // If it is set, it takes this one's place in a numbered database.
 }
 
 // runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
-func (r *row) runsAlone() bool { return r.slow != nil || r.Name == "watch" }
+func (r *row) runsAlone() bool { return r.slow != nil || r.subscribes != nil || r.Name == "watch" }
 
 var commands = map[string]*row{}
 
 func init() {
 	for r := range command.Rows() {
-		commands[r.Name] = &row{Row: r, role: roleFor(r.Flags)}
+		commands[r.Name] = &row{Row: r, role: roleFor(r.Flags), route: routeOf(r)}
+	}
+	for _, r := range subscriptionRows() {
+		commands[r.Name] = &r
 	}
 	commands["multi"].local = multi
 	commands["discard"].local = discard
@@ -51,6 +58,7 @@ func init() {
 		{Row: named("randomkey", 1), role: reader, slow: survey(randomKey).onNode, weight: surveyWeight},
 		{Row: named("flushall", -1), role: admin, slow: flushAll, weight: surveyWeight},
 		{Row: named("flushdb", -1), role: admin, slow: survey(flushKeyspace).onNode, weight: surveyWeight},
+		{Row: named("pubsub", -2), role: reader, slow: pubsub, weight: surveyWeight},
 		{Row: named("tappet", -2), role: admin, slow: administer},
 
 		{Row: named("hello", -1), role: anyone, local: hello},
@@ -69,6 +77,7 @@ func init() {
 	commands["cluster"].subcommands = map[string]*row{
 		"scan":            {Row: named("cluster|scan", -3), role: reader, slow: scanSlots, weight: surveyWeight},
 		"countkeys":       {Row: named("cluster|countkeys", 3), role: reader, slow: tally(keyspace.count).bySlot, weight: surveyWeight},
+		"topics":          {Row: named("cluster|topics", 6), role: reader, slow: hubTopics, weight: surveyWeight},
 		"flushkeys":       {Row: named("cluster|flushkeys", 3), role: admin, slow: tally(keyspace.flush).bySlot, weight: surveyWeight},
 		"countkeysinslot": {Row: named("cluster|countkeysinslot", 3), role: reader, slow: countKeysInSlot, weight: surveyWeight},
 		"getkeysinslot":   {Row: named("cluster|getkeysinslot", 4), role: reader, slow: getKeysInSlot, weight: listBytesMax},
@@ -117,7 +126,7 @@ const (
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
 	cmd := rowOf(args).in(c.database)
-	c.awaitsTail = cmd != nil && cmd.runsAlone() && c.head != nil
+	c.awaitsTail = cmd != nil && (cmd.runsAlone() && c.head != nil || cmd.route != 0 && c.changesRoute(cmd.route))
 	if c.awaitsTail {
 		return false
 	}
@@ -182,6 +191,7 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 		return err
 	}
 	switch {
+	case c.onlySubscribes() && c.runSubscribed(cmd, p.Args):
 	case isExec(p.Row):
 		return c.exec(p)
 	case c.inMulti() && cmd.Name != "discard" && cmd.Name != "quit":
@@ -193,6 +203,8 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	case p.Row.Name == command.Forwarded:
 		return c.runBatch(p)
 	case c.server.isPlain() && c.runPlain(cmd):
+	case cmd.subscribes != nil:
+		return cmd.subscribes(c, p.Args)
 	case cmd.local != nil:
 		c.say(cmd.local(c, p.Args, c.loop.out[:0]))
 	case cmd.slow != nil:
@@ -227,6 +239,9 @@ func (c *conn) unsupported(name []byte) {
 // submit hands a call's batch, which names so many keys, to the store.
 func (c *conn) submit(k *call, keys int) {
 	k.Denied = deniedTo(c.role)
+	if k.Flags()&(command.Publishes|command.Scripted) != 0 {
+		keys = k.readyToPublish(keys)
+	}
 	if c.server.isPlain() {
 		k.bytes = k.SourceBytes() // The forwarder sends a copy of them.
 	}
@@ -261,7 +276,11 @@ func (c *conn) dispatch(k *call, keys int) {
 		return
 	}
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
-	l.batch = append(l.batch, &k.Request)
+	if k.relayed {
+		l.relayed = append(l.relayed, &k.Request)
+	} else {
+		l.batch = append(l.batch, &k.Request)
+	}
 }
 
 // enrol makes a call's request the connection's next.
@@ -270,7 +289,7 @@ func (c *conn) enrol(k *call) {
 	if k.MayWait() {
 		c.beginWait(k)
 	}
-	if !c.server.isPlain() && k.version != resp.Exact { // Otherwise a forwarder keeps the order.
+	if !c.server.isPlain() && k.version != resp.Exact && !k.relayed { // Otherwise a forwarder keeps the order.
 		c.pipeline.Add(&k.Request)
 	}
 }

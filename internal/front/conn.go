@@ -72,8 +72,11 @@ type conn struct {
 	role    security.Role
 	txn     *transaction // It is nil until WATCH or MULTI.
 
+	subscriber *subscriber
+	route      route // It is that of the latest command that may have published.
+
 	database        placement.Database
-	credentials     *Credentials // Only a plain address keeps them.
+	credentials     *Credentials // They are for forwarding.
 	unordered       bool         // It has sent CLIENT UNORDERED.
 	askedAboutLogin bool         // The cluster was asked about the login in the next command.
 	loginUnchecked  error        // It is why that had no answer.
@@ -100,7 +103,7 @@ func (c *conn) checkLogin() {
 	if users == nil || c.phase != serving {
 		return
 	}
-	if c.role = users().RoleOf(c.login); c.role == security.Nobody {
+	if c.role = users().RoleOf(c.login); c.role == security.Nobody || !c.mayKeepTopics(users()) {
 		c.fail(errNoAuth)
 	}
 }
@@ -142,7 +145,7 @@ func (c *conn) serve(until time.Duration) {
 		return
 	}
 	c.liftAtRest() // before more replies make a new backlog
-	if c.reply() != nil {
+	if c.reply() != nil || c.pushBacklog() != nil {
 		c.close()
 		return
 	}
@@ -196,7 +199,7 @@ func (c *conn) settle() {
 		c.finish()
 	}
 	c.checkWait()
-	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 {
+	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 && !c.hasBacklog() {
 		if c.ended {
 			c.close()
 			return
@@ -205,7 +208,7 @@ func (c *conn) settle() {
 	}
 
 	switch {
-	case c.canReply() && !c.catchesUp(), c.wantsInput():
+	case c.canReply() && !c.catchesUp(), c.wantsInput(), c.canPush():
 		c.loop.enqueue(c)
 	case c.paused && c.shutOut > 0:
 		c.block()
@@ -224,6 +227,9 @@ func (c *conn) countBuffers() {
 	bytes := cap(c.in) + c.aheadBytes + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
 	if c.txn != nil {
 		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.SourceBytes())
+	}
+	if c.subscriber != nil {
+		bytes += c.subscriber.heldBytes()
 	}
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()
@@ -267,6 +273,11 @@ func (c *conn) reply() error {
 	if c.repliedAt = l.ticks; !told {
 		c.toldAt = l.ticks
 	}
+	return c.writeReplies(out)
+}
+
+func (c *conn) write(out []byte) error {
+	l := c.loop
 	c.progress()
 	l.chargeBytes(len(out))
 	if l.written++; l.written > ownWritesMax && len(out) <= deferredBytesMax && !c.pipeline.Barred() {
@@ -278,7 +289,7 @@ func (c *conn) reply() error {
 
 // canReply leaves a large reply where it is until the client reads: there it is no copy.
 func (c *conn) canReply() bool {
-	if c.head == nil || !c.head.done {
+	if c.head == nil || !c.head.done || c.hasBacklog() && c.behind() > replyBehindMax {
 		return false
 	}
 	if c.head.replyBytes > 0 {
@@ -302,6 +313,8 @@ func (c *conn) checkProgress() {
 	switch unread := len(c.socket.Unsent()) > 0; {
 	case c.phase == lingering, (c.phase == finishing || c.refusing) && unread:
 		c.close()
+	case unread && c.subscriber != nil:
+		c.dropBehind()
 	case c.phase == finishing: // waits for the store
 	case unread:
 		c.refuseRest()
@@ -320,6 +333,7 @@ func (c *conn) fail(why string) {
 func (c *conn) finish() {
 	if c.phase == serving {
 		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{}, c.loop.ticks
+		c.unsubscribeAll()
 		c.loop.enqueue(c)
 	}
 }
@@ -340,6 +354,8 @@ func (c *conn) close() {
 	l := c.loop
 	c.phase, c.input, c.stream, c.shutOut = closed, input{}, nil, 0
 	c.endTransaction()
+	c.unsubscribeAll()
+	c.dropBacklog()
 	c.checkWait()
 	for c.head != nil {
 		if k := c.pop(); k.done {

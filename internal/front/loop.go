@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/script"
@@ -55,6 +56,14 @@ type loop struct {
 	users           *security.Users
 	scripts         script.Cache
 
+	hub         *audience
+	audiences   map[Credentials]*audience // It changes only under mu, since PUBSUB reads it.
+	deliveries  []*delivery
+	relayed     []*group.Request // These are for the Relay.
+	parcelBytes int
+	claimed     resp.Claim
+	claimUntil  time.Duration
+
 	now           time.Duration // as of the last readClock
 	reads, writes Waits         // of this turn
 
@@ -70,6 +79,7 @@ type inbox struct {
 	finished       []*call // tasks
 	prepared       []preparation
 	arrived        []*conn
+	chores         []func()
 	tick, stopping bool
 }
 
@@ -77,6 +87,7 @@ func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
+		hub: newAudience(), audiences: map[Credentials]*audience{},
 	}
 }
 
@@ -129,6 +140,9 @@ func (l *loop) openInbox() {
 	for _, p := range in.prepared {
 		p.finish()
 	}
+	for _, chore := range in.chores {
+		chore()
+	}
 	for _, c := range in.arrived {
 		c.start()
 	}
@@ -174,6 +188,7 @@ func (l *loop) tick() {
 
 // shed closes the largest connections of the client that holds the most memory, until the loop is within its budget.
 func (l *loop) shed() {
+	l.shedParcels()
 	for l.held[buffers] > poolBytes[buffers] {
 		client := slices.MaxFunc(slices.Collect(maps.Values(l.clients)), func(a, b *share) int { return a.held[buffers] - b.held[buffers] })
 		var largest *conn

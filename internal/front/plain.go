@@ -68,7 +68,7 @@ func (c *conn) runPlain(cmd *row) bool {
 	switch {
 	case cmd.Name == "ping":
 		why = c.server.config.Plain.Trouble()
-	case cmd.Name == "cluster|scan" || cmd.Name == "cluster|countkeys": // The Go client sends these, and so does a proxy on a detour.
+	case cmd.Name == "cluster|scan" || cmd.Name == "cluster|countkeys" || cmd.Name == "cluster|topics": // The Go client sends these, and so does a proxy on a detour.
 	case strings.HasPrefix(cmd.Name, "cluster"):
 		why = resp.NoClusterSupport
 	case cmd.Name == "tappet":

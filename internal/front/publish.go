@@ -25,14 +25,20 @@ const (
 	inRequest                  // It is in a script or a transaction.
 )
 
-// changesRoute reports whether a command must wait for those before it, lest its messages overtake theirs.
-func (c *conn) changesRoute(cmd *row) bool {
-	next := inRequest
+func routeOf(r *command.Row) route {
 	switch {
-	case cmd.Flags&command.Publishes != 0 && !c.inMulti():
-		next = byItself
-	case cmd.Flags&command.Scripted == 0 && !isExec(cmd.Row) && cmd.Name != "once":
-		return false
+	case r.Flags&command.Publishes != 0:
+		return byItself
+	case r.Flags&command.Scripted != 0 || isExec(r) || r.Name == "once":
+		return inRequest
+	}
+	return 0
+}
+
+// changesRoute reports whether a command must wait for those before it, lest its messages overtake theirs.
+func (c *conn) changesRoute(next route) bool {
+	if c.inMulti() {
+		next = inRequest
 	}
 	if c.route != 0 && c.route != next && c.head != nil {
 		return true
@@ -41,17 +47,21 @@ func (c *conn) changesRoute(cmd *row) bool {
 	return false
 }
 
-// placeByChannel gives a batch that has no key the slot of its channel, and reports whether it did.
-// A cluster address then forwards it even to itself, so that its order does not depend on who leads.
-func (k *call) placeByChannel() bool {
-	c := k.conn
-	if k.Transaction && !c.server.isPlain() { // It would wait for its other channels on the connection that those need.
-		return false
+// readyToPublish is for a call that may publish, and names so many keys. If nothing else decides its slot, its channel does, and counts
+// as a key. A cluster address forwards a lone PUBLISH even to itself, so that its order does not depend on who leads.
+func (k *call) readyToPublish(keys int) int {
+	plain := k.conn.server.isPlain()
+	k.Audience = k.conn.loop.hub
+	switch {
+	case k.Flags()&command.Scripted != 0 || k.HasToken() || k.version == resp.Exact:
+		return keys
+	case !k.Transaction:
+		k.relayed = keys == 0 && !plain
+	case keys > 0 || !plain || k.Database() != 0: // If it were relayed, it could wait for its other channels on the very connection that those need.
+		return keys
 	}
-	k.Slot, _ = k.ChannelSlot(&c.loop.unpacked.Args)
-	clear(c.loop.unpacked.Args)
-	k.relayed = !c.server.isPlain()
-	return true
+	k.Slot = k.ChannelSlot()
+	return 1
 }
 
 // relayWaitMax is how long a reply waits for its messages to reach other leaders. That keeps them
@@ -96,7 +106,7 @@ type relayWait struct {
 func (w *relayWait) relay(m command.Message) {
 	c := w.call.conn
 	k := c.newCall()
-	k.Batch = command.New("publish", m.Channel, m.Payload)
+	k.Batch = command.New(m.Command(), m.Channel, m.Payload)
 	k.Slot, k.Session, k.Caller, k.credentials = placement.Slot(m.Channel), c.session, relayedMessage{k, w}, w.call.credentials
 	k.bytes = 2*callBytesMin + k.Bytes()
 	c.hold(calls, k.bytes)

@@ -51,6 +51,8 @@ type Config struct {
 	PlainAddr string
 	// Plain is set if this server is itself a plain address.
 	Plain *Plain
+	// Relay is needed for publishing and subscribing.
+	Relay Relay
 	// Beside is another server of the process, if there is one. ConnectionsMax then bounds the two together.
 	Beside *Server
 	Log    *slog.Logger

@@ -89,9 +89,7 @@ func (c *conn) logIn(name, password []byte) error {
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	c.login, c.role = login, role
-	if server.isPlain() {
-		c.credentials = &Credentials{string(name), secret}
-	}
+	c.credentials = &Credentials{string(name), secret}
 	return nil
 }
 

@@ -26,7 +26,7 @@ const (
 
 // A subscriber is what a connection has once it has sent SUBSCRIBE or its like.
 type subscriber struct {
-	audience *audience      // It is nil while there are no topics.
+	audience *audience      // It changes only while there are no topics.
 	login    security.Login // The audience is this user's.
 	topics   map[resp.Topic]int
 	counts   [resp.TopicKinds]int
@@ -57,6 +57,11 @@ func (c *conn) subscriptions(kind resp.TopicKind) int {
 		return 0
 	}
 	return c.subscriber.counts[kind]
+}
+
+// mayKeepTopics reports whether the user who subscribed still has a role. The connection may have logged in anew since.
+func (c *conn) mayKeepTopics(users *security.Users) bool {
+	return c.subscriber == nil || len(c.subscriber.topics) == 0 || users.RoleOf(c.subscriber.login) != security.Nobody
 }
 
 // onlySubscribes reports whether the client would take a reply for a message, and so may send only a few commands.
@@ -197,7 +202,9 @@ func (l *loop) audienceOf(who *Credentials) *audience {
 	if a == nil {
 		a = newAudience()
 		a.listener = l.server.config.Relay.Listen(*who, func(messages []resp.Message) <-chan struct{} { return l.receive(a, messages) })
+		l.mu.Lock()
 		l.audiences[*who] = a
+		l.mu.Unlock()
 	}
 	return a
 }

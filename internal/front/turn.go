@@ -47,6 +47,7 @@ func (l *loop) run(trade func([]*group.Request) (hasRoom bool)) (end func()) {
 
 func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) {
 	l.openInbox()
+	l.deliver()
 	if trade(nil) {
 		l.serve(turnTimeMax)
 		l.publishWaits()
@@ -54,6 +55,7 @@ func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) 
 	hasRoom = trade(l.batch)
 	clear(l.batch)
 	l.batch = l.batch[:0]
+	l.relay()
 	if len(l.ready) == 0 { // The loop is about to sleep, and the last answers may have made room in the large window.
 		l.unblock()
 	}

@@ -32,6 +32,8 @@ type Batch struct {
 	// ScriptTime is how long its scripts may run, all together. Attach sets it.
 	ScriptTime time.Duration
 	Blocking   Blocking
+	// Audience is for a batch that may publish. Without one, nobody has subscribed.
+	Audience Audience
 
 	scripts []Script
 	flags   Flags // Those of all the rows together.

@@ -26,7 +26,8 @@ type Call struct {
 
 	failure error // Why the running command has failed, if it has.
 	work
-	wish wish
+	wish   wish
+	outbox outbox
 
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State
@@ -43,12 +44,14 @@ type original struct {
 // The arguments must have been Parsed, and their keys must be of the call's slot.
 func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	caller, callerFailure, savepoint, mark := c.Reply, c.failure, c.Savepoint(), out.Mark()
+	published := len(c.outbox.messages)
 	c.Reply, c.failure = out, c.passed
 	c.fail(row.Run(c, args))
 	if c.failed() {
 		copied := c.Written() + out.StringBytes()
 		c.Rollback(savepoint)
 		out.Cut(mark)
+		c.outbox.messages = c.outbox.messages[:published]
 		c.steps += (copied - c.Written() - out.StringBytes()) / bytesPerStep // No limit on size sees these bytes any more.
 		out.Fail(c.failure.Error())
 	}

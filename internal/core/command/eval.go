@@ -6,6 +6,7 @@ import (
 	"regexp"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
@@ -43,6 +44,9 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 	case err != nil:
 		e.reply.Fail(err.Error())
 	case p.Row.Flags&(Read|Write) != 0 && c.state == nil && c.draft == nil:
+		if p.Row.Flags&Publishes != 0 && c.Batch.Database() == 0 {
+			slot = placement.Slot(p.Args[1])
+		}
 		c.Batch.Slot, c.Reply.Err = slot, NeedsSlot
 		return reply.Cursor{}, Failure(NeedsSlot.String())
 	case len(p.Keys) > 0 && slot != c.Slot():

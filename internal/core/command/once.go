@@ -26,12 +26,12 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 		whole := &x.whole // The record does not depend on what the Budget of r allows.
 		whole.RESP3 = r.RESP3
 		x.run(whole)
-		if whole.Err == OK && (d.Changes() || b.needsRecord(whole)) {
+		if whole.Err == OK && (d.Changes() || len(whole.Messages) > 0 || b.needsRecord(whole)) {
 			record := kv.Record{Token: b.Token, Slot: b.Slot, Expiry: recordExpiry(d, made-agreed), Key: x.call.original.key}
 			record.Reply = x.encodeRecord(fingerprint, whole)
 			d.Remember(record)
 		}
-		r.Err = whole.Err
+		r.Err, r.Messages = whole.Err, whole.Messages
 		r.Append(&whole.Values)
 		whole.Reset()
 	}

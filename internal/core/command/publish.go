@@ -5,6 +5,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
 // To publish is to add a message to the batch's reply. The leader's connection sends it once the batch is done, so one that
@@ -34,6 +35,14 @@ type Message struct {
 	Sharded          bool
 }
 
+// Command returns the name of the command that sends the message.
+func (m Message) Command() string {
+	if m.Sharded {
+		return "spublish"
+	}
+	return "publish"
+}
+
 // An Audience knows who has subscribed at the node that runs a batch.
 type Audience interface {
 	// Receivers counts the subscriptions that a message would reach. It also returns how many
@@ -49,8 +58,8 @@ const comparedPerStep = 16
 // An outbox has the messages of the running batch.
 type outbox struct {
 	messages []Message
-	bytes    int                          // This includes those that were undone.
-	budget   interface{ Spend(int) bool } // It is that of the batch's reply, or nil.
+	bytes    int          // This includes those that were undone.
+	budget   reply.Budget // It is that of the batch's reply, or nil.
 }
 
 func publish(c *Call, args [][]byte) error {
@@ -83,12 +92,12 @@ func publish(c *Call, args [][]byte) error {
 	return c.passed
 }
 
-// ChannelSlot returns the slot of the channel that a batch's first PUBLISH names, if it has one.
-func (b *Batch) ChannelSlot(scratch *[][]byte) (slot uint16, ok bool) {
-	for row, args := range b.Commands(scratch) {
+// ChannelSlot returns the slot of the channel that a batch's first PUBLISH names.
+func (b *Batch) ChannelSlot() uint16 {
+	for row, args := range b.Commands(new(make([][]byte, 0, 3))) {
 		if row.Flags&Publishes != 0 {
-			return placement.Slot(args[1]), true
+			return placement.Slot(args[1])
 		}
 	}
-	return 0, false
+	return 0
 }

@@ -68,6 +68,7 @@ func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{}
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
+	x.call.outbox = outbox{budget: r.Budget}
 	r.Reset()
 	if b.WellFormed() {
 		r.Err = admit(tx.Restoration(), b)
@@ -107,6 +108,7 @@ func (x *Runner) run(r *Reply) {
 		c.Rollback(start)
 		return
 	}
+	r.Messages = c.outbox.messages
 	if len(c.wish.wants) > 0 {
 		c.block(start, r)
 	}

@@ -64,6 +64,8 @@ const (
 	AnySlot
 	// HandsOff marks a Step of a handoff. A restore does not keep it out, since slots that have been given must arrive.
 	HandsOff
+	// Publishes marks a command whose first argument is a channel that it sends a message to.
+	Publishes
 )
 
 // A KeyRange says which arguments are keys. Last counts from the end if it is negative. The zero value means none.

@@ -15,6 +15,7 @@ const (
 	Int    Kind = ':'
 	Bulk   Kind = '$' // also RESP3's verbatim text
 	Array  Kind = '*'
+	Push   Kind = '>' // a message, or the confirmation of a subscription, in RESP3
 	Map    Kind = '%'
 	Null   Kind = '_' // also RESP2's null string and null array
 )
@@ -73,7 +74,7 @@ func (r *Reader) read(depth int) (Value, error) {
 		return r.readBulk(int(n), len("txt:"))
 	case kind == Map:
 		n *= 2
-	case kind != Array:
+	case kind != Array && kind != Push:
 		return Value{}, errReply
 	}
 	v := Value{Kind: kind, Items: make([]Value, 0, min(n, 64))}
