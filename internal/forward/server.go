@@ -42,14 +42,14 @@ type Server struct {
 	returned []*stream // Their batches have ended.
 }
 
-// New returns a server for a configuration that has Plain set. It fills in the Poller, the Relay and Plain.Forward.
+// New returns a server for a configuration that has Plain set. It fills in the Poller, the Relay, Plain.Forward and Plain.AskLeaders.
 func New(config front.Config, logins *Logins) (*Server, error) {
 	poller, err := poll.New(front.TurnPace)
 	if err != nil {
 		return nil, err
 	}
 	s := newForwarder(poller, logins, config.Plain.Trouble)
-	config.Poller, config.Relay, config.Plain.Forward = poller, s, logins.forward
+	config.Poller, config.Relay, config.Plain.Forward, config.Plain.AskLeaders = poller, s, logins.forward, logins.askLeaders
 	s.Server = front.New(config)
 	return s, nil
 }

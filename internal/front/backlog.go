@@ -152,11 +152,16 @@ func (c *conn) pushBacklog() error {
 // dropBacklog is for a connection that is closing.
 func (c *conn) dropBacklog() {
 	if s := c.subscriber; s != nil {
-		for _, p := range append(s.parcels, s.later...) {
-			c.releaseParcel(p)
-		}
-		s.backlog = backlog{}
+		c.dropParcels(&s.parcels)
+		c.dropParcels(&s.later)
 	}
+}
+
+func (c *conn) dropParcels(list *[]*parcel) {
+	for _, p := range *list {
+		c.releaseParcel(p)
+	}
+	*list = nil
 }
 
 // A delivery is messages from a Listener, which reads no more from that leader until they have been taken.
@@ -169,7 +174,7 @@ type delivery struct {
 // receive may be called from any goroutine.
 func (l *loop) receive(a *audience, messages []resp.Message) (taken <-chan struct{}) {
 	d := &delivery{a, messages, make(chan struct{})}
-	l.post(func(in *inbox) { in.chores = append(in.chores, func() { l.deliveries = append(l.deliveries, d) }) })
+	l.soon(func() { l.deliveries = append(l.deliveries, d) })
 	return d.taken
 }
 

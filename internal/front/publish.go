@@ -80,7 +80,7 @@ func (k *call) sendMessages() (waits bool) {
 		}
 		if wait == nil {
 			wait = &relayWait{call: k}
-			wait.timer = time.AfterFunc(relayWaitMax, func() { l.post(func(in *inbox) { in.chores = append(in.chores, wait.end) }) })
+			wait.timer = time.AfterFunc(relayWaitMax, func() { l.soon(wait.end) })
 		}
 		wait.relay(m)
 	}

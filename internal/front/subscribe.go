@@ -59,14 +59,16 @@ func (c *conn) subscriptions(kind resp.TopicKind) int {
 	return c.subscriber.counts[kind]
 }
 
+func (c *conn) isSubscribed() bool { return c.subscriber != nil && len(c.subscriber.topics) > 0 }
+
 // mayKeepTopics reports whether the user who subscribed still has a role. The connection may have logged in anew since.
 func (c *conn) mayKeepTopics(users *security.Users) bool {
-	return c.subscriber == nil || len(c.subscriber.topics) == 0 || users.RoleOf(c.subscriber.login) != security.Nobody
+	return !c.isSubscribed() || users.RoleOf(c.subscriber.login) != security.Nobody
 }
 
 // onlySubscribes reports whether the client would take a reply for a message, and so may send only a few commands.
 func (c *conn) onlySubscribes() bool {
-	return c.subscriber != nil && c.version == resp.V2 && len(c.subscriber.topics) > 0
+	return c.isSubscribed() && c.version == resp.V2
 }
 
 // runSubscribed runs a command that means something else on such a connection, and reports whether it was one.
@@ -252,15 +254,16 @@ func (c *conn) confirm(changed map[resp.Topic]int, replies []byte) {
 		finish()
 		return
 	}
-	a.listener.Set(changed, func() { c.loop.post(func(in *inbox) { in.chores = append(in.chores, finish) }) })
+	a.listener.Set(changed, func() { c.loop.soon(finish) })
 }
 
 // unsubscribeAll ends the connection's subscriptions, and does not tell the client.
 func (c *conn) unsubscribeAll() {
-	s := c.subscriber
-	if s == nil || len(s.topics) == 0 {
+	if !c.isSubscribed() {
 		return
 	}
+	s := c.subscriber
+	c.dropParcels(&s.later) // They would follow the reply to RESET.
 	changed := map[resp.Topic]int{}
 	for t := range s.topics {
 		s.set(t, 0, changed)

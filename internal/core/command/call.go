@@ -47,6 +47,9 @@ func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	published := len(c.outbox.messages)
 	c.Reply, c.failure = out, c.passed
 	c.fail(row.Run(c, args))
+	if edits := c.EditsSince(savepoint); len(edits) > 0 {
+		c.guardFeeds(row, edits)
+	}
 	if c.failed() {
 		copied := c.Written() + out.StringBytes()
 		c.Rollback(savepoint)

@@ -26,7 +26,11 @@ type site struct {
 func startSite(t testing.TB, config lab.Config) site {
 	config.Nodes, config.Groups, config.Plain = max(config.Nodes, 1), max(config.Groups, 4), true
 	c := e2e.StartSteadyCluster(t, config)
-	p, err := c.StartProxy(t.Context())
+	var flags []string
+	if config.Secure {
+		flags = []string{"--certificate", c.Credentials.NodeDir() + "/node.pem"}
+	}
+	p, err := c.StartProxy(t.Context(), flags...)
 	e2e.NoError(t, err)
 	t.Cleanup(func() {
 		p.Stop()

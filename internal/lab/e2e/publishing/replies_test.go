@@ -83,6 +83,10 @@ S 1 PING
 P 1 PUBLISH b nobody
 P 1 PUBSUB CHANNELS
 S 1 SUBSCRIBE a
+S 1 RESET
+S 1 GET k
+S 1 SUBSCRIBE b
+P 1 PUBSUB NUMSUB b
 S 1 QUIT`
 
 // converse returns the bytes that each step reads.
@@ -118,7 +122,7 @@ func TestRepliesAreThoseOfValkey(t *testing.T) {
 					t.Errorf("RESP%s at the %s address has %q, and Valkey %q", version, kind, got, want[i])
 				}
 			}
-			connect(t, s.proxy.Addr).await("PUBSUB NUMSUB a", "a 0")
+			connect(t, s.proxy.Addr).await("PUBSUB NUMSUB a b", "a 0 b 0")
 		}
 	}
 }
