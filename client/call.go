@@ -259,7 +259,11 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		}
 		c.budget.earn()
 		call.Outcome, call.answeredBy = Done, from
-		c.end(call)
+		if r.outbox != nil {
+			c.passOn(call, r.outbox)
+		} else {
+			c.end(call)
+		}
 		return
 	}
 	cause := resp.ServerError(r.text)

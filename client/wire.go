@@ -84,6 +84,7 @@ type reply struct {
 	text   string
 	items  []reply
 	flat   *typed.Values // See readFlat.
+	outbox resp.Outbox   // It came just before the reply.
 }
 
 const (
@@ -161,11 +162,11 @@ func (r *reply) readHead(from *bufio.Reader) error {
 	}
 	switch {
 	case r.kind == ':':
-	case strings.IndexByte("$!=?*~%", r.kind) < 0 || r.number > replyLengthMax:
+	case strings.IndexByte("$!=?&*~%", r.kind) < 0 || r.number > replyLengthMax:
 		return notRESP(line)
 	case r.number < 0:
 		r.null = true
-	case r.kind == '$' || r.kind == '!' || r.kind == '=' || r.kind == '?':
+	case r.kind == '$' || r.kind == '!' || r.kind == '=' || r.kind == '?' || r.kind == resp.OutboxKind:
 		r.text, err = readString(from, int(r.number))
 	}
 	return err

@@ -27,7 +27,7 @@ type call struct {
 	relayed bool // a cluster address has given it to its forwarder
 	watch   watchRole
 	command uint16 // the Number of its row, if it is to be counted
-	text    []byte // the whole reply, if the call has no batch for the store
+	text    []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
 	credentials *Credentials // as they were when the command came
 	relayedFor  string       // see Label
@@ -105,7 +105,7 @@ func (k *call) appendReply(b []byte) []byte {
 		if why := k.conn.loop.server.failure(&k.Request); why != "" {
 			return k.appendError(b, why)
 		}
-		k.unshown = k.Reply.Cursor()
+		b, k.unshown = append(b, k.text...), k.Reply.Cursor()
 	}
 	for {
 		b = k.version.AppendItem(b, k.unshown.Next())

@@ -64,25 +64,32 @@ func (k *call) readyToPublish(keys int) int {
 	return 1
 }
 
-// relayWaitMax is how long a reply waits for its messages to reach other leaders. That keeps them
-// ahead of the client's next. A group that has stopped must not make another's write look uncertain.
-const relayWaitMax = 150 * time.Millisecond
-
-// sendMessages is for a call that is done. It reports whether the reply has to wait.
+// sendMessages is for a call that is done. Those for the channels of other slots go to their leaders before the client
+// has its reply, and so ahead of its next ones. It reports whether the reply has to wait for that here.
 func (k *call) sendMessages() (waits bool) {
 	l, messages := k.conn.loop, k.Reply.Messages
 	k.Reply.Messages = nil
 	var wait *relayWait
+	var outbox resp.Outbox
 	for _, m := range messages {
-		if placement.Slot(m.Channel) == k.Slot {
+		slot := placement.Slot(m.Channel)
+		if slot == k.Slot {
 			l.announce(m)
+			continue
+		}
+		batch := command.New(m.Command(), m.Channel, m.Payload)
+		if batch.Slot = slot; k.version == resp.Exact {
+			outbox = outbox.With(slot, batch.Encoded())
 			continue
 		}
 		if wait == nil {
 			wait = &relayWait{call: k}
-			wait.timer = time.AfterFunc(relayWaitMax, func() { l.soon(wait.end) })
+			wait.timer = time.AfterFunc(k.arrived+group.Deadline-l.now, func() { l.soon(wait.end) })
 		}
-		wait.relay(m)
+		wait.relay(batch)
+	}
+	if outbox != nil {
+		k.text = outbox.Append(k.text)
 	}
 	return wait != nil
 }
@@ -103,11 +110,10 @@ type relayWait struct {
 }
 
 // relay sends a PUBLISH on behalf of the call's client, who is charged for it but gets no reply.
-func (w *relayWait) relay(m command.Message) {
+func (w *relayWait) relay(batch command.Batch) {
 	c := w.call.conn
 	k := c.newCall()
-	k.Batch = command.New(m.Command(), m.Channel, m.Payload)
-	k.Slot, k.Session, k.Caller, k.credentials = placement.Slot(m.Channel), c.session, relayedMessage{k, w}, w.call.credentials
+	k.Batch, k.Session, k.Caller, k.credentials = batch, c.session, relayedMessage{k, w}, w.call.credentials
 	k.bytes = 2*callBytesMin + k.Bytes()
 	c.hold(calls, k.bytes)
 	c.loop.relayed = append(c.loop.relayed, &k.Request)

@@ -21,11 +21,13 @@ func init() {
 const (
 	// ChannelBytesMax is the length of the longest channel's name.
 	ChannelBytesMax = kv.KeyBytesMax
+	// publishedBytesMax lets all the messages of a batch be forwarded in one command.
+	publishedBytesMax = 4 << 20
 	// messageBytes is about what a message takes besides its text, if it has to be forwarded.
 	messageBytes = 512
 
 	ErrChannelSize     Failure = "ERR a channel's name may be at most 4 KiB"
-	errPublishesMuch   Failure = "ERR one request may publish at most 9 MiB, counting 512 bytes more for each message; nothing was done"
+	errPublishesMuch   Failure = "ERR one request may publish at most 4 MiB, counting 512 bytes more for each message; nothing was done"
 	errMessagesWaiting Failure = "ERR too many messages are waiting to be sent, so nothing was done; pipeline fewer at a time"
 )
 
@@ -82,7 +84,7 @@ func publish(c *Call, args [][]byte) error {
 	}
 	box, bytes := &c.outbox, messageBytes+len(text)
 	switch box.bytes += bytes; {
-	case box.bytes > WrittenBytesMax:
+	case box.bytes > publishedBytesMax:
 		c.passed = errPublishesMuch
 	case box.budget != nil && !box.budget.Spend(bytes):
 		c.passed = errMessagesWaiting

@@ -162,6 +162,6 @@ func TestALargeMessageReachesACrowd(t *testing.T) {
 	e2e.NoError(t, err)
 	pub.expect("200")
 	for _, sub := range crowd {
-		sub.send("PING").expect("message c "+payload, "pong")
+		sub.expect("message c " + payload).send("PING").expect("pong")
 	}
 }
