@@ -48,9 +48,9 @@ func pubsub(t task, args [][]byte) ([]byte, error) {
 	case verb == "numpat" || verb == "help":
 		return nil, command.ErrArity("pubsub|" + verb)
 	case verb == "channels" || verb == "shardchannels":
-		return nil, fmt.Errorf("ERR unknown subcommand or wrong number of arguments for '%s'. Try PUBSUB HELP.", args[1])
+		return nil, command.Failure(fmt.Sprintf("ERR unknown subcommand or wrong number of arguments for '%s'. Try PUBSUB HELP.", args[1]))
 	}
-	return nil, fmt.Errorf("ERR unknown subcommand '%.128s'. Try PUBSUB HELP.", args[1])
+	return nil, command.Failure(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try PUBSUB HELP.", args[1]))
 }
 
 func (t task) countSubscribers(kind resp.TopicKind, channels [][]byte) ([]byte, error) {
