@@ -88,10 +88,7 @@ func (c *conn) logIn(name, password []byte) error {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.login, c.role, c.user = login, role, nil
-	if server.isPlain() {
-		c.credentials = &Credentials{string(name), secret}
-	}
+	c.login, c.role, c.user, c.credentials = login, role, nil, &Credentials{string(name), secret}
 	return nil
 }
 
