@@ -1,7 +1,9 @@
 package client
 
 import (
+	cryptorand "crypto/rand"
 	"encoding/binary"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +16,8 @@ import (
 type ticket struct {
 	text string
 	last int64 // the time of the last token, in ticks
+	// Each connection draws its own seed, so copies of a machine soon part ways. To ask the system for every token costs far more.
+	random *rand.ChaCha8
 
 	// With Options.ClusterTime, tokens go by the node's last word and the monotonic time since.
 	told    atomic.Pointer[toldTime]
@@ -55,7 +59,13 @@ func ticksOf(now time.Time) int64 {
 // follow a clock that is set back.
 func (t *ticket) nextToken(now time.Time) uuid.UUID {
 	t.last = max(t.last+1, ticksOf(t.time(now)))
-	id := uuid.New()
+	if t.random == nil {
+		var seed [32]byte
+		_, _ = cryptorand.Read(seed[:]) // It never fails.
+		t.random = rand.NewChaCha8(seed)
+	}
+	var id uuid.UUID
+	binary.BigEndian.PutUint64(id[8:], 1<<63|t.random.Uint64()>>2) // The first two bits are the variant.
 	binary.BigEndian.PutUint64(id[:], uint64(t.last/ticksPerMilli<<16|0x7000|t.last%ticksPerMilli))
 	return id
 }

@@ -34,12 +34,12 @@ type Server struct {
 	logins  *Logins
 	trouble func() string
 
-	streams   map[streamID]*stream // Each has a batch on its way.
-	unordered streamID             // This is the last id given to a request that minds no order.
-	spare     []*stream
-	scripts   scriptRoutes
-	leaving   []*client.Call
-	sender    front.Credentials // All that are leaving are this user's.
+	streams      map[streamID]*stream // Each has a batch on its way.
+	unordered    streamID             // This is the last id given to a request that minds no order.
+	spare, ready []*stream            // Every turn reuses these.
+	scripts      scriptRoutes
+	leaving      []*client.Call
+	sender       front.Credentials // All that are leaving are this user's.
 
 	room     *semaphore.Weighted // It counts returnedBytesMax.
 	mu       sync.Mutex
@@ -70,13 +70,19 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // new requests first, so that those of one pipeline leave as one batch.
 func (s *Server) turn(requests []*group.Request) {
 	s.mu.Lock()
-	ready := s.returned
+	returned := s.returned
 	s.returned = s.spare
 	s.mu.Unlock()
-	for i, st := range ready {
-		warmToSettle(ready[i:])
-		st.settle()
+	ready := s.ready[:0]
+	for i, st := range returned {
+		warmToSettle(returned[i:])
+		if st.settle(); len(st.queue) == 0 {
+			st.close()
+		} else {
+			ready = append(ready, st)
+		}
 	}
+	clear(returned)
 
 	deadline, trouble := time.Now().Add(patience), s.trouble()
 	for _, req := range requests {
@@ -93,13 +99,12 @@ func (s *Server) turn(requests []*group.Request) {
 		st.queue = append(st.queue, queued{req, deadline})
 	}
 
-	for i, st := range ready {
-		warmToSend(ready[i:])
+	for _, st := range ready {
 		st.sendNext()
 	}
 	s.flush()
 	clear(ready)
-	s.spare = ready[:0]
+	s.spare, s.ready = returned[:0], ready
 }
 
 // send adds a call to those that leave at the end of the turn. The calls of one user leave together, as long as no other's come between.

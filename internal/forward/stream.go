@@ -74,12 +74,8 @@ func (st *stream) close() {
 	}
 }
 
-// sendNext sends as much of the queue as can be one batch, or closes the stream if there is nothing left.
+// sendNext sends as much of the queue as can be one batch.
 func (st *stream) sendNext() {
-	if len(st.queue) == 0 {
-		st.close()
-		return
-	}
 	st.pack()
 	head := st.queue[0]
 	credentials, caller := senderOf(head.Request).Identity()

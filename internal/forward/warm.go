@@ -2,9 +2,8 @@ package forward
 
 import "github.com/harrowgate/tappet/internal/prefetch"
 
-// A stream comes back from another thread, and its request has long left the cache. These functions ask
+// A stream comes back from another thread, and its request has long left the cache. So warmToSettle asks
 // the processor for what the next few streams will need, one level of pointers at a time.
-
 func warmToSettle(next []*stream) {
 	if len(next) > 6 {
 		prefetch.Value(next[6])
@@ -18,11 +17,5 @@ func warmToSettle(next []*stream) {
 	}
 	if len(next) > 1 {
 		next[1].queue[0].Reply.Warm()
-	}
-}
-
-func warmToSend(next []*stream) {
-	if len(next) > 2 && len(next[2].queue) > 0 {
-		prefetch.Start(next[2].batch.Commands)
 	}
 }

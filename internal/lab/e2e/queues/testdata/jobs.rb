@@ -2,6 +2,8 @@
 # It starts a worker, and adds jobs until its input ends. Each job records itself in the set "ran".
 require "sidekiq"
 
+Redis.silence_deprecations = true # Debian pairs Sidekiq with a later client than it was written for.
+
 class Book
   include Sidekiq::Worker
   def perform(number) = Sidekiq.redis { |redis| redis.sadd("ran", [number]) }
