@@ -193,6 +193,8 @@ func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
 		return errNotFirst
 	case needed > c.role && cmd.role != security.Nobody:
 		return errRoleTooLow(cmd.Name, needed, c.role)
+	case c.wouldCache(p.Row):
+		return errCaching
 	case cmd.weight > 0 && bytes > cmd.weight: // It would fill the window for as long as it asks group after group.
 		return fmt.Errorf("ERR the '%s' command may be at most %d KiB", cmd.Name, cmd.weight>>10)
 	}

@@ -72,6 +72,7 @@ type conn struct {
 	login   security.Login
 	role    security.Role
 	txn     *transaction // It is nil until WATCH or MULTI.
+	caching bool         // See wouldCache.
 
 	subscriber *subscriber
 	route      route // It is that of the latest command that may have published.

@@ -124,8 +124,10 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 	case sub == "greeting":
 		return c.appendGreeting(b)
 	case sub == "tracking":
-		return resp.AppendError(b, "ERR CLIENT TRACKING is not supported, because a cached read is a stale read; "+
-			"turn client-side caching off (in rueidis, DisableCache)")
+		return appendResult(b, track(args[2:]))
+	case sub == "caching":
+		c.caching = true
+		return appendResult(b, errCaching)
 	}
 	return appendUnknownSubcommand(b, args, "GETNAME, GREETING, ID, INFO, KILL, LIST, SETINFO, SETNAME and TICKET")
 }

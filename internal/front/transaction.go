@@ -48,7 +48,7 @@ func (c *conn) transaction() *transaction {
 
 func (c *conn) inMulti() bool { return c.txn != nil && c.txn.open }
 
-func (c *conn) endTransaction() { c.txn = nil }
+func (c *conn) endTransaction() { c.txn, c.caching = nil, false }
 
 func multi(c *conn, _ [][]byte, b []byte) []byte {
 	c.transaction().open = true
