@@ -78,6 +78,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
 | [recover.md](recover.md) | bringing back groups that have lost their majority |
+| [kubernetes.md](kubernetes.md) | the manifest for three zones, and how far it was tried |
 | [salvage.md](salvage.md) | a backup from the directories of stopped nodes |
 
 | Proving it | |
