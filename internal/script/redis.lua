@@ -36,10 +36,17 @@ local function insist(condition, why)
   if not condition then error({err = "ERR " .. why}) end
 end
 
-function redis.call(...)
-  local value, kind = call(...)
+local function reply(value, kind)
   if not kind then return value elseif kind == "-" then error({err = value}) end
   return build(value, kind)
+end
+
+function redis.call(...) return reply(call(...)) end
+
+-- Rewritten scripts call these in place of redis.call.
+box.call, box.reply = call, reply
+function box.check(value, kind)
+  if kind == "-" then error({err = value}) end
 end
 
 function redis.pcall(...) return build(call(...)) end
@@ -158,9 +165,12 @@ local function describe(e)
   go.raise(e, line)
 end
 
-return function(script)
-  globals.KEYS, globals.ARGV = {keys()}, {arguments()}
-  local ok, result = xpcall(script, describe)
+local script
+local function start() return script(globals.KEYS, globals.ARGV) end
+
+return function(program)
+  script, box.run, globals.KEYS, globals.ARGV = program, box.run + 1, {keys()}, {arguments()}
+  local ok, result = xpcall(start, describe)
   globals.KEYS, globals.ARGV = false, false
   if ok then write(result, 1) else go.raise("ERR error in error handling", "") end
 end

@@ -70,6 +70,20 @@ func TestAScriptLeavesNothingForTheNext(t *testing.T) {
 const pristine = `return {(pcall(function() return leak end)), string.leak or math[1] or ARGV.leak or getmetatable(_G).leak or 0, ` +
 	`("a"):upper(), type(redis.call), #KEYS, cjson.encode(1.25)} -> *6 nil 0 A function 1 1.25`
 
+// The rewriter goes round the globals, and round redis.call, where it can.
+func TestShortcutsChangeNoScriptsMeaning(t *testing.T) {
+	newStore().play(t, `
+		local redis={call=type} return redis.call(1) -> number
+		local function f(redis) return redis.call(1) end return f({call=type}) -> number
+		local t={redis={call=type}} return t.redis.call(1) -> number
+		local x x,tonumber=1,2 -> -ERR user_script:1: Attempt to modify a readonly table…
+		function ARGV() end -> -ERR user_script:1: Attempt to modify a readonly table…
+		KEYS[2]="x" return {_G.KEYS[2],select("#",...)} -> *2 x 0
+		redis.call("set","k",1).ok=2 redis.call("mget","k") return redis.call("get","k") -> 1
+		return {pcall(function() redis.call("lpush","k",1) end)} -> *2 nil WRONGTYPE…
+		`+strings.Repeat("local a=1 ", 198)+`return #KEYS+#ARGV+a -> 2`)
+}
+
 func TestOneScriptsGarbageDoesNotCountAgainstTheNext(t *testing.T) {
 	st := newStore()
 	for i := range 10 {

@@ -69,7 +69,7 @@ func (r *rewriter) operand() (call bool) {
 	case t == `"`, t == "...", t == "nil", t == "true", t == "false", startsNumber(t):
 		r.skip(1)
 	default:
-		call = r.suffixed()
+		call = r.suffixed(false)
 	}
 	if r.accept("^") {
 		r.operand()
@@ -82,11 +82,13 @@ func (r *rewriter) operand() (call bool) {
 	return call
 }
 
-func (r *rewriter) suffixed() (call bool) {
-	if r.accept("(") {
-		r.expr(0)
+func (r *rewriter) suffixed(beginsStatement bool) (call bool) {
+	if call = r.command(beginsStatement); !call {
+		if r.accept("(") {
+			r.expr(0)
+		}
+		r.skip(1) // a name, or ")"
 	}
-	r.skip(1) // a name, or ")"
 	for {
 		t := r.peek()
 		switch t {

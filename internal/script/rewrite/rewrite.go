@@ -21,45 +21,51 @@ const (
 	concatGroup  = 8  // So many operands may be joined before the length is checked.
 )
 
-type insertion struct {
-	at   int
-	text string
+// An edit adds text, or cuts so many bytes.
+type edit struct {
+	at, cut int
+	text    string
 }
 
 // A rewriter follows Lua's grammar just closely enough to know where a poll may go.
 type rewriter struct {
+	source string
 	tokens []token
 	pos    int
 	since  int  // The number of tokens on the longest path from the last poll.
 	calls  int  // The number of calls so far in this function.
 	nested bool // Whether this function is inside the script's main one.
-	added  []insertion
+	edits  []edit
+
+	names         map[string]bool // See Script.
+	redisIsGlobal bool
 }
 
 // AddPolls returns src with polls, and with the same line numbers. The rewriter checks neither syntax nor depth, so
 // it first calls validate, which must compile src. By then it has refused what would be too slow to compile.
-func AddPolls(src string, validate func() error) (string, error) {
+func AddPolls(src string, validate func() error) (Script, error) {
 	tokens, err := scan(src)
 	if err != nil {
-		return "", err
+		return Script{}, err
 	}
 	if err := validate(); err != nil {
-		return "", err
+		return Script{}, err
 	}
-	r := rewriter{tokens: tokens}
+	r := rewriter{source: src, tokens: tokens}
+	r.noteNames()
 	r.block()
 	if r.pos != len(tokens)-1 {
-		return "", errors.New("unsupported syntax")
+		return Script{}, errors.New("unsupported syntax")
 	}
-	slices.SortStableFunc(r.added, func(a, b insertion) int { return cmp.Compare(a.at, b.at) })
+	slices.SortStableFunc(r.edits, func(a, b edit) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.cut, b.cut)) })
 	var out strings.Builder
 	done := 0
-	for _, in := range r.added {
+	for _, in := range r.edits {
 		out.WriteString(src[done:in.at])
 		out.WriteString(in.text)
-		done = in.at
+		done = in.at + in.cut
 	}
-	return out.String() + src[done:], nil
+	return Script{out.String() + src[done:], r.names}, nil
 }
 
 func (r *rewriter) peek() string { return r.tokens[r.pos].text }
@@ -76,15 +82,15 @@ func (r *rewriter) accept(text string) bool {
 
 // poll adds a polling statement before the next token.
 func (r *rewriter) poll() {
-	r.added = append(r.added, insertion{r.tokens[r.pos].start, " " + Guard + "();"})
+	r.edits = append(r.edits, edit{at: r.tokens[r.pos].start, text: " " + Guard + "();"})
 	r.since = 0
 }
 
 // wrap passes the tokens from first to the last one read through the guard.
 func (r *rewriter) wrap(first int) {
-	r.added = append(r.added,
-		insertion{r.tokens[first].start, " " + Guard + "("},
-		insertion{r.tokens[r.pos-1].end, ")"})
+	r.edits = append(r.edits,
+		edit{at: r.tokens[first].start, text: " " + Guard + "("},
+		edit{at: r.tokens[r.pos-1].end, text: ")"})
 	r.since = 0
 }
 
@@ -148,6 +154,7 @@ func (r *rewriter) statement() {
 		r.block()
 		r.skip(1) // end
 	case "function":
+		r.names[r.tokens[r.pos+1].text] = false
 		r.function()
 	case "local":
 		if r.skip(1); r.peek() == "function" {
@@ -165,8 +172,8 @@ func (r *rewriter) statement() {
 	case "break":
 		r.skip(1)
 	default:
-		for r.suffixed(); r.accept(","); {
-			r.suffixed()
+		for r.target(); r.accept(","); {
+			r.target()
 		}
 		if r.accept("=") {
 			r.list()
@@ -202,7 +209,7 @@ var libraries = []string{"redis", "server", "cjson", "cmsgpack", "string", "tabl
 
 // ret keeps the tail calls that a script may rely on for deep recursion.
 func (r *rewriter) ret() {
-	if r.calls > 0 && r.since > 0 {
+	if r.nested && r.calls > 0 && r.since > 0 {
 		r.poll()
 	}
 	if r.skip(1); r.atBlockEnd() || r.peek() == ";" {

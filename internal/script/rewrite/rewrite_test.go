@@ -25,6 +25,8 @@ var seeds = []string{
 	`local function f(n) type(n) if n>0 then return f(n-1) end end return f(1000)`,
 	"\n\nreturn select(2,pcall(function()\nlocal a return 'x'..a end))",
 	"repeat local a={[1]=.5e+1,b=[=[x]=];'\\''} --[[c]] (a):f'x'{} until-a^2 ..#a",
+	`redis.call(1)redis . call --[[c]] (2).x=3 return redis.call(redis.call(4)[2],5 .. redis.call()[1])[3]..""`,
+	"local t={redis.call\n}; redis\n.call(1) return t[1](2)[2]", `local redis={call=type} return redis.call(1)`,
 	`while true do end`, `repeat until false`, `for i=1,2,0 do end`, `for _ in type,1 do end`,
 	`local function f(n) return n<2 or f(n-1)==f(n-2) end return f(90)`, `local s="x" while true do s=s..s end`,
 }
@@ -46,19 +48,19 @@ func FuzzAddPolls(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		polled, err := lua.Compile("=s", rewritten)
+		polled, err := lua.Compile("=s", rewritten.Source)
 		if err != nil && atLuasLimits.MatchString(err.Error()) {
 			return
 		}
 		if err != nil {
-			t.Fatalf("%s: %v", rewritten, err)
+			t.Fatalf("%s: %v", rewritten.Source, err)
 		}
 		got, stopped := run(t, polled)
 		if stopped {
 			return
 		}
 		if want, _ := run(t, plain); got != want {
-			t.Errorf("%s gives %s, and without polls %s", rewritten, got, want)
+			t.Errorf("%s gives %s, and without polls %s", rewritten.Source, got, want)
 		}
 	})
 }
@@ -78,7 +80,10 @@ func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
 		return f.ReturnArguments()
 	}
 	state := must(lua.New(lua.Options{Libraries: lua.LibrarySet{lua.BaseLibrary}, MaxFrames: 200}))
-	const confine = `local program, guard = ... return setfenv(program, {` + Guard + `=guard.poll, type=type, select=select, pcall=pcall, setmetatable=setmetatable})()`
+	const confine = `local program, guard = ...
+		local function call(...) guard.poll() return {select("#", ...), ...} end
+		return setfenv(program, {redis={call=call}, ` + Call + `=call, ` + Reply + `=function(v) return v end, ` + Check + `=function() end, ` +
+		Guard + `=guard.poll, type=type, select=select, pcall=pcall, setmetatable=setmetatable})()`
 	natives := must(state.NewTable())
 	if err := errors.Join(state.SetFunctions(natives, map[string]lua.NativeFunc{"poll": guard}), state.SetContext(ctx)); err != nil {
 		t.Fatal(err)

@@ -21,10 +21,11 @@ func scan(src string) ([]token, error) {
 	jumps := 0
 	for at := 0; at < len(src); {
 		n, text := next(src[at:])
+		if strings.HasPrefix(text, Guard) {
+			return nil, errors.New("names that begin with " + Guard + " are reserved")
+		}
 		switch text {
 		case "":
-		case Guard:
-			return nil, errors.New("the name " + Guard + " is reserved")
 		case "::": // Lunar has goto, which could make a loop with no poll.
 			return nil, errors.New("labels are not Lua 5.1")
 		case "and", "or", "elseif", "break":

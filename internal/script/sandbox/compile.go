@@ -3,6 +3,8 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 
 	lua "github.com/mmcdole/lunar"
@@ -42,13 +44,44 @@ func Compile(source string) (_ *Program, err error) {
 	if err != nil {
 		return nil, err
 	}
-	// Lua 5.1 makes a table of the arguments in every call of a function that does not use its dots.
-	polled = "local " + rewrite.Guard + "=... return function(...) do local _=... end " + polled + "\nend"
-	prototype, err := lua.Compile("@"+programName, polled)
+	chunk := enclose(polled, polled.OnlyReads)
+	prototype, err := lua.Compile("@"+programName, chunk)
+	if err != nil { // The copies may have taken it past Lua's limits on locals and upvalues.
+		prototype, err = lua.Compile("@"+programName, enclose(polled, func(string) bool { return false }))
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &Program{prototype, len(polled)}, nil
+	return &Program{prototype, len(chunk)}, nil
+}
+
+// These globals are used most. A program keeps a local copy of each that it only reads, which is several times quicker.
+var (
+	constantGlobals = strings.Fields("redis cjson string table math tonumber tostring type ipairs pairs unpack")
+	runGlobals      = []string{"KEYS", "ARGV"} // The driver passes these to each run.
+)
+
+// enclose returns a chunk that takes what the rewritten script calls, and returns the script as a function. All that it adds is on the first and last lines.
+func enclose(script rewrite.Script, copies func(global string) bool) string {
+	head := "local " + strings.Join([]string{rewrite.Guard, rewrite.Call, rewrite.Reply, rewrite.Check}, ",") + "=... "
+	for _, name := range constantGlobals {
+		if copies(name) {
+			head += "local " + name + "=" + name + " "
+		}
+	}
+	parameters := slices.Clone(runGlobals)
+	for i, name := range parameters {
+		if !copies(name) {
+			parameters[i] = rewrite.Guard + name
+		}
+	}
+	head += "return function(" + strings.Join(parameters, ",")
+	if script.OnlyReads("...") { // Lua 5.1 makes a table of the arguments in every call of a function that does not use its dots.
+		head += ",...) do local _=... end "
+	} else {
+		head += ") "
+	}
+	return head + script.Source + "\nend"
 }
 
 // A Library is our own Lua. It gets no polls, so each of its loops must call Go.

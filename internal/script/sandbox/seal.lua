@@ -46,13 +46,7 @@ setmetatable(globals, {__index = function(_, name)
   box.fail("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'")
 end})
 
--- A library that lets a script change a setting keeps it only while box.run stays the same.
+-- A library that lets a script change a setting keeps it only while box.run stays the same. The driver raises it.
 box.globals, box.seal, box.where, box.run = globals, seal, where, 0
 
-function box.load(chunk)
-  local main = setfenv(chunk, globals._G)(box.guard)
-  return function()
-    box.run = box.run + 1
-    return main()
-  end
-end
+function box.load(chunk) return setfenv(chunk, globals._G)(box.guard, box.call, box.reply, box.check) end
