@@ -58,6 +58,8 @@ type Options struct {
 	// Each is opened when first needed. The default is 1. While a node holds
 	// a request up, its other groups get a connection each, up to 64.
 	ConnsPerNode int
+	// ConnsApart is for Tappet's own forwarder. The calls of so many of those connections, the last, never share one with any other's.
+	ConnsApart int
 
 	// Timeout bounds a call that has no deadline of its own, not counting the timeout of a command that blocks. The default is 10 s.
 	Timeout time.Duration
@@ -115,6 +117,8 @@ type Client struct {
 	busy    chan struct{} // wakes the patrol when pending leaves zero
 	reading chan struct{} // see readingMax
 
+	outboxBytes atomic.Int64 // see outboxBytesMax
+
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by
 	caughtUpAt time.Time    // the patrol's own: see unmet
 
@@ -161,9 +165,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		c.Close()
 		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
 	}
-	if looksUpHosts {
-		go c.lookUpNodes()
-	}
+	go c.followNodes(looksUpHosts)
 	return c, nil
 }
 

@@ -1,0 +1,166 @@
+package publishing
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+// A broadcast has a publisher for each channel, which sends rising numbers, and subscribers that note what they get.
+type broadcast struct {
+	t        *testing.T
+	channels []string
+
+	mu        sync.Mutex
+	published map[string]int    // This is the latest number that was sent on each channel.
+	heard     map[[2]string]int // This is the latest that each subscription has got there.
+	missed    int
+	got       int
+}
+
+func startBroadcast(t *testing.T, addrs ...string) *broadcast {
+	b := &broadcast{t: t, published: map[string]int{}, heard: map[[2]string]int{}}
+	for i := range 12 {
+		b.channels = append(b.channels, fmt.Sprint("news:", i))
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	defer t.Cleanup(stop)
+	for _, addr := range addrs {
+		for _, words := range [][]string{append([]string{"SUBSCRIBE"}, b.channels...), {"PSUBSCRIBE", "news:*"}} {
+			s, name := connect(t, addr).send(strings.Join(words, " ")), words[0]+" at "+addr
+			for range words[1:] {
+				s.read()
+			}
+			for _, channel := range b.channels {
+				b.mu.Lock()
+				b.heard[[2]string{name, channel}] = 0
+				b.mu.Unlock()
+			}
+			running.Go(func() { b.listen(ctx, s, name) })
+		}
+	}
+	for i, channel := range b.channels {
+		s := connect(t, addrs[i%len(addrs)])
+		running.Go(func() { b.publish(ctx, s, channel, i%3 > 0 && i%2 == 0) })
+	}
+	return b
+}
+
+// publish goes on after any error, but never repeats a number.
+func (b *broadcast) publish(ctx context.Context, s session, channel string, scripted bool) {
+	for n := 1; ctx.Err() == nil; n++ {
+		b.mu.Lock()
+		b.published[channel] = n
+		b.mu.Unlock()
+		words := []string{"PUBLISH", channel, strconv.Itoa(n)}
+		if scripted {
+			words = []string{"EVAL", "redis.call('INCR', KEYS[1]) redis.call('PUBLISH', ARGV[1], ARGV[2])", "1", "count:" + channel, channel, words[2]}
+		}
+		if _, err := s.Do(ctx, words...); err != nil && ctx.Err() == nil {
+			if _, answered := err.(resp.ServerError); !answered {
+				b.t.Errorf("the publisher of %s lost its connection: %v", channel, err)
+				return
+			}
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+func (b *broadcast) listen(ctx context.Context, s session, name string) {
+	s.SetReadDeadline(time.Time{})
+	for {
+		v, err := s.Replies.Read()
+		if err != nil {
+			if ctx.Err() == nil {
+				b.t.Errorf("%s has ended: %v", name, err)
+			}
+			return
+		}
+		channel := v.Items[len(v.Items)-2].Text
+		n, _ := strconv.Atoi(v.Items[len(v.Items)-1].Text)
+		b.mu.Lock()
+		last := b.heard[[2]string{name, channel}]
+		if n <= last {
+			b.t.Errorf("%s got %d after %d on %s", name, n, last, channel)
+		}
+		b.heard[[2]string{name, channel}], b.missed, b.got = n, b.missed+n-last-1, b.got+1
+		b.mu.Unlock()
+	}
+}
+
+// awaitFlow waits until every subscription has got something on every channel that is published from now on.
+func (b *broadcast) awaitFlow(after string) {
+	b.t.Helper()
+	began := time.Now()
+	b.mu.Lock()
+	wanted := map[string]int{}
+	for channel, n := range b.published {
+		wanted[channel] = n
+	}
+	b.mu.Unlock()
+	e2e.Eventually(b.t, func() error {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		for key, n := range b.heard {
+			if n <= wanted[key[1]] {
+				return fmt.Errorf("after %s, %s gets nothing on %s", after, key[0], key[1])
+			}
+		}
+		b.t.Logf("after %s, all flowed within %v; so far %d messages came and %d did not", after, time.Since(began).Round(time.Millisecond), b.got, b.missed)
+		return nil
+	})
+}
+
+func TestSubscriptionsOutlastFailuresAndMoves(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{Nodes: 3, Groups: 6, Prepare: e2e.WithFaults})
+	home := s.Nodes[0]
+	b := startBroadcast(t, home.Addr, home.Plain, s.proxy.Addr)
+	b.awaitFlow("the start")
+	faults := []struct {
+		name string
+		do   func(*lab.Node) (undo func())
+	}{
+		{"a kill", func(n *lab.Node) func() { n.Kill(); return func() { e2e.NoError(t, n.Start()) } }},
+		{"a pause", func(n *lab.Node) func() { n.Pause(); return n.Resume }},
+		{"a cut", func(n *lab.Node) func() {
+			e2e.Cut(t, s.Nodes, []*lab.Node{n})
+			e2e.Cut(t, []*lab.Node{n}, s.Nodes)
+			return func() { e2e.Cut(t, s.Nodes, nil) }
+		}},
+		{"a stop", func(n *lab.Node) func() { n.Stop(); return func() { e2e.NoError(t, n.Start()) } }},
+	}
+	for _, fault := range faults {
+		undo := fault.do(s.victim(t, b.channels))
+		b.awaitFlow(fault.name)
+		undo()
+		e2e.NoError(t, s.WaitServing(t.Context()))
+		b.awaitFlow("the end of " + fault.name)
+	}
+	_, err := s.Tappet(t.Context(), "split", "--groups", "12", home.Addr)
+	e2e.NoError(t, err)
+	b.awaitFlow("a split")
+}
+
+// victim returns a node other than the first that leads one of the channels.
+func (s site) victim(t *testing.T, channels []string) (n *lab.Node) {
+	e2e.Eventually(t, func() error {
+		for _, channel := range channels {
+			if n = e2e.LeaderOf(t, s.Cluster, channel); n != s.Nodes[0] {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s leads every channel", n.Name)
+	})
+	return n
+}
