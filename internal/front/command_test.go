@@ -127,7 +127,10 @@ func TestWhatClientsSend(t *testing.T) {
 		HELLO 3 SETNAME till -> {"server" "redis" "version" "7.2.0" "proto" 3 "id" 1 "mode" "cluster" "role" "master" "modules" []}
 		CLIENT GETNAME -> "till"
 		CLIENT SETINFO LIB-NAME x -> OK
-		CLIENT TRACKING ON OPTIN -> ERR CLIENT TRACKING is not supported…
+		CLIENT TRACKING ON -> ERR client-side caching is not supported…
+		CLIENT TRACKING ON OPTIN -> OK
+		CLIENT CACHING YES -> ERR client-side caching is not supported…
+		GET k -> ERR client-side caching is not supported…
 		CLIENT MAINT_NOTIFICATIONS ON -> ERR unknown subcommand…
 		AUTH secret -> ERR AUTH <password> called without any password configured for the default user…
 		AUTH default secret -> OK
@@ -288,7 +291,7 @@ func TestNodeWithNoCluster(t *testing.T) {
 
 func TestEveryCommandIsDocumented(t *testing.T) {
 	var page []byte
-	for _, name := range []string{"commands.md", "types.md", "queues.md"} {
+	for _, name := range []string{"commands.md", "types.md", "queues.md", "publishing.md"} {
 		text, err := os.ReadFile("../../docs/" + name)
 		must(t, err)
 		page = append(page, text...)

@@ -88,10 +88,7 @@ func (c *conn) logIn(name, password []byte) error {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.login, c.role, c.user = login, role, nil
-	if server.isPlain() {
-		c.credentials = &Credentials{string(name), secret}
-	}
+	c.login, c.role, c.user, c.credentials = login, role, nil, &Credentials{string(name), secret}
 	return nil
 }
 
@@ -127,8 +124,10 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 	case sub == "greeting":
 		return c.appendGreeting(b)
 	case sub == "tracking":
-		return resp.AppendError(b, "ERR CLIENT TRACKING is not supported, because a cached read is a stale read; "+
-			"turn client-side caching off (in rueidis, DisableCache)")
+		return appendResult(b, track(args[2:]))
+	case sub == "caching":
+		c.caching = true
+		return appendResult(b, errCaching)
 	}
 	return appendUnknownSubcommand(b, args, "GETNAME, GREETING, ID, INFO, KILL, LIST, SETINFO, SETNAME and TICKET")
 }
