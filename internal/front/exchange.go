@@ -9,7 +9,8 @@ import (
 
 // exchangeWorkMax bounds the work that waits in an Exchange, going by what clients were charged for it. The store serves
 // in order of arrival, so any backlog must stay with the connections, where whoever has had least goes first.
-const exchangeWorkMax = 1500 * time.Microsecond
+// With twice as much, a turn's requests no longer fit the cache, and a node that has fallen behind gets slower.
+const exchangeWorkMax = 750 * time.Microsecond
 
 // An Exchange lies between a server's loop and a store that runs on another thread. Requests cross it in lists,
 // and come back so once they are answered. Each side takes its lock about twice in a turn, however many there are.

@@ -14,10 +14,10 @@ import (
 // again at a large node, while a small and busy one would collect all the time. So the room for garbage follows how fast it is made.
 // limitHeap still bounds the whole.
 const (
-	headroomTime     = 3 * time.Second // There is room for so much of the recent garbage,
-	headroomBytesMax = 512 << 20       // up to this.
-	headroomBytesMin = 64 << 20        // A smaller heap may double, as by default.
-	headroomParts    = 8               // A large one has this part of its size, so that collecting it stays cheap.
+	headroomTime     = 12 * time.Second // There is room for so much of the recent garbage,
+	headroomBytesMax = 512 << 20        // up to this.
+	headroomBytesMin = 64 << 20         // A smaller heap may double, as by default.
+	headroomParts    = 8                // A large one has this part of its size, so that collecting it stays cheap.
 )
 
 // A headroom decides the room for garbage.

@@ -118,7 +118,7 @@ func (r *Replica) endSteady() {
 	}
 	s.on, s.news, s.bytes, r.stirred = false, false, 0, true
 	if s.entries > 0 {
-		entries := r.log.sliceIn(&r.boxes, r.seenIndex()+1, r.log.last().Index+1, noLimit)
+		entries := r.discount(r.log.sliceIn(&r.boxes, r.seenIndex()+1, r.log.last().Index+1, noLimit)) // The library copies them.
 		must(r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: entries}))
 	}
 	r.showFlow(r.id, &s.own)

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A thread takes about 0.1 ms to wake, and this many requests take three times as long.
-	parallelRequestsMin = 256
+	// A thread takes about 0.1 ms to wake, and this many requests take a little longer.
+	parallelRequestsMin = 128
 	// A thread would take as long to wake again, so none sleeps until it has waited this long for another.
 	spinTimeMax = 300 * time.Microsecond
 )
