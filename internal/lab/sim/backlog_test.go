@@ -245,6 +245,7 @@ func TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t *testing.T) {
 	t.Parallel()
 	routeGrowsInASplit(t, *first)
 	routeGrowsInASplit(t, *first+2)
+	routeGrowsInASplit(t, *first+8)
 }
 
 func routeGrowsInASplit(t *testing.T, seed uint64) {

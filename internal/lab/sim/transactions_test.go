@@ -10,7 +10,7 @@ func TestRandomRunsWithTransactions(t *testing.T) {
 // Many clients swap the same few keys, on disks so slow that a write is nearly always uncommitted. Some replies are lost, and leaders change.
 func TestWatchersInARush(t *testing.T) {
 	t.Parallel()
-	scenario(t, five, func(c stage) {
+	scenarios(t, 16, five, func(c stage) {
 		each(func(m *machine) { m.syncTime = 30 * ms }, c.machines...)
 		c.lostReplies = 0.1
 		c.startLoad()

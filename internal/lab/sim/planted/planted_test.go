@@ -75,7 +75,7 @@ var plantedBugs = []plantedBug{
 		"CollectionsInARush", invalid},
 	{"an element that stays in the overlay once it is committed",
 		"core/kv/overlay.go", "d.index(name, nil)", "if !BUG { d.index(name, nil) }",
-		"CollectionsInARush", "panic: .* index out of range"},
+		"CollectionsInARush", "panic: .* index out of range|the history is not valid"},
 
 	{"an acknowledgement before fsync",
 		"core/consensus/driver.go", "r.held[n].batch <= r.host.Synced()", "(r.held[n].batch <= r.host.Synced() || BUG && r.held[n].Kind == AppendReply)",
@@ -154,7 +154,7 @@ var plantedBugs = []plantedBug{
 		"RandomRunsWithScripts/^[1-9]", "ran too soon"},
 	{"a watch that passes over an uncommitted write",
 		"core/group/group.go", "g.reign.alone = false", "g.reign.alone = false\nif BUG && req.Flags()&command.Watches != 0 && !req.Writes() { req.stamp = g.logTime(); g.read(req); return }",
-		"WatchersInARush", unsent + "|" + wrongEffect},
+		"WatchersInARush", unsent + "|" + wrongEffect + "|a stale read"},
 	{"a watch that is renewed by another client's",
 		"core/command/watch.go", "since > number", "since > number && !BUG",
 		"WatchersInARush", "a watch missed a write"},
