@@ -57,7 +57,7 @@ func paceCollector(ctx context.Context) {
 	}
 }
 
-// prepareHeap keeps as much memory ready as the heap could grow by in two intervals, until ctx ends.
+// prepareHeap keeps as much memory ready as the heap could grow by in eight intervals, until ctx ends.
 func prepareHeap(ctx context.Context, pages *heapPages) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/goal:bytes"},
@@ -69,6 +69,6 @@ func prepareHeap(ctx context.Context, pages *heapPages) {
 		before := value(0)
 		metrics.Read(samples)
 		recent, goal, objects, gaps, free := value(0)-before, value(1), value(2), value(3), value(4)
-		pages.prepare(gaps + max(objects+free, min(objects+2*recent, goal)))
+		pages.prepare(gaps + max(objects+free, min(objects+8*recent, goal+2*recent)))
 	}
 }

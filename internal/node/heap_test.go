@@ -16,7 +16,7 @@ func TestTheRoomForGarbageFollowsHowFastItIsMade(t *testing.T) {
 	}{
 		{"small and idle", 10 * mib, 0, time.Second, 100, 100},
 		{"large and idle", 8000 * mib, 0, time.Second, 12, 12},
-		{"a rush begins", 300 * mib, 100 * mib, 3 * time.Second, 90, 100},
+		{"a rush begins", 300 * mib, 25 * mib, 3 * time.Second, 90, 100},
 		{"it pauses", 300 * mib, 0, 3 * time.Second, 85, 100},
 		{"a flood", 256 * mib, 4000 * mib, 3 * time.Second, 200, 200},
 		{"long after", 256 * mib, 0, 5 * time.Minute, 25, 25},
