@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"lab/judge", "ops/salvage"},
 	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/hostile"},
 	{"node"},
-	{"client/booking", "lab/scripted", "forward"},
+	{"client/booking", "lab/scripted", "forward", "ops/importer"},
 	{"client", "ops/rescue"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},

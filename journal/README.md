@@ -74,6 +74,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [idle.md](idle.md) | what an idle node pays for |
 | [security.md](security.md) | keeping strangers out |
 | [strangers.md](strangers.md) | one allowance for all who have not logged in |
+| [sampling.md](sampling.md) | finding hot tags, busy clients and slow commands, also behind a proxy |
+| [import.md](import.md) | copying a running Redis in, without overwriting the target's own writes |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |

@@ -30,6 +30,7 @@ import (
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/traffic"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -54,6 +55,7 @@ type Config struct {
 	Secure   func(net.Conn) (net.Conn, error) // if set, puts TLS on what the port accepts
 	Dial     func(ctx context.Context, addr string) (net.Conn, error)
 	Log      *slog.Logger
+	Traffic  func() traffic.Recent // if set, gives samples of the node's requests
 }
 
 // A Store is the node's replicas.

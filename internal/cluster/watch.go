@@ -43,7 +43,9 @@ func (m *Member) watch(ctx context.Context) error {
 		if last := m.view.Swap(v); last.Map != v.Map {
 			offer(m.newMap, struct{}{})
 		}
-		rates.Measure(replicas, len(v.Map.Nodes), now)
+		if rates.Measure(replicas, len(v.Map.Nodes), now) { // So they ride in the report that has the new rates.
+			m.gossip.SetHotTags(m.ownHotTags())
+		}
 		for i, claim := range claims {
 			claims[i].Rate = rates.Of(claim.Group)
 			_, claims[i].TakerFull = m.movers.noRoom.Load(claim.Group)

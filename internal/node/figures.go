@@ -8,6 +8,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/traffic"
 )
 
 // keys counts those of the groups that the node leads.
@@ -38,6 +39,9 @@ func (n *node) dataBytes() int64 {
 	return 0
 }
 
+// traffic can be given to the member before the server has been made.
+func (n *node) traffic() traffic.Recent { return n.server.Traffic() }
+
 // top is `TAPPET top`.
 func (n *node) top(_ context.Context, arg []byte) (any, error) {
 	var to cluster.Addressee
@@ -47,5 +51,5 @@ func (n *node) top(_ context.Context, arg []byte) (any, error) {
 	if v := n.member.View(); v == nil || to != (cluster.Addressee{Cluster: v.Map.Cluster, Node: v.Self}) {
 		return nil, errors.New("another node is at this address now")
 	}
-	return n.server.Traffic().Report(), nil
+	return n.traffic().Report(), nil
 }

@@ -133,6 +133,13 @@ func (g *Gossip) SetMemory(memory placement.Memory) {
 	g.board.Memory = memory
 }
 
+// SetHotTags sets those of the node's next reports.
+func (g *Gossip) SetHotTags(hot []news.HotTag) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.board.Hot = hot
+}
+
 func (g *Gossip) changed() {
 	g.news, g.changes = nil, g.changes+1
 	for l := range g.links {

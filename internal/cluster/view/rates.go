@@ -30,8 +30,8 @@ type tally struct {
 	rate  news.Rate
 }
 
-// Measure takes in the node's replicas as they are now, in a cluster of so many nodes.
-func (r *Rates) Measure(replicas []group.Status, nodes int, now time.Duration) {
+// Measure takes in the node's replicas as they are now, in a cluster of so many nodes. It reports whether a window has ended.
+func (r *Rates) Measure(replicas []group.Status, nodes int, now time.Duration) bool {
 	if r.groups == nil {
 		r.groups = map[placement.GroupID]*tally{}
 	}
@@ -50,6 +50,7 @@ func (r *Rates) Measure(replicas []group.Status, nodes int, now time.Duration) {
 			t.since, t.ops = now, replica.Ops
 		}
 	}
+	return windowEnds
 }
 
 // Of returns a group's rate. It is not known until the first window in which the node led the group has ended.

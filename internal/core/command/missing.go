@@ -15,7 +15,7 @@ var missing = []struct{ names, advice string }{
 	{"geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore",
 		"Tappet has no geo commands"},
 	{"move swapdb", "each database is in a group of its own, so read the keys from one and write them to the other"},
-	{"dump restore migrate", "copy data with 'tappet backup' and 'tappet restore'"},
+	{"dump restore migrate", "copy data with 'tappet import', or with 'tappet backup' and 'tappet restore'"},
 }
 
 // ErrUnknown returns the error for a name that no command has.

@@ -74,9 +74,7 @@ type tagRow struct {
 	Share          int
 }
 
-// addTags leaves out the keys that have no tag, since the page shows no key.
 func (p *page) addTags(hottest []traffic.HotTag) {
-	hottest = slices.DeleteFunc(hottest, func(t traffic.HotTag) bool { return t.Tagless })
 	for _, t := range hottest[:min(len(hottest), len(p.Busiest))] {
 		p.Tags = append(p.Tags, tagRow{t.Tag, traffic.FormatRate(t.PerSecond), int(100 * t.PerSecond / hottest[0].PerSecond)})
 	}

@@ -23,6 +23,13 @@ type Report struct {
 	Hears  []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
 	Leads  []Claim            `json:"leads,omitempty"`
 	Memory placement.Memory   `json:"memory,omitzero"`
+	Hot    []HotTag           `json:"hot,omitempty"`
+}
+
+// A HotTag is one of the tags for which a node serves the most commands. It is for people to read.
+type HotTag struct {
+	Tag       string  `json:"tag"`
+	PerSecond float32 `json:"per_second"`
 }
 
 // A Claim says that the reporting node leads a group. The highest term wins.
@@ -84,6 +91,7 @@ func (n *News) Leads() []Lead {
 // A Board keeps the newest map, and each node's newest report.
 type Board struct {
 	Memory placement.Memory // for this node's own reports
+	Hot    []HotTag         // likewise
 
 	self    placement.NodeID
 	addrs   placement.Addrs
@@ -128,7 +136,7 @@ func (b *Board) Pin(r *Report) { b.reports[r.Node] = r }
 // Said reports whether the newest report of this node, anywhere, says just this.
 func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
 	last := b.reports[b.self]
-	if last == nil || last.Seq != b.seq || last.Memory != b.Memory {
+	if last == nil || last.Seq != b.seq || last.Memory != b.Memory || !slices.Equal(last.Hot, b.Hot) {
 		return false
 	}
 	return slices.Equal(last.Hears, linked) && slices.EqualFunc(last.Leads, claims, Claim.equal)
@@ -137,7 +145,7 @@ func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
 // Say makes this node's next report.
 func (b *Board) Say(linked []placement.NodeID, claims []Claim) *Report {
 	b.seq++
-	r := &Report{b.self, b.seq, b.addrs, linked, claims, b.Memory}
+	r := &Report{b.self, b.seq, b.addrs, linked, claims, b.Memory, b.Hot}
 	b.Pin(r)
 	return r
 }

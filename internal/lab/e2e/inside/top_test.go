@@ -42,7 +42,7 @@ func TestTopNamesTheCulpritsBehindAProxy(t *testing.T) {
 	text := awaitText(t, top, culprits...)
 	t.Logf("after %v:\n%s", time.Since(began), text)
 
-	for _, n := range []*lab.Node{e2e.LeaderOf(t, c, "{train:12}")} {
+	for _, n := range c.Nodes {
 		if text := awaitText(t, page(t, "http://"+n.HTTP), `(?s)Hottest trains.*>\{train:12\}<`); strings.Contains(text, ":seat:") {
 			t.Error("the status page shows a key")
 		}

@@ -1,0 +1,56 @@
+package importer
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A ledger remembers the keys that an import has dealt with, by 128 bits of a hash. It takes about 100 bytes of memory for each.
+type ledger struct {
+	mu      sync.Mutex
+	entries map[keyHash]entry
+}
+
+type keyHash [2]uint64
+
+type entry struct {
+	written summary // This is what the import last wrote, if anything.
+	visited bool    // The second pass has come to it.
+}
+
+var secondSeed = maphash.MakeSeed()
+
+// edit returns the entry as it was before.
+func (l *ledger) edit(db placement.Database, key string, change func(*entry)) (old entry) {
+	hash := keyHash{maphash.String(seed, key), maphash.String(secondSeed, key) + uint64(db)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old = l.entries[hash]
+	changed := old
+	if change(&changed); changed != old {
+		l.entries[hash] = changed
+	}
+	return old
+}
+
+func (l *ledger) get(db placement.Database, key string) entry {
+	return l.edit(db, key, func(*entry) {})
+}
+
+func (l *ledger) note(db placement.Database, key string, written summary) {
+	l.edit(db, key, func(e *entry) { e.written = written })
+}
+
+// visit reports whether this is the first time, since SCAN may give a key twice.
+func (l *ledger) visit(db placement.Database, key string) bool {
+	return !l.edit(db, key, func(e *entry) { e.visited = true }).visited
+}
+
+// explains reports whether what the target has is this import's doing, so that nobody else's write would be lost with it.
+func (l *ledger) explains(db placement.Database, key string, found summary) bool {
+	written := l.get(db, key).written
+	hasExpired := written.latest != 0 && written.earliest <= nowMillis()
+	return found.isCopyOf(written) || !found.exists() && hasExpired
+}

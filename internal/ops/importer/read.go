@@ -1,0 +1,318 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"iter"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// The source and the target take the same commands, so this file reads a key from either.
+
+type words = []string
+
+// A store is a database of the source or of the target. The commands are all about the given key's slot.
+type store interface {
+	do(ctx context.Context, key string, commands ...words) ([]resp.Value, error)
+}
+
+// A refusal says why one key cannot be copied. Any other error ends the import.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// errChanged is for a key that has gone, or changed its type, between two steps of a read.
+var errChanged = errors.New("the key has changed")
+
+// ask returns the error that any of the commands has got.
+func ask(ctx context.Context, s store, key string, commands ...words) ([]resp.Value, error) {
+	replies, err := s.do(ctx, key, commands...)
+	for _, r := range replies {
+		if r.Kind == resp.Error {
+			return replies, errorOf(r.Text)
+		}
+	}
+	return replies, err
+}
+
+func errorOf(text string) error {
+	switch code, _, _ := strings.Cut(text, " "); {
+	case code == "WRONGTYPE" || code == "NOGROUP" || text == "ERR no such key":
+		return errChanged
+	case code == "MOVED" || code == "ASK":
+		return errResharded
+	case code == "ERR" || code == "NOPERM":
+		return refusal(text)
+	}
+	return resp.ServerError(text)
+}
+
+func scan(ctx context.Context, s store) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for cursor, more := "0", true; more; more = cursor != "0" {
+			replies, err := ask(ctx, s, "", words{"SCAN", cursor, "COUNT", "1000"})
+			if err != nil {
+				yield("", fmt.Errorf("cannot list the keys: %v", err))
+				return
+			}
+			cursor = item(replies[0], 0).Text
+			for _, key := range item(replies[0], 1).Items {
+				if !yield(key.Text, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// item returns the zero value if the reply is too short.
+func item(v resp.Value, i int) resp.Value {
+	if i < len(v.Items) {
+		return v.Items[i]
+	}
+	return resp.Value{}
+}
+
+// A summary is what was read of a key. The zero value stands for one that is absent.
+type summary struct {
+	digest uint64 // It covers the type, and is never 0.
+	// If the key expires, it does so between these times of this process's clock, in milliseconds. Otherwise they are 0.
+	earliest, latest int64
+}
+
+var (
+	seed  = maphash.MakeSeed()
+	epoch = time.Now().Add(-time.Second)
+)
+
+func nowMillis() int64 { return time.Since(epoch).Milliseconds() }
+
+func (s summary) exists() bool { return s.digest != 0 }
+
+// A copy may outlast its original a little, since its write takes time, and the target's time stands still during an election.
+const earlyMillisMax, lateMillisMax = 50, 5000
+
+// isCopyOf reports whether the target's key has what the original has.
+func (s summary) isCopyOf(original summary) bool {
+	return s.digest == original.digest && (s.latest == 0) == (original.latest == 0) &&
+		s.latest >= original.earliest-earlyMillisMax && s.earliest <= original.latest+lateMillisMax
+}
+
+// A reading goes through one key, a page at a time.
+type reading struct {
+	ctx      context.Context
+	from     store
+	key      string
+	kind     string // This is the type that it is expected to have, if any, and afterwards the one that it had.
+	features features
+	// build, if it is set, is given the commands that would make the key, each without the key.
+	build func(name string, args ...string) error
+
+	summary
+	pageSize      int
+	isHyperLogLog bool
+}
+
+// features are what only some releases of Redis have.
+type features struct{ streamCounters, fieldsExpire bool }
+
+const pageSizeMin, pageSizeMax, pageBytes = 8, 500, 128 << 10
+
+func (r *reading) read() (err error) {
+	if len(r.key) > kv.KeyBytesMax {
+		return refusal("its name is longer than 4 KiB")
+	}
+	if r.kind == "" {
+		replies, err := ask(r.ctx, r.from, r.key, words{"TYPE", r.key})
+		if err != nil {
+			return err
+		}
+		r.kind = replies[0].Text
+	}
+	r.pageSize = 4 * pageSizeMin
+	switch r.kind {
+	case "none":
+		return nil
+	case "string":
+		err = r.readString()
+	case "hash":
+		err = r.readScanning("HSCAN", "HSET", 2)
+	case "set":
+		err = r.readScanning("SSCAN", "SADD", 1)
+	case "zset":
+		err = r.readScanning("ZSCAN", "ZADD", 2)
+	case "list":
+		err = r.readList()
+	case "stream":
+		err = r.readStream()
+	default:
+		err = refusal(fmt.Sprintf("Tappet lacks its type, %q", r.kind))
+	}
+	r.digest |= 1
+	return err
+}
+
+// page asks for a part of the key, and notes its expiry as of then. It sizes the next page by this one's bytes.
+func (r *reading) page(commandFor func(size int) words) (resp.Value, error) {
+	sent := nowMillis()
+	replies, err := ask(r.ctx, r.from, r.key, commandFor(r.pageSize), words{"PTTL", r.key})
+	if _, refused := err.(refusal); refused && r.pageSize > 1 { // The reply may have been too large.
+		r.pageSize = 1
+		return r.page(commandFor)
+	}
+	if err != nil {
+		return resp.Value{}, err
+	}
+	switch ttl := min(replies[1].Int, 1<<62); ttl {
+	case -2:
+		return resp.Value{}, errChanged
+	case -1:
+		r.earliest, r.latest = 0, 0
+	default:
+		r.earliest, r.latest = sent+ttl, nowMillis()+ttl+1
+	}
+	r.pageSize = max(1, min(4*r.pageSize, pageSizeMax, r.pageSize*pageBytes/(1+bytesOf(replies[0]))))
+	return replies[0], nil
+}
+
+func bytesOf(v resp.Value) int {
+	bytes := len(v.Text)
+	for _, item := range v.Items {
+		bytes += bytesOf(item)
+	}
+	return bytes
+}
+
+// note adds one fact to the digest, in which the order of the facts does not matter.
+func (r *reading) note(kind string, fact ...string) {
+	var h maphash.Hash
+	h.SetSeed(seed)
+	h.WriteString(kind)
+	for _, word := range fact {
+		maphash.WriteComparable(&h, len(word))
+		h.WriteString(word)
+	}
+	r.digest += h.Sum64()
+}
+
+// emit passes on a command that makes part of the key.
+func (r *reading) emit(name string, args ...string) error {
+	for _, arg := range args {
+		if len(arg) > command.ValueBytesMax {
+			return refusal("it has a value or an element of over 1 MiB")
+		}
+	}
+	if r.build == nil {
+		return nil
+	}
+	return r.build(name, args...)
+}
+
+// add is for a command that is also a fact.
+func (r *reading) add(name string, args ...string) error {
+	r.note(name, args...)
+	return r.emit(name, args...)
+}
+
+func (r *reading) readString() error {
+	v, err := r.page(func(int) words { return words{"GETRANGE", r.key, "0", strconv.Itoa(command.ValueBytesMax)} })
+	if err != nil {
+		return err
+	}
+	r.isHyperLogLog = len(v.Text) >= 16 && strings.HasPrefix(v.Text, "HYLL") && v.Text[4] <= 1
+	return r.add("SET", v.Text)
+}
+
+// readScanning is for the types whose elements have names. Each takes so many words.
+func (r *reading) readScanning(scan, add string, step int) error {
+	seen := map[uint64]bool{} // A scan may give an element twice.
+	for cursor, more := "0", true; more; more = cursor != "0" {
+		v, err := r.page(func(size int) words { return words{scan, r.key, cursor, "COUNT", strconv.Itoa(size)} })
+		if err != nil {
+			return err
+		}
+		cursor = item(v, 0).Text
+		var names words
+		for found := texts(item(v, 1)); len(found) >= step; found = found[step:] {
+			element, hash := found[:step], maphash.String(seed, found[0])
+			if seen[hash] {
+				continue
+			}
+			seen[hash], names = true, append(names, found[0])
+			if add == "ZADD" {
+				element[0], element[1] = canonicalScore(element[1]), element[0]
+			}
+			if err := r.add(add, element...); err != nil {
+				return err
+			}
+		}
+		if add == "HSET" && r.features.fieldsExpire && len(names) > 0 {
+			if err := r.refuseExpiringFields(names); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func texts(v resp.Value) words {
+	all := make(words, len(v.Items))
+	for i, item := range v.Items {
+		all[i] = item.Text
+	}
+	return all
+}
+
+// canonicalScore undoes the differences in how releases write a number. Tappet has no -0.
+func canonicalScore(text string) string {
+	score, err := strconv.ParseFloat(text, 64)
+	switch {
+	case err != nil:
+		return text
+	case score == 0:
+		return "0"
+	}
+	return strings.ToLower(strconv.FormatFloat(score, 'g', -1, 64))
+}
+
+// refuseExpiringFields keeps a field that was meant to go from staying for ever.
+func (r *reading) refuseExpiringFields(names words) error {
+	replies, err := ask(r.ctx, r.from, r.key, append(words{"HPTTL", r.key, "FIELDS", strconv.Itoa(len(names))}, names...))
+	if err != nil {
+		return err
+	}
+	for _, ttl := range replies[0].Items {
+		if ttl.Int >= 0 {
+			return refusal("some of its fields expire, which Tappet's cannot")
+		}
+	}
+	return nil
+}
+
+func (r *reading) readList() error {
+	for at, end := 0, 0; at == end; {
+		v, err := r.page(func(size int) words {
+			end = at + size
+			return words{"LRANGE", r.key, strconv.Itoa(at), strconv.Itoa(end - 1)}
+		})
+		if err != nil {
+			return err
+		}
+		for _, element := range v.Items {
+			r.note("item", strconv.Itoa(at), element.Text)
+			if err := r.emit("RPUSH", element.Text); err != nil {
+				return err
+			}
+			at++
+		}
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+const (
+	// draftPrefix begins the names under which collections are built. No client ever sees half of one under its own name.
+	draftPrefix = "tappet-import:"
+	// A draft goes by itself if the import is killed.
+	draftLife = 5 * time.Minute
+
+	// One write holds up its leader for about a millisecond. The replies to its commands also fit in a retry record.
+	pieceElementsMax, pieceCommandsMax, pieceBytesMax = 250, 64, 128 << 10
+)
+
+// A draft is a key on its way into the target.
+type draft struct {
+	ctx       context.Context
+	to        database
+	key, name string
+
+	piece           []words // These are yet to be sent.
+	elements, bytes int
+	begun           bool // The target may have some of it.
+}
+
+// draftName returns a new name in the key's slot.
+func draftName(key string) string {
+	tag := string(placement.Tag([]byte(key)))
+	if tag == "" || len(tag) > 1024 || strings.Contains(tag, "}") {
+		slot := placement.Slot([]byte(key))
+		for n := int64(0); n == 0 || placement.Slot([]byte(tag)) != slot; n++ {
+			tag = strconv.FormatInt(n, 36)
+		}
+	}
+	return draftPrefix + "{" + tag + "}" + strconv.FormatUint(rand.Uint64(), 36)
+}
+
+// add is a reading's build. The name may have a subcommand.
+func (d *draft) add(name string, args ...string) error {
+	if d.elements >= pieceElementsMax || len(d.piece) >= pieceCommandsMax || d.bytes >= pieceBytesMax {
+		if err := d.flush(); err != nil {
+			return err
+		}
+	}
+	if d.name == "" && name != "SET" {
+		d.name = draftName(d.key)
+	}
+	if last := len(d.piece) - 1; last >= 0 && d.piece[last][0] == name && name[0] != 'X' { // All but the commands on streams take many elements.
+		d.piece[last] = append(d.piece[last], args...)
+	} else {
+		d.piece = append(d.piece, slices.Concat(strings.Fields(name), words{d.name}, args))
+	}
+	d.elements++
+	for _, arg := range args {
+		d.bytes += len(arg)
+	}
+	return nil
+}
+
+func (d *draft) flush() error {
+	d.begun = true
+	_, err := ask(d.ctx, d.to, d.key, append(d.piece, words{"PEXPIRE", d.name, fmt.Sprint(draftLife.Milliseconds())})...)
+	d.piece, d.elements, d.bytes = d.piece[:0], 0, 0
+	return err
+}
+
+// discard removes what has been sent, even if the import has been interrupted.
+func (d *draft) discard() {
+	if d.begun {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(d.ctx), 2*time.Second)
+		defer cancel()
+		_, _ = d.to.do(ctx, d.key, words{"DEL", d.name}) // Otherwise it expires.
+	}
+}
+
+// A guard says what a write may replace.
+type guard struct {
+	replaces bool   // Without this, the write happens only if the key is absent.
+	ticket   string // If it is set, the write happens only if the key has not changed since the ticket was made.
+}
+
+// do reports whether the commands ran. They must come as a transaction.
+func (g guard) do(ctx context.Context, to database, key string, commands ...words) (replies []resp.Value, ran bool, err error) {
+	if g.ticket != "" {
+		commands = slices.Insert(commands, 0, words{command.WatchSince, g.ticket, key})
+	}
+	replies, err = ask(ctx, to, key, commands...)
+	return replies, len(replies) > 0 && err == nil, err
+}
+
+// publish gives the key its new value and expiry at one instant, and reports whether the guard has let it.
+func (d *draft) publish(r *reading, g guard) (bool, error) {
+	if r.kind == "stream" { // If one of its commands fails, the rename must not run.
+		if err := d.flush(); err != nil {
+			return false, err
+		}
+	}
+	life := strconv.FormatInt(max(1, r.latest-nowMillis()), 10)
+	if r.kind == "string" {
+		set := words{"SET", d.key, d.piece[0][2]}
+		if r.latest != 0 {
+			set = append(set, "PX", life)
+		}
+		if !g.replaces {
+			set = append(set, "NX")
+		}
+		replies, ran, err := g.do(d.ctx, d.to, d.key, set)
+		return ran && replies[0].Kind != resp.Null, err
+	}
+
+	if r.latest != 0 {
+		d.piece = append(d.piece, words{"PEXPIRE", d.name, life})
+	} else if d.begun {
+		d.piece = append(d.piece, words{"PERSIST", d.name})
+	}
+	rename := "RENAMENX"
+	if g.replaces {
+		rename = "RENAME"
+	}
+	replies, ran, err := g.do(d.ctx, d.to, d.key, append(d.piece, words{rename, d.name, d.key}, words{"DEL", d.name})...)
+	d.begun = d.begun && !ran
+	return ran && replies[len(replies)-1].Int == 0, err
+}
