@@ -22,7 +22,7 @@ const (
 // A Listener keeps subscriptions at the leaders of their slots, whoever those come to be. It is for Tappet's own forwarder.
 //
 // Each slot that a topic needs has one source: a tap at the node that last answered a read of the slot. Messages from any other
-// node are dropped, so a deposed leader's cannot follow its successor's. A source stays for as long as it answers, and claims the slot.
+// node are dropped. A source stays for as long as it answers and claims the slot, and a new one first repeats what has been missed.
 type Listener struct {
 	ctx     context.Context
 	connect func() (*Client, error)
@@ -40,10 +40,12 @@ type Listener struct {
 	waiters  []*setWaiter
 }
 
-// A source counts from the given version of its tap on. What comes before that is of an earlier time as the leader.
+// A source counts from the given version of its tap on. What comes before that is dropped, and then repeated.
 type source struct {
 	tap     *tap
 	version uint64
+	latest  resp.Reign // The slot's latest message was of this one.
+	before  resp.Reign // This is what latest was under the previous source.
 }
 
 type setWaiter struct {
@@ -207,7 +209,24 @@ func (l *Listener) adopt(p *tap, slot uint16) {
 			old.tap.set(t, 0)
 		}
 	}
-	l.sources[slot] = source{p, p.advance()}
+	if old.tap != nil && old.tap.node != p.node { // The same node would repeat what is older than some subscriptions.
+		if p.missed == nil {
+			p.missed = new(resp.SlotSet)
+		}
+		p.missed.Add(slot)
+	}
+	l.sources[slot] = source{p, p.advance(), old.latest, old.latest}
+}
+
+// accepts reports whether a message is to be passed on. Of those that are repeated, it takes only the reigns
+// that it has had nothing of, and only in the round that has asked for them. So none comes twice, or out of order.
+func (s *source) accepts(from *tap, m *resp.Message) bool {
+	live := from.confirmed >= s.version
+	if s.tap != from || s.latest.After(m.Reign) || live == m.Replayed || m.Replayed && (from.sent < s.version || !m.Reign.After(s.before)) {
+		return false
+	}
+	s.latest = m.Reign
+	return true
 }
 
 // release ends the waits that are over.
@@ -239,8 +258,7 @@ func (l *Listener) knows(w *setWaiter) bool {
 func (l *Listener) pass(p *tap, messages []resp.Message) {
 	l.mu.Lock()
 	messages = slices.DeleteFunc(messages, func(m resp.Message) bool {
-		s := l.sources[placement.Slot([]byte(m.Channel))]
-		return s.tap != p || p.confirmed < s.version
+		return !l.sources[placement.Slot([]byte(m.Channel))].accepts(p, &m)
 	})
 	if len(messages) == 0 {
 		l.mu.Unlock()

@@ -29,11 +29,12 @@ type tap struct {
 	reads    atomic.Int64 // This rises whenever something has come.
 
 	// The listener's lock guards these.
-	topics             map[resp.Topic]struct{} // The node has these, or is about to.
-	changes            map[resp.Topic]int      // These are for the next round.
-	version, confirmed uint64                  // Every change makes a version, and a round confirms the latest.
-	claim              resp.Claim
-	doubted            bool // The node is silent, or the tap has ended.
+	topics                   map[resp.Topic]struct{} // The node has these, or is about to.
+	changes                  map[resp.Topic]int      // These are for the next round.
+	missed                   *resp.SlotSet           // The next round asks for the recent messages of these slots, which have had another source.
+	version, sent, confirmed uint64                  // Every change makes a version, and a round sends and confirms the latest.
+	claim                    resp.Claim
+	doubted                  bool // The node is silent, or the tap has ended.
 }
 
 // tapAt needs l.mu.
@@ -135,8 +136,8 @@ func (p *tap) nextRound(busyAt *time.Time) (commands []byte, r round) {
 		p.retire()
 		return nil, round{}
 	}
-	changes := p.changes
-	p.changes, r.version = map[resp.Topic]int{}, p.version
+	changes, missed := p.changes, p.missed
+	p.changes, p.missed, p.sent, r.version = map[resp.Topic]int{}, nil, p.version, p.version
 	p.listener.mu.Unlock()
 
 	for topics := slices.Collect(maps.Keys(changes)); len(topics) > 0 || r.commands == 0; r.commands++ {
@@ -145,6 +146,10 @@ func (p *tap) nextRound(busyAt *time.Time) (commands []byte, r round) {
 			words = append(words, strconv.Itoa(int(t.Kind)), t.Name, strconv.Itoa(changes[t]))
 		}
 		commands, topics = resp.AppendCommand(commands, words...), topics[n:]
+	}
+	if missed != nil {
+		commands = resp.AppendCommand(commands, resp.Listen, string(missed[:]))
+		r.commands++
 	}
 	return commands, r
 }
@@ -211,17 +216,13 @@ func (p *tap) confirm(version uint64, claim resp.Claim) {
 	l.release()
 }
 
+// message reads what resp.Exact has written.
 func (r *reply) message() (m resp.Message, ok bool) {
-	n := len(r.items)
-	if n < 3 {
+	f := r.items
+	if len(f) < 7 {
 		return m, false
 	}
-	m.Name, m.Channel, m.Payload = r.items[1].text, r.items[n-2].text, r.items[n-1].text
-	switch r.items[0].text {
-	case "pmessage":
-		m.Kind = resp.Pattern
-	case "smessage":
-		m.Kind = resp.ShardChannel
-	}
+	m.Kind, m.Name, m.Channel, m.Payload = resp.TopicKind(f[0].number), f[1].text, f[2].text, f[3].text
+	m.Reign, m.Replayed = resp.Reign{Handoff: uint64(f[4].number), Term: uint64(f[5].number)}, f[6].number != 0
 	return m, true
 }

@@ -42,23 +42,26 @@ func (c *conn) hasBacklog() bool { return c.subscriber != nil && len(c.subscribe
 
 // broadcast sends messages of one topic to all its connections.
 func (l *loop) broadcast(t *topic, messages ...resp.Message) {
-	var byVersion [resp.V3 + 1]*parcel
+	var byVersion [resp.Exact + 1]*parcel
 	for c := range t.conns {
 		if c.phase != serving { // It has left before its UNSUBSCRIBE was confirmed.
 			continue
 		}
-		if byVersion[c.version] == nil {
+		s, k, version := c.subscriber, c.head, c.version
+		if s.listens {
+			version = resp.Exact
+		}
+		if byVersion[version] == nil {
 			text := l.out[:0]
 			for _, m := range messages {
-				text = c.version.AppendMessage(text, m)
+				text = version.AppendMessage(text, m)
 			}
-			byVersion[c.version] = &parcel{text: bytes.Clone(text)}
+			byVersion[version] = &parcel{text: bytes.Clone(text)}
 		}
-		s, k := c.subscriber, c.head
 		if len(s.later) > 0 || k != nil && (k.unshown.More() || k.Flags()&(command.Publishes|command.Scripted) != 0) {
-			c.queueParcel(&s.later, byVersion[c.version])
+			c.queueParcel(&s.later, byVersion[version])
 		} else {
-			c.queueParcel(&s.parcels, byVersion[c.version])
+			c.queueParcel(&s.parcels, byVersion[version])
 		}
 		if s.behind > backlogBytesMax {
 			c.dropBehind()

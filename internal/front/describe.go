@@ -69,9 +69,12 @@ func (cmd *row) appendDescription(b []byte) []byte {
 		flag = "readonly"
 	}
 	b = resp.AppendInt(resp.AppendBulk(resp.AppendArray(b, 10), cmd.Name), int64(cmd.Arity))
-	if cmd.FindKeys != nil && cmd.Keys.First == 0 {
+	switch {
+	case cmd.FindKeys != nil && cmd.Keys.First == 0:
 		b = resp.AppendStatus(resp.AppendStatus(resp.AppendArray(b, 2), flag), "movablekeys")
-	} else {
+	case cmd.Flags&command.Publishes != 0 || cmd.subscribes != nil || cmd.Name == "pubsub": // redis-py then routes it by its channel.
+		b = resp.AppendStatus(resp.AppendStatus(resp.AppendArray(b, 2), flag), "pubsub")
+	default:
 		b = resp.AppendStatus(resp.AppendArray(b, 1), flag)
 	}
 	for _, n := range []int{cmd.Keys.First, cmd.Keys.Last, cmd.Keys.Step} {

@@ -59,6 +59,7 @@ type loop struct {
 
 	hub         *audience
 	audiences   map[Credentials]*audience // It changes only under mu, since PUBSUB reads it.
+	recent      recentMessages
 	deliveries  []*delivery
 	relayed     []*group.Request // These are for the Relay.
 	parcelBytes int
@@ -174,6 +175,8 @@ func (l *loop) openInbox() {
 func (l *loop) tick() {
 	l.ticks++
 	l.spare.shrink()
+	l.readClock()
+	l.recent.trim(l.now)
 	l.measure()
 	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
 	before := l.users

@@ -69,12 +69,14 @@ func (k *call) readyToPublish(keys int) int {
 func (k *call) sendMessages() (waits bool) {
 	l, messages := k.conn.loop, k.Reply.Messages
 	k.Reply.Messages = nil
+	term, _, _ := k.Logged()
+	l.readClock()
 	var wait *relayWait
 	var outbox resp.Outbox
 	for _, m := range messages {
 		slot := placement.Slot(m.Channel)
 		if slot == k.Slot {
-			l.announce(m)
+			l.announce(recentMessage{m, slot, resp.Reign{Handoff: m.Handoff, Term: term}, l.now})
 			continue
 		}
 		batch := command.New(m.Command(), m.Channel, m.Payload)
@@ -92,14 +94,6 @@ func (k *call) sendMessages() (waits bool) {
 		k.text = outbox.Append(k.text)
 	}
 	return wait != nil
-}
-
-// announce sends a message to the forwarders that listen here.
-func (l *loop) announce(m command.Message) {
-	channel, payload := string(m.Channel), string(m.Payload)
-	l.hub.match(m, command.ComparedMax, func(t *topic) {
-		l.broadcast(t, resp.Message{Topic: t.Topic, Channel: channel, Payload: payload})
-	})
 }
 
 // A relayWait holds the reply of a script or a transaction that has published on the channels of other slots.

@@ -28,6 +28,7 @@ const (
 type subscriber struct {
 	audience *audience      // It changes only while there are no topics.
 	login    security.Login // The audience is this user's.
+	listens  bool           // It is a forwarder, which has sent LISTEN.
 	topics   map[resp.Topic]int
 	counts   [resp.TopicKinds]int
 	bytes    int
@@ -98,8 +99,8 @@ func checkTopic(t resp.Topic) error {
 
 // subscribe runs any of the six commands that clients send.
 func (c *conn) subscribe(verb string, kind resp.TopicKind, names [][]byte) error {
-	s, adds := c.asSubscriber(c.loop.audienceOf(c.credentials)), !strings.HasSuffix(verb, "unsubscribe")
-	if s.audience.listener == nil {
+	s, adds := c.asSubscriber(c.loop.audienceOf(c.credentials), false), !strings.HasSuffix(verb, "unsubscribe")
+	if s.listens {
 		return errListenMixed
 	}
 	topics, bytes := make([]resp.Topic, len(names)), s.bytes
@@ -149,9 +150,13 @@ func (c *conn) listen(args [][]byte) error {
 	if c.server.isPlain() {
 		to = c.loop.audienceOf(c.credentials)
 	}
-	s, counts := c.asSubscriber(to), map[resp.Topic]int{}
-	if s.audience != to {
+	s, counts := c.asSubscriber(to, true), map[resp.Topic]int{}
+	if !s.listens {
 		return errListenMixed
+	}
+	if len(args) == 2 && len(args[1]) == len(resp.SlotSet{}) {
+		c.confirm(nil, resp.AppendBulk(c.appendReplay(nil, (*resp.SlotSet)(args[1])), []byte(c.loop.claim())))
+		return nil
 	}
 	for words := range slices.Chunk(args[1:], 3) {
 		kind, isKind := resp.ParseInt(words[0])
@@ -212,13 +217,13 @@ func (l *loop) audienceOf(who *Credentials) *audience {
 }
 
 // asSubscriber joins the given audience, unless the connection has topics in another.
-func (c *conn) asSubscriber(in *audience) *subscriber {
+func (c *conn) asSubscriber(in *audience, listens bool) *subscriber {
 	if c.subscriber == nil {
 		c.subscriber = new(subscriber)
 	}
 	s := c.subscriber
 	if len(s.topics) == 0 {
-		s.audience, s.login, s.topics = in, c.login, map[resp.Topic]int{}
+		s.audience, s.listens, s.login, s.topics = in, listens, c.login, map[resp.Topic]int{}
 	}
 	return s
 }

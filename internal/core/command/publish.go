@@ -2,6 +2,7 @@ package command
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -35,6 +36,8 @@ const (
 type Message struct {
 	Channel, Payload []byte
 	Sharded          bool
+	// Handoff is the version of the one that brought the batch's slot to its group.
+	Handoff uint64
 }
 
 // Command returns the name of the command that sends the message.
@@ -57,6 +60,9 @@ const ComparedMax = stepsMax * comparedPerStep
 
 const comparedPerStep = 16
 
+// TimeToCompare estimates how long that takes for so many bytes.
+func TimeToCompare(bytes int) time.Duration { return time.Duration(bytes/comparedPerStep) * stepTime }
+
 // An outbox has the messages of the running batch.
 type outbox struct {
 	messages []Message
@@ -70,7 +76,7 @@ func publish(c *Call, args [][]byte) error {
 		return ErrChannelSize
 	}
 	text := slices.Concat(channel, payload)
-	m := Message{text[:len(channel)], text[len(channel):], string(args[0]) == "spublish"}
+	m := Message{text[:len(channel)], text[len(channel):], string(args[0]) == "spublish", c.Tenure().Version}
 	var receivers, compared int
 	if c.Batch.Audience != nil {
 		receivers, compared = c.Batch.Audience.Receivers(m, ComparedMax)
@@ -79,9 +85,6 @@ func publish(c *Call, args [][]byte) error {
 		return nil
 	}
 	c.Reply.Count(receivers)
-	if receivers == 0 && placement.Slot(channel) == c.Slot() { // The subscribers of another slot's channel are known elsewhere.
-		return nil
-	}
 	box, bytes := &c.outbox, messageBytes+len(text)
 	switch box.bytes += bytes; {
 	case box.bytes > publishedBytesMax:

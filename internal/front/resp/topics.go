@@ -32,14 +32,29 @@ func (k TopicKind) Prefix() string { return [...]string{"", "p", "s"}[k] }
 type Message struct {
 	Topic
 	Channel, Payload string
+
+	// Only forwarders get these.
+	Reign    Reign
+	Replayed bool
 }
 
-// AppendMessage appends a message as its subscriber gets it.
+// A Reign names one leader's time with a slot.
+type Reign struct{ Handoff, Term uint64 }
+
+// After reports whether r began after an earlier one had ended.
+func (r Reign) After(earlier Reign) bool {
+	return r.Handoff > earlier.Handoff || r.Handoff == earlier.Handoff && r.Term > earlier.Term
+}
+
+// AppendMessage appends a message as its subscriber gets it. For a forwarder, whose version is Exact, it has every field in order.
 func (v Version) AppendMessage(b []byte, m Message) []byte {
-	switch m.Kind {
-	case Pattern:
+	switch {
+	case v == Exact:
+		b = AppendBulk(AppendBulk(AppendBulk(AppendInt(AppendArray(b, 7), int64(m.Kind)), m.Name), m.Channel), m.Payload)
+		return AppendInt(AppendInt(AppendInt(b, int64(m.Reign.Handoff)), int64(m.Reign.Term)), int64(wire.Bit(m.Replayed)))
+	case m.Kind == Pattern:
 		b = AppendBulk(AppendBulk(v.AppendPush(b, 4), "pmessage"), m.Name)
-	case ShardChannel:
+	case m.Kind == ShardChannel:
 		b = AppendBulk(v.AppendPush(b, 3), "smessage")
 	default:
 		b = AppendBulk(v.AppendPush(b, 3), "message")
@@ -58,10 +73,17 @@ func (v Version) AppendPush(b []byte, n int) []byte {
 // Listen names the command by which a forwarder subscribes for all its clients together:
 //
 //	LISTEN [kind name subscribers]...
+//	LISTEN slots
 //
-// It says how many subscribers each topic now has, and zero unsubscribes. The node then sends the messages
-// that it publishes, in RESP2. The reply is a string with the node's Claim.
+// The first says how many subscribers each topic now has, and zero unsubscribes. The node then sends the messages that it publishes.
+// The second has it repeat its recent messages for a SlotSet, just before the reply. That is a string with the node's Claim.
 const Listen = "listen"
+
+// A SlotSet has a bit for each slot.
+type SlotSet [placement.Slots / 8]byte
+
+func (s *SlotSet) Add(slot uint16)      { s[slot/8] |= 1 << (slot % 8) }
+func (s *SlotSet) Has(slot uint16) bool { return s[slot/8]&(1<<(slot%8)) != 0 }
 
 // An Outbox has the messages that a Batch has published on the channels of other slots. Its sender is to pass them on.
 // It comes just before the reply, as a string whose first byte on the wire is OutboxKind.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -164,4 +165,32 @@ func TestALargeMessageReachesACrowd(t *testing.T) {
 	for _, sub := range crowd {
 		sub.expect("message c " + payload).send("PING").expect("pong")
 	}
+}
+
+// A listener that has been slow to find a new leader asks this.
+func TestALeaderRepeatsItsRecentMessages(t *testing.T) {
+	t.Parallel()
+	addr := startSite(t, lab.Config{}).Nodes[0].Addr
+	var slots resp.SlotSet
+	slots.Add(placement.Slot([]byte("a")))
+	e2e.Eventually(t, func() error { // They are kept for only a few seconds.
+		mark := uuid.NewString()
+		connect(t, addr).send("PUBLISH a "+mark, "PUBLISH b "+mark, "PUBLISH {a}c "+mark).expect("0", "0", "0")
+		tap := connect(t, addr)
+		defer connect(t, addr).await("PUBLISH a gone", "0")
+		defer tap.Close()
+		tap.send("LISTEN 0 a 1 0 b 1").read()
+		_, err := tap.Write(resp.AppendCommand(nil, "LISTEN", string(slots[:])))
+		e2e.NoError(t, err)
+		var channels []string
+		for v := tap.read(); v.Kind == resp.Array; v = tap.read() {
+			if v.Items[3].Text == mark {
+				channels = append(channels, v.Items[2].Text)
+			}
+		}
+		if fmt.Sprint(channels) != "[a]" {
+			return fmt.Errorf("it repeated those of %v", channels)
+		}
+		return nil
+	})
 }

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+func TestASourceTakesNoMessageTwiceOrOutOfOrder(t *testing.T) {
+	old, next := new(tap), new(tap)
+	had := resp.Reign{Handoff: 1, Term: 5}
+	s := source{tap: next, version: 7, latest: had, before: had}
+	for _, step := range []struct {
+		what            string
+		from            *tap
+		sent, confirmed uint64
+		reign           resp.Reign
+		replayed, taken bool
+	}{
+		{"a late one of the old leader", old, 9, 9, had, false, false},
+		{"one that is about to be repeated", next, 7, 6, resp.Reign{Handoff: 1, Term: 6}, false, false},
+		{"a repeat that an earlier round asked for", next, 6, 5, resp.Reign{Handoff: 1, Term: 6}, true, false},
+		{"a repeat of the reign that it has had", next, 7, 6, had, true, false},
+		{"a repeat from before the slot moved", next, 7, 6, resp.Reign{Term: 9}, true, false},
+		{"a repeat of the new reign", next, 7, 6, resp.Reign{Handoff: 1, Term: 6}, true, true},
+		{"another such repeat", next, 7, 6, resp.Reign{Handoff: 1, Term: 6}, true, true},
+		{"a repeat after the round", next, 8, 7, resp.Reign{Handoff: 1, Term: 6}, true, false},
+		{"a new one", next, 8, 7, resp.Reign{Handoff: 1, Term: 6}, false, true},
+		{"one of the slot's next group", next, 8, 7, resp.Reign{Handoff: 2, Term: 1}, false, true},
+		{"a late one of its last group", next, 8, 7, resp.Reign{Handoff: 1, Term: 6}, false, false},
+	} {
+		step.from.sent, step.from.confirmed = step.sent, step.confirmed
+		if s.accepts(step.from, &resp.Message{Reign: step.reign, Replayed: step.replayed}) != step.taken {
+			t.Errorf("%s should be taken: %v", step.what, step.taken)
+		}
+	}
+}

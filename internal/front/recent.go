@@ -1,0 +1,69 @@
+package front
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A new leader serves publishers before listeners have found it. So a hub keeps its latest messages, and repeats them for those that ask.
+const (
+	recentBytesMax = 8 << 20
+	recentAgeMax   = 3 * time.Second
+)
+
+type recentMessages struct {
+	messages []recentMessage // The oldest is first.
+	bytes    int
+}
+
+type recentMessage struct {
+	command.Message
+	slot  uint16
+	reign resp.Reign
+	at    time.Duration
+}
+
+func (m *recentMessage) bytes() int { return 256 + len(m.Channel) + len(m.Payload) }
+
+func (m *recentMessage) to(t *topic) resp.Message {
+	return resp.Message{Topic: t.Topic, Channel: string(m.Channel), Payload: string(m.Payload), Reign: m.reign}
+}
+
+// announce sends a message to the forwarders that listen here.
+func (l *loop) announce(m recentMessage) {
+	r := &l.recent
+	r.messages, r.bytes = append(r.messages, m), r.bytes+m.bytes()
+	r.trim(l.now)
+	l.hub.match(m.Message, command.ComparedMax, func(t *topic) { l.broadcast(t, m.to(t)) })
+}
+
+func (r *recentMessages) trim(now time.Duration) {
+	for len(r.messages) > 0 && (r.bytes > recentBytesMax || now-r.messages[0].at > recentAgeMax) {
+		r.bytes -= r.messages[0].bytes()
+		r.messages[0], r.messages = recentMessage{}, r.messages[1:]
+	}
+	if len(r.messages) == 0 {
+		r.messages = nil
+	}
+}
+
+// appendReplay appends those recent messages of some slots that fit the connection's topics.
+func (c *conn) appendReplay(b []byte, slots *resp.SlotSet) []byte {
+	l, compared := c.loop, 0
+	for _, m := range l.recent.messages {
+		if !slots.Has(m.slot) {
+			continue
+		}
+		compared += l.hub.match(m.Message, command.ComparedMax-compared, func(t *topic) {
+			if c.subscriber.topics[t.Topic] > 0 && len(b) < 2*recentBytesMax {
+				again := m.to(t)
+				again.Replayed = true
+				b = resp.Exact.AppendMessage(b, again)
+			}
+		})
+	}
+	c.charge(command.TimeToCompare(compared))
+	return b
+}
