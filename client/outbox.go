@@ -2,6 +2,7 @@ package client
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -26,10 +27,14 @@ func (c *Client) passOn(call *Call, outbox resp.Outbox) {
 	var left atomic.Int64
 	left.Store(int64(len(batches)))
 	for _, batch := range batches {
-		c.Go(&Call{Batch: batch, Caller: call.Caller, Deadline: call.deadline, Finished: func(*Call) {
+		next := &Call{Batch: batch, Caller: call.Caller, Deadline: call.deadline, Finished: func(*Call) {
 			if left.Add(-1) == 0 {
 				end()
 			}
-		}})
+		}}
+		if now := time.Now(); c.begin(next, now) {
+			next.ctx = call.ctx // Do must still return when that ends.
+			c.start(next, now)
+		}
 	}
 }

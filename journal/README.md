@@ -75,6 +75,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [security.md](security.md) | keeping strangers out |
 | [strangers.md](strangers.md) | one allowance for all who have not logged in |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
+| [publishing.md](publishing.md) | how a message finds its subscribers without going to every node |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
 | [recover.md](recover.md) | bringing back groups that have lost their majority |

@@ -64,6 +64,6 @@ func (c *conn) appendReplay(b []byte, slots *resp.SlotSet) []byte {
 			}
 		})
 	}
-	c.charge(command.TimeToCompare(compared))
+	c.charge(command.TimeToCompare(compared) + time.Duration(l.recent.bytes)*byteTime)
 	return b
 }

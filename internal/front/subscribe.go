@@ -3,6 +3,7 @@ package front
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -161,7 +162,7 @@ func (c *conn) listen(args [][]byte) error {
 	for words := range slices.Chunk(args[1:], 3) {
 		kind, isKind := resp.ParseInt(words[0])
 		n, isCount := resp.ParseInt(words[len(words)-1])
-		if len(words) < 3 || !isKind || !isCount || uint64(kind) >= uint64(resp.TopicKinds) || uint64(n) > connectionsDefault {
+		if len(words) < 3 || !isKind || !isCount || uint64(kind) >= uint64(resp.TopicKinds) || uint64(n) > math.MaxInt32 {
 			return command.ErrSyntax
 		}
 		t := resp.Topic{Kind: resp.TopicKind(kind), Name: string(words[1])}

@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // A broadcast has a publisher for each channel, which sends rising numbers, and subscribers that note what they get.
@@ -163,4 +164,36 @@ func (s site) victim(t *testing.T, channels []string) (n *lab.Node) {
 		return fmt.Errorf("%s leads every channel", n.Name)
 	})
 	return n
+}
+
+// The publisher and the subscriber are at different nodes, and the channel's leader may be a third.
+func TestAMessageThatFollowsTheConfirmationArrives(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{Nodes: 3, Groups: 6})
+	terms := func() (sum uint64) {
+		o, err := admin.Admin{}.Overview(t.Context(), s.Nodes[0].Addr)
+		e2e.NoError(t, err)
+		for _, g := range o.Groups {
+			sum += g.Term
+		}
+		return sum
+	}
+	addrs := []string{s.Nodes[0].Addr, s.Nodes[1].Plain, s.Nodes[2].Addr, s.proxy.Addr}
+	before := terms()
+	for i := range 60 {
+		channel, kind := fmt.Sprintf("{%d}x", i), []string{"", "s", "p", "p", "p"}[i%5]
+		topic := []string{channel, channel, channel[:len(channel)-1] + "*", "*" + channel, "?" + channel[1:]}[i%5]
+		sub := connect(t, addrs[i%4]).send(kind + "subscribe " + topic).expect(kind + "subscribe " + topic + " 1")
+		publish, from := "PUBLISH ", addrs[(i+1)%4]
+		if kind == "s" {
+			publish, from = "SPUBLISH ", s.Nodes[0].Plain
+		}
+		reply := show(connect(t, from).send(publish + channel + " hello").read())
+		e2e.NoError(t, sub.SetReadDeadline(time.Now().Add(10*time.Second)))
+		message, err := sub.Replies.Read()
+		if arrived := err == nil && strings.HasSuffix(show(message), channel+" hello"); (!arrived || reply != "1") && terms() == before {
+			t.Fatalf("no leader has changed, but %s%s got %s, and %s got %q and %v", publish, channel, reply, topic, show(message), err)
+		}
+		sub.Close()
+	}
 }

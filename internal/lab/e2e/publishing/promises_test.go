@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -193,4 +194,20 @@ func TestALeaderRepeatsItsRecentMessages(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestTheGoClientPublishes(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{})
+	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE c").expect("subscribe c 1")
+	for _, addr := range s.addresses() {
+		store, err := client.Dial(t.Context(), client.Options{Addrs: []string{addr}})
+		e2e.NoError(t, err)
+		defer store.Close()
+		_, err = store.Eval(t.Context(), client.NewScript("redis.call('PUBLISH', 'c', 'scripted')"), []string{"k"})
+		e2e.NoError(t, err)
+		_, err = store.Send(t.Context(), "PUBLISH", "c", "sent")
+		e2e.NoError(t, err)
+		sub.expect("message c scripted", "message c sent")
+	}
 }
