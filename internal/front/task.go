@@ -32,6 +32,7 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 		k.bytes += len(arg)
 	}
 	c.push(k)
+	c.loop.chargeBytes(max(0, surveyWeight-cmd.weight)) // Its work is off the loop, and would be free if it has no weight.
 	t := task{c.server, c.session, c.credentials, c.login, c.role, c.version}
 	go func() {
 		text, err := cmd.slow(t, args)
