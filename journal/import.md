@@ -26,4 +26,27 @@ A stream's entry can be pending after it has been deleted, and only an entry tha
 A hash with fields that expire is left out, since its copy would keep them for ever.
 
 
+## Figures
+
+A Valkey 9.1 had 2,000,005 keys in 1 GB. Half were strings, a tenth each were small hashes, sets, sorted sets, lists and streams, and one of each of those five had 200,000 elements.
+Two thirds had binary names, a seventh expired, and 20,000 streams had a group with a pending entry. The source, the importer and three nodes shared three cores, which were full.
+
+| | |
+|---|---|
+| Copying; comparing; all, with the list of the target's keys | 125 s; 90 s; 222 s |
+| The importer's processor time, and its peak memory | 204 s, and 500 MiB |
+| A separate Python script, which read each key whole from the source and through the proxy | No key differed. Expiries were 0 to 68 ms later |
+
+The importer has a goroutine for each key on its way, which keeps the code simple. Its profile is led by the scheduler, so reading many keys in one step is where to make it faster.
+
+Unanswered writes are bounded at 256 KiB, so a slow target slows the import. Beside `tappet bench --rate 3000` on five nodes, again all on three cores, one run each:
+
+| | Keys a second | Others' writes: p50; p99 |
+|---|---|---|
+| No import | | 1.9; 18 ms |
+| An import | 9,700 | 8.8; 32 ms |
+| With `--rate 2000` | 2,000 | 3.6; 18 ms |
+
+Every history was valid. Releases before Redis 7 have no counters in their streams. The import allows for that, but was not run against one.
+
 The tests' first run hung for ten minutes. The fault was theirs: a blank line in a script became an empty command, which no server answers.

@@ -21,7 +21,13 @@ The gap between picks follows the last second's load, so that there are about 1,
 They are added up by whoever asks. Among a million cold keys some are picked by chance, and each would seem to have hundreds of requests a second.
 So every estimate carries its variance, and is shown only if its standard error is at most a quarter of it.
 
+| The cost, on three cores of a busy machine | |
+|---|---|
+| `go test ./internal/front -run '^$' -bench Inspect`, which has warm caches | 9 to 13 ns a request |
+| The share of the loop's turns in `BenchmarkPipeline/depth=100`, by `perf record` | 0.9% |
+| That benchmark before and after, eight runs each by turns | 1.7 to 3.8 µs, and 1.8 to 3.5 µs. The noise hides any difference |
 
+It was not measured by itself at the peak of five nodes, and neither was the label below.
 
 ## Behind a proxy
 
