@@ -111,6 +111,7 @@ type Engine struct {
 	nextTick time.Duration
 	ticks    int
 	worked   time.Duration // see Worked
+	greeted  time.Duration // in about the last 16 ticks; see Greeted
 	heldUp   time.Duration // by the last turn's requests; see pace.Pacer.Begin
 
 	replicas []*hosted // in order of group

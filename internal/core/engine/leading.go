@@ -32,6 +32,10 @@ func (e *Engine) Probed(took time.Duration) { e.policy.Probed(took) }
 // that was held up by the node's load, which would hold up any other leader as much. So only the rest counts against the node.
 func (e *Engine) Worked(cpu time.Duration) { e.worked = cpu }
 
+// Greeted says how much time has just gone to connections that had yet to log in. A node that gave way for
+// the wait that they cause would let anyone choose its cell's leaders, and they could follow to the next.
+func (e *Engine) Greeted(took time.Duration) { e.greeted += took }
+
 // A seat shows a group to package leading.
 type seat struct {
 	*consensus.Replica
@@ -43,7 +47,7 @@ func (s seat) HandOver(to placement.NodeID) { s.group.HandOver(to) }
 func (e *Engine) tickPolicy() {
 	late := max(0, e.now.Monotonic-e.nextTick-e.worked)
 	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.space.Full(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
-	c.Occupied = e.pacer.Tick()
+	c.Occupied, e.greeted = e.pacer.Tick()+e.greeted, e.greeted*15/16
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}

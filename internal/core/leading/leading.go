@@ -94,7 +94,7 @@ type Circumstances struct {
 	Now      time.Duration
 	Late     time.Duration // the tick is, beyond what the node's own work explains
 	Unsynced time.Duration // for how long the oldest write has waited for the disk
-	Occupied time.Duration // lately, by costly requests, which would hold up any other leader as much
+	Occupied time.Duration // lately, by costly requests and by strangers, which would hold up any other leader as much
 	DiskFull bool
 	// Refuses means that the node has no memory for more data, and Roomy that it is nowhere near that.
 	Refuses, Roomy bool

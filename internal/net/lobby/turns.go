@@ -1,6 +1,9 @@
 package lobby
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// creditMax is also a window: the work that honest guests may have under way before any is refunded.
@@ -19,8 +22,12 @@ type turns struct {
 	share    float64 // of one core
 	credit   time.Duration
 	earnedAt time.Time
-	alarm    *time.Timer // for when there is credit again
+	alarm    *time.Timer  // for when there is credit again
+	taken    atomic.Int64 // See TakeSpent.
 }
+
+// TakeSpent returns the time that guests' turns have taken since the last call. It takes no lock.
+func (l *Lobby) TakeSpent() time.Duration { return time.Duration(l.taken.Swap(0)) }
 
 // request has the guest woken when its turn comes, or when it leaves.
 func (l *Lobby) request(g *Guest) {
@@ -78,6 +85,7 @@ func (l *Lobby) endTurn(g *Guest) {
 		g.self.parent, g.self.ticket, g.since = next, min(g.self.ticket, ^g.self.ticket), time.Now()
 	}
 	l.credit -= cost
+	l.taken.Add(int64(cost))
 	l.free++
 	l.grant()
 }

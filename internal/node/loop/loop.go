@@ -63,6 +63,8 @@ type Config struct {
 	Clock    Clock  // nil for the real one
 	Gauge    Gauge  // nil for the real one
 
+	// Greeted, if set, returns the time that has gone to strangers since the last call; see Engine.Greeted.
+	Greeted        func() time.Duration
 	LeadersChanged func() // Status has news of them; it must not block
 	// LatestMap returns a map that is no older than any that was committed before the call.
 	LatestMap func(context.Context) (*placement.Map, error)

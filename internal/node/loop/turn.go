@@ -39,6 +39,9 @@ func (l *Loop) takeTurns() {
 		now := l.config.Clock()
 		e.Begin(now)
 		e.Worked(l.meter.lap(now.Monotonic))
+		if l.config.Greeted != nil {
+			e.Greeted(l.config.Greeted())
+		}
 		l.hear(arrived)
 		l.runPosted()
 		e.Submit(requests...)
