@@ -50,8 +50,11 @@ func (m *Member) Load() Load {
 	if v == nil {
 		return Load{}
 	}
+	m.summing.Lock()
+	defer m.summing.Unlock()
+	m.leads = m.gossip.News().LeadsIn(m.leads)
 	load := noLoad
-	for _, l := range liveLeads(m.gossip.News(), v)[placement.Meta+1:] {
+	for _, l := range liveLeads(m.leads, v)[placement.Meta+1:] {
 		load = load.plus(l.Rate)
 	}
 	return load

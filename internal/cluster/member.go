@@ -22,6 +22,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
+	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -110,6 +111,9 @@ type Member struct {
 
 	strangers, otherBuilds rate.Sometimes // they try twice a second
 	outages                outages
+
+	summing sync.Mutex
+	leads   []news.Lead // Load is called every second, and uses their memory again.
 
 	alarmMu sync.Mutex
 	alarm   *poll.Poller // of watch, while that runs

@@ -21,7 +21,7 @@ type lookout struct {
 // lookout is for a node that belongs to a cluster.
 func (m *Member) lookout() lookout {
 	l := lookout{View: m.View(), held: map[placement.GroupID]group.Status{}}
-	l.leads = liveLeads(m.gossip.News(), l.View)
+	l.leads = liveLeads(m.gossip.News().Leads(), l.View)
 	if !closed(m.running) {
 		return l
 	}

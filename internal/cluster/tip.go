@@ -38,7 +38,7 @@ func (m *Member) checkTip(theirs tip) error {
 	switch ours := m.View().Map; {
 	case theirs.contradicts(ours):
 		return errOtherBranch
-	case ours.Sole() && theirs.Node > tipOf(ours).Node:
+	case theirs.Node > tipOf(ours).Node && ours.Sole():
 		offer(m.dismissed, fmt.Errorf("%s is from when this node was alone, and its cluster has grown since; "+
 			"start the node on its newest directory, or on an empty one", m.config.Dir))
 		return errors.New("the node runs on a directory from before the cluster grew")

@@ -55,9 +55,9 @@ func (m *Member) watch(ctx context.Context) error {
 	return nil
 }
 
-// liveLeads is the lead of each group, with no leader, rate or condition where the claimant is down.
-func liveLeads(heard *news.News, v *placement.View) []news.Lead {
-	leads := heard.Leads()[:len(v.Map.Groups)] // The news may be of a later map, with more groups.
+// liveLeads clears the leader, the rate and the condition of each group where the claimant is down.
+func liveLeads(leads []news.Lead, v *placement.View) []news.Lead {
+	leads = leads[:len(v.Map.Groups)] // The news may be of a later map, with more groups.
 	for g, l := range leads {
 		if v.Peer(l.Node).Down {
 			leads[g].Node, leads[g].Rate, leads[g].Condition = 0, news.Rate{}, group.Condition{}

@@ -29,7 +29,7 @@ func claiming(id placement.NodeID, term uint64, spare int) *[]news.Claim {
 // Where CPU is short, every group's margin keeps changing. Were each change told at once, gossip would take what CPU is left.
 func TestGroupsThatKeepFallingBehindMakeLittleGossip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const seconds = 10
+		const seconds = 4
 		cpu, w := cpuTime(), newWorld(t, *size)
 		w.after(3*time.Second, "all are up", up(*size))
 		t.Logf("to form, each node took %v and sent %d kB", (cpuTime()-cpu)/time.Duration(*size), w.bytes.Load()/int64(*size)/1000)

@@ -40,7 +40,9 @@ type link struct {
 type byNode[T any] []T
 
 func (b *byNode[T]) at(id placement.NodeID) *T {
-	*b = append(*b, make([]T, max(0, int(id)+1-len(*b)))...)
+	if int(id) >= len(*b) {
+		*b = append(*b, make([]T, int(id)+1-len(*b))...)
+	}
 	return &(*b)[id]
 }
 
@@ -81,7 +83,9 @@ func (g *Gossip) talk(ctx context.Context, conn net.Conn, peer placement.NodeID,
 }
 
 func (g *Gossip) speak(ctx context.Context, l *link) {
-	if g.digest().write(l.conn) != nil {
+	msg := g.digest()
+	buffer, err := msg.write(l.conn, nil)
+	if err != nil {
 		return
 	}
 	beat := time.NewTimer(heartbeat)
@@ -95,8 +99,8 @@ func (g *Gossip) speak(ctx context.Context, l *link) {
 		case <-beat.C:
 			due = true
 		}
-		if msg, gap := g.lacking(l); due || len(msg.encodedMap) > 0 || len(msg.reports) > 0 {
-			if msg.write(l.conn) != nil {
+		if gap := g.lacking(l, msg); due || len(msg.encodedMap) > 0 || len(msg.reports) > 0 {
+			if buffer, err = msg.write(l.conn, buffer); err != nil {
 				return
 			}
 			beat.Reset(time.Until(pause.Beat(heartbeat)))
@@ -120,11 +124,11 @@ func (g *Gossip) digest() *message {
 	return msg
 }
 
-// lacking returns what the other end lacks, and the gap that is to follow it.
-func (g *Gossip) lacking(l *link) (_ *message, gap time.Duration) {
+// lacking fills the message with what the other end lacks, and returns the gap that is to follow it.
+func (g *Gossip) lacking(l *link, msg *message) (gap time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	msg := &message{version: g.board.Map().Version}
+	*msg = message{version: g.board.Map().Version, reports: msg.reports[:0]}
 	if l.version != 0 && l.version < msg.version {
 		msg.encodedMap, l.version = g.encoded, msg.version
 	}
@@ -136,25 +140,27 @@ func (g *Gossip) lacking(l *link) (_ *message, gap time.Duration) {
 			}
 		}
 	}
-	return msg, min(max(time.Duration(len(g.board.Map().Nodes))*gapPerNode, gapMin), gapMax)
+	return min(max(time.Duration(len(g.board.Map().Nodes))*gapPerNode, gapMin), gapMax)
 }
 
 func (g *Gossip) listen(l *link) error {
 	r := bufio.NewReader(patient{l.conn})
-	for {
-		msg, err := readMessage(r)
-		if err != nil {
+	var buffer []byte
+	var err error
+	for msg := new(message); ; {
+		if buffer, err = msg.read(r, buffer); err != nil {
 			return err
 		}
 		if err := g.receive(l, msg); err != nil {
 			return err
 		}
 		if len(msg.encodedMap) > 0 && msg.version > g.version() {
-			m, err := placement.Decode(msg.encodedMap)
+			encoded := bytes.Clone(msg.encodedMap)
+			m, err := placement.Decode(encoded)
 			if err != nil {
 				return err
 			}
-			g.adopt(m, msg.encodedMap)
+			g.adopt(m, encoded)
 		}
 	}
 }
@@ -169,10 +175,10 @@ func (g *Gossip) receive(l *link, msg *message) (err error) {
 	fresh := false
 	for _, s := range msg.reports {
 		has := l.seqs.at(s.node)
-		if *has = max(*has, s.seq); len(s.body) == 0 { // It is from a digest.
+		if *has = max(*has, s.seq); len(s.body) == 0 || s.seq <= g.reports.at(s.node).seq { // It is from a digest, or a copy.
 			continue
 		}
-		if s.node == g.config.Self && s.seq > g.reports.at(s.node).seq && g.config.Outbid != nil {
+		if s.node == g.config.Self && g.config.Outbid != nil {
 			if r, err := s.open(); err == nil {
 				g.config.Outbid(r.Addrs)
 			}
@@ -180,7 +186,7 @@ func (g *Gossip) receive(l *link, msg *message) (err error) {
 		if !g.board.Offered(s.node, s.seq) {
 			continue
 		}
-		s.body = bytes.Clone(s.body) // or it would keep its whole message in memory
+		s.body = bytes.Clone(s.body) // The next message takes its place.
 		var r *news.Report
 		if r, err = s.open(); err != nil {
 			break

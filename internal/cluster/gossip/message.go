@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"reflect"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -29,38 +31,41 @@ type sealed struct {
 }
 
 func seal(r *news.Report) sealed {
-	body, _ := json.Marshal(r) // plain data
-	return sealed{r.Node, r.Seq, body}
+	body := *r
+	body.Node, body.Seq = 0, 0
+	return sealed{r.Node, r.Seq, appendValue(nil, reflect.ValueOf(body))}
 }
 
 func (s sealed) open() (*news.Report, error) {
-	r := &news.Report{Node: s.node, Seq: s.seq}
-	return r, json.Unmarshal(s.body, r)
+	r, d := new(news.Report), wire.NewDecoder(s.body)
+	decodeValue(&d, reflect.ValueOf(r).Elem())
+	r.Node, r.Seq = s.node, s.seq
+	return r, d.Err()
 }
 
-func (m *message) write(w io.Writer) error {
-	size := len(m.encodedMap) + 2*binary.MaxVarintLen64
-	for _, s := range m.reports {
-		size += len(s.body) + 2*binary.MaxVarintLen64
-	}
-	b := wire.AppendBytes(wire.AppendUints(make([]byte, 0, size), m.version), m.encodedMap)
+// write uses the buffer, and returns it for the next.
+func (m *message) write(w io.Writer, buffer []byte) ([]byte, error) {
+	b := wire.AppendBytes(wire.AppendUints(append(buffer[:0], 0, 0, 0, 0), m.version), m.encodedMap)
 	for _, s := range m.reports {
 		b = wire.AppendBytes(wire.AppendUints(b, uint64(s.node), s.seq), s.body)
 	}
-	return writeBytes(w, b)
+	binary.BigEndian.PutUint32(b, uint32(len(b)-4))
+	_, err := w.Write(b)
+	return wire.Reusable(b), err
 }
 
-func readMessage(r io.Reader) (*message, error) {
-	b, err := readBytes(r, messageBytesMax)
+// read replaces the message with the next. That lies in the buffer, which it returns for the one after.
+func (m *message) read(r io.Reader, buffer []byte) ([]byte, error) {
+	b, err := readBytes(r, messageBytesMax, buffer)
 	if err != nil {
 		return nil, err
 	}
 	d := wire.NewDecoder(b)
-	m := &message{version: d.Uint(), encodedMap: d.Bytes()}
+	*m = message{d.Uint(), d.Bytes(), m.reports[:0]}
 	for d.More() {
 		m.reports = append(m.reports, sealed{placement.NodeID(d.Uint()), d.Uint(), d.Bytes()})
 	}
-	return m, d.Err()
+	return wire.Reusable(b), d.Err()
 }
 
 // WriteFrame sends v as its length and its JSON.
@@ -69,24 +74,20 @@ func WriteFrame(w io.Writer, v any) error {
 	if err != nil {
 		return err
 	}
-	return writeBytes(w, body)
+	_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	return err
 }
 
 // ReadFrame is the inverse of WriteFrame. It reads no further than the frame.
 func ReadFrame(r io.Reader, v any, bytesMax uint32) error {
-	body, err := readBytes(r, bytesMax)
+	body, err := readBytes(r, bytesMax, nil)
 	if err != nil {
 		return err
 	}
 	return json.Unmarshal(body, v)
 }
 
-func writeBytes(w io.Writer, body []byte) error {
-	_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-	return err
-}
-
-func readBytes(r io.Reader, bytesMax uint32) ([]byte, error) {
+func readBytes(r io.Reader, bytesMax uint32, buffer []byte) ([]byte, error) {
 	var size uint32
 	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
 		return nil, err
@@ -94,7 +95,7 @@ func readBytes(r io.Reader, bytesMax uint32) ([]byte, error) {
 	if size > bytesMax {
 		return nil, fmt.Errorf("a message of %d bytes: the other end is not a Tappet peer port, or only one end uses TLS", size)
 	}
-	body := make([]byte, size)
+	body := slices.Grow(buffer[:0], int(size))[:size]
 	_, err := io.ReadFull(r, body)
 	return body, err
 }

@@ -45,7 +45,7 @@ func (w *Watcher) Look(latest *news.News, replicas []group.Status, now time.Dura
 	}
 	// Work that grows with the cluster is done only when there is news.
 	if latest != w.news || !slices.Equal(local, w.local) {
-		w.news, w.heard, w.local = latest, latest.Leads(), local
+		w.news, w.heard, w.local = latest, latest.LeadsIn(w.heard), local
 		w.view = w.nextView(replicas)
 	}
 	return w.view, w.claims(replicas, now)

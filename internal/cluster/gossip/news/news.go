@@ -16,24 +16,25 @@ import (
 )
 
 // A Report is what one node says of itself. It is immutable.
+// Its fields travel by position, as do those of the types within it, so a new one goes at the end.
 type Report struct {
-	Node   placement.NodeID   `json:"-"`
-	Seq    uint64             `json:"-"` // a higher one replaces a lower
-	Addrs  placement.Addrs    `json:"addrs"`
-	Hears  []placement.NodeID `json:"hears,omitempty"` // the nodes it has links with
-	Leads  []Claim            `json:"leads,omitempty"`
-	Memory placement.Memory   `json:"memory,omitzero"`
+	Node   placement.NodeID
+	Seq    uint64 // a higher one replaces a lower
+	Addrs  placement.Addrs
+	Hears  []placement.NodeID // the nodes it has links with
+	Leads  []Claim
+	Memory placement.Memory
 }
 
 // A Claim says that the reporting node leads a group. The highest term wins.
 type Claim struct {
-	Group placement.GroupID `json:"group"`
-	Term  uint64            `json:"term"`
+	Group placement.GroupID
+	Term  uint64
 	placement.Sighting
 	group.Condition
-	Rate Rate `json:"rate,omitzero"`
+	Rate Rate
 	// Volunteer is set in a claim that has no term. It offers an empty replica as one of a new group's first voters.
-	Volunteer placement.ReplicaID `json:"volunteer,omitempty"`
+	Volunteer placement.ReplicaID
 }
 
 // A Rate is a group's operations a second, as its leader last measured them.
@@ -69,12 +70,15 @@ type Lead struct {
 }
 
 // Leads returns the lead of each group, by GroupID.
-func (n *News) Leads() []Lead {
-	leads := make([]Lead, len(n.Map.Groups))
+func (n *News) Leads() []Lead { return n.LeadsIn(nil) }
+
+// LeadsIn is Leads for one who asks often. It uses the memory of an earlier result.
+func (n *News) LeadsIn(earlier []Lead) []Lead {
+	leads := append(earlier[:0], make([]Lead, len(n.Map.Groups))...)
 	for node, r := range n.Reports {
-		for _, c := range r.Leads {
-			if int(c.Group) < len(leads) && c.Term > leads[c.Group].Term {
-				leads[c.Group] = Lead{node, c}
+		for i := range r.Leads {
+			if c := &r.Leads[i]; int(c.Group) < len(leads) && c.Term > leads[c.Group].Term {
+				leads[c.Group] = Lead{node, *c}
 			}
 		}
 	}
@@ -150,15 +154,26 @@ func (b *Board) News(linked []placement.NodeID) *News {
 // Reachable follows links outwards from this node. The last report of a dead
 // node is never consulted: nobody hears it.
 func (b *Board) Reachable(linked []placement.NodeID) map[placement.NodeID]bool {
-	up := make(map[placement.NodeID]bool, len(b.reports))
-	up[b.self] = true
-	for todo := slices.Clone(linked); len(todo) > 0; todo = todo[1:] {
-		if id := todo[0]; !up[id] {
-			up[id] = true
-			if r := b.reports[id]; r != nil {
-				todo = append(todo, r.Hears...)
+	var seen [1 << 16 / 64]uint64 // A bit for each NodeID is far quicker to ask than the map.
+	found := make([]placement.NodeID, 0, len(b.reports)+1)
+	find := func(ids ...placement.NodeID) {
+		for _, id := range ids {
+			if bit := uint64(1) << (id % 64); seen[id/64]&bit == 0 {
+				seen[id/64] |= bit
+				found = append(found, id)
 			}
 		}
+	}
+	find(b.self)
+	find(linked...)
+	for i := 1; i < len(found); i++ {
+		if r := b.reports[found[i]]; r != nil {
+			find(r.Hears...)
+		}
+	}
+	up := make(map[placement.NodeID]bool, len(found))
+	for _, id := range found {
+		up[id] = true
 	}
 	return up
 }
