@@ -48,3 +48,21 @@ func TestStatesAreMeasuredWhenNothingIsBeingAppliedOrElseSoon(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeForStrangersIsExcusedOnlyWhileTheyTakeIt(t *testing.T) {
+	e := newShelf(t).engine
+	excusedAfter := func(ticks int, greeted time.Duration) time.Duration {
+		for range ticks {
+			e.Begin(Time{Monotonic: e.NextTick()})
+			e.Greeted(greeted)
+			e.Flush()
+		}
+		return e.policy.Occupied
+	}
+	if excused := excusedAfter(100, 5*time.Millisecond); excused < 70*time.Millisecond || excused > 90*time.Millisecond {
+		t.Errorf("while strangers take a quarter of a core, %v of a wait is excused", excused)
+	}
+	if excused := excusedAfter(100, 0); excused > time.Millisecond {
+		t.Errorf("2 s after they have left, %v is still excused", excused)
+	}
+}
