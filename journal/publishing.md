@@ -32,7 +32,7 @@ Every 100 ms it asks each such leader which slots it claims. That is how it noti
   Now the message goes back with the reply, and whoever hears that reply passes it on. Only one reply is ever heard. The wait also no longer holds up a connection that other clients share, so it needs no limit of its own.
   What remains is a cluster client that gives up on a reply: its message may come late, as its write may.
 - **Too much was lost at each change of leader,** because publishers find the new one first. In `TestSubscriptionsOutlastFailuresAndMoves`, a kill, a pause, a cut, a stop and a split
-  cost 1,756 and 1,784 of about 50,000 and 36,000 deliveries. With the repeat of recent messages, five runs lost 48, 18, 78, 0 and 40 of 40,000 to 52,000. One message counts as six deliveries there.
+  cost 1,756 and 1,784 of about 50,000 and 36,000 deliveries. With the repeat of recent messages, five runs lost 48, 18, 78, 0 and 40 of 40,000 to 52,000, and ten on busier cores lost 20 to 90. One message counts as six deliveries there.
   To repeat them safely, each message names its slot's handoff and its leader's term, and a listener takes repeats only of a reign that it has had nothing of.
   It also means that a message with no subscribers needs a retry record, which it did not before.
 - redis-py's cluster client refused to send `PUBLISH` until `COMMAND` gave it the flag `pubsub`.
@@ -55,7 +55,11 @@ The servers and the benchmark shared three cores of a busy machine, and each fig
 Publishing is five to seven times slower than Valkey's, since each message is forwarded, committed and sent on. Nothing has been profiled or tuned.
 Fan-out is no slower, because all the subscribers of a run of messages share one buffer.
 
+Valkey's own `pubsub` tests pass 17 of 34. Of the rest, 15 need keyspace notifications, one `CLIENT REPLY`, and one `UNSUBSCRIBE` inside a transaction.
+`BenchmarkPipeline` in `front` took 2.0 to 3.1 µs a `SET` both before and after, with the same allocations. The machine was too busy to show a difference of a few percent.
+
 ## Not done
 
+The test of a pipeline's order once took 15 s in place of one, on an overloaded machine, and some sixty more runs did not show why.
 The simulator has no `front`, so only tests on real processes cover publishing, and there is no model of it. It has not been tried on more than three nodes.
 A pattern costs its forwarder a connection to every leader, and ten small questions a second on each. The Go client can publish with `Send`, but cannot subscribe.
