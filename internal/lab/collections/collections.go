@@ -1,7 +1,7 @@
-// Package collections is a load on hashes, sets, sorted sets and lists whose history can be checked. The simulator and torture share it.
+// Package collections is a load on hashes, sets, sorted sets, lists and streams whose history can be checked. The simulator and torture share it.
 //
-// The checker knows only keys with strings. So each field or member is recorded as a key of its own, and a list as
-// one string to which pushes append.
+// The checker knows only keys with strings. So each field or member is recorded as a key of its own, and a list or a stream as
+// one string to which items are appended.
 package collections
 
 import (
@@ -15,7 +15,7 @@ import (
 
 // Keys returns the keys of the collections that Draw uses with a prefix.
 func Keys(prefix string) []string {
-	return []string{prefix + "hash", prefix + "zset", prefix + "set", prefix + "list"}
+	return []string{prefix + "hash", prefix + "zset", prefix + "set", prefix + "list", prefix + "stream"}
 }
 
 // members are those of each hash, set and sorted set. Only the last is ever incremented, and it is never set.
@@ -38,6 +38,7 @@ const (
 	pairs             // Each member that is present, followed by its value.
 	names             // Each member that is present.
 	concatenated      // The items of a list.
+	entries           // Those of a stream, each of which is an id, one field and its value.
 )
 
 // inSet is the value that a history gives to each member of a set.
@@ -49,6 +50,7 @@ func Draw(r *rand.Rand, prefix string, number int) Call {
 	first := r.IntN(2)
 	a, b := members[first], members[first+1]
 	hash, zset, set, list := collection(keys[0]), collection(keys[1]), collection(keys[2]), collection(keys[3])
+	stream := collection(keys[4])
 	get, del, incr := history.Op{Kind: history.Get}, history.Op{Kind: history.Del}, history.Op{Kind: history.Incr, By: 1}
 	setBoth := history.Op{Kind: history.Set, Values: []string{value, value}}
 	add := history.Op{Kind: history.Set, Values: []string{value}, If: history.IfAbsent}
@@ -77,6 +79,9 @@ func Draw(r *rand.Rand, prefix string, number int) Call {
 		list.call(history.Op{Kind: history.Append, Values: []string{value + ";"}}, nothing, "rpush", value, ";"),
 		list.call(get, concatenated, "lrange", "0", "-1"),
 		list.call(del, concatenated, "lpop", "1000000"),
+
+		stream.call(history.Op{Kind: history.Append, Values: []string{value + ","}}, nothing, "xadd", "*", "n", value+","),
+		stream.call(get, entries, "xrange", "-", "+"),
 	}
 	return calls[r.IntN(len(calls))]
 }
@@ -114,10 +119,12 @@ func (c Call) Read(items []history.Value) (outcome history.Outcome, saw []histor
 	case pairs, names:
 		saw, possible = c.readMembers(items)
 		return history.OK, saw, possible
-	case concatenated:
+	case concatenated, entries:
 		var all strings.Builder
-		for _, item := range items {
-			all.WriteString(item.Text)
+		for i, item := range items {
+			if c.reply == concatenated || i%3 == 2 {
+				all.WriteString(item.Text)
+			}
 		}
 		return history.OK, []history.Value{{Text: all.String(), Present: len(items) > 0}}, true
 	}

@@ -12,7 +12,7 @@ import (
 
 const collectionPrefix = "collection:"
 
-// useCollections makes one call on a hash, a set, a sorted set or a list.
+// useCollections makes one call on a hash, a set, a sorted set, a list or a stream.
 func (s *simulation) useCollections(group int, hint **machine) {
 	s.sendOnCollection(group, hint, collections.Draw(s.rand, key(group, collectionPrefix), s.calls))
 }

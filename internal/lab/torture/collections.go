@@ -69,7 +69,11 @@ func itemsOf(r client.Reply) (items []history.Value) {
 		return []history.Value{history.Some(r.Text)}
 	}
 	for _, item := range r.Items {
-		items = append(items, history.Value{Text: item.Text, Present: !item.Null})
+		if len(item.Items) > 0 {
+			items = append(items, itemsOf(item)...)
+		} else {
+			items = append(items, history.Value{Text: item.Text, Present: !item.Null})
+		}
 	}
 	return items
 }

@@ -84,7 +84,7 @@ func (t *tally) state(name, evidence string, args ...any) Promise {
 func (p *promises) list(r *Report) []Promise {
 	return []Promise{
 		p.linearizable.state("Every operation takes effect at one instant", "the checker's verdict on %d operations: %s", r.Operations, r.Verdict),
-		p.collections.state("So does every command on a collection", "%d histories of hashes, sets, sorted sets and lists, with %d operations", p.collections.Checks, p.collectionOps.Load()),
+		p.collections.state("So does every command on a collection", "%d histories of hashes, sets, sorted sets, lists and streams, with %d operations", p.collections.Checks, p.collectionOps.Load()),
 		p.soldOnce.state("No seat is sold twice, and no sale is lost", "audit of %d writes that changed a seat", r.Load.Changed),
 		p.durable.state("An acknowledged write survives", "%d increments each found all that came before", p.durable.Checks),
 		p.once.state("A retried write applies once or not at all", "%d increments were resent or followed an unknown one", p.once.Checks),
