@@ -56,6 +56,19 @@ The simulator then found that time in a lane came on top of the group's 1.8 s, w
 The likely cause is that turns were much longer than their scripts reported. Now a stretch counts for up to twice the processor time used in it, and `leading` is told the real length of such turns. Of 28 floods since, at a load average of about 40, none moved a leader.
 That did not last either: [B225](bugs/225-slow-scripts-on-a-starved-node.md) has the present rule.
 
+## Real libraries that we had not studied
+
+Seventeen checks with 15 libraries from npm, none of which had been used to choose the commands, ran against three nodes, with Valkey 9.1 as the control. They were run by hand, with no faults.
+The libraries were redis-semaphore (three checks), @sesamecare-oss/redlock, ioredis-lock, bottleneck, async-ratelimiter, rolling-rate-limiter, rate-limit-redis, connect-redis, keyv, bull, bee-queue, rsmq, node-resque, groupmq and redis-rank.
+
+| | Tappet | Valkey |
+|---|---|---|
+| One address | 17 of 17. rsmq needs a numbered database, since it passes times as keys | 17 of 17 |
+| Cluster clients, which 15 checks can use | all 15 in four runs of six | all 15 in two runs of five |
+
+The failures with cluster clients were bull and groupmq, and both failed on Valkey's cluster too. One sends a check of readiness on a connection that has subscribed, and the other loads its scripts on one node only.
+Every command that the 54 earlier checks were seen to send exists. Those checks themselves were not run again.
+
 ## The targets
 
 | | Target | Measured |
