@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harrowgate/tappet/internal/fifo"
 )
 
 // A Position names one entry of a group's log.
@@ -24,7 +26,6 @@ type entry struct {
 
 const (
 	entryBytesOverhead = 40
-	chunkBytesMax      = 32 << 10
 	noLimit            = math.MaxUint64
 )
 
@@ -35,8 +36,9 @@ func (e entry) size() int64 { return int64(len(e.data)) + entryBytesOverhead }
 type log struct {
 	base    Position // of the entry before entries[0]
 	entries []entry
+	memory  fifo.Memory[entry]
 	bytes   int64
-	chunk   []byte // entries share allocations, which spares the garbage collector
+	chunks
 }
 
 func (l *log) last() Position {
@@ -73,21 +75,15 @@ func (l *log) append(entries []*pb.Entry) error {
 	clear(l.entries[kept:])
 	l.entries = l.entries[:kept]
 	for _, e := range entries {
-		if len(e.Data) > cap(l.chunk)-len(l.chunk) {
-			l.chunk = make([]byte, 0, max(len(e.Data), int(min(l.bytes, chunkBytesMax))))
-		}
-		l.chunk = append(l.chunk, e.Data...)
-		added := entry{e.GetTerm(), e.GetType(), l.chunk[len(l.chunk)-len(e.Data):]}
-		l.entries, l.bytes = append(l.entries, added), l.bytes+added.size()
-	}
-	if len(l.chunk) == cap(l.chunk) { // or it would outlast its entries
-		l.chunk = nil
+		added := entry{e.GetTerm(), e.GetType(), l.keep(e.GetIndex(), e.Data)}
+		l.entries, l.bytes = l.memory.Append(l.entries, added), l.bytes+added.size()
 	}
 	return nil
 }
 
 // trim forgets the oldest entries, none past the index, until the rest fit.
 func (l *log) trim(index uint64, bytesMax int64) {
+	l.shedChunks()
 	for l.bytes > bytesMax && l.base.Index < index {
 		l.base, l.bytes = Position{l.entries[0].term, l.base.Index + 1}, l.bytes-l.entries[0].size()
 		l.entries[0] = entry{}
@@ -105,6 +101,10 @@ func (l *log) bytesIn(lo, hi uint64) (bytes int64) {
 
 // slice returns the entries of [lo, hi), or as many as fit, but at least one.
 func (l *log) slice(lo, hi, bytesMax uint64) []*pb.Entry {
+	return l.sliceIn(new(boxes), lo, hi, bytesMax)
+}
+
+func (l *log) sliceIn(b *boxes, lo, hi, bytesMax uint64) []*pb.Entry {
 	entries := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]
 	n := 0
 	for bytes := uint64(0); n < len(entries); n++ {
@@ -112,27 +112,7 @@ func (l *log) slice(lo, hi, bytesMax uint64) []*pb.Entry {
 			break
 		}
 	}
-	return raftEntries(lo, n, func(i int) entry { return entries[i] })
-}
-
-// raftEntries returns n entries as the library wants them, in two allocations.
-func raftEntries(first uint64, n int, at func(i int) entry) []*pb.Entry {
-	if n == 0 {
-		return nil
-	}
-	boxes := make([]struct {
-		pb.Entry
-		term, index uint64
-		kind        pb.EntryType
-	}, n)
-	entries := make([]*pb.Entry, n)
-	for i := range boxes {
-		box, e := &boxes[i], at(i)
-		box.term, box.index, box.kind = e.term, first+uint64(i), e.kind
-		box.Term, box.Index, box.Type, box.Data = &box.term, &box.index, &box.kind, e.data
-		entries[i] = &box.Entry
-	}
-	return entries
+	return b.pack(lo, n, func(i int) entry { return entries[i] })
 }
 
 // storage shows a replica to the library.
@@ -149,7 +129,7 @@ func (s storage) Entries(lo, hi, bytesMax uint64) ([]*pb.Entry, error) {
 	if lo <= s.log.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	return s.discount(s.log.slice(lo, hi, bytesMax)), nil
+	return s.discount(s.log.sliceIn(&s.boxes, lo, hi, bytesMax)), nil
 }
 
 func (s storage) Term(index uint64) (uint64, error) {
