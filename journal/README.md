@@ -77,6 +77,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [sampling.md](sampling.md) | finding hot tags, busy clients and slow commands, also behind a proxy |
 | [import.md](import.md) | copying a running Redis in, without overwriting the target's own writes |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
+| [publishing.md](publishing.md) | how a message finds its subscribers without going to every node |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
 | [recover.md](recover.md) | bringing back groups that have lost their majority |

@@ -41,11 +41,12 @@ func (r *Replica) extendRun(m *Message) bool {
 
 // endRun brings the library up to date with everything.
 func (r *Replica) endRun() {
+	r.endSteady()
 	if r.run.entries > 0 {
 		seen := r.seenIndex()
 		merged := Message{
 			Kind: Append, From: r.leader, To: r.id, Term: r.term, LogTerm: r.log.termAt(seen), Index: seen, Commit: r.run.commit,
-			Entries: r.log.slice(seen+1, r.log.last().Index+1, noLimit),
+			Entries: r.log.sliceIn(&r.boxes, seen+1, r.log.last().Index+1, noLimit),
 		}
 		must(r.stir().Step(r.shown.set(&merged)))
 	}
@@ -53,4 +54,4 @@ func (r *Replica) endRun() {
 }
 
 // seenIndex is where the log ends, as far as the library knows.
-func (r *Replica) seenIndex() uint64 { return r.log.last().Index - r.run.entries }
+func (r *Replica) seenIndex() uint64 { return r.log.last().Index - r.run.entries - r.steady.entries }
