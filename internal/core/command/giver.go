@@ -32,17 +32,35 @@ func (c *Call) hasGiven(s Step) bool {
 
 // mayGive reports whether the step's slots are still the group's, as they were when the handoff was ordered.
 func (c *Call) mayGive(s Step) bool {
-	t := c.tenureIn(s)
+	t := c.tenureIn(s).Resumed()
 	return t.Serves() && t.Version < s.Version
 }
 
+func resume(c *Call, s Step) Verdict {
+	if t := c.tenureIn(s); t.Stage == kv.Paused && c.mayGive(s) {
+		c.setTenures(s, t.Resumed())
+	}
+	return Agreed
+}
+
+// survey needs the committed view, as beginExport does.
 func survey(c *Call, s Step) Verdict {
-	if !c.mayGive(s) && !c.hasGiven(s) {
+	switch {
+	case !c.mayGive(s) && !c.hasGiven(s):
 		return Past
+	case c.state == nil:
+		return CopyLost
 	}
 	c.export = export{}
-	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Bytes: c.bytesIn(s)}
+	t := c.tenureIn(s)
+	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Copy: t.Copy, Parts: t.Parts, Bytes: c.bytesIn(s), Closing: c.state.Closing()}
 	return Agreed
+}
+
+func (c *Call) setTenures(s Step, t kv.Tenure) {
+	for slot := range s.All() {
+		c.In(slot).SetTenure(t)
+	}
 }
 
 func (c *Call) bytesIn(s Step) (bytes int64) {
@@ -74,7 +92,7 @@ func drain(c *Call, s Step) Verdict {
 	return Agreed
 }
 
-func give(c *Call, s Step) Verdict {
+func pause(c *Call, s Step) Verdict {
 	switch {
 	case c.hasGiven(s):
 		return Agreed
@@ -84,9 +102,22 @@ func give(c *Call, s Step) Verdict {
 		c.Reply.Err = Restoring
 		return CopyLost
 	}
-	for slot := range s.All() {
-		c.In(slot).SetTenure(kv.Tenure{Stage: kv.Given, Version: s.Version, Partner: s.To})
+	t := c.tenureIn(s)
+	t.Stage, t.Copy = kv.Paused, s.Copy
+	c.setTenures(s, t)
+	return Agreed
+}
+
+// give may name another copy of slots that are given already, since those can no longer change.
+func give(c *Call, s Step) Verdict {
+	switch t := c.tenureIn(s); {
+	case c.hasGiven(s):
+	case !c.mayGive(s):
+		return Past
+	case t.Stage != kv.Paused || t.Copy != s.Copy:
+		return CopyLost
 	}
+	c.setTenures(s, kv.Tenure{Stage: kv.Given, Version: s.Version, Partner: s.To, Copy: s.Copy, Parts: s.N})
 	return Agreed
 }
 

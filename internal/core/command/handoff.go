@@ -9,6 +9,8 @@ import (
 // These commands are the steps by which slots pass from one group to another. Package handoff sends them, and
 // spec/handoff.md has their rules. Any of them may come late or twice. Each replies with a Verdict.
 const (
+	// Resume has the giver serve the slots again, if they are paused.
+	Resume = "handoff-resume"
 	// Survey asks the giver how far the handoff has come, and ends any copy that is under way.
 	Survey = "handoff-survey"
 	// Begin has the taker stage a new copy, if it has room for N bytes.
@@ -19,7 +21,9 @@ const (
 	Drain = "handoff-drain"
 	// Part brings the taker the Data that is part N of the copy, from 1.
 	Part = "handoff-part"
-	// Give has the giver stop serving the slots, for good.
+	// Pause has the giver hold the slots' requests, so that the copy can be completed.
+	Pause = "handoff-pause"
+	// Give has the giver part with the slots for good, if they are still paused for this copy. The taker has all N parts of it.
 	Give = "handoff-give"
 	// Take has the taker serve them, if it has all N parts. Its Data is the giver's Closing.
 	Take = "handoff-take"
@@ -49,10 +53,11 @@ const (
 
 // A Shipment is what the giver's replies have beside their verdicts.
 type Shipment struct {
-	Given   bool  // The Give is committed.
-	Bytes   int64 // This is the size of the slots, or after Drain that of the changes.
-	Export  kv.Export
-	Closing []byte
+	Given       bool   // The Give is committed.
+	Copy, Parts uint64 // After Survey, these are what the Give has named.
+	Bytes       int64  // This is the size of the slots, or after Drain that of the changes.
+	Export      kv.Export
+	Closing     []byte
 }
 
 func init() {
@@ -60,7 +65,10 @@ func init() {
 	for name, run := range map[string]func(*Call, Step) Verdict{Survey: survey, Copy: beginExport, Drain: drain} {
 		register(Row{Name: name, Arity: 3, Flags: Read | handsOff, Run: runStep(run)})
 	}
-	for name, run := range map[string]func(*Call, Step) Verdict{Begin: beginStaging, Part: stagePart, Give: give, Take: take, Drop: drop} {
+	for name, run := range map[string]func(*Call, Step) Verdict{
+		Begin: beginStaging, Part: stagePart, Take: take,
+		Resume: resume, Pause: pause, Give: give, Drop: drop,
+	} {
 		register(Row{Name: name, Arity: 3, Flags: Write | handsOff, Run: runStep(run)})
 	}
 }

@@ -62,8 +62,6 @@ func take(c *Call, s Step) Verdict {
 		return CopyLost
 	}
 	c.draft.Adopt(s.SlotRange, s.Data)
-	for slot := range s.All() {
-		c.In(slot).SetTenure(kv.Tenure{Stage: kv.Taken, Version: s.Version, Partner: s.Group})
-	}
+	c.setTenures(s, kv.Tenure{Stage: kv.Taken, Version: s.Version, Partner: s.Group})
 	return Agreed
 }

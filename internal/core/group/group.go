@@ -140,7 +140,7 @@ func (g *Group) run(req *Request) {
 		g.host.Ended(req)
 		return
 	}
-	if !g.ownsSlotOf(req) {
+	if !g.ownsSlotOf(req) || g.resumed() {
 		g.passOn(req)
 		return
 	}
@@ -196,7 +196,9 @@ func (g *Group) Flush() {
 	if g.reign != nil {
 		g.answerConfirmed()
 		g.answerUnlogged()
-		g.releaseParked()
+		if g.releaseParked() {
+			g.Flush()
+		}
 	}
 }
 

@@ -1,9 +1,6 @@
 package group
 
-import (
-	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/kv"
-)
+import "github.com/harrowgate/tappet/internal/core/command"
 
 // A leader runs a request only if its own state says that the slot is the group's. The map that led the request here may be old.
 
@@ -11,23 +8,32 @@ func (g *Group) ownsSlotOf(req *Request) bool {
 	return req.Flags()&command.AnySlot != 0 || g.reign.overlay.Peek(req.Slot).Serves()
 }
 
+// resumed reports whether the parked requests are to be served after all. Until they have been, no other may pass them.
+// The first speaks for all, since a group gives one range of slots at a time.
+func (g *Group) resumed() bool { return g.parked.head != nil && g.ownsSlotOf(g.parked.head) }
+
 // passOn sends a request to the group that its slot has gone to, or has yet to come from. If the taker
 // is not known to serve the slot yet, the request waits for that, and holds up no other.
 func (g *Group) passOn(req *Request) {
-	tenure := g.reign.overlay.Peek(req.Slot).Tenure()
-	if tenure.Stage == kv.Given {
+	if g.ownsSlotOf(req) || g.reign.overlay.Peek(req.Slot).Undecided() {
 		g.parked.push(req)
 		return
 	}
-	req.MovedTo = tenure.Partner
+	req.MovedTo = g.reign.overlay.Peek(req.Slot).Tenure().Partner
 	g.end(req, Moved, 0)
 }
 
-// releaseParked need only look at the first request, since a group gives one range of slots at a time.
-func (g *Group) releaseParked() {
-	for g.parked.head != nil && g.reign.overlay.Peek(g.parked.head.Slot).Tenure().Stage != kv.Given {
+// releaseParked reports whether it has put requests back among those that wait to be served.
+func (g *Group) releaseParked() bool {
+	for g.parked.head != nil && !g.resumed() && !g.reign.overlay.Peek(g.parked.head.Slot).Undecided() {
 		g.passOn(g.parked.pop())
 	}
+	if !g.resumed() {
+		return false
+	}
+	g.waiting.prepend(g.parked)
+	g.parked = queue{}
+	return true
 }
 
 // Handed is the state's, as it was last measured.

@@ -27,15 +27,35 @@ func TestRequestsBehindAGiveWaitAndHoldUpNoOtherSlot(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, false)
-			before, give, write, read := r.add(1), r.handOff(command.Give), r.add(1), r.get()
+			before, pause, give, write, read := r.add(1), r.handOff(command.Pause), r.handOff(command.Give), r.add(1), r.get()
 			other := &Request{Batch: command.New("incr", "another slot"), Caller: make(Signal, 1)}
 			r.Submit(other)
 			r.commit()
-			r.ended(Done, before, give, other)
+			r.ended(Done, before, pause, give, other)
 			r.ended(0, write, read)
 			tc.then(r)
 			r.ended(tc.outcome, write, read)
 			r.expect(write.MovedTo == tc.movedTo, "the write was sent to group %d", write.MovedTo)
 		})
+	}
+}
+
+func TestRequestsThatWerePausedAreServedInOrderAfterAResume(t *testing.T) {
+	for _, pauseCommits := range []bool{true, false} {
+		r := newRig(t, false)
+		r.handOff(command.Pause)
+		first := r.add(1)
+		if pauseCommits {
+			r.commit()
+		}
+		r.handOff(command.Resume)
+		second := r.add(10)
+		r.commit()
+		third := r.add(100)
+		r.commit()
+		r.commit()
+		r.ended(Done, first, second, third)
+		got := []int64{first.Reply.First().Int, second.Reply.First().Int, third.Reply.First().Int}
+		r.expect(got[0] == 1 && got[1] == 11 && got[2] == 111, "the counter went through %v", got)
 	}
 }

@@ -88,7 +88,9 @@ type Mover struct {
 
 // Run returns nil once the giver has dropped the slots. After an error it can be called again.
 func (m *Mover) Run() error {
-	m.copy, m.parts = m.Host.Random()|1, 0
+	if _, err := m.askGiver(command.Resume); err != nil {
+		return err
+	}
 	slots, err := m.askGiver(command.Survey)
 	if errors.Is(err, errPast) {
 		return nil
@@ -111,8 +113,13 @@ func (m *Mover) Run() error {
 func (m *Mover) deliver(slots *command.Shipment) error {
 	room := uint64(slots.Bytes)
 	if slots.Given {
+		m.copy, m.parts = slots.Copy, slots.Parts
+		if err := m.askTaker(command.Take, m.parts, slots.Closing); !errors.Is(err, errCopyLost) {
+			return err
+		}
 		room = 0 // It is too late to refuse.
 	}
+	m.copy, m.parts = m.Host.Random()|1, 0
 	err := m.askTaker(command.Begin, room, nil)
 	if errors.Is(err, errPast) {
 		return nil
@@ -120,7 +127,7 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 		return err
 	}
 	if m.outruns >= outrunsMax {
-		if _, err := m.askGiver(command.Give); err != nil {
+		if _, err := m.askGiver(command.Pause); err != nil {
 			return err
 		}
 	}
@@ -144,13 +151,16 @@ func (m *Mover) copyAhead() error {
 	}
 }
 
-// switchOver is the part for which clients wait.
+// switchOver is the part for which clients wait. The Give comes after the last part, so no successor has to copy while they do.
 func (m *Mover) switchOver() error {
-	if _, err := m.askGiver(command.Give); err != nil {
+	if _, err := m.askGiver(command.Pause); err != nil {
 		return err
 	}
 	last, err := m.ship(command.Drain)
 	if err != nil {
+		return err
+	}
+	if _, err := m.askGiver(command.Give); err != nil {
 		return err
 	}
 	return m.askTaker(command.Take, m.parts, last.Closing)
@@ -177,7 +187,7 @@ func (m *Mover) send(export kv.Export) error {
 
 // askGiver asks only once. A Drain that got no answer may have emptied the backlog all the same.
 func (m *Mover) askGiver(step string) (*command.Shipment, error) {
-	answer := m.Host.AskGiver(command.Step{Name: step, Handoff: m.Handoff, Copy: m.copy})
+	answer := m.Host.AskGiver(command.Step{Name: step, Handoff: m.Handoff, Copy: m.copy, N: m.parts})
 	return answer.Shipment, answer.err(step)
 }
 

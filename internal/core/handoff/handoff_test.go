@@ -169,6 +169,62 @@ func TestAHandoffSurvivesARestartBeforeAnyStep(t *testing.T) {
 	}
 }
 
+// The giver's leader fails before each step in turn. Its successor never sends a part while the giver does not serve.
+func TestNoFailureOfTheGiverMakesClientsWaitForACopy(t *testing.T) {
+	for failAt, failed := 1, true; failed; failAt++ {
+		p, steps, partsAwaited := newPair(), 0, 0
+		for i := range 500 {
+			p.giver.do(fmt.Sprint("set seat", i, " sold"))
+		}
+		dying := mortal{p, func() bool { steps++; return steps < failAt }}
+		failed = (&Mover{Host: dying, Handoff: order, PartBytes: 1 << 10}).Run() != nil
+		p.giver.restart(t)
+		p.before = func(s command.Step) {
+			if s.Name == command.Part && !p.giver.serves() {
+				partsAwaited++
+			}
+		}
+		p.move(t)
+		if want(t, p.taker.do(command.Count), "500"); partsAwaited > 0 {
+			t.Errorf("after a failure at step %d, clients waited for %d parts", failAt, partsAwaited)
+		}
+	}
+}
+
+// A mortal is a host whose steps all go unanswered once it has died.
+type mortal struct {
+	*pair
+	lives func() bool
+}
+
+func (m mortal) AskGiver(s command.Step) Answer {
+	if !m.lives() {
+		return Answer{}
+	}
+	return m.pair.AskGiver(s)
+}
+
+func (m mortal) AskTaker(s command.Step) command.Verdict {
+	if !m.lives() {
+		return 0
+	}
+	return m.pair.AskTaker(s)
+}
+
+func TestAGiveOfAnEarlierPauseIsRefused(t *testing.T) {
+	p := newPair()
+	ask := func(step string, name uint64) command.Verdict {
+		return p.AskGiver(command.Step{Name: step, Handoff: order, Copy: name}).Verdict
+	}
+	ask(command.Pause, 1)
+	ask(command.Resume, 0)
+	whileServed := ask(command.Give, 1)
+	ask(command.Pause, 2)
+	if whilePaused := ask(command.Give, 1); whileServed != command.CopyLost || whilePaused != command.CopyLost {
+		t.Errorf("the verdicts are %d and %d", whileServed, whilePaused)
+	}
+}
+
 func TestHoldsKeepWhatWasLeftOfThem(t *testing.T) {
 	p := newPair()
 	p.giver.do("msetex 2 a held b held px 5000")
@@ -176,7 +232,7 @@ func TestHoldsKeepWhatWasLeftOfThem(t *testing.T) {
 	p.giver.do("set extended held px 1000")
 	p.giver.do("set endless held px 9000000000000000000")
 	p.before = func(s command.Step) {
-		if s.Name == command.Give {
+		if s.Name == command.Pause {
 			p.taker.pass(time.Hour)
 			p.giver.do("pexpire extended 9000")
 			p.giver.pass(1001 * time.Millisecond)
@@ -200,7 +256,7 @@ func TestNoTokenRunsAgainAtTheTaker(t *testing.T) {
 	p.giver.do("mset early " + large + " late " + large)
 	p.giver.once(3, "getdel early")
 	p.before = func(s command.Step) {
-		if s.Name == command.Give {
+		if s.Name == command.Pause {
 			p.giver.once(4, "getdel late")
 		}
 	}
@@ -220,6 +276,7 @@ func TestOnlySlotsThatAreNotYetGivenAreRefusedForLackOfRoom(t *testing.T) {
 	if err := p.mover().Run(); !errors.Is(err, ErrNoRoom) || !p.giver.serves() {
 		t.Fatal(err)
 	}
+	p.AskGiver(command.Step{Name: command.Pause, Handoff: order})
 	p.AskGiver(command.Step{Name: command.Give, Handoff: order})
 	p.move(t)
 	want(t, p.taker.do("get seat"), "sold")

@@ -9,7 +9,7 @@ import (
 
 // A Stage is where a slot stands with one group. Stages are stored in logs and snapshots: never renumber them.
 //
-//	the giver:  Unmoved or Taken --Give--> Given --Drop--> Dropped
+//	the giver:  Unmoved or Taken <--Pause, Resume--> Paused --Give--> Given --Drop--> Dropped
 //	the taker:  Unmoved or Dropped --Begin--> Staged --Take--> Taken
 type Stage uint8
 
@@ -21,21 +21,34 @@ const (
 	Taken         // The group serves the slot.
 	Given         // The group has all the keys, but will never serve them again.
 	Dropped       // The taker has the slot.
+	Paused        // The group holds the slot's requests while the last of a copy is sent. It may yet serve them.
 )
 
 // A Tenure is a slot's Ownership attribute: the latest handoff of it in which the group has given or taken it.
-// Staging leaves the version and the partner as they were, so a group never forgets where it sent a slot until it has that back.
+// Pausing and staging leave the version and the partner as they were, so a group never forgets where it sent a slot until it has that back.
 type Tenure struct {
 	Stage   Stage
 	Version uint64            // Each handoff of a slot has a higher one than the last.
 	Partner placement.GroupID // This is the other group in the handoff.
 
 	// The first slot of a staged range names the copy that is arriving, and counts its parts so far.
+	// A slot that is paused or given names the copy that is leaving, and one that is given counts all its parts.
 	Copy, Parts uint64
 }
 
 // Serves reports whether the stage is one in which the slot is the group's own.
 func (t Tenure) Serves() bool { return t.Stage == Unmoved || t.Stage == Taken }
+
+// Resumed returns the tenure as it was before any Pause.
+func (t Tenure) Resumed() Tenure {
+	switch {
+	case t.Stage != Paused:
+		return t
+	case t.Version == 0:
+		return Tenure{}
+	}
+	return Tenure{Stage: Taken, Version: t.Version, Partner: t.Partner}
+}
 
 func tenureOf(attribute []byte) Tenure {
 	if len(attribute) == 0 {
@@ -52,13 +65,22 @@ func (tx Tx) Tenure() Tenure { return tenureOf(tx.Attribute(Ownership)) }
 func (tx Tx) SetTenure(t Tenure) { tx.SetAttribute(Ownership, t.encode()) }
 
 func (t Tenure) encode() []byte {
+	if t.Stage == Unmoved {
+		return nil
+	}
 	return wire.AppendUints(nil, uint64(t.Stage), t.Version, uint64(t.Partner), t.Copy, t.Parts)
 }
 
-// Serves reports whether commands may use the slot. In a draft a Give counts at once, and a Take only when it is committed.
+// Serves reports whether commands may use the slot. In a draft a Pause counts at once, and a Take or a Resume only when it is committed.
 func (tx Tx) Serves() bool {
 	serves := func(attribute []byte) bool { return len(attribute) == 0 || Stage(attribute[0]) == Taken }
 	return serves(tx.committed().attributes[Ownership]) && serves(tx.Attribute(Ownership))
+}
+
+// Undecided reports whether the slot's requests must wait to learn which group is to serve them.
+func (tx Tx) Undecided() bool {
+	stage := tx.Tenure().Stage
+	return stage == Paused || stage == Given || stage != Dropped && tenureOf(tx.committed().attributes[Ownership]).Stage == Paused
 }
 
 // Peek returns the leader's view of a slot between drafts. It is only for reading attributes.

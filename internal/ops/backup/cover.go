@@ -38,7 +38,7 @@ func (c *cover) note(group placement.GroupID, state *kv.State) {
 
 // recency orders the whole copies of a slot by age. It is -1 for a tenure that has no whole copy.
 func recency(t kv.Tenure) int64 {
-	switch t.Stage {
+	switch t.Resumed().Stage {
 	case kv.Unmoved, kv.Given:
 		return 2 * int64(t.Version)
 	case kv.Taken:

@@ -5,8 +5,8 @@ func init() {
 	const rush, harm = "HandoffsInARush", invalid + "|" + ranTwice + "|a slot has two owners|out of order"
 	plantedBugs = append(plantedBugs, []plantedBug{
 		{"a giver that goes on serving",
-			"core/group/group.go", "if !g.ownsSlotOf(req) {", "if !g.ownsSlotOf(req) && !BUG {", rush, harm},
-		{"a Give that counts only once it is committed",
+			"core/group/group.go", "if !g.ownsSlotOf(req) || g.resumed() {", "if (!g.ownsSlotOf(req) || g.resumed()) && !BUG {", rush, harm},
+		{"a Pause that counts only once it is committed",
 			"core/kv/ownership.go", "&& serves(tx.Attribute(Ownership))", "&& (BUG || serves(tx.Attribute(Ownership)))", rush, harm},
 		{"a copy that later writes do not follow",
 			"core/command/giver.go", "out.backlog.Add(entry)", "if !BUG { out.backlog.Add(entry) }", rush, harm},
