@@ -64,6 +64,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | Running a cluster | |
 |---|---|
 | [placement.md](placement.md) | deciding where groups go |
+| [rebalancing.md](rebalancing.md) | splitting groups unasked, and sharing them among cells by bytes and load |
 | [handoffs.md](handoffs.md) | moving slots between groups, and founding groups in a serving cluster |
 | [gossip.md](gossip.md) | who is up, and who leads |
 | [packets.md](packets.md) | a client's packets in a large cluster |

@@ -189,7 +189,8 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B132](bugs/132-deleted-on-old-word.md) | An old disk deletes its replica on old word, though the group has moved back |
 | [B140 to B149](bugs/140-reading-the-request-path.md) | A crash, a reordered write, an unguarded transaction and seven more, from a close reading of the request path |
 | [B160](bugs/160-a-directory-from-the-image.md) | A copy goes unnoticed in a directory that came with the machine's image |
-| [B200 to B205](bugs/200-reading-splits-and-repairs.md) | Groups of two voters, an endless backup, a crash at every start and three more, from a close reading of splits and repairs (B205 is open) |
+| [B200 to B205](bugs/200-reading-splits-and-repairs.md) | Groups of two voters, an endless backup, a crash at every start and three more, from a close reading of splits and repairs |
+| [B181](bugs/181-a-cell-of-two.md) | A cell that had lost three nodes was given a group of two voters |
 | [B220 to B224](bugs/220-reading-the-queues.md) | Blocking pops that held up a shared connection, and four more, from a close reading of queues |
 | [B280](bugs/280-one-address-one-group.md) | A Go client that was given only the leader of a cluster with one group could not fail over |
 

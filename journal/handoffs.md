@@ -53,9 +53,24 @@ Before them, a split of 60 groups into 600 at 50,000 a second, on the same overl
 
 Staging a slot overwrote the mark that its earlier Drop had left. A backup goes by that mark to see that it lacks a slot, so it could have missed one on its way back. The model had kept the version all along.
 
+## A giver that fails at the last moment
+
+At first the last parts followed the Give. They lived only in the leader's memory, so its successor had to copy the slots again while their clients waited. That was an exception to the 5 s.
+
+| Option | Why not |
+|---|---|
+| Name parts by log position, so that a successor can make the rest from its log | The log may have been trimmed, and commands would have to read it. |
+| Put the last changes in the Give's own entry | The leader knows only the committed ones when it decides the Give. |
+| Hold the requests in the leader's memory, and then give | It saves a commit, but all that writes without a request, such as a feed's expiries, would need its own check. |
+| **Commit a Pause, send the last parts, and then commit a Give that names the copy** | Chosen. A successor resumes a paused slot, and sends the Take of a given one. |
+
+The wait is now four commits and not three. `handoff.TestNoFailureOfTheGiverMakesClientsWaitForACopy` fails the leader before each step in turn.
+
+Two cases still make clients wait for a copy. Writes may outrun it. And the taker cannot tell which of two copies is the later, so a deposed leader's Begin that arrives between the last part and the Take discards a complete copy.
+Naming copies by term would order them. It was not built, since a group that is recovered from a backup could then be refused for ever.
+
 ## What is left
 
-- If the giver's leader fails between the Give and the Take, its successor copies the slots again, and their clients wait for that. Parts that are named by log position would let it carry on instead.
 - A handoff is bounded in slots and not in bytes. Each takes a round of the controller, at least 200 ms, and a node has four at a time. So a split into hundreds of groups on one cell takes minutes.
   A split of 60 groups into 4,096 on three busy nodes founded them all, but had moved only 270 of 16,144 slots when it was stopped after 45 s.
-- An order is never withdrawn, and nothing splits or merges groups unasked.
+- An order is never withdrawn, and groups never merge. [rebalancing.md](rebalancing.md) says when they split unasked.

@@ -33,9 +33,4 @@ In the unit test, 200 rounds of even load with 10% noise move none.
 
 After growing to 15 nodes under the peak, the node that led the hottest group had been left with only that one, and the others of its cell with four
 or five. But the three cells carried 51,000, 37,000 and 34,000 requests a second, because cells share groups by count. Moving whole groups by
-load would even that out, at the price of copying data whenever popularity shifts. We did not build it.
-
-## Not done
-
-- A dead node is not replaced until an operator says so.
-- Groups are not split, so their number bounds the cluster's size.
+load would even that out, at the price of copying data whenever popularity shifts. That was [built later](rebalancing.md), as were [repairs](repair.md).

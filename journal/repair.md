@@ -44,6 +44,7 @@ a group that moves back to a node with an old replica is a case that the simulat
   **The first form failed its test.** It left room for two replicas, since two can arrive at once, so a fresh node could not take over from one that was 85% full
   with five groups. Now a repair sends a node one at a time. The same test then failed once more: a move that only evened out
   the cell could take the room that a repair needed. So repairs start first, and have their receivers to themselves.
+  The bit has since given way to exact sizes ([B226](bugs/226-two-faults-of-a-full-run.md)). A repair that waits now keeps its claim to the room, and a node can take two at a time.
 
 ## Results
 

@@ -10,7 +10,7 @@ Most lie where a new mechanism meets an older one. None is in the steps of a han
 | B202 | A node whose `member` file was from before a split panicked at every start. | Its store had groups that its map lacked. It now runs those replicas, and the map catches up. | `splits.TestANodeStartsWithAMapFromBeforeTheSplit` |
 | B203 | A taker could keep a key named `0` that nobody had written. | A retry record's large value travels under a temporary key, which the slot's own export removed. An empty slot from before 1.0 is in no snapshot, and so had no export. The records now remove their own keys. | `kv.TestARecordOfASlotThatIsGoneLeavesNoKeyAtTheTaker` |
 | B204 | If most nodes were copied to new machines while a split waited for another, the split never ended. | Their empty replicas had become amnesiac, and were chosen as voters all the same. Such a replica now gives way to one with a new id. Clearing its doubt would be wrong, as its original could still start. | `splits.TestASplitEndsThoughMostNodesMovedWhileItWaited` |
-| B205, open | A node with 188 MiB of data and a limit of 256 MiB refused 679 writes during a split. It stayed within its bound on memory. | Four handoffs start together, and each finds room for itself. Asking for four times the room would stop splits that fit one by one, so the controller would have to know the sizes. | `splits.TestASplitLeavesRoomForClients`, which is marked |
+| B205 | A node with 188 MiB of data and a limit of 256 MiB refused 679 writes during a split. It stayed within its bound on memory. | Four handoffs started together, and each found room for itself. Asking for four times the room would stop splits that fit one by one. The controller now knows the groups' sizes, and gives a node a second handoff only if both would fit at the size of their givers. | `splits.TestASplitLeavesRoomForClients`, `placement.TestHandoffsRunTogetherOnlyIfTheyFitTogether` |
 
 ## Trials that found nothing
 

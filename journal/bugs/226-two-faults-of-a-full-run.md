@@ -1,11 +1,14 @@
 # B226 and B227: two faults that a full run of the tests showed
 
-B227 is mended, and B226 is **open** and marked. Neither gives a wrong answer. Each test failed once, in a run with nine packages side by side and a load average of 60 to 90
+Both are mended. Neither gives a wrong answer. Each test failed once, in a run with nine packages side by side and a load average of 60 to 90
 on 32 cores, and had passed in the full run before.
 
 **B226.** In `TestARepairWaitsForRoomAndSaysSo`, an empty node joined to take over from a dead one. Some replicas were rebuilt, and the repair then waited for room
-until the test gave up. The five groups need 17.5 MB of the 18 MB that repairs may fill. So either the estimate of room counts a little too much,
-or the newcomer was given a group that the repair did not need.
+until the test gave up. With six such tests side by side on three cores, it failed in 6 runs of 41.
+The first guess was that the newcomer had been given a group that the repair did not need, but the status showed none. The five groups take 18.67 MB, and not 17.5, so they never fitted the 18 MB that repairs may fill.
+The test had passed only when the last move began before the newcomer's word that it was nearly full had arrived. So the rule was wrong, and a race hid that.
+The controller now adds up the groups' sizes itself, and a node may become as full as the fullest of the group's other nodes. The same trial then passed 42 runs of 42, with the test unchanged.
+`placement.TestAnEmptyNodeTakesOverFromAFullOneOfItsSize` has no race.
 
 **B227.** In `TestPipelinedScriptsDoNotShareTheLimitsOfOneRequest`, five of ten pipelined scripts that write 1 MB each ran out of the forwarder's time.
 Their deadlines all count from when they were read, and each batch waits for the one before it.

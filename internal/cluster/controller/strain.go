@@ -16,6 +16,11 @@ type strains map[placement.Strain]time.Duration
 
 // rebalance lets the policies act, and returns the strains that they have seen.
 func (before strains) rebalance(next *placement.Map, v *placement.View, leads []news.Lead, seen []placement.Sighting, now time.Duration) strains {
+	for id, l := range leads {
+		if l.Node == 0 && next.Groups[id].Founding == nil {
+			return nil // After a power cut, a cell whose groups have yet to report would seem empty.
+		}
+	}
 	current := strains{}
 	restoring := slices.ContainsFunc(leads, func(l news.Lead) bool { return l.Restoring })
 	next.Rebalance(v, seen, !restoring, func(s placement.Strain) bool {

@@ -14,7 +14,12 @@ import (
 // endure steers for a while, during which slot 7 has the load. It returns the handoffs that have been ordered.
 func (q *quietNode) endure(load int, state group.Condition, d time.Duration) []placement.Handoff {
 	seen := placement.Sighting{Load: load, Centre: placement.Centre{Slot: 7, Hot: true}}
-	q.hear(1, news.Claim{Group: 1, Term: 2, Sighting: seen, Condition: state})
+	claims := make([]news.Claim, len(q.heard.Map.Groups))
+	for g := range claims {
+		claims[g] = news.Claim{Group: placement.GroupID(g), Term: 2}
+	}
+	claims[1].Sighting, claims[1].Condition = seen, state
+	q.hear(1, claims...)
 	q.watch(0, d)
 	return q.heard.Map.Handoffs
 }
@@ -44,5 +49,13 @@ func TestNothingSplitsDuringARestoreOrIfThatIsOff(t *testing.T) {
 	}
 	if q.set("split-groups", "on") != nil || len(q.endure(50_000, group.Condition{}, time.Minute)) == 0 {
 		t.Error("it did not split once that was on again")
+	}
+}
+
+func TestNothingIsRebalancedUntilEveryGroupHasReported(t *testing.T) {
+	q := newQuietNode(fiveNodes(t), kv.New())
+	q.hear(1, news.Claim{Group: 1, Term: 2, Sighting: placement.Sighting{Load: 50_000, Centre: placement.Centre{Slot: 7}}})
+	if q.watch(0, time.Minute); len(q.heard.Map.Handoffs) > 0 {
+		t.Errorf("it ordered %v", q.heard.Map.Handoffs)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // An earlier build saw nothing to gain by a swap between these cells. One of an a for a b would let both outlive any zone.
 func badlyMixed() *placement.Map {
-	m := &placement.Map{Version: 9, SizedFor: 2, Slots: placement.EvenSlots(1)}
+	m := &placement.Map{Version: 9, Slots: placement.EvenSlots(1)}
 	for cell, zones := range []string{"aaabc", "aabbcc"} {
 		for _, zone := range zones {
 			id := placement.NodeID(len(m.Nodes) + 1)

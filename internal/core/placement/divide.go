@@ -72,11 +72,17 @@ func (w *weighing) divideGroups() {
 }
 
 // largeBytes is lower where there are cells to share the groups, since those can be no more even than a group is small.
+// It goes by the median limit, so that one node with a mistaken limit does not shred every group.
 func (w *weighing) largeBytes() int64 {
 	if len(w.cells) == 1 {
 		return LargeBytes
 	}
-	return min(LargeBytes, w.v.leastLimit(w.m.active())/groupsPerNode)
+	var limits []int64
+	for _, id := range w.m.active() {
+		limits = append(limits, w.v.Peer(id).Memory.limit())
+	}
+	slices.Sort(limits)
+	return min(LargeBytes, limits[len(limits)/2]/groupsPerNode)
 }
 
 // A surplus is the slots that should leave a group.

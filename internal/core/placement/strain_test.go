@@ -172,7 +172,11 @@ func TestTheNumberOfGroupsStaysWithoutReasonToChangeIt(t *testing.T) {
 		"the load is small":        {5, 1, func(w *world) { w.load[1], w.load[9000] = 2400, 2400 }},
 		"there is one node":        {1, 1, func(w *world) { w.spread(100, 0) }},
 		"one slot has the data":    {5, 2, func(w *world) { w.spread(0, 1000); w.bytes[77] = 3 * LargeBytes }},
-		"splitting is off":         {5, 1, func(w *world) { w.m.Settings.FixedGroups = true; w.spread(100, 1<<20); w.join(5) }},
+		"one node's limit is tiny": {10, 4, func(w *world) {
+			w.spread(0, 1000)
+			w.limits = func(id NodeID) int64 { return min(int64(id-1), 1)<<30 + 1<<20 }
+		}},
+		"splitting is off": {5, 1, func(w *world) { w.m.Settings.FixedGroups = true; w.spread(100, 1<<20); w.join(5) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, c.nodes, c.groups)

@@ -54,7 +54,7 @@ func PlantKeys(t *testing.T, c *lab.Cluster) (intact func()) {
 }
 
 // WhileSelling runs changes to the cluster under the booking load, and judges what the customers saw.
-func WhileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
+func WhileSelling(t *testing.T, c *lab.Cluster, changes func(), adjust ...func(*load.Plan)) *load.Report {
 	t.Helper()
 	store, err := client.Dial(t.Context(), c.ClientOptions())
 	NoError(t, err)
@@ -62,6 +62,9 @@ func WhileSelling(t *testing.T, c *lab.Cluster, changes func()) *load.Report {
 	plan := load.Peak()
 	plan.Seats, plan.Rate, plan.Clients, plan.Warmup, plan.Duration = 20_000, 1000, 10_000, 0, 3*time.Minute
 	plan.Impatient = true
+	for _, change := range adjust {
+		change(&plan)
+	}
 	run, err := load.Prepare(t.Context(), plan, store)
 	NoError(t, err)
 	path := filepath.Join(t.TempDir(), "history.jsonl")

@@ -90,6 +90,7 @@ func (p *process) hear(heard *news.News) {
 
 func (p *process) look() {
 	p.findLinks()
+	p.board.Memory.Limit = p.sim.claimedLimits[p.id]
 	var claims []news.Claim
 	p.view, claims = p.watcher.Look(p.News(), p.engine.Status().Groups, p.Now())
 	if !p.board.Said(p.linked, claims) {

@@ -17,6 +17,8 @@ type operator struct {
 	nodesWanted int                  // ever, those that have left included
 	homes       [][]placement.NodeID // by group: its members before they last changed
 	settling    bool                 // they order no handoffs meanwhile
+
+	claimedLimits map[placement.NodeID]int64 // the memory limits that nodes report, though they have none
 }
 
 func node(id int) placement.Node { return placement.Node{Name: "n" + strconv.Itoa(id)} }

@@ -15,13 +15,16 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
-// The full trial is -nodes 25 -patient.
+// The full trial is -nodes 25 -patient -skew 0, with as high a -rate as the machine can carry.
 var (
 	nodes   = flag.Int("nodes", 10, "to which the cluster grows")
 	patient = flag.Bool("patient", false, "also wait for what the cluster does only after half a minute of uneven load")
+	rate    = flag.Float64("rate", 1000, "of requests meanwhile")
+	skew    = flag.Float64("skew", 1, "of those; at 1, the most popular seat alone has a tenth of them")
 	crashes = flag.Int("crashes", 0, "while the cluster grows")
 )
 
@@ -40,10 +43,6 @@ func busiest(s *admin.Status) float64 {
 		most, all = max(most, n.Load.PerSecond), all+n.Load.PerSecond
 	}
 	return float64(most) * float64(len(s.Nodes)) / float64(all)
-}
-
-func leadersAreEven(s *admin.Status) bool {
-	return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return 4*n.Leads*len(s.Nodes) > 5*len(s.Groups) })
 }
 
 func TestThreeNodesGrowWithNoCommandButJoin(t *testing.T) {
@@ -65,10 +64,11 @@ func TestThreeNodesGrowWithNoCommandButJoin(t *testing.T) {
 		e2e.AwaitStatus(t, c.Nodes[0], quietOn(*nodes, placement.GroupsFor(*nodes)))
 		t.Logf("it had grown after %v", time.Since(began).Round(time.Second/10))
 		if *patient {
-			s := e2e.AwaitStatus(t, c.Nodes[0], leadersAreEven)
-			t.Logf("leaders were even after %v, and the busiest had %.2f times the mean", time.Since(began).Round(time.Second/10), busiest(s))
+			unmeasured := func(n admin.NodeStatus) bool { return !n.Load.Known }
+			s := e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return !slices.ContainsFunc(s.Nodes, unmeasured) && busiest(s) <= 1.25 })
+			t.Logf("after %v, the busiest node led %.2f times the mean", time.Since(began).Round(time.Second/10), busiest(s))
 		}
-	})
+	}, func(plan *load.Plan) { plan.Rate, plan.Skew = *rate, *skew })
 	reads, writes := report.WorstSecond()
 	t.Logf("%d requests failed; in the worst second, reads took %v and writes %v", report.Failed(), reads, writes)
 	intact()
@@ -104,7 +104,7 @@ func TestNoWriteIsRefusedWhileAnotherCellHasRoom(t *testing.T) {
 
 func TestAHotTrainGetsAGroupAndALeaderToItself(t *testing.T) {
 	if !*patient {
-		t.Skip("this takes a minute, so it needs -patient; controller.TestAHotTrain… checks the same on a fake clock")
+		t.Skip("this takes a minute, so it needs -patient; packages controller and placement check the same without waiting")
 	}
 	const train = "{train:7}:seat"
 	c := e2e.StartCluster(t, lab.Config{Nodes: 5, Groups: placement.GroupsFor(5)})

@@ -1,0 +1,64 @@
+# Splitting and sharing groups unaided
+
+## The problem
+
+Slots could move, but only when an operator named a number of groups. With 60 groups on 150 nodes, 90 led nothing. Cells shared groups by count, so one could answer `OOM`
+while another was empty, and after growing to 15 nodes the three cells carried 51,000, 37,000 and 34,000 requests a second.
+More groups are no cure, since five nodes are much faster with 20 than with 60. So every policy must show a gain before it acts.
+
+Except where figures are given, other options were rejected by argument and not built. The *model* is `placement`'s `world`, which runs the real policies against a load and a size for each slot.
+
+## What the controller knows
+
+A leader reports its group's size, the slot at which its data divides in half, and the centre of its load. Each node reports its memory limit.
+A size is told when it has changed by a step, and a node's steps add up to a thirty-second of its limit. So a steady cluster gossips no more than before.
+A counter for each slot would cost every request a cache miss. Two numbers are enough: a majority vote finds a slot that has over half the load, and a running median finds where to divide the rest.
+
+## When nodes join
+
+Groups are added when a new cell forms, in the same version of the map. They are founded in the new cells, so the old groups stay where they are and the data is copied once.
+Moving whole groups first and splitting them afterwards would copy most of it twice. Within a cell, a new node takes over replicas and leaders as before.
+
+**A wrong guess:** that a number which the operator had given could simply be raised to four for each node. `members.TestGrowingLosesNoRequest` grows six groups from five nodes to ten, and found 40.
+A user would be as surprised. A number below the default now stands until there are more than two nodes for each group. Size and load can still raise it.
+
+## A hot train
+
+The obvious way is to move the hot slot to a new group. But that pauses just the clients who matter, a rush can outrun the copy, and each day's train would add a group for good.
+So the hot slot stays, and the others leave. They go to a quiet group, and first to the one with the fewest slots, which is that of the last hot train. In the model, 30 trains in turn each got a group and a leader alone, and there were still 20 groups.
+
+## A hot group
+
+| Rule | In the model, with 25 nodes, 100 groups and very uneven load |
+|---|---|
+| Divide a group that alone has 25% more than a node's share | The busiest node ended at 1.16 to 1.58 times the mean. Two groups of 0.8 cannot be evened out by moving leaders. |
+| Divide the heaviest group of any node that has 25% more, at its middle slot, as soon as that is so | 1.16 to 1.30, but it copied on 11 of 20 ordinary loads, and one run never ended. |
+| **The same after 22 s, at the median of its load, and only to a group whose leader stays the lighter** | 1.12 to 1.24, and no copy on those ordinary loads. |
+
+The three changes in the last row were not measured apart. The first two rows had other loads, ten times apart, so only the last two compare exactly.
+
+## Cells
+
+Whole groups move between cells, and not slots, because a group's size and load are known and those of a range are not. So each move is known to narrow the gap.
+A group is sent to a cell by the pin that repairs already had, and the policy adds up what each cell will have once all pins are met. It therefore need not wait for one move before it plans the next.
+Bytes come first and act at once. Load waits for 22 s, and never fills a cell, so the two cannot undo each other.
+
+**A wrong guess:** that a move should have to close a sixteenth of the gap. A small cell beside a large one has only small groups, so none was moved, and it was full with the cluster at 20%.
+
+## Growing from 3 nodes to 25, in the model
+
+The busiest node's load as a multiple of the mean, over eight seeds, with 500,000 seats. There were 100 groups at the end of each.
+
+| Requests a second | Even load | Zipf 0.8 | Zipf 1 |
+|--:|--:|--:|--:|
+| 10,000 | 1.04 to 1.07 | 1.26 to 1.46 | 2.19 to 2.61 |
+| 150,000 | 1.01 to 1.02 | 1.18 to 1.30 | 1.83 |
+| 750,000 | 1.01 to 1.02 | 1.15 to 1.22 | 1.83 |
+
+At Zipf 1 the most popular seat alone is 1.82 times the mean, so nothing can do better. Small loads are left uneven on purpose: no data is copied for less than 5,000 requests a second.
+
+## Not built
+
+Groups never merge. Their ids are dense, and a giver's tenures are what redirects an old table of slots, so removing a group needs new rules in `spec/`.
+A quiet group takes slots before any is added, so load that comes and goes does not raise their number. A cluster that shrinks does keep its groups.
+Within a cell of six to nine, replicas are still shared by count and not by size.
