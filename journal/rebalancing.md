@@ -35,7 +35,7 @@ So the hot slot stays, and the others leave. They go to a quiet group, and first
 | Divide the heaviest group of any node that has 25% more, at its middle slot, as soon as that is so | 1.16 to 1.30, but it copied on 11 of 20 ordinary loads, and one run never ended. |
 | **The same after 22 s, at the median of its load, and only to a group whose leader stays the lighter** | 1.12 to 1.24, and no copy on those ordinary loads. |
 
-The three changes in the last row were not measured apart. The first two rows had other loads, ten times apart, so only the last two compare exactly.
+The first rule is in commit `b1bdb247`. The three changes in the last row were not measured apart. The first two rows had other loads, ten times apart, so only the last two compare exactly.
 
 ## Cells
 

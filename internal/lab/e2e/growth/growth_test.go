@@ -19,12 +19,13 @@ import (
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
-// The full trial is -nodes 25 -patient -skew 0, with as high a -rate as the machine can carry.
+// The full trial is -nodes 25 -patient -skew 0 -seats 500000, with as high a -rate as the machine can carry.
 var (
 	nodes   = flag.Int("nodes", 10, "to which the cluster grows")
 	patient = flag.Bool("patient", false, "also wait for what the cluster does only after half a minute of uneven load")
 	rate    = flag.Float64("rate", 1000, "of requests meanwhile")
 	skew    = flag.Float64("skew", 1, "of those; at 1, the most popular seat alone has a tenth of them")
+	seats   = flag.Int("seats", 20_000, "that they are for, in coaches of 64")
 	crashes = flag.Int("crashes", 0, "while the cluster grows")
 )
 
@@ -65,10 +66,19 @@ func TestThreeNodesGrowWithNoCommandButJoin(t *testing.T) {
 		t.Logf("it had grown after %v", time.Since(began).Round(time.Second/10))
 		if *patient {
 			unmeasured := func(n admin.NodeStatus) bool { return !n.Load.Known }
-			s := e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return !slices.ContainsFunc(s.Nodes, unmeasured) && busiest(s) <= 1.25 })
-			t.Logf("after %v, the busiest node led %.2f times the mean", time.Since(began).Round(time.Second/10), busiest(s))
+			time.Sleep(40 * time.Second) // Leaders and then groups may move meanwhile.
+			var ratios []float64
+			for range 9 {
+				time.Sleep(2 * time.Second)
+				s := e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return !slices.ContainsFunc(s.Nodes, unmeasured) })
+				ratios = append(ratios, busiest(s))
+			}
+			slices.Sort(ratios)
+			if t.Logf("the busiest node led %.2f times the mean", ratios); ratios[len(ratios)/2] > 1.25 {
+				t.Fail()
+			}
 		}
-	}, func(plan *load.Plan) { plan.Rate, plan.Skew = *rate, *skew })
+	}, func(plan *load.Plan) { plan.Rate, plan.Skew, plan.Seats = *rate, *skew, *seats })
 	reads, writes := report.WorstSecond()
 	t.Logf("%d requests failed; in the worst second, reads took %v and writes %v", report.Failed(), reads, writes)
 	intact()
