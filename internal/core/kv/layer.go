@@ -7,12 +7,15 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/fifo"
 )
 
 // A layer is a list of uncommitted changes, numbered from 1, with a chained hash table over it. Each chain runs from
 // the latest change to the earliest, so a lookup finds a key's last, and dropping the oldest needs no unlinking.
 type layer struct {
 	changes []change
+	memory  fifo.Memory[change]
 	dropped int           // The number of the change before changes[0].
 	chains  []links       // The latest change of each chain. There are at least as many as changes.
 	chunk   []byte        // Keys and small values share allocations.
@@ -106,7 +109,7 @@ func (l *layer) all(in space, after int) iter.Seq[*change] {
 
 // add copies the change's key and small value. The change will add so many bytes to the state.
 func (l *layer) add(in space, key []byte, h holding, at clock, bytes int) {
-	l.changes = append(l.changes, change{})
+	l.changes = l.memory.Append(l.changes, change{})
 	c := l.at(l.last())
 	h.value.Small = l.keep(h.value.Small)
 	c.space, c.key, c.holding, c.stamp = in, l.keep(key), h, at.now
@@ -182,12 +185,8 @@ func (l *layer) trim(stamp time.Duration) {
 		l.bytes -= l.changes[i].bytes
 	}
 	l.dropped += n
-	if 4*n >= len(l.changes) { // Moving the rest is cheap enough, and keeps the memory.
-		l.changes = slices.Delete(l.changes, 0, n)
-	} else {
-		clear(l.changes[:n])
-		l.changes = l.changes[n:]
-	}
+	clear(l.changes[:n])
+	l.changes = l.changes[n:]
 	if len(l.changes) == 0 {
 		l.chunk = l.chunk[:0]
 		if len(l.chains) > idleChainsMax {
@@ -201,7 +200,8 @@ func (l *layer) shed() {
 	if len(l.changes) == 0 {
 		*l = layer{dropped: l.dropped}
 	} else if len(l.chains) > chainsMin*len(l.changes) {
-		l.changes, l.filled = slices.Clone(l.changes), nil
+		l.memory, l.filled = fifo.Memory[change]{}, nil
+		l.changes = l.memory.Fit(l.changes)
 		l.rehash()
 	}
 }
