@@ -64,7 +64,7 @@ At first the last parts followed the Give. They lived only in the leader's memor
 | Hold the requests in the leader's memory, and then give | It saves a commit, but all that writes without a request, such as a feed's expiries, would need its own check. |
 | **Commit a Pause, send the last parts, and then commit a Give that names the copy** | Chosen. A successor resumes a paused slot, and sends the Take of a given one. |
 
-The wait is now four commits and not three. `handoff.TestNoFailureOfTheGiverMakesClientsWaitForACopy` fails the leader before each step in turn.
+The wait is now four commits and not three. For the slot of 110 MB it was 24, 31, 42 and 77 ms, on three cores of a busy machine. `handoff.TestNoFailureOfTheGiverMakesClientsWaitForACopy` fails the leader before each step in turn.
 
 Two cases still make clients wait for a copy. Writes may outrun it. And the taker cannot tell which of two copies is the later, so a deposed leader's Begin that arrives between the last part and the Take discards a complete copy.
 Naming copies by term would order them. It was not built, since a group that is recovered from a backup could then be refused for ever.

@@ -57,6 +57,22 @@ The busiest node's load as a multiple of the mean, over eight seeds, with 500,00
 
 At Zipf 1 the most popular seat alone is 1.82 times the mean, so nothing can do better. Small loads are left uneven on purpose: no data is copied for less than 5,000 requests a second.
 
+## On real processes
+
+All ran on three cores of a machine with a load average of 80 to 300, under a checked booking load, and no request failed. The tests are in `internal/lab/e2e/growth`.
+
+| Trial | Result |
+|---|---|
+| 3 nodes grow to 25: `-run ThreeNodes -nodes 25 -patient -skew 0 -seats 500000 -rate 4000` | It had 100 groups after 20 s. A minute later, the busiest node led 1.22 times the mean. That is the median of nine windows of 2 s, which ran from 1.15 to 1.36. Writes took 190 ms in the worst second. |
+| The same with 20,000 seats | It never came within 1.25 in two minutes. Those seats are only 313 slots, and a group's 40 requests a second are too few to move a leader for. |
+| The same at Zipf 1, and 1,000 requests a second | The busiest led 3.2 times the mean, of which one seat was about 2.4. |
+| 3 nodes grow to 15, while 12 are killed and restarted in turn: `-nodes 15 -crashes 12` | It had 60 groups after 14 s. |
+| A hot train on five nodes: `-run HotTrain -patient` | It had a group and a leader to itself after 42 s, and there were still 20 groups. |
+| Data for one group's slots, of 1.5 times what its cell can hold | No write was refused. The writer waits whenever a node is 87% full, since it could outrun any copy. |
+
+In the simulator, `TestFaultsWhileTheClusterRebalances` mixes moves between cells, handoffs and repairs with the other faults. The policies that order handoffs do not run there or in torture,
+because both keep a load or a probe in each group. Their handoffs are the same as those that are ordered by hand.
+
 ## Not built
 
 Groups never merge. Their ids are dense, and a giver's tenures are what redirects an old table of slots, so removing a group needs new rules in `spec/`.

@@ -52,3 +52,6 @@ Of 15 processes in three zones, with 180 groups, `replace-after 2s` and 1,000 ch
 61, 61, 73, 61 and 81 replicas, and exactly as many were copied, each time within 17 to 23 s of the kill. No request failed, and the history was valid:
 
     go test ./internal/lab/e2e/repairs -run InTurn -v -nodes 15 -groups 180 -deaths 5
+
+With exact sizes, on three cores, the victims held 61, 61, 61, 87 and 91 replicas. Exactly as many were copied, each time within 16 to 23 s, and no request failed.
+Torture's fault `dead-node` has a repair run under load while other nodes crash. It took 30 s while a newcomer took one repair at a time, and takes about 20 s with two.
