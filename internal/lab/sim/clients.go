@@ -18,6 +18,7 @@ type clients struct {
 	pending  int
 	history  []history.Op
 	queues   map[int]*queueAudit
+	feeds    []*feedReader
 	load
 	clientClocks
 }
@@ -43,6 +44,8 @@ type call struct {
 	collection *collections.Call // It is set if the call is on one.
 	items      []history.Value   // Those of its reply, in that case.
 	blocks     time.Duration     // Its timeout, if it may block.
+
+	parse func(leaves []history.Value) // It is set if the call is a feed reader's.
 
 	attempts, refusals, committed int
 	doubtful                      bool          // some attempt may have been applied

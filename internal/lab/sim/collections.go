@@ -6,7 +6,6 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/lab/collections"
 )
 
@@ -27,14 +26,7 @@ func (s *simulation) sendOnCollection(group int, hint **machine, drawn collectio
 }
 
 func (s *simulation) readCollection(a *attempt) history.Outcome {
-	var items []history.Value
-	for cursor := a.Reply.Cursor(); cursor.More(); {
-		switch it := cursor.Next(); it.Kind {
-		case reply.Array, reply.Set, reply.Map, reply.NullArray:
-		default:
-			items = append(items, valueOf(it))
-		}
-	}
+	items := leavesOf(&a.Reply)
 	outcome, saw, possible := a.collection.Read(items)
 	if !possible {
 		s.violated("the history is not valid: %q got %v", a.collection.Words, items)

@@ -60,6 +60,8 @@ func (s *simulation) read(a *attempt) history.Outcome {
 	switch first := items.Next(); {
 	case first.Kind == reply.Error:
 		s.violated("%v got %s", c, first.Bytes)
+	case c.parse != nil:
+		return s.readForFeed(a)
 	case c.collection != nil:
 		return s.readCollection(a)
 	case c.Kind == history.Txn:

@@ -1,0 +1,203 @@
+// Package changes follows every feed of a cluster, for `tappet changes`.
+//
+// It lists the feeds with their last ids, and reads those that have moved. So it needs no connection for each feed, and
+// finds new ones and lost ones in the same step. Lines are written before the cursor is, so a crash can only repeat them.
+package changes
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/client/feed"
+	"github.com/harrowgate/tappet/internal/pause"
+)
+
+const (
+	feedsAtOnce = 32
+	restMin     = 100 * time.Millisecond
+	// It rests for so many times as long as it takes to list the feeds, since that is work for their leaders.
+	restPerListing = 4
+	restMax        = time.Second
+)
+
+// A Follower writes the changes of every feed as lines of JSON.
+type Follower struct {
+	Store *client.Client
+	Out   io.Writer
+	// Sync makes what has been written to Out durable.
+	Sync func() error
+	// Cursor is the file that has each feed's position.
+	Cursor string
+	// SkipGaps makes a gap a line of the output, in place of an error.
+	SkipGaps bool
+	// Warn is told of the errors after which the follower tries again.
+	Warn func(error)
+
+	mu        sync.Mutex
+	positions map[string]feed.ID // They are by stream.
+	begun     bool               // The feeds that existed at the first start have their positions.
+	moved     bool               // The positions differ from the file's.
+}
+
+// A fatal error is one that trying again would not mend.
+type fatal struct{ error }
+
+func (f fatal) Unwrap() error { return f.error }
+
+// Run follows the feeds until ctx ends, or until a gap.
+func (f *Follower) Run(ctx context.Context) (err error) {
+	if f.positions, f.begun, err = readCursor(f.Cursor); err != nil {
+		return err
+	}
+	for {
+		start := time.Now()
+		feeds, err := f.Store.Feeds(ctx)
+		rest := min(max(restMin, restPerListing*time.Since(start)), restMax)
+		if err == nil {
+			err = f.catchUp(ctx, feeds)
+		}
+		if err := f.save(); err != nil {
+			return err
+		}
+		switch {
+		case errors.As(err, new(fatal)) || errors.Is(err, client.ErrDenied):
+			return err
+		case err != nil && ctx.Err() == nil:
+			f.Warn(err)
+			rest = restMax
+		}
+		if !pause.For(ctx, rest-time.Since(start)) {
+			return nil
+		}
+	}
+}
+
+// catchUp reads each feed up to the id with which it was listed. One that fails does not hold up the others.
+func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed) error {
+	known := maps.Clone(f.positions)
+	errs := make([]error, len(feeds))
+	var readers errgroup.Group
+	readers.SetLimit(feedsAtOnce)
+	for i, listed := range feeds {
+		at, isKnown := known[listed.Stream]
+		delete(known, listed.Stream)
+		if !isKnown || at.String() != listed.LastID {
+			readers.Go(func() error {
+				errs[i] = f.follow(ctx, listed, at, isKnown)
+				return nil
+			})
+		}
+	}
+	_ = readers.Wait() // Their errors are in errs.
+	for _, stream := range slices.Sorted(maps.Keys(known)) {
+		err := f.passGap(stream, known[stream], fmt.Errorf("%w: the feed has been deleted", feed.ErrGap))
+		if errs = append(errs, err); err == nil {
+			delete(f.positions, stream)
+			f.moved = true
+		}
+	}
+	if i := slices.IndexFunc(errs, func(err error) bool { return errors.As(err, new(fatal)) }); i >= 0 {
+		return errs[i]
+	}
+	if err := cmp.Or(errs...); err != nil || f.begun {
+		return err
+	}
+	f.begun, f.moved = true, true
+	return nil
+}
+
+func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, isKnown bool) error {
+	var last feed.ID
+	r := feed.NewReader(f.Store, listed.Stream)
+	r.At = at
+	err := last.UnmarshalText([]byte(listed.LastID))
+	if err == nil && !isKnown {
+		err = f.begin(ctx, r, listed.Stream)
+	}
+	for err == nil && (r.At.Era != last.Era || r.At.N != last.N) {
+		var changes []feed.Change
+		changes, err = r.Next(ctx, 0)
+		if errors.Is(err, feed.ErrGap) {
+			return f.resume(ctx, r, listed.Stream, err)
+		}
+		if len(changes) == 0 {
+			return err
+		}
+		if err = f.write(listed.Stream, r.At, linesOf(listed.Stream, changes)); r.At.N >= last.N {
+			break
+		}
+	}
+	return err
+}
+
+// begin finds the start of a feed that the cursor lacks. Only the first run may begin in the middle of one.
+func (f *Follower) begin(ctx context.Context, r *feed.Reader, stream string) error {
+	whole, err := r.Rewind(ctx)
+	if err == nil && !whole && f.begun {
+		err = f.passGap(stream, feed.ID{Era: r.At.Era}, fmt.Errorf("%w: a new feed was trimmed or restored before it was read", feed.ErrGap))
+	}
+	if err != nil {
+		return err
+	}
+	return f.write(stream, r.At, nil)
+}
+
+// resume goes on after a gap, if it may.
+func (f *Follower) resume(ctx context.Context, r *feed.Reader, stream string, gap error) error {
+	err := f.passGap(stream, r.At, gap)
+	if err == nil {
+		_, err = r.Rewind(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return f.write(stream, r.At, nil)
+}
+
+func (f *Follower) passGap(stream string, at feed.ID, gap error) error {
+	if !f.SkipGaps {
+		return fatal{fmt.Errorf("feed %s: %w; compare your records with its keys, and then go on with --skip-gaps", nameOf(stream), gap)}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.emit(gapLine(stream, at, gap))
+}
+
+// write puts out some lines, and then moves a feed's position.
+func (f *Follower) write(stream string, to feed.ID, lines []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	err := f.emit(lines)
+	if err == nil {
+		f.positions[stream], f.moved = to, true
+	}
+	return err
+}
+
+func (f *Follower) emit(lines []byte) error {
+	if _, err := f.Out.Write(lines); err != nil {
+		return fatal{err}
+	}
+	return nil
+}
+
+func (f *Follower) save() error {
+	if !f.moved {
+		return nil
+	}
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	f.moved = false
+	return writeCursor(f.Cursor, f.positions, f.begun)
+}
