@@ -24,13 +24,14 @@ const (
 
 // layers lists every package, without "internal/". One imports only from the rows below its own.
 var layers = [][]string{
-	{"cmd/tappet", "audit", "compare", "examples/go", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
+	{"cmd/tappet", "audit", "compare", "examples/go", "examples/seat-map", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
 	{"lab/torture"},
 	{"lab/bench"},
 	{"lab/judge", "ops/salvage"},
 	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/hostile"},
 	{"node"},
-	{"client/booking", "lab/scripted", "forward"},
+	{"client/booking", "ops/changes", "lab/scripted", "forward"},
+	{"client/feed"},
 	{"client"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
@@ -57,7 +58,7 @@ var (
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "format", "prefetch", "history", "pause", "clusterid", "typed", "typed/address", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "client/feed", "format", "prefetch", "history", "pause", "clusterid", "typed", "typed/address", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

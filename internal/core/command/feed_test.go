@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A follower reads a feed from where it left off.
@@ -172,6 +173,45 @@ func TestAnExpiryComesBeforeTheNextWriteWithItsParty(t *testing.T) {
 	}
 	if f.reap(9); f.news() != "" || f.Keys() != 2 || f.Owes(time.Hour) {
 		t.Errorf("%d keys are left", f.Keys())
+	}
+}
+
+// One key expires before its feed is declared, and while a copy is on its way. The others' expiries are owed when the slot is given.
+func TestOwedExpiriesMoveWithTheirSlot(t *testing.T) {
+	for _, exportsFirst := range []bool{true, false} {
+		giver, slot := newFollower(t), line("get {t}").Slot
+		slots := placement.SlotRange{First: slot, Last: slot}
+		giver.expect(transaction(line("del {t}feed"), line("set {t}early 1 px 10"), line("set {t}a 1 px 30")), "[1 OK OK]")
+		backlog, export := kv.Backlog{Slots: slots}, giver.Export(slots)
+		giver.pass(20 * time.Millisecond)
+		overlay, declare := kv.NewOverlay(giver.State), transaction(line("feed {t}feed prefix {t}"), line("hset {t}h f 1"), line("pexpire {t}h 5"))
+		draft := overlay.Draft(giver.Now())
+		giver.runner.Run(draft, &declare, Clocks{Wall: giver.Wall}, new(Reply))
+		draft.Admit()
+		entry := overlay.Seal()
+		giver.State.Apply(entry)
+		giver.pass(time.Second)
+		if exportsFirst {
+			backlog.Add(entry)
+		} else {
+			export = giver.Export(slots)
+		}
+
+		taker := &follower{newLeader(), t, giver.stream, giver.id}
+		overlay = kv.NewOverlay(taker.State)
+		draft = overlay.Draft(1)
+		for _, effects := range []kv.Export{export, backlog.Drain()} {
+			for part := range effects.Parts(100) {
+				draft.Stage(slots, part)
+			}
+		}
+		draft.Adopt(slots, giver.Closing())
+		draft.Admit()
+		taker.State.Apply(overlay.Seal())
+		taker.sees(line("set {t}a 2"), "set h ., expired h, expired a old 1, set a value 2 .")
+		if taker.reap(9); taker.news() != "" {
+			t.Error("a key was reported that expired before the feed began")
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // Some runs have a feed on each roaming slot, and a reader that rebuilds the slot's strings from it. Each entry must follow from the one before,
 // the rebuilt keys must be the store's at every id at which both are seen, and the entries must be those that the history calls for.
 
-var fedNames = [...]string{"a", "b", "c", "note", "counter", "piped"}
+var fedNames = [...]string{"a", "b", "c", "note", "counter", "piped", "brief"}
 
 type fedKeys [len(fedNames)]history.Value
 
@@ -44,6 +44,11 @@ func (s *simulation) startFeeds() {
 	for i, tag := range roamingTags {
 		r := &feedReader{tag: tag, small: i == 0, hint: s.machines[0]}
 		s.feeds = append(s.feeds, r)
+		s.every(s.about(callGap), func() {
+			if !s.lulled {
+				s.holdBriefly(r)
+			}
+		})
 		s.after(s.upTo(3*sec), func() {
 			s.every(s.about(3*callGap), func() {
 				if !s.lulled {
@@ -52,6 +57,12 @@ func (s *simulation) startFeeds() {
 			})
 		})
 	}
+}
+
+// holdBriefly makes a hold that ends about when the next one comes, so that its expiry is often owed then.
+func (s *simulation) holdBriefly(r *feedReader) {
+	op := history.Op{Kind: history.Set, Keys: []string{key(r.tag, "brief")}, Values: []string{fmt.Sprint("v", s.calls)}, TTL: oneOf(s.dice, ms, 20*ms, callGap)}
+	s.sendByHints(s.newCall(r.tag, op, true), &r.hint)
 }
 
 // followFeed takes the reader's next step, unless it is in the middle of one.

@@ -59,6 +59,12 @@ func (s *scene) startProbes(c *client.Client) {
 	for i := range collectionProbes {
 		s.probes.Go(func() { s.keepUsingCollections(i, c, c, s.router.lossy.Client) })
 	}
+	for i := range feedProbes {
+		s.probes.Go(func() { s.keepFollowingFeeds(i, c, c, s.router.lossy.Client) })
+	}
+	for i := range popProbes {
+		s.probes.Go(func() { s.keepPopping(i, c, s.router.lossy.Client) })
+	}
 	for i := range holdWatchers {
 		s.probes.Go(func() {
 			for n := 0; s.probing.Err() == nil; n++ {

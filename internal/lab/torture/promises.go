@@ -44,6 +44,9 @@ type promises struct {
 	collections   tally
 	collectionOps atomic.Int64
 
+	feeds, pops        tally
+	fedChanges, popped atomic.Int64
+
 	bounded                          tally
 	memoryBytes, diskBytes, bytesMax int64 // the most that a node had, and might
 }
@@ -85,6 +88,8 @@ func (p *promises) list(r *Report) []Promise {
 	return []Promise{
 		p.linearizable.state("Every operation takes effect at one instant", "the checker's verdict on %d operations: %s", r.Operations, r.Verdict),
 		p.collections.state("So does every command on a collection", "%d histories of hashes, sets, sorted sets and lists, with %d operations", p.collections.Checks, p.collectionOps.Load()),
+		p.feeds.state("A feed has each change once, in order", "%d trains rebuilt from %d entries", p.feeds.Checks, p.fedChanges.Load()),
+		p.pops.state("A blocking pop gives an item to one client", "%d queues, with %d items", p.pops.Checks, p.popped.Load()),
 		p.soldOnce.state("No seat is sold twice, and no sale is lost", "audit of %d writes that changed a seat", r.Load.Changed),
 		p.durable.state("An acknowledged write survives", "%d increments each found all that came before", p.durable.Checks),
 		p.once.state("A retried write applies once or not at all", "%d increments were resent or followed an unknown one", p.once.Checks),
@@ -104,7 +109,7 @@ func (p *promises) list(r *Report) []Promise {
 }
 
 func (p *promises) anyBroken() bool {
-	for _, t := range []*tally{&p.collections, &p.durable, &p.once, &p.fresh, &p.minority, &p.available, &p.notEarly, &p.notLate, &p.ordered, &p.badDisk, &p.recovers, &p.bounded, &p.thorough} {
+	for _, t := range []*tally{&p.collections, &p.feeds, &p.pops, &p.durable, &p.once, &p.fresh, &p.minority, &p.available, &p.notEarly, &p.notLate, &p.ordered, &p.badDisk, &p.recovers, &p.bounded, &p.thorough} {
 		t.mu.Lock()
 		broken := t.Broken
 		t.mu.Unlock()

@@ -10,11 +10,8 @@ func init() {
 		{"a write that does not report an expiry first",
 			"core/kv/edits.go", "tx.reapWithParty(key, h.expiry)", "if !BUG { tx.reapWithParty(key, h.expiry) }",
 			"FeedsInARush", wrongFeed},
-		{"an owed key missing from a snapshot",
-			"core/kv/snapshot.go", "w.expired(r.expiry) && !withExpired", "w.expired(r.expiry) && (BUG || !withExpired)",
-			"FeedsInARush", wrongFeed},
-		{"an owed key missing from a handoff",
-			"core/kv/export.go", "len(s.declared.Feeds) > 0)", "len(s.declared.Feeds) > 0 && !BUG)",
+		{"an expiry that is reported, and stays owed",
+			"core/kv/owed.go", "tx.writeUnnoted(Effect{Kind: Remove, Key: key})", "if !BUG || len(d.effects) > 0 { tx.writeUnnoted(Effect{Kind: Remove, Key: key}) }",
 			"FeedsInARush", wrongFeed},
 	}...)
 }
