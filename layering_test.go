@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"node"},
 	{"client/booking", "ops/changes", "lab/scripted", "forward"},
 	{"client/feed"},
-	{"client"},
+	{"client", "ops/rescue"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
 	{"cluster", "node/loop"},

@@ -89,7 +89,7 @@ func (n *nodes) killLeader(ctx context.Context) error {
 	states := n.describe(ctx)
 	at := slices.IndexFunc(states, func(s nodeState) bool { return s.Leads })
 	if up := slices.DeleteFunc(states, func(s nodeState) bool { return !s.Up }); len(up) <= 3 || at < 0 {
-		return errors.New("five nodes can lose two at a time, so wait a moment")
+		return errors.New("two nodes are down, or none leads yet")
 	}
 	victim := n.cluster.Nodes[at]
 	victim.Kill()

@@ -22,8 +22,8 @@ import (
 const (
 	// A leader shares its time among connections. So up to this many clients of one user each get their own to it.
 	clientsApart = 32
-	// A slow script holds up all that follows it on its connection. So scripts are spread by their names over this many others.
-	scriptsApart = 8
+	// Scripts have this many others. See scriptRoutes.
+	scriptsApart = 24
 	// A step of a SCAN holds up its connection, so such steps have one more to themselves.
 	surveyor = clientsApart + scriptsApart + 1
 	// recheckEvery is how soon a change to the cluster's users is noticed.
@@ -60,13 +60,15 @@ func (l *Logins) Close() {
 	l.watchers.Wait()
 }
 
-// start is client.Go for the given user. It never blocks.
-func (l *Logins) start(who front.Credentials, call *client.Call) {
+// start is client.GoAll for the given user. It never blocks.
+func (l *Logins) start(who front.Credentials, calls ...*client.Call) {
 	if c, ok := l.clients.Load(who); ok {
-		c.(*client.Client).Go(call)
+		c.(*client.Client).GoAll(calls)
 		return
 	}
-	go l.startOnceAdmitted(who, call)
+	for _, call := range calls {
+		go l.startOnceAdmitted(who, call)
+	}
 }
 
 // forward sends a batch that belongs to no stream, and waits for its reply.
@@ -112,7 +114,7 @@ func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
 	options := l.options()
 	id, _ := clusterid.Split(options.Password)
 	options.Username, options.Password = who.Username, clusterid.Password(id, who.Secret)
-	options.ConnsPerNode, options.ClusterTime = surveyor, true
+	options.ConnsPerNode, options.ConnsApart, options.ClusterTime = surveyor, scriptsApart, true
 	c, err := client.Dial(l.ctx, options)
 	if err != nil {
 		return nil, err

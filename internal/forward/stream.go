@@ -85,17 +85,26 @@ func (st *stream) sendNext() {
 	credentials, caller := senderOf(head.Request).Identity()
 	st.batch.Label = senderOf(head.Request).Label()
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
-	st.server.logins.start(*credentials, &st.call)
+	st.server.send(credentials, &st.call)
 }
 
 // connectionFor returns the number of the connection to the leader that a client's present batch is to take.
 func (st *stream) connectionFor(caller int) int {
 	for _, req := range st.queue[:st.sent] {
 		if scripts := req.Scripts(); len(scripts) > 0 {
-			return 1 + clientsApart + int(scripts[0].SHA()[0])%scriptsApart
+			return firstForScripts + st.server.scripts.take(scriptUse{scripts[0].SHA(), req.Session})
 		}
 	}
 	return 1 + caller%clientsApart
+}
+
+const firstForScripts = 1 + clientsApart
+
+// leaveConnection is for when the batch has ended.
+func (st *stream) leaveConnection() {
+	if st.call.Caller >= firstForScripts {
+		st.server.scripts.giveBack(st.call.Caller - firstForScripts)
+	}
 }
 
 // finished runs on a goroutine of the client. To wait for room there is what keeps it from reading further replies.

@@ -67,12 +67,13 @@ func TestTheSeatMapInABrowser(t *testing.T) {
 		await(`q('.seat.sold.yours') || q('.seat.held.yours').click()`)
 		await(`q('#sold').innerText > 70`)
 	}
-	await(`q('#nodes .killed') || q('#kill').click()`)
+	await(`q('#nodes .killed') || !(Date.now() < window.clicked + 3000) && (window.clicked = Date.now(), q('#kill').click())`)
 	await(`q('#nodes .killed') && q('#nodes .leads')`)
 	await(`q('.seat.sold.yours') || (q('.seat.held.yours') ?? q('.seat.free')).click()`)
 	await(`q('#expired').innerText > 0 && q('#log .expired') && q('.seat.lapsed') && q('.seat.sold:not(.yours)')`)
 	await(`+q('#free').innerText + +q('#held').innerText + +q('#sold').innerText == 224 && q('#live.on')`)
 	if *picture != "" {
+		await(`q('#log').firstChild.matches('.expired')`)
 		png, err := chromedp.Run(ctx, chromedp.FullScreenshot(100))
 		e2e.NoError(t, err)
 		e2e.NoError(t, os.WriteFile(*picture, png, 0o644))
