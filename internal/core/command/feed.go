@@ -147,15 +147,42 @@ func fillFeeds(c *Call, args [][]byte) error {
 
 // renewFeeds makes sure that no reader's position survives a restore: the old cluster may have gone on from any of them.
 func renewFeeds(c *Call, args [][]byte) error {
-	if declared := c.Declarations(); declared.Era == uint64(c.integer(args[1])) {
-		declared.Era = c.eraAfter(declared.Era)
-		c.Declare(declared)
+	if c.Declarations().Era == uint64(c.integer(args[1])) {
+		c.beginEra()
+	}
+	c.Reply.OK()
+	return nil
+}
+
+// BeginEras does the same for a state that may have lost entries, before a group is founded on it again.
+func BeginEras(s *kv.State, unixMilli int64) {
+	if s.Restoration().Closed { // Its restore will.
+		return
+	}
+	for tx := range s.Used() {
+		if len(tx.Declarations().Feeds) > 0 && tx.Tenure().Stage != kv.Staged {
+			overlay := kv.NewOverlay(s)
+			draft := overlay.Draft(s.Now())
+			c := Call{Tx: draft.Tx(tx.Slot()), clock: clock{wall: unixMilli}}
+			c.beginEra()
+			draft.Admit()
+			s.Apply(overlay.Seal())
+		}
+	}
+}
+
+func (c *Call) beginEra() {
+	declared := c.Declarations()
+	declared.Era = c.eraAfter(declared.Era)
+	c.Declare(declared)
+	c.Reporting(func() {
 		for _, f := range declared.Feeds {
+			if s := c.stream(f.Stream); !s.exists() { // Only part of the slot has been recovered.
+				s.setHeader(streamHeader{})
+			}
 			w := c.openFeed(f)
 			w.next = entryID{millis: declared.Era}
 			w.add(opField, []byte("restored"), lastField, lastValue)
 		}
-	}
-	c.Reply.OK()
-	return nil
+	})
 }

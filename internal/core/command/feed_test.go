@@ -215,6 +215,15 @@ func TestOwedExpiriesMoveWithTheirSlot(t *testing.T) {
 	}
 }
 
+func TestNoPositionSurvivesARecovery(t *testing.T) {
+	f := newFollower(t)
+	f.sees(line("set {t}a 1"), "set a value 1 .")
+	BeginEras(f.State, 5000)
+	if f.sees(line("del {t}a"), "restored ., del a old 1 ."); f.id != "7001-1" {
+		t.Errorf("the last id is %s", f.id)
+	}
+}
+
 func TestAFeedKeepsToItsLimitWhichIsSetAside(t *testing.T) {
 	const limit = 100_000
 	f := newFollower(t, "maxbytes", limit)

@@ -46,6 +46,7 @@ func (s *State) take(slot uint16, was Tenure, version uint64) {
 
 func (s *State) drop(slot uint16, owner placement.GroupID, version uint64) {
 	s.force(Effect{Kind: Flush, Slot: slot})
+	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Feeds)})
 	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Ownership), Value: Tenure{Stage: Dropped, Version: version, Partner: owner}.encode()})
 }
 

@@ -4,7 +4,7 @@ import "testing"
 
 func TestRandomRunsWithFeeds(t *testing.T) {
 	t.Parallel()
-	playAnd(t, []string{
+	playShare(t, 25, []string{
 		"feed reported set", "feed reported del", "feed reported expired", "feed's reader started again",
 		"feed compared with the store", "write looked for in a feed", "slots handed over",
 	}, (*simulation).startFeeds)

@@ -18,7 +18,11 @@ func playWith(t *testing.T, marks []string, more ...calling) {
 
 // playAnd is playWith for anything that can be started beside the load.
 func playAnd(t *testing.T, marks []string, start func(*simulation)) {
-	const share = 5
+	playShare(t, 5, marks, start)
+}
+
+// playShare plays one in so many of the runs of TestSeeds.
+func playShare(t *testing.T, share uint64, marks []string, start func(*simulation)) {
 	counts := make([]atomic.Int64, len(marks))
 	for n := range *seeds / share {
 		t.Run(fmt.Sprint(*first+n), func(t *testing.T) {

@@ -6,8 +6,10 @@ package rescue
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -81,6 +83,7 @@ func (a Agent) refound(ctx context.Context, order refounding) (done bool, _ erro
 	return true, a.Loop().Refound(ctx, order.Refounding, func(state *kv.State) {
 		if order.Group != placement.Meta {
 			state.FitTo(order.Group, order.Slots, m)
+			command.BeginEras(state, time.Now().UnixMilli())
 		}
 		if order.Backup != 0 {
 			state.CloseFor(order.Backup)
