@@ -17,14 +17,15 @@ var (
 	setOp, delOp, expiredOp                 = []byte("set"), []byte("del"), []byte("expired")
 )
 
-// Reap removes about so many keys whose expiry is owed, and reports them to their feeds.
-func (x *Runner) Reap(d *kv.Draft, keysMax int) {
+// Reap removes about so many keys whose expiry is owed, and reports them to their feeds. Unless the batch is full, none are left.
+func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
 	c.Tx, c.work = d.Tx(0), work{}
-	d.Reap(keysMax)
+	full = d.Reap(keysMax)
 	c.upkeep += c.Written() / bytesPerRemoval * writeKeySteps
 	c.reportEdits()
 	c.watched.forgetWritten(d)
+	return full
 }
 
 // bytesPerRemoval is about the size of the effect that removes a key.

@@ -3,16 +3,19 @@ package group
 import "time"
 
 // A leader reaps the keys whose expiry is owed to a feed a batch at a time, and waits for each batch to be committed.
-// So a flood of expiries makes the feed late, but makes no turn long and no queue deep.
+// After a full batch it also rests, so a flood of expiries makes the feed late, and leaves the loop to the clients.
+// Each key that they write lets it reap one more, so it keeps up with any steady rate. See journal/feeds.md.
 const (
-	reapKeysMin = 256
+	reapKeysMin = 128
 	reapKeysMax = 1024
+	reapRest    = 25 * time.Millisecond
 )
 
 // reaping is how far a leader has got with that.
 type reaping struct {
-	stamp   time.Duration // That of the latest batch.
-	written int           // The overlay's count of written keys after it.
+	stamp      time.Duration // That of the latest batch.
+	restsUntil time.Duration
+	written    int // The overlay's count of written keys after it.
 }
 
 // reap joins the open entry. It opens one only for expiries that are committed, since proposeTime decides when time is worth an entry.
@@ -25,15 +28,21 @@ func (g *Group) reap() {
 	if runsAlone || reign.reaped.stamp > g.state.Now() || !g.replica.Serving() || g.replica.Stalled() {
 		return
 	}
+	written := reign.overlay.KeysWritten() - reign.reaped.written
+	if g.logTime() < reign.reaped.restsUntil && written < reapKeysMin {
+		return
+	}
 	draft := reign.overlay.Draft(g.logTime())
-	// The batch grows with the writes since the last, so that it keeps up with them.
-	reign.runner.Reap(draft, min(reapKeysMin+reign.overlay.KeysWritten()-reign.reaped.written, reapKeysMax))
+	full := reign.runner.Reap(draft, min(reapKeysMin+written, reapKeysMax))
 	if !draft.Changes() {
 		draft.Discard()
 		return
 	}
 	draft.Admit()
-	reign.alone, reign.reaped = false, reaping{draft.Now(), reign.overlay.KeysWritten()}
+	reign.alone, reign.reaped = false, reaping{stamp: draft.Now(), written: reign.overlay.KeysWritten()}
+	if full {
+		reign.reaped.restsUntil = draft.Now() + reapRest
+	}
 	g.host.Overran(reign.runner.Took())
 	g.stirChanged(draft)
 	g.wake()

@@ -23,35 +23,38 @@ const (
 // Owes reports whether a slot with a feed has a committed key that expires by the given log time.
 func (s *State) Owes(at time.Duration) bool { return clock{at}.expired(s.keys.keeping.soonest()) }
 
-// Reap removes about so many owed keys, and notes those that have a feed as edits.
-func (d *Draft) Reap(keysMax int) {
-	state, by := d.over.state, d.now.Milliseconds()
+// Reap removes about so many owed keys, and notes those that have a feed as edits. It reports whether it has stopped at its limit.
+func (d *Draft) Reap(keysMax int) (full bool) {
+	state, bytesLeft := d.over.state, reapBytesMax
 	if state.restoration.Closed {
-		return
+		return false
 	}
-	bytesLeft := reapBytesMax
 	var due []record
-	for t := range state.keys.keeping.due(by) {
+	for t := range state.keys.keeping.due(d.now.Milliseconds()) {
 		tx := d.Tx(t.slot)
 		if !tx.Serves() {
 			continue
 		}
 		due = tx.appendDue(due[:0])
 		for i, r := range due {
-			if keysMax <= 0 && (r.expiry != due[i-1].expiry || !sameValue(r, due[i-1]) && keysMax <= -partyKeysMax) || bytesLeft <= 0 {
-				return
-			}
 			if tx.reap(r.key) {
 				keysMax, bytesLeft = keysMax-1, bytesLeft-len(r.key)-len(r.value.Bytes())
 			}
-			if keysMax <= -sortedKeysMax/8 {
-				return
+			if bytesLeft <= 0 || keysMax <= 0 && (keysMax <= -partyKeysMax || !partyGoesOn(due, i)) {
+				return true
 			}
 		}
-		if keysMax <= 0 {
-			return
-		}
 	}
+	return false
+}
+
+// partyGoesOn reports whether the key after the i'th seems to be of the same party. In a crowd that expires at one instant, only values tell.
+func partyGoesOn(due []record, i int) bool {
+	if i+1 == len(due) || due[i+1].expiry != due[i].expiry {
+		return false
+	}
+	inCrowd := i+partyKeysMax < len(due) && due[i+partyKeysMax].expiry == due[i].expiry
+	return !inCrowd || sameValue(due[i], due[i+1])
 }
 
 func sameValue(a, b record) bool { return bytes.Equal(a.value.Small, b.value.Small) }
