@@ -126,21 +126,23 @@ func (w *feedWriter) add(fields ...[]byte) {
 	w.next = w.next.next()
 }
 
-// trimSlackBytes is how far below its limit a stream is cut, so that the header is seldom rewritten.
+// A stream is trimmed once for each so many bytes that are added, and to that far below its limit.
 const trimSlackBytes = 2 << 10
 
 // trim removes the oldest entries, but never the last. After a limit has been lowered it removes only a little more than was added.
 // The work does not count towards the batch's limit, or many small entries could keep a large one out for good.
 func (w *feedWriter) trim(added int64) {
-	if w.bytes <= w.bytesMax || w.c.PassedLimit() != nil {
+	slack := min(trimSlackBytes, w.bytesMax/16+1)
+	keepFrom := w.bytes - w.bytesMax + slack
+	if keepFrom <= 0 || w.bytes/slack == (w.bytes-added)/slack || w.c.PassedLimit() != nil {
 		return
 	}
 	entries, elements := w.entries(), w.c.Elements(w.key)
 	_, first := w.at(entries.from)
-	if first == nil || w.bytes-bytesBefore(first) <= w.bytesMax {
+	if first == nil || bytesBefore(first) >= keepFrom {
 		return
 	}
-	upTo := min(w.bytes-w.bytesMax+min(trimSlackBytes, w.bytesMax/16), bytesBefore(first)+added+8*trimSlackBytes)
+	upTo := min(keepFrom, bytesBefore(first)+added+8*trimSlackBytes)
 	h := w.header()
 	for name, value := range elements.Range(entries.from, entries.to-1, kv.Ascending) {
 		if bytesBefore(value) >= upTo {

@@ -279,3 +279,41 @@ func TestEveryHoldOfACrowdIsReportedOnce(t *testing.T) {
 		t.Errorf("%d expiries were reported, and %d keys are left", len(seen), f.Keys())
 	}
 }
+
+// BenchmarkFeed times the leader's share of a change, which includes applying it.
+func BenchmarkFeed(b *testing.B) {
+	const seats, inAnEntry = 1000, 16
+	hold := func(l *leader, train, first int) {
+		overlay := kv.NewOverlay(l.State)
+		for seat := first; seat < first+inAnEntry; seat++ {
+			set, draft := cmd("set", fmt.Sprintf("{%d}:seat:%d", train, seat%seats), fmt.Sprintf("%064d", seat/4), "px", 1000), overlay.Draft(l.Now())
+			l.runner.Run(draft, &set, Clocks{}, new(Reply))
+			draft.Admit()
+		}
+		l.State.Apply(overlay.Seal())
+	}
+	declare := func(l *leader, train int) {
+		do(l, cmd("feed", fmt.Sprintf("{%d}", train), "prefix", fmt.Sprintf("{%d}:", train)))
+	}
+	for name, fedTrain := range map[string]int{"set": 0, "set in another slot": 1} {
+		b.Run(name, func(b *testing.B) {
+			l := newLeader()
+			declare(l, fedTrain)
+			for i := 0; i < b.N; i += inAnEntry {
+				hold(l, 0, i)
+			}
+		})
+	}
+	b.Run("expiry", func(b *testing.B) {
+		l := newLeader()
+		for i := 0; i < b.N; i += inAnEntry {
+			declare(l, i/seats)
+			hold(l, i/seats, i)
+		}
+		l.pass(time.Minute)
+		b.ResetTimer()
+		for l.Owes(l.Now()) {
+			l.reap(128)
+		}
+	})
+}

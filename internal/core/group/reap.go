@@ -1,6 +1,10 @@
 package group
 
-import "time"
+import (
+"time"
+
+"github.com/harrowgate/tappet/internal/core/consensus"
+)
 
 // A leader reaps the keys whose expiry is owed to a feed a batch at a time, and waits for each batch to be committed.
 // After a full batch it also rests, so a flood of expiries makes the feed late, and leaves the loop to the clients.
@@ -8,7 +12,7 @@ import "time"
 const (
 	reapKeysMin = 128
 	reapKeysMax = 1024
-	reapRest    = 25 * time.Millisecond
+	reapRest    = consensus.TickInterval * 3 / 4 // In a group with no other work, that is until the next tick.
 )
 
 // reaping is how far a leader has got with that.

@@ -124,7 +124,7 @@ func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, i
 	if err == nil && !isKnown {
 		err = f.begin(ctx, r, listed.Stream)
 	}
-	for err == nil && (r.At.Era != last.Era || r.At.N != last.N) {
+	for err == nil && r.At != last {
 		var changes []feed.Change
 		changes, err = r.Next(ctx, 0)
 		if errors.Is(err, feed.ErrGap) {
