@@ -53,13 +53,21 @@ func (c *conn) setInfo(attribute, value []byte) error {
 }
 
 // kind is the connection's type in CLIENT LIST and CLIENT KILL.
-func (c *conn) kind() string { return "normal" }
+func (c *conn) kind() string {
+	if c.isSubscribed() {
+		return "pubsub"
+	}
+	return "normal"
+}
 
 // appendLine appends the connection's line of CLIENT LIST.
 func (c *conn) appendLine(b []byte) []byte {
 	flags, queued, latest, now := "", -1, "NULL", c.loop.now
 	if c.inMulti() {
 		flags, queued = "x", c.txn.Len()
+	}
+	if c.isSubscribed() {
+		flags += "P"
 	}
 	if c.waits() {
 		flags += "b"
@@ -70,7 +78,8 @@ func (c *conn) appendLine(b []byte) []byte {
 	return fmt.Appendf(b, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=%s db=%d sub=%d psub=%d ssub=%d multi=%d qbuf=%d omem=%d tot-mem=%d "+
 		"cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s tot-cmds=%d\n",
 		c.session, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, (now-c.openedAt)/time.Second, (now-max(c.openedAt, c.readableAt))/time.Second,
-		cmp.Or(flags, "N"), c.database, 0, 0, 0, queued, len(c.in)+c.aheadBytes, len(c.socket.Unsent()), c.held[buffers],
+		cmp.Or(flags, "N"), c.database, c.subscriptions(resp.Channel), c.subscriptions(resp.Pattern), c.subscriptions(resp.ShardChannel),
+		queued, len(c.in)+c.aheadBytes, len(c.socket.Unsent())+c.behind(), c.held[buffers],
 		latest, c.login.Name(), c.version, c.library, c.libraryVersion, c.commands)
 }
 
@@ -221,14 +230,12 @@ func (s *Server) visit(f filter, do func(*conn)) error {
 // await runs an errand on the loop, for another goroutine. It reports false if the loop has stopped first.
 func (l *loop) await(errand func()) bool {
 	done := make(chan struct{})
-	l.post(func(in *inbox) {
-		in.errands = append(in.errands, func() {
-			if !l.ended {
-				l.readClock()
-				errand()
-				close(done)
-			}
-		})
+	l.soon(func() {
+		if !l.ended {
+			l.readClock()
+			errand()
+			close(done)
+		}
 	})
 	select {
 	case <-done:
@@ -241,6 +248,7 @@ func (l *loop) await(errand func()) bool {
 // reset is RESET. The connection goes on naming its cluster, since it still leads to the same one.
 func reset(c *conn, _ [][]byte, b []byte) []byte {
 	c.endTransaction()
+	c.unsubscribeAll()
 	c.version, c.database, c.name, c.ownLabel, c.unordered = resp.V2, 0, "", "", false
 	if c.server.config.Users != nil {
 		c.login, c.role, c.user, c.credentials = security.Login{}, security.Nobody, nil, new(Credentials)
