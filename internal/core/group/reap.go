@@ -1,9 +1,9 @@
 package group
 
 import (
-"time"
+	"time"
 
-"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
 // A leader reaps the keys whose expiry is owed to a feed a batch at a time, and waits for each batch to be committed.
