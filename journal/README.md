@@ -54,6 +54,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [one-ordered-map.md](one-ordered-map.md) | how a collection is stored, and how a leader sees it |
 | [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [streams.md](streams.md) | how a stream and its groups are encoded |
+| [feeds.md](feeds.md) | how changes and expiries get into a feed |
 | [blocking.md](blocking.md) | where a blocked command waits, and how it outlasts tokens and leaders |
 | [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
 | [client.md](client.md) | the Go client |

@@ -16,7 +16,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "changes --cursor FILE URL [ADDRESS...]",
 		Short: "Follow every feed of a cluster, as lines of JSON",
-		Long: `Prints each change of every feed, in that feed's order, and keeps its place in FILE. If FILE does
+		Long: `Prints each change of every feed in database 0, in order, and keeps its place in FILE. If FILE does
 not exist, it starts from the oldest entries. It waits through failovers, and runs until interrupted.
 
 After a crash it may repeat lines, so drop those whose id you have seen. Append the output to a file:

@@ -21,9 +21,12 @@ var (
 func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
 	c.Tx, c.work = d.Tx(0), work{}
+	start := c.Savepoint()
 	full = d.Reap(keysMax)
 	c.upkeep += c.Written() / bytesPerRemoval * writeKeySteps
-	c.reportEdits()
+	if c.reportEdits(); c.PassedLimit() != nil { // The bounds on a batch should prevent this. No key may go without its report.
+		c.Rollback(start)
+	}
 	c.watched.forgetWritten(d)
 	return full
 }
@@ -129,6 +132,9 @@ func (w *feedWriter) add(fields ...[]byte) {
 // A stream is trimmed once for each so many bytes that are added, and to that far below its limit.
 const trimSlackBytes = 2 << 10
 
+// trimmedBytesMax keeps the effects that trim from crowding those that report out of a log entry. What is left goes with later changes.
+const trimmedBytesMax = 2 << 20
+
 // trim removes the oldest entries, but never the last. After a limit has been lowered it removes only a little more than was added.
 // The work does not count towards the batch's limit, or many small entries could keep a large one out for good.
 func (w *feedWriter) trim(added int64) {
@@ -143,14 +149,15 @@ func (w *feedWriter) trim(added int64) {
 		return
 	}
 	upTo := min(keepFrom, bytesBefore(first)+added+8*trimSlackBytes)
-	h := w.header()
+	h, written := w.header(), w.c.Written()
 	for name, value := range elements.Range(entries.from, entries.to-1, kv.Ascending) {
-		if bytesBefore(value) >= upTo {
+		if bytesBefore(value) >= upTo || w.c.trimmed+w.c.Written()-written > trimmedBytesMax {
 			break
 		}
 		elements.Remove(name)
 		h.removed++
 		w.c.upkeep += changeSteps
 	}
+	w.c.trimmed += w.c.Written() - written
 	w.setHeader(h)
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -253,6 +254,25 @@ func TestAFeedKeepsToItsLimitWhichIsSetAside(t *testing.T) {
 	if f.Size() != 0 {
 		t.Errorf("%d bytes are left", f.Size())
 	}
+}
+
+// Each large entry pushes out thousands of small ones, and the log names the stream for each of those.
+func TestTheLargestExpiryIsReportedToFeedsThatAreFull(t *testing.T) {
+	f := newFollower(t)
+	f.expect(line("del {t}feed"), "1")
+	f.expect(cmd("set", "{t}large", strings.Repeat("v", ValueBytesMax), "px", 10), "OK")
+	for i := range keyFeedsMax {
+		f.stream = fmt.Sprintf("{t}%0250d", i)
+		f.expect(cmd("feed", f.stream, "prefix", "{t}"), "OK")
+	}
+	for range 20 {
+		f.expect(cmd("mset", slices.Repeat([]any{"{t}a", "", "{t}b", ""}, 500)...), "OK")
+	}
+	f.pass(time.Second)
+	if f.reap(9); f.Owes(f.Now()) {
+		t.Fatal("the expiry is still owed")
+	}
+	f.expect(cmd("xrevrange", f.stream, "+", "-", "count", 1), "[['7003-20001' ['op' 'expired'")
 }
 
 func TestEveryHoldOfACrowdIsReportedOnce(t *testing.T) {

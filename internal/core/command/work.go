@@ -24,6 +24,7 @@ const errTooMuchWork Failure = "ERR this request would read or change too many e
 // work is what a batch has done so far.
 type work struct {
 	steps      int
+	trimmed    int // So many bytes of effects have trimmed feeds.
 	upkeep     int // These steps take time, but count towards no limit.
 	scriptTime time.Duration
 	passed     error // The limit that it has passed, if any.

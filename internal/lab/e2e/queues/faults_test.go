@@ -30,7 +30,9 @@ var faults = map[string]func(site, *lab.Node) (heal func()){
 	},
 	"cut off": func(s site, n *lab.Node) func() {
 		e2e.NoError(s.t, s.Isolate(n))
-		e2e.AwaitLog(s.t, &n.Process, "this node avoids leading") // The node takes a moment to read its faults.
+		for !n.Felt(fault.Obeyed) { // The node takes a moment to read its faults, and much longer to notice that it is alone.
+			time.Sleep(time.Millisecond)
+		}
 		return func() { e2e.Cut(s.t, s.Nodes, nil) }
 	},
 }
