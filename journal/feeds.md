@@ -29,7 +29,7 @@ The reaper sorts a slot's due keys by expiry and value, and ends a batch between
 
 ## Figures
 
-FIGURES
+They are being measured.
 
 ## What went wrong
 

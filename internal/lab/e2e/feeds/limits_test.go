@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
@@ -13,7 +12,7 @@ import (
 func TestAFullNodeReportsDeletesAndExpiries(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Secure: true, Flags: []string{"--memory-bytes", "16MiB"}})
-	store, l := e2e.DialStore(t, c, client.Options{}), newLedger(t)
+	store, l := e2e.DialStore(t, c, c.ClientOptions()), newLedger(t)
 	_, err := store.Send(t.Context(), "FEED", "{t}:feed", "PREFIX", "{t}", "MAXBYTES", 20<<20)
 	e2e.FailWith(t, err, "OOM")
 	send(t, store, "FEED", "{t}:feed", "PREFIX", "{t}", "MAXBYTES", 8<<20)
