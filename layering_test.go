@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"lab/judge", "ops/salvage"},
 	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/hostile"},
 	{"node"},
-	{"client/booking", "ops/changes", "lab/scripted", "forward"},
+	{"client/booking", "ops/changes", "ops/importer", "lab/scripted", "forward"},
 	{"client/feed"},
 	{"client", "ops/rescue"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
