@@ -27,7 +27,7 @@ const (
 	segmentName        = "%016x.log"
 	stepsPerSegment    = 64 // in which a new one grows
 	growingBlocks      = 4  // about what the file system writes when a file grows
-	segmentsPerSpare   = 16
+	segmentsPerSpare   = 4
 	idleBufferBytesMax = 4 << 20
 )
 
@@ -241,7 +241,7 @@ func (l *Log) surplus() (i int, ok bool) {
 			return i, true
 		}
 	}
-	return 0, l.spare(2 + len(l.segments)/segmentsPerSpare)
+	return 0, l.spare(max(2, len(l.segments)/segmentsPerSpare))
 }
 
 // spare reports whether the i'th oldest segment is no longer needed. A durable frame must say so first.
