@@ -87,7 +87,7 @@ func (t *tally) state(name, evidence string, args ...any) Promise {
 func (p *promises) list(r *Report) []Promise {
 	return []Promise{
 		p.linearizable.state("Every operation takes effect at one instant", "the checker's verdict on %d operations: %s", r.Operations, r.Verdict),
-		p.collections.state("So does every command on a collection", "%d histories of hashes, sets, sorted sets and lists, with %d operations", p.collections.Checks, p.collectionOps.Load()),
+		p.collections.state("So does every command on a collection", "%d histories of hashes, sets, sorted sets, lists and streams, with %d operations", p.collections.Checks, p.collectionOps.Load()),
 		p.feeds.state("A feed has each change once, in order", "%d trains rebuilt from %d entries", p.feeds.Checks, p.fedChanges.Load()),
 		p.pops.state("A blocking pop gives an item to one client", "%d queues, with %d items", p.pops.Checks, p.popped.Load()),
 		p.soldOnce.state("No seat is sold twice, and no sale is lost", "audit of %d writes that changed a seat", r.Load.Changed),
