@@ -17,14 +17,18 @@ var (
 	setOp, delOp, expiredOp                 = []byte("set"), []byte("del"), []byte("expired")
 )
 
-// Reap removes about so many keys whose expiry is owed, and reports them to their feeds.
-func (x *Runner) Reap(d *kv.Draft, keysMax int) {
+// Reap removes about so many keys whose expiry is owed, and reports them to their feeds. Unless the batch is full, none are left.
+func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
 	c.Tx, c.work = d.Tx(0), work{}
-	d.Reap(keysMax)
+	start := c.Savepoint()
+	full = d.Reap(keysMax)
 	c.upkeep += c.Written() / bytesPerRemoval * writeKeySteps
-	c.reportEdits()
+	if c.reportEdits(); c.PassedLimit() != nil { // The bounds on a batch should prevent this. No key may go without its report.
+		c.Rollback(start)
+	}
 	c.watched.forgetWritten(d)
+	return full
 }
 
 // bytesPerRemoval is about the size of the effect that removes a key.
@@ -125,29 +129,35 @@ func (w *feedWriter) add(fields ...[]byte) {
 	w.next = w.next.next()
 }
 
-// trimSlackBytes is how far below its limit a stream is cut, so that the header is seldom rewritten.
+// A stream is trimmed once for each so many bytes that are added, and to that far below its limit.
 const trimSlackBytes = 2 << 10
+
+// trimmedBytesMax keeps the effects that trim from crowding those that report out of a log entry. What is left goes with later changes.
+const trimmedBytesMax = 2 << 20
 
 // trim removes the oldest entries, but never the last. After a limit has been lowered it removes only a little more than was added.
 // The work does not count towards the batch's limit, or many small entries could keep a large one out for good.
 func (w *feedWriter) trim(added int64) {
-	if w.bytes <= w.bytesMax || w.c.PassedLimit() != nil {
+	slack := min(trimSlackBytes, w.bytesMax/16+1)
+	keepFrom := w.bytes - w.bytesMax + slack
+	if keepFrom <= 0 || w.bytes/slack == (w.bytes-added)/slack || w.c.PassedLimit() != nil {
 		return
 	}
 	entries, elements := w.entries(), w.c.Elements(w.key)
 	_, first := w.at(entries.from)
-	if first == nil || w.bytes-bytesBefore(first) <= w.bytesMax {
+	if first == nil || bytesBefore(first) >= keepFrom {
 		return
 	}
-	upTo := min(w.bytes-w.bytesMax+min(trimSlackBytes, w.bytesMax/16), bytesBefore(first)+added+8*trimSlackBytes)
-	h := w.header()
+	upTo := min(keepFrom, bytesBefore(first)+added+8*trimSlackBytes)
+	h, written := w.header(), w.c.Written()
 	for name, value := range elements.Range(entries.from, entries.to-1, kv.Ascending) {
-		if bytesBefore(value) >= upTo {
+		if bytesBefore(value) >= upTo || w.c.trimmed+w.c.Written()-written > trimmedBytesMax {
 			break
 		}
 		elements.Remove(name)
 		h.removed++
 		w.c.upkeep += changeSteps
 	}
+	w.c.trimmed += w.c.Written() - written
 	w.setHeader(h)
 }
