@@ -47,6 +47,9 @@ Unanswered writes are bounded at 256 KiB, so a slow target slows the import. Bes
 | An import | 9,700 | 8.8; 32 ms |
 | With `--rate 2000` | 2,000 | 3.6; 18 ms |
 
+A run against a source under constant writes showed a flaw. A list that never held still was reported, but its copy stayed, although its pages had been read at different times. That copy is now removed.
+After the writers had stopped, an import with `--replace --prune` wrote 275 keys of 41,193, and the script found no difference.
+
 Every history was valid. Releases before Redis 7 have no counters in their streams. The import allows for that, but was not run against one.
 
 The tests' first run hung for ten minutes. The fault was theirs: a blank line in a script became an empty command, which no server answers.

@@ -6,6 +6,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -226,6 +227,9 @@ func (j job) settle() error {
 		return nil
 	}
 	original, err := j.verify()
+	if err == errRestless && !j.DryRun {
+		err = cmp.Or(j.withdraw(), err)
+	}
 	if why, refused := err.(refusal); refused {
 		j.leaveOut(int(j.to.number), j.key, string(why))
 		return nil

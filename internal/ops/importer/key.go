@@ -146,6 +146,19 @@ func (j job) watch() (ticket string, _ error) {
 	return replies[0].Text, nil
 }
 
+// withdraw removes this import's copy of a collection that never held still. It was read in pages, so it may be a mix that the source never had.
+func (j job) withdraw() error {
+	ticket, err := j.watch()
+	if err != nil {
+		return err
+	}
+	copied, err := j.read(j.to, "")
+	if err != nil || !copied.exists() || copied.kind == "string" || !j.ledger.explains(j.to.number, j.key, copied.summary) {
+		return err
+	}
+	return j.mend(reading{}, guard{replaces: true, ticket: ticket})
+}
+
 func (j job) mend(original reading, g guard) (err error) {
 	if original.exists() {
 		_, err = j.copy(g)

@@ -172,6 +172,25 @@ func TestChangesAtTheSourceAreMendedButNeverOverTheTargetsOwn(t *testing.T) {
 	wantSame(t, source.dump(), target.dump())
 }
 
+func TestAListThatNeverHoldsStillIsNotLeftAsAMix(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	source.do("EVAL", "for i = 1, 300 do redis.call('rpush', 'queue', i) end", "0")
+	var mu sync.Mutex
+	out, err := imports(t, c, e2e.RelayTo(t, addr, func(args []string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if args[0] == "LRANGE" {
+			source.Do(t.Context(), "LMOVE", "queue", "queue", "LEFT", "RIGHT")
+		}
+	}))
+	if n := target.do("LLEN", "queue").Int; err == nil || !strings.Contains(out, `"queue": it kept changing`) || n != 0 {
+		t.Errorf("the target has %d items after %v:\n%s", n, err, out)
+	}
+}
+
 func TestAnImportOutlivesANodeAndCanBeInterrupted(t *testing.T) {
 	t.Parallel()
 	addr := e2e.StartRedisAs(t, valkey)
