@@ -10,7 +10,7 @@ Except where figures are given, other options were rejected by argument and not 
 
 ## What the controller knows
 
-A leader reports its group's size, the slot at which its data divides in half, and the centre of its load. Each node reports its memory limit.
+A leader reports its group's size, the slot at which its data would be divided, and the centre of its load. Each node reports its memory limit.
 A size is told when it has changed by a step, and a node's steps add up to a thirty-second of its limit. So a steady cluster gossips no more than before.
 A counter for each slot would cost every request a cache miss. Two numbers are enough: a majority vote finds a slot that has over half the load, and a running median finds where to divide the rest.
 
@@ -44,6 +44,10 @@ A group is sent to a cell by the pin that repairs already had, and the policy ad
 Bytes come first and act at once. Load waits for 22 s, and never fills a cell, so the two cannot undo each other.
 
 **A wrong guess:** that a move should have to close a sixteenth of the gap. A small cell beside a large one has only small groups, so none was moved, and it was full with the cluster at 20%.
+
+**Another:** that a large group should always be halved, and that it is large at a quarter of a node's memory. `growth.TestNoWriteIsRefusedWhileAnotherCellHasRoom` then failed in one run of ten.
+Writes had brought one group to 89% of its cell's memory while earlier handoffs ran, and half of it fitted nowhere, although the other cell was at 61%.
+Now a sixteenth of a node's memory is cut off at a time, and a group is large at an eighth. Cells can still differ by about a sixth of their memory when the first is full.
 
 ## Growing from 3 nodes to 25, in the model
 

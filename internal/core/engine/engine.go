@@ -435,16 +435,16 @@ type Status struct {
 func (e *Engine) Status() *Status {
 	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.policy.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Wait: e.policy.Wait()}
 	s.Local, s.Disk, s.AwaitsMap = e.policy.Health(e.Self).Local, e.space, e.AwaitsMap()
+	s.Memory = placement.Memory{Limit: e.MemoryBytesMax, Short: e.ShortOfMemory}
 	for _, h := range e.replicas {
 		g := h.Status()
 		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta
-		g.NoRoomAt = e.noRoomAt(h.id)
+		g.NoRoomAt, g.Cut = e.noRoomAt(h.id), h.Cut(s.Memory.CutBytesMax())
 		s.Groups = append(s.Groups, g)
 		if s.AgreedWall == 0 && h.id != placement.Meta {
 			s.AgreedWall = h.AgreedWall()
 		}
 	}
-	s.Memory = placement.Memory{Limit: e.MemoryBytesMax, Short: e.ShortOfMemory}
 	s.AgreedWall = cmp.Or(s.AgreedWall, e.now.Wall)
 	return s
 }

@@ -300,7 +300,7 @@ type Status struct {
 	Contents
 	Counts
 	Demand Demand        `json:"-"`
-	Cut    placement.Cut `json:"-"` // Only a leader knows it.
+	Cut    placement.Cut `json:"-"` // The host fills it in.
 	// OutOfMemory means that the node would refuse a write that adds data. The host fills it in.
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
 	// NoRoomAt is a node that the group is to move onto, and that can take no more. The host fills it in.
@@ -320,7 +320,7 @@ type Counts struct {
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
 	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens()}
-	s.Demand, s.Cut = g.demand, g.cut()
+	s.Demand = g.demand
 	if g.keepsWaiting() {
 		s.Margin.Commits, s.Margin.Spare = false, 0
 	}

@@ -35,27 +35,27 @@ func (d *Demand) count(slot uint16) {
 // cutDriftBytes keeps a small group from looking for its cut again and again.
 const cutDriftBytes = 1 << 20
 
-// A cutFinder looks at every slot, but only when the group's size has changed by an eighth.
+// A cutFinder looks at every slot, but only when the group's size has changed by an eighth, or slots have come or gone.
 type cutFinder struct {
 	cut  placement.Cut
-	size int64 // This was the group's when the cut was found.
+	asOf Contents
 }
 
-// cut returns where a leader's data is most evenly divided.
-func (g *Group) cut() placement.Cut {
+// Cut returns where a leader's data is most evenly divided, or else where about so many bytes can be cut off.
+func (g *Group) Cut(bytesMax int64) placement.Cut {
 	if g.reign == nil {
 		return placement.Cut{}
 	}
 	f, size := &g.reign.cutFinder, g.contents.Bytes
-	if max(size-f.size, f.size-size) < f.size/8+cutDriftBytes {
+	if was := f.asOf.Bytes; max(size-was, was-size) < was/8+cutDriftBytes && f.asOf.Handed == g.contents.Handed {
 		return f.cut
 	}
 	state, all := g.State(), int64(0)
 	for tx := range state.Used() {
 		all += tx.Bytes()
 	}
-	*f = cutFinder{size: size}
-	for above := (placement.Cut{Slot: placement.Slots}); above.Slot > 0 && 2*above.Bytes < all; {
+	*f = cutFinder{asOf: g.contents}
+	for above := (placement.Cut{Slot: placement.Slots}); above.Slot > 0 && above.Bytes < min(all/2, bytesMax); {
 		above.Slot--
 		for slot := range (placement.SlotRange{First: above.Slot, Last: above.Slot}).All() {
 			above.Bytes += state.Tx(slot).Bytes()

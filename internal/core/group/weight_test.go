@@ -39,6 +39,6 @@ func TestTheCutDividesTheDataInHalf(t *testing.T) {
 		r.Submit(&Request{Batch: set, Caller: make(Signal, 1)})
 		r.commit()
 	}
-	cut := r.Status().Cut
+	cut := r.Cut(1 << 30)
 	r.expect(cut.Slot == 12 && cut.Bytes >= 600<<10 && cut.Bytes < 650<<10, "the cut is %+v", cut)
 }

@@ -5,10 +5,17 @@ import (
 	"slices"
 )
 
-// LargeBytes is the size at which a group is divided, because a replica is saved and copied whole.
-const LargeBytes = 1 << 30
+const (
+	// LargeBytes is the size at which a group is divided, because a replica is saved and copied whole.
+	LargeBytes = 1 << 30
+	// Where there are several cells, a group is large at this part of a node's memory, since cells can be no more even than a group is small.
+	largeParts = 8
+)
 
-// A Cut divides a group's data about in half. The slots from Slot upwards hold Bytes.
+// CutBytesMax is about the most that is cut off a group at once, on a node with this memory. Half of a group that has outgrown its cell might fit nowhere.
+func (m Memory) CutBytesMax() int64 { return m.limit() / largeParts / 2 }
+
+// A Cut is where a group's data would be divided. The slots from Slot upwards hold Bytes, which is about half, or CutBytesMax.
 type Cut struct {
 	Slot  uint16 `json:"slot"`
 	Bytes int64  `json:"bytes"`
@@ -71,8 +78,7 @@ func (w *weighing) divideGroups() {
 	}
 }
 
-// largeBytes is lower where there are cells to share the groups, since those can be no more even than a group is small.
-// It goes by the median limit, so that one node with a mistaken limit does not shred every group.
+// largeBytes goes by the median limit, so that one node with a mistaken limit does not shred every group.
 func (w *weighing) largeBytes() int64 {
 	if len(w.cells) == 1 {
 		return LargeBytes
@@ -82,7 +88,7 @@ func (w *weighing) largeBytes() int64 {
 		limits = append(limits, w.v.Peer(id).Memory.limit())
 	}
 	slices.Sort(limits)
-	return min(LargeBytes, limits[len(limits)/2]/groupsPerNode)
+	return min(LargeBytes, limits[len(limits)/2]/largeParts)
 }
 
 // A surplus is the slots that should leave a group.
@@ -96,7 +102,7 @@ func (d *division) surplusOf(id GroupID) *surplus {
 	switch s := d.seen[id]; {
 	case d.engaged[id] || d.slots[id] < 2:
 		return nil
-	case s.Bytes > d.large && 4*min(s.Cut.Bytes, s.Bytes-s.Cut.Bytes) >= d.large:
+	case s.Bytes > d.large && 2*min(s.Cut.Bytes, s.Bytes-s.Cut.Bytes) >= min(d.large/2, d.leadersMemory(id).CutBytesMax()):
 		return &surplus{func(slot uint16) bool { return slot >= s.Cut.Slot }, s.Cut.Bytes, 0}
 	case !d.overloads(id) || !d.lasted(Strain{Group: id}):
 		return nil
@@ -107,6 +113,8 @@ func (d *division) surplusOf(id GroupID) *surplus {
 		return &surplus{func(slot uint16) bool { return slot > s.Centre.Slot }, s.Bytes, s.Load / 2}
 	}
 }
+
+func (d *division) leadersMemory(id GroupID) Memory { return d.v.Peer(d.m.Groups[id].Leader).Memory }
 
 // overloads reports whether a group is the heaviest of a leader that has clearly more than its share, beside a member that has
 // clearly less. If that lasts, no whole group can change leaders to even them out.

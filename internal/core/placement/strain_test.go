@@ -57,8 +57,8 @@ func (w *world) look() (*View, []Sighting) {
 	above, loadAbove := make([]int64, len(seen)), make([]int, len(seen))
 	for slot := Slots - 1; slot >= 0; slot-- {
 		g := w.m.GroupOf(uint16(slot))
-		s := &seen[g]
-		if above[g] += w.bytes[slot]; min(above[g], s.Bytes-above[g]) > s.Cut.Bytes {
+		s, cutBytesMax := &seen[g], Memory{Limit: w.limits(w.m.Groups[g].Leader)}.CutBytesMax()
+		if above[g] += w.bytes[slot]; min(above[g], s.Bytes-above[g]) > s.Cut.Bytes && s.Cut.Bytes < cutBytesMax {
 			s.Cut = Cut{uint16(slot), above[g]}
 		}
 		if loadAbove[g] += w.load[slot]; s.Load >= BusyLoad && 2*loadAbove[g] > s.Load && s.Centre.Slot == 0 {
@@ -235,7 +235,7 @@ func TestLargeGroupsAreDividedWhereTheirDataLies(t *testing.T) {
 func TestNothingIsDividedWithoutRoomForTheCopy(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	w.spread(10, 2*LargeBytes/Slots)
-	w.limits = func(NodeID) int64 { return 3 * LargeBytes }
+	w.limits = func(NodeID) int64 { return 23 * LargeBytes / 10 }
 	if copies := w.settle(); copies > 0 {
 		t.Errorf("%d copies were made", copies)
 	}
@@ -261,6 +261,19 @@ func TestNoCellFillsUpWhileAnotherHasRoom(t *testing.T) {
 			}
 			w.settle()
 		}
+	}
+}
+
+// The writes came faster than the cluster could act. Half of the first group fits in neither cell.
+func TestAGroupThatHasOutgrownItsCellIsDividedInSmallPieces(t *testing.T) {
+	const limit = 100 << 20
+	w := newWorld(t, 10, 2)
+	w.limits = func(NodeID) int64 { return limit }
+	for slot := range Slots {
+		w.bytes[slot] = []int64{95, 55}[2*slot/Slots] * limit / 100 / (Slots / 2)
+	}
+	if w.settle(); w.fullest() > 0.85 {
+		t.Errorf("with %d groups, a node is %.2f full", w.m.DataGroups(), w.fullest())
 	}
 }
 
