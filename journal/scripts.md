@@ -19,9 +19,26 @@ some places: recursion ignores its deadline, and one `string.rep` can take a gig
 | `fib(15)` | 81 | 497 |
 | Format, substitute and sort 100 strings | 68 | 624 |
 
-**The guards are not tuned yet.** A poll is a call of Go, which is most of an empty loop's cost. Polling on every eighth pass was considered and not built: one addition can parse a numeral of 1 MiB,
-so it would multiply the overrun by eight too. The profile of a short script is flat: its commands are 7%, Lunar's collector 7%, looking up globals through their read-only proxies 7%,
-and most of the rest is calls between Lua and Go. Fewer such calls, or binding the libraries to locals when rewriting, is what to try next.
+A poll is a call of Go, which is most of an empty loop's cost. Counting in Lua, and calling Go only on every few passes, was considered and not built:
+one addition can parse a numeral of 1 MiB, so it would multiply the overrun too. That table is from before the tuning below.
+
+## Tuning a short script
+
+The profile of a short script is flat. An empty one takes 2.2 µs, mostly to build `KEYS` and `ARGV`, and each of the 25 or so calls between Lua and Go takes 80 ns.
+These are medians of twelve alternating runs of `BenchmarkScripts`, in µs, on a machine so busy that runs differed by 20%.
+
+| | The benchmark's write | Release | Confirm | Limiter |
+|---|--:|--:|--:|--:|
+| Before | 8.1 | 6.7 | 8.7 | 15.2 |
+| Local copies of globals, and `redis.call` rewritten to call Go directly (not timed apart) | 6.7 | 5.5 | 6.8 | 12.7 |
+| And short strings cut from one block | 6.8 | 5.5 | 7.1 | 13.2 |
+| And Lunar's collector run an eighth as often | 5.8 | 4.9 | 6.5 | 13.0 |
+
+The last two were not kept, since a second set of runs showed no gain from either. On a single node under `tappet bench`, the loop's time for a request fell from 10.6 to 9.4 µs, and the script's part from 8.0 to 6.1.
+What is left is Lunar's own cost of a call. To halve it would take another engine, or a compiler of our own for simple scripts.
+
+Going by the wall clock first made 200 buyers a quarter slower on contended cores (medians of 164 to 201 ms, against 129 to 168). A quick script that lost its core for 4 ms passed for a slow one, and began a rest.
+Under 20 ms, a script now counts as slow only if its run before was too. Two runs then gave 124 and 152 ms, against 187 and 123 before the wall clock.
 
 Of 50,000 random programs, 5 differed from Valkey. All were the 17th digit of a number that was passed to a command, where either spelling reads back the same.
 The comparison also found that `gsub` failed without a count, and that `#` of a table with holes differs, which Lua leaves open.
@@ -73,7 +90,7 @@ Every command that the 54 earlier checks were seen to send exists. Those checks 
 
 | | Target | Measured |
 |---|---|---|
-| 200 buyers each get the best four of 1,000 seats (`BenchmarkTwoHundredBuyers`) | median under 100 ms | 111 ms at first; 90 ms with locals in place of globals, which is within this machine's noise |
-| `tappet bench --scripts 1 --one-group --reads 0 --seats 100000` | 100,000 a second at a p99 of 10 ms | **missed:** 50,000 at 42 ms, and at most 73,000 |
+| 200 buyers each get the best four of 1,000 seats (`BenchmarkTwoHundredBuyers`) | median under 100 ms | 111 ms at first; 90 ms with locals in place of globals, which is within this machine's noise. After the tuning, 59 ms on a single node, and 124 to 187 ms with five nodes and the buyers on three busy cores |
+| `tappet bench --scripts 1 --one-group --reads 0 --seats 100000` | 100,000 a second at a p99 of 10 ms | **missed:** 50,000 at 42 ms, and at most 73,000, before the tuning |
 
-At about 10 µs a script, the second needs the whole of a leader's loop. It takes a cheaper script, or a loop that does nothing else.
+At about 9 µs a request, the second needs the whole of a leader's loop. It takes a cheaper script, or a loop that does nothing else.

@@ -85,7 +85,16 @@ type core chan struct{}
 // coreWaitMax bounds the wait for a core, and so the number of calls that closed connections can leave waiting.
 const coreWaitMax = time.Second
 
-var compiler, interpreter = make(core, 1), make(core, 1)
+var compiler, longCompiler, interpreter = make(core, 1), make(core, 1), make(core, 1)
+
+// compilerFor keeps short scripts from waiting behind a flood of long ones, each of which can take a tenth of a second.
+func compilerFor(b *command.Batch) core {
+	const shortBytesMax = 4 << 10
+	if b.SourceBytes() > shortBytesMax {
+		return longCompiler
+	}
+	return compiler
+}
 
 // run reports whether the work had its turn.
 func (c core) run(work func()) bool {
@@ -113,7 +122,7 @@ func (c *conn) prepare(k *call, keys int) {
 	c.push(k)
 	batch, version := k.Batch, k.version
 	go func() {
-		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || compiler.run(func() {
+		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || compilerFor(&batch).run(func() {
 			for _, s := range batch.Scripts() {
 				_ = s.Compile() // Running the script gives the error.
 			}

@@ -32,7 +32,7 @@ func Sum(source []byte) (sha SHA) {
 type Script struct {
 	sha, source string
 	log         *slog.Logger
-	lastTook    atomic.Int64
+	lastTook    [2]atomic.Int64
 
 	compiling sync.Once
 	compiled  atomic.Bool // The rest is set before this, and never changes.
@@ -45,14 +45,21 @@ type Script struct {
 func New(source []byte, log *slog.Logger) *Script {
 	sha := Sum(source)
 	s := &Script{sha: string(sha[:]), source: string(source), log: log}
-	s.lastTook.Store(int64(10 * time.Millisecond)) // It counts as slow until it has run, or a flood of different ones would never have to rest.
+	for range len(s.lastTook) {
+		s.note(10 * time.Millisecond) // It counts as slow until it has run, or a flood of different ones would never have to rest.
+	}
 	return s
 }
 
-func (s *Script) SHA() string             { return s.sha }
-func (s *Script) Source() string          { return s.source }
-func (s *Script) Compiled() bool          { return s.compiled.Load() }
-func (s *Script) LastTook() time.Duration { return time.Duration(s.lastTook.Load()) }
+func (s *Script) SHA() string    { return s.sha }
+func (s *Script) Source() string { return s.source }
+func (s *Script) Compiled() bool { return s.compiled.Load() }
+
+func (s *Script) UsualTime() time.Duration {
+	return time.Duration(min(s.lastTook[0].Load(), s.lastTook[1].Load()))
+}
+
+func (s *Script) note(took time.Duration) { s.lastTook[1].Store(s.lastTook[0].Swap(int64(took))) }
 
 // Compile can take a tenth of a second the first time. Its error is in the words of a reply.
 func (s *Script) Compile() error {
@@ -87,7 +94,7 @@ func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration
 	}
 	e.ReadOnly = e.ReadOnly || s.readOnly
 	took, err = takeVM().run(s, e, allowed)
-	s.lastTook.Store(int64(took))
+	s.note(took)
 	return took, err
 }
 

@@ -33,3 +33,5 @@ Tests: `engine.TestHeartbeatsLeaveBetweenAnyTwoSlowRequests`, `pace.TestARestGoe
 
 This did not show in three starved runs, so the cause is from reading the code. When any connection to a node was held up for 300 ms, the Go client moved all its calls for that node to one lane for each group.
 That put other commands behind the flood again. The forwarder's connections for scripts now have lanes of their own.
+
+The starved runs also showed another client's first script waiting for 5.5 s, behind a flood of scripts that are slow to compile. Scripts of up to 4 KiB now have a compiler of their own.

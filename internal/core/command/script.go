@@ -25,8 +25,8 @@ type Script interface {
 	// Compile is slow until the script is Compiled, so it has been called before a batch reaches its group.
 	Compile() error
 	Compiled() bool
-	// LastTook returns how long its latest run took.
-	LastTook() time.Duration
+	// UsualTime returns how long the quicker of its last two runs took.
+	UsualTime() time.Duration
 	// Run passes exactly one value to e.Return, or returns the error that is to be the reply. It reports how long it took.
 	Run(e *Eval, allowed time.Duration) (took time.Duration, err error)
 }

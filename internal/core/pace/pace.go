@@ -22,6 +22,8 @@ const (
 	TurnTime = 4 * time.Millisecond
 	// overrunTime is ample for the ordinary requests that gather during an election.
 	overrunTime = 50 * time.Millisecond
+	// stallTime is a little more than one wait for a core can add to what a script Took.
+	stallTime = 20 * time.Millisecond
 	// longTurn is one in which the node misses a tick.
 	longTurn = 2 * consensus.TickInterval
 	// What a request Took may leave out its waits for a core. A turn that is longer still, by this factor, has had some other trouble.
@@ -178,7 +180,7 @@ func (p *Pacer) serve(l *lane) {
 
 func (p *Pacer) count(req *group.Request) (slow bool) {
 	p.spent += req.Took
-	slow = req.Took >= TurnTime
+	slow = wasSlow(req)
 	if slow {
 		p.restUntil, p.ranSlow = p.now+p.spent+req.Took, true
 	}
@@ -203,7 +205,7 @@ func (l *lane) pop() *group.Request {
 func (l *lane) charge(req *group.Request, now time.Duration) {
 	l.spent += req.Took
 	l.slowUntil = now
-	if req.Took >= TurnTime {
+	if wasSlow(req) {
 		l.slowUntil += memory
 	}
 }
@@ -211,12 +213,22 @@ func (l *lane) charge(req *group.Request, now time.Duration) {
 // demand is what the lane has had, and would if all of its requests were like the next. So one call of a script goes before a flood of them.
 func (l *lane) demand() time.Duration { return l.spent + time.Duration(len(l.waiting))*l.expected() }
 
-// expected is how long the scripts of the lane's next request took when they last ran, for any connection.
-func (l *lane) expected() (sum time.Duration) {
-	if len(l.waiting) > 0 {
-		for _, s := range l.waiting[0].request.Scripts() {
-			sum += s.LastTook()
-		}
+func (l *lane) expected() time.Duration {
+	if len(l.waiting) == 0 {
+		return 0
+	}
+	return usualTime(l.waiting[0].request)
+}
+
+// usualTime is how long a request's scripts have lately taken, for any connection.
+func usualTime(req *group.Request) (sum time.Duration) {
+	for _, s := range req.Scripts() {
+		sum += s.UsualTime()
 	}
 	return sum
+}
+
+// wasSlow gives scripts that are usually quick the benefit of the doubt, since a clock times them, and they may only have lost their core.
+func wasSlow(req *group.Request) bool {
+	return req.Took >= TurnTime && (req.Took >= stallTime || len(req.Scripts()) == 0 || usualTime(req) >= TurnTime)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 )
 
@@ -94,6 +95,32 @@ func TestARestGoesByTheRealLengthOfTheTurn(t *testing.T) {
 	for ended := n.clock; n.clock < ended+130*ms; n.turn() {
 		if len(n.ran) > 1 {
 			t.Fatalf("the next slow request ran within %v", n.clock-ended)
+		}
+	}
+}
+
+type usuallyTakes struct {
+	command.Script
+	usual time.Duration
+}
+
+func (usuallyTakes) SHA() string                { return "" }
+func (usuallyTakes) Source() string             { return "" }
+func (s usuallyTakes) UsualTime() time.Duration { return s.usual }
+
+func TestAQuickScriptThatLostItsCoreBeginsNoRest(t *testing.T) {
+	for _, c := range []struct {
+		usual, took time.Duration
+		rests       bool
+	}{{ms, 15 * ms, false}, {10 * ms, 15 * ms, true}, {ms, 50 * ms, true}} {
+		n := newNode()
+		req := n.pipeline(1, 1, c.took)[0]
+		if err := req.Attach(usuallyTakes{usual: c.usual}); err != nil {
+			t.Fatal(err)
+		}
+		n.turn(req)
+		if n.turn(); n.Idle() == c.rests {
+			t.Errorf("it is not so for %+v", c)
 		}
 	}
 }

@@ -62,7 +62,7 @@ type seededScript struct {
 	takes time.Duration
 }
 
-func (s seededScript) LastTook() time.Duration { return s.takes }
+func (s seededScript) UsualTime() time.Duration { return s.takes }
 
 func (s seededScript) Run(e *command.Eval, _ time.Duration) (time.Duration, error) {
 	s.sim.marks["script ran"]++
