@@ -72,9 +72,9 @@ All ran on three cores of a machine with a load average of 80 to 300, under a ch
 | The same at Zipf 1, and 1,000 requests a second | The busiest led 3.2 times the mean, of which one seat was about 2.4. |
 | 3 nodes grow to 15, while 12 are killed and restarted in turn: `-nodes 15 -crashes 12` | It had 60 groups after 14 s. |
 | A hot train on five nodes: `-run HotTrain -patient` | It had a group and a leader to itself after 42 s, and there were still 20 groups. |
-| Data for one group's slots, of 1.5 times what its cell can hold | No write was refused. The writer waits whenever a node is 87% full, since it could outrun any copy. |
+| Data for one group's slots, of 1.5 times what its cell can hold | No write was refused. The writer waits for copies and whenever a node is 87% full, since it could outrun any copy. Without the wait for copies, it passed 21 runs of 21. |
 
-In the simulator, `TestFaultsWhileTheClusterRebalances` mixes moves between cells, handoffs and repairs with the other faults. The policies that order handoffs do not run there or in torture,
+In the simulator, `TestFaultsWhileTheClusterRebalances` mixes moves between cells, handoffs and repairs with the other faults, and 150 runs found no violation. Nor did 2,000 of `TestRandomRunsWithHandoffs`. The policies that order handoffs do not run there or in torture,
 because both keep a load or a probe in each group. Their handoffs are the same as those that are ordered by hand.
 
 ## Not built

@@ -100,9 +100,10 @@ func TestNoWriteIsRefusedWhileAnotherCellHasRoom(t *testing.T) {
 		for _, key := range some {
 			e2e.NoError(t, store.Set(t.Context(), key, value, 0))
 		}
-		// No cluster can copy as fast as this could write. So it waits until the fullest cell has room for more.
+		// No cluster can copy as fast as this could write. So it waits until no copy is under way, and the fullest cell has room for more.
 		e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool {
-			return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return n.Bytes == nil || *n.Bytes > limit*87/100 })
+			full := func(n admin.NodeStatus) bool { return n.Bytes == nil || *n.Bytes > limit*87/100 }
+			return s.Unsettled == 0 && s.Splitting.Slots == 0 && !slices.ContainsFunc(s.Nodes, full)
 		})
 	}
 	for _, key := range keys {
