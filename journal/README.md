@@ -76,6 +76,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [strangers.md](strangers.md) | one allowance for all who have not logged in |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
+| [numbered-databases.md](numbered-databases.md) | databases 1 to 15, each a slot that travels with a hash slot |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
 | [recover.md](recover.md) | bringing back groups that have lost their majority |
 | [kubernetes.md](kubernetes.md) | the manifest for three zones, and how far it was tried |
