@@ -3,11 +3,13 @@ package command
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A follower reads a feed from where it left off.
@@ -175,6 +177,54 @@ func TestAnExpiryComesBeforeTheNextWriteWithItsParty(t *testing.T) {
 	}
 }
 
+// One key expires before its feed is declared, and while a copy is on its way. The others' expiries are owed when the slot is given.
+func TestOwedExpiriesMoveWithTheirSlot(t *testing.T) {
+	for _, exportsFirst := range []bool{true, false} {
+		giver, slot := newFollower(t), line("get {t}").Slot
+		slots := placement.SlotRange{First: slot, Last: slot}
+		giver.expect(transaction(line("del {t}feed"), line("set {t}early 1 px 10"), line("set {t}a 1 px 30")), "[1 OK OK]")
+		backlog, export := kv.Backlog{Slots: slots}, giver.Export(slots)
+		giver.pass(20 * time.Millisecond)
+		overlay, declare := kv.NewOverlay(giver.State), transaction(line("feed {t}feed prefix {t}"), line("hset {t}h f 1"), line("pexpire {t}h 5"))
+		draft := overlay.Draft(giver.Now())
+		giver.runner.Run(draft, &declare, Clocks{Wall: giver.Wall}, new(Reply))
+		draft.Admit()
+		entry := overlay.Seal()
+		giver.State.Apply(entry)
+		giver.pass(time.Second)
+		if exportsFirst {
+			backlog.Add(entry)
+		} else {
+			export = giver.Export(slots)
+		}
+
+		taker := &follower{newLeader(), t, giver.stream, giver.id}
+		overlay = kv.NewOverlay(taker.State)
+		draft = overlay.Draft(1)
+		for _, effects := range []kv.Export{export, backlog.Drain()} {
+			for part := range effects.Parts(100) {
+				draft.Stage(slots, part)
+			}
+		}
+		draft.Adopt(slots, giver.Closing())
+		draft.Admit()
+		taker.State.Apply(overlay.Seal())
+		taker.sees(line("set {t}a 2"), "set h ., expired h, expired a old 1, set a value 2 .")
+		if taker.reap(9); taker.news() != "" {
+			t.Error("a key was reported that expired before the feed began")
+		}
+	}
+}
+
+func TestNoPositionSurvivesARecovery(t *testing.T) {
+	f := newFollower(t)
+	f.sees(line("set {t}a 1"), "set a value 1 .")
+	BeginEras(f.State, 5000)
+	if f.sees(line("del {t}a"), "restored ., del a old 1 ."); f.id != "7001-1" {
+		t.Errorf("the last id is %s", f.id)
+	}
+}
+
 func TestAFeedKeepsToItsLimitWhichIsSetAside(t *testing.T) {
 	const limit = 100_000
 	f := newFollower(t, "maxbytes", limit)
@@ -206,6 +256,25 @@ func TestAFeedKeepsToItsLimitWhichIsSetAside(t *testing.T) {
 	}
 }
 
+// Each large entry pushes out thousands of small ones, and the log names the stream for each of those.
+func TestTheLargestExpiryIsReportedToFeedsThatAreFull(t *testing.T) {
+	f := newFollower(t)
+	f.expect(line("del {t}feed"), "1")
+	f.expect(cmd("set", "{t}large", strings.Repeat("v", ValueBytesMax), "px", 10), "OK")
+	for i := range keyFeedsMax {
+		f.stream = fmt.Sprintf("{t}%0250d", i)
+		f.expect(cmd("feed", f.stream, "prefix", "{t}"), "OK")
+	}
+	for range 20 {
+		f.expect(cmd("mset", slices.Repeat([]any{"{t}a", "", "{t}b", ""}, 500)...), "OK")
+	}
+	f.pass(time.Second)
+	if f.reap(9); f.Owes(f.Now()) {
+		t.Fatal("the expiry is still owed")
+	}
+	f.expect(cmd("xrevrange", f.stream, "+", "-", "count", 1), "[['7003-20001' ['op' 'expired'")
+}
+
 func TestEveryHoldOfACrowdIsReportedOnce(t *testing.T) {
 	const holds = 6000
 	f := newFollower(t, "maxbytes", 1<<24)
@@ -229,4 +298,42 @@ func TestEveryHoldOfACrowdIsReportedOnce(t *testing.T) {
 	if len(seen) != holds || f.Keys() != 1 {
 		t.Errorf("%d expiries were reported, and %d keys are left", len(seen), f.Keys())
 	}
+}
+
+// BenchmarkFeed times the leader's share of a change, which includes applying it.
+func BenchmarkFeed(b *testing.B) {
+	const seats, inAnEntry = 1000, 16
+	hold := func(l *leader, train, first int) {
+		overlay := kv.NewOverlay(l.State)
+		for seat := first; seat < first+inAnEntry; seat++ {
+			set, draft := cmd("set", fmt.Sprintf("{%d}:seat:%d", train, seat%seats), fmt.Sprintf("%064d", seat/4), "px", 1000), overlay.Draft(l.Now())
+			l.runner.Run(draft, &set, Clocks{}, new(Reply))
+			draft.Admit()
+		}
+		l.State.Apply(overlay.Seal())
+	}
+	declare := func(l *leader, train int) {
+		do(l, cmd("feed", fmt.Sprintf("{%d}", train), "prefix", fmt.Sprintf("{%d}:", train)))
+	}
+	for name, fedTrain := range map[string]int{"set": 0, "set in another slot": 1} {
+		b.Run(name, func(b *testing.B) {
+			l := newLeader()
+			declare(l, fedTrain)
+			for i := 0; i < b.N; i += inAnEntry {
+				hold(l, 0, i)
+			}
+		})
+	}
+	b.Run("expiry", func(b *testing.B) {
+		l := newLeader()
+		for i := 0; i < b.N; i += inAnEntry {
+			declare(l, i/seats)
+			hold(l, i/seats, i)
+		}
+		l.pass(time.Minute)
+		b.ResetTimer()
+		for l.Owes(l.Now()) {
+			l.reap(128)
+		}
+	})
 }
