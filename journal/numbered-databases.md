@@ -34,11 +34,15 @@ One guess was wrong: blocked commands are woken by key name, and it seemed that 
 | `releases.TestDirectoriesOpenInPlace` | They work, and move, in clusters that earlier releases founded |
 | `queues.TestLibrariesWithNoClusterModeRunEveryJobThroughAKilledLeader` | Sidekiq 6.4, Celery 5.2 with its results, RQ 1.13 and BullMQ each run every job, given only a URL |
 
+Twice by hand, `tappet torture --forwarded` ran with its load in a database, by giving rueidis `SelectDB` in `bench/stock.go`. Both histories were valid.
+One had 165,244 operations through 30 kills, pauses, cuts, clock steps and restarts. The other had 113,288, while 3 groups became 27 and leaders were killed.
+That run ended as failed all the same: only 9 of its 13 faults bit, since the others struck nodes that led nothing.
+
 ## The 65 checks
 
 The checks' own programs are not in this repository, and were not run again. They were once run against a Valkey that was allowed only certain commands, which gave the list of what each needs.
 Every command on that list was looked up on a plain address with `COMMAND INFO`, and the options and `INFO` fields were tried.
-Only two things were missing. `CLIENT TRACKING ON OPTIN` is now accepted. The other is `INFO`'s `expired_keys`, which one exporter reads.
+Only two things were missing. `CLIENT TRACKING ON OPTIN` is now accepted. The other is `INFO`'s `expired_keys`, which one exporter reads, and of which no node has a true count.
 
 By that list, 49 of the 65 would pass on database 0, or 50 with that field. The other 15 need several slots at once, and would pass in a numbered database if they let their user choose one.
 

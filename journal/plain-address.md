@@ -49,9 +49,9 @@ Its calls carry their own tokens, and cannot be joined. `CLIENT UNORDERED` keeps
 One case got worse. If a node advertises an address that nobody reaches, its groups used to move within 3 s, and now wait for an operator, who is paged.
 Its peers could have voted it out, but behind NAT they may fail to reach an address that clients do reach, and then no node could lead.
 
-## What it costs
+## What it cost before tuning
 
-Neither target is shown, and nothing has been tuned yet. Each figure is one run on a shared machine of 32 cores, at a load average of 40 to 140.
+Each figure is one run on a shared machine of 32 cores, at a load average of 40 to 140.
 
 | Load | Result | Target |
 |---|---|---|
@@ -63,5 +63,43 @@ Neither target is shown, and nothing has been tuned yet. Each figure is one run 
 At 150,000 a second the machine carried neither way. In the proxy's profile, system calls took 36%, and queueing, packing and encoding took 21%.
 Giving the loop's parts 1 ms in place of 100 µs seemed to gain 15%, but the machine's load changed by more than that between the runs, so it was not kept.
 
-Three things are worth trying. A node's plain address could hand its own groups' requests straight to its loop, which spares a fifth of the trips.
-`client.Go` could take a turn's calls together, with one lock and one reading of the clock. And replies could be passed on without being decoded.
+## Tuning
+
+**Both targets are still missed.** [measure.sh](../internal/lab/e2e/plain/measure.sh) ran on a virtual machine of 32 AMD EPYC cores that did nothing else:
+five nodes on 20 cores, the proxy or HAProxy on four, and the load on eight. Each figure is one run.
+
+| One proxy, `redis-benchmark -r 1000000 -d 64` | Before (e235098a) | After | Target |
+|---|---|---|---|
+| `GET`, 200 connections, pipelines of 16 | 166,000 a second, at 12.4 µs of the proxy's CPU | 375,000, at 6.2 µs | 500,000 |
+| `SET`, the same | 146,000, at 14.0 µs | 307,000, at 7.0 µs | |
+| `GET`, 500 connections, no pipelines | 31,000, at 60 µs | 91,000, at 27 µs | |
+
+| 150,000 a second on 300,000 seats, for 8 s | Nodes' CPU a request: direct, and behind HAProxy | Ratio (target 1.5) | Writes' median | Their p99 (target: 2 ms more) |
+|---|---|---|---|---|
+| Before | 38 and 72 µs | 1.89 | 2.9 and 7.8 ms | 15 and 37 ms |
+| After, with turns 200 µs apart | 35 and 63 µs | 1.78 | 3.3 and 12.9 ms | 21 and 43 ms |
+| 500 µs apart | 37 and 67 µs | 1.82 | 3.3 and 5.8 ms | 34 and 26 ms |
+| 1 ms apart, which was kept | 36 and 56 µs | 1.55 | 2.8 and 5.8 ms | 25 and 21 ms |
+
+The host took 15 to 98 s of CPU time from the machine in each of these runs, and the direct p99 alone ranged from 15 to 34 ms. So they cannot show a difference of 2 ms, and the order of the paces is weak evidence.
+The courier's change, below, was not in them. The runs that would have shown it and the pace separately through the proxy were lost: `tappet dev` ended at once, and the script did not keep its log.
+
+Each change was tried alone on three cores that the proxy shared with five nodes and the load. There the same build varied by up to 70%, so these are only indications.
+
+| Change | The proxy's CPU for a pipelined `GET` or `SET`, in alternating runs |
+|---|---|
+| `client.GoAll` starts a turn's calls together. Before, the first call woke its link's writer, which then wrote the rest in many small pieces | 10.5 to 6.2 µs, and 9.5 to 7.1 |
+| Streams and calls are fetched into the cache ahead of their use, and the counters of calls have a cache line to themselves | 6.0 to 5.7 µs, and 6.8 to 5.7 |
+| A stream with nothing left is closed at once, a wave's lists are not in the links, and tokens do not ask the system for random bits | Not timed alone. Each had been about 2% of a profile |
+| With a crowd waiting, a plain address leaves all its small writes to a courier | The same in all, but the loop's share fell from 57% to 48% |
+
+Two guesses were wrong. Allocation was under 1% of the profile for `GET`, so replies are still decoded and encoded again. And a prefetch before packing only moved the miss, so it was removed.
+
+The proxy uses 2.3 of its four cores at 375,000, and about half of that is its one loop. So the loop is the limit. Encoding calls on the links' goroutines would take about a sixth of its work away.
+A second loop would double it, but scripts, subscriptions and fair shares would then have to be shared between loops. For the nodes' CPU, a plain address could hand its own groups' requests straight to its engine, which spares a fifth of the trips.
+
+## In a container
+
+No Docker engine was at hand, so the image was not built. A static binary ran as the Dockerfile has it: alone in an empty root, as user 65532 and process 1, with the image's environment,
+in namespaces of its own. HAProxy outside stood for the published port. `dev --nodes 1 --groups 1 --proxy :6379 --insecure` answered after 0.5 s, and five nodes after 2.5 s.
+The Python package's tests passed through that port, and `SIGTERM` ended it cleanly.

@@ -283,7 +283,7 @@ func (c *conn) write(out []byte) error {
 	l := c.loop
 	c.progress()
 	l.chargeBytes(len(out))
-	if l.written++; l.written > ownWritesMax && len(out) <= deferredBytesMax && !c.pipeline.Barred() {
+	if l.written++; l.written+c.writesAhead() > ownWritesMax && len(out) <= deferredBytesMax && !c.pipeline.Barred() {
 		l.poller.Defer(c.socket)
 	}
 	_, err := c.stream.Write(out)

@@ -63,6 +63,15 @@ func (k *call) Refuse(why string) {
 
 func (s *Server) isPlain() bool { return s.config.Plain != nil }
 
+// writesAhead counts the connections that wait for their go, if this loop does a forwarder's work too. That leaves
+// it so little time that it gives a crowd's writes to a courier from the first.
+func (c *conn) writesAhead() int {
+	if c.server.isPlain() {
+		return len(c.parent.ready)
+	}
+	return 0
+}
+
 // mode is what HELLO and INFO call the server.
 func (s *Server) mode() string {
 	if s.isPlain() {

@@ -12,7 +12,10 @@ dir=$(mktemp -d)
 trap 'kill $(jobs -p); wait; rm -r "$dir"' EXIT
 
 taskset -c "$NODE_CORES" "$tappet" dev --dir "$dir/dev" --groups "$GROUP_COUNT" >"$dir/log" 2>&1 &
-until [ -s "$dir/dev/nodes.json" ]; do jobs %% >/dev/null && sleep 0.1; done
+until [ -s "$dir/dev/nodes.json" ]; do
+  kill -0 $! || { cat "$dir/log"; exit 1; }
+  sleep 0.1
+done
 field() { grep -o "\"$1\": *\"\?[0-9.:]*" "$dir/dev/nodes.json" | grep -o '[0-9][0-9.:]*$'; }
 await_port() { until [ "$(redis-cli -p 6379 PING 2>&1)" = PONG ]; do sleep 0.1; done; }
 cpu_micros() { for pid; do cat /proc/"$pid"/stat; done | awk '{ticks += $14 + $15} END {print ticks * 10000}'; }
