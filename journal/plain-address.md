@@ -68,7 +68,7 @@ Giving the loop's parts 1 ms in place of 100 µs seemed to gain 15%, but the mac
 **Both targets are still missed.** [measure.sh](../internal/lab/e2e/plain/measure.sh) ran on a virtual machine of 32 AMD EPYC cores that did nothing else:
 five nodes on 20 cores, the proxy or HAProxy on four, and the load on eight. Each figure is one run.
 
-| One proxy, `redis-benchmark -r 1000000 -d 64` | Before (e235098a) | After | Target |
+| One proxy, `redis-benchmark -r 1000000 -d 64` | Before (e235098a) | After, with turns 1 ms apart | Target |
 |---|---|---|---|
 | `GET`, 200 connections, pipelines of 16 | 166,000 a second, at 12.4 µs of the proxy's CPU | 375,000, at 6.2 µs | 500,000 |
 | `SET`, the same | 146,000, at 14.0 µs | 307,000, at 7.0 µs | |
@@ -77,12 +77,16 @@ five nodes on 20 cores, the proxy or HAProxy on four, and the load on eight. Eac
 | 150,000 a second on 300,000 seats, for 8 s | Nodes' CPU a request: direct, and behind HAProxy | Ratio (target 1.5) | Writes' median | Their p99 (target: 2 ms more) |
 |---|---|---|---|---|
 | Before | 38 and 72 µs | 1.89 | 2.9 and 7.8 ms | 15 and 37 ms |
-| After, with turns 200 µs apart | 35 and 63 µs | 1.78 | 3.3 and 12.9 ms | 21 and 43 ms |
+| After, with turns 200 µs apart, which was kept | 35 and 63 µs | 1.78 | 3.3 and 12.9 ms | 21 and 43 ms |
 | 500 µs apart | 37 and 67 µs | 1.82 | 3.3 and 5.8 ms | 34 and 26 ms |
-| 1 ms apart, which was kept | 36 and 56 µs | 1.55 | 2.8 and 5.8 ms | 25 and 21 ms |
+| 1 ms apart | 36 and 56 µs | 1.55 | 2.8 and 5.8 ms | 25 and 21 ms |
 
 The host took 15 to 98 s of CPU time from the machine in each of these runs, and the direct p99 alone ranged from 15 to 34 ms. So they cannot show a difference of 2 ms, and the order of the paces is weak evidence.
 The courier's change, below, was not in them. The runs that would have shown it and the pace separately through the proxy were lost: `tappet dev` ended at once, and the script did not keep its log.
+
+Turns 1 ms apart (5710790b) lost all the same. Clients that wait for each reply pay the pace twice: on three shared cores, 50 of them got 15,000 to 18,000 reads a second
+at a median of 2.3 to 2.6 ms, and with 200 µs they got 31,000 to 32,000 at 1.2 ms. So the first table is of a pace that was not kept. A loop with connections waiting never rests, so
+that should matter little there, but it was not measured again.
 
 Each change was tried alone on three cores that the proxy shared with five nodes and the load. There the same build varied by up to 70%, so these are only indications.
 

@@ -27,10 +27,6 @@ import (
 // returnedBytesMax bounds the large replies that have come back and wait for a turn. Beyond it, no more are read.
 const returnedBytesMax = 32 << 20
 
-// turnPace is slower than that of a cluster address, since each turn costs a packet to every leader, and wakes two goroutines for each.
-// A loop that has little to do keeps no pace. See journal/plain-address.md.
-const turnPace = time.Millisecond
-
 // A Server serves one plain address. It has a loop of its own, which alone touches all but the fields below mu.
 type Server struct {
 	*front.Server
@@ -52,7 +48,7 @@ type Server struct {
 
 // New returns a server for a configuration that has Plain set. It fills in the Poller, the Relay, Plain.Forward and Plain.AskLeaders.
 func New(config front.Config, logins *Logins) (*Server, error) {
-	poller, err := poll.New(turnPace)
+	poller, err := poll.New(front.TurnPace)
 	if err != nil {
 		return nil, err
 	}
