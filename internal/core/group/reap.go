@@ -1,10 +1,6 @@
 package group
 
-import (
-	"time"
-
-	"github.com/harrowgate/tappet/internal/core/consensus"
-)
+import "time"
 
 // A leader reaps the keys whose expiry is owed to a feed a batch at a time, and waits for each batch to be committed.
 // After a full batch it also rests, so a flood of expiries makes the feed late, and leaves the loop to the clients.
@@ -12,7 +8,7 @@ import (
 const (
 	reapKeysMin = 128
 	reapKeysMax = 1024
-	reapRest    = consensus.TickInterval * 3 / 4 // In a group with no other work, that is until the next tick.
+	reapRest    = 25 * time.Millisecond
 )
 
 // reaping is how far a leader has got with that.
