@@ -29,7 +29,50 @@ The reaper sorts a slot's due keys by expiry and value, and ends a batch between
 
 ## Figures
 
-They are being measured.
+All are from three cores of a shared virtual machine, whose load was between 25 and 150. The nodes and the clients shared those cores, so **the peak itself was not measured**.
+Each is one run of `go test ./internal/lab/e2e/feeds -run XXX -benchtime 1x -bench NAME`, with flags for the size.
+
+**From a change to its readers** (`Delay`), with 10,000 blocked readers on 300 trains. A time counts from when the write was due. The targets are 20 ms and 10 ms at p99.
+
+| | Replies a second | Delay: p50, p99, ms | Write p99, ms |
+|---|---|---|---|
+| One node, 200 changes a second | 6,700 | 3.3, 9.0 | 9.6 |
+| Three nodes | 6,700 | 3.2, 10.1 | 10.5 |
+| Three nodes, 500 a second, at a load of 150 | 16,700 | 4.9, 22.9 | 25.9 |
+
+Readers hear of a change as soon as its writer does, since the woken reads wait for the same commit.
+
+**300,000 holds that end at one instant** (`Wave -rate 1000`). All were reported in every run. The figure is the write p99 of the worst second, whose target is 25 ms.
+
+| Batches of expiries | Three nodes: ms; until all are reported | One node |
+|---|---|---|
+| No feeds | 22, 13 | |
+| 256, each as soon as the last is committed (14bd1f52) | 103; 2.2 s | 34; 1.6 s |
+| 128, then a rest until the next tick (833ca356), at a load of 150 | 63; 4.2 s | 81; 9.8 s |
+| **128, then a rest of 25 ms** | 42; 6.0 s. At a load of 127: 64; 6.2 s | 14; 17.6 s |
+
+So one node with three cores meets the target, and three nodes on the same cores miss it. By the figures below, reaping is only about a fifth of those cores' time.
+The rest may be the disk, checkpoints or the collector; that was not found out. A budget for the whole node would let a lone group reap faster, and was not built.
+
+**At the leader** (`go test ./internal/core/command -run XXX -bench Feed`), a `SET` takes 14.5 µs with a feed that is full, and 4.7 µs in another slot, both with the benchmark's own work.
+Looking at the stream's oldest entry only once for each 2 KiB took it there from about 17. An expiry takes 5.4 µs, of which over a quarter is sorting.
+
+**Keys with no feed** pay a few branches. These are the ranges of four alternating runs, in ns, before and after the commit that added `FEED`:
+
+| `BenchmarkCommand` | Before | After |
+|---|---|---|
+| A read | 277 to 300 | 255 to 317 |
+| A hold | 673 to 787 | 700 to 914 |
+| A hold with a token | 1,720 to 2,035 | 1,773 to 1,967 |
+| A refusal | 521 to 561 | 439 to 579 |
+| `kv.BenchmarkOverlay` | 414 to 488 | 410 to 453 |
+
+## Under faults
+
+- The simulator passed 1,000 further seeds (`-run TestRandomRunsWithFeeds -seeds 25000 -first 1000`), with 529,000 entries and 4,460 handoffs. It catches three planted bugs.
+- Two runs of `tappet torture`, at 1,500 and 1,000 requests a second, had 44 faults, of which 43 bit, and every kind at least once. 72 trains were rebuilt from 38,751 entries, and 9,521 items were popped.
+  A build whose writes did not report an expiry first was caught at its twelfth entry.
+- `TestTheLedgerHasEverySaleOnce` kills `tappet changes` nine times and three leaders, and splits the cluster. Its buyers give up at random moments, and are not processes that are killed.
 
 ## What went wrong
 

@@ -107,7 +107,8 @@ Its test requires that, and 0 on a single node. The test of `MembersMin` went wi
 ## What followed
 
 The placement test has its first 120 seeds again beside the later 40, the simulation of repairs has its 50 runs again, and the memory test of scripts with no keys is back.
-The two points about `e2e/queues` are still open.
+In `e2e/queues`, the leader that is cut off is again written to before it has noticed: the test waits only until the cut is in force, and passed 10 times in a row.
+The test of memory still lets its readers ask again, but a marked test now holds that fault, as [B260](bugs/260-a-large-entry-wakes-a-crowd.md).
 
 The comparison of Lua with Valkey failed on `XINFO GROUPS`, since a Lua table keeps its pairs in no order. Sorting a script's maps did not help, since RESP2 shows them as arrays. Scripts now send `XREAD` and `XREADGROUP` only in RESP2.
 It already sent directly those commands whose replies hold times, and `XINFO` and `XPENDING` have joined that list. The same seed then showed a real difference, in the error for an unknown subcommand, which was fixed in the store.
