@@ -45,3 +45,38 @@ of 1,000 reports a second, after a burst of three. Among 1,000 nodes a new leade
 
 A node whose neighbours have all died is found by search: in each round, about three nodes of any connected part try a random node
 that they cannot reach. That number does not grow with the cluster.
+
+## Gossip that fed itself
+
+With many nodes on one machine, each doubling cost 4 to 6 times the CPU, and 300 nodes did not form on five cores. A node that is short of CPU keeps changing its groups' margins. Each change was a report,
+and each report cost every node a message on every link, a decoding of JSON, and several walks over all nodes.
+
+Every node must hear of every other once, so forming cannot cost a node less than in proportion to the cluster. All else can be bounded for each node, at any size:
+
+1. **Batches grow with the cluster.** The gap after a message is 250 µs for each node, from 20 to 250 ms, and a node's links share their instants. Its view is rebuilt no more often. A quiet cluster still passes news on at once.
+2. **Only urgent news has the whole share.** That is a change of links or of leaders, or a group that is worse off than was said. Measurements and recoveries share 100 reports a second. A margin that flaps is then held at its worse value.
+3. **A link opens with a digest,** and no longer with every report both ways.
+4. **Reports travel as fields in order** (`fields.go`), and buffers and the table of leads are used again. The search for who is up uses a set of bits.
+5. **An idle turn no longer wakes Go's monitor** to read its thread's CPU time. The monitor's part of an idle node's profile fell from 20% to 7%.
+
+With a fake clock and pipes, while every node's margin changes at random (`go test ./internal/cluster/gossip -run KeepFalling -v -nodes N`), each node's cost for a second was as follows. This has only the first three changes.
+
+| Nodes | 50 | 100 | 200 | 400 |
+|---|---|---|---|---|
+| Before | 5.3 ms, 101 kB | 13 ms, 263 kB | 21 ms, 550 kB | did not end in 100 s |
+| After | 4.4 ms, 98 kB | 5.3 ms, 142 kB | 4.8 ms, 149 kB | 4.7 ms, 152 kB |
+
+**We then thought that 1,000 would form, and were wrong.** On 28 cores they had not after 85 s, and had taken 113 GB. Raft had 9% of the profile. JSON had 16%, fresh memory for garbage 16%, the buffers of messages 11%,
+and the search for who is up 6%. With 1,000 processes every cache is cold, which one process with a fake clock does not show. The fourth change followed from that.
+
+Real processes, with two groups a node, on three cores that builds also used. Each is one run, and the figures are for one node, from the start of `tappet init` to its end. Bytes are all that crossed loopback.
+
+| Nodes | 25 | 50 | 100 | 200 |
+|---|---|---|---|---|
+| Before: seconds; CPU seconds; kB | 0.9; 0.08; 163 | 1.8; 0.10; 384 | 6.0; 0.15; 1,911 | 45; 0.56; 11,372 |
+| With all but the fourth change | | | 7.8; 0.17; 1,912 | |
+| With all | 1.2; 0.06; 98 | 2.4; 0.09; 210 | 4.2; 0.10; 481 | 17; 0.23; 1,959 |
+| Idle before: share of a core; kB a second | 2.3%; 19 | 1.7%; 19 | 1.9%; 17 | never idle; 253 |
+| Idle with all | 1.4%; 19 | 1.5%; 19 | 1.4%; 18 | 1.3%; 15 |
+
+The first row ran under `perf`. At 200, idling alone takes nearly all of the three cores. What is left of an idle node's cost is Raft's ticks and heartbeats ([idle.md](idle.md)).

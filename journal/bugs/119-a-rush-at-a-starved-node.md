@@ -34,3 +34,19 @@ It was not kept: the node lacks CPU either way, and heartbeats would pay for it.
 **Test.** `slow.TestAStarvedNodeAnswersARushOfConnectionsInTime`, marked. It needs no power cut, slow disk or `strace`.
 
 **What helps.** Give a node cores of its own, and bound each client's pool of connections.
+
+## A shorter queue in the kernel, tried
+
+In the marked test each of the node's threads gets about half a percent of a core, and 1,667 connections come each second. Even to accept and reset them all would take more than the node has,
+so only the kernel can turn them away. We ran the test with the kernel's queue cut short by `net.core.somaxconn`, four times each:
+
+| The queue holds | Requests with no answer in 3 s |
+|---|---|
+| 128 | 387 to 1,475 |
+| 16 | 1 or 2 |
+
+So a short queue is not enough: with 128 the node still takes in more connections than its loop serves. The last one or two were not traced. They may be handshakes that ended just as the queue filled.
+A queue of 16 would make an honest burst at a healthy node wait a second for TCP to try again, so nothing was changed.
+
+**What to build next.** Accept only while few connections wait for their first go, and set the queue's length to what the node has lately accepted in half a second. That would bound the wait in a rush that lasts.
+It would not pass this test, whose starvation and rush begin at the same instant, before the node can run to shorten anything.

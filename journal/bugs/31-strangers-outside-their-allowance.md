@@ -51,3 +51,23 @@ Nor did it end after 5 s, since a starved node stays pressed even when it leads 
 
 **No smaller share would end it.** A starved node may be just short of giving way, so any share above none can tip it. With none, it would let in no peer and no client, since all begin as strangers.
 To leave strangers' time out of the measure would keep groups where writes really do wait three times as long. So the drip's test keeps its mark.
+
+## Strangers' time is now excused
+
+`TestStrangersTakeNoMemoryLeadershipOrMetrics` once saw three elections in a full run, under its flood of handshakes. Its log was not kept. Three of a node's ten groups is what shedding for a mild wait does in under a second,
+and on a busy machine that flood does raise the node's wait above its peers'.
+
+We had refused to leave strangers' time out of the measure, since writes really do wait. But a node that gives way lets anyone choose its cell's leaders, and the flood can follow to the next. So the time that the lobby's turns have taken
+in the last 16 ticks now counts as costly requests do: it is taken off the node's wait before that is compared with a rival's. At the strangers' full share that is 40 ms for each core, up to 160 ms.
+
+One node had a core, and its two peers shared another. The flood of handshakes lasted 12 s. These are single runs, beside other work:
+
+| Busy loops: its own, and its peers' | Elections before | After |
+|---|---|---|
+| 3 and 1; 1 and 1 | 0 | 0 |
+| 2 and 0 | 11 | 0 |
+| 4 and 1 | 11 | 11 |
+
+In the last row the node's wait was already twice its peers' or more with no flood. So this is weak evidence, and the drip's test keeps its mark. `engine.TestTimeForStrangersIsExcusedOnlyWhileTheyTakeIt` covers the rule.
+
+**Cost.** A node that is both starved and flooded keeps its groups until its wait is that much longer.
