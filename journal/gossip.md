@@ -80,3 +80,20 @@ Real processes, with two groups a node, on three cores that builds also used. Ea
 | Idle with all | 1.4%; 19 | 1.5%; 19 | 1.4%; 18 | 1.3%; 15 |
 
 The first row ran under `perf`. At 200, idling alone takes nearly all of the three cores. What is left of an idle node's cost is Raft's ticks and heartbeats ([idle.md](idle.md)).
+
+### A thousand nodes on one machine
+
+They had 28 cores to themselves, and two groups each. These are single runs, with `--memory-bytes 64MiB`.
+
+| | `tappet init` | Each node until then | Memory in all |
+|---|---|---|---|
+| 600 nodes | 8.9 s | 0.29 CPU seconds, 3.6 MB | 26 GB |
+| 1,000 nodes | **stopped after 28 s,** for memory | | over 85 GB |
+| 1,000 nodes with `GOGC=50` | 54 s | 1.4 CPU seconds, 17 MB | 31 GB at most |
+
+The last then idled at 1.9% of a core and 20 kB a second for each node. It served 5,000 requests a second for 10 s, with a valid history, no failure and a write p99 of 26 ms.
+When a node was killed, eight others had all named new leaders within 1.1 s.
+
+**Still open: the default pacing of the collector.** We did not trace it. By reading, `node/heap.go` counts garbage for each of its wake-ups, not for each second. A starved node would then overrate its garbage, and ask the kernel for that much memory ahead of time.
+
+Forming still saturates the machine at this size. The largest parts of its profile were gossip's links (26%), decoding and encoding the map (18%), and the collector (17%). Each node seems to decode the map several times as it is founded.
