@@ -32,6 +32,8 @@ type caller struct {
 	at     *node
 	wire   *wire
 	direct bool
+
+	database int // only through a forwarder
 }
 
 // caller takes the three ways in turn.
@@ -65,7 +67,7 @@ var passingErrors = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "NOT
 
 func (c *caller) attempt(r *request) (answered bool) {
 	if c.wire == nil {
-		c.wire, _ = c.dial(c.at, time.Second)
+		c.wire = c.dialDatabase(c.at, c.database)
 	}
 	if c.wire == nil {
 		c.turnTo("")
@@ -133,10 +135,28 @@ func (c *caller) hangUp() {
 	}
 }
 
+// dialDatabase returns nil if it fails.
+func (c *cluster) dialDatabase(n *node, database int) *wire {
+	w, _ := c.dial(n, time.Second)
+	if w == nil || database == 0 {
+		return w
+	}
+	_ = w.SetDeadline(time.Now().Add(10 * time.Second))
+	if w.do("SELECT", fmt.Sprint(database)) != "OK" {
+		w.Close()
+		return nil
+	}
+	return w
+}
+
 // insist sends a command that is safe to repeat until its key's leader has answered it.
-func (c *cluster) insist(key string, args ...string) (reply any) {
+func (c *cluster) insist(key string, args ...string) any {
+	return insistOn(func() *wire { return c.leader(key) }, args)
+}
+
+func insistOn(dial func() *wire, args []string) (reply any) {
 	for range 20 {
-		w := c.leader(key)
+		w := dial()
 		reply = w.do(args...)
 		w.Close()
 		switch reply.(type) {

@@ -28,8 +28,9 @@ func featureCases() []trial {
 }
 
 // forwardedCluster has three zones, a plain address on each node, and a proxy.
-func forwardedCluster(size int) *cluster {
+func forwardedCluster(size, groups int, flags ...string) *cluster {
 	c := emptyCluster("case")
+	c.flags, c.leases = flags, slices.Contains(flags, "--leases")
 	c.wrapper = []string{"env", "GOMAXPROCS=5"} // with fewer cores, a busy node does not run its groups side by side
 	proxy := &node{name: "proxy", addr: c.host + ":21400", dir: filepath.Join(c.dir, "proxy"), witness: c.witnesses}
 	c.forwarders = []*node{proxy}
@@ -38,7 +39,7 @@ func forwardedCluster(size int) *cluster {
 		c.add("--plain", plain, "--zone", string(rune('a'+i%3)))
 		c.forwarders = append(c.forwarders, &node{addr: plain})
 	}
-	c.found(10)
+	c.found(groups)
 	proxy.args = append([]string{"proxy", "--listen", proxy.addr, c.url(c.nodes()[0].addr)}, addrs(c.nodes()[1:])...)
 	proxy.start()
 	return c
@@ -52,7 +53,7 @@ type variety struct {
 }
 
 func startVariety(size int) *variety {
-	c, rng := forwardedCluster(size), random(0)
+	c, rng := forwardedCluster(size, 10), random(0)
 	v := &variety{attack: &attack{cluster: c, load: startLightLoad(c, rng), rng: rng, doing: *oneCase}}
 	for i := range 12 {
 		g := &ledger{tag: fmt.Sprintf("{ledger%d}", i)}

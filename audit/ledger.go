@@ -18,9 +18,10 @@ import (
 // A ledger is one tag's collections. Each transaction or script that changes them also appends its id to a list, and each that
 // reads them asks for that list's length. So the list tells the order of them all, with no search, and Redis can replay it.
 type ledger struct {
-	tag     string
-	mu      sync.Mutex
-	entries []entry
+	tag      string
+	database int
+	mu       sync.Mutex
+	entries  []entry
 }
 
 type entry struct {
@@ -45,6 +46,14 @@ return replies`
 
 func (g *ledger) list() string { return g.tag + "ledger" }
 
+// ask is for when the load has stopped.
+func (g *ledger) ask(c *cluster, args ...string) any {
+	if g.database == 0 {
+		return c.insist(g.list(), args...)
+	}
+	return insistOn(func() *wire { return c.dialDatabase(c.forwarders[1], g.database) }, args)
+}
+
 func (g *ledger) draw(rng *rand.Rand, forms []string) (commands [][]string) {
 	for range 1 + rng.IntN(4) {
 		var args []string
@@ -65,6 +74,9 @@ func (g *ledger) step(c *caller, id string) {
 	key := g.list()
 	write := slices.Concat([][]string{{"RPUSH", key, id}}, g.draw(c.rng, changes), g.draw(c.rng, looks))
 	read := append([][]string{{"LLEN", key}}, g.draw(c.rng, looks)...)
+	if g.database > 0 {
+		read = append(read, []string{"DBSIZE"})
+	}
 	switch c.rng.IntN(5) {
 	case 0:
 		g.keep(c.send("", transaction(read, "EXEC")...), read, -1)
@@ -114,13 +126,14 @@ func (g *ledger) keep(r *request, body [][]string, after int64) {
 
 // judge replays the entries that ran, each read after the write whose place it saw, and then compares all that is left.
 func (g *ledger) judge(c *cluster, redis *wire) {
+	redis.do("SELECT", fmt.Sprint(g.database))
 	var writes []*request
 	for _, e := range g.entries {
 		if e.id != "" {
 			writes = append(writes, e.request)
 		}
 	}
-	place := places(serial, words(c.insist(g.list(), "LRANGE", g.list(), "0", "-1")), writes)
+	place := places(serial, words(g.ask(c, "LRANGE", g.list(), "0", "-1")), writes)
 	turn := func(e entry) int64 {
 		if e.id != "" || e.ending != done {
 			return 2 * int64(place[e.id])
@@ -152,7 +165,7 @@ func (g *ledger) judge(c *cluster, redis *wire) {
 	}
 	for range 30 {
 		for _, args := range g.draw(random(rand.Uint64()), looks) {
-			got, want := c.insist(g.list(), args...), redis.do(args...)
+			got, want := g.ask(c, args...), redis.do(args...)
 			likeRedis.expect(reflect.DeepEqual(got, want), "at the end %v is %v, and in Redis %v", args, got, want)
 		}
 	}
