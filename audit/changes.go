@@ -65,7 +65,7 @@ func startBustle(groups int, flags ...string) *bustle {
 	return b
 }
 
-// calm lets the load run with no fault. It returns when that began and ended, or no time at all if a leader changed.
+// calm lets the load run with no fault. It returns when that began and ended, or no time at all if leaders kept changing.
 func (b *bustle) calm() (from, to int64) {
 	terms := func() (all []int) {
 		for _, g := range b.status().Groups {
@@ -73,15 +73,18 @@ func (b *bustle) calm() (from, to int64) {
 		}
 		return all
 	}
-	time.Sleep(time.Second)
-	before, from := terms(), now()
-	time.Sleep(3 * time.Second)
-	to = now()
-	time.Sleep(time.Second)
-	if !slices.Equal(before, terms()) {
-		return 0, 0
+	for range 4 {
+		before := terms()
+		time.Sleep(time.Second)
+		from = now()
+		time.Sleep(2 * time.Second)
+		to = now()
+		time.Sleep(time.Second)
+		if slices.Equal(before, terms()) {
+			return from, to
+		}
 	}
-	return from, to
+	return 0, 0
 }
 
 // closeBooks stops the load, and returns each train's feed once the holds have ended and `tappet changes` has had time to catch up.
@@ -166,9 +169,11 @@ func recoverLost() {
 		last, before := all[len(all)-1], feeds[i][len(feeds[i])-1]
 		recovered.expect(last.Op == "restored" && eraOf(last) != eraOf(before), "the feed of %s ends with %+v, after %+v", t.tag, last, before)
 	}
+	b.remember(n[2:]...)
 	start(n[2:]...)
 	for _, lost := range n[2:] {
 		recovered.expect(lost.endsWithin(20*time.Second), "%s was given up, but goes on", lost.name)
+		b.forget(lost)
 	}
 	b.judge(feeds, from, to)
 }

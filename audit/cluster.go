@@ -176,6 +176,13 @@ func (c *cluster) forget(n *node) {
 	c.members = slices.DeleteFunc(slices.Clone(c.members), func(m *node) bool { return m == n })
 }
 
+// remember lets nodes that were forgotten through the network again.
+func (c *cluster) remember(nodes ...*node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.members = slices.Concat(c.members, nodes)
+}
+
 // settle waits until every node votes in all its groups, so that the next fault stays within the assumptions.
 func (c *cluster) settle(after string) bool {
 	deadline := time.Now().Add(40 * time.Second)

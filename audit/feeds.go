@@ -69,7 +69,7 @@ func (t *train) write(c *caller, id string) {
 	switch c.rng.IntN(3) {
 	case 0:
 		body = body[:1]
-		r = c.send(id, c.once(t.feed(), body[0]...))
+		r = c.send(id, c.once(seats[0], body[0]...))
 		if r.ending == done {
 			r.reply = []any{r.reply}
 		}

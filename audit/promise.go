@@ -72,6 +72,7 @@ var (
 	published  = promised("A message comes in order, at most once, and never if it was undone")
 	delivered  = promised("With nothing wrong, every message comes")
 	recovered  = promised("Lost groups are recovered with all that the survivors had")
+	imported   = promised("An import that succeeds has copied every key, with its expiry")
 	thrifty    = promised("The checker finishes, within its limits")
 	sound      = promised("The checker passes no bad history")
 	complete   = promised("The checker's counterexamples are real")
