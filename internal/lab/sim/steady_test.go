@@ -37,7 +37,7 @@ func TestSteadyLeaderDoesNotCountASuspect(t *testing.T) {
 // followers put off applying, and while one that was cut off is sent entries that the leader has applied.
 func TestLogMemoryIsUsedAgain(t *testing.T) {
 	t.Parallel()
-	scenario(t, with(five, func(s *settings) { s.logBytes = 8 << 20 }), func(c stage) {
+	scenario(t, with(five, func(s *settings) { s.logBytes = 3 << 20 }), func(c stage) {
 		for i := range 400 {
 			switch i % 100 {
 			case 70:
@@ -45,7 +45,7 @@ func TestLogMemoryIsUsedAgain(t *testing.T) {
 			case 80:
 				c.links = network{}.links
 			}
-			c.set(c.n1, strings.Repeat(fmt.Sprint(i, " "), 1<<(i%12)))
+			c.set(c.n1, strings.Repeat(fmt.Sprint(i, " "), 1<<(i%13)))
 		}
 	})
 }
