@@ -85,6 +85,7 @@ func TestEachGuardCatchesAPlantedBug(t *testing.T) {
 	for _, tc := range []struct{ bug, test, complaint string }{
 		{"a quorum that needs its suspect", "ThreeOfFiveCannotRuleOutARollback", "a win without a quorum"},
 		{"a suspect's acknowledgement shown in full", "ForgottenVote", "a commit without a quorum"},
+		{"a steady leader that counts a suspect", "SteadyLeaderDoesNotCountASuspect", "a commit without a quorum"},
 		{"a suspect that confirms reads", "RolledBackNodeConfirmsTheOldLeader", "a confirmation from an unsound replica"},
 		{"a confirmation one term late", "ConfirmedByThoseWhoLostTheNextLeader", "a confirmation from a later term"},
 		{earlyTrust, "Seeds", "sound before its disk"},
