@@ -90,8 +90,11 @@ func (c *conn) queue(p *command.Parsed) error {
 	return nil
 }
 
-// slotFor holds the transaction to the slot of its first key.
+// slotFor holds the transaction to the slot of its first key. That may have been watched before a SELECT.
 func (t *transaction) slotFor(p *command.Parsed, in placement.Database) (uint16, error) {
+	if t.keys > 0 && t.Database() != in {
+		return 0, command.ErrOtherDatabase
+	}
 	if len(p.Keys) == 0 && in == 0 {
 		return t.Slot, nil
 	}

@@ -24,7 +24,6 @@ type Call struct {
 	draws    uint64   // The number of random numbers so far.
 	eval     *Eval    // Every script reuses this.
 
-	failure error // Why the running command has failed, if it has.
 	work
 	wish   wish
 	outbox outbox

@@ -275,6 +275,24 @@ func TestTheLargestExpiryIsReportedToFeedsThatAreFull(t *testing.T) {
 	f.expect(cmd("xrevrange", f.stream, "+", "-", "count", 1), "[['7003-20001' ['op' 'expired'")
 }
 
+// B340. The second feed is opened after the limit has been passed, when no command is running.
+func TestARequestThatPassesALimitLeavesFeedsWorking(t *testing.T) {
+	f := newFollower(t, "maxbytes", 1<<30)
+	f.expect(line("feed {t}other prefix {t}"), "OK")
+	large := strings.Repeat("v", ValueBytesMax)
+	tooMuch := cmd("mset", slices.Repeat([]any{"{t}a", large, "{t}b", large}, 3)...)
+
+	f.expect(line("set {t}hold ann px 10"), "OK")
+	f.news()
+	f.expect(tooMuch, string(errWritesTooMuch))
+	f.pass(time.Second)
+	if f.reap(9); f.news() != "expired hold old ann ." {
+		t.Error("the expiry is not in the feed")
+	}
+	f.expect(tooMuch, string(errWritesTooMuch))
+	f.sees(line("set {t}seat bob"), "set seat value bob .")
+}
+
 func TestEveryHoldOfACrowdIsReportedOnce(t *testing.T) {
 	const holds = 6000
 	f := newFollower(t, "maxbytes", 1<<24)

@@ -28,6 +28,7 @@ type work struct {
 	upkeep     int // These steps take time, but count towards no limit.
 	scriptTime time.Duration
 	passed     error // The limit that it has passed, if any.
+	failure    error // Why the running command has failed, if it has. The writing of feeds can set it between commands.
 }
 
 // took estimates how long the work has taken.

@@ -46,6 +46,10 @@ func TestANumberedDatabaseAnswersAsAStandaloneRedisDoes(t *testing.T) {
 		s.expect("SELECT 3", "OK", "MULTI", "OK", "SELECT 4", other, "SET a v", "QUEUED", "EXEC", "-EXECABORT",
 			`EVAL "redis.call('select',4); redis.call('set','a','v')" 0`, other, "COPY a b DB 4", other, "MOVE a 4", "-ERR", "DBSIZE", "0",
 			"SELECT 0", "OK", `EVAL "return redis.call('keys','*')" 1 a`, "-ERR in database 0")
+		for _, next := range []string{"SELECT 0", "SELECT 4"} { // B341
+			s.expect("SELECT 3", "OK", "WATCH a", "OK", next, "OK", "MULTI", "OK", `EVAL "redis.call('set','a','v')" 0`, other, "EXEC", "-EXECABORT",
+				"DBSIZE", "0", "SELECT 3", "OK", "DBSIZE", "0")
+		}
 		connect(t, resp.Dialer{}, c.Nodes[0].Addr).expect("SELECT 1", "-ERR SELECT is not allowed in cluster mode", "SELECT 0", "OK")
 	})
 }
