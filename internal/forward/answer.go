@@ -49,6 +49,9 @@ func (st *stream) deliver(items reply.Cursor) {
 		items.Next() // This is the array of their replies.
 	}
 	for _, req := range st.queue[:st.sent] {
+		if st.marks(req.Request) {
+			items.Next()
+		}
 		due := int64(1)
 		if st.sent > 1 && req.Transaction {
 			req.Reply.Array(req.Len())

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -33,6 +34,10 @@ func (st *stream) pack() {
 	st.sent = st.joinable()
 	var earlier *command.Batch
 	for _, req := range st.queue[:st.sent] {
+		if st.marks(req.Request) {
+			mark := command.New(command.Together, strconv.Itoa(req.Len()))
+			b.Commands = append(b.Commands, mark.Encoded()...)
+		}
 		b.Commands, b.Writes = req.AppendWithSources(b.Commands, earlier), b.Writes || req.Writes()
 		if len(req.Scripts()) > 0 {
 			earlier = &req.Batch
@@ -50,6 +55,11 @@ func (st *stream) pack() {
 		st.packBlocking()
 	}
 	st.swollen = st.swollen || len(b.Commands) > keptBytesMax
+}
+
+// marks reports whether a request of the batch has command.Together before it, and so one more reply.
+func (st *stream) marks(req *group.Request) bool {
+	return st.sent > 1 && req.Len() > 1 && req.Writes() && !req.Joined
 }
 
 // packBlocking says how the head of the queue is to wait.

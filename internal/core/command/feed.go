@@ -61,12 +61,13 @@ func declareFeed(c *Call, args [][]byte) error {
 		return nil
 	}
 	if at < 0 {
-		c.reportEdits() // The batch's earlier changes are not for this feed.
 		declared.Era = c.eraAfter(declared.Era)
-		c.stream(f.Stream).setHeader(streamHeader{floor: entryID{millis: declared.Era}})
 	}
 	if growth != 0 {
 		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era})
+	}
+	if at < 0 { // This is an edit now, which shows where in the batch the feed begins.
+		c.stream(f.Stream).setHeader(streamHeader{floor: entryID{millis: declared.Era}})
 	}
 	c.Reply.OK()
 	return nil
@@ -133,7 +134,7 @@ func (c *Call) guardFeeds(row *Row, edits []kv.Edit) {
 			declared.Feeds = slices.Concat(declared.Feeds[:at], declared.Feeds[at+1:])
 			tx.Declare(declared)
 		}
-		edits[i] = kv.Edit{Slot: e.Slot}
+		edits[i] = kv.Edit{Slot: e.Slot, Key: e.Key, Declares: !e.Old.Present}
 	}
 }
 

@@ -56,6 +56,12 @@ func (c *Call) reportEdits() {
 }
 
 func (c *Call) report(f kv.Feed, edits []kv.Edit) {
+	for i, e := range slices.Backward(edits) {
+		if e.Declares && bytes.Equal(e.Key, f.Stream) { // The batch's earlier changes are not for this feed.
+			edits = edits[i+1:]
+			break
+		}
+	}
 	concerns := func(e kv.Edit) bool { return (e.Old.Present || e.New.Present) && f.Covers(e.Key) }
 	next := slices.IndexFunc(edits, concerns)
 	if next < 0 {

@@ -105,6 +105,20 @@ func TestAFeedHasEachKindOfChange(t *testing.T) {
 	f.sees(both, "set x value 1 ., del x old 1 .")
 }
 
+// B342 and B343.
+func TestATransactionIsOneStepIfItIsJoinedOrDeclaresAFeed(t *testing.T) {
+	f := newFollower(t)
+	joined := transaction(line("set {t}a 1"), line("together 2"), line("set {t}b 1"), line("set {t}c 1"), line("set {t}d 1"), line("together 9"), line("del {t}a"))
+	joined.Joined = true
+	f.sees(joined, "set a value 1 ., set b value 1, set c value 1 ., set d value 1 ., del a old 1 .")
+
+	f.sees(transaction(line("del {t}b"), line("feed {t}new prefix {t}"), line("xgroup create {t}feed g 0"), line("del {t}c")), "del b old 1, del c old 1 .")
+	f.stream, f.id = "{t}new", "0-0"
+	if got := f.news(); got != "del c old 1 ." {
+		t.Errorf("the new feed has %q", got)
+	}
+}
+
 func TestOnlyTheStoreWritesAFeed(t *testing.T) {
 	f := newFollower(t)
 	f.sees(line("set {t}a 1"), "set a value 1 .")

@@ -11,7 +11,16 @@ import (
 // Forwarded names the command in which a whole batch travels from a forwarder. It is the connection that unpacks it.
 const Forwarded = "batch"
 
-func init() { register(Row{Name: Forwarded, Arity: -4, Flags: Read | NoScript, Keys: oneKey}) }
+// Together comes before the commands of a client's transaction in a batch that is Joined, and takes their number.
+// A feed then shows them as one step. It replies OK.
+const Together = "together"
+
+func init() {
+	register(
+		Row{Name: Forwarded, Arity: -4, Flags: Read | NoScript, Keys: oneKey},
+		Row{Name: Together, Arity: 2, Flags: NoScript, Run: func(c *Call, _ [][]byte) error { c.Reply.OK(); return nil }},
+	)
+}
 
 const errNotABatch Failure = "ERR BATCH takes what a Tappet forwarder sends; use MULTI and EXEC"
 

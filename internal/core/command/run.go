@@ -5,6 +5,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // WrittenBytesMax bounds the effects of one batch, which must fit in one log entry. It leaves room for all that the largest command can bring.
@@ -90,11 +91,18 @@ func (x *Runner) run(r *Reply) {
 		r.Array(len(c.Batch.rows[c.Batch.watches:]))
 	}
 	left := len(c.Batch.rows[c.Batch.watches:])
+	inStep := int64(left) // So many commands are left of what a feed shows as one step: a transaction, or each joined request.
+	if c.Batch.Joined {
+		inStep = 0
+	}
 	for row, args := range c.Batch.afterWatches(&x.args) {
 		if x.spendOnKeys(row, args) {
 			c.Run(row, args, r)
 		}
-		if left--; left == 0 || c.Batch.Joined { // A feed shows a transaction as one step, and each joined request as its own.
+		if left, inStep = left-1, inStep-1; c.Batch.Joined && row.Name == Together {
+			inStep, _ = wire.ParseInt(args[1])
+		}
+		if left == 0 || inStep <= 0 {
 			c.reportEdits()
 		}
 		switch {

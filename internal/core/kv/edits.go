@@ -9,6 +9,7 @@ type Edit struct {
 	Key      []byte
 	Old, New Content
 	Expired  bool
+	Declares bool // It has made a feed's stream. Package command sets this.
 }
 
 // A Content is as much as a feed says of what a key holds.
