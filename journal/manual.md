@@ -31,3 +31,25 @@ These were true when they were moved.
 - **Counterexamples.** Each sentence of an explanation is checked against every known write of its keys, or follows from the proof. Of a core of over a dozen operations, only those that the argument mentions are shown at first.
   When a stream's lines are no longer at hand, a long value is shown as its first five bytes and a digest.
 - **Following.** A followed file is read again before the verdict. The first unanswered writes to be forgotten are those whose keys have been seen long since. `bench` follows in a second process, on at most four cores.
+
+## The second cut
+
+Feeds, publishing, importing, recovery and Kubernetes took `docs/` to 157 kB. No sentence was compressed. This left it instead:
+
+| What left `docs/` | Where it went |
+|---|---|
+| The test or two that each guarantee named | They were already in [the index of tests](../internal/lab/README.md) |
+| First attempts, errors without a text, commands for libraries, the pools of memory, and the Go client's rules for overload | [spec/clients.md](../spec/clients.md) |
+| The checker's interface for Go, and its lists of inconclusive streams and ambiguous Jepsen input | [check/README.md](../check/README.md) |
+| The table of runs on 5 to 100 servers, which were of builds before 1.0 | They were already in [scale-runs.md](scale-runs.md) |
+
+These details left too, and were true when they did:
+
+- **Rates on the status page.** Rates are means over 2 s. In a cluster of more than 40 nodes, the cluster's rates are means over 50 ms for each node. A group's rate is unknown until its leader has measured it, and a total that lacks some groups is marked `≥`.
+  The node's own figures go back 10 minutes. Beyond 10 nodes, the table lists those that are down, ailing or busiest, and a grid shows the rest.
+- **Accepting connections.** The strangers' allowance is divided evenly among the ports, and then among source addresses. When it is used up, the node closes the connections of the heaviest address on the heaviest port, and logs that.
+  Each port accepts 1,250 connections a second for each core, up to 5,000. On Linux, a busy port also [ignores an address](strangers.md) that keeps connecting, for up to a second at a time, and may reset its waiting connections.
+  So allow your clients a few seconds to connect. On other systems, and on kernels where this needs root, one address can fill a port's backlog.
+- **A successor's number.** A successor keeps the old number only if group 0 is down for 10 s, its own groups all serve, and its `--zone` is the same. The two are then like a directory and its copy. The rule for copies then applies.
+- **Early builds.** If [an early build](bugs/114-a-retired-node-returns.md) removed a node, its directory must be deleted before its name is used again. The changelog's upgrade steps now say so.
+- **Gaps in the log's numbers.** A gap in the numbers of the log files is no loss when a file has been put back, because a waiting node keeps the log that each start found, and deletes later files as usual.
