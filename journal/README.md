@@ -2,7 +2,7 @@
 
 One page for each key decision: the problem, what was tried and what it measured, and why the choice fell as it did.
 Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) says what holds now.
-[bugs/](bugs/) has a page for each numbered bug: how it showed, its cause, the fix, and what that cost.
+[bugs.md](bugs.md) lists the bugs, and [bugs/](bugs/) has a page for each numbered bug: how it showed, its cause, the fix, and what that cost.
 
 | Being right | |
 |---|---|
@@ -81,6 +81,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [publishing.md](publishing.md) | how a message finds its subscribers without going to every node |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
+| [numbered-databases.md](numbered-databases.md) | databases 1 to 15, each a slot that travels with a hash slot |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
 | [recover.md](recover.md) | bringing back groups that have lost their majority |
 | [kubernetes.md](kubernetes.md) | the manifest for three zones, and how far it was tried |
@@ -106,6 +107,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [starved.md](starved.md) | two fault tests that failed on an overloaded machine |
 | [audit.md](audit.md) | attacking the store from outside, and what that missed |
 | [audit-first-fixes.md](audit-first-fixes.md) | the same attack on the first fixes |
+| [audit-after-the-fixes.md](audit-after-the-fixes.md) | the same again, after the later fixes |
 | [audit-new-features.md](audit-new-features.md) | the audit of types, scripts, queues, the proxy and splits |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |
