@@ -40,7 +40,7 @@ Feeds, publishing, importing, recovery and Kubernetes took `docs/` to 157 kB. No
 |---|---|
 | The test or two that each guarantee named | They were already in [the index of tests](../internal/lab/README.md) |
 | First attempts, errors without a text, commands for libraries, the pools of memory, and the Go client's rules for overload | [spec/clients.md](../spec/clients.md) |
-| The checker's interface for Go, and its lists of inconclusive streams and ambiguous Jepsen input | [check/README.md](../check/README.md) |
+| The checker's interface for Go, its names of anomalies, and its lists of inconclusive streams and ambiguous Jepsen input | [check/README.md](../check/README.md) |
 | The table of runs on 5 to 100 servers, which were of builds before 1.0 | They were already in [scale-runs.md](scale-runs.md) |
 
 These details left too, and were true when they did:
@@ -53,3 +53,4 @@ These details left too, and were true when they did:
 - **A successor's number.** A successor keeps the old number only if group 0 is down for 10 s, its own groups all serve, and its `--zone` is the same. The two are then like a directory and its copy. The rule for copies then applies.
 - **Early builds.** If [an early build](bugs/114-a-retired-node-returns.md) removed a node, its directory must be deleted before its name is used again. The changelog's upgrade steps now say so.
 - **Gaps in the log's numbers.** A gap in the numbers of the log files is no loss when a file has been put back, because a waiting node keeps the log that each start found, and deletes later files as usual.
+- **Names in the data directory.** The node owns the names `lock`, `last-addresses`, `last-addresses.tmp`, `member`, `member.tmp`, `probe.tmp`, `store` and `store.set-aside-…`, and deletes no file whose name is not one of its own.
