@@ -54,3 +54,6 @@ These details left too, and were true when they did:
 - **Early builds.** If [an early build](bugs/114-a-retired-node-returns.md) removed a node, its directory must be deleted before its name is used again. The changelog's upgrade steps now say so.
 - **Gaps in the log's numbers.** A gap in the numbers of the log files is no loss when a file has been put back, because a waiting node keeps the log that each start found, and deletes later files as usual.
 - **Names in the data directory.** The node owns the names `lock`, `last-addresses`, `last-addresses.tmp`, `member`, `member.tmp`, `probe.tmp`, `store` and `store.set-aside-…`, and deletes no file whose name is not one of its own.
+- **A slow node's rest.** A node begins to take its groups back 25 s after it gave up the last one, or after 50 s if the trouble has recurred.
+- **An interrupted founding.** If you kill `init` midway, it keeps others away from the nodes for 30 s. If you pause it for that long, it founds nothing.
+  If nodes crash during `init`, start them again. They either finish the founding as if they had rebooted, or are still empty, and you can run `init` again.

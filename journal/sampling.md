@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trial as an operator could narrow a hot seat down to 273 slots, and no further. Nothing named a client or a slow command.
+A model that tried the store as an operator could narrow a hot seat down to 273 slots, and no further. Nothing named a client or a slow command.
 The clients' loop has about 1 µs for each request, so whatever answers these questions may cost it a few nanoseconds.
 
 ## What is counted, and what is sampled
