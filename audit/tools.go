@@ -91,7 +91,10 @@ func (a *attack) heatOneKey(n []*node) {
 	defer w.Close()
 	w.do("CLIENT", "SETNAME", "greedy")
 	for from := time.Now(); time.Since(from) < 11*time.Second; {
-		w.do("GET", key)
+		check(w.send(slices.Repeat([][]string{{"GET", key}}, 100)...)) // far more than the light load sends
+		for range 100 {
+			must(w.receive())
+		}
 	}
 	out, status := a.try("top", "--rows", "1", n[0].addr)
 	commands.expect(status == 0 && strings.Contains(out, key) && strings.Contains(out, "greedy"), "top says %s", out)
