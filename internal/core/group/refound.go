@@ -13,20 +13,24 @@ type Survivor struct {
 	Replica consensus.Survivor `json:"replica"`
 	// Backup is the one from which the group was filled, or is being filled.
 	Backup kv.BackupID `json:"backup,omitempty"`
+	// HandedInLog is like Handed, but for the entries that are not applied, and may not be committed.
+	HandedInLog uint64 `json:"handed_in_log,omitempty"`
 }
 
 // Survivor describes the group on this node.
 func (g *Group) Survivor() Survivor {
 	g.Measure()
-	return Survivor{g.Status(), g.replica.Survivor(), g.State().Restoration().Backup}
+	return Survivor{g.Status(), g.replica.Survivor(), g.State().Restoration().Backup, kv.HandedIn(g.unapplied())}
 }
 
 // Whole returns the state, and the entries of the log that it lacks, committed or not.
-func (g *Group) Whole() (_ *kv.Frozen, rest [][]byte) {
+func (g *Group) Whole() (_ *kv.Frozen, rest [][]byte) { return g.State().Freeze(), g.unapplied() }
+
+func (g *Group) unapplied() (rest [][]byte) {
 	for at, entry := range g.replica.Unapplied().All() {
 		if at.Index > g.replayed {
 			rest = append(rest, bytes.Clone(entry))
 		}
 	}
-	return g.State().Freeze(), rest
+	return rest
 }

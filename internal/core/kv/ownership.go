@@ -50,6 +50,14 @@ func (t Tenure) Resumed() Tenure {
 	return Tenure{Stage: Taken, Version: t.Version, Partner: t.Partner}
 }
 
+// handed returns the version of the handoff that the tenure shows to be over, or 0.
+func (t Tenure) handed() uint64 {
+	if t.Stage == Given {
+		return 0
+	}
+	return t.Version
+}
+
 func tenureOf(attribute []byte) Tenure {
 	if len(attribute) == 0 {
 		return Tenure{}
@@ -105,9 +113,7 @@ func (s *State) Handed() uint64 {
 	if s.handed == nil {
 		s.handed = new(uint64)
 		for tx := range s.Used() {
-			if t := tx.Tenure(); t.Stage != Given {
-				*s.handed = max(*s.handed, t.Version)
-			}
+			*s.handed = max(*s.handed, tx.Tenure().handed())
 		}
 	}
 	return *s.handed

@@ -20,14 +20,15 @@ func (s *State) FitTo(group placement.GroupID, table *placement.SlotTable, m *pl
 	for tx := range s.Used() {
 		used[tx.Slot()] = true
 	}
-	for slot := range uint16(Slots) {
+	for slot := range uint16(placement.AllSlots) {
 		owner, was := table.GroupOf(slot), s.Tx(slot).Tenure()
 		moving := underWay != nil && underWay.Has(slot)
+		taken := moving && owner == underWay.To
 		switch {
-		case moving && owner == underWay.Group: // The handoff goes on.
-		case moving && owner == group:
+		case moving && !taken && was.Stage == Given && was.Version == underWay.Version: // The handoff goes on from its Give.
+		case taken && owner == group:
 			s.take(slot, was, underWay.Version)
-		case moving:
+		case taken:
 			s.drop(slot, owner, underWay.Version)
 		case owner == group:
 			s.take(slot, was, version)
@@ -48,6 +49,18 @@ func (s *State) drop(slot uint16, owner placement.GroupID, version uint64) {
 	s.force(Effect{Kind: Flush, Slot: slot})
 	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Feeds)})
 	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Ownership), Value: Tenure{Stage: Dropped, Version: version, Partner: owner}.encode()})
+}
+
+// HandedIn is like Handed, but for entries that have yet to be applied.
+func HandedIn(entries [][]byte) (version uint64) {
+	for _, entry := range entries {
+		for e := range Effects(entry) {
+			if e.Kind == Describe && Attribute(e.N) == Ownership {
+				version = max(version, tenureOf(e.Value).handed())
+			}
+		}
+	}
+	return version
 }
 
 // CloseFor closes an empty state to clients until the backup has been restored into it (F6).

@@ -7,7 +7,8 @@ import (
 )
 
 func TestAnOldStateIsFittedToTheTableOfSlots(t *testing.T) {
-	const self, other, slot, handoffVersion, mapVersion = 1, 2, 7, 20, 30
+	const self, other, slot, handoffVersion, mapVersion = 1, 2, 1024, 20, 30
+	slots := []uint16{slot, placement.DatabaseAt(slot).Slot(nil)}
 	key := []byte("seat")
 	for name, tc := range map[string]struct {
 		was          Tenure
@@ -15,17 +16,22 @@ func TestAnOldStateIsFittedToTheTableOfSlots(t *testing.T) {
 		want         Tenure
 		handed       uint64
 	}{
-		"its own":             {Tenure{}, self, 0, Tenure{Stage: Taken, Version: mapVersion}, mapVersion},
-		"given away unseen":   {Tenure{}, other, 0, Tenure{Stage: Dropped, Partner: other}, mapVersion},
-		"taken unseen":        {Tenure{Stage: Staged}, self, 0, Tenure{Stage: Taken, Version: mapVersion}, mapVersion},
-		"still to be given":   {Tenure{}, self, self, Tenure{}, handoffVersion - 1},
-		"still to be taken":   {Tenure{Stage: Staged}, other, other, Tenure{Stage: Staged}, handoffVersion - 1},
-		"just given":          {Tenure{}, other, self, Tenure{Stage: Dropped, Version: handoffVersion, Partner: other}, handoffVersion},
-		"just taken, in part": {Tenure{Stage: Staged}, self, other, Tenure{Stage: Taken, Version: handoffVersion}, handoffVersion},
+		"its own":                              {Tenure{}, self, 0, Tenure{Stage: Taken, Version: mapVersion}, mapVersion},
+		"given away unseen":                    {Tenure{}, other, 0, Tenure{Stage: Dropped, Partner: other}, mapVersion},
+		"taken unseen":                         {Tenure{Stage: Staged}, self, 0, Tenure{Stage: Taken, Version: mapVersion}, mapVersion},
+		"still to be given":                    {Tenure{}, self, self, Tenure{Stage: Taken, Version: handoffVersion - 1}, handoffVersion - 1},
+		"still to be taken":                    {Tenure{Stage: Staged}, other, other, Tenure{Stage: Dropped, Partner: other}, handoffVersion - 1},
+		"taken unseen, and still to be given":  {Tenure{Stage: Staged}, self, self, Tenure{Stage: Taken, Version: handoffVersion - 1}, handoffVersion - 1},
+		"given unseen, and still to come back": {Tenure{}, other, other, Tenure{Stage: Dropped, Partner: other}, handoffVersion - 1},
+		"given, and not yet taken":             {Tenure{Stage: Given, Version: handoffVersion}, self, self, Tenure{Stage: Given, Version: handoffVersion}, handoffVersion - 1},
+		"just given":                           {Tenure{}, other, self, Tenure{Stage: Dropped, Version: handoffVersion, Partner: other}, handoffVersion},
+		"just taken, in part":                  {Tenure{Stage: Staged}, self, other, Tenure{Stage: Taken, Version: handoffVersion}, handoffVersion},
 	} {
 		s, m := New(), &placement.Map{Version: mapVersion}
-		s.force(Effect{Kind: Put, Slot: slot, Key: key, Value: key})
-		s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Ownership), Value: tc.was.encode()})
+		for _, slot := range slots {
+			s.force(Effect{Kind: Put, Slot: slot, Key: key, Value: key})
+			s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Ownership), Value: tc.was.encode()})
+		}
 		if tc.giver != 0 {
 			m.Handoffs = []placement.Handoff{{SlotRange: placement.SlotRange{First: slot, Last: slot, Group: tc.giver}, To: self + other - tc.giver, Version: handoffVersion}}
 		}
@@ -36,9 +42,23 @@ func TestAnOldStateIsFittedToTheTableOfSlots(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.FitTo(self, table, m)
-		tx := s.Tx(slot)
-		if kept := tx.Count() == 1; tx.Tenure() != tc.want || s.Handed() != tc.handed || kept == (tc.want.Stage == Dropped) {
-			t.Errorf("%s: the slot has %+v and %d keys, and the last handoff is %d", name, tx.Tenure(), tx.Count(), s.Handed())
+		for _, slot := range slots {
+			tx := s.Tx(slot)
+			if kept := tx.Count() == 1; tx.Tenure() != tc.want || s.Handed() != tc.handed || kept == (tc.want.Stage == Dropped) {
+				t.Errorf("%s: slot %d has %+v and %d keys, and the last handoff is %d", name, slot, tx.Tenure(), tx.Count(), s.Handed())
+			}
+		}
+	}
+}
+
+func TestATakeOrADropShowsInEntriesBeforeTheyAreApplied(t *testing.T) {
+	for stage, want := range map[Stage]uint64{Given: 0, Taken: 20, Dropped: 20} {
+		o := NewOverlay(New())
+		d := o.Draft(1)
+		d.Tx(7).SetTenure(Tenure{Stage: stage, Version: 20})
+		d.Admit()
+		if got := HandedIn([][]byte{nil, o.Seal()}); got != want {
+			t.Errorf("stage %d shows handoff %d, and not %d", stage, got, want)
 		}
 	}
 }

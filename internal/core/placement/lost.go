@@ -13,6 +13,9 @@ type Loss struct {
 	Newcomers []Node `json:"newcomers,omitempty"`
 }
 
+// IsEmpty reports whether nothing is lost.
+func (l Loss) IsEmpty() bool { return len(l.Nodes)+len(l.Groups) == 0 }
+
 // IsLost reports whether the node has been given up, so that no other may talk to it.
 func (m *Map) IsLost(id NodeID) bool { return slices.Contains(m.Lost, id) }
 

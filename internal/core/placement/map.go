@@ -128,9 +128,10 @@ func (m *Map) Node(id NodeID) *Node {
 }
 
 // Named returns the node that bears the name: the active one, or else the newest that is leaving; or nil.
+// A lost node has no place to pass on, so it bears none.
 func (m *Map) Named(name string) (bearer *Node) {
 	for i, n := range m.Nodes {
-		if n.Name == name && n.State != Removed && (bearer == nil || bearer.State != Active) {
+		if n.Name == name && n.State != Removed && !m.IsLost(n.ID) && (bearer == nil || bearer.State != Active) {
 			bearer = &m.Nodes[i]
 		}
 	}
@@ -144,6 +145,9 @@ func (m *Map) Find(label string) (NodeID, error) {
 		return 0, fmt.Errorf("no node is named %q; 'tappet status' lists them", label)
 	case 1:
 		return found[0].ID, nil
+	}
+	if m.Named(label) == nil {
+		return 0, fmt.Errorf("the nodes named %s have been given up, and leave by themselves", label)
 	}
 	return 0, fmt.Errorf("%s is being replaced, and the old one leaves by itself; if you mean its successor, say %[1]s@%d", label, m.Named(label).ID)
 }

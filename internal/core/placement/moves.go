@@ -72,7 +72,7 @@ func (m *Map) mayMove(g *Group, members []NodeID, v *View, busy *traffic) bool {
 	case g.Moving():
 		return loses // Only losing a member is reason to change course.
 	}
-	return v.MajorityUp(g.Members) && busy.admits(g.Members, arriving)
+	return (g.SeeksVoters() || v.MajorityUp(g.Members)) && busy.admits(g.Members, arriving)
 }
 
 // Unsettled counts the groups that are moving or have yet to.

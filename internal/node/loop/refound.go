@@ -2,7 +2,6 @@ package loop
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -11,8 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
-
-var errRevived = errors.New("the group has changed since it was looked at")
 
 // Survivors describes the node's replicas, and returns the map that they follow, which is on the disk.
 func (l *Loop) Survivors(ctx context.Context) (*placement.Map, []group.Survivor, error) {
@@ -32,6 +29,7 @@ func (l *Loop) Survivors(ctx context.Context) (*placement.Map, []group.Survivor,
 }
 
 // Refound has a replica begin its group's history anew, from all of its log. That state is first given to prepare.
+// It does nothing if the replica has got that far already, by itself or by the same order.
 func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State)) error {
 	install := order.Install()
 	var applied *kv.Frozen
@@ -40,11 +38,8 @@ func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare 
 		if g := e.Group(order.Group); g != nil && g.Replica().Needs(install) {
 			applied, rest = g.Whole()
 		}
-	}); err != nil {
+	}); err != nil || applied == nil {
 		return err
-	}
-	if applied == nil {
-		return errRevived
 	}
 	state, err := thaw(applied)
 	if err != nil {

@@ -6,7 +6,10 @@ package rescue
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -21,10 +24,13 @@ import (
 type Agent struct {
 	Member *cluster.Member
 	Loop   func() *loop.Loop // nil while the node is starting
+
+	// Two runs must not found a group at once. They would save different states, with different eras, in one file.
+	founding singleflight.Group
 }
 
 // Verbs returns the administrative commands.
-func (a Agent) Verbs() map[string]cluster.Verb {
+func (a *Agent) Verbs() map[string]cluster.Verb {
 	return map[string]cluster.Verb{
 		"survivors": a.Member.Running(cluster.WithArg(a.survivors)),
 		"abandon":   a.Member.Running(cluster.WithArg(a.abandon)),
@@ -39,7 +45,7 @@ type report struct {
 	Applicants []placement.Node `json:"applicants,omitempty"`
 }
 
-func (a Agent) survivors(ctx context.Context, to cluster.Addressee) (r report, _ error) {
+func (a *Agent) survivors(ctx context.Context, to cluster.Addressee) (r report, _ error) {
 	if err := a.Member.CheckAddressee(to); err != nil {
 		return r, err
 	}
@@ -55,7 +61,7 @@ type abandonment struct {
 	placement.Loss
 }
 
-func (a Agent) abandon(ctx context.Context, order abandonment) (version uint64, _ error) {
+func (a *Agent) abandon(ctx context.Context, order abandonment) (version uint64, _ error) {
 	return a.Member.Abandon(ctx, order.Cluster, order.Loss)
 }
 
@@ -69,7 +75,7 @@ type refounding struct {
 	Backup kv.BackupID `json:"backup,omitempty"`
 }
 
-func (a Agent) refound(ctx context.Context, order refounding) (done bool, _ error) {
+func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ error) {
 	if err := a.Member.CheckAddressee(order.Addressee); err != nil {
 		return false, err
 	}
@@ -80,7 +86,7 @@ func (a Agent) refound(ctx context.Context, order refounding) (done bool, _ erro
 	if order.Slots == nil || len(order.Config.Voters) < placement.VotersMin {
 		return false, errors.New("the order lacks a table of slots, or enough voters")
 	}
-	return true, a.Loop().Refound(ctx, order.Refounding, func(state *kv.State) {
+	prepare := func(state *kv.State) {
 		if order.Group != placement.Meta {
 			state.FitTo(order.Group, order.Slots, m)
 			command.BeginEras(state, time.Now().UnixMilli())
@@ -88,5 +94,7 @@ func (a Agent) refound(ctx context.Context, order refounding) (done bool, _ erro
 		if order.Backup != 0 {
 			state.CloseFor(order.Backup)
 		}
-	})
+	}
+	_, err, _ = a.founding.Do(fmt.Sprint(order.Group), func() (any, error) { return nil, a.Loop().Refound(ctx, order.Refounding, prepare) })
+	return true, err
 }

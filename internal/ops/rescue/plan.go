@@ -47,7 +47,7 @@ func MakePlan(ctx context.Context, a admin.Admin, addr, backupDir string) (p *Pl
 	if slices.Contains(p.loss.Groups, placement.Meta) {
 		p.loss.Newcomers = p.survey.applicants
 	}
-	if len(p.loss.Groups)+len(p.refilled) == 0 {
+	if p.loss.IsEmpty() && len(p.refilled) == 0 {
 		return nil, p.whyNothing()
 	}
 	// This is a trial, so that a plan which cannot work is refused before it is shown.
@@ -67,7 +67,12 @@ func (p *Plan) judge(g placement.GroupID) error {
 	missed, hasMajority := consensus.Missed(s.survivors(g))
 	needsBackup := !source.Replica.HasLog() && g != placement.Meta && planned.Founding == nil
 	switch {
-	case s.commits(g), planned.SeeksVoters():
+	case s.commits(g):
+		return nil
+	case planned.SeeksVoters(): // It has no data, and moves by itself once its nodes are given up.
+		if !s.view().MajorityUp(planned.Members) {
+			p.giveUp(planned.Members)
+		}
 		return nil
 	case hasMajority:
 		p.waiting++
@@ -79,13 +84,18 @@ func (p *Plan) judge(g placement.GroupID) error {
 		p.refilled = append(p.refilled, g)
 	}
 	p.loss.Groups = append(p.loss.Groups, g)
-	for _, id := range slices.Concat(planned.Holders(), membership.Nodes(missed)) {
-		if !s.isUp(id) && !slices.Contains(p.loss.Nodes, id) {
+	p.giveUp(slices.Concat(planned.Holders(), membership.Nodes(missed)))
+	return nil
+}
+
+// giveUp adds those of the nodes that are down to the loss.
+func (p *Plan) giveUp(nodes []placement.NodeID) {
+	for _, id := range nodes {
+		if !p.survey.isUp(id) && !slices.Contains(p.loss.Nodes, id) {
 			p.loss.Nodes = append(p.loss.Nodes, id)
 		}
 	}
 	slices.Sort(p.loss.Nodes)
-	return nil
 }
 
 func (s *survey) view() *placement.View {
@@ -110,7 +120,7 @@ func (p *Plan) errStranded() error {
 	if len(p.stranded) == 0 {
 		return nil
 	}
-	return fmt.Errorf("no node that is up has any data of groups %s; bring one of their nodes back, or give a backup with --backup", list(p.stranded))
+	return fmt.Errorf("no node that is up has any data of groups %s; give a backup with --backup, or bring back one of their nodes before it is given up", list(p.stranded))
 }
 
 // Print says what would be done, and what may be lost.
@@ -121,6 +131,8 @@ func (p *Plan) Print(out io.Writer) {
 		switch slots := s.heard.Groups[g].Slots; {
 		case g == placement.Meta:
 			fmt.Fprintln(out, "Group 0 gets the newest map that any node has.")
+		case len(slots) == 0:
+			fmt.Fprintf(out, "Group %d has no slots yet.\n", g)
 		case source.Replica.HasLog():
 			fmt.Fprintf(out, "Group %d (slots %s) goes on from the log of %s, which has %d keys and ends at entry %d.\n",
 				g, slots, s.newest.Node(source.Replica.ID.Node()).Name, source.Keys, source.Replica.End.Index)

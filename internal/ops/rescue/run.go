@@ -36,16 +36,20 @@ func (p *Plan) Run(ctx context.Context) error {
 }
 
 func (p *Plan) refound(ctx context.Context) error {
-	if len(p.loss.Groups) == 0 {
+	if p.loss.IsEmpty() {
 		return nil
 	}
 	s, err := p.fence(ctx)
 	if err != nil {
 		return err
 	}
+	slots, err := s.slots(p.loss.Groups)
+	if err != nil {
+		return err
+	}
 	patient := p.admin
 	patient.Timeout = copyPatience
-	encoded, slots := s.newest.Encode(), s.slots()
+	encoded := s.newest.Encode()
 	var calls errgroup.Group
 	calls.SetLimit(refoundedAtOnce)
 	for _, g := range p.loss.Groups {

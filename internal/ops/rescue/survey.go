@@ -58,7 +58,17 @@ func takeSurvey(ctx context.Context, a admin.Admin, addr string) (*survey, error
 	if s.newest == nil || len(s.newest.Groups) != len(o.Groups) || len(s.newest.Present()) != len(o.Nodes) {
 		return nil, errors.New("the cluster's map is changing; try again")
 	}
-	return s, nil
+	return s, s.checkJoined()
+}
+
+// checkJoined keeps a newcomer that an interrupted run has just let in from being taken for lost.
+func (s *survey) checkJoined() error {
+	for _, n := range s.newest.Present() {
+		if !s.isUp(n.ID) && slices.ContainsFunc(s.applicants, func(a placement.Node) bool { return a.Nonce == n.Nonce }) {
+			return fmt.Errorf("%s is still joining; try again", n.Name)
+		}
+	}
+	return nil
 }
 
 // ask returns no report, and no error, for a node that is down.
@@ -132,13 +142,28 @@ func (s *survey) commits(g placement.GroupID) bool {
 }
 
 // slots returns the table after every handoff of whose Take any replica or gossip knows (F5).
-func (s *survey) slots() *placement.SlotTable {
+func (s *survey) slots(lost []placement.GroupID) (*placement.SlotTable, error) {
 	table := s.newest.Slots
 	for _, h := range s.newest.Handoffs {
-		shows := func(r group.Survivor) bool { return r.Handed >= h.Version }
-		if h.Started() && (s.heard.Slots.GroupOf(h.First) == h.To || slices.ContainsFunc(slices.Concat(s.replicas[h.Group], s.replicas[h.To]), shows)) {
+		taken, undecided := s.heard.Slots.GroupOf(h.First) == h.To, placement.Meta
+		for _, r := range slices.Concat(s.replicas[h.Group], s.replicas[h.To]) {
+			switch {
+			case r.Handed >= h.Version:
+				taken = true
+			case r.HandedInLog < h.Version:
+			case !slices.Contains(lost, r.Group):
+				undecided = r.Group
+			case r.Replica.ID == s.source(r.Group).Replica.ID: // All of its log will be applied.
+				taken = true
+			}
+		}
+		switch {
+		case !h.Started():
+		case taken:
 			table = table.After(h)
+		case undecided != placement.Meta && (slices.Contains(lost, h.Group) || slices.Contains(lost, h.To)):
+			return nil, fmt.Errorf("group %d must commit before it is known who has slots %v; see 'tappet status'", undecided, h.SlotRange)
 		}
 	}
-	return table
+	return table, nil
 }
