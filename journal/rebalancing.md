@@ -10,7 +10,7 @@ Except where figures are given, other options were rejected by argument and not 
 
 ## What the controller knows
 
-A leader reports its group's size, the slot at which its data divides in half, and the centre of its load. Each node reports its memory limit.
+A leader reports its group's size, the slot at which its data would be divided, and the centre of its load. Each node reports its memory limit.
 A size is told when it has changed by a step, and a node's steps add up to a thirty-second of its limit. So a steady cluster gossips no more than before.
 A counter for each slot would cost every request a cache miss. Two numbers are enough: a majority vote finds a slot that has over half the load, and a running median finds where to divide the rest.
 
@@ -45,6 +45,10 @@ Bytes come first and act at once. Load waits for 22 s, and never fills a cell, s
 
 **A wrong guess:** that a move should have to close a sixteenth of the gap. A small cell beside a large one has only small groups, so none was moved, and it was full with the cluster at 20%.
 
+**Another:** that a large group should always be halved, and that it is large at a quarter of a node's memory. `growth.TestNoWriteIsRefusedWhileAnotherCellHasRoom` then failed in one run of ten.
+Writes had brought one group to 89% of its cell's memory while earlier handoffs ran, and half of it fitted nowhere, although the other cell was at 61%.
+Now a sixteenth of a node's memory is cut off at a time, and a group is large at an eighth. Cells can still differ by about a sixth of their memory when the first is full.
+
 ## Growing from 3 nodes to 25, in the model
 
 The busiest node's load as a multiple of the mean, over eight seeds, with 500,000 seats. There were 100 groups at the end of each.
@@ -68,9 +72,9 @@ All ran on three cores of a machine with a load average of 80 to 300, under a ch
 | The same at Zipf 1, and 1,000 requests a second | The busiest led 3.2 times the mean, of which one seat was about 2.4. |
 | 3 nodes grow to 15, while 12 are killed and restarted in turn: `-nodes 15 -crashes 12` | It had 60 groups after 14 s. |
 | A hot train on five nodes: `-run HotTrain -patient` | It had a group and a leader to itself after 42 s, and there were still 20 groups. |
-| Data for one group's slots, of 1.5 times what its cell can hold | No write was refused. The writer waits whenever a node is 87% full, since it could outrun any copy. |
+| Data for one group's slots, of 1.5 times what its cell can hold | No write was refused. The writer waits for copies and whenever a node is 87% full, since it could outrun any copy. Without the wait for copies, it passed 21 runs of 21. |
 
-In the simulator, `TestFaultsWhileTheClusterRebalances` mixes moves between cells, handoffs and repairs with the other faults. The policies that order handoffs do not run there or in torture,
+In the simulator, `TestFaultsWhileTheClusterRebalances` mixes moves between cells, handoffs and repairs with the other faults, and 150 runs found no violation. Nor did 2,000 of `TestRandomRunsWithHandoffs`. The policies that order handoffs do not run there or in torture,
 because both keep a load or a probe in each group. Their handoffs are the same as those that are ordered by hand.
 
 ## Not built
