@@ -105,6 +105,20 @@ func TestAFeedHasEachKindOfChange(t *testing.T) {
 	f.sees(both, "set x value 1 ., del x old 1 .")
 }
 
+// B342 and B343.
+func TestATransactionIsOneStepIfItIsJoinedOrDeclaresAFeed(t *testing.T) {
+	f := newFollower(t)
+	joined := transaction(line("set {t}a 1"), line("together 2"), line("set {t}b 1"), line("set {t}c 1"), line("set {t}d 1"), line("together 9"), line("del {t}a"))
+	joined.Joined = true
+	f.sees(joined, "set a value 1 ., set b value 1, set c value 1 ., set d value 1 ., del a old 1 .")
+
+	f.sees(transaction(line("del {t}b"), line("feed {t}new prefix {t}"), line("xgroup create {t}feed g 0"), line("del {t}c")), "del b old 1, del c old 1 .")
+	f.stream, f.id = "{t}new", "0-0"
+	if got := f.news(); got != "del c old 1 ." {
+		t.Errorf("the new feed has %q", got)
+	}
+}
+
 func TestOnlyTheStoreWritesAFeed(t *testing.T) {
 	f := newFollower(t)
 	f.sees(line("set {t}a 1"), "set a value 1 .")
@@ -273,6 +287,24 @@ func TestTheLargestExpiryIsReportedToFeedsThatAreFull(t *testing.T) {
 		t.Fatal("the expiry is still owed")
 	}
 	f.expect(cmd("xrevrange", f.stream, "+", "-", "count", 1), "[['7003-20001' ['op' 'expired'")
+}
+
+// B340. The second feed is opened after the limit has been passed, when no command is running.
+func TestARequestThatPassesALimitLeavesFeedsWorking(t *testing.T) {
+	f := newFollower(t, "maxbytes", 1<<30)
+	f.expect(line("feed {t}other prefix {t}"), "OK")
+	large := strings.Repeat("v", ValueBytesMax)
+	tooMuch := cmd("mset", slices.Repeat([]any{"{t}a", large, "{t}b", large}, 3)...)
+
+	f.expect(line("set {t}hold ann px 10"), "OK")
+	f.news()
+	f.expect(tooMuch, string(errWritesTooMuch))
+	f.pass(time.Second)
+	if f.reap(9); f.news() != "expired hold old ann ." {
+		t.Error("the expiry is not in the feed")
+	}
+	f.expect(tooMuch, string(errWritesTooMuch))
+	f.sees(line("set {t}seat bob"), "set seat value bob .")
 }
 
 func TestEveryHoldOfACrowdIsReportedOnce(t *testing.T) {
