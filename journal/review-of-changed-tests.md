@@ -112,3 +112,26 @@ The test of memory still lets its readers ask again, but a marked test now holds
 
 The comparison of Lua with Valkey failed on `XINFO GROUPS`, since a Lua table keeps its pairs in no order. Sorting a script's maps did not help, since RESP2 shows them as arrays. Scripts now send `XREAD` and `XREADGROUP` only in RESP2.
 It already sent directly those commands whose replies hold times, and `XINFO` and `XPENDING` have joined that list. The same seed then showed a real difference, in the error for an unknown subcommand, which was fixed in the store.
+
+## The changes since `e235098a`
+
+A model that wrote none of them read every difference in the existing tests, the simulator and torture, and in the helpers that they share.
+**No check of lost data or of a wrong answer was eased.** Four checks of time or room are weaker than they were, or than they look.
+
+| Change | Verdict |
+|---|---|
+| The mark of B227 is gone, and the forwarder's 1.8 s count again from each reply in a pipeline that had to be split | **The test is as strict, but the promise is weaker.** The test is unchanged, and passes partly because the limit was moved. A command behind such scripts, on their slot, can now wait 1.8 s for each part ahead of it. That is bounded, it delays no other client, and no promise of safety rests on the 1.8 s, since an uncertain write could always take effect later. The manual says so truthfully. No test shows that the renewal ends when the client leaves |
+| The simulator's brief holds pause while the cluster settles | **Weaker than its first form, in time only.** The load was changed after seeds 115 and 47 had failed, which the house rules forbid. It is a new load, so no older run lost anything, and it goes on through every fault. With the pause taken out, 519 of seeds 1 to 520 pass. Seed 385 fails as 47 did, and passes once a machine need not be seen with an idle disk. So the fault was the simulator's, and that condition is what should have been changed. What is now untested is that a handoff ends within a minute while its slots change about as fast as they can be copied |
+| `TestNoWriteIsRefusedWhileAnotherCellHasRoom` waits until no copy is under way | **Weaker than its first form.** It is new, and failed once in ten. The planner was mended, but the writer was also made to wait. It now shows only that a cluster which is given time finds room. The manual says that a faster load can get `OOM` |
+| Torture runs with `split-groups off`, in every fault and not only `dead-node`. The simulator's random runs fix their groups too | **As strict as before, but no longer the default settings.** Their probes need slots that stay put. So neither meets a split that the cluster began by itself. The audit's case P110 does |
+| The marks of B120, B128, B149, B205, B225 and B226 are gone | Stricter. Their tests are otherwise unchanged |
+| The mark of B181 is gone, with its seed | Stricter. The seed no longer plays the same run, and a scenario has its name |
+| B40 | Stricter. One of its four marks is gone, and the others are unchanged. With the marks ignored, the test at 500 ms takes 5.4 s and the six at 300 ms pass, which is within the narrower line among the known issues |
+| B260's mark | Sound. It is on a new test, for a fault that had none, and excuses only `TRYAGAIN` and `CLUSTERDOWN` |
+| `TestRoles` lets `RESET` through before a login | As strict. Redis does too, and `TestReset` requires `NOAUTH` after it |
+| The test of earlier releases | Stricter. It keeps every check, and adds the numbered databases |
+| `TestNobodyIsLeftWaitingAtALostLeader`, `TestWatchersInARush`, the routes that grow, the runaway scripts and the model of handoffs | Stricter, by an earlier start, more seeds, more cases or another rule |
+| Two planted bugs accept one more complaint each | As strict. Both complaints are of a wrong answer |
+| The tests of signals and of the status page tell a node that its disk is empty | As strict. They had depended on how full the machine's disk was |
+| The heap's room, `CLIENT TRACKING`, repairs that lack room, dividing without room, `FitTo`, and the steps of a handoff | As strict. Their inputs or exact expectations follow a changed design |
+| The simulator copies each entry that it remembers | Stricter, and needed. With the log's memory reused, it would have compared an entry with itself |
