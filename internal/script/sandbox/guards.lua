@@ -7,6 +7,7 @@ local error, type, tonumber, select, unpack = error, type, tonumber, select, unp
 local rep, format, gsub, char = string.rep, string.format, string.gsub, string.char
 local find, match, gmatch = string.find, string.match, string.gmatch
 local concat, sort, insert, remove = table.concat, table.sort, table.insert, table.remove
+local foreach, foreachi = table.foreach, table.foreachi
 local max, min, modf = math.max, math.min, math.modf
 
 box.guard = guard
@@ -82,12 +83,16 @@ function string.gsub(s, pattern, replacement, ...)
   return guard(gsub(checkPattern(s, pattern, replacement, ...)))
 end
 
--- Without a function to call, sort never polls.
-local function less(a, b) guard() return a < b end
-function table.sort(t, by)
-  if by == nil then by = less end
-  return sort(t, by)
+-- These loop in Go, and poll only if the function that they call does. Lunar's own functions never do.
+local function polling(f)
+  if type(f) ~= "function" then return f end
+  return function(a, b) guard() return f(a, b) end
 end
+
+local function less(a, b) guard() return a < b end
+function table.sort(t, by) return sort(t, by == nil and less or polling(by)) end
+function table.foreach(t, f) return foreach(t, polling(f)) end
+function table.foreachi(t, f) return foreachi(t, polling(f)) end
 
 function table.insert(t, ...)
   if select("#", ...) > 1 and type(t) == "table" then checkShift(#t, ...) end
