@@ -106,6 +106,7 @@ type feedWriter struct {
 	bytesMax int64
 	next     entryID
 	bytes    int64 // All entries so far have taken this much.
+	appended int   // This writer has added so many.
 }
 
 func (c *Call) openFeed(f kv.Feed) feedWriter {
@@ -132,13 +133,14 @@ func (w *feedWriter) add(fields ...[]byte) {
 	c.buffer = binary.BigEndian.AppendUint64(c.buffer, uint64(w.bytes))
 	c.steps += changeSteps + len(c.buffer)/bytesPerStep
 	c.Elements(w.key).Put(w.nameOf(allEntries, w.next), c.buffer)
-	w.next = w.next.next()
+	w.next, w.appended = w.next.next(), w.appended+1
 }
 
 // A stream is trimmed once for each so many bytes that are added, and to that far below its limit.
 const trimSlackBytes = 2 << 10
 
 // trimmedBytesMax keeps the effects that trim from crowding those that report out of a log entry. What is left goes with later changes.
+// Each entry that is added may remove one all the same, or a run of large requests would leave more and more.
 const trimmedBytesMax = 2 << 20
 
 // trim removes the oldest entries, but never the last. After a limit has been lowered it removes only a little more than was added.
@@ -156,8 +158,9 @@ func (w *feedWriter) trim(added int64) {
 	}
 	upTo := min(keepFrom, bytesBefore(first)+added+8*trimSlackBytes)
 	h, written := w.header(), w.c.Written()
+	oneForOne := h.removed + int64(w.appended)
 	for name, value := range elements.Range(entries.from, entries.to-1, kv.Ascending) {
-		if bytesBefore(value) >= upTo || w.c.trimmed+w.c.Written()-written > trimmedBytesMax {
+		if bytesBefore(value) >= upTo || h.removed >= oneForOne && w.c.trimmed+w.c.Written()-written > trimmedBytesMax {
 			break
 		}
 		elements.Remove(name)

@@ -270,6 +270,21 @@ func TestAFeedKeepsToItsLimitWhichIsSetAside(t *testing.T) {
 	}
 }
 
+// B346. The log names the stream for each entry that is trimmed.
+func TestAFeedWithALongNameKeepsToItsLimitUnderLargeRequests(t *testing.T) {
+	const keys = 11_000
+	f := newFollower(t)
+	f.expect(line("del {t}feed"), "1")
+	f.expect(cmd("feed", fmt.Sprintf("{t}%0250d", 0), "prefix", "{t}"), "OK")
+	empty := f.Size()
+	for range 6 {
+		f.expect(cmd("mset", slices.Repeat([]any{"{t}a", "", "{t}b", ""}, keys/2)...), "OK")
+	}
+	if grown := f.Size() - empty; grown > feedBytesDefault/10 {
+		t.Errorf("the feed is %d bytes over its limit", grown)
+	}
+}
+
 // Each large entry pushes out thousands of small ones, and the log names the stream for each of those.
 func TestTheLargestExpiryIsReportedToFeedsThatAreFull(t *testing.T) {
 	f := newFollower(t)

@@ -153,9 +153,9 @@ func (r *reading) walk(commandFor func(from, size string) words, visit func(entr
 // readEntries has each entry followed by its deliveries.
 func (r *reading) readEntries(pending []delivery) error {
 	isFirst := true
-	// deliverUpTo is called just before an entry is added, and after the last.
-	deliverUpTo := func(end entryID) (err error) {
-		for len(pending) > 0 && pending[0].id.compare(end) < 0 && err == nil {
+	// deliverUpTo is called just before an entry is added, and with nil after the last.
+	deliverUpTo := func(end *entryID) (err error) {
+		for len(pending) > 0 && (end == nil || pending[0].id.compare(*end) < 0) && err == nil {
 			pending, err = r.deliverRemoved(pending, isFirst)
 		}
 		return err
@@ -164,7 +164,7 @@ func (r *reading) readEntries(pending []delivery) error {
 		if bytesOf(entry) > entryBytesMax {
 			return refusal("it has an entry of over 2 MiB")
 		}
-		if err := cmp.Or(deliverUpTo(id), r.add("XADD", append(words{id.String()}, texts(item(entry, 1))...)...)); err != nil {
+		if err := cmp.Or(deliverUpTo(&id), r.add("XADD", append(words{id.String()}, texts(item(entry, 1))...)...)); err != nil {
 			return err
 		}
 		isFirst = false
@@ -174,7 +174,7 @@ func (r *reading) readEntries(pending []delivery) error {
 	if err != nil {
 		return err
 	}
-	return deliverUpTo(lastID)
+	return deliverUpTo(nil)
 }
 
 // deliver takes the deliveries of one entry from the front of pending.

@@ -89,6 +89,23 @@ func TestEveryTypeIsCopiedFromEachKindOfServer(t *testing.T) {
 	}
 }
 
+// B345.
+func TestAPendingEntryWithTheHighestIDIsCopiedAfterItsRemoval(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	source.run(`
+		XADD jobs 18446744073709551615-18446744073709551615 f v
+		XGROUP CREATE jobs g 0
+		XREADGROUP GROUP g ann STREAMS jobs >
+		XTRIM jobs MAXLEN 0`)
+	mustImport(t, c, addr, "1 keys are verified to be equal")
+	if n := target.do("XPENDING", "jobs", "g").Items[0].Int; n != 1 {
+		t.Errorf("%d entries are pending", n)
+	}
+}
+
 func TestWhatCannotMoveIsListedAndNothingIsOverwrittenUnasked(t *testing.T) {
 	t.Parallel()
 	addr := e2e.StartRedisAs(t, redis8, "--databases", "20")
