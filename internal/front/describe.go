@@ -73,7 +73,7 @@ func (cmd *row) appendDescription(b []byte) []byte {
 	case cmd.FindKeys != nil && cmd.Keys.First == 0:
 		b = resp.AppendStatus(resp.AppendStatus(resp.AppendArray(b, 2), flag), "movablekeys")
 	case cmd.Flags&command.Publishes != 0 || cmd.subscribes != nil || cmd.Name == "pubsub": // redis-py then routes it by its channel.
-		b = resp.AppendStatus(resp.AppendStatus(resp.AppendArray(b, 2), flag), "pubsub")
+		b = resp.AppendStatus(resp.AppendArray(b, 1), "pubsub")
 	default:
 		b = resp.AppendStatus(resp.AppendArray(b, 1), flag)
 	}
