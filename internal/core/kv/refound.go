@@ -20,7 +20,7 @@ func (s *State) FitTo(group placement.GroupID, table *placement.SlotTable, m *pl
 	for tx := range s.Used() {
 		used[tx.Slot()] = true
 	}
-	for slot := range uint16(placement.AllSlots) {
+	for slot := range uint16(Slots) {
 		owner, was := table.GroupOf(slot), s.Tx(slot).Tenure()
 		moving := underWay != nil && underWay.Has(slot)
 		taken := moving && owner == underWay.To
@@ -49,6 +49,16 @@ func (s *State) drop(slot uint16, owner placement.GroupID, version uint64) {
 	s.force(Effect{Kind: Flush, Slot: slot})
 	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Feeds)})
 	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Ownership), Value: Tenure{Stage: Dropped, Version: version, Partner: owner}.encode()})
+}
+
+// KeysOf counts the keys that the state has, in whole copies, of slots that the table gives to any of the groups.
+func (s *State) KeysOf(groups []placement.GroupID, table *placement.SlotTable) (keys int) {
+	for tx := range s.Used() {
+		if tx.Tenure().Stage != Staged && slices.Contains(groups, table.GroupOf(tx.Slot())) {
+			keys += tx.Count()
+		}
+	}
+	return keys
 }
 
 // HandedIn is like Handed, but for entries that have yet to be applied.

@@ -30,7 +30,7 @@ func (l *Loop) Survivors(ctx context.Context) (*placement.Map, []group.Survivor,
 
 // Refound has a replica begin its group's history anew, from all of its log. That state is first given to prepare.
 // It does nothing if the replica has got that far already, by itself or by the same order.
-func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State)) error {
+func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State) error) error {
 	install := order.Install()
 	var applied *kv.Frozen
 	var rest [][]byte
@@ -46,7 +46,9 @@ func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare 
 		return err
 	}
 	state.Apply(rest...)
-	prepare(state)
+	if err := prepare(state); err != nil {
+		return err
+	}
 	if err := l.install(install, state); err != nil {
 		return err
 	}

@@ -71,6 +71,8 @@ type refounding struct {
 	// Map and Slots say which slots the group has.
 	Map   []byte               `json:"map"`
 	Slots *placement.SlotTable `json:"slots"`
+	// Stranded are the groups that have neither a survivor nor a backup. None of their keys may be dropped.
+	Stranded []placement.GroupID `json:"stranded,omitempty"`
 	// Backup is set if the group is to wait for one.
 	Backup kv.BackupID `json:"backup,omitempty"`
 }
@@ -86,14 +88,19 @@ func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ err
 	if order.Slots == nil || len(order.Config.Voters) < placement.VotersMin {
 		return false, errors.New("the order lacks a table of slots, or enough voters")
 	}
-	prepare := func(state *kv.State) {
+	prepare := func(state *kv.State) error {
 		if order.Group != placement.Meta {
+			if keys := state.KeysOf(order.Stranded, order.Slots); keys > 0 {
+				return fmt.Errorf("the log of group %d missed a split, and has the last copy of %d keys of groups that have no survivor; "+
+					"give a backup with --backup, which 'tappet salvage' can make from this node's directory while it is stopped", order.Group, keys)
+			}
 			state.FitTo(order.Group, order.Slots, m)
 			command.BeginEras(state, time.Now().UnixMilli())
 		}
 		if order.Backup != 0 {
 			state.CloseFor(order.Backup)
 		}
+		return nil
 	}
 	_, err, _ = a.founding.Do(fmt.Sprint(order.Group), func() (any, error) { return nil, a.Loop().Refound(ctx, order.Refounding, prepare) })
 	return true, err

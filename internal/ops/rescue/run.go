@@ -60,7 +60,7 @@ func (p *Plan) refound(ctx context.Context) error {
 			if s.source(g).Replica.HasLog() != p.survey.source(g).Replica.HasLog() {
 				return fmt.Errorf("the survivors of group %d have changed", g)
 			}
-			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), s.heard.Groups[g].Term), Map: encoded, Slots: slots}
+			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), s.heard.Groups[g].Term), Map: encoded, Slots: slots, Stranded: p.stranded}
 			order.Addressee = cluster.Addressee{Cluster: s.newest.Cluster, Node: order.Source.Node()}
 			if !s.source(g).Replica.HasLog() && slices.Contains(p.refilled, g) {
 				order.Backup = p.backup.ID()
