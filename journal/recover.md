@@ -41,4 +41,16 @@ A group that was filled in place would have failed that check for ever. So such 
 ## What was run
 
 The tests in `e2e/rescue` lose three nodes of a cell of ten with and without group 0, four nodes of five, and a whole cell. Each takes under 11 s from founding to the end, with a few hundred keys.
+
+On three cores, ten nodes with 40 groups held 2M seats and served 3,000 requests a second. Two nodes of a cell were killed, and a third two seconds later.
+The survivors then hold every acknowledged write, so the checker can judge the history. It was valid, and so was the audit of the seats. Each row is one run of `e2e.WhileSelling`.
+
+| The cell | The command took | From the third kill, with a pause of 2 s before the command | All replicas rebuilt |
+|---|---|---|---|
+| with group 0 | 3.4 s | 5.8 s | 7.5 s |
+| without group 0 | 2.4 s | 4.6 s | 6.3 s |
+
+Killed processes refuse connections at once, and machines that are off do not. With the lost nodes paused instead, and a few hundred keys, the command took 12.5 s, since each survey waits 3 s for them.
+[review-of-recovery.md](review-of-recovery.md) has the other trials.
+
 The simulator does not recover groups, since its checker takes any lost write for a failure.
