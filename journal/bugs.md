@@ -192,6 +192,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B200 to B205](bugs/200-reading-splits-and-repairs.md) | Groups of two voters, an endless backup, a crash at every start and three more, from a close reading of splits and repairs |
 | [B181](bugs/181-a-cell-of-two.md) | A cell that had lost three nodes was given a group of two voters |
 | [B220 to B224](bugs/220-reading-the-queues.md) | Blocking pops that held up a shared connection, and four more, from a close reading of queues |
+| [B330 to B337](bugs/330-reading-recovery.md) | Newer keys under a backup, a last copy dropped, two owners and five more, from a close reading of `tappet recover` |
 | [B340 to B344](bugs/340-reading-feeds-and-databases.md) | Feeds that lost changes after a refused request, a transaction in the wrong database, two ways to tear a party, and a script that was never stopped |
 | [B260](bugs/260-a-large-entry-wakes-a-crowd.md) | A large entry that wakes a crowd turns some of it away |
 | [B280](bugs/280-one-address-one-group.md) | A Go client that was given only the leader of a cluster with one group could not fail over |
