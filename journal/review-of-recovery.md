@@ -15,7 +15,7 @@ It found [B330 to B337](bugs/330-reading-recovery.md), all in recovery, and fixe
 | The same, after group 0 was recovered and before the other groups were | B335 |
 | Three of seven nodes lost at four moments of a split | B336 at the first. After the fix, each split finished, and all 16 databases were whole |
 | Three of five lost at four moments of a split of 200,000 seats, under checked load | Valid histories, and the splits finished |
-| A survivor that had missed a whole split | Sound if the new groups had survivors. Otherwise B331 |
+| A survivor that had missed a whole split | Sound if the new groups had survivors. Otherwise it now refuses (B331, found by reading) |
 | A cell filled from a backup after a split, and then a split, backups and a salvage | All had the same 616 keys |
 | Three zones, TLS and passwords, and a second recovery of the same cluster | Sound |
 | The lost nodes paused, and woken beside a node that had been down throughout | They ended within about 0.2 s, and the reads had the new values |
