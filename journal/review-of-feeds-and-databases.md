@@ -17,6 +17,8 @@ The trials were throwaway programs with a RESP client of their own, and are not 
 | Crashes and leaks | 307,853 random commands at all three kinds of address, on nodes built with `-race`: subscribing, `LISTEN`, `PUBSUB`, `RESET`, `HELLO`, `SELECT`, transactions, `CLIENT LIST` and `KILL`, `SLOWLOG`, `FEED` and `BATCH`, with odd arguments, unread replies and hang-ups. | No crash and no race. No subscription was left. The one node that was profiled afterwards had 14 MB of live heap. |
 | Import | 67 awkward keys in three databases of a Valkey, into a target with conflicting keys of its own; then `--replace`, and `--prune`. Both sides were compared by separate code, but for six lists that are too large for one reply. | B345. Every conflict was listed and left alone, and the source was not written. |
 
+The first trial was run again after the last fix, with those of the ledger, forwarding and publishing. It had 78,389 writes to feeds, and the same results.
+
 ## Guesses that were wrong
 
 - A handoff gives owed keys the expiry that stands for a deleted key. They are still stored, reaped and reported.
