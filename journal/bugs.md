@@ -195,6 +195,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B340 to B344](bugs/340-reading-feeds-and-databases.md) | Feeds that lost changes after a refused request, a transaction in the wrong database, two ways to tear a party, and a script that was never stopped |
 | [B260](bugs/260-a-large-entry-wakes-a-crowd.md) | A large entry that wakes a crowd turns some of it away |
 | [B280](bugs/280-one-address-one-group.md) | A Go client that was given only the leader of a cluster with one group could not fail over |
+| [B360](bugs/360-a-partial-backup-said-saved.md) | A partial backup said "Saved", which is promised only of a whole one |
 
 ## Wrong answers and lost data
 

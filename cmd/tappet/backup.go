@@ -32,7 +32,7 @@ then exits with status 3.`,
 			if err != nil {
 				return err
 			}
-			fmt.Printf("Saved %s.\n", describeBackup(m))
+			announceBackup(m)
 			if m.Unproven != "" {
 				return exitError{3, fmt.Errorf("the backup is partial: %s", m.Unproven)}
 			}
@@ -42,6 +42,15 @@ then exits with status 3.`,
 	// This saves what a damaged cluster still serves. It is off so that a nightly job never takes part of the data for all of it. See journal/recover.md.
 	cmd.Flags().BoolVar(&partial, "partial", false, "leave out the groups that have stopped")
 	root.AddCommand(cmd)
+}
+
+// announceBackup keeps the word "Saved" for a backup that is known to be whole, as docs/guarantees.md promises.
+func announceBackup(m *backup.Manifest) {
+	verb := "Saved"
+	if m.Unproven != "" {
+		verb = "Wrote"
+	}
+	fmt.Printf("%s %s.\n", verb, describeBackup(m))
 }
 
 func describeBackup(m *backup.Manifest) string {

@@ -31,7 +31,7 @@ them the backup is made, but is called unproven.`,
 			} else if err != nil {
 				return err
 			}
-			fmt.Printf("Saved %s.\n", describeBackup(m))
+			announceBackup(m)
 			if m.Unproven != "" {
 				fmt.Printf("The backup can be restored, but it is unproven: %s.\n", m.Unproven)
 			} else {

@@ -68,7 +68,11 @@ func (c *copier) copyCluster(ctx context.Context) error {
 	if err := c.copy(ctx, coordinator); err != nil {
 		return err
 	}
-	err := eachGroup(ctx, 1, w.manifest.Groups, c.admin.Progress, "copied", func(ctx context.Context, group placement.GroupID) error {
+	verb := "copied"
+	if len(c.stopped) > 0 {
+		verb = "copied or left out"
+	}
+	err := eachGroup(ctx, 1, w.manifest.Groups, c.admin.Progress, verb, func(ctx context.Context, group placement.GroupID) error {
 		if group == coordinator || groups[group].Founding {
 			return nil
 		}

@@ -228,7 +228,7 @@ func TestAWholeCellIsFilledFromABackup(t *testing.T) {
 	e2e.Eventually(t, func() error {
 		out, err := c.Tappet(t.Context(), "backup", "--partial", url, partial+time.Now().Format("150405.000"))
 		wantStatus(t, err, 3)
-		if !strings.Contains(string(out), "Saved 3 keys") || !strings.Contains(err.Error(), "lacks all keys of the 3 groups") {
+		if !strings.Contains(string(out), "Wrote 3 keys") || strings.Contains(string(out), "Saved") || !strings.Contains(err.Error(), "lacks all keys of the 3 groups") {
 			return fmt.Errorf("%v: %s", err, out)
 		}
 		return nil
