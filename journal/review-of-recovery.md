@@ -1,7 +1,7 @@
 # A review of recovery, and of splitting unaided
 
 A model that had written none of the code read `tappet recover`, the handoff's Pause, the policies that split groups, and `tappet upgrade finish`. It then tried them on real processes, on three cores.
-It found [B330 to B337](bugs/330-reading-recovery.md), all in recovery, and fixed them. [recover.md](recover.md) has the times with 2M seats. Each trial below was run once or twice, from tests that were not kept.
+It found [B330 to B337](bugs/330-reading-recovery.md), all in recovery, and fixed them. [recover.md](recover.md) has the times with 2M seats. Most trials below were run once or twice, from tests that were not kept.
 
 ## Trials
 
@@ -11,6 +11,8 @@ It found [B330 to B337](bugs/330-reading-recovery.md), all in recovery, and fixe
 | Two runs at once, through different nodes, after the fix of B337 | Both succeeded |
 | A survivor killed 150, 400 and 800 ms after the command began | The first two runs failed, one of them only after 30 s, and a second run succeeded. No key was lost |
 | Both survivors rebooted, or started on copies of their directories | Recovered with no vouch |
+| One survivor's log damaged or deleted, and the command run just after its restart | No key was lost. But 4 first runs of 10 failed, asking for more nodes, since that survivor had yet to hear who was up. It now waits up to 3 s for that, and 12 of 12 succeeded |
+| Three of eight nodes lost at three moments while replicas moved to new nodes, under checked load | Valid histories, and the cluster settled |
 | The lost nodes wiped and started under their names, before the recovery | They joined in it |
 | The same, after group 0 was recovered and before the other groups were | B335 |
 | Three of seven nodes lost at four moments of a split | B336 at the first. After the fix, each split finished, and all 16 databases were whole |
@@ -35,5 +37,5 @@ The trial that was to prove it passed on the old code.
 
 ## Not tried
 
-We did not try a survivor with damaged files, a recovery during a repair or a move of replicas, feeds beyond their existing tests, or hot trains that keep moving.
+We did not try a recovery during the repair of a dead node, feeds beyond their existing tests, or hot trains that keep moving.
 The Pause and `tappet upgrade finish` were only read, apart from the splits above, and we found no fault in them.

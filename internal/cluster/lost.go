@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // This file is a member's part in F2 of spec/recover.md: it fences the nodes that an operator has given up, and ends if it is one of them.
@@ -32,6 +33,16 @@ func (m *Member) Abandon(ctx context.Context, cluster string, loss placement.Los
 	if err := m.CheckAddressee(Addressee{Cluster: cluster}); err != nil {
 		return 0, err
 	}
+	for start := time.Now(); ; { // A node that has just started has yet to hear who is up.
+		version, err := m.abandonAlone(loss)
+		if err == nil || time.Since(start) > refusalGrace || !pause.For(ctx, insistEvery) {
+			return version, err
+		}
+	}
+}
+
+// abandonAlone makes the map without group 0.
+func (m *Member) abandonAlone(loss placement.Loss) (version uint64, _ error) {
 	v := m.lookout()
 	if v.leads[placement.Meta].Commits {
 		return 0, errors.New("group 0 commits again")
