@@ -43,8 +43,12 @@ func (n *node) plainTrouble() string {
 // forwarding says how the forwarder reaches the leaders. It reaches this node where it listens,
 // since an advertised address need not work from inside a container.
 func (n *node) forwarding(ports *ports) client.Options {
+	id := n.clusterID()
+	if id == "" {
+		return client.Options{} // With no address, dialing fails, and is tried again later.
+	}
 	options := client.Options{
-		Password: clusterid.Password(n.clusterID(), ""),
+		Password: clusterid.Password(id, ""),
 		Direct:   true,
 		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr == ports.advertised.Client {
