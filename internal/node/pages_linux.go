@@ -30,7 +30,7 @@ func reserveHeap(bytes int64) *heapPages {
 		held[i] = make([]byte, pieceBytes)
 		if i*pieceBytes >= smallPagesBytes {
 			piece := uintptr(unsafe.Pointer(&held[i][0]))
-			advise(piece, unix.MADV_HUGEPAGE)
+			_ = unix.Madvise(held[i], unix.MADV_HUGEPAGE) // A kernel may not know the advice.
 			pages.pieces = append(pages.pieces, piece)
 		}
 	}
@@ -44,11 +44,6 @@ func reserveHeap(bytes int64) *heapPages {
 func (p *heapPages) prepare(bytes uint64) {
 	wanted := min(max(int(bytes/pieceBytes)-smallPagesBytes/pieceBytes, 0), len(p.pieces))
 	for p.ready = min(p.ready, wanted); p.ready < wanted; p.ready++ {
-		advise(p.pieces[p.ready], unix.MADV_POPULATE_WRITE)
+		touch(p.pieces[p.ready])
 	}
-}
-
-// advise ignores a kernel that does not know the advice.
-func advise(piece, advice uintptr) {
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, piece, pieceBytes, advice)
 }

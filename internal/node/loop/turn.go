@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// TurnPace is how often a busy loop takes a turn; see package poll.
-	TurnPace = 350 * time.Microsecond
+	// TurnPace is how often each of a node's loops takes a turn once it is busy; see package poll.
+	TurnPace = 400 * time.Microsecond
 
 	// postedTimeMax bounds the part that goes to requests from the inbox, which may each read many keys.
 	postedTimeMax = 250 * time.Microsecond
