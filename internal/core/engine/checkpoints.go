@@ -37,6 +37,7 @@ type checkpoints struct {
 	spareAt  time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
 	retryAt  time.Duration // after a failure, until then only new log brings on a checkpoint
 	saving   []*Snapshot
+	spares   kv.Spares // for the pages of a snapshot that begins while no other is being saved
 
 	released  uint64 // a batch
 	hollowed  uint64 // likewise
@@ -120,10 +121,18 @@ func (e *Engine) checkpoint(h *hosted) {
 		h.baseAt = e.logged
 		return
 	}
-	s := &Snapshot{h.id, at, h.State().Lend(), h, e.logged}
+	s := &Snapshot{h.id, at, e.lend(h), h, e.logged}
 	e.saving = append(e.saving, s)
 	e.spareAt = max(e.spareAt, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond))
 	e.World.Save(s)
+}
+
+func (e *Engine) lend(h *hosted) *kv.Loan {
+	if len(e.saving) > 0 {
+		return h.State().Lend(nil)
+	}
+	host{e}.AwaitAside() // the last loan may still be ending
+	return h.State().Lend(&e.spares)
 }
 
 // payForRestating is for the records since the given length. A checkpoint writes

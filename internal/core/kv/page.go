@@ -182,13 +182,6 @@ func (p *page) fill(occupied []cell, data []byte) {
 	p.spread(occupied)
 }
 
-// thaw must come before any change.
-func (p *page) thaw() {
-	if p.frozen {
-		p.cells, p.data, p.frozen = slices.Clone(p.cells), bytes.Clone(p.data[:cap(p.data)])[:len(p.data)], false
-	}
-}
-
 // fills reports whether so many records and bytes are too many for one page.
 func fills(records, bytes int) bool { return records > pageRecordsMax || bytes > pageBytesMax }
 

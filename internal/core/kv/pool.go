@@ -28,6 +28,7 @@ type pool struct {
 	written int64   // The bytes that were stored since the last sweep.
 	credit  float64 // So many pages may be swept now.
 	scratch []byte
+	spares  *Spares // They are set during a Loan.
 }
 
 // adopt makes an empty table part of the pool.

@@ -61,7 +61,7 @@ func (t *table) put(rank uint32, key []byte, v Value, expiry int64) {
 	}
 	at := t.pageOf(rank, key)
 	p := t.pages[at]
-	p.thaw()
+	t.thaw(p)
 	i, found := p.search(rank, key)
 	if found { // The old record's cell is left vacant, so the new one displaces nothing.
 		old := p.cells[i]
@@ -94,7 +94,7 @@ func (t *table) remove(rank uint32, key []byte) {
 	if !found {
 		return
 	}
-	p.thaw()
+	t.thaw(p)
 	old := p.cells[i]
 	t.drop(p, old)
 	if p.remove(i); t.keeps {
@@ -115,7 +115,7 @@ func (t *table) sweep(by int64) {
 			soonest = min(soonest, expiry)
 			continue
 		}
-		p.thaw()
+		t.thaw(p)
 		t.drop(p, p.cells[i])
 		p.remove(i)
 	}
