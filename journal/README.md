@@ -59,6 +59,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
 | [client.md](client.md) | the Go client |
 | [one-thread-figures.md](one-thread-figures.md) | figures from when a node had one thread |
+| [stalls.md](stalls.md) | tracing the stalls that set the capacity, and making less garbage |
+| [steady.md](steady.md) | a leader that sends and commits without the Raft library between ticks |
 | [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 
