@@ -94,5 +94,8 @@ func (d *Disk) finish(err error) error {
 	return nil
 }
 
+// KeepSpares is for a time of heavy writing. To delete a file of the log can hold up every sync on the disk for 20 ms.
+func (d *Disk) KeepSpares(keep bool) { d.log.KeepSpares(keep) }
+
 // Release lets go of the log before the batch.
 func (d *Disk) Release(batch uint64) { d.log.Release(batch) }

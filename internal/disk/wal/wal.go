@@ -57,6 +57,7 @@ type Log struct {
 	oldest    uint64 // the first segment that is needed, as the newest frame says
 	kept      uint64 // the segments up to this one outlast Hollow; 0 if all do
 	hollowed  uint64 // after those, batches before this are no longer needed
+	hoards    bool   // see KeepSpares
 	buffer    []byte // Blocks
 	pending   pending
 }
@@ -176,6 +177,9 @@ func (l *Log) Release(batch uint64) {
 	}
 }
 
+// KeepSpares says whether to keep every released file for reuse. The log then takes no more room than it once needed.
+func (l *Log) KeepSpares(keep bool) { l.hoards = keep }
+
 // Keep allows Hollow until the next Release, and has it spare the segments that there are now.
 func (l *Log) Keep() { l.kept = l.current().number }
 
@@ -241,7 +245,7 @@ func (l *Log) surplus() (i int, ok bool) {
 			return i, true
 		}
 	}
-	return 0, l.spare(max(2, len(l.segments)/segmentsPerSpare))
+	return 0, !l.hoards && l.spare(max(2, len(l.segments)/segmentsPerSpare))
 }
 
 // spare reports whether the i'th oldest segment is no longer needed. A durable frame must say so first.

@@ -17,6 +17,8 @@ const (
 	// A submission that two checks in a row find under way is stuck, and the next ones are likely to be.
 	stuckCheckInterval = 10 * time.Millisecond
 	stuckRest          = 5 * time.Second
+	// A log that takes so much in a second is busy.
+	busyBytesMin = 8 << 20
 )
 
 // An appender writes the log, one frame at a time, and gathers batches for the next meanwhile.
@@ -33,6 +35,8 @@ type appender struct {
 	missed      time.Time     // when the loop last found it unfinished,
 	unwatched   time.Duration // and how long that turn took, which is not the disk's fault
 	restUntil   time.Time
+	secondAt    time.Time // since when it has taken
+	secondBytes int       // so much
 
 	startLoop   func()
 	submissions uint64
@@ -113,6 +117,10 @@ func (l *Loop) submitLog() {
 	a.began, a.unwatched = time.Now(), 0
 	l.disk.Release(a.released)
 	l.disk.Hollow(a.hollowed)
+	if a.secondBytes += len(a.frame.records); a.began.Sub(a.secondAt) >= time.Second {
+		l.disk.KeepSpares(a.secondBytes >= busyBytesMin)
+		a.secondAt, a.secondBytes = a.began, 0
+	}
 	if a.began.Before(a.restUntil) || !l.disk.CanSubmit(a.frame.records) {
 		l.leaveToWorker()
 		return
