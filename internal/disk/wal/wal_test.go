@@ -439,3 +439,22 @@ func TestAFileIsWrittenInWholePiecesAndEndsAtItsFirstError(t *testing.T) {
 		}
 	}
 }
+
+func TestSparesAreDeletedOnlyOnceTheyAreNoLongerKept(t *testing.T) {
+	dir, segments := fill(t, 40, 0)
+	l, _, _ := open(t, dir)
+	l.Release(39)
+	batch := uint64(40)
+	for _, keep := range []bool{true, false} {
+		l.KeepSpares(keep)
+		for range 3 {
+			batch++
+			if err := l.Append(batch, data(batch)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if left, _ := filepath.Glob(filepath.Join(dir, "*.log")); (len(left) >= len(segments)) != keep {
+			t.Errorf("%d of %d files are left, with spares kept: %v", len(left), len(segments), keep)
+		}
+	}
+}
