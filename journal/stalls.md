@@ -38,14 +38,27 @@ Marking is 26 to 45 ms of CPU for only 100,000 to 200,000 objects. Its profile i
 | The leader's overlay | 11 | `fifo`, and a busy group keeps its buffers from tick to tick | under 3 |
 | Entries boxed for the library | 7 | The boxes are used again | 1 |
 
-The loan gained less than we had hoped. A snapshot takes 40 ms, and in that time writes reach 60% of a group's pages. Giving pages back slot by slot needs an atomic flag, which the core does not allow.
-The room for garbage is now twelve seconds of it, and not three. It is still at most 512 MiB. At 2.5M a node collects every 8 s or so, and at 2.0M every 17 s or less often.
+The loan gained less than we had hoped, since a snapshot takes 40 ms, and writes reach many pages in that time. So the memory that those copies leave is now used for the next snapshot's.
+The room for garbage is now twelve seconds of it, and not three. It is still at most 512 MiB. At 2.5M a node then collected every 8 s or so. With the copies' memory used again, that became 15 to 24 s at 2.4M.
 
 | 2.5M | Write p99, ms | Slow requests during collections |
 |---|---|---|
 | `e235098a`, on the first machine | 20.9 | 2.19% |
 | Chunks, the loan, the overlay and more room, on a second | 13.4 | 0.80% |
-| All that this page keeps, but the pace and the touching of pages, on a third | 9.7 | 0.44% |
+| And the steady leader, and the first four changes below, on a third, for 7 s | 9.7 | 0.44% |
+| And the pace, and the copies' memory, at 2.4M on a fourth, four runs | 11.5 to 13.8 | 0.23 to 0.33% |
+
+## Deleting files
+
+On that fourth machine, the largest cause was now that all five nodes' syncs stalled together for 15 to 20 ms: 0.8 to 1.1% of requests. Each run deleted 10 to 12 files of the log, which shrinks as seats are released.
+A run with tokens, whose log only grows, had 0.03%. The file system is mounted with `discard`. So a log that takes 8 MiB a second now deletes no file. We did not trace a run after that, or time it alone.
+
+## New memory
+
+With tokens or a bulk load the heap grows, and both loops stood still for up to 100 ms with no CPU time. `MADV_POPULATE_WRITE` holds the lock on the address space for the 17 ms that 4 MiB take here,
+and we infer that Go was waiting to map memory of its own under the heap's lock. Pages are now touched instead. Beside a deep import, another client's p99 was 63 ms, against 115 and 210 in turn with it.
+
+We also had pages supplied further ahead, with no bound. An interval lasts until they are ready, so each asked for more than the last, and one node reached 4.3 GB. That is now bounded; the figures below are from before the bound.
 
 ## Other changes
 
@@ -65,7 +78,30 @@ The room for garbage is now twelve seconds of it, and not three. It is still at 
 
 ## Wrong guesses
 
-- **The disk.** At 2.5M the device finished 99% of writes in 0.4 ms, and the slowest in 3.3. Most slow syncs were the log's writer waiting for a processor. A few times a minute all nodes' syncs do stall together for 7 to 20 ms. We did not catch one in the block trace.
+- **The disk.** At 2.5M the device finished 99% of writes in 0.4 ms, and the slowest in 3.3. Most slow syncs were the log's writer waiting for a processor. The block trace, of 8 s, caught none of the stalls that come with deleting files.
 - **Snapshots** take 40 ms each, twice a second, and showed in no stall but through the garbage that they cause.
 - **A narrower window for large commands** does little for those who share a cluster with a bulk load. With a quarter and an eighth of it, their p99 was 132 and 151 ms, against 516 and 240, and their median stayed at 25.
   The nodes were waiting for new memory, which takes these machines 4 ms a megabyte, and collecting twice a second.
+
+## The result
+
+The first three rows are 60 s each, in turn on one machine. The rest are from another. A run is its write p99 in ms / steal time in %.
+
+| | Runs |
+|---|---|
+| `e235098a` at 2.0M | 153.6/5.7, 12.6/0.1, 10.9/0.0 |
+| `45779142` at 2.0M; at 2.5M | 8.5/0.2, 8.1/0.1, 7.9/0.1; 9.2/0.1, 9.1/0.0, 9.3/0.1 |
+| Redis at 1.0M | 25.9/3.6, 7.5/0.1, 8.8/0.1 |
+| 1.5M with tokens; on 60 groups | 186/23, 281/9.7, 9.2/0.1; 59/3.1, 37/7.2, 9.9/0.1 |
+| 600,000 on one train; on one key | 38/1.3, 23/0.7, 5.6/0.1; 58/0.9, 15/1.8, 5.5/0.1 |
+| 150,000, at 28.1, 27.7 and 26.0 µs | 6.2/2.0, 5.8/1.4, 4.3/0.1 |
+| 1.9M with a node down | 19.3/0.1 |
+
+The runs at 2.5M followed those at 2.0M on the same cluster, so its log and heap had grown, and its leaders were balanced. Redis was not run at 1.25M or at the peak, since our script had not installed it on the second machine.
+
+## What is left
+
+- **A client with an old map can wait 250 ms.** While a `MOVED` bars a stream, `front` holds back the connection's replies until it has read all that was sent. At 100,000 commands a second on one connection,
+  it may not get there until 8 MB have gathered. The trace showed that at the start of four runs in five. It probably also explains two runs at 2.0M with a p99 of 94 and 164 ms, which spanned a change of leader.
+- A log that is still growing is written by a thread, and takes longer. Making its files beforehand would write each block twice, and was not built.
+- A collection still makes about 25,000 requests slow at 2.5M.

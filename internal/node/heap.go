@@ -57,6 +57,9 @@ func paceCollector(ctx context.Context) {
 	}
 }
 
+// aheadBytesMax is what a slow machine supplies in a second. An interval lasts until that is done, so with no bound each would ask for more than the last.
+const aheadBytesMax = 256 << 20
+
 // prepareHeap keeps as much memory ready as the heap could grow by in eight intervals, until ctx ends.
 func prepareHeap(ctx context.Context, pages *heapPages) {
 	samples := []metrics.Sample{
@@ -69,6 +72,7 @@ func prepareHeap(ctx context.Context, pages *heapPages) {
 		before := value(0)
 		metrics.Read(samples)
 		recent, goal, objects, gaps, free := value(0)-before, value(1), value(2), value(3), value(4)
-		pages.prepare(gaps + max(objects+free, min(objects+8*recent, goal+2*recent)))
+		ahead := min(8*recent, aheadBytesMax)
+		pages.prepare(gaps + max(objects+free, min(objects+ahead, goal+ahead/4)))
 	}
 }
