@@ -2,7 +2,6 @@ package loop
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -11,8 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
-
-var errRevived = errors.New("the group has changed since it was looked at")
 
 // Survivors describes the node's replicas, and returns the map that they follow, which is on the disk.
 func (l *Loop) Survivors(ctx context.Context) (*placement.Map, []group.Survivor, error) {
@@ -32,7 +29,8 @@ func (l *Loop) Survivors(ctx context.Context) (*placement.Map, []group.Survivor,
 }
 
 // Refound has a replica begin its group's history anew, from all of its log. That state is first given to prepare.
-func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State)) error {
+// It does nothing if the replica has got that far already, by itself or by the same order.
+func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State) error) error {
 	install := order.Install()
 	var applied *kv.Frozen
 	var rest [][]byte
@@ -40,18 +38,17 @@ func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare 
 		if g := e.Group(order.Group); g != nil && g.Replica().Needs(install) {
 			applied, rest = g.Whole()
 		}
-	}); err != nil {
+	}); err != nil || applied == nil {
 		return err
-	}
-	if applied == nil {
-		return errRevived
 	}
 	state, err := thaw(applied)
 	if err != nil {
 		return err
 	}
 	state.Apply(rest...)
-	prepare(state)
+	if err := prepare(state); err != nil {
+		return err
+	}
 	if err := l.install(install, state); err != nil {
 		return err
 	}
