@@ -51,7 +51,7 @@ The room for garbage is now twelve seconds of it, and not three. It is still at 
 ## Deleting files
 
 On that fourth machine, the largest cause was now that all five nodes' syncs stalled together for 15 to 20 ms: 0.8 to 1.1% of requests. Each run deleted 10 to 12 files of the log, which shrinks as seats are released.
-A run with tokens, whose log only grows, had 0.03%. The file system is mounted with `discard`. So a log that takes 8 MiB a second now deletes no file. We did not trace a run after that, or time it alone.
+A run with tokens, whose log only grows, had 0.03%. The file system is mounted with `discard`. So a log that takes 8 MiB a second now deletes no file, while an eighth of the disk and 4 GiB are free. We did not trace a run after that, or time it alone.
 
 ## New memory
 
@@ -96,6 +96,8 @@ The first three rows are 60 s each, in turn on one machine. The rest are from an
 | 600,000 on one train; on one key | 38/1.3, 23/0.7, 5.6/0.1; 58/0.9, 15/1.8, 5.5/0.1 |
 | 150,000, at 28.1, 27.7 and 26.0 µs | 6.2/2.0, 5.8/1.4, 4.3/0.1 |
 | 1.9M with a node down | 19.3/0.1 |
+
+After these runs we bounded the memory supplied ahead, divided the garbage by the time since the last look, and made spare files depend on free room. None of that was timed.
 
 The runs at 2.5M followed those at 2.0M on the same cluster, so its log and heap had grown, and its leaders were balanced. Redis was not run at 1.25M or at the peak, since our script had not installed it on the second machine.
 

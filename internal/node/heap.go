@@ -47,9 +47,12 @@ func paceCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	room, set := headroom{allocated: samples[1].Value.Uint64()}, 100
-	for pause.Until(ctx, pause.Beat(memoryInterval)) {
+	for readAt := time.Now(); pause.Until(ctx, pause.Beat(memoryInterval)); readAt = time.Now() {
+		before := samples[1].Value.Uint64()
 		metrics.Read(samples)
-		wanted := room.percent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+		// A process that is short of CPU wakes late, and must not take all the garbage since for one interval's.
+		intervals := max(1, float64(time.Since(readAt))/float64(memoryInterval))
+		wanted := room.percent(samples[0].Value.Uint64(), room.allocated+uint64(float64(samples[1].Value.Uint64()-before)/intervals))
 		if 8*max(wanted-set, set-wanted) > set { // Each change stops the world for a moment.
 			debug.SetGCPercent(wanted)
 			set = wanted

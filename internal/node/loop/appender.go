@@ -35,6 +35,7 @@ type appender struct {
 	missed      time.Time     // when the loop last found it unfinished,
 	unwatched   time.Duration // and how long that turn took, which is not the disk's fault
 	restUntil   time.Time
+	roomy       bool      // the disk can afford spare files
 	secondAt    time.Time // since when it has taken
 	secondBytes int       // so much
 
@@ -118,7 +119,7 @@ func (l *Loop) submitLog() {
 	l.disk.Release(a.released)
 	l.disk.Hollow(a.hollowed)
 	if a.secondBytes += len(a.frame.records); a.began.Sub(a.secondAt) >= time.Second {
-		l.disk.KeepSpares(a.secondBytes >= busyBytesMin)
+		l.disk.KeepSpares(a.roomy && a.secondBytes >= busyBytesMin)
 		a.secondAt, a.secondBytes = a.began, 0
 	}
 	if a.began.Before(a.restUntil) || !l.disk.CanSubmit(a.frame.records) {

@@ -10,6 +10,9 @@ import (
 
 const spaceInterval = time.Second
 
+// A disk with less free than either of these gets back what the log has released, however busy that is. Snapshots may need it.
+const roomyBytesMin, roomyParts = 4 << 30, 8
+
 // A Gauge measures the file system that holds a directory.
 type Gauge func(dir string) engine.Space
 
@@ -26,6 +29,9 @@ func RealGauge(dir string) engine.Space {
 func (l *Loop) watchSpace() {
 	for pause.Until(l.ctx, pause.Beat(spaceInterval)) {
 		space := l.config.Gauge(l.config.Dir)
-		l.inbox.addEvent(func(e *engine.Engine) { e.SetSpace(space) })
+		l.inbox.addEvent(func(e *engine.Engine) {
+			e.SetSpace(space)
+			l.appender.roomy = space.FreeBytes > max(roomyBytesMin, space.SizeBytes/roomyParts)
+		})
 	}
 }
