@@ -105,6 +105,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | whether the tests that were replaced are as strict, as a model judged it |
 | [review-of-the-steady-leader.md](review-of-the-steady-leader.md) | what a model tried against the steady leader and reused memory, and what it found |
+| [review-of-feeds-and-databases.md](review-of-feeds-and-databases.md) | what a model tried against feeds, numbered databases, publishing and import, and what it found |
 | [review-of-recovery.md](review-of-recovery.md) | what a model tried against recovery and unaided splits, and what it found |
 | [scripts.md](scripts.md) | Lua: its guards, its tokens, and floods of slow scripts |
 | [torture.md](torture.md) | faults on real processes |

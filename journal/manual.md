@@ -60,4 +60,3 @@ These details left too, and were true when they did:
 
 **The commands were tried** by a model, on a fresh clone: those of the README, and of the pages on feeds, publishing, importing, numbered databases, `top` and `recover`. That found [B360](bugs/360-a-partial-backup-said-saved.md).
 Valkey's suite was run once more, at `7da04aef` on one core, and 1,344 of its 1,412 tests passed, where 1,326 had before publishing.
-One of the failures is only a wording: `BLPOP` with a timeout that is too large says `timeout is not a float or out of range`, where Valkey says `timeout is out of range`.
