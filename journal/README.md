@@ -59,6 +59,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [protocol.md](protocol.md) | the client protocol, and the server that speaks it |
 | [client.md](client.md) | the Go client |
 | [one-thread-figures.md](one-thread-figures.md) | figures from when a node had one thread |
+| [stalls.md](stalls.md) | tracing the stalls that set the capacity, and making less garbage |
+| [steady.md](steady.md) | a leader that sends and commits without the Raft library between ticks |
 | [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 
@@ -103,6 +105,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | whether the tests that were replaced are as strict, as a model judged it |
 | [review-of-the-steady-leader.md](review-of-the-steady-leader.md) | what a model tried against the steady leader and reused memory, and what it found |
+| [review-of-feeds-and-databases.md](review-of-feeds-and-databases.md) | what a model tried against feeds, numbered databases, publishing and import, and what it found |
 | [review-of-recovery.md](review-of-recovery.md) | what a model tried against recovery and unaided splits, and what it found |
 | [scripts.md](scripts.md) | Lua: its guards, its tokens, and floods of slow scripts |
 | [torture.md](torture.md) | faults on real processes |

@@ -47,15 +47,21 @@ func paceCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	room, set := headroom{allocated: samples[1].Value.Uint64()}, 100
-	for pause.Until(ctx, pause.Beat(memoryInterval)) {
+	for readAt := time.Now(); pause.Until(ctx, pause.Beat(memoryInterval)); readAt = time.Now() {
+		before := samples[1].Value.Uint64()
 		metrics.Read(samples)
-		wanted := room.percent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+		// A process that is short of CPU wakes late, and must not take all the garbage since for one interval's.
+		intervals := max(1, float64(time.Since(readAt))/float64(memoryInterval))
+		wanted := room.percent(samples[0].Value.Uint64(), room.allocated+uint64(float64(samples[1].Value.Uint64()-before)/intervals))
 		if 8*max(wanted-set, set-wanted) > set { // Each change stops the world for a moment.
 			debug.SetGCPercent(wanted)
 			set = wanted
 		}
 	}
 }
+
+// aheadBytesMax is what a slow machine supplies in a second. An interval lasts until that is done, so with no bound each would ask for more than the last.
+const aheadBytesMax = 256 << 20
 
 // prepareHeap keeps as much memory ready as the heap could grow by in eight intervals, until ctx ends.
 func prepareHeap(ctx context.Context, pages *heapPages) {
@@ -69,6 +75,7 @@ func prepareHeap(ctx context.Context, pages *heapPages) {
 		before := value(0)
 		metrics.Read(samples)
 		recent, goal, objects, gaps, free := value(0)-before, value(1), value(2), value(3), value(4)
-		pages.prepare(gaps + max(objects+free, min(objects+8*recent, goal+2*recent)))
+		ahead := min(8*recent, aheadBytesMax)
+		pages.prepare(gaps + max(objects+free, min(objects+ahead, goal+ahead/4)))
 	}
 }
