@@ -196,6 +196,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B330 to B337](bugs/330-reading-recovery.md) | Newer keys under a backup, a last copy dropped, two owners and five more, from a close reading of `tappet recover` |
 | [B260](bugs/260-a-large-entry-wakes-a-crowd.md) | A large entry that wakes a crowd turns some of it away |
 | [B280](bugs/280-one-address-one-group.md) | A Go client that was given only the leader of a cluster with one group could not fail over |
+| [B350](bugs/350-a-subscriber-before-the-cluster.md) | A subscriber crashed a node that had no cluster yet |
 | [B360](bugs/360-a-partial-backup-said-saved.md) | A partial backup said "Saved", which is promised only of a whole one |
 
 ## Wrong answers and lost data
