@@ -97,9 +97,9 @@ The first three rows are 60 s each, in turn on one machine. The rest are from an
 | 150,000, at 28.1, 27.7 and 26.0 µs | 6.2/2.0, 5.8/1.4, 4.3/0.1 |
 | 1.9M with a node down | 19.3/0.1 |
 
-After these runs we bounded the memory supplied ahead, divided the garbage by the time since the last look, and made spare files depend on free room. None of that was timed.
+After these runs we bounded the memory supplied ahead, divided the garbage by the time since the last look, and made spare files depend on free room. One run of that build (`2ac312f9`), for 30 s on a third machine, **missed**: 31.4/0.6 at 2.5M, with 5.1 µs and 1.0 GB a node, and the generator 7.7 ms late at p99. We do not know whether the machine or the build made the difference. Redis there had 5.1/0.2 at 150,000, with 29.8 µs, and 39.4/0.2 at 1.25M.
 
-The runs at 2.5M followed those at 2.0M on the same cluster, so its log and heap had grown, and its leaders were balanced. Redis was not run at 1.25M or at the peak, since our script had not installed it on the second machine.
+The runs at 2.5M followed those at 2.0M on the same cluster, so its log and heap had grown, and its leaders were balanced.
 
 ## What is left
 
