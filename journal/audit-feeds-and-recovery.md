@@ -3,6 +3,8 @@
 A model that wrote none of the store made this audit, and all its verdicts are model-made. No person or outside firm has reviewed it.
 The promises are numbered in [audit/promises.md](../audit/promises.md). The changes to tests have [a review of their own](review-of-changed-tests.md#the-changes-since-e235098a).
 
+**No run lost data or gave a wrong answer.** One found a crash, which is fixed (B350), and one a fault of the import, which is open (B351).
+
 ## Method
 
 The four tools of [the last audit](audit-new-features.md#method) ran again on fresh seeds, since replication has changed: a steady leader commits without the Raft library, and the log's memory is reused.
@@ -20,3 +22,61 @@ As a control, a disk was rolled back together with its witness. The checks of st
 
 Three of the new cases were wrong at first, and were mended before they counted. One gave `ONCE` the wrong key. In one, the audit's own relay turned away the nodes that had been given up.
 One expected `top` to name a client that was not the busiest.
+
+## The runs
+
+All ran on part of one shared machine, whose load average was between 40 and 160. The figures are operations that were checked.
+`cf166493` has the fix of B350, the last changes to the log and to snapshots, and the fixes of the close readings.
+
+| Run | `9fffc788` | `cf166493` |
+|---|---|---|
+| audit, cases that held | 13 of 14 | 22 of 23 |
+| In those: strings | 716,901 | 1,264,980 |
+| Replies compared with Redis | 303,902 | 381,486 |
+| Checks on feeds; on the file of `tappet changes` | 1,022,026; 295,757 | 1,306,854; 386,154 |
+| Messages | 236,674 | 312,884 |
+| Increments in the floods | 11,958,730 | 15,486,272 |
+| Second auditor; with leases | 1,381,311; 1,197,894 | 1,453,879; 1,159,044 |
+| Second auditor, with TLS and wrong clocks | not run | 1,023,939 |
+| Torture, at 50,000 or 60,000 requests a second | 3,671,518 | 5,003,462 |
+| Torture, through the proxy; with leases | 786,078; 1,171,213 | 747,948; 1,182,687 |
+| Torture at the peak: 2M seats, 150,000 requests a second, 9 faults | not run | 15,544,763. All were answered, and no group went longer than 773 ms without a write |
+| Seeds of the simulator | 48,089, from 7320000000; one failed | 45,814, from 7330000000; none failed |
+
+Before those, `429bf706` passed 53,199 seeds from 7310000000, which makes 147,102 in all. The audit's long parts (*plain*, *growth* and *recovery*) and most of its older cases were not run.
+
+## What failed
+
+| Failure | Verdict |
+|---|---|
+| A wiped node crashed whenever a subscriber reached it before it had joined | Real, and fixed: [B350](bugs/350-a-subscriber-before-the-cluster.md). The case then held |
+| An import that was run again after outages listed keys that expire as conflicts. Every value was right | Real, and open: [B351](bugs/351-an-import-after-an-outage.md) |
+| Seed 7320039672 missed the 5 s, and does on `cf166493` too | By its story it is [B126](bugs/126-disowned-and-not-told.md), which is known: a node moved and went back, and its group had no majority without it |
+| On `429bf706`, one of 38,770 requests through the proxy took 2.02 s | Probably the machine's. Five cores carried three clusters then, at a load average of over 100. None of 960,000 later ones was late |
+
+The second auditor saw go-redis reorder 7 of about 21,000 pipelines at the cluster addresses, as the manual warns.
+
+## Each promise
+
+*Held* means that these runs tried it and found no breach but those above. An open [known issue](../docs/known-issues.md) breaks its promise even if no run met it.
+
+| Result | Promises |
+|---|---|
+| Held | P1 to P6, P10 to P13, P15 to P19, P22, P24, P25, P27 to P32, P43, P44, P47, P49, P54, P55, P57, P58, P69, P71, P83 to P85, P88, P92 to P94, P99, P103, P107 |
+| Broken | P7, in one seed (B126); P113, in running it again (B351) |
+| Partly checked, as in the last audit or less | P14, P20, P23, P26, P38, P39, P41, P45, P46, P60, P73, P76, P81, P89 to P91, P95 to P98, P100 |
+| Unchecked this time | P8, P9, P21, P33 to P37, P40, P42, P48, P50 to P53, P56, P59, P61 to P68, P70, P72, P74, P75, P77 to P80, P82, P86, P87, P101, P102, P112, P115, P116 |
+
+The other new promises were partly checked:
+
+| Promise | What was left out |
+|---|---|
+| P104 | A full node, and thousands of expiries at once |
+| P105 | Trimming, and a restore |
+| P106 | Feeds that are declared later, and every gap but the control's |
+| P108 | That a subscription still delivers after a failover, slow subscribers, and shard channels |
+| P109 | Backups, blocking commands and scans |
+| P110 | Splits for size or load, moves between cells for those reasons, and the switch |
+| P111 | Survivors that are behind, groups with no survivor, and an interrupted run |
+| P113 | A source that changes or is a cluster, and consumer groups |
+| P114 | Slow commands, roles, and clients behind a proxy |

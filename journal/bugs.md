@@ -197,6 +197,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B260](bugs/260-a-large-entry-wakes-a-crowd.md) | A large entry that wakes a crowd turns some of it away |
 | [B280](bugs/280-one-address-one-group.md) | A Go client that was given only the leader of a cluster with one group could not fail over |
 | [B350](bugs/350-a-subscriber-before-the-cluster.md) | A subscriber crashed a node that had no cluster yet |
+| [B351](bugs/351-an-import-after-an-outage.md) | After an outage, an import takes its own copies for conflicts (open) |
 | [B360](bugs/360-a-partial-backup-said-saved.md) | A partial backup said "Saved", which is promised only of a whole one |
 
 ## Wrong answers and lost data

@@ -133,5 +133,6 @@ A model that wrote none of them read every difference in the existing tests, the
 | `TestNobodyIsLeftWaitingAtALostLeader`, `TestWatchersInARush`, the routes that grow, the runaway scripts and the model of handoffs | Stricter, by an earlier start, more seeds, more cases or another rule |
 | Two planted bugs accept one more complaint each | As strict. Both complaints are of a wrong answer |
 | The tests of signals and of the status page tell a node that its disk is empty | As strict. They had depended on how full the machine's disk was |
-| The heap's room, `CLIENT TRACKING`, repairs that lack room, dividing without room, `FitTo`, and the steps of a handoff | As strict. Their inputs or exact expectations follow a changed design |
+| The heap's room, `CLIENT TRACKING`, repairs that lack room, dividing without room, `FitTo`, and the steps of a handoff | As strict. Their inputs or exact expectations follow a changed design. The heap's test has a quarter of the rate for four times the seconds, and the same bounds. That of `FitTo` has three more cases |
+| The partial backup must say "Wrote", and not "Saved" | Stricter |
 | The simulator copies each entry that it remembers | Stricter, and needed. With the log's memory reused, it would have compared an entry with itself |
