@@ -80,3 +80,14 @@ The other new promises were partly checked:
 | P111 | Survivors that are behind, groups with no survivor, and an interrupted run |
 | P113 | A source that changes or is a cluster, and consumer groups |
 | P114 | Slow commands, roles, and clients behind a proxy |
+
+## After the last fix
+
+The auditing model's script ran once more on `67a8455b`, with the fresh seed 1799418260, on 30 cores. Everything held.
+
+| Run | Size |
+|---|---|
+| 14 cases of P81, P94, P97, P103, P110, P111 and P113 | 17.2M operations |
+| The second auditor, with and without leases | 90 s and 60 s |
+| Torture: heavy, through the proxy, and with leases | 8.7M operations, all valid. No group went longer than 1.7 s without a write. One of the proxy run's four faults did not bite |
+| The simulator | 12,000 seeds |

@@ -36,4 +36,4 @@ Reading the hello for this showed that a caller with no cluster id could ask for
 
 `deploy/release.sh` builds four archives with plain `go build`. GoReleaser would do the same, but is a large tool for twelve lines.
 The first archive called itself `(devel)`, because Go was set not to stamp builds, so the script now asks for that.
-On a clone with a trial tag, `tappet demo` passed from the Linux archive, and `go install` from the clone's git URL gave a binary with that version. The other three archives were built, and not run.
+On a clone with a trial tag, `tappet demo` passed from the Linux archive, and from a `go install` of the clone's git URL. The other three archives were built, and not run.

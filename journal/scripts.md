@@ -93,4 +93,15 @@ Every command that the 54 earlier checks were seen to send exists. Those checks 
 | 200 buyers each get the best four of 1,000 seats (`BenchmarkTwoHundredBuyers`) | median under 100 ms | 111 ms at first; 90 ms with locals in place of globals, which is within this machine's noise. After the tuning, 59 ms on a single node, and 124 to 187 ms with five nodes and the buyers on three busy cores |
 | `tappet bench --scripts 1 --one-group --reads 0 --seats 100000` | 100,000 a second at a p99 of 10 ms | **missed:** 50,000 at 42 ms, and at most 73,000, before the tuning |
 
+Both were then timed on a machine of 32 cores, with five nodes and the builds in turn. The second load ran for 8 s, unchecked, with under 1% of steal time.
+
+| In ms | `e235098a` | `67a8455b` |
+|---|---|---|
+| 200 buyers, the median | 91, 87, 113 | 93, 88, 184 (the last with stolen time) |
+| 50,000 a second on one train, the p99 | 67, 52, 53 | 31, 24, 49 |
+| 100,000 a second, the p99 | 180, 3,097, 1,491 | 295, 1,393, 283 |
+
+So the first target is just met, with no gain from the tuning, and the second is still missed. At 50,000 the median is 3 ms, so the p99 comes from stalls, which we have not traced.
+`bench --rates` refuses `--scripts`, so each rate was a run of its own.
+
 At about 9 µs a request, the second needs the whole of a leader's loop. It takes a cheaper script, or a loop that does nothing else.

@@ -99,7 +99,14 @@ The first three rows are 60 s each, in turn on one machine. The rest are from an
 
 After these runs we bounded the memory supplied ahead, divided the garbage by the time since the last look, and made spare files depend on free room. One run of that build (`2ac312f9`), for 30 s on a third machine, **missed**: 31.4/0.6 at 2.5M, with 5.1 µs and 1.0 GB a node, and the generator 7.7 ms late at p99. We do not know whether the machine or the build made the difference. Redis there had 5.1/0.2 at 150,000, with 29.8 µs, and 39.4/0.2 at 1.25M.
 
-The runs at 2.5M followed those at 2.0M on the same cluster, so its log and heap had grown, and its leaders were balanced.
+To tell those two apart, we ran both builds in turn on a fourth machine, at 2.5M for 60 s from a fresh cluster. **Neither was within 10 ms there.** They cannot be told apart, and the p99 follows the steal time.
+
+| | Runs |
+|---|---|
+| `45779142` | 150.5/4.1, 19.7/4.0, 10.2/0.3 |
+| `f570ffcf`, which has those three changes | 1556/18, 15.4/0.9, 10.8/0.6 |
+
+The first table's runs at 2.5M followed those at 2.0M on the same cluster, so its log and heap had grown, and its leaders were balanced.
 
 ## What is left
 
