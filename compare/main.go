@@ -41,7 +41,7 @@ func main() {
 	flags.StringVar(&s.out, "out", "results", "directory for the reports and the plot")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "length of each run")
 	flags.IntVar(&s.seats, "seats", 2_000_000, "seats loaded")
-	root.AddCommand(capacityCommand(s), curvesCommand(s), plotCommand(), casesCommand(s), failoverCommand(s), etcdMemberCommand())
+	root.AddCommand(capacityCommand(s), featuresCommand(s), curvesCommand(s), plotCommand(), casesCommand(s), failoverCommand(s), etcdMemberCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
