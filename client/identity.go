@@ -31,6 +31,7 @@ var (
 	ErrDenied = errors.New("access denied")
 	// errNotNamed marks the refusal of a node whose cluster the client has not named.
 	errNotNamed  = errors.New("turned away")
+	errProxy     = errors.New("is a proxy, and one cannot be put behind another; give the addresses of nodes")
 	errAmbiguous = errors.New("they belong to different clusters; give the URL of the one that is meant")
 )
 
@@ -46,29 +47,35 @@ func (c *Client) connect(ctx context.Context, addr, mark string) (*connection, e
 
 // findCluster returns once a seed has let the client in, or it is clear that none will.
 func (c *Client) findCluster(ctx context.Context) error {
+	var cause error
 	for {
 		heard := c.greetSeeds(ctx)
+		// A greeting that the deadline has cut short says nothing about why the earlier ones failed.
+		if deadline, _ := ctx.Deadline(); cause == nil || time.Now().Before(deadline) {
+			cause = heard.failure
+		}
 		switch {
 		case heard.ambiguous:
 			return errAmbiguous
 		case heard.proven || heard.admitted > heard.denied: // those that deny access may be of the cluster that is meant
 			c.cluster = heard.mark
 			return nil
-		case heard.denied > 0 || heard.notNamed == len(c.options.Addrs):
+		case heard.denied > 0 || heard.hopeless == len(c.options.Addrs):
 			return heard.failure
 		case !pause.For(ctx, redialPause):
-			return fmt.Errorf("%w, after: %v", ctx.Err(), heard.failure)
+			return fmt.Errorf("%w, after: %v", ctx.Err(), cause)
 		}
 	}
 }
 
 // greetings are what the seeds have said.
 type greetings struct {
-	mark                       string // of the cluster that admitted the client
-	proven                     bool   // that is the cluster which the client names
-	ambiguous                  bool   // another cluster admitted it too
-	admitted, denied, notNamed int
-	failure                    error
+	mark             string // of the cluster that admitted the client
+	proven           bool   // that is the cluster which the client names
+	ambiguous        bool   // another cluster admitted it too
+	admitted, denied int
+	hopeless         int // seeds that would fail in the same way at every try
+	failure          error
 }
 
 func (g *greetings) addFailure(err error) {
@@ -77,8 +84,8 @@ func (g *greetings) addFailure(err error) {
 	}
 	if errors.Is(err, ErrDenied) {
 		g.denied++
-	} else if errors.Is(err, errNotNamed) {
-		g.notNamed++
+	} else if errors.Is(err, errNotNamed) || errors.Is(err, errProxy) {
+		g.hopeless++
 	}
 }
 

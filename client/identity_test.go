@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,4 +148,19 @@ func TestANodeThatIsFullDoesNotDenyDial(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Close()
+}
+
+func TestTheDeadlineDoesNotHideWhyNoSeedAnswered(t *testing.T) {
+	var tried atomic.Bool
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		if !tried.Swap(true) {
+			return nil, errors.New("the cable is out")
+		}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	_, err := Dial(t.Context(), Options{Addrs: []string{"127.0.0.1:1"}, Dial: dial, Timeout: 500 * time.Millisecond})
+	if err == nil || !strings.Contains(err.Error(), "the cable is out") {
+		t.Errorf("got %v, want the first failure as the cause", err)
+	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Free ports are drawn from below the range that the kernel uses for outgoing connections.
-// Otherwise a client could take a node's port while the node is down.
+// Otherwise a client could take a node's port while the node is down. They leave room for the ports that lie at an offset above a chosen one.
 var portMin, portMax = portRange()
 
 func portRange() (least, end int) {
@@ -18,7 +18,7 @@ func portRange() (least, end int) {
 	if _, err := fmt.Sscan(string(text), &end); err != nil || end < 8192 {
 		end = 32000
 	}
-	return end / 3, end
+	return end / 3, end - plainPortOffset
 }
 
 // The owner of a port may be down just now. So each port that FreeAddr has returned is claimed
