@@ -27,6 +27,17 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} groups have no node to spare. See to the nodes that are down or ailing, and stop no other."}
 
+      - alert: TappetReplicaDiverged
+        expr: tappet_replicas_diverged > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "In {{ $value }} groups, {{ $labels.instance }} holds other data than its peers. 'tappet status' says what to do."}
+
+      - alert: TappetFileDamaged
+        expr: increase(tappet_files_damaged_total[6h]) > 0 or tappet_files_awaiting_repair > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has found damaged files. Check its drive, and do not stop it until 'tappet status' says that it has replaced them."}
+
       # Such a node keeps its groups. If nodes are firewalled from each other's client ports on purpose, drop this rule.
       - alert: TappetNodeUnreachable
         expr: max by (job) (tappet_peers_unreachable) > 0

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -42,6 +43,12 @@ func readPlace(disk wal.FS, path string) (placement.NodeID, *placement.Map, erro
 		return 0, nil, nil
 	case err != nil:
 		return 0, nil, err
+	}
+	return decodePlace(path, b)
+}
+
+func decodePlace(path string, b []byte) (placement.NodeID, *placement.Map, error) {
+	switch {
 	case len(b) < recordHeaderBytes || binary.BigEndian.Uint32(b) != crc32.ChecksumIEEE(b[4:]):
 		return 0, nil, fmt.Errorf("%s is %w: wrong checksum", path, wire.ErrDamaged)
 	case b[4] != recordFormat:
@@ -56,6 +63,23 @@ func readPlace(disk wal.FS, path string) (placement.NodeID, *placement.Map, erro
 		return 0, nil, fmt.Errorf("%s is %w: no map with node %d", path, wire.ErrDamaged, self)
 	}
 	return self, m, nil
+}
+
+// RecordFile lets the record be scrubbed.
+func (m *Member) RecordFile() disk.File {
+	path := filepath.Join(m.config.Dir, recordFile)
+	check := func(r io.Reader) error {
+		b, err := io.ReadAll(r)
+		if err == nil {
+			_, _, err = decodePlace(path, b)
+		}
+		return err
+	}
+	return disk.File{
+		Path:    path,
+		Reread:  func(pace wal.Pace) error { return wal.Reread(m.config.FS, path, pace, check) },
+		Rewrite: func() error { offer(m.newMap, struct{}{}); return nil },
+	}
 }
 
 // writeFirstRecord is for a process that started without one. A record that has turned up since may be the only copy of its cluster's map.

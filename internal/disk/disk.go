@@ -13,11 +13,8 @@
 package disk
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -73,6 +70,7 @@ type Disk struct {
 	home    Home
 	log     *wal.Log
 	witness *witness
+	notes   notes
 	snapshots
 	appending
 
@@ -189,6 +187,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	}
 	if err == nil {
 		d.openQueue()
+		d.listNotes()
 	}
 	return d, groups, err
 }
@@ -285,17 +284,6 @@ func (d *Disk) identify() (who identity, err error) {
 		err = d.writeJSON(identityFile, who)
 	}
 	return who, err
-}
-
-func (d *Disk) writeJSON(file string, value any) error {
-	text, _ := json.Marshal(value) // plain data
-	return wal.WriteFile(d.FS, filepath.Join(d.Dir, file), "", func(w io.Writer) error { return wire.WriteChecked(w, file, bytes.NewReader(text)) })
-}
-
-func (d *Disk) readJSON(file string, value any) error {
-	return wal.ReadFile(d.FS, filepath.Join(d.Dir, file), func(r *io.SectionReader) error {
-		return json.NewDecoder(wire.ReadChecked(r, file)).Decode(value)
-	})
 }
 
 // Close closes the open files. Everything that matters has been synced.

@@ -17,7 +17,7 @@ const (
 )
 
 // verbsOfAnyCluster are what `tappet init` and `tappet status` send. They neither read a founded cluster's keys nor change it.
-var verbsOfAnyCluster = []string{"identify", "reserve", "release", "found", "overview", "replicas"}
+var verbsOfAnyCluster = []string{"identify", "reserve", "release", "found", "overview", "replicas", "scrub"}
 
 // checkCluster returns an error unless the command's client means this node's cluster. The check at
 // the login is not enough: the node may have joined a cluster since, and redis-cli carries on after a failed login.

@@ -54,7 +54,7 @@ func (n *node) sample() monitor.Sample {
 	}
 	if l := n.loop.Load(); l != nil {
 		s.Self, s.Cluster, s.Node = n.member.View().Self, *n.member.Overview(), *l.Status()
-		s.HotTags = n.member.HotTags
+		s.HotTags, s.Scrub = n.member.HotTags, l.ScrubReport()
 	}
 	return s
 }

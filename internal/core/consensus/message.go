@@ -35,6 +35,7 @@ const (
 	ConfirmReply                  // "it is"
 	Ask                           // "who are the members? Make me one, if I should be"
 	Report                        // the answer: Term, Config, Leader, and the LogTerm of its last entry
+	Digest                        // "at (LogTerm, Index), my state hashed to Hint"
 )
 
 var raftTypes = [...]pb.MessageType{
@@ -80,7 +81,7 @@ var kindNames = [...]string{
 	Append: "Append", AppendReply: "AppendReply", Heartbeat: "Heartbeat", HeartbeatReply: "HeartbeatReply",
 	PreVote: "PreVote", PreVoteReply: "PreVoteReply", Vote: "Vote", VoteReply: "VoteReply",
 	TimeoutNow: "TimeoutNow", Install: "Install",
-	Confirm: "Confirm", ConfirmReply: "ConfirmReply", Ask: "Ask", Report: "Report",
+	Confirm: "Confirm", ConfirmReply: "ConfirmReply", Ask: "Ask", Report: "Report", Digest: "Digest",
 }
 
 func (m *Message) String() string {
@@ -130,7 +131,7 @@ func (m *Message) Decode(d *wire.Decoder) error {
 	}
 	// The library would take a message without a term for one of its own.
 	ofRaft := m.Kind >= Append && m.Kind <= Install && m.Term != 0
-	if !ofRaft && m.Kind != Ask && m.Kind != Report {
+	if !ofRaft && m.Kind != Ask && m.Kind != Report && m.Kind != Digest {
 		d.Fail()
 	}
 	return d.Err()

@@ -34,6 +34,15 @@ func (r *Replica) Checkpoint() *Checkpoint {
 		r.writeBase(r.snapshot, &r.config)
 		return nil
 	}
+	return r.Resave()
+}
+
+// RestsOn reports whether the replica needs the snapshot of that index.
+func (r *Replica) RestsOn(index uint64) bool { return r.snapshot.Index == index }
+
+// Resave is a Checkpoint that has the state saved even if the last snapshot should hold it.
+func (r *Replica) Resave() *Checkpoint {
+	r.process()
 	if !r.provisional() { // or it has nothing on the disk to add to
 		r.restate(recordCheckpoint, r.applied, &r.config)
 	}

@@ -54,6 +54,7 @@ func (m *cellMember) Aside(jobs []func()) {
 func (*cellMember) Answer(ended []*group.Request)     { group.DeliverAll(ended) }
 func (*cellMember) AwaitAside()                       {}
 func (*cellMember) BusyAside() bool                   { return false }
+func (*cellMember) Hash(*group.Hashing)               {}
 func (*cellMember) Probe()                            {}
 func (*cellMember) Release(uint64)                    {}
 func (*cellMember) Hollow(uint64)                     {}

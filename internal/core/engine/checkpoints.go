@@ -70,11 +70,11 @@ func (e *Engine) roundBytes(spare bool) int64 {
 func (e *Engine) tickCheckpoints() {
 	if idle := len(e.unsynced) == 0 && len(e.records) == 0; idle && e.ticks%nudgeTicks == 0 {
 		e.release(e.needed()) // a reason to keep the log may have gone
-		e.nudge = e.syncs < e.deletedAt && e.logged > e.LogBytesMin
+		e.nudge = e.syncs < e.deletedAt && (e.logged > e.LogBytesMin || e.damagedBefore != 0)
 	}
 
 	for _, h := range e.replicas {
-		if !wantsCheckpoint(h) || e.now.Monotonic < h.retryAt || e.saves(h) || e.savesEnough() {
+		if !wantsCheckpoint(h) && !e.restsOnDamage(h) || e.now.Monotonic < h.retryAt || e.saves(h) || e.savesEnough() {
 			continue
 		}
 		e.checkpoint(h)
@@ -116,7 +116,11 @@ func byBase(a, b *hosted) int { return cmp.Compare(a.Replica().BaseBatch(), b.Re
 
 func (e *Engine) checkpoint(h *hosted) {
 	defer e.payForRestating(len(e.records))
-	at := e.touch(h.id).Replica().Checkpoint()
+	begin := e.touch(h.id).Replica().Checkpoint
+	if h.snapshotIsDamaged() {
+		begin = h.Replica().Resave
+	}
+	at := begin()
 	if at == nil {
 		h.baseAt = e.logged
 		return
@@ -147,7 +151,7 @@ func (e *Engine) Saved(s *Snapshot, ok bool) {
 	e.saving = slices.DeleteFunc(e.saving, func(other *Snapshot) bool { return other == s })
 	s.of.EndLoan(s.State)
 	if ok {
-		s.of.baseAt, e.retryAt = s.logged, 0
+		s.of.baseAt, s.of.damaged, e.retryAt = s.logged, 0, 0
 	} else {
 		s.of.rest = min(2*s.of.rest+consensus.TickInterval, failedSaveRest)
 		e.retryAt, s.of.retryAt = e.now.Monotonic+failedSaveRest, e.now.Monotonic+s.of.rest

@@ -65,6 +65,8 @@ type World interface {
 	Save(*Snapshot)
 	// Discard deletes a group's snapshot files from before the index, and leads to Discarded.
 	Discard(group placement.GroupID, index uint64)
+	// Hash hashes what replicas compare of a state, and leads to Hashed.
+	Hash(*group.Hashing)
 }
 
 // Time is a reading of a node's two clocks.
@@ -129,6 +131,7 @@ type Engine struct {
 	peers
 	storage
 	checkpoints
+	scrubbing
 	policy  *leading.Policy
 	seats   []leading.Replica // the replicas, as that sees them
 	leaving bool
@@ -146,6 +149,7 @@ type hosted struct {
 	leader  placement.NodeID // as of the last Flush
 	handed  uint64           // likewise
 
+	damaged       uint64        // the index of a snapshot whose file is damaged, or 0
 	rest, retryAt time.Duration // after a snapshot that it wants has failed
 }
 
@@ -364,6 +368,7 @@ func (e *Engine) tick() {
 	e.weighNeighbours()
 	for _, h := range e.replicas {
 		e.touch(h.id).Tick()
+		e.tickDigests(h)
 	}
 	e.tickStorage()
 }

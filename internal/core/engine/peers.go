@@ -130,7 +130,9 @@ func (e *Engine) step(from *peer, d wire.Decoder) error {
 		if len(m.Entries) > 0 && e.backedUp() {
 			continue // the leader will send them again
 		}
-		if h := e.touch(m.Group); h != nil {
+		if h := e.touch(m.Group); h != nil && m.Kind == consensus.Digest {
+			h.HearDigest(m)
+		} else if h != nil {
 			h.Replica().Step(m)
 		}
 	}

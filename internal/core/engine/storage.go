@@ -173,6 +173,9 @@ func (e *Engine) mapIsCurrent() bool { return e.mapShown != 0 && e.Map.Version >
 // needed holds once all that has been written is durable.
 func (e *Engine) needed() need {
 	var batch uint64
+	if len(e.replicas) == 0 { // No checkpoint will release a damaged log.
+		batch = e.damagedBefore
+	}
 	for _, h := range e.replicas {
 		if base := h.Replica().BaseBatch(); base != 0 && (batch == 0 || base < batch) {
 			batch = base

@@ -82,13 +82,16 @@ func (m machine) Restore() {
 }
 
 func (m machine) Apply(entries consensus.Entries) {
-	if !m.replica.Leads() && !m.Impatient() {
+	if !m.replica.Leads() && !m.Impatient() && !m.anyAsksForDigest(entries) {
 		m.applyAside(entries)
 		return
 	}
 	m.State()
 	for at, entry := range entries.All() {
 		m.apply(at.Term, entry)
+		if kv.AsksForDigest(entry) {
+			m.beginHashing(at)
+		}
 	}
 	m.Measure()
 	if m.reign == nil && m.replica.Current() {

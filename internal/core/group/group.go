@@ -61,6 +61,7 @@ type Group struct {
 	counts     Counts
 	demand     Demand
 	refusals   refusals
+	digests    digests
 }
 
 // A reign is what lasts from a leader's first decision or commit until it is deposed.
@@ -68,6 +69,7 @@ type reign struct {
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
 	appliedAt   time.Duration // its latest entry
+	askedAt     time.Duration // for a digest, in log time
 
 	overlay *kv.Overlay
 	runner  command.Runner
@@ -230,7 +232,7 @@ func (g *Group) Close() {
 
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
-	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, overranAt: never}
+	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), askedAt: overlay.Sealed(), overlay: overlay, overranAt: never}
 	g.reign.runner.Lead(siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group()))))
 	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
 	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
@@ -299,8 +301,9 @@ type Status struct {
 	consensus.Status
 	Contents
 	Counts
-	Demand Demand        `json:"-"`
-	Cut    placement.Cut `json:"-"` // The host fills it in.
+	Demand   Demand        `json:"-"`
+	Cut      placement.Cut `json:"-"` // The host fills it in.
+	Compared Comparison    `json:"compared,omitzero"`
 	// OutOfMemory means that the node would refuse a write that adds data. The host fills it in.
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
 	// NoRoomAt is a node that the group is to move onto, and that can take no more. The host fills it in.
@@ -320,7 +323,7 @@ type Counts struct {
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
 	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens()}
-	s.Demand = g.demand
+	s.Demand, s.Compared = g.demand, g.digests.comparison
 	if g.keepsWaiting() {
 		s.Margin.Commits, s.Margin.Spare = false, 0
 	}

@@ -125,7 +125,7 @@ func (v *View) explain(id NodeID, stage Stage) string {
 	case Outage:
 		return "is down, and is not replaced while most of a zone or many other nodes are down too. If it is gone for good, run 'tappet node remove'."
 	case Pending:
-		return fmt.Sprintf("is down. Once that has lasted for %s, its replicas are rebuilt on any nodes that can take them.", getReplaceAfter(v.Map.Settings))
+		return fmt.Sprintf("is down. Once that has lasted for %s, its replicas are rebuilt on any nodes that can take them.", replaceAfter.Get(v.Map.Settings))
 	case Rebuilding:
 		return "is taken for dead, and its replicas are being rebuilt on other nodes."
 	case NoMajority:

@@ -10,8 +10,9 @@ import (
 
 const (
 	replaceAfterDefault = 10 * time.Minute // A reboot takes less.
-	replaceAfterMin     = time.Second
-	replaceNever        = -1
+	scrubEveryDefault   = time.Hour
+	timeMin             = time.Second
+	timeOff             = -1
 
 	// These two values mean the same for every setting.
 	valueOff, valueDefault = "off", "default"
@@ -24,11 +25,15 @@ type Settings struct {
 	ReplaceAfter time.Duration `json:"replace_after,omitempty"` // Read it through Patience.
 	LeaderZone   string        `json:"leader_zone,omitempty"`
 	FixedGroups  bool          `json:"fixed_groups,omitempty"` // Only an operator splits groups.
+	ScrubEvery   time.Duration `json:"scrub_every,omitempty"`  // Read it through ScrubPeriod.
 }
+
+// ScrubPeriod returns how often files are reread and replicas compared, or 0 if they never are.
+func (s Settings) ScrubPeriod() time.Duration { return max(0, cmp.Or(s.ScrubEvery, scrubEveryDefault)) }
 
 // Patience returns how long a node must be down to be taken for dead, and whether any ever is.
 func (s Settings) Patience() (_ time.Duration, replaces bool) {
-	return cmp.Or(s.ReplaceAfter, replaceAfterDefault), s.ReplaceAfter != replaceNever
+	return cmp.Or(s.ReplaceAfter, replaceAfterDefault), s.ReplaceAfter != timeOff
 }
 
 // A Setting is one of the Settings, as an operator reads and writes it.
@@ -38,16 +43,18 @@ type Setting struct {
 	Set        func(m *Map, value string) error
 }
 
+var replaceAfter = timeSetting("replace-after", "how long a node is down before its replicas are rebuilt on others",
+	replaceAfterDefault, func(s *Settings) *time.Duration { return &s.ReplaceAfter })
+
 // AllSettings lists every setting, in order of name.
 var AllSettings = []Setting{
 	{
 		Name: "leader-zone", Help: "the zone in which groups are led while it is well, or off (the default)",
 		Get: func(s Settings) string { return cmp.Or(s.LeaderZone, valueOff) }, Set: setLeaderZone,
 	},
-	{
-		Name: "replace-after", Help: "how long a node is down before its replicas are rebuilt on others, or off (default 10m)",
-		Get: getReplaceAfter, Set: setReplaceAfter,
-	},
+	replaceAfter,
+	timeSetting("scrub-every", "how often each node rereads its files, and replicas compare their data",
+		scrubEveryDefault, func(s *Settings) *time.Duration { return &s.ScrubEvery }),
 	{
 		Name: "split-groups", Help: "whether groups split by themselves as nodes join or they grow large or hot: on (the default) or off",
 		Get: getSplitGroups, Set: setSplitGroups,
@@ -66,26 +73,28 @@ func FindSetting(name string) (Setting, error) {
 	return Setting{}, fmt.Errorf("no setting is named %q; the settings are %s", name, strings.Join(names, ", "))
 }
 
-func getReplaceAfter(s Settings) string {
-	patience, replaces := s.Patience()
-	if !replaces {
-		return valueOff
+// timeSetting describes a field that holds a length of time, timeOff, or 0 for its default.
+func timeSetting(name, help string, byDefault time.Duration, field func(*Settings) *time.Duration) Setting {
+	get := func(s Settings) string {
+		if *field(&s) == timeOff {
+			return valueOff
+		}
+		return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(cmp.Or(*field(&s), byDefault).String())
 	}
-	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(patience.String())
-}
-
-func setReplaceAfter(m *Map, value string) error {
-	patience, err := time.ParseDuration(value)
-	switch {
-	case value == valueDefault:
-		patience = 0
-	case value == valueOff:
-		patience = replaceNever
-	case err != nil || patience < replaceAfterMin:
-		return fmt.Errorf("replace-after must be off, or a time of at least %v such as 90s or 10m, and not %q", replaceAfterMin, value)
+	set := func(m *Map, value string) error {
+		length, err := time.ParseDuration(value)
+		switch {
+		case value == valueDefault:
+			length = 0
+		case value == valueOff:
+			length = timeOff
+		case err != nil || length < timeMin:
+			return fmt.Errorf("%s must be off, or a time of at least %v such as 90s or 10m, and not %q", name, timeMin, value)
+		}
+		*field(&m.Settings) = length
+		return nil
 	}
-	m.Settings.ReplaceAfter = patience
-	return nil
+	return Setting{name, fmt.Sprintf("%s, or off (default %s)", help, get(Settings{})), get, set}
 }
 
 func setLeaderZone(m *Map, zone string) error {

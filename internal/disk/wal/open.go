@@ -142,7 +142,7 @@ func (r *replay) scan(number uint64) error {
 		r.replayed, end = number, at
 		r.frames++
 	}
-	r.segments = append(r.segments, segment{number, r.last.Batch, r.unreadable != nil})
+	r.segments = append(r.segments, segment{number, r.last.Batch, int64(end), r.unreadable != nil})
 	r.offset, r.fileBytes = int64(end), int64(len(r.contents))
 
 	rest := r.contents[min(end, len(r.contents)):]

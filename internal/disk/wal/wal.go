@@ -72,7 +72,8 @@ type pending struct {
 type segment struct {
 	number    uint64
 	lastBatch uint64
-	flawed    bool // it has a bad sector, so it is never written again
+	end       int64 // of its frames
+	flawed    bool  // it has a bad sector, so it is never written again
 }
 
 // ReadBytes is the size of the frames that Open has read.
@@ -88,7 +89,7 @@ func (l *Log) Append(batch uint64, data []byte) error {
 	if err := l.removeWhile(l.surplus); err != nil {
 		return err
 	}
-	if l.file == nil || l.offset >= l.SegmentBytes {
+	if l.needsSegment() {
 		if err := l.nextSegment(); err != nil {
 			return err
 		}
@@ -123,9 +124,9 @@ func (l *Log) zerosAfter(dataBytes int) int {
 
 // Overwrites reports whether a frame of that much data would go over blocks that are there, and so change nothing else.
 func (l *Log) Overwrites(dataBytes int) bool {
-	begun := l.file != nil && l.Newest == l.current().number
+	begun := !l.needsSegment() && l.Newest == l.current().number
 	_, surplus := l.surplus()
-	return begun && !surplus && l.offset < l.SegmentBytes && l.offset+int64(l.frameBytes(dataBytes)) <= l.fileBytes
+	return begun && !surplus && l.offset+int64(l.frameBytes(dataBytes)) <= l.fileBytes
 }
 
 // Submit begins what Append does, for a frame that Overwrites. No other may be begun until Reap is done.
@@ -162,13 +163,17 @@ func (l *Log) encode(batch uint64, data []byte, zeros int) []byte {
 // advance takes note that the pending frame is durable.
 func (l *Log) advance() {
 	l.last, l.oldest, l.offset = l.pending.Mark, l.pending.oldest, l.pending.end
-	l.current().lastBatch = l.last.Batch
+	l.current().lastBatch, l.current().end = l.last.Batch, l.offset
 	if len(l.buffer) > idleBufferBytesMax {
 		l.buffer = nil
 	}
 }
 
 func (l *Log) current() *segment { return &l.segments[len(l.segments)-1] }
+
+func (l *Log) needsSegment() bool {
+	return l.file == nil || l.offset >= l.SegmentBytes || l.current().flawed
+}
 
 // Release says that batches before this one will never be replayed again.
 func (l *Log) Release(batch uint64) {
@@ -203,9 +208,6 @@ func (l *Log) nextSegment() error {
 	if n := len(l.segments); n > 0 {
 		next.number = max(next.number, l.segments[n-1].number+1)
 	}
-	if err := l.removeWhile(func() (int, bool) { return 0, l.spare(0) && l.segments[0].flawed }); err != nil {
-		return err
-	}
 	if l.spare(0) {
 		if err := l.FS.Rename(l.path(l.segments[0].number), l.path(next.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -236,13 +238,18 @@ func (l *Log) removeWhile(unwanted func() (i int, ok bool)) error {
 	return nil
 }
 
-// surplus finds a segment that is in the hollow, or a spare one if there are too many. A snapshot releases
+// surplus finds a segment that is in the hollow, or a spare one if there are too many or any is flawed. A snapshot releases
 // a share of the log at once, which is kept: to delete it and grow it again would hold up the frames.
 func (l *Log) surplus() (i int, ok bool) {
 	if l.kept != 0 {
 		i := slices.IndexFunc(l.segments, func(s segment) bool { return s.number > l.kept })
 		if i >= 0 && i < len(l.segments)-1 && l.segments[i].lastBatch < l.hollowed {
 			return i, true
+		}
+	}
+	for i := 0; l.spare(i); i++ {
+		if l.segments[i].flawed {
+			return 0, true
 		}
 	}
 	return 0, !l.hoards && l.spare(max(2, len(l.segments)/segmentsPerSpare))

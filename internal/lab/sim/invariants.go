@@ -184,7 +184,7 @@ func (s *simulation) auditTurn(p *process) {
 			l.takeKeysFrom(r.State())
 			l.keysAt = at.Index
 		}
-		if at.Index%4 == 0 { // a digest reads the whole state
+		if at.Index%4 == 0 && !p.diverged { // a digest reads the whole state
 			digest := r.State().Digest()
 			if first, ok := l.digests[at.Index]; ok && first != digest {
 				s.violated("states diverge: group %d at index %d on %v", g, at.Index, p)

@@ -36,6 +36,7 @@ type machine struct {
 	plan      *placement.Map // the newest that it has saved; nil if its directory is empty
 	knocking  bool           // it runs, but waits to hear who it is
 	shunned   bool           // no gossip reaches it or leaves it
+	diverged  bool           // a scenario has changed a state in its memory
 	backups   []backup
 
 	clock     clock
@@ -167,7 +168,7 @@ func (m *machine) dieAfter(n int, how func(*machine)) { m.fs.fuse, m.onFuse = n,
 func (m *machine) kill() {
 	m.knocking = false
 	if m.process != nil {
-		m.process = nil
+		m.endProcess()
 		m.mark("killed")
 		m.abandonQueues()
 		for _, peer := range m.sim.machines {
@@ -188,7 +189,8 @@ func (m *machine) abandonQueues() {
 func (m *machine) reboot() {
 	m.mark("lost power")
 	m.abandonQueues()
-	m.process, m.knocking = nil, false
+	m.endProcess()
+	m.knocking = false
 	m.boots++
 	m.fs.losePower(m.fs.root, oneOf(m.sim.dice, 0, 0, 0.5, 0.9))
 	m.suspect = !m.gone
@@ -218,7 +220,7 @@ func (l logbook) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	l.sim.note("%v logs%s", l.machine, text)
-	if r.Level >= slog.LevelError {
+	if r.Level >= slog.LevelError && !l.diverged {
 		l.sim.auditComplaint(l.machine, l.group, text)
 	}
 	return nil

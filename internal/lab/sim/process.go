@@ -42,6 +42,7 @@ type process struct {
 	applied      []consensus.Position // by group, as last audited
 	kept         []*consensus.Replica // likewise
 	transfers    int
+	undoRot      func()                             // while it has a damaged file
 	pieces       [machinesMax + 1]framing.Assembler // that it has sent to each machine
 
 	records            []byte // that wait for the disk

@@ -39,6 +39,7 @@ type appender struct {
 	secondAt    time.Time // since when it has taken
 	secondBytes int       // so much
 
+	waiter      func() // see withLog
 	startLoop   func()
 	submissions uint64
 	submitting  atomic.Uint64 // the number of the one that is under way; whoever clears it runs the loop
@@ -108,6 +109,10 @@ func (l *Loop) synced(took time.Duration) {
 // submitLog must be the last thing in a turn, for it may not return.
 func (l *Loop) submitLog() {
 	a := &l.appender
+	if a.waiter != nil && a.state != withWorker {
+		a.waiter()
+		a.waiter = nil
+	}
 	if a.state == submitted {
 		a.unwatched = time.Since(a.missed)
 	}

@@ -51,6 +51,8 @@ type Config struct {
 	Self       placement.NodeID
 	Map        *placement.Map
 
+	OtherFiles []disk.File // to be scrubbed with the store's
+
 	Found, Late bool // see engine.Config
 	// FirstSync, if set, is called before the engine hears that anything is on the disk, and so before it promises anything.
 	FirstSync func() error
@@ -91,6 +93,7 @@ type Loop struct {
 	probe     probe
 	meter     workMeter
 	status    atomic.Pointer[datedStatus]
+	scrubbed  atomic.Value // a disk.ScrubReport
 
 	ctx     context.Context // ends with Run
 	stop    context.CancelCauseFunc
@@ -144,6 +147,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	l.workers.Go(l.showMap)
 	l.workers.Go(l.watchSpace)
 	l.workers.Go(l.keepWitness)
+	l.workers.Go(l.scrub)
 	l.host(l.takeTurns)
 	refuse(append(l.posted.requests, l.inbox.close()...))
 	l.engine.Close()

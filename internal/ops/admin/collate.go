@@ -6,12 +6,14 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 )
 
 // A nodeAnswer is what a node says of its replicas and its build, or why it could not be asked.
 type nodeAnswer struct {
 	replicas []group.Status
 	build    cluster.Build
+	scrub    disk.ScrubReport
 	err      error
 }
 
@@ -41,6 +43,12 @@ func collate(o *cluster.Overview, answers []nodeAnswer) *Status {
 			if slices.Contains(r.Voters, r.node) {
 				g.Holders = append(g.Holders, r.node)
 			}
+			switch r.Compared.Verdict {
+			case group.Odd:
+				g.Odd = append(g.Odd, r.node)
+			case group.Disputed:
+				g.Disputed = append(g.Disputed, r.node)
+			}
 			if r.Serving && r.Term >= g.Term {
 				g.ledBy(r, lag)
 			}
@@ -68,7 +76,7 @@ func nodeStatus(heard cluster.NodeOverview, answer nodeAnswer, groups []cluster.
 	if answer.err != nil {
 		return NodeStatus{NodeOverview: heard, Error: answer.err.Error()}
 	}
-	n := NodeStatus{NodeOverview: heard, Build: answer.build, Bytes: new(int64)}
+	n := NodeStatus{NodeOverview: heard, Build: answer.build, Scrub: answer.scrub, Bytes: new(int64)}
 	for _, r := range answer.replicas {
 		*n.Bytes += r.Bytes
 		if r.Waiting == "" || int(r.Group) >= len(groups) {

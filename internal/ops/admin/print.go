@@ -24,6 +24,7 @@ func (s *Status) Print(out io.Writer) {
 
 	fmt.Fprintln(out)
 	s.printNodeProblems(out)
+	s.printScrubbing(out)
 	for _, r := range s.Repairs {
 		fmt.Fprintln(out, r.Text)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/format"
 )
 
@@ -33,6 +34,7 @@ type NodeStatus struct {
 	Bytes *int64  `json:"bytes"` // of live data, in all its replicas
 	// Waiting lists the groups in which it takes no part yet, by what they wait for.
 	Waiting map[string][]placement.GroupID `json:"waiting,omitempty"`
+	Scrub   disk.ScrubReport               `json:"scrub,omitzero"`
 	Error   string                         `json:"error,omitempty"` // why it could not be asked
 }
 
@@ -44,6 +46,9 @@ type GroupStatus struct {
 	Voters   []placement.NodeID `json:"voters"`
 	Learners []placement.NodeID `json:"learners,omitempty"`
 	Holders  []placement.NodeID `json:"holders"` // the nodes that answered, and have a voter's copy of its data
+	// These are the nodes whose replicas have those verdicts; see group.Verdict.
+	Odd      []placement.NodeID `json:"odd,omitempty"`
+	Disputed []placement.NodeID `json:"disputed,omitempty"`
 
 	// Only a leader knows the rest.
 	Live   int     `json:"live,omitzero"` // voters that it hears from, itself included
@@ -92,6 +97,9 @@ func (a Admin) Status(ctx context.Context, addr string) (*Status, error) {
 		n, answer := o.Nodes[i], &answers[i]
 		if answer.err = a.Call(ctx, n.Client, "replicas", cluster.Addressee{Cluster: o.Cluster, Node: n.ID}, &answer.replicas); answer.err == nil {
 			answer.err = a.Call(ctx, n.Client, "identify", nil, &answer.build)
+		}
+		if answer.err == nil {
+			answer.err = a.Call(ctx, n.Client, "scrub", nil, &answer.scrub)
 		}
 		return nil
 	})

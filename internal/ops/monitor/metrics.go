@@ -76,6 +76,10 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- prometheus.MustNewConstSummary(describe("sync_seconds", "Time to make the write-ahead log durable."),
 		s.Node.Syncs, s.Node.SyncTime.Seconds(), nil)
+	out.counter("scrub_passes_total", "Times that the node has reread all of its files.", float64(s.Scrub.Passes))
+	out.counter("files_damaged_total", "Files that it has found damaged or missing.", float64(s.Scrub.Found))
+	out.gauge("files_awaiting_repair", "Those that it has yet to replace.", float64(len(s.Scrub.Damaged)))
+	out.gauge("replicas_diverged", "The node's replicas whose data differs from another's, and is not that of a majority.", float64(len(s.diverged())))
 	for _, r := range s.Node.Groups {
 		out.replica(&r)
 	}

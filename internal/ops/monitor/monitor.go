@@ -17,6 +17,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/traffic"
@@ -35,6 +36,7 @@ type Sample struct {
 	// Zero until the node belongs to a cluster and has read its disk.
 	Self    placement.NodeID
 	Node    engine.Status
+	Scrub   disk.ScrubReport
 	Cluster cluster.Overview
 	HotTags func() []traffic.HotTag // the hottest first; only the page needs them
 }

@@ -73,7 +73,15 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 	} else if disk.FreeBytes < disk.SizeBytes/10 {
 		say(degraded, "This node's disk has only %s free.", humanize.Bytes(uint64(disk.FreeBytes)))
 	}
+	if odd := s.diverged(); len(odd) > 0 {
+		say(stopped, "In %s, this node holds other data than another replica. 'tappet status' says what to do.", several("group", odd))
+	}
 
+	if n := len(s.Scrub.Damaged); n > 0 {
+		say(degraded, "This node is replacing %d damaged %s from memory. Do not stop it yet.", n, plural(n, "file", "files"))
+	} else if n := s.Scrub.Found; n > 0 {
+		say(whole, "This node has replaced %d damaged %s. Check its drive.", n, plural(n, "file", "files"))
+	}
 	if brink := c.groups(func(g group.Condition) bool { return g.Commits && g.AtRisk() }); len(brink) > 0 {
 		say(degraded, "One more failure would stop %s.", several("group", brink))
 	}
@@ -126,6 +134,15 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		say(whole, "The cluster is splitting into %d groups, and serves meanwhile: %v.", len(c.Groups)-1, s.Cluster.Splitting)
 	}
 	return all
+}
+
+func (s *Sample) diverged() (groups []placement.GroupID) {
+	for _, r := range s.Node.Groups {
+		if r.Compared.Verdict.Differs() {
+			groups = append(groups, r.Group)
+		}
+	}
+	return groups
 }
 
 // several names a few things, and counts the rest: "Groups 1, 2, 3, 4, 5, 6 and 54 more".

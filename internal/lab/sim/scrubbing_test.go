@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+func TestRandomRunsWithScrubbing(t *testing.T) {
+	t.Parallel()
+	playShare(t, 25, []string{
+		"replica agrees", "replaced a damaged log", "replaced a damaged snapshot", "replaced a damaged identity", "replaced a damaged starts",
+	}, func(s *simulation) {
+		oneOf(s.dice, func() {}, s.startFeeds, s.startRoaming, func() { s.startCalling((*simulation).useCollections) })()
+		s.startScrubbing()
+	})
+}
+
+func (c stage) compareEverySecond() {
+	next := c.plan.Next()
+	next.Settings = placement.Settings{ScrubEvery: sec}
+	c.publish(next)
+	each(func(m *machine) { m.tell(next) }, c.machines...)
+}
+
+// stray applies an effect to one replica's state, behind the back of its log.
+func (m *machine) stray(kind kv.Kind, value string) {
+	m.diverged = true
+	effect := wire.AppendBytes(wire.AppendBytes([]byte{byte(kind)}, []byte("stray")), []byte(value))
+	m.replica(0).State().Apply(append(effect, 0))
+}
+
+func (c stage) expectVerdicts(want ...group.Verdict) {
+	c.wait(4 * sec)
+	var got []group.Verdict
+	for _, m := range c.machines {
+		if m.process != nil {
+			got = append(got, c.status(m).Compared.Verdict)
+		}
+	}
+	c.expect(fmt.Sprint(got) == fmt.Sprint(want), "the verdicts are wrong: %q, and not %q", got, want)
+}
+
+func TestADivergedReplicaIsNamed(t *testing.T) {
+	t.Parallel()
+	const agrees, odd, disputed = group.Agrees, group.Odd, group.Disputed
+	scenario(t, three, func(c stage) {
+		c.set(c.n1, "a")
+		c.compareEverySecond()
+		c.expectVerdicts(agrees, agrees, agrees)
+		c.n2.stray(kv.Put, "x")
+		c.expectVerdicts(agrees, odd, agrees)
+		c.n1.stray(kv.Put, "y")
+		c.expectVerdicts(disputed, disputed, disputed)
+		c.n2.kill()
+		c.n2.start()
+		c.expectVerdicts(odd, agrees, agrees)
+		c.n3.kill()
+		c.expectVerdicts(disputed, disputed)
+		c.n1.stray(kv.Remove, "")
+		c.expectVerdicts(agrees, agrees)
+	})
+}
+
+// With no other copy, a start fails if anything that it needs is damaged.
+func TestASoleNodeReplacesEveryFile(t *testing.T) {
+	t.Parallel()
+	scenario(t, with(one, func(s *settings) { s.logBytes = 1 << 10 }), func(c stage) {
+		for c.status(c.n1).Snapshot == 1 {
+			c.do(c.n1, counting)
+		}
+		for range 2 { // The second time, the snapshot has all of the log.
+			c.wait(sec)
+			p := c.n1.process
+			files := p.disk.Files(p.engine, p.engine.Status().Groups)
+			for _, name := range c.n1.fs.find(storeDir).names() {
+				c.n1.fs.find(storeDir).put(name, new(inode))
+			}
+			for _, f := range files {
+				p.input(func() { p.replace(f) })
+			}
+			c.wait(10 * sec)
+			for _, f := range files {
+				c.expect(c.n1.fs.find(f.Path) == nil || !isDamaged(f), "a damaged file is left: %s", f.Path)
+			}
+			c.n1.kill()
+			c.n1.start()
+			c.do(c.elected(c.n1), counting)
+			c.n1.process.input(c.n1.process.engine.RewriteLog)
+		}
+	})
+}
