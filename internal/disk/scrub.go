@@ -85,11 +85,8 @@ type notes struct {
 	texts map[string][]byte
 }
 
-// listNotes ends a start, which may have had no use for the file of starts.
-func (d *Disk) listNotes() {
-	d.startsUpTo(d.head.run)
-	d.notes.names = slices.Sorted(maps.Keys(d.notes.texts))
-}
+// listNotes ends a start. One that its witness vouched for has not read the file of starts, which no start needs.
+func (d *Disk) listNotes() { d.notes.names = slices.Sorted(maps.Keys(d.notes.texts)) }
 
 func (n *notes) keep(name string, text []byte) {
 	n.mutex.Lock()

@@ -29,6 +29,8 @@ tests:
       - {series: 'tappet_cluster_groups_at_risk{job="t", instance="a"}', values: '5x20'}
       - {series: 'tappet_cluster_repairs_stalled{job="t", instance="a"}', values: '1x20'}
       - {series: 'tappet_cluster_groups_exposed{job="t", instance="a"}', values: '4x20'}
+      - {series: 'tappet_replicas_diverged{job="t", instance="a"}', values: '1x20'}
+      - {series: 'tappet_files_damaged_total{job="t", instance="a"}', values: '0 1x19'}
       - {series: 'tappet_certificate_expiry_timestamp_seconds{job="t", instance="a"}', values: '172800x20'} # in two days
       - {series: 'tappet_cluster_nodes{job="t", instance="a", state="down"}', values: '3x20'}
       - {series: 'tappet_disk_free_bytes{job="t", instance="a"}', values: '0x20'}
@@ -43,7 +45,7 @@ tests:
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="0.05"}', values: '0+5000x20'}
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="+Inf"}', values: '0+6000x20'}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 15}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 17}]}
   - name: a disk that loses 1% a minute pages with over half an hour to go
     interval: 1m
     input_series:
