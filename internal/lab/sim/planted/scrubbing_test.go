@@ -10,7 +10,7 @@ func init() {
 			"ADivergedReplicaIsNamed", "the verdicts are wrong|differs from what most"},
 		{"a damaged snapshot kept because it has all of the log",
 			"core/engine/checkpoints.go", "if h.snapshotIsDamaged() {", "if h.snapshotIsDamaged() && !BUG {",
-			"ASoleNodeReplacesEveryFile", cannotStart},
+			"ASoleNodeReplacesEveryFile", "a damaged file is left"},
 		{"a damaged file of the log kept as a spare",
 			"disk/wal/wal.go", "if l.segments[i].flawed {", "if l.segments[i].flawed && !BUG {",
 			"ASoleNodeReplacesEveryFile", "a damaged file is left"},
