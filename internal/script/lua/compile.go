@@ -259,10 +259,14 @@ func (c *compiler) assign(s *syntax.Assign) {
 		c.store(s.Targets[0], s.Values[0])
 		return
 	}
-	for _, target := range s.Targets {
+	c.limit(len(s.Targets), registersMax, "registers")
+	for i, target := range s.Targets {
 		if index, ok := target.(*syntax.Index); ok {
-			index.Table = c.push(index.Table)
-			index.Key = c.push(index.Key)
+			for _, part := range []*syntax.Expr{&index.Table, &index.Key} {
+				if !c.owns(*part) || slices.Contains(s.Targets[i:], *part) {
+					*part = c.push(*part)
+				}
+			}
 		}
 	}
 	first := c.free

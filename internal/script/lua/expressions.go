@@ -76,12 +76,18 @@ func (c *compiler) operand(e syntax.Expr) operand {
 func (c *compiler) operands(list ...syntax.Expr) (o [3]operand) {
 	for _, late := range []bool{false, true} {
 		for i, e := range list {
-			if v, ok := e.(*syntax.Variable); late == (ok && v.Owner == c.source) {
+			if late == c.owns(e) {
 				o[i] = c.operand(e)
 			}
 		}
 	}
 	return o
+}
+
+// owns reports whether an expression is one of the function's own variables.
+func (c *compiler) owns(e syntax.Expr) bool {
+	v, ok := e.(*syntax.Variable)
+	return ok && v.Owner == c.source
 }
 
 func (c *compiler) register(o operand) int {
