@@ -3,6 +3,8 @@ package script
 import (
 	"container/list"
 	"log/slog"
+
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
 // CacheBytesMax is room for 16,000 short scripts, or 100 of the largest that job queues use.
@@ -27,8 +29,8 @@ func (c *Cache) Get(sha []byte) *Script {
 
 // Load returns the script that has this source, and keeps it. It does not compile it.
 func (c *Cache) Load(source []byte, log *slog.Logger) (*Script, error) {
-	if len(source) > sourceBytesMax {
-		return nil, errSource
+	if len(source) > sandbox.SourceBytesMax {
+		return nil, sandbox.ErrSource
 	}
 	sha := Sum(source)
 	s := c.use(sha[:])

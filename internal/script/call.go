@@ -3,112 +3,123 @@ package script
 import (
 	"errors"
 
+	lua "github.com/mmcdole/lunar"
+
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/script/lua"
-	"github.com/harrowgate/tappet/internal/script/syntax"
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
+
+// These natives bring values into a script: its keys and arguments, and its commands' replies.
 
 const commandBytesMax = 8 << 20
 
 var errCommandSize = errors.New("ERR the script sent a command that is too large, as the limit is 8 MiB, and changed nothing")
 
-// A script sees each of these kinds of item as a table with one field.
-var fieldNames = [...]string{
-	reply.Set: "set", reply.Map: "map", reply.Status: "ok", reply.Error: "err",
-	reply.Double: "double", reply.BigNumber: "big_number", reply.Verbatim: "verbatim_string",
+// marks are how redis.lua names the kinds of items that a script sees as tables. They are RESP's.
+var marks = [...]string{
+	reply.Array: "*", reply.Set: "~", reply.Map: "%", reply.Status: "+", reply.Error: "-",
+	reply.Double: ",", reply.BigNumber: "(", reply.Verbatim: "=",
 }
 
-// call runs a command, and reports whether its reply is an error.
-func (m *vm) call(args lua.Args) (v lua.Value, failed bool) {
-	if why := m.readArguments(args); why != "" {
-		return errorTable(m.State, why), true
+func (m *vm) returnStrings(f lua.Frame, list [][]byte) lua.Outcome {
+	m.values = m.values[:0]
+	for _, s := range list {
+		m.values = append(m.values, newString(f, s))
+	}
+	defer clear(m.values)
+	return f.ReturnValues(m.values...)
+}
+
+func newString(f lua.Frame, s []byte) lua.Value {
+	sandbox.CheckLength(f, len(s))
+	return lua.String(string(s))
+}
+
+// call runs a command, and returns the first item of its reply as take does.
+func (m *vm) call(f lua.Frame) lua.Outcome {
+	if why := m.readArguments(f); why != "" {
+		return f.ReturnValues(lua.String(why), lua.String(marks[reply.Error]))
 	}
 	m.inCommand = true
 	items, err := m.eval.Call(m.args)
-	if m.inCommand = false; err != nil {
-		m.Stop(err)
+	m.inCommand, m.unread = false, items
+	if err != nil {
+		sandbox.Stop(f, err)
 	}
-	m.CheckTime() // One command can take as long as the whole script may.
-	first := items.Next()
-	return m.valueOf(first, &items), first.Kind == reply.Error
+	return m.take(f)
 }
 
 // readArguments fills m.args, or says why it cannot.
-func (m *vm) readArguments(args lua.Args) (why string) {
-	if len(args) == 0 {
+func (m *vm) readArguments(f lua.Frame) (why string) {
+	if f.ArgumentCount() == 0 {
 		return "ERR Please specify at least one argument for this call"
 	}
 	m.args, m.text = m.args[:0], m.text[:0]
-	for _, arg := range args {
+	for i := range f.ArgumentCount() {
 		start := len(m.text)
-		switch arg.Kind() {
+		switch f.Kind(i) {
 		case lua.StringKind:
-			m.text = append(m.text, arg.Text()...)
+			s, _ := f.String(i)
+			m.text = append(m.text, s...)
 		case lua.NumberKind:
-			m.text = reply.AppendFloat(m.text, arg.Float()) // Lua's own spelling would keep only 14 digits.
+			n, _ := f.Number(i)
+			m.text = reply.AppendFloat(m.text, n) // Lua's own spelling would keep only 14 digits.
 		default:
 			return "ERR Command arguments must be strings or integers"
 		}
 		end := len(m.text)
 		if end > commandBytesMax {
-			m.Stop(errCommandSize)
+			sandbox.Stop(f, errCommandSize)
 		}
 		m.args = append(m.args, m.text[start:end:end])
 	}
 	return ""
 }
 
-// valueOf converts an item, with the parts of it that follow.
-func (m *vm) valueOf(it reply.Item, rest *reply.Cursor) (v lua.Value) {
-	if m.Spend(itemFuel); !m.eval.RESP3 {
+// take returns the next item of a command's reply. If redis.lua has to build a table for it, the second
+// result is its mark, and the first is its text, its number or its length.
+func (m *vm) take(f lua.Frame) lua.Outcome {
+	it := m.unread.Next()
+	if !m.eval.RESP3 {
 		it = it.InRESP2()
 	}
+	var value lua.Value
 	switch it.Kind {
 	case reply.Bulk:
-		return m.NewBytes(it.Bytes)
+		return f.ReturnValue(newString(f, it.Bytes))
 	case reply.Int:
-		return lua.Number(float64(it.Int))
+		return f.ReturnNumber(float64(it.Int))
 	case reply.Bool:
-		return lua.Bool(it.Int != 0)
+		return f.ReturnBool(it.Int != 0)
 	case reply.Null, reply.NullArray:
 		if m.eval.RESP3 {
-			return lua.Nil
+			return f.ReturnNil()
 		}
-		return lua.Bool(false)
-	case reply.Array:
-		t := m.NewTable(int(it.Int), 0)
-		for range it.Int {
-			m.Append(t, m.valueOf(rest.Next(), rest))
-		}
-		return t.Value()
-	case reply.Set, reply.Map:
-		v = m.NewTable(0, int(it.Int)).Value()
-		for range it.Int {
-			key, value := m.valueOf(rest.Next(), rest), lua.Bool(true)
-			if it.Kind == reply.Map {
-				value = m.valueOf(rest.Next(), rest)
-			}
-			m.Set(v.Table(), key, value)
-		}
+		return f.ReturnBool(false)
 	case reply.Double:
-		n, _ := syntax.ParseNumber(string(it.Bytes))
-		v = lua.Number(n)
-	case reply.Verbatim:
-		v = m.NewRecord("format", m.NewBytes(it.Bytes[:3]))
-		m.Set(v.Table(), lua.Constant("string"), m.NewBytes(it.InRESP2().Bytes))
+		x, _ := sandbox.ParseNumber(string(it.Bytes))
+		value = lua.Number(x)
+	case reply.Array, reply.Set, reply.Map:
+		value = lua.Number(float64(it.Int))
 	default:
-		v = m.NewBytes(it.Bytes)
+		value = newString(f, it.Bytes)
 	}
-	return m.NewRecord(fieldNames[it.Kind], v)
+	return f.ReturnValues(value, lua.String(marks[it.Kind]))
 }
 
-// itemFuel is the cost of passing one item into or out of a script.
-const itemFuel = 64
+func (m *vm) setVersion(f lua.Frame) lua.Outcome {
+	version, _ := f.Number(0)
+	m.eval.RESP3 = version == 3
+	return f.Return()
+}
 
-func (m *vm) listOf(words [][]byte) lua.Value {
-	t := m.NewTable(len(words), 0)
-	for _, word := range words {
-		m.Append(t, m.NewBytes(word))
+// permits returns nil for a command that does not exist.
+func (m *vm) permits(f lua.Frame) lua.Outcome {
+	name, _ := f.CoerceString(0)
+	row := command.Lookup([]byte(name))
+	if row == nil {
+		return f.ReturnNil()
 	}
-	return t.Value()
+	return f.ReturnBool(m.eval.Permits(row))
 }

@@ -32,11 +32,6 @@ func (st *store) batch(s *Script, args ...string) command.Batch {
 	return b
 }
 
-var marks = [...]string{
-	reply.Array: "*", reply.Set: "~", reply.Map: "%", reply.Status: "+", reply.Error: "-",
-	reply.Double: ",", reply.BigNumber: "(", reply.Verbatim: "=",
-}
-
 // eval returns the items of a script's reply, with a space after each but the last.
 func (st *store) eval(source string, args ...string) string {
 	var r command.Reply

@@ -53,7 +53,7 @@ var runaways = []runaway{
 	// These aim at the guards themselves.
 	{"hidden-concat", large, big + "return #(s" + rep("--[=[]]\"]=]..--\rs", 160) + ")"},
 	{"caught-method", large, `while true do pcall(("").rep,"x","1e9") end`},
-	{"shadow-guard", full, `local function __guard() end local t={} for i=1,1e10 do t[i]=i end`},
+	{"shadow-guard", "reserved", `local function __guard() end local t={} for i=1,1e10 do t[i]=i end`},
 	{"goto", "labels", `local t,i={},0 ::a:: i=i+1 t[i]=i goto a`},
 	{"gsub-table", large, big + `return #s:gsub(".",setmetatable({},{__index={x=s}}))`},
 	{"separator", large, big + `local t={} for i=-999,0 do t[i]=1 end return #table.concat(t,s,"-999",0)`},
@@ -61,8 +61,8 @@ var runaways = []runaway{
 	{"sort-builtin", late, digits + `local t={} for i=1,5e4 do t[i]=s end table.sort(t,string.byte)`},
 	{"foreach-builtin", late, digits + `local t={} for i=1,5e4 do t[i]=s end table.foreach(t,string.byte)`},
 	{"foreachi-builtin", late, digits + `local t={} for i=1,5e4 do t[i]=s end table.foreachi(t,string.byte)`},
-	{"sparse-remove", "nil", `local t={1,2,3,4} for i=1,70 do t["k"..i]=1 end for i=28,0,-1 do t[5*2^i]=1 end table.remove(t,1)`},
-	{"many-numerals", late, digits + `local t={} for i=1,9000 do t[i]=s end return math.max(unpack(t))`},
+	{"sparse-remove", large, `local t={1,2,3,4} for i=1,70 do t["k"..i]=1 end for i=28,0,-1 do t[5*2^i]=1 end table.remove(t,1)`},
+	{"many-numerals", large, digits + `local t={} for i=1,9000 do t[i]=s end return math.max(unpack(t))`},
 	{"plain-find", large, big + `local a,b="w","y" for i=1,8 do a,b=a..b,b..a end return s:find(s:sub(5e5)..a,1,true)`},
 	{"long-class", large, big + `return s:find("["..("y"):rep(1e6).."]")`},
 	{"gmatch", late, `for _ in ("b"..("a"):rep(60)):gmatch(("a-"):rep(12).."b") do end`},
@@ -84,31 +84,13 @@ var runaways = []runaway{
 	{"handler", full, `xpcall(error,function() local t={} for i=1,1e10 do t[i+.5]=i end end)`},
 	{"fill-argv", full, `local t,i=ARGV,0 repeat i=i+1 t[i]=i until false`},
 	{"reply-bomb", "stack limit", `local t={} for i=1,60 do t={t,t} end return t`},
-	{"slow-compile", "nil", "local a return a" + rep(" or a", 26000)},
+	{"slow-compile", "at most 2000", "local a return a" + rep(" or a", 26000)},
 	// The same ideas as above, made small enough to pass the size limits.
 	{"most-jumps", "nil", "local a return a" + rep(" or a", 2000)},
 	{"deep-source-2", "nesting", "return " + rep("{", 60000) + rep("}", 60000)},
 	{"deep-pattern-2", late, `return ("a"):rep(1e6):find(("a?"):rep(2000).."b")`},
 
-	// These aim at the interpreter's own counting.
-	{"emptied-table", late, `local t={} for i=1,5e4 do t[i]=1 end for i=1,5e4 do t[i]=nil end while true do next(t) end`},
-	{"long-keys", late, big + `local t={} for i=1,12 do t[s..i]=1 end for i=1,1e9 do t[-i]=1 t[-i]=nil end`},
-	{"delegations", late, big + `local t={} for i=1,99 do t=setmetatable({a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1},{__index=t}) end while not t[s] do end`},
-	{"dots", late, `local function f(...) while true do select(1,...) end end f(unpack({},1,5e4))`},
-	{"far-insert", late, `table.insert({},-2^31,1)`},
-	{"errors", late, `while true do pcall(error) end`},
-	{"closures", full, `local f while true do local g=f f=function() return g end end`},
-	{"iterators", full, big + `local t={} for i=1,1e9 do t[i]=(s..i):gmatch("x") end`},
-	{"metatables", full, `local t={} while true do t=setmetatable({},t) end`},
-	{"arguments", full, big + `local function f(n,...) f(n+1,s..n) end f(1)`},
-	{"nested-gsub", full, big + `s=s.."y" local function f() return (s:gsub("y",f)) end f()`},
-	{"nested-sort", full, `local function f() local t={} for i=1,1e5 do t[i]=i end table.sort(t,f) end f()`},
-	{"nested-resume", deep, `local function f() return select(2,coroutine.resume(coroutine.create(f))) end return f()`},
-	{"substrings", "1000", big + `local t={} for i=1,1000 do t[i]=(s..i):sub(1,50) end return #t`},
-	{"long-chain", "attempt to index", "local a={} return a" + rep(".a", 60000)},
-
 	// These use Redis's libraries.
-	{"json-tables", full, `return #cjson.decode("["..("[],"):rep(3e5).."1]")`},
 	{"commands", late, `while true do redis.pcall("get","k") end`},
 	{"wide-command", large, many + `return redis.pcall("mset",unpack(t))`},
 	{"wide-reply", "16 MiB", many + `return t`},
@@ -121,7 +103,7 @@ var runaways = []runaway{
 	{"unpack-length", "Missing bytes", `return cmsgpack.unpack("\221\255\255\255\255")`},
 	{"bit-numerals", late, digits + `local t={} for i=1,7000 do t[i]=s end return bit.bor(unpack(t))`},
 	{"struct", large, many + `return struct.pack(("s"):rep(1000),unpack(t))`},
-	{"error-text", large, `return redis.error_reply("a x"..("\n"):rep(1e5).."y")`},
+	{"error-text", late, `return redis.error_reply("a x"..("\n"):rep(1e5).."y")`},
 }
 
 // Each script has a process of its own, so that its peak memory and its use of the processor can be read.

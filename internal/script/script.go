@@ -1,6 +1,6 @@
 // Package script runs Redis's Lua scripts. All that a script can reach of the store is a [command.Eval].
 //
-//	syntax (source to tree) -> lua (compiler and interpreter) <- lib (libraries) <- script (the library redis, and replies)
+// Nothing outside this package and those below it knows which Lua engine is used.
 package script
 
 import (
@@ -15,13 +15,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/script/lua"
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
-
-// sourceBytesMax bounds the time that a script takes to compile, which cannot be interrupted.
-const sourceBytesMax = 128 << 10
-
-var errSource = errors.New("ERR the script is too large, as the limit is 128 KiB")
 
 // A SHA names a script. It is the SHA-1 of the source, in lower-case hexadecimal.
 type SHA [2 * sha1.Size]byte
@@ -41,7 +36,7 @@ type Script struct {
 
 	compiling sync.Once
 	compiled  atomic.Bool // The rest is set before this, and never changes.
-	program   *lua.Program
+	program   *sandbox.Program
 	readOnly  bool // The first line is "#!lua flags=no-writes".
 	err       error
 }
@@ -78,16 +73,13 @@ func (s *Script) Compile() error {
 }
 
 func (s *Script) compile() error {
-	if len(s.source) > sourceBytesMax {
-		return errSource
-	}
 	body, err := s.readFlags()
 	if err != nil {
 		return err
 	}
-	s.program, err = environment().Compile(body)
+	s.program, err = sandbox.Compile(body)
 	if err != nil {
-		return fmt.Errorf("ERR Error compiling script (new function): %s:%w", lua.ProgramName, err)
+		return fmt.Errorf("ERR Error compiling script (new function): %w", err)
 	}
 	return nil
 }
@@ -98,10 +90,10 @@ func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration
 		return 0, err
 	}
 	if allowed <= 0 {
-		return 0, lua.ErrTime
+		return 0, sandbox.ErrTime
 	}
 	e.ReadOnly = e.ReadOnly || s.readOnly
-	took, err = idle.Get().(*vm).run(s, e, allowed)
+	took, err = takeVM().run(s, e, allowed)
 	s.note(took)
 	return took, err
 }

@@ -70,7 +70,7 @@ func TestAScriptLeavesNothingForTheNext(t *testing.T) {
 const pristine = `return {(pcall(function() return leak end)), string.leak or math[1] or ARGV.leak or getmetatable(_G).leak or 0, ` +
 	`("a"):upper(), type(redis.call), #KEYS, cjson.encode(1.25)} -> *6 nil 0 A function 1 1.25`
 
-// The compiler looks up the globals, and redis.call, where it can.
+// The rewriter goes round the globals, and round redis.call, where it can.
 func TestShortcutsChangeNoScriptsMeaning(t *testing.T) {
 	newStore().play(t, `
 		local redis={call=type} return redis.call(1) -> number

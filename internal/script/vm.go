@@ -1,50 +1,77 @@
 package script
 
 import (
+	"cmp"
 	"context"
+	_ "embed"
 	"errors"
 	"log/slog"
 	"runtime/debug"
-	"sync"
 	"time"
 
+	lua "github.com/mmcdole/lunar"
 	"golang.org/x/time/rate"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/script/lib"
-	"github.com/harrowgate/tappet/internal/script/lua"
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
-var environment = sync.OnceValue(func() *lua.Environment {
-	redis := redisLibrary()
-	return lib.NewEnvironment(lua.Fields{"redis": redis, "server": redis})
-})
-
-// A vm is an interpreter that can run commands. It runs one script at a time, and no run can see anything of an earlier one.
+// A vm is a sandbox with Redis's libraries. It runs one script at a time, and no run can see anything of an earlier one.
 type vm struct {
-	*lua.State
+	sandbox *sandbox.Sandbox
+	driver  lua.Value
+	running
+
+	// Every command reuses these.
+	args   [][]byte
+	text   []byte
+	values []lua.Value
+}
+
+// running is what lasts for one run.
+type running struct {
 	script    *Script
 	eval      *command.Eval
 	inCommand bool
-
-	// Every command reuses these.
-	args [][]byte
-	text []byte
+	unread    reply.Cursor // This is the rest of the last command's reply.
+	failure   error
 }
 
-var idle = sync.Pool{New: func() any {
-	m := new(vm)
-	m.State = lua.NewState(environment(), m)
-	return m
-}}
+var (
+	//go:embed redis.lua
+	redisSource  string
+	redisLibrary = sandbox.NewLibrary(redisSource)
+)
 
-func vmOf(s *lua.State) *vm { return s.Host.(*vm) }
+// idle keeps vms between runs, since making one takes as long as a hundred short scripts.
+// A sync.Pool would make one for each core that a loop ever runs on, and each may hold a full heap of garbage.
+var idle = make(chan *vm, 4)
+
+func takeVM() *vm {
+	select {
+	case m := <-idle:
+		return m
+	default:
+	}
+	m := &vm{sandbox: sandbox.New()}
+	lib.Install(m.sandbox)
+	m.driver = m.sandbox.Install(redisLibrary, sandbox.Natives{
+		"keys":      func(f lua.Frame) lua.Outcome { return m.returnStrings(f, m.eval.Keys) },
+		"arguments": func(f lua.Frame) lua.Outcome { return m.returnStrings(f, m.eval.Args) },
+		"call":      m.call, "take": m.take, "setresp": m.setVersion, "permits": m.permits,
+		"put": m.put, "putSpecial": m.putSpecial, "raise": m.raise, "tooDeep": tooDeep,
+		"sha1hex": sha1hex, "log": m.writeLog,
+	})
+	return m
+}
 
 var errEngine = errors.New("ERR the Lua engine failed, and the script changed nothing; see the node's log")
 
-// run lets a fault in the interpreter cost only the script that met it. A fault in the store must end the process.
+// run lets a fault in the Lua engine cost only the script that met it. A fault in the store must end the process.
 func (m *vm) run(s *Script, e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
-	m.script, m.eval = s, e
+	m.running = running{script: s, eval: e}
 	returned := false
 	defer func() {
 		if returned {
@@ -54,27 +81,43 @@ func (m *vm) run(s *Script, e *command.Eval, allowed time.Duration) (took time.D
 			s.say(slog.LevelError, "the Lua engine failed", "fault", recover(), "stack", string(debug.Stack()))
 		}
 	}()
-	took, err = m.Run(allowed, func() {
-		if raised := m.Protect(m.evaluate); raised != nil {
-			m.Stop(m.describe(raised))
-		}
-	})
+	took, err = m.sandbox.Run(m.driver, s.program, allowed)
 	returned = true
-	return took, err
-}
-
-func (m *vm) evaluate() {
-	m.SetGlobal("KEYS", m.listOf(m.eval.Keys))
-	m.SetGlobal("ARGV", m.listOf(m.eval.Args))
-	m.put(m.Call(m.Load(m.script.program)).At(0), 1)
+	return took, cmp.Or(err, m.failure)
 }
 
 func (m *vm) release() {
 	const keptMax = 4 << 10
-	if m.script, m.eval = nil, nil; cap(m.args)+cap(m.text) > keptMax {
-		m.args, m.text = nil, nil
+	if m.sandbox.Worn() {
+		return
 	}
-	idle.Put(m)
+	m.running = running{}
+	if cap(m.args)+cap(m.text)+cap(m.values) > keptMax {
+		m.args, m.text, m.values = nil, nil, nil
+	}
+	select {
+	case idle <- m:
+	default:
+	}
+}
+
+func sha1hex(f lua.Frame) lua.Outcome {
+	s, _ := f.CoerceString(0)
+	sha := Sum([]byte(s))
+	return f.ReturnString(string(sha[:]))
+}
+
+// writeLog takes one of Redis's four levels, and the words of a message.
+func (m *vm) writeLog(f lua.Frame) lua.Outcome {
+	n, _ := f.Number(0)
+	level := []slog.Level{slog.LevelDebug, slog.LevelDebug, slog.LevelInfo, slog.LevelWarn}[int(n)]
+	message, _ := f.CoerceString(1)
+	for i := 2; i < f.ArgumentCount() && len(message) < messageBytesMax; i++ {
+		word, _ := f.CoerceString(i)
+		message += " " + word
+	}
+	m.script.say(level, "a script says", "message", shorten(message))
+	return f.Return()
 }
 
 // logRate keeps scripts from filling the disk, by letting them write ten lines a second in all.

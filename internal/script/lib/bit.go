@@ -5,59 +5,59 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/harrowgate/tappet/internal/script/lua"
+	lua "github.com/mmcdole/lunar"
+
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
-var bitNatives = lua.Natives{
-	"tobit":   unary(func(x uint32) uint32 { return x }),
-	"bnot":    unary(func(x uint32) uint32 { return ^x }),
-	"bswap":   unary(bits.ReverseBytes32),
-	"band":    fold(func(x, y uint32) uint32 { return x & y }),
-	"bor":     fold(func(x, y uint32) uint32 { return x | y }),
-	"bxor":    fold(func(x, y uint32) uint32 { return x ^ y }),
-	"lshift":  shift(func(x uint32, n int) uint32 { return x << n }),
-	"rshift":  shift(func(x uint32, n int) uint32 { return x >> n }),
-	"arshift": shift(func(x uint32, n int) uint32 { return uint32(int32(x) >> n) }),
-	"rol":     shift(bits.RotateLeft32),
-	"ror":     shift(func(x uint32, n int) uint32 { return bits.RotateLeft32(x, -n) }),
+var bitNatives = sandbox.Natives{
+	"tobit":   unary("tobit", func(x uint32) uint32 { return x }),
+	"bnot":    unary("bnot", func(x uint32) uint32 { return ^x }),
+	"bswap":   unary("bswap", bits.ReverseBytes32),
+	"band":    fold("band", func(x, y uint32) uint32 { return x & y }),
+	"bor":     fold("bor", func(x, y uint32) uint32 { return x | y }),
+	"bxor":    fold("bxor", func(x, y uint32) uint32 { return x ^ y }),
+	"lshift":  shift("lshift", func(x uint32, n int) uint32 { return x << n }),
+	"rshift":  shift("rshift", func(x uint32, n int) uint32 { return x >> n }),
+	"arshift": shift("arshift", func(x uint32, n int) uint32 { return uint32(int32(x) >> n) }),
+	"rol":     shift("rol", bits.RotateLeft32),
+	"ror":     shift("ror", func(x uint32, n int) uint32 { return bits.RotateLeft32(x, -n) }),
 	"tohex":   toHex,
 }
 
 // word rounds argument i to an integer, modulo 2^32. The addition leaves that in the low bits of the mantissa.
-func word(s *lua.State, args lua.Args, i int) uint32 {
-	return uint32(math.Float64bits(s.NumberArg(args, i) + (1<<52 + 1<<51)))
+func word(f lua.Frame, function string, i int) uint32 {
+	return uint32(math.Float64bits(sandbox.Number(f, function, i) + (1<<52 + 1<<51)))
 }
 
-func returnWord(s *lua.State, x uint32) []lua.Value { return s.Return(lua.Number(float64(int32(x)))) }
+func returnWord(f lua.Frame, x uint32) lua.Outcome { return f.ReturnNumber(float64(int32(x))) }
 
-func unary(op func(uint32) uint32) lua.Native {
-	return func(s *lua.State, args lua.Args) []lua.Value { return returnWord(s, op(word(s, args, 0))) }
+func unary(name string, op func(uint32) uint32) lua.NativeFunc {
+	return func(f lua.Frame) lua.Outcome { return returnWord(f, op(word(f, name, 0))) }
 }
 
-func fold(op func(x, y uint32) uint32) lua.Native {
-	return func(s *lua.State, args lua.Args) []lua.Value {
-		x := word(s, args, 0)
-		for i := len(args) - 1; i > 0; i-- {
-			x = op(x, word(s, args, i))
+func fold(name string, op func(x, y uint32) uint32) lua.NativeFunc {
+	return func(f lua.Frame) lua.Outcome {
+		x := word(f, name, 0)
+		for i := f.ArgumentCount() - 1; i > 0; i-- {
+			x = op(x, word(f, name, i))
 		}
-		return returnWord(s, x)
+		return returnWord(f, x)
 	}
 }
 
-func shift(op func(x uint32, n int) uint32) lua.Native {
-	return func(s *lua.State, args lua.Args) []lua.Value {
-		return returnWord(s, op(word(s, args, 0), int(word(s, args, 1)%32)))
-	}
+func shift(name string, op func(x uint32, n int) uint32) lua.NativeFunc {
+	return func(f lua.Frame) lua.Outcome { return returnWord(f, op(word(f, name, 0), int(word(f, name, 1)%32))) }
 }
 
 // toHex gives the last so many digits, in capitals if the number of them is negative.
-func toHex(s *lua.State, args lua.Args) []lua.Value {
-	x, format, digits := word(s, args, 0), "%08x", int64(8)
-	if len(args) > 1 {
-		digits = int64(int32(word(s, args, 1)))
+func toHex(f lua.Frame) lua.Outcome {
+	x, format, digits := word(f, "tohex", 0), "%08x", int64(8)
+	if f.ArgumentCount() > 1 {
+		digits = int64(int32(word(f, "tohex", 1)))
 	}
 	if digits < 0 {
 		format, digits = "%08X", -digits
 	}
-	return s.Return(s.NewString(fmt.Sprintf(format, x)[8-min(digits, 8):]))
+	return f.ReturnString(fmt.Sprintf(format, x)[8-min(digits, 8):])
 }

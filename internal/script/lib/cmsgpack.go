@@ -3,65 +3,45 @@ package lib
 import (
 	"errors"
 
+	lua "github.com/mmcdole/lunar"
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/harrowgate/tappet/internal/script/lua"
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
-var messagePackFields = lua.Fields{"_NAME": lua.Constant("cmsgpack"), "_VERSION": lua.Constant("lua-cmsgpack 0.4.0")}
+// A messagePack holds the bytes that cmsgpack.lua is writing or reading.
+type messagePack struct {
+	bytes []byte // What has been written.
 
-var messagePackNatives = lua.Natives{
-	"pack":   pack,
-	"unpack": func(s *lua.State, args lua.Args) []lua.Value { return unpackSome(s, s.StringArg(args, 0), 0, 0) },
-	"unpack_one": func(s *lua.State, args lua.Args) []lua.Value {
-		return unpackSome(s, s.StringArg(args, 0), 1, intArg(s, args, 1, 0))
-	},
-	"unpack_limit": func(s *lua.State, args lua.Args) []lua.Value {
-		return unpackSome(s, s.StringArg(args, 0), intArg(s, args, 1, 0), intArg(s, args, 2, 0))
-	},
+	rest   []byte // What is still to be read. It shares the memory of a Lua string, so it must not be changed.
+	length int    // The length of that whole string.
 }
 
-func pack(s *lua.State, args lua.Args) []lua.Value {
-	if len(args) == 0 {
-		s.FailArgument(-1, "MessagePack pack needs input.")
-	}
-	var b []byte
-	for _, v := range args {
-		b = appendPacked(s, b, v, 0)
-	}
-	return s.Return(s.NewBytes(b))
+func (m *messagePack) begin(f lua.Frame) lua.Outcome {
+	m.bytes = m.bytes[:0]
+	return f.Return()
 }
 
-// appendPacked writes nil for what MessagePack has no type for.
-func appendPacked(s *lua.State, b []byte, v lua.Value, depth int) []byte {
-	const depthMax = 16 // A table that lies deeper is written as nil, which also ends a cycle.
-	s.CheckLength(len(b))
-	switch s.Spend(itemFuel); {
-	case v.Kind() == lua.StringKind:
-		return msgp.AppendString(b, v.Text())
-	case v.Kind() == lua.NumberKind:
-		return appendShortest(b, v.Float())
-	case v.Kind() == lua.BoolKind:
-		return msgp.AppendBool(b, v.IsTrue())
-	case v.Kind() != lua.TableKind || depth == depthMax:
-		return msgp.AppendNil(b)
+// put writes any value but a table, for which it returns true. What MessagePack has no type for becomes nil.
+func (m *messagePack) put(f lua.Frame) lua.Outcome {
+	switch f.Kind(0) {
+	case lua.TableKind:
+		return f.ReturnBool(true)
+	case lua.StringKind:
+		s, _ := f.String(0)
+		return m.grow(f, msgp.AppendString(m.bytes, s))
+	case lua.NumberKind:
+		n, _ := f.Number(0)
+		return m.grow(f, appendShortest(m.bytes, n))
+	case lua.BoolKind:
+		truth, _ := f.Bool(0)
+		return m.grow(f, msgp.AppendBool(m.bytes, truth))
 	}
-	if count, highest := countKeys(s, v.Table()); float64(count) == highest {
-		b = msgp.AppendArrayHeader(b, uint32(count))
-		for _, item := range v.Table().List() {
-			b = appendPacked(s, b, item, depth+1)
-		}
-	} else {
-		b = msgp.AppendMapHeader(b, uint32(count))
-		for key, value := range s.Pairs(v.Table()) {
-			b = appendPacked(s, appendPacked(s, b, key, depth+1), value, depth+1)
-		}
-	}
-	return b
+	return m.grow(f, msgp.AppendNil(m.bytes))
 }
 
 func appendShortest(b []byte, n float64) []byte {
-	switch whole := lua.Truncate(n); {
+	switch whole := sandbox.Truncate(n); {
 	case float64(whole) != n:
 		return msgp.AppendFloat(b, n)
 	case whole < 0:
@@ -71,78 +51,88 @@ func appendShortest(b []byte, n float64) []byte {
 	}
 }
 
-// unpackSome reads all the values if it has neither a limit nor an offset. Otherwise they follow the offset for the next call, which is -1 at the end.
-func unpackSome(s *lua.State, input string, limit, offset int) []lua.Value {
+func (m *messagePack) putArray(f lua.Frame) lua.Outcome {
+	n, _ := f.Number(0)
+	return m.grow(f, msgp.AppendArrayHeader(m.bytes, uint32(n)))
+}
+
+func (m *messagePack) putMap(f lua.Frame) lua.Outcome {
+	n, _ := f.Number(0)
+	return m.grow(f, msgp.AppendMapHeader(m.bytes, uint32(n)))
+}
+
+func (m *messagePack) grow(f lua.Frame, bytes []byte) lua.Outcome {
+	sandbox.CheckLength(f, len(bytes))
+	m.bytes = bytes
+	return f.Return()
+}
+
+func (m *messagePack) finish(f lua.Frame) lua.Outcome { return f.ReturnString(string(m.bytes)) }
+
+// open takes the input, the most values to read, the offset to begin at, and the name of the calling
+// function. It returns that most, or nil if the caller wants all of the values and no offset.
+func (m *messagePack) open(f lua.Frame) lua.Outcome {
+	function, _ := f.String(3)
+	input, limit, offset := sandbox.String(f, function, 0), sandbox.Int(f, function, 1, 0), sandbox.Int(f, function, 2, 0)
 	if offset < 0 || limit < 0 {
-		s.Fail("Invalid request to unpack with offset of %d and limit of %d.", offset, len(input))
+		sandbox.Fail(f, "Invalid request to unpack with offset of %d and limit of %d.", offset, len(input))
 	} else if offset > len(input) {
-		s.Fail("Start offset %d greater than input length %d.", offset, len(input))
+		sandbox.Fail(f, "Start offset %d greater than input length %d.", offset, len(input))
 	}
-	u, wantsAll := unpacker{s, msgp.UnsafeBytes(input[offset:])}, limit == 0 && offset == 0
-	results := s.Return(lua.Int(-1))
-	for len(u.rest) > 0 && (wantsAll || len(results) <= limit) {
-		results = appendResult(s, results, u.value(1))
+	if m.rest, m.length = msgp.UnsafeBytes(input[offset:]), len(input); limit == 0 && offset == 0 {
+		return f.ReturnNil()
 	}
-	if wantsAll {
-		return results[1:]
-	} else if len(u.rest) > 0 {
-		results[0] = lua.Int(len(input) - len(u.rest))
-	}
-	return results
+	return f.ReturnNumber(float64(limit))
 }
 
-type unpacker struct {
-	s    *lua.State
-	rest []byte // It shares the memory of a Lua string, so it must not be changed.
+// offset returns how much has been read, or -1 if that is everything.
+func (m *messagePack) offset(f lua.Frame) lua.Outcome {
+	if len(m.rest) == 0 {
+		return f.ReturnNumber(-1)
+	}
+	return f.ReturnNumber(float64(m.length - len(m.rest)))
 }
 
-func (u *unpacker) value(depth int) lua.Value {
-	if u.s.CheckDepth(depth); len(u.rest) == 0 {
-		u.fail(msgp.ErrShortBytes)
+// take returns the next value. For an array or a map it returns the length, and then whether it is a map.
+func (m *messagePack) take(f lua.Frame) lua.Outcome {
+	if len(m.rest) == 0 {
+		failToRead(f, msgp.ErrShortBytes)
 	}
-	switch u.s.Spend(itemFuel); msgp.NextType(u.rest) {
+	switch msgp.NextType(m.rest) {
 	case msgp.StrType:
-		return u.s.NewBytes(read(u, msgp.ReadStringZC))
+		return f.ReturnString(read(f, m, msgp.ReadStringBytes))
 	case msgp.IntType:
-		return lua.Number(float64(read(u, msgp.ReadInt64Bytes)))
+		return f.ReturnNumber(float64(read(f, m, msgp.ReadInt64Bytes)))
 	case msgp.UintType:
-		return lua.Number(float64(read(u, msgp.ReadUint64Bytes)))
+		return f.ReturnNumber(float64(read(f, m, msgp.ReadUint64Bytes)))
 	case msgp.Float32Type, msgp.Float64Type:
-		return lua.Number(read(u, msgp.ReadFloat64Bytes))
+		return f.ReturnNumber(read(f, m, msgp.ReadFloat64Bytes))
 	case msgp.BoolType:
-		return lua.Bool(read(u, msgp.ReadBoolBytes))
+		return f.ReturnBool(read(f, m, msgp.ReadBoolBytes))
 	case msgp.ArrayType:
-		t := u.s.NewTable(0, 0)
-		for range read(u, msgp.ReadArrayHeaderBytes) {
-			u.s.Append(t, u.value(depth+1))
-		}
-		return t.Value()
+		return f.ReturnValues(lua.Number(float64(read(f, m, msgp.ReadArrayHeaderBytes))), lua.Bool(false))
 	case msgp.MapType:
-		t := u.s.NewTable(0, 0)
-		for range read(u, msgp.ReadMapHeaderBytes) {
-			u.s.Set(t, u.value(depth+1), u.value(depth+1))
-		}
-		return t.Value()
+		return f.ReturnValues(lua.Number(float64(read(f, m, msgp.ReadMapHeaderBytes))), lua.Bool(true))
 	case msgp.NilType:
-		u.rest = u.rest[1:]
+		m.rest = m.rest[1:]
 	default:
-		u.fail(errors.ErrUnsupported)
+		failToRead(f, errors.ErrUnsupported)
 	}
-	return lua.Nil
+	return f.ReturnNil()
 }
 
-func read[T any](u *unpacker, parse func([]byte) (T, []byte, error)) T {
-	v, rest, err := parse(u.rest)
+func read[T any](f lua.Frame, m *messagePack, parse func([]byte) (T, []byte, error)) T {
+	v, rest, err := parse(m.rest)
 	if err != nil {
-		u.fail(err)
+		failToRead(f, err)
 	}
-	u.rest = rest
+	m.rest = rest
 	return v
 }
 
-func (u *unpacker) fail(err error) {
+func failToRead(f lua.Frame, err error) {
 	if errors.Is(err, msgp.ErrShortBytes) {
-		u.s.Fail("Missing bytes in input.")
+		sandbox.Fail(f, "Missing bytes in input.")
 	}
-	u.s.Fail("Bad data format in input.")
+	sandbox.Fail(f, "Bad data format in input.")
 }

@@ -6,131 +6,95 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	"github.com/harrowgate/tappet/internal/script/lua"
-	"github.com/harrowgate/tappet/internal/script/syntax"
+	lua "github.com/mmcdole/lunar"
+
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
-// A jsonReader is at one token of a text.
+// A jsonReader splits the text that cjson.decode is reading into tokens.
 type jsonReader struct {
-	s *lua.State
-	*jsonSettings
 	text      string
-	start, at int       // Where the token begins, and where it ends.
-	found     string    // What an error calls it.
-	scalar    lua.Value // Its value, if it is one by itself.
+	start, at int    // Where the last token began, and where it ended.
+	found     string // What an error calls that token.
+
+	invalidAllowed bool
 }
 
 var punctuationNames = [256]string{
 	'{': "T_OBJ_BEGIN", '}': "T_OBJ_END", '[': "T_ARR_BEGIN", ']': "T_ARR_END", ':': "T_COLON", ',': "T_COMMA",
 }
 
-const endName = "T_END"
-
-func decodeJSON(s *lua.State, settings *jsonSettings, args lua.Args) lua.Value {
-	text := s.StringArg(args, 0)
-	if len(text) >= 2 && (text[0] == 0 || text[1] == 0) {
-		s.Fail("JSON parser does not support UTF-16 or UTF-32")
+// open takes the text, and the setting decode_invalid_numbers.
+func (r *jsonReader) open(f lua.Frame) lua.Outcome {
+	*r = jsonReader{text: sandbox.String(f, "decode", 0)}
+	r.invalidAllowed, _ = f.Bool(1)
+	if len(r.text) >= 2 && (r.text[0] == 0 || r.text[1] == 0) {
+		sandbox.Fail(f, "JSON parser does not support UTF-16 or UTF-32")
 	}
-	r := jsonReader{s: s, jsonSettings: settings, text: untilZero(text)}
-	r.advance()
-	v := r.value(1)
-	r.insist(r.found == endName, "the end")
-	return v
+	r.text, _, _ = strings.Cut(r.text, "\x00")
+	return f.Return()
 }
 
-func (r *jsonReader) insist(isThere bool, wanted string) {
-	if !isThere {
-		r.s.Fail("Expected %s but found %s at character %d", wanted, r.found, r.start+1)
-	}
+// expected raises the error for a token that is out of place.
+func (r *jsonReader) expected(f lua.Frame) lua.Outcome {
+	wanted, _ := f.String(0)
+	sandbox.Fail(f, "Expected %s but found %s at character %d", wanted, r.found, r.start+1)
+	return f.Return()
 }
 
-func (r *jsonReader) accept(punctuation byte) bool {
-	if r.found != punctuationNames[punctuation] {
-		return false
-	}
-	r.advance()
-	return true
+// tooDeep raises the error for a bracket at the given depth.
+func (r *jsonReader) tooDeep(f lua.Frame) lua.Outcome {
+	depth, _ := f.Integer(0)
+	sandbox.Fail(f, "Found too many nested data structures (%d) at character %d", depth, r.at)
+	return f.Return()
 }
 
-func (r *jsonReader) value(depth int) lua.Value {
-	if v := r.scalar; !v.IsNil() {
-		r.advance()
-		return v
-	}
-	bracketEnd, isArray := r.at, r.found == punctuationNames['[']
-	r.insist(r.accept('[') || r.accept('{'), "value")
-	if r.s.CheckDepth(depth); depth > r.decodeDepthMax {
-		r.s.Fail("Found too many nested data structures (%d) at character %d", depth, bracketEnd)
-	}
-	if isArray {
-		return r.array(depth).Value()
-	}
-	return r.object(depth).Value()
-}
-
-func (r *jsonReader) array(depth int) *lua.Table {
-	if r.accept(']') {
-		return r.s.NewTable(0, 0)
-	}
-	t := r.s.NewTable(4, 0)
-	for more := true; more; more = r.accept(',') {
-		r.s.Append(t, r.value(depth+1))
-	}
-	r.insist(r.accept(']'), "comma or array end")
-	return t
-}
-
-func (r *jsonReader) object(depth int) *lua.Table {
-	if r.accept('}') {
-		return r.s.NewTable(0, 0)
-	}
-	t := r.s.NewTable(0, 4)
-	for more := true; more; more = r.accept(',') {
-		r.insist(r.scalar.Kind() == lua.StringKind, "object key string")
-		key := r.value(depth + 1)
-		r.insist(r.accept(':'), "colon")
-		r.s.Set(t, key, r.value(depth+1))
-	}
-	r.insist(r.accept('}'), "comma or object end")
-	return t
-}
-
-func (r *jsonReader) advance() {
+// token returns a punctuation mark, "null", "end", "invalid", or "value" and the value.
+func (r *jsonReader) token(f lua.Frame) lua.Outcome {
 	for r.at < len(r.text) && r.text[r.at] <= ' ' && strings.IndexByte(" \t\n\r", r.text[r.at]) >= 0 {
 		r.at++
 	}
-	r.s.Spend(itemFuel)
-	r.start, r.scalar = r.at, lua.Nil
+	r.start = r.at
+	var value lua.Value
 	switch rest := r.text[r.at:]; {
 	case rest == "":
-		r.found = endName
+		r.found = "T_END"
+		return f.ReturnString("end")
 	case punctuationNames[rest[0]] != "":
 		r.found, r.at = punctuationNames[rest[0]], r.at+1
+		return f.ReturnString(rest[:1])
 	case rest[0] == '"':
-		r.scalar, r.found = r.readString()
+		value, r.found = r.readString(f.State())
 	case strings.HasPrefix(rest, "null"):
-		r.scalar, r.found, r.at = lua.Null, "T_NULL", r.at+len("null")
+		r.found, r.at = "T_NULL", r.at+len("null")
+		return f.ReturnString("null")
 	case strings.HasPrefix(rest, "true"):
-		r.scalar, r.found, r.at = lua.Bool(true), "T_BOOLEAN", r.at+len("true")
+		value, r.found, r.at = lua.Bool(true), "T_BOOLEAN", r.at+len("true")
 	case strings.HasPrefix(rest, "false"):
-		r.scalar, r.found, r.at = lua.Bool(false), "T_BOOLEAN", r.at+len("false")
+		value, r.found, r.at = lua.Bool(false), "T_BOOLEAN", r.at+len("false")
 	default:
-		r.scalar, r.found = r.readNumber(rest)
+		value, r.found = r.readNumber(rest)
 	}
+	if !value.Valid() {
+		return f.ReturnString("invalid")
+	}
+	return f.ReturnValues(valueToken, value)
 }
+
+var valueToken = lua.String("value")
 
 // readNumber also reads what C takes for a number and JSON does not, unless the script has forbidden that.
 func (r *jsonReader) readNumber(rest string) (_ lua.Value, found string) {
 	numeral := rest[:len(rest)-len(strings.TrimLeftFunc(rest, inNumeral))]
-	n, ok := syntax.ParseNumber(numeral)
+	n, ok := sandbox.ParseNumber(numeral)
 	switch {
-	case ok && (r.decodeInvalid == on || strictNumeral(numeral)):
+	case ok && (r.invalidAllowed || strictNumeral(numeral)):
 		r.at += len(numeral)
 		return lua.Number(n), "T_NUMBER"
-	case rest[0] == '-' || isDigit(rest[0]) || rest[0] == '+' && r.decodeInvalid == on:
-		return lua.Nil, "invalid number"
+	case rest[0] == '-' || isDigit(rest[0]) || rest[0] == '+' && r.invalidAllowed:
+		return lua.Value{}, "invalid number"
 	}
-	return lua.Nil, "invalid token"
+	return lua.Value{}, "invalid token"
 }
 
 func inNumeral(c rune) bool {
@@ -146,13 +110,13 @@ func strictNumeral(s string) bool {
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
 // readString leaves start at the fault, if there is one.
-func (r *jsonReader) readString() (_ lua.Value, found string) {
+func (r *jsonReader) readString(state *lua.State) (_ lua.Value, found string) {
 	s := make([]byte, 0, 64)
 	for r.at++; r.at < len(r.text); {
 		switch rest := r.text[r.at:]; {
 		case rest[0] == '"':
 			r.at++
-			return r.s.NewBytes(s), "T_STRING"
+			return state.String(string(s)), "T_STRING"
 		case rest[0] != '\\':
 			s, r.at = append(s, rest[0]), r.at+1
 		case strings.HasPrefix(rest, `\u`):
@@ -172,7 +136,7 @@ func (r *jsonReader) readString() (_ lua.Value, found string) {
 
 func (r *jsonReader) fault(what string) (_ lua.Value, found string) {
 	r.start = r.at
-	return lua.Nil, what
+	return lua.Value{}, what
 }
 
 // readCodePoint reads one \u escape, or two that are a surrogate pair. The length is 0 if s begins with neither.

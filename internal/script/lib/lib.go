@@ -1,42 +1,41 @@
-// Package lib has the libraries that Redis gives its scripts: the harmless parts of Lua's own, and cjson, cmsgpack, bit and struct.
+// Package lib has the libraries that Redis gives its scripts: cjson, cmsgpack, bit and struct.
 // Their results and the texts of their errors are those of Redis.
+//
+// As package sandbox requires, Lua walks and builds the tables, and Go reads and writes the bytes.
 package lib
 
 import (
-	"maps"
+	_ "embed"
 
-	"github.com/harrowgate/tappet/internal/script/lua"
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
-// NewEnvironment returns those libraries, with some more globals.
-func NewEnvironment(more lua.Fields) *lua.Environment {
-	globals := lua.Fields{
-		"_VERSION": lua.Constant("Lua 5.1"),
-		"next":     nextPair,
-		"string":   lua.Library(stringNatives, nil),
-		"table":    lua.Library(tableNatives, nil),
-		"math":     lua.Library(mathNatives, mathFields),
-		"os":       lua.Library(lua.Natives{"clock": clock}, nil),
-		"bit":      lua.Library(bitNatives, nil),
-		"struct":   lua.Library(lua.Natives{"pack": structPack, "unpack": structUnpack, "size": structSize}, nil),
-		"cjson":    lua.Library(jsonNatives(sharedJSONSettings), jsonFields),
-		"cmsgpack": lua.Library(messagePackNatives, messagePackFields),
-	}
-	maps.Copy(globals, more)
-	return lua.NewEnvironment(baseNatives, globals)
+var (
+	//go:embed cjson.lua
+	cjsonSource string
+	//go:embed cmsgpack.lua
+	cmsgpackSource string
+
+	cjson, cmsgpack     = sandbox.NewLibrary(cjsonSource), sandbox.NewLibrary(cmsgpackSource)
+	bitwise, structured = allNative("bit"), allNative("struct")
+)
+
+// Install adds the libraries to a sandbox.
+func Install(s *sandbox.Sandbox) {
+	writer, reader, pack := new(jsonWriter), new(jsonReader), new(messagePack)
+	s.Install(cjson, sandbox.Natives{
+		"begin": writer.begin, "put": writer.put, "putKey": writer.putKey, "putText": writer.putText, "finish": writer.finish,
+		"open": reader.open, "token": reader.token, "expected": reader.expected, "tooDeep": reader.tooDeep,
+	})
+	s.Install(cmsgpack, sandbox.Natives{
+		"begin": pack.begin, "put": pack.put, "putArray": pack.putArray, "putMap": pack.putMap, "finish": pack.finish,
+		"open": pack.open, "take": pack.take, "offset": pack.offset,
+	})
+	s.Install(bitwise, bitNatives)
+	s.Install(structured, sandbox.Natives{"pack": structPack, "unpack": structUnpack, "size": structSize})
 }
 
-func clock(s *lua.State, _ lua.Args) []lua.Value { return s.Return(lua.Number(s.Elapsed().Seconds())) }
-
-// intArg keeps to 32 bits, as C's int does.
-func intArg(s *lua.State, args lua.Args, i, fallback int) int {
-	return int(int32(s.IntArgOr(args, i, fallback)))
-}
-
-// appendResult is for a native whose results are as many as its input says.
-func appendResult(s *lua.State, results []lua.Value, v lua.Value) []lua.Value {
-	if s.Spend(16); len(results) >= lua.ValuesMax {
-		s.Fail("stack overflow (too many results)")
-	}
-	return append(results, v)
+// allNative returns a library that shows scripts its natives as they are.
+func allNative(name string) sandbox.Library {
+	return sandbox.NewLibrary("local go, box = ... box.globals." + name + " = box.seal(go)")
 }

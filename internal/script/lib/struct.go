@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harrowgate/tappet/internal/script/lua"
+	lua "github.com/mmcdole/lunar"
+
+	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
 const (
@@ -27,8 +29,8 @@ type field struct {
 }
 
 // fields reads the format, which is the function's first argument.
-func fields(s *lua.State, args lua.Args) iter.Seq[field] {
-	format := s.StringArg(args, 0)
+func fields(f lua.Frame, function string) iter.Seq[field] {
+	format := sandbox.String(f, function, 0)
 	count := func(fallback int) int {
 		rest := strings.TrimLeft(format, "0123456789")
 		digits, n := format[:len(format)-len(rest)], 0
@@ -37,14 +39,14 @@ func fields(s *lua.State, args lua.Args) iter.Seq[field] {
 		}
 		for _, digit := range digits {
 			if n = 10*n + int(digit-'0'); n > math.MaxInt32 {
-				s.Fail("integral size overflow")
+				sandbox.Fail(f, "integral size overflow")
 			}
 		}
 		return n
 	}
 	return func(yield func(field) bool) {
 		for next := (field{alignment: 1}); format != ""; {
-			s.Spend(itemFuel)
+			sandbox.Poll(f)
 			next.kind, format = format[0], format[1:]
 			switch next.kind {
 			case ' ':
@@ -54,19 +56,19 @@ func fields(s *lua.State, args lua.Args) iter.Seq[field] {
 				continue
 			case '!':
 				if next.alignment = count(8); next.alignment == 0 || next.alignment&(next.alignment-1) != 0 {
-					s.Fail("alignment %d is not a power of 2", next.alignment)
+					sandbox.Fail(f, "alignment %d is not a power of 2", next.alignment)
 				}
 				continue
 			case 'c':
 				next.size = count(1)
 			case 'i', 'I':
 				if next.size = count(4); next.size > integerBytesMax {
-					s.Fail("integral size %d is larger than limit of %d", next.size, integerBytesMax)
+					sandbox.Fail(f, "integral size %d is larger than limit of %d", next.size, integerBytesMax)
 				}
 			default:
 				var known bool
 				if next.size, known = fieldBytes[next.kind]; !known {
-					s.FailArgument(0, fmt.Sprintf("invalid format option '%c'", next.kind))
+					sandbox.FailArgument(f, function, 0, fmt.Sprintf("invalid format option '%c'", next.kind))
 				}
 			}
 			if !yield(next) {
@@ -86,12 +88,14 @@ func (d field) padding(offset int) int {
 }
 
 func (d field) appendNumber(out []byte, n float64) []byte {
-	x := unsigned(n)
-	switch d.kind {
-	case 'f':
+	x := uint64(sandbox.Truncate(n))
+	switch {
+	case d.kind == 'f':
 		x = uint64(math.Float32bits(float32(n)))
-	case 'd':
+	case d.kind == 'd':
 		x = math.Float64bits(n)
+	case n >= 1<<63:
+		x = uint64(sandbox.Truncate(n-1<<63)) ^ 1<<63
 	}
 	for i := range d.size {
 		out = append(out, byte(x>>(8*i)))
@@ -122,87 +126,87 @@ func (d field) number(data string) float64 {
 	return float64(x)
 }
 
-func structPack(s *lua.State, args lua.Args) []lua.Value {
+func structPack(f lua.Frame) lua.Outcome {
 	var out []byte
 	arg := 0
-	for d := range fields(s, args) {
+	for d := range fields(f, "pack") {
 		out = append(out, make([]byte, d.padding(len(out)))...)
 		switch d.kind {
 		case 'x':
 			out = append(out, 0)
 		case 's':
 			arg++
-			out = append(append(out, s.StringArg(args, arg)...), 0)
+			out = append(append(out, sandbox.String(f, "pack", arg)...), 0)
 		case 'c':
 			arg++
-			text := s.StringArg(args, arg)
-			if len(text) < d.size {
-				s.FailArgument(arg+1, "string too short") // Redis names the next argument too.
+			s := sandbox.String(f, "pack", arg)
+			if len(s) < d.size {
+				sandbox.FailArgument(f, "pack", arg+1, "string too short") // Redis names the next argument too.
 			} else if d.size > 0 {
-				text = text[:d.size]
+				s = s[:d.size]
 			}
-			out = append(out, text...)
+			out = append(out, s...)
 		default:
 			arg++
-			out = d.appendNumber(out, s.NumberArg(args, arg))
+			out = d.appendNumber(out, sandbox.Number(f, "pack", arg))
 		}
-		s.CheckLength(len(out))
+		sandbox.CheckLength(f, len(out))
 	}
-	return s.Return(s.NewBytes(out))
+	return f.ReturnString(string(out))
 }
 
-func structUnpack(s *lua.State, args lua.Args) []lua.Value {
-	format, data, at := fields(s, args), s.StringArg(args, 1), intArg(s, args, 2, 1)-1
+func structUnpack(f lua.Frame) lua.Outcome {
+	format, data, at := fields(f, "unpack"), sandbox.String(f, "unpack", 1), sandbox.Int(f, "unpack", 2, 1)-1
 	if at < 0 {
-		s.FailArgument(2, "offset must be 1 or greater")
+		sandbox.FailArgument(f, "unpack", 2, "offset must be 1 or greater")
 	}
 	need := func(bytes float64) {
 		if !(0 <= bytes && bytes <= float64(len(data)-at)) {
-			s.FailArgument(1, "data string too short")
+			sandbox.FailArgument(f, "unpack", 1, "data string too short")
 		}
 	}
 	var results []lua.Value
 	for d := range format {
 		at += d.padding(at)
 		if need(float64(d.size)); len(results) >= resultsMax {
-			s.Fail("stack overflow (too many results)")
+			sandbox.Fail(f, "stack overflow (too many results)")
 		}
 		switch d.kind {
 		case 'x':
 		case 's':
-			text, _, ended := strings.Cut(data[at:], "\x00")
+			s, _, ended := strings.Cut(data[at:], "\x00")
 			if !ended {
-				s.Fail("unfinished string in data")
+				sandbox.Fail(f, "unfinished string in data")
 			}
-			results, d.size = append(results, s.NewString(text)), len(text)+1
+			results, d.size = append(results, lua.String(strings.Clone(s))), len(s)+1
 		case 'c':
 			if d.size == 0 { // The previous result is the length, and is not returned.
 				last := len(results) - 1
 				if last < 0 || results[last].Kind() != lua.NumberKind {
-					s.Fail("format 'c0' needs a previous size")
+					sandbox.Fail(f, "format 'c0' needs a previous size")
 				}
-				length := results[last].Float()
+				length, _ := results[last].AsNumber()
 				need(math.Trunc(length))
 				results, d.size = results[:last], int(length)
 			}
-			results = append(results, s.NewString(data[at:at+d.size]))
+			results = append(results, lua.String(strings.Clone(data[at:at+d.size])))
 		default:
 			results = append(results, lua.Number(d.number(data[at:])))
 		}
 		at += d.size
 	}
-	return append(results, lua.Int(at+1))
+	return f.ReturnValues(append(results, lua.Number(float64(at+1)))...)
 }
 
-func structSize(s *lua.State, args lua.Args) []lua.Value {
+func structSize(f lua.Frame) lua.Outcome {
 	size := 0
-	for d := range fields(s, args) {
+	for d := range fields(f, "size") {
 		if d.kind == 's' {
-			s.FailArgument(0, "option 's' has no fixed size")
+			sandbox.FailArgument(f, "size", 0, "option 's' has no fixed size")
 		} else if d.kind == 'c' && d.size == 0 {
-			s.FailArgument(0, "option 'c0' has no fixed size")
+			sandbox.FailArgument(f, "size", 0, "option 'c0' has no fixed size")
 		}
 		size += d.padding(size) + d.size
 	}
-	return s.Return(lua.Int(size))
+	return f.ReturnNumber(float64(size))
 }

@@ -1,29 +1,31 @@
-package lua
+package sandbox
 
 import (
 	"testing"
 	"time"
 )
 
+var driver = NewLibrary("return function(script) script() end")
+
 // runBy runs a script that is allowed 100 ms, by a clock that moves on by gap(n) before its nth reading.
 func runBy(t *testing.T, source string, gap func(n int) time.Duration) (passed time.Duration, err error) {
-	e := NewEnvironment(nil, nil)
-	program, err := e.Compile(source)
+	program, err := Compile(source)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, readings := NewState(e, nil), 0
-	s.clock = func() time.Duration {
+	s, readings := New(), 0
+	main := s.Install(driver, nil)
+	s.watch.clock = func() time.Duration {
 		readings++
 		passed += gap(readings)
 		return passed
 	}
-	_, err = s.Run(100*time.Millisecond, func() { s.Call(s.Load(program)) })
+	_, err = s.Run(main, program, 100*time.Millisecond)
 	return passed, err
 }
 
 func TestAFewStallsOfAnyLengthStopNoScript(t *testing.T) {
-	const source = `for i = 1, 1e5 do end` // It reads the clock about 50 times.
+	const source = `for i = 1, 10 do for word in ("a (b) c"):gmatch("%b()") do word:gsub("%a+", string.upper) end end`
 	for first := range 30 {
 		_, err := runBy(t, source, func(n int) time.Duration {
 			if first <= n && n < first+6 {

@@ -1,0 +1,126 @@
+package rewrite
+
+// list, expr, operand and suffixed report whether they read just one call.
+func (r *rewriter) list() (call bool) {
+	for call = r.expr(0); r.accept(","); call = false {
+		r.expr(0)
+	}
+	return call
+}
+
+const (
+	andLevel    = 2
+	concatLevel = 4
+)
+
+// Arithmetic needs only one level here: all of it binds tighter than `..`.
+var levels = map[string]int{
+	"or": 1, "and": andLevel,
+	"<": 3, ">": 3, "<=": 3, ">=": 3, "==": 3, "~=": 3,
+	"..": concatLevel,
+	"+":  5, "-": 5, "*": 5, "/": 5, "%": 5,
+}
+
+// expr reads an expression whose operators are all above the given level.
+func (r *rewriter) expr(above int) (call bool) {
+	first := r.pos
+	for call = r.operand(); levels[r.peek()] > above; call = false {
+		switch level := levels[r.peek()]; {
+		case level == concatLevel:
+			r.concat(first)
+		case level <= andLevel:
+			r.skip(1)
+			r.maybe(func() { r.expr(level) })
+		default:
+			r.skip(1)
+			r.expr(level)
+			if level > concatLevel {
+				r.since += mathCost
+			}
+		}
+	}
+	return call
+}
+
+// concat nests groups to the right, which is the order that Lua joins in.
+func (r *rewriter) concat(first int) {
+	groups := []int{first}
+	for n := 1; r.accept(".."); n++ {
+		start := r.pos
+		r.expr(concatLevel)
+		if n%(concatGroup-1) == 0 && r.peek() == ".." {
+			groups = append(groups, start)
+		}
+	}
+	for _, start := range groups {
+		r.wrap(start)
+	}
+}
+
+func (r *rewriter) operand() (call bool) {
+	for r.accept("not") || r.accept("-") || r.accept("#") {
+	}
+	first := r.pos
+	switch t := r.peek(); {
+	case t == "function":
+		r.function()
+	case t == "{":
+		r.table()
+	case t == `"`, t == "...", t == "nil", t == "true", t == "false", startsNumber(t):
+		r.skip(1)
+	default:
+		call = r.suffixed(false)
+	}
+	if r.accept("^") {
+		r.operand()
+		r.since += 2 + mathCost // A chain of powers runs only after its last token.
+		call = false
+	}
+	if r.since >= operandGap {
+		r.wrap(first)
+	}
+	return call
+}
+
+func (r *rewriter) suffixed(beginsStatement bool) (call bool) {
+	if call = r.command(beginsStatement); !call {
+		if r.accept("(") {
+			r.expr(0)
+		}
+		r.skip(1) // a name, or ")"
+	}
+	for {
+		t := r.peek()
+		switch t {
+		case ".", ":":
+			r.skip(2)
+		case "[", "(":
+			if r.skip(1); r.peek() != ")" {
+				r.list()
+			}
+			r.skip(1)
+		case "{":
+			r.table()
+		case `"`:
+			r.skip(1)
+		default:
+			return call
+		}
+		if call = t == "(" || t == "{" || t == `"`; call {
+			r.calls++
+		}
+	}
+}
+
+func (r *rewriter) table() {
+	for r.skip(1); !r.accept("}"); {
+		if r.accept("[") {
+			r.expr(0)
+			r.skip(2) // ] =
+		} else if r.tokens[r.pos+1].text == "=" {
+			r.skip(2)
+		}
+		r.expr(0)
+		_ = r.accept(",") || r.accept(";")
+	}
+}

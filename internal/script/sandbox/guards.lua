@@ -1,0 +1,105 @@
+-- This replaces the standard functions that can do unbounded work in one call.
+local go, box = ...
+local guard, measure, checkEstimate, checkPattern = go.guard, go.measure, go.checkEstimate, go.checkPattern
+local checkRep, checkFormat, checkNumerals, checkShift = go.checkRep, go.checkFormat, go.checkNumerals, go.checkShift
+local estimateMax = box.estimateMax
+local error, type, tonumber, select, unpack = error, type, tonumber, select, unpack
+local rep, format, gsub, char = string.rep, string.format, string.gsub, string.char
+local find, match, gmatch = string.find, string.match, string.gmatch
+local concat, sort, insert, remove = table.concat, table.sort, table.insert, table.remove
+local foreach, foreachi = table.foreach, table.foreachi
+local max, min, modf = math.max, math.min, math.modf
+
+box.guard = guard
+
+function string.rep(...) return rep(checkRep(...)) end
+function string.format(...) return guard(format(checkFormat(...))) end
+function string.find(...) return find(checkPattern(...)) end
+function string.match(...) return match(checkPattern(...)) end
+function string.gmatch(...)
+  local s, pattern = ...
+  local nextMatch = gmatch(checkPattern(...))
+  return function()
+    checkPattern(s, pattern)
+    return nextMatch()
+  end
+end
+string.gfind = string.gmatch
+
+-- These parse any number of strings as numbers.
+function math.max(...) return max(checkNumerals(...)) end
+function math.min(...) return min(checkNumerals(...)) end
+function string.char(...) return char(checkNumerals(...)) end
+
+local function index(given, default)
+  local i = given and tonumber(given)
+  if not i then return default end
+  if not (-2^31 < i and i < 2^31) then error("index out of range for 'concat'") end
+  return (modf(i))
+end
+
+function table.concat(t, separator, first, last)
+  if type(t) == "table" then
+    local bytes, from, to = 0, index(first, 1), index(last, #t)
+    while bytes and from <= to do
+      bytes = measure(bytes, separator, unpack(t, from, to - from < 256 and to or from + 255))
+      from = from + 256
+    end
+  end
+  return guard(concat(t, separator, first, last))
+end
+
+-- This adds up what a function or a table gives gsub.
+local function metered(s, pattern, replacement, isTable)
+  local bytes = 0
+  return function(...)
+    local v
+    if isTable then v = replacement[(...)] else v = replacement(...) end
+    bytes = measure(bytes, "", v) or bytes
+    checkPattern(s, pattern)
+    return v
+  end
+end
+
+-- Each two bytes of a template can name a capture, which is at most the whole match, or a position.
+local function estimate(template, matches, matched)
+  if not find(template, "%", 1, true) then return matches * #template end
+  local _, captures = gsub(template, "%%%d", "")
+  return matches * (#template + 8 * captures) + captures * matched
+end
+
+function string.gsub(s, pattern, replacement, ...)
+  if type(s) == "number" then s = s .. "" end
+  local kind = type(replacement)
+  if kind == "function" or kind == "table" then
+    replacement = metered(s, pattern, replacement, kind == "table")
+  elseif (kind == "string" or kind == "number") and type(s) == "string" then
+    replacement = replacement .. ""
+    if estimate(replacement, #s + 1, #s) > estimateMax then
+      local rest, matches = gsub(checkPattern(s, pattern, "", ...))
+      checkEstimate(estimate(replacement, matches, #s - #rest))
+    end
+  end
+  return guard(gsub(checkPattern(s, pattern, replacement, ...)))
+end
+
+-- These loop in Go, and poll only if the function that they call does. Lunar's own functions never do.
+local function polling(f)
+  if type(f) ~= "function" then return f end
+  return function(a, b) guard() return f(a, b) end
+end
+
+local function less(a, b) guard() return a < b end
+function table.sort(t, by) return sort(t, by == nil and less or polling(by)) end
+function table.foreach(t, f) return foreach(t, polling(f)) end
+function table.foreachi(t, f) return foreachi(t, polling(f)) end
+
+function table.insert(t, ...)
+  if select("#", ...) > 1 and type(t) == "table" then checkShift(#t, ...) end
+  return insert(t, ...)
+end
+
+function table.remove(t, at)
+  if at and type(t) == "table" then checkShift(#t, at) end
+  return remove(t, at)
+end

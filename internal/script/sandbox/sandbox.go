@@ -1,0 +1,146 @@
+// Package sandbox runs Lua 5.1 on an unpatched Lunar, within bounds on time and memory, and with
+// nothing left over from one run for the next.
+//
+// The limits are enforced whenever Lua calls Go. Package rewrite makes scripts do that often, guards.lua checks
+// the standard functions that could do too much in one call, and seal.lua makes everything that scripts share read-only.
+//
+// Every function that a library adds must follow two rules:
+//
+//   - It bounds the work of one call, because nothing can interrupt Go.
+//   - It never takes or returns a table. Go's handle on a table keeps it in Lua's heap until Go's own collector next
+//     runs, which on a large node is so rare that one script's garbage would fill the heap of those that follow.
+//     So Lua walks and builds the tables, and passes Go one plain value at a time.
+package sandbox
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	lua "github.com/mmcdole/lunar"
+)
+
+const (
+	// HeapBytesMax bounds the live data as Lunar counts it. The process may use a few times as much.
+	HeapBytesMax = 16 << 20
+	// StringBytesMax bounds one string. It also sets how far a script can get between two polls.
+	StringBytesMax = 1 << 20
+
+	callDepthMax = 6000
+	// The stack must have room for all the arguments that a command may have.
+	stackValuesMax = 160 << 10
+	// Programs count against the heap once they have run, so a sandbox is replaced after this much source.
+	loadedBytesMax = 512 << 10
+	// The run that wears a sandbox out is charged this for making the next, or a transaction of thousands could stall the loop.
+	replacementTime = 500 * time.Microsecond
+)
+
+// A script cannot catch these errors.
+var (
+	ErrTime   = errors.New("ERR the script ran out of time, and changed nothing")
+	ErrMemory = errors.New("ERR the script ran out of memory, of which it has 16 MiB, and changed nothing")
+	ErrString = errors.New("ERR the script made a string that is too large, as the limit is 1 MiB, and changed nothing")
+)
+
+var (
+	//go:embed guards.lua
+	guardsSource string
+	//go:embed seal.lua
+	sealSource string
+
+	guards, seal = NewLibrary(guardsSource), NewLibrary(sealSource)
+)
+
+// A Sandbox runs one program at a time.
+type Sandbox struct {
+	state *lua.State
+	box   *lua.Table // What libraries share with each other, and hide from scripts.
+	ctx   context.Context
+	watch *watchdog
+
+	loaded      map[*Program]lua.Value
+	loadedBytes int
+	random      generator
+}
+
+// Natives are the Go functions of a library.
+type Natives = map[string]lua.NativeFunc
+
+// New returns a sandbox with the harmless parts of Lua's standard library.
+func New() *Sandbox {
+	state := must(lua.New(lua.Options{
+		Libraries:    lua.LibrarySet{lua.BaseLibrary, lua.StringLibrary, lua.TableLibrary, lua.MathLibrary},
+		MaxHeapBytes: HeapBytesMax,
+		MaxFrames:    callDepthMax,
+		MaxValues:    stackValuesMax,
+	}))
+	ctx, stop := context.WithCancelCause(context.Background())
+	s := &Sandbox{state: state, ctx: ctx, watch: newWatchdog(stop), loaded: map[*Program]lua.Value{}}
+	s.box = must(state.NewTableFrom(map[string]any{"null": must(state.NewUserData(nil)).Value(), "estimateMax": estimateBytesMax}))
+	check(state.SetContext(context.WithValue(ctx, watchdogKey{}, s.watch)))
+	s.Install(guards, s.guardNatives())
+	s.Install(seal, s.standardNatives())
+	return s
+}
+
+// Install runs a library, with a table of its natives and the box as arguments, and returns its result. Each call of a native is a poll.
+func (s *Sandbox) Install(library Library, natives Natives) lua.Value {
+	table := must(s.state.NewTable())
+	for name, native := range natives {
+		polling := must(s.state.NewNativeFunction(func(f lua.Frame) lua.Outcome {
+			s.watch.poll()
+			return native(f)
+		}))
+		check(table.RawSetString(name, polling.Value()))
+	}
+	return must(s.state.CallOne(must(s.state.LoadPrototype(library())).Value(), table.Value(), s.box.Value()))
+}
+
+// Run passes a program to a driver, which a library has returned.
+// The driver should catch the errors that Lua can, because any other wears the sandbox out.
+func (s *Sandbox) Run(driver lua.Value, p *Program, allowed time.Duration) (took time.Duration, err error) {
+	s.random = generator(rand.Uint64())
+	s.watch.start(allowed)
+	main, err := s.load(p)
+	if err == nil {
+		err = s.state.CallDiscard(driver, main)
+	}
+	took = allowed - s.watch.settle()
+
+	if failure, ok := errors.AsType[*lua.Error](err); ok && failure.Category() == lua.LimitError {
+		s.watch.stop(ErrMemory)
+	} else if err != nil {
+		s.watch.stop(errors.New("ERR " + err.Error()))
+	}
+	if s.Worn() {
+		took += replacementTime
+	}
+	return took, context.Cause(s.ctx)
+}
+
+// Worn reports whether the sandbox must be replaced before the next run.
+func (s *Sandbox) Worn() bool { return s.ctx.Err() != nil || s.loadedBytes > loadedBytesMax }
+
+func (s *Sandbox) load(p *Program) (lua.Value, error) {
+	if main, ok := s.loaded[p]; ok {
+		return main, nil
+	}
+	chunk := must(s.state.LoadPrototype(p.prototype))
+	main, err := s.state.CallOne(s.box.RawGetString("load"), chunk.Value())
+	s.loaded[p], s.loadedBytes = main, s.loadedBytes+p.bytes
+	return main, err
+}
+
+// must and check are for calls that fail only if this package misuses Lunar.
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,111 @@
+package sandbox
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+// No clock can tell a script's work from a stall of its thread or of the whole machine, but the guards bound the work between two polls.
+// So the stretch between two readings of the clock counts only up to that bound, and one stall, however long, takes a small part of a script's time.
+// A node that is starved of CPU stalls again and again, and that does count, or a script could hold up its loop until an election.
+const (
+	stretchMax = 15 * time.Millisecond
+	// A reading costs half as much as a poll, so a stretch has several.
+	stretchPolls = 4
+	// One step can read a whole string. So once a run has a long one, a stretch is one poll, and may count for more.
+	longStringBytes, longStretchMax = 64 << 10, 35 * time.Millisecond
+)
+
+var epoch = time.Now()
+
+func monotonic() time.Duration { return time.Since(epoch) }
+
+// A watchdog stops a run whose time is up. The run itself reads the clock, as it polls.
+// A search for a pattern makes no polls, so a timer watches one that may be long.
+type watchdog struct {
+	stop  context.CancelCauseFunc
+	clock func() time.Duration
+	timer *time.Timer
+
+	unread        int // So many more polls may pass without a reading.
+	hasLongString bool
+
+	mu                        sync.Mutex // While searching is set, the timer shares these.
+	searching                 bool
+	left, startedAt, lookedAt time.Duration
+}
+
+func newWatchdog(stop context.CancelCauseFunc) *watchdog {
+	w := &watchdog{stop: stop, clock: monotonic, left: math.MaxInt64} // Libraries poll while they are installed.
+	w.timer = time.AfterFunc(time.Hour, w.lookAtSearch)
+	w.timer.Stop()
+	return w
+}
+
+func (w *watchdog) start(allowed time.Duration) {
+	now := w.clock()
+	w.left, w.startedAt, w.lookedAt = allowed, now, now
+	w.unread, w.hasLongString = stretchPolls-1, false
+}
+
+func (w *watchdog) poll() {
+	if w.unread--; w.unread < 0 {
+		w.read()
+	}
+}
+
+func (w *watchdog) read() {
+	if w.settle() <= 0 {
+		w.stop(ErrTime)
+	}
+	if !w.hasLongString {
+		w.unread = stretchPolls - 1
+	}
+}
+
+func (w *watchdog) noteLongString() {
+	w.unread, w.hasLongString = 0, true
+}
+
+// settle charges the run for its time so far, and returns what is left.
+func (w *watchdog) settle() (left time.Duration) {
+	if w.searching {
+		w.mu.Lock()
+		w.searching = false
+		w.timer.Stop()
+		w.mu.Unlock()
+	}
+	return w.charge()
+}
+
+func (w *watchdog) charge() (left time.Duration) {
+	now, most := w.clock(), stretchMax
+	if w.hasLongString && !w.searching {
+		most = longStretchMax
+	}
+	w.left -= min(now-w.lookedAt, most)
+	w.lookedAt = now
+	return w.left
+}
+
+// beginSearch has the timer poll in the run's place, until the run next does.
+func (w *watchdog) beginSearch() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.searching, w.unread = true, 0
+	w.timer.Reset(min(w.left, stretchMax/2))
+}
+
+func (w *watchdog) lookAtSearch() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case !w.searching:
+	case w.charge() <= 0:
+		w.stop(ErrTime)
+	default:
+		w.timer.Reset(min(w.left, stretchMax/2))
+	}
+}
