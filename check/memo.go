@@ -60,7 +60,8 @@ func appendToMemo(memo []byte, op *history.Op, name string, number uint32) []byt
 // partOf returns what op did to some of its keys.
 func partOf(op *history.Op, takes func(key string) bool) history.Op {
 	part := history.Op{
-		Client: op.Client, Kind: op.Kind, KeepTTL: op.KeepTTL, TTL: op.TTL, Call: op.Call, Return: op.Return, Outcome: op.Outcome, Line: op.Line,
+		Client: op.Client, Kind: op.Kind, KeepTTL: op.KeepTTL, TTL: op.TTL, Apart: op.Apart,
+		Call: op.Call, Return: op.Return, Outcome: op.Outcome, Line: op.Line,
 	}
 	for i, key := range op.Keys {
 		if takes(key) {

@@ -18,7 +18,7 @@ import (
 
 type world struct {
 	values [3]history.Value
-	leases [3]int // the line of the write that set the expiry
+	leases [3]int // see leaseOf
 }
 
 // An event is an operation, or the expiry of a lease.
@@ -30,6 +30,19 @@ type event struct {
 }
 
 func keyIndex(key string) int { return int(key[0] - 'a') }
+
+// leaseOf names the expiry that op gives a key: by op's line, and by the key too if it vanishes by itself. It is 0 if there is none.
+func leaseOf(op history.Op, k int) int {
+	switch {
+	case op.TTL == 0:
+		return 0
+	case op.Apart:
+		return op.Line*leasesPerLine + 1 + k
+	}
+	return op.Line * leasesPerLine
+}
+
+const leasesPerLine = 4
 
 // next returns the world after e, and whether e got the answer that it should.
 func (w world) next(e event) (world, bool) {
@@ -63,13 +76,9 @@ func (w world) run(asked history.Op) (world, history.Op) {
 			op.Outcome = history.Refused
 		}
 	}
-	lease := 0
-	if op.TTL > 0 {
-		lease = op.Line
-	}
 	for i, key := range op.Keys {
 		k, step := keyIndex(key), asked.Step(i)
-		v := w.values[k]
+		v, lease := w.values[k], leaseOf(op, k)
 		switch {
 		case op.Outcome == history.Refused:
 		case step.Kind == history.Set:
@@ -118,8 +127,12 @@ func (e *event) end() int64 {
 
 func withExpiries(events []event) []event {
 	for _, e := range events {
-		if e.op.TTL > 0 && e.op.Outcome != history.Refused {
-			events = append(events, event{op: history.Op{Call: e.op.Call + int64(e.op.TTL)}, lease: e.op.Line})
+		var leases []int
+		for _, key := range e.op.Keys {
+			if lease := leaseOf(e.op, keyIndex(key)); lease != 0 && e.op.Outcome != history.Refused && !slices.Contains(leases, lease) {
+				leases = append(leases, lease)
+				events = append(events, event{op: history.Op{Call: e.op.Call + int64(e.op.TTL)}, lease: lease})
+			}
 		}
 	}
 	return events

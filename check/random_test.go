@@ -110,7 +110,7 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 	}
 	for line := range 2 + r.IntN(11) {
 		now += int64(r.IntN(3))
-		if lease := w.leases[r.IntN(len(keys))]; lease != 0 && ops[lease-1].Call+int64(ops[lease-1].TTL) <= now && chance(0.6) {
+		if lease := w.leases[r.IntN(len(keys))]; lease != 0 && ops[lease/leasesPerLine-1].Call+int64(ops[lease/leasesPerLine-1].TTL) <= now && chance(0.6) {
 			w, _ = w.next(event{lease: lease})
 		}
 		var op history.Op
@@ -133,6 +133,7 @@ func randomHistory(seed uint64) (ops []history.Op, initial check.Initial) {
 		op.KeepTTL = op.Kind == history.Set && expiring > 0 && chance(0.2)
 		if (op.Kind == history.Set && !op.KeepTTL || op.Kind == history.Expire) && chance(expiring) {
 			op.TTL = time.Duration(1 + r.IntN(8))
+			op.Apart = (seed+uint64(line))%3 == 0
 		}
 
 		after, op := w.run(op)

@@ -21,6 +21,7 @@ const verbatimBytesMax = 20
 const (
 	flagKeepTTL = 1 << iota
 	flagTTL
+	flagApart
 )
 
 // An encoder makes records.
@@ -42,6 +43,9 @@ func (e encoder) appendRecord(b []byte, op *history.Op, part int, keys []uint32)
 	}
 	if op.TTL > 0 {
 		flags |= flagTTL
+	}
+	if op.Apart {
+		flags |= flagApart
 	}
 	b = append(b, byte(op.Outcome)|flags<<4)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(part)), uint64(op.Line))
@@ -122,7 +126,7 @@ func (r *records) decode(record []byte) *history.Op {
 	d := decoder{data: record}
 	op, head := &r.op, d.take(1)[0]
 	*op = history.Op{
-		Outcome: history.Outcome(head & 15), KeepTTL: head>>4&flagKeepTTL != 0,
+		Outcome: history.Outcome(head & 15), KeepTTL: head>>4&flagKeepTTL != 0, Apart: head>>4&flagApart != 0,
 		Keys: op.Keys[:0], Values: op.Values[:0], Saw: op.Saw[:0], Steps: op.Steps[:0],
 	}
 	r.part, op.Line, op.Client, op.Call = int(d.number()), int(d.number()), int(d.number()), d.number()

@@ -150,6 +150,9 @@ func (s *windowSolver) problem() *search.Problem {
 		start := search.Start{Value: k.value(), Any: k.unknown, Since: &k.since}
 		if k.lease != nil {
 			start.Lease, start.Ripe = k.lease, max(k.lease.End, k.since)
+			if k.lease.Apart {
+				start.Lease = k // which no other key shares
+			}
 		}
 		return start
 	}

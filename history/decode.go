@@ -23,6 +23,7 @@ const (
 	fieldBy
 	fieldTTL
 	fieldKeepTTL
+	fieldApart
 	fieldCall
 	fieldReturn
 	fieldOutcome
@@ -37,7 +38,7 @@ const (
 )
 
 var fieldNames = []string{
-	"client", "op", "keys", "values", "if", "expect", "by", "ttl_ms", "keep_ttl", "call", "return", "outcome", "saw",
+	"client", "op", "keys", "values", "if", "expect", "by", "ttl_ms", "keep_ttl", "apart", "call", "return", "outcome", "saw",
 	"steps", "key", "value", "watermark", "fault", "recorder", "epoch",
 }
 
@@ -52,10 +53,10 @@ const (
 // fieldsOf has the fields that mean something for each Kind.
 var fieldsOf = []fields{
 	Get:    fieldsOfAll,
-	Set:    fieldsOfWrites | fieldValues | fieldTTL | fieldKeepTTL,
+	Set:    fieldsOfWrites | fieldValues | fieldTTL | fieldKeepTTL | fieldApart,
 	Del:    fieldsOfWrites,
 	Incr:   fieldsOfWrites | fieldBy,
-	Expire: fieldsOfWrites | fieldTTL,
+	Expire: fieldsOfWrites | fieldTTL | fieldApart,
 	Append: fieldsOfWrites | fieldValues,
 	Txn:    fieldsOfAll&^(fieldKeys|fieldSaw) | fieldSteps,
 }
@@ -176,6 +177,8 @@ func (op *Op) read(s *scanner, field fields) {
 		op.TTL = time.Duration(min(max(s.integer(), 0), math.MaxInt64/1_000_000)) * time.Millisecond
 	case fieldKeepTTL:
 		op.KeepTTL = s.boolean()
+	case fieldApart:
+		op.Apart = s.boolean()
 	case fieldCall:
 		op.Call = s.integer()
 	case fieldReturn:

@@ -27,6 +27,9 @@ func (op *Op) appendJSON(b []byte) []byte {
 	if op.TTL > 0 {
 		b = strconv.AppendInt(append(b, `,"ttl_ms":`...), max(op.TTL.Milliseconds(), 1), 10)
 	}
+	if op.Apart {
+		b = append(b, `,"apart":true`...)
+	}
 	if op.KeepTTL {
 		b = append(b, `,"keep_ttl":true`...)
 	}

@@ -32,6 +32,8 @@ type Op struct {
 	// TTL, for Set and Expire, lets what was written vanish from this long after Call on.
 	// Zero means never. Files hold it in whole milliseconds, rounded down but at least 1.
 	TTL time.Duration
+	// Apart lets each key vanish by itself, as keys that several machines keep do. Otherwise they vanish at one instant.
+	Apart bool
 
 	// Call is the first actual send and Return the final reply, in nanoseconds on one clock.
 	// Equal times overlap. An Unknown operation needs no Return, and may take effect after one.

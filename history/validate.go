@@ -49,6 +49,7 @@ func (op *Op) given() (given fields) {
 	note(fieldBy, op.By != 0 || op.ByZero)
 	note(fieldTTL, op.TTL != 0)
 	note(fieldKeepTTL, op.KeepTTL)
+	note(fieldApart, op.Apart)
 	note(fieldSaw, len(op.Saw) > 0)
 	note(fieldSteps, len(op.Steps) > 0)
 	return given
@@ -66,6 +67,8 @@ func (op *Op) validateRequest() error {
 		return errTTL
 	case op.TTL > 0 && op.KeepTTL:
 		return errors.New(`"ttl_ms" and "keep_ttl" exclude each other`)
+	case op.TTL == 0 && op.Apart:
+		return errors.New(`"apart" means nothing without "ttl_ms"`)
 	case (op.Kind == Incr || op.Kind == Append) && repeats(op.Keys):
 		return fmt.Errorf("%s must not name a key twice", op.Kind)
 	}

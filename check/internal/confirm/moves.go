@@ -50,6 +50,7 @@ type problem struct {
 	keys   []*key
 	start  []cell
 	ripe   []int64 // when each lease may end
+	apart  []bool  // whether its keys vanish one by one
 	events []event // in order
 }
 
@@ -145,7 +146,7 @@ func (p *problem) schedule(ops []*op, numbered map[string]int, clockRateError fl
 		} else if o.TTL > 0 && !m.reads {
 			ripe := sum(o.from, int64(o.TTL)-int64(float64(o.TTL)*clockRateError))
 			p.ripe, p.events = append(p.ripe, ripe), append(p.events, event{at: ripe})
-			m.lease = int32(len(p.ripe))
+			p.apart, m.lease = append(p.apart, o.Apart), int32(len(p.ripe))
 		}
 		if m.loose {
 			likeness = fmt.Sprintf("%d %d %#v", m.lease, m.price, m.steps)

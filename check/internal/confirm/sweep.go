@@ -178,7 +178,7 @@ func (s *sweeper) expire(st *state) {
 		}
 		next := &state{cells: slices.Clone(st.cells), counts: slices.Clone(st.counts), cost: st.cost, trail: st.trail}
 		for other := range next.cells {
-			if other == k || c.lease != ripeLease && next.cells[other].lease == c.lease {
+			if other == k || c.lease != ripeLease && !s.apart[c.lease-1] && next.cells[other].lease == c.lease {
 				next.cells[other] = cell{}
 			}
 		}

@@ -53,8 +53,9 @@ type Key struct {
 
 // A Lease is the expiry that one write gave to its keys.
 type Lease struct {
-	Keys []string
-	End  int64
+	Keys  []string
+	End   int64
+	Apart bool // Each key vanishes by itself.
 }
 
 // A Replay is an order that has been verified so far.
@@ -124,10 +125,10 @@ func (r *Replay) expire(key string) error {
 		return fmt.Errorf("key %q has no expiry", key)
 	}
 	r.now = max(r.now, lease.End)
-	for _, key := range lease.Keys {
-		if r.Key(key).Lease == lease {
-			r.find(key)
-			r.keys[key] = Key{}
+	for _, mate := range lease.Keys {
+		if (mate == key || !lease.Apart) && r.Key(mate).Lease == lease {
+			r.find(mate)
+			r.keys[mate] = Key{}
 		}
 	}
 	return nil
@@ -150,7 +151,7 @@ func (r *Replay) apply(op *history.Op) error {
 	var granted *Lease
 	if op.TTL > 0 && holds {
 		early := int64(float64(op.TTL) * r.clock.RateError)
-		granted = &Lease{append([]string(nil), op.Keys...), sum(call, int64(op.TTL)-early)}
+		granted = &Lease{append([]string(nil), op.Keys...), sum(call, int64(op.TTL)-early), op.Apart}
 	}
 	for i, key := range op.Keys {
 		step, e := op.Step(i), r.find(key)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strconv"
 )
 
 // alternatives returns moves such that, if the order can be finished at all, it can be finished
@@ -116,6 +117,7 @@ func (s *searcher) withoutTwins(moves []move, tried move) []move {
 
 // appendLikeness describes what o does from now on.
 func (s *searcher) appendLikeness(b []byte, o *op) []byte {
+	b = strconv.AppendBool(b, o.apart)
 	for ci := o.first; ci < o.end; ci++ {
 		c := &s.cells[ci]
 		b = append(b, byte(c.test), byte(c.effect), byte(c.lease))

@@ -15,7 +15,7 @@ func (p *Problem) Add(id int, h *history.Op, required bool) {
 		return
 	}
 	o := op{
-		id: int32(id), first: int32(len(p.cells)), required: required,
+		id: int32(id), first: int32(len(p.cells)), required: required, apart: h.Apart,
 		lo: shift(h.Call, -p.config.ClockError), hi: forever,
 	}
 	if h.Answered() {

@@ -84,6 +84,7 @@ type op struct {
 	first, end int32 // its cells
 	required   bool  // it must take effect
 	writes     bool
+	apart      bool // the keys of its lease vanish one by one
 	either     bool // one passed test is enough: a refusal does not say which key was at fault
 }
 

@@ -237,7 +237,7 @@ func (s *state) canExpire(k int32) bool {
 // leaseMates appends the keys that would vanish with k, and k itself.
 func (s *state) leaseMates(keys []int32, k int32) []int32 {
 	lease := s.slots[k].lease
-	if lease == ripeLease {
+	if lease == ripeLease || s.ops[lease].apart {
 		return append(keys, k)
 	}
 	for _, c := range s.cellsOf(&s.ops[lease]) {
@@ -287,7 +287,7 @@ func (s *state) write(id int32) {
 		switch {
 		case c.lease == dropLease || next.value == s.keys[c.key].absent:
 			next.lease = none
-		case c.lease == grantLease && o.end-o.first == 1 && o.ripe <= s.horizon():
+		case c.lease == grantLease && (o.end-o.first == 1 || o.apart) && o.ripe <= s.horizon():
 			next.lease = ripeLease
 		case c.lease == grantLease:
 			next.lease = id
