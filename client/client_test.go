@@ -200,7 +200,6 @@ func TestBadCommandsAreNotSent(t *testing.T) {
 	c := f.dial(t, Options{})
 	for _, command := range []Command{
 		{},
-		{Kind: Get, Keys: []string{"a", "b"}},
 		{Kind: Set, Keys: []string{"a"}},
 		{Kind: Del, Keys: []string{"a"}, If: IfAbsent},
 		{Kind: Expire, Keys: []string{"a"}, TTL: -time.Second},

@@ -37,8 +37,8 @@ const (
 	IfDiffers
 )
 
-// A Command acts on all of its keys at one instant. They must share a slot,
-// which keys with the same tag do: {train:12}:seat:4 and {train:12}:seat:5.
+// A Command acts on all of its keys at one instant. It is fastest if they share a slot, which keys with the same tag do:
+// {train:12}:seat:4 and {train:12}:seat:5. Otherwise the group of the first key borrows the rest.
 type Command struct {
 	Kind    Kind
 	Keys    []string
@@ -49,7 +49,7 @@ type Command struct {
 	KeepTTL bool          // for Set: leave each key's expiry as it is
 	By      int64         // for Incr; 0 means 1
 
-	// These are for Other, Transaction and Eval. Keys must then have at least one key of the slot, and a Session orders by them.
+	// These are for Other, Transaction and Eval. Keys must then begin with the first key that the words name, and a Session orders by them.
 	// Options.Recorder leaves these kinds out, so they must not write the keys of a history that is to be checked.
 	Args   []string   // for Other: the command's name, and all of its arguments; for Eval: the script's ARGV
 	Queued [][]string // for Transaction: the same for each command
@@ -68,7 +68,7 @@ func (c *Command) increment() int64 {
 	return c.By
 }
 
-// check returns the command's slot, or what is wrong with the command.
+// check returns the slot of the first key, or what is wrong with the command.
 func (c *Command) check() (slot uint16, err error) {
 	switch {
 	case c.Kind > Eval || c.If > IfDiffers:
@@ -88,13 +88,7 @@ func (c *Command) check() (slot uint16, err error) {
 	case c.TTL < 0 || c.TTL > 0 && c.KeepTTL:
 		return 0, errors.New("a TTL must be positive, and cannot go with KeepTTL")
 	}
-	slot = placement.Slot([]byte(c.Keys[0]))
-	for _, key := range c.Keys[1:] {
-		if placement.Slot([]byte(key)) != slot {
-			return 0, fmt.Errorf("keys %q and %q are in different slots: give them the same {tag}", c.Keys[0], key)
-		}
-	}
-	return slot, nil
+	return placement.Slot([]byte(c.Keys[0])), nil
 }
 
 var conditionWords = [...]string{IfAbsent: "NX", IfPresent: "XX", IfEquals: "IFEQ", IfDiffers: "IFNE"}

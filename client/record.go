@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 var (
@@ -26,6 +27,7 @@ func (call *Call) question() history.Op {
 	switch call.Kind {
 	case Set:
 		op.Values, op.TTL, op.KeepTTL = call.Values, call.TTL, call.KeepTTL
+		op.Apart = op.TTL > 0 && len(placement.BySlot(op.Keys)) > 1
 	case Incr:
 		op.By = call.increment()
 	case Expire:

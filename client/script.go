@@ -9,7 +9,7 @@ import (
 	"strconv"
 )
 
-// A Script is a Lua program, which reads and writes the keys of one slot at one instant. Goroutines and clients may share it.
+// A Script is a Lua program, which reads and writes keys at one instant. Goroutines and clients may share it.
 type Script struct{ source, sha string }
 
 // NewScript returns a script. There is no need to load it, since a call sends the source to any node that lacks it.
@@ -18,7 +18,7 @@ func NewScript(source string) *Script {
 }
 
 // Eval runs a script on at least one key. The arguments are as for [Client.Send].
-// The script takes effect once or not at all, however often it has to be sent.
+// The script takes effect once or not at all, however often it has to be sent. It may use other keys than these only in the first one's slot.
 //
 //	var take = client.NewScript(`return redis.call('zpopmin', KEYS[1], ARGV[1])`)
 //	best, err := c.Eval(ctx, take, []string{"{train:12}:free"}, 4)

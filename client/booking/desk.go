@@ -15,6 +15,9 @@
 // [Hold] or [Sale] that the next one needs. So a value that has gone never comes back, and a
 // request that comes too late finds nothing to act on.
 //
+// A journey is a booking with seats on several trains, which have different tags. It is held, extended, sold and
+// refunded as a whole, at one instant. Only the end of a hold reaches its trains one by one, and from the first it cannot be sold.
+//
 // All calls but Hold and HoldBest may be repeated, from any process. Each answers for the booking and not for
 // the attempt: nil means that the booking is as asked, whichever attempt made it so. If there was
 // no answer the error is [client.ErrUnknown], and the call should be made again.
@@ -28,6 +31,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // The ways in which a call is refused.
@@ -48,7 +52,7 @@ type Desk struct{ store Store }
 // NewDesk returns a desk for the seats in a store. Only desks may write to those keys.
 func NewDesk(store Store) Desk { return Desk{store} }
 
-// Hold takes all of the seats for a time, or none and returns [ErrTaken]. They must share a {tag}.
+// Hold takes all of the seats for a time, or none and returns [ErrTaken]. They may be on several trains.
 //
 // After any error there is no hold to confirm. If the error is [client.ErrUnknown] the seats may
 // be taken all the same, until that time has passed.
@@ -87,8 +91,15 @@ func (d Desk) Confirm(ctx context.Context, hold Hold) (Sale, error) {
 
 // Release ends a hold, so that it can never be confirmed, or returns [ErrSold].
 func (d Desk) Release(ctx context.Context, hold Hold) error {
-	if err := d.change(ctx, hold, client.Command{Kind: client.Del}); err != ErrEnded {
+	if err := hold.check(); err != nil {
 		return err
+	}
+	// A journey's hold may have expired on one train and stand on another, where a release of the whole would leave it.
+	for _, seats := range placement.BySlot(hold.seats) {
+		hold.seats = seats
+		if err := d.change(ctx, hold, client.Command{Kind: client.Del}); err != nil && err != ErrEnded {
+			return err
+		}
 	}
 	return nil
 }

@@ -41,6 +41,10 @@ const saleOf = ({ seats, value }) => ({ seats, value: value.replace("held:", "so
 const setAll = ({ seats, value }) => ["MSETEX", seats.length, ...seats.flatMap((seat) => [seat, value])];
 const deleteAll = ({ seats, value }) => ["MDELIFEQ", seats.length, ...seats, value];
 
+// A journey's hold may have expired on one train and stand on another, where a release of the whole would leave it.
+const tagOf = (seat) => /^[^{]*\{([^}]+)\}/.exec(seat)?.[1] ?? seat;
+const byTrain = ({ seats, value }) => [...new Set(seats.map(tagOf))].map((tag) => ({ seats: seats.filter((seat) => tagOf(seat) === tag), value }));
+
 export class Desk {
   #send;
 
@@ -50,7 +54,7 @@ export class Desk {
     this.#send = client.call ? (words) => client.call(...words) : (words) => client.sendCommand(words);
   }
 
-  /** Takes all of the seats for a time, or none and throws Taken. They must share a {tag}. */
+  /** Takes all of the seats for a time, or none and throws Taken. They may be on several trains. */
   async hold(buyer, millis, seats) {
     const hold = check({ seats: structuredClone(seats), value: `held:${randomBytes(16).toString("hex")}:${buyer}`, millis }, "held");
     if (!(await this.#ask(...setAll(hold), "NX", "PX", millis, "ONCE", newToken()))) throw new Taken("a seat is taken");
@@ -71,7 +75,7 @@ export class Desk {
 
   /** Ends a hold, so that it can never be confirmed, or throws Sold. */
   async release(hold) {
-    await this.#change(hold, ...deleteAll(check(hold, "held"))).catch(unless(Ended));
+    for (const part of byTrain(check(hold, "held"))) await this.#change(part, ...deleteAll(part)).catch(unless(Ended));
   }
 
   /** Ends a sale. Nothing else frees a seat that is sold. */

@@ -11,6 +11,7 @@ Holds and sales are named tuples, so they can wait as JSON in a session: Hold(*j
 can edit one can name any booking. Every call but hold may be repeated, from any process. The seats' values are those of the Go package.
 """
 
+import re
 import secrets
 import time
 import uuid
@@ -58,7 +59,7 @@ class Desk:
         self._client = client
 
     def hold(self, buyer: str, millis: int, seats: Sequence[str]) -> Hold:
-        """Takes all of the seats for a time, or none and raises Taken. They must share a {tag}."""
+        """Takes all of the seats for a time, or none and raises Taken. They may be on several trains."""
         hold = _check(Hold(seats[:], f"held:{secrets.token_hex(16)}:{buyer}", millis), "held")
         if not self._ask(*_set_all(hold), "NX", "PX", millis, "ONCE", _new_token()):
             raise Taken("a seat is taken")
@@ -77,8 +78,9 @@ class Desk:
 
     def release(self, hold: Hold) -> None:
         """Ends a hold, so that it can never be confirmed, or raises Sold."""
-        with suppress(Ended):
-            self._change(hold, *_delete_all(_check(hold, "held")))
+        for part in _by_train(_check(hold, "held")):
+            with suppress(Ended):
+                self._change(part, *_delete_all(part))
 
     def refund(self, sale: Sale) -> None:
         """Ends a sale. Nothing else frees a seat that is sold."""
@@ -124,6 +126,15 @@ def _check(claim, stage):
 
 def _sale_of(hold):
     return Sale(hold.seats, hold.value.replace("held:", "sold:", 1))
+
+
+def _by_train(hold):
+    """A journey's hold may have expired on one train and stand on another, where a release of the whole would leave it."""
+    trains = {}
+    for seat in hold.seats:
+        tag = re.match(r"[^{]*\{([^}]+)\}", str(seat))
+        trains.setdefault(tag[1] if tag else seat, []).append(seat)
+    return [hold._replace(seats=seats) for seats in trains.values()]
 
 
 def _set_all(claim):

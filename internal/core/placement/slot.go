@@ -18,6 +18,19 @@ func Slot(key []byte) uint16 {
 	return crc % Slots
 }
 
+// BySlot parts keys by their slots, which come in the order of their first keys.
+func BySlot(keys []string) (parts [][]string) {
+	places := map[uint16]int{}
+	for _, key := range keys {
+		slot := Slot([]byte(key))
+		if _, met := places[slot]; !met {
+			places[slot], parts = len(parts), append(parts, nil)
+		}
+		parts[places[slot]] = append(parts[places[slot]], key)
+	}
+	return parts
+}
+
 // Tag returns the part of a key that is hashed: its tag, or else all of it.
 func Tag(key []byte) []byte {
 	if open := bytes.IndexByte(key, '{'); open >= 0 {
