@@ -45,7 +45,7 @@ func (s *simulation) startFeeds() {
 		r := &feedReader{tag: tag, small: i == 0, hint: s.machines[0]}
 		s.feeds = append(s.feeds, r)
 		s.every(s.about(callGap), func() {
-			if !s.lulled && !s.settling { // A machine counts as recovered only at a moment when its disk is idle.
+			if !s.lulled {
 				s.holdBriefly(r)
 			}
 		})

@@ -113,10 +113,22 @@ func (s *simulation) review() {
 	}
 }
 
+// recovered reports whether the machine has caught up, and has since synced all that it had written by then.
 func (m *machine) recovered() bool {
-	if m.process == nil || m.process.appending {
+	p := m.process
+	switch {
+	case p == nil:
 		return false
+	case !m.caughtUp():
+		p.caughtUpBy = nil
+		return false
+	case p.caughtUpBy == nil:
+		p.caughtUpBy = new(p.batch)
 	}
+	return !p.appending || m.syncedBatch >= *p.caughtUpBy
+}
+
+func (m *machine) caughtUp() bool {
 	for g, wanted := range m.sim.plan.Groups {
 		r, config := m.replica(g), &m.sim.ledgers[g].config
 		if !config.Arrived() || config.Target.Epoch != wanted.Epoch || len(config.Learners) > 0 {

@@ -48,6 +48,7 @@ type process struct {
 	batch              uint64
 	released, hollowed uint64
 	appending          bool
+	caughtUpBy         *uint64 // the batch since which it has been seen to be caught up
 }
 
 func (p *process) alive() bool { return p.process == p }
