@@ -65,6 +65,9 @@ Faults:` + catalogue.String(),
 	flags.BoolVar(&plan.CheckAfterwards, "check-afterwards", false, "check the history from a file, so that a wrong answer does not end the run")
 	flags.StringVar(&plan.Cluster.Dir, "dir", "", "new directory for disks and logs, and the history if it fails (default: temporary, kept on failure)")
 	flags.Float64Var(&plan.Load.Rate, "rate", plan.Load.Rate, "requests a second")
+	// Above 5,000, the cluster splits that seat's group by itself, amid the faults. It is off because that takes half a minute of a
+	// heavier load. Turn it on after a change to rebalancing. See journal/journeys-tested.md.
+	flags.Float64Var(&plan.Load.HotRate, "hot-rate", 0, "further requests a second for one hot seat")
 	flags.IntVar(&plan.Load.Seats, "seats", plan.Load.Seats, "number of seats")
 	flags.IntVar(&plan.Load.Clients, "clients", plan.Load.Clients, "number of booking clients")
 	flags.IntVar(&plan.Load.Party, "party", plan.Load.Party, "most seats in one booking")

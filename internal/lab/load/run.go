@@ -113,6 +113,9 @@ func (run *Run) newCustomer() any {
 // Epoch is the moment from which the history's times count.
 func (run *Run) Epoch() time.Time { return run.epoch }
 
+// HotSeat returns the key that Plan.HotRate is for.
+func (run *Run) HotSeat() string { return run.seats.key(run.seats.hot()) }
+
 func (run *Run) now() time.Duration { return time.Since(run.epoch) }
 
 // Drive makes the load, and returns when the last request has ended. The measured time begins at

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -156,8 +157,13 @@ func (s *scene) whole(ctx context.Context) error {
 	if s.cluster.Crashed() != nil {
 		return nil
 	}
-	led, members := 0, s.everyone()
+	led, groups, members := 0, 0, s.everyone()
 	for _, m := range members {
+		var o cluster.Overview
+		if err := m.administer(ctx, "overview", nil, &o); err != nil {
+			return err
+		}
+		groups = max(groups, len(o.Groups)) // The cluster may have split some by itself.
 		var replicas []group.Status
 		if err := m.administer(ctx, "replicas", nil, &replicas); err != nil {
 			return err
@@ -175,8 +181,8 @@ func (s *scene) whole(ctx context.Context) error {
 			return fmt.Errorf("%s leads no group", m.Name)
 		}
 	}
-	if want := max(len(s.groups), s.splitInto) + 1; led != want { // the map has a group too
-		return fmt.Errorf("%d of %d groups have a leader", led, want)
+	if led != groups {
+		return fmt.Errorf("%d of %d groups have a leader", led, groups)
 	}
 	return nil
 }

@@ -139,7 +139,6 @@ func (a *attack) addGroups() string {
 		}
 		return err
 	})
-	a.splitInto = groups
 	for range 3 {
 		a.wait(a.between(0, 1500*time.Millisecond))
 		if a.random.IntN(4) == 0 {

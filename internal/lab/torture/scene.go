@@ -21,8 +21,6 @@ import (
 // A scene is a cluster under attack: what the faults act on, and what the probes
 // need to know of them to tell a broken promise from a fair delay.
 type scene struct {
-	splitInto int // the number of groups that the latest split has asked for
-
 	cluster  *lab.Cluster
 	promises promises
 	router   router
@@ -56,7 +54,7 @@ type member struct {
 	stopProbing context.CancelFunc
 }
 
-// A probedGroup is one Raft group, as the probes see it from outside.
+// A probedGroup is the Raft group that has a tag, as the probes see it from outside. A split may make that another.
 type probedGroup struct {
 	tag    string                 // puts a key in the group
 	leader atomic.Pointer[member] // who last served it

@@ -19,6 +19,7 @@ import (
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
@@ -163,10 +164,6 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 		return err
 	}
 	defer s.cluster.Close()
-	// Each group has a probe, whose slot must stay in it. So only a fault may add groups.
-	if err := s.configure(ctx, s.cluster.Nodes[0], "split-groups", "off"); err != nil {
-		return err
-	}
 
 	// The probes have a client of their own, so that they do not queue behind the load's backlog.
 	options := s.cluster.ClientOptions()
@@ -192,6 +189,9 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 	plan.Progress("Loading %d seats ...", plan.Load.Seats)
 	if s.run, err = load.Prepare(ctx, plan.Load, &s.router); err != nil {
 		return err
+	}
+	if plan.Load.HotRate > 0 { // Its group may give all other slots away, and that of its probe too.
+		s.groups = append(s.groups, &probedGroup{tag: string(placement.Tag([]byte(s.run.HotSeat())))})
 	}
 	if s.referee, err = judge.Start(s.run, plan.Load, judge.Options{
 		Live: !plan.CheckAfterwards, History: filepath.Join(report.Dir, "history.jsonl.zst"), Evidence: true, Binary: plan.Cluster.Binary, Say: plan.Progress,
