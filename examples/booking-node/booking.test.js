@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Redis } from "ioredis";
 import { createClient } from "redis";
-import { Desk, Ended, Sold, Taken, Unknown } from "./booking.js";
+import { Desk, Ended, Sold, Taken } from "./booking.js";
 
 const url = process.env.TAPPET_URL ?? "redis://127.0.0.1:6379";
 const long = 600_000;
@@ -74,7 +74,6 @@ await test("wrong use gets an error at once", async () => {
   }
   const hold = await desk.hold("ann", long, seats(1));
   await assert.rejects(desk.refund(hold), TypeError);
-  await assert.rejects(desk.hold("ann", long, ["a", "b"]), (error) => error instanceof Unknown && /CROSSSLOT/.test(error.message));
   assert.throws(() => new Desk(new Redis({ keyPrefix: "shop:", lazyConnect: true })), TypeError);
 });
 

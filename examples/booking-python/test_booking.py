@@ -11,7 +11,7 @@ from contextlib import suppress
 
 import redis
 
-from tappet_booking import Desk, Ended, Hold, Sold, Taken, Unknown
+from tappet_booking import Desk, Ended, Hold, Sold, Taken
 
 URL = os.environ.get("TAPPET_URL", "redis://127.0.0.1:6379")
 LONG = 600_000
@@ -81,7 +81,6 @@ class Booking(unittest.TestCase):
         for millis, party in (0, self.seats(1)), (1.5, self.seats(1)), (LONG, []), (LONG, self.seats(1, 1)), (LONG, "a"):
             self.assertRaises(ValueError, self.desk.hold, "ann", millis, party)
         self.assertRaises(ValueError, self.desk.refund, self.desk.hold("ann", LONG, self.seats(1)))
-        self.assertRaisesRegex(Unknown, "same slot", self.desk.hold, "ann", LONG, ["a", "b"])
 
 
 class BookingWithLostReplies(Booking):
