@@ -54,6 +54,8 @@ type Command struct {
 	Args   []string   // for Other: the command's name, and all of its arguments; for Eval: the script's ARGV
 	Queued [][]string // for Transaction: the same for each command
 	Script *Script    // for Eval
+	// Database is from 0 to 15. Only these three kinds can use any but 0.
+	Database uint8
 }
 
 func (c *Command) writes() bool { return c.Kind != Get && c.Kind != TimeToLive }
@@ -79,6 +81,8 @@ func (c *Command) check() (slot uint16, err error) {
 		return 0, errors.New("Incr, Expire and TimeToLive take one key")
 	case c.Kind == Other && len(c.Args) == 0:
 		return 0, errors.New("a command of the kind Other needs Args")
+	case c.Database >= placement.Databases || c.Database != 0 && !c.spelledOut():
+		return 0, errors.New("the databases are 0 to 15, and only Other, Transaction and Eval can choose one")
 	case c.Kind == Eval && c.Script == nil:
 		return 0, errors.New("a command of the kind Eval needs a Script")
 	case c.Kind == Set && len(c.Values) != len(c.Keys):
@@ -88,7 +92,15 @@ func (c *Command) check() (slot uint16, err error) {
 	case c.TTL < 0 || c.TTL > 0 && c.KeepTTL:
 		return 0, errors.New("a TTL must be positive, and cannot go with KeepTTL")
 	}
-	return placement.Slot([]byte(c.Keys[0])), nil
+	return placement.Slot([]byte(c.routingKey())), nil
+}
+
+// routingKey returns a key of the slot whose leader takes the command.
+func (c *Command) routingKey() string {
+	if c.Database == 0 {
+		return c.Keys[0]
+	}
+	return keyFor(placement.Database(c.Database).Slot(nil))
 }
 
 var conditionWords = [...]string{IfAbsent: "NX", IfPresent: "XX", IfEquals: "IFEQ", IfDiffers: "IFNE"}
@@ -97,7 +109,7 @@ var conditionWords = [...]string{IfAbsent: "NX", IfPresent: "XX", IfEquals: "IFE
 func (c *Command) encode(r *request) {
 	r.reset()
 	if c.writes() {
-		r.word("ONCE", c.Keys[0])
+		r.word("ONCE", c.routingKey())
 		r.leaveRoomForToken()
 	}
 	switch {

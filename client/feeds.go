@@ -10,9 +10,12 @@ import (
 )
 
 // A Feed is one that FEED has declared. Package [github.com/harrowgate/tappet/client/feed] reads it.
-type Feed struct{ Stream, Prefix, LastID string }
+type Feed struct {
+	Stream, Prefix, LastID string
+	Database               uint8
+}
 
-// Feeds lists the cluster's feeds, with any that exists throughout the call. It needs the cluster's own addresses, and not plain ones.
+// Feeds lists the feeds of every database, with any that exists throughout the call. It needs the cluster's own addresses, and not plain ones.
 func (c *Client) Feeds(ctx context.Context) (all []Feed, _ error) {
 	for slot, more := int64(0), true; more; more = slot != 0 {
 		step := &resp.Batch{Slot: uint16(slot), Read: []string{"CLUSTER", "FEEDS", strconv.FormatInt(slot, 10)}}
@@ -26,7 +29,7 @@ func (c *Client) Feeds(ctx context.Context) (all []Feed, _ error) {
 		slot = items.Next().Int
 		for range items.Next().Int {
 			items.Next()
-			all = append(all, Feed{string(items.Next().Bytes), string(items.Next().Bytes), string(items.Next().Bytes)})
+			all = append(all, Feed{string(items.Next().Bytes), string(items.Next().Bytes), string(items.Next().Bytes), uint8(items.Next().Int)})
 		}
 	}
 	return all, nil

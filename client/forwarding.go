@@ -19,20 +19,27 @@ import (
 // This file has what Tappet's own forwarder needs of the client. Other programs have no use for it.
 
 // slotKeys has a key for each slot, since a batch need not name any of its own. They lie side by side, for the cache's sake.
-var slotKeys = sync.OnceValue(func() *[placement.Slots][4]byte {
-	keys := new([placement.Slots][4]byte)
-	for n, missing := int64(36*36*36), len(keys); missing > 0; n++ {
-		key := [4]byte(strconv.AppendInt(make([]byte, 0, 4), n, 36))
-		if slot := placement.Slot(key[:]); keys[slot] == [4]byte{} {
-			keys[slot] = key
+var slotKeys = sync.OnceValue(func() string {
+	keys := make([]byte, placement.Slots*slotKeyBytes)
+	for n, missing := int64(36*36*36), placement.Slots; missing > 0; n++ {
+		key := strconv.AppendInt(make([]byte, 0, slotKeyBytes), n, 36)
+		if place := keys[int(placement.Slot(key))*slotKeyBytes:]; place[0] == 0 {
+			copy(place, key)
 			missing--
 		}
 	}
-	return keys
+	return string(keys)
 })
 
+const slotKeyBytes = 4
+
+// keyFor returns a key by which requests for a slot are routed.
+func keyFor(slot uint16) string {
+	return slotKeys()[int(placement.Home(slot))*slotKeyBytes:][:slotKeyBytes]
+}
+
 func encodeBatch(b *resp.Batch, r *request) {
-	key, mode := string(slotKeys()[placement.Home(b.Slot)][:]), b.Mode
+	key, mode := keyFor(b.Slot), b.Mode
 	if placement.DatabaseOf(b.Slot) != 0 {
 		mode |= resp.InDatabase
 	}

@@ -174,7 +174,7 @@ func (l *Listener) seekSources(slots iter.Seq[uint16]) {
 			continue
 		}
 		l.probing[group] = true
-		probe := &resp.Batch{Slot: slot, Read: []string{"EXISTS", string(slotKeys()[slot][:])}}
+		probe := &resp.Batch{Slot: slot, Read: []string{"EXISTS", keyFor(slot)}}
 		c.Go(&Call{Batch: probe, Deadline: time.Now().Add(setWaitMax), Finished: func(call *Call) { l.probed(c, group, call) }})
 	}
 }

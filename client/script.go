@@ -33,6 +33,9 @@ func (c *Client) Eval(ctx context.Context, script *Script, keys []string, args .
 	return r.Reply, cmp.Or(r.Err, r.Reply.Err)
 }
 
+// SHA returns the name by which EVALSHA runs the script.
+func (s *Script) SHA() string { return s.sha }
+
 // Words returns the EVAL command that runs the script, which is what a transaction needs.
 func (s *Script) Words(keys []string, args ...string) []string {
 	return slices.Concat([]string{"EVAL", s.source, strconv.Itoa(len(keys))}, keys, args)
@@ -50,7 +53,7 @@ func (s *Script) wordsBySHA(keys, args []string) []string {
 func (call *Call) includeSource() {
 	r := &call.request
 	token := [tokenTextBytes]byte(r.body[r.tokenAt:])
-	whole := Command{Kind: Other, Keys: call.Keys, Args: call.Script.Words(call.Keys, call.Args...)}
+	whole := Command{Kind: Other, Database: call.Database, Keys: call.Keys, Args: call.Script.Words(call.Keys, call.Args...)}
 	whole.encode(r)
 	copy(r.body[r.tokenAt:], token[:])
 }

@@ -101,7 +101,10 @@ func (c *Command) encodeSpelledOut(r *request) {
 			encoded = wire.AppendBytes(encoded, []byte(arg))
 		}
 	}
-	r.batch(c.Keys[0], mode, "", encoded)
+	if c.Database != 0 {
+		mode |= resp.InDatabase
+	}
+	r.batch(c.routingKey(), mode, "", encoded)
 }
 
 func (r *request) batch(key string, mode resp.BatchMode, label string, commands []byte) {

@@ -77,6 +77,8 @@ type Store interface {
 type Reader struct {
 	// At is the id of the last change that the reader has returned. To resume later, keep it and set it again.
 	At ID
+	// Database is that of the feed.
+	Database uint8
 
 	store  Store
 	stream string
@@ -86,7 +88,7 @@ type Reader struct {
 func NewReader(store Store, stream string) *Reader { return &Reader{store: store, stream: stream} }
 
 func (r *Reader) send(ctx context.Context, args ...string) (client.Reply, error) {
-	result := r.store.Do(ctx, client.Command{Kind: client.Other, Keys: []string{r.stream}, Args: args})
+	result := r.store.Do(ctx, client.Command{Kind: client.Other, Database: r.Database, Keys: []string{r.stream}, Args: args})
 	return result.Reply, cmp.Or(result.Err, absentOr(result.Reply.Err))
 }
 
@@ -109,7 +111,7 @@ func (r *Reader) Copy(ctx context.Context, keys ...string) ([]client.Value, erro
 	if len(keys) > 0 {
 		queued = append(queued, append([]string{"MGET"}, keys...))
 	}
-	result := r.store.Do(ctx, client.Command{Kind: client.Transaction, Keys: append([]string{r.stream}, keys...), Queued: queued})
+	result := r.store.Do(ctx, client.Command{Kind: client.Transaction, Database: r.Database, Keys: append([]string{r.stream}, keys...), Queued: queued})
 	if err := cmp.Or(result.Err, result.Reply.Err); err != nil {
 		return nil, err
 	}

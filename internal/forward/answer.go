@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -64,22 +63,7 @@ func (st *stream) deliver(items reply.Cursor) {
 		}
 		req.Answer(group.Done, 0)
 	}
-	wasSplit := st.split.left > 0
 	st.drop(st.sent)
-	if wasSplit {
-		st.renewDeadlines()
-	}
-}
-
-// renewDeadlines is for requests that have turned out to be more work than one batch may do. Had their size shown, they would still
-// be unread, and their time would not have begun. Their client has just had a reply, and if it has given up all the same, they get no more.
-func (st *stream) renewDeadlines() {
-	if len(st.queue) > 0 && senderOf(st.queue[0].Request).Waits() {
-		deadline := time.Now().Add(patience)
-		for i := range st.queue {
-			st.queue[i].deadline = deadline
-		}
-	}
 }
 
 // refuse fails so many requests from the head of the queue, because the batch failed.

@@ -7,7 +7,7 @@ import (
 )
 
 // listFeeds is `CLUSTER FEEDS slot`, which takes one step through the cluster's feeds. It replies with the
-// next slot, or 0, and with the stream, the prefix and the last id of each feed before that. A plain address does not run it.
+// next slot, or 0, and with the stream, prefix, last id and database of each feed before that. A plain address does not run it.
 func listFeeds(t task, args [][]byte) ([]byte, error) {
 	space, slot, err := t.keysFrom(args[2])
 	if err != nil {
@@ -18,13 +18,14 @@ func listFeeds(t task, args [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	items := reply.Cursor()
-	feeds := int(items.Next().Int) / 3
+	feeds := int(items.Next().Int) / 4
 	out := resp.AppendArray(resp.AppendInt(resp.AppendArray(nil, 2), items.Next().Int%placement.Slots), feeds)
 	for range feeds {
-		out = resp.AppendArray(out, 3)
+		out = resp.AppendArray(out, 4)
 		for range 3 {
 			out = resp.AppendBulk(out, items.Next().Bytes)
 		}
+		out = resp.AppendInt(out, items.Next().Int)
 	}
 	return out, nil
 }

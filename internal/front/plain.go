@@ -43,13 +43,9 @@ type Sender interface {
 	MindsOrder() bool
 	// Context is for a request that MayWait, and ends if its client leaves.
 	Context() context.Context
-	// Waits reports whether the client is still there for the reply.
-	Waits() bool
 	// Refuse answers the request with an error of the store.
 	Refuse(why string)
 }
-
-func (k *call) Waits() bool { return !k.conn.ended && k.conn.phase == serving }
 
 func (k *call) Identity() (*Credentials, int) { return k.credentials, k.conn.parent.number }
 

@@ -1,8 +1,12 @@
 package command
 
-import "github.com/harrowgate/tappet/internal/core/kv"
+import (
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
 
-// ListFeeds takes a run of slots. It replies with an array: the slot to go on from, and then each feed's stream, prefix and last id.
+// ListFeeds takes a run of slots, with the databases whose homes they are. It replies with an array:
+// the slot to go on from, and then each feed's stream, prefix, last id and database.
 const ListFeeds = "slots-feeds"
 
 func init() {
@@ -17,25 +21,42 @@ func listFeeds(c *Call, args [][]byte) error {
 	if c.failed() || !c.requireRun(int64(last)) {
 		return nil
 	}
-	var feeds []kv.Feed
-	var ids []entryID
-	own, next := c.Tx, last+1
-	for c.Tx = range own.Through(uint16(last)) {
-		if len(feeds) >= listedFeedsMax {
-			next = int(c.Slot())
-			break
-		}
+	own := c.Tx
+	slots, count, next := slotsWithFeeds(own, uint16(last))
+	c.Reply.Array(1 + 4*count)
+	c.Reply.Int(int64(next))
+	for _, c.Tx = range slots {
 		for _, f := range c.Declarations().Feeds {
-			feeds, ids = append(feeds, f), append(ids, c.openFeed(f).next.previous())
+			c.Reply.Bulk(f.Stream)
+			c.Reply.Bulk(f.Prefix)
+			c.showID(c.openFeed(f).next.previous())
+			c.Reply.Int(int64(placement.DatabaseOf(c.Slot())))
 		}
 	}
 	c.Tx = own
-	c.Reply.Array(1 + 3*len(feeds))
-	c.Reply.Int(int64(next))
-	for i, f := range feeds {
-		c.Reply.Bulk(f.Stream)
-		c.Reply.Bulk(f.Prefix)
-		c.showID(ids[i])
-	}
 	return nil
+}
+
+// slotsWithFeeds stops before the home of any further database that has feeds, so that a reply has those of only one.
+func slotsWithFeeds(first kv.Tx, last uint16) (slots []kv.Tx, feeds int, next uint16) {
+	add := func(tx kv.Tx) {
+		if n := len(tx.Declarations().Feeds); n > 0 {
+			slots, feeds = append(slots, tx), feeds+n
+		}
+	}
+	for d := placement.Database(1); d < placement.Databases; d++ {
+		database := first.In(d.Slot(nil))
+		if home := placement.Home(database.Slot()); home == first.Slot() {
+			add(database)
+		} else if home > first.Slot() && len(database.Declarations().Feeds) > 0 {
+			last = min(last, home-1)
+		}
+	}
+	for tx := range first.Through(last) {
+		if feeds >= listedFeedsMax && tx.Slot() > first.Slot() {
+			return slots, feeds, tx.Slot()
+		}
+		add(tx)
+	}
+	return slots, feeds, last + 1
 }

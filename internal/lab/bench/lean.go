@@ -16,7 +16,7 @@ type leanStore struct {
 }
 
 func dialLean(ctx context.Context, job Job, dial Dial, access resp.Dialer) (Store, error) {
-	job.Driver = DriverFor(ctx, job.Addrs[0], access)
+	job.Driver, job.Plan.Scripts = DriverFor(ctx, job.Addrs[0], access), 0 // It only loads the seats, and reads them back.
 	ordinary, err := Driver(access)(ctx, job, dial)
 	if err != nil {
 		return nil, err

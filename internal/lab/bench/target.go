@@ -57,8 +57,8 @@ const (
 // Driver returns the way to connect to a cluster with a job's driver.
 func Driver(access resp.Dialer) Connect {
 	return func(ctx context.Context, job Job, dial Dial) (Store, error) {
-		if job.Plan.Scripts > 0 && job.Driver != OwnDriver {
-			return nil, fmt.Errorf("--scripts is for the driver %s; the driver %s sends scripts by itself", OwnDriver, RedisDriver)
+		if job.Plan.Scripts > 0 && job.Driver != OwnDriver && job.Driver != LeanDriver {
+			return nil, fmt.Errorf("--scripts is for the drivers %s and %s; the driver %s sends scripts by itself", OwnDriver, LeanDriver, RedisDriver)
 		}
 		switch job.Driver {
 		case OwnDriver:

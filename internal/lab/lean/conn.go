@@ -28,6 +28,7 @@ type conn struct {
 	socket   *poll.Socket // It is nil while the connection is closed.
 	redialAt time.Time
 	tokens   tokens
+	loaded   *client.Script // Its source has been sent since the connection was opened.
 
 	out, in  []byte
 	digits   [20]byte       // for a number in a command
@@ -56,7 +57,7 @@ func (c *conn) open() error {
 	if err := socket.Detach(); err != nil {
 		return err
 	}
-	c.socket = socket
+	c.socket, c.loaded = socket, nil
 	return nil
 }
 

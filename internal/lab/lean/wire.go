@@ -19,11 +19,15 @@ func (c *conn) appendCommand(out []byte, command *client.Command) []byte {
 	if command.Kind == client.Get {
 		return resp.AppendBulk(append(out, "*2\r\n$3\r\nGET\r\n"...), key)
 	}
-	words := make([]string, 0, 12)
+	words := make([]string, 0, 16)
 	if line.options.Tokens {
 		words = append(words, "FIRST", c.tokens.ticket, "ONCE", key, c.tokens.next())
 	}
 	switch {
+	case command.Kind == client.Eval && c.loaded != command.Script:
+		words, c.loaded = append(words, command.Script.Words(command.Keys, command.Args...)...), command.Script
+	case command.Kind == client.Eval:
+		words = append(append(words, "EVALSHA", command.Script.SHA(), "1", key), command.Args...)
 	case command.Kind == client.Del && line.hasDelEx:
 		words = append(words, "DELEX", key, "IFEQ", command.Expect)
 	case command.Kind == client.Del:
@@ -97,5 +101,6 @@ func (r reply) fill(call *client.Call) {
 		call.Saw = append(call.Saw, client.Value{Data: borrow(r.text), Found: !r.null})
 	} else {
 		call.Refused = r.null || string(r.text) == "0"
+		call.Reply.Int, _ = resp.ParseInt(r.text)
 	}
 }

@@ -83,8 +83,8 @@ func (p *Plan) Validate() error {
 		return errors.New("the duration, the timeout and the length of a hold must be above 0, and no time below it")
 	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies) || !share(p.Scripts):
 		return errors.New("a share must be from 0 to 1, such as 0.7")
-	case !share(p.Sample) || p.Sample < 1 && (p.Party > 1 || p.Scripts > 0 || p.preloadsHolds()):
-		return errors.New("a sample is a share from 0 to 1, and parties, scripts and a wave of expiry need all of it")
+	case !share(p.Sample) || p.Sample < 1 && (p.Party > 1 || p.preloadsHolds()):
+		return errors.New("a sample is a share from 0 to 1, and parties and a wave of expiry need all of it")
 	case !(p.Skew >= 0 && p.Skew <= 5):
 		return errors.New("the skew must be from 0 (uniform) to 5")
 	case p.SurgeCoaches < 0 || p.SurgeCoaches*coachSeats > p.Seats:

@@ -44,9 +44,9 @@ type Follower struct {
 	Warn func(error)
 
 	mu        sync.Mutex
-	positions map[string]feed.ID // They are by stream.
-	begun     bool               // The feeds that existed at the first start have their positions.
-	moved     bool               // The positions differ from the file's.
+	positions map[source]feed.ID
+	begun     bool // The feeds that existed at the first start have their positions.
+	moved     bool // The positions differ from the file's.
 }
 
 // A fatal error is one that trying again would not mend.
@@ -89,8 +89,8 @@ func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed) error {
 	var readers errgroup.Group
 	readers.SetLimit(feedsAtOnce)
 	for i, listed := range feeds {
-		at, isKnown := known[listed.Stream]
-		delete(known, listed.Stream)
+		at, isKnown := known[sourceOf(listed)]
+		delete(known, sourceOf(listed))
 		if !isKnown || at.String() != listed.LastID {
 			readers.Go(func() error {
 				errs[i] = f.follow(ctx, listed, at, isKnown)
@@ -99,7 +99,7 @@ func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed) error {
 		}
 	}
 	_ = readers.Wait() // Their errors are in errs.
-	for _, stream := range slices.Sorted(maps.Keys(known)) {
+	for _, stream := range slices.SortedFunc(maps.Keys(known), source.compare) {
 		err := f.passGap(stream, known[stream], fmt.Errorf("%w: the feed has been deleted", feed.ErrGap))
 		if errs = append(errs, err); err == nil {
 			delete(f.positions, stream)
@@ -118,22 +118,23 @@ func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed) error {
 
 func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, isKnown bool) error {
 	var last feed.ID
+	stream := sourceOf(listed)
 	r := feed.NewReader(f.Store, listed.Stream)
-	r.At = at
+	r.At, r.Database = at, listed.Database
 	err := last.UnmarshalText([]byte(listed.LastID))
 	if err == nil && !isKnown {
-		err = f.begin(ctx, r, listed.Stream)
+		err = f.begin(ctx, r, stream)
 	}
 	for err == nil && r.At != last {
 		var changes []feed.Change
 		changes, err = r.Next(ctx, 0)
 		if errors.Is(err, feed.ErrGap) {
-			return f.resume(ctx, r, listed.Stream, err)
+			return f.resume(ctx, r, stream, err)
 		}
 		if len(changes) == 0 {
 			return err
 		}
-		if err = f.write(listed.Stream, r.At, linesOf(listed.Stream, changes)); r.At.N >= last.N {
+		if err = f.write(stream, r.At, linesOf(stream, changes)); r.At.N >= last.N {
 			break
 		}
 	}
@@ -141,7 +142,7 @@ func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, i
 }
 
 // begin finds the start of a feed that the cursor lacks. Only the first run may begin in the middle of one.
-func (f *Follower) begin(ctx context.Context, r *feed.Reader, stream string) error {
+func (f *Follower) begin(ctx context.Context, r *feed.Reader, stream source) error {
 	whole, err := r.Rewind(ctx)
 	if err == nil && !whole && f.begun {
 		err = f.passGap(stream, feed.ID{Era: r.At.Era}, fmt.Errorf("%w: a new feed was trimmed or restored before it was read", feed.ErrGap))
@@ -153,7 +154,7 @@ func (f *Follower) begin(ctx context.Context, r *feed.Reader, stream string) err
 }
 
 // resume goes on after a gap, if it may.
-func (f *Follower) resume(ctx context.Context, r *feed.Reader, stream string, gap error) error {
+func (f *Follower) resume(ctx context.Context, r *feed.Reader, stream source, gap error) error {
 	err := f.passGap(stream, r.At, gap)
 	if err == nil {
 		_, err = r.Rewind(ctx)
@@ -164,9 +165,9 @@ func (f *Follower) resume(ctx context.Context, r *feed.Reader, stream string, ga
 	return f.write(stream, r.At, nil)
 }
 
-func (f *Follower) passGap(stream string, at feed.ID, gap error) error {
+func (f *Follower) passGap(stream source, at feed.ID, gap error) error {
 	if !f.SkipGaps {
-		return fatal{fmt.Errorf("feed %s: %w; compare your records with its keys, and then go on with --skip-gaps", nameOf(stream), gap)}
+		return fatal{fmt.Errorf("feed %s: %w; compare your records with its keys, and then go on with --skip-gaps", stream, gap)}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -174,7 +175,7 @@ func (f *Follower) passGap(stream string, at feed.ID, gap error) error {
 }
 
 // write puts out some lines, and then moves a feed's position.
-func (f *Follower) write(stream string, to feed.ID, lines []byte) error {
+func (f *Follower) write(stream source, to feed.ID, lines []byte) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	err := f.emit(lines)

@@ -21,6 +21,7 @@ import (
 type line struct {
 	ID          string  `json:"id"` // No other change in the cluster has the same.
 	Feed        string  `json:"feed"`
+	Database    uint8   `json:"db,omitempty"`
 	Op          feed.Op `json:"op"`
 	Key         *string `json:"key,omitempty"`
 	KeyBase64   []byte  `json:"key_base64,omitempty"`
@@ -42,12 +43,39 @@ func textOrBytes(v client.Value) (*string, []byte) {
 	return nil, []byte(v.Data)
 }
 
-// nameOf quotes a stream's name if JSON could not hold it, or if it would seem to be quoted.
-func nameOf(stream string) string {
-	if utf8.ValidString(stream) && !strings.HasPrefix(stream, `"`) {
-		return stream
+// A source tells a feed from all others in the cluster.
+type source struct {
+	stream   string
+	database uint8
+}
+
+func sourceOf(f client.Feed) source { return source{f.Stream, f.Database} }
+
+func (s source) compare(other source) int { return strings.Compare(s.String(), other.String()) }
+
+// key quotes the stream's name if JSON could not hold it, or if it would seem to be quoted.
+func (s source) key() string {
+	if utf8.ValidString(s.stream) && !strings.HasPrefix(s.stream, `"`) {
+		return s.stream
 	}
-	return strconv.Quote(stream)
+	return strconv.Quote(s.stream)
+}
+
+// String is the key in database 0, and in database 3 it is such as "feed"/3.
+func (s source) String() string {
+	if s.database == 0 {
+		return s.key()
+	}
+	return fmt.Sprintf("%q/%d", s.stream, s.database)
+}
+
+func (s source) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+func (s *source) UnmarshalText(text []byte) (err error) {
+	if *s = (source{stream: string(text)}); strings.HasPrefix(s.stream, `"`) {
+		_, err = fmt.Sscanf(s.stream+"/0", "%q/%d", &s.stream, &s.database)
+	}
+	return err
 }
 
 func encodeLines(lines ...line) []byte {
@@ -60,11 +88,11 @@ func encodeLines(lines ...line) []byte {
 	return b.Bytes()
 }
 
-func linesOf(stream string, changes []feed.Change) []byte {
-	name, lines := nameOf(stream), make([]line, len(changes))
+func linesOf(stream source, changes []feed.Change) []byte {
+	name, lines := stream.String(), make([]line, len(changes))
 	for i, c := range changes {
 		l := &lines[i]
-		*l = line{ID: fmt.Sprint(c.ID, "@", name), Feed: name, Op: c.Op, Last: c.Last}
+		*l = line{ID: fmt.Sprint(c.ID, "@", name), Feed: stream.key(), Database: stream.database, Op: c.Op, Last: c.Last}
 		l.Key, l.KeyBase64 = textOrBytes(client.Value{Data: c.Key, Found: true})
 		l.Value, l.ValueBase64 = textOrBytes(c.Value)
 		l.Old, l.OldBase64 = textOrBytes(c.Old)
@@ -72,19 +100,18 @@ func linesOf(stream string, changes []feed.Change) []byte {
 	return encodeLines(lines...)
 }
 
-func gapLine(stream string, after feed.ID, gap error) []byte {
-	name := nameOf(stream)
-	return encodeLines(line{ID: fmt.Sprint(after, "+gap@", name), Feed: name, Op: "gap", Reason: gap.Error()})
+func gapLine(stream source, after feed.ID, gap error) []byte {
+	return encodeLines(line{ID: fmt.Sprint(after, "+gap@", stream), Feed: stream.key(), Database: stream.database, Op: "gap", Reason: gap.Error()})
 }
 
 // A cursor is what the file holds.
 type cursor struct {
 	Begun bool               `json:"begun"`
-	Feeds map[string]feed.ID `json:"feeds"`
+	Feeds map[source]feed.ID `json:"feeds"`
 }
 
-func readCursor(path string) (positions map[string]feed.ID, begun bool, _ error) {
-	positions = map[string]feed.ID{}
+func readCursor(path string) (positions map[source]feed.ID, begun bool, _ error) {
+	positions = map[source]feed.ID{}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) { // Find out now whether it can be written.
 		return positions, false, writeCursor(path, positions, false)
@@ -95,19 +122,9 @@ func readCursor(path string) (positions map[string]feed.ID, begun bool, _ error)
 	if err := json.Unmarshal(text, &c); err != nil || c.Feeds == nil {
 		return nil, false, fmt.Errorf("%s is not a cursor that 'tappet changes' wrote; to start from the oldest entries, name a file that does not exist", path)
 	}
-	for name, id := range c.Feeds {
-		if stream, err := strconv.Unquote(name); err == nil && name[0] == '"' {
-			name = stream
-		}
-		positions[name] = id
-	}
-	return positions, c.Begun, nil
+	return c.Feeds, c.Begun, nil
 }
 
-func writeCursor(path string, positions map[string]feed.ID, begun bool) error {
-	c := cursor{begun, map[string]feed.ID{}}
-	for stream, id := range positions {
-		c.Feeds[nameOf(stream)] = id
-	}
-	return wal.WriteFile(wal.OS{}, path, "", func(w io.Writer) error { return json.NewEncoder(w).Encode(c) })
+func writeCursor(path string, positions map[source]feed.ID, begun bool) error {
+	return wal.WriteFile(wal.OS{}, path, "", func(w io.Writer) error { return json.NewEncoder(w).Encode(cursor{begun, positions}) })
 }

@@ -25,6 +25,7 @@ var (
 	trains  = flag.Int("trains", 300, "trains of 1,000 seats, each with a feed")
 	readers = flag.Int("readers", 10_000, "blocked readers, spread evenly over the trains")
 	rate    = flag.Int("rate", 200, "changes a second")
+	reads   = flag.Float64("reads", 0, "reads of a seat for each change")
 	unfed   = flag.Bool("unfed", false, "declare no feeds, for comparison")
 )
 
@@ -79,15 +80,21 @@ func (w *waits) report(b *testing.B, name string) {
 	b.ReportMetric(worst, name+"-worst-second-ms")
 }
 
+func anySeat() string { return fmt.Sprintf("{%d}:other:%d", rand.N(*trains), rand.N(100)) }
+
 // change writes at a steady rate, and counts each wait from when the write was due. The value is that time.
 func change(b *testing.B, store *client.Client, start time.Time, length time.Duration) *waits {
 	w := &waits{start: start}
 	var calls sync.WaitGroup
+	owed := 0.0
 	for due := start; due.Sub(start) < length; due = due.Add(time.Second / time.Duration(*rate)) {
 		time.Sleep(time.Until(due))
 		at := due
+		for owed += *reads; owed >= 1; owed-- {
+			store.Go(&client.Call{Command: client.Command{Kind: client.Get, Keys: []string{anySeat()}}})
+		}
 		calls.Go(func() {
-			if err := store.Set(b.Context(), fmt.Sprintf("{%d}:other:%d", rand.N(*trains), rand.N(100)), fmt.Sprintf("%064d", at.Sub(start)), 0); err != nil {
+			if err := store.Set(b.Context(), anySeat(), fmt.Sprintf("%064d", at.Sub(start)), 0); err != nil {
 				b.Error(err)
 			}
 			w.add(at)

@@ -34,6 +34,7 @@ type ledger struct {
 
 type line struct {
 	ID, Feed, Op, Key, Value, Old string
+	DB                            int
 	ValueBase64                   []byte `json:"value_base64"`
 }
 

@@ -77,3 +77,22 @@ func TestPipelinedScriptsDoNotShareTheLimitsOfOneRequest(t *testing.T) {
 		s.expect(slices.Repeat(read, 17)...)
 	})
 }
+
+// Each of these scripts runs for at least 100 ms. A client that waited for them all would time out, and might resend its pipeline.
+func TestAPipelineThatHadToBeSplitGetsNoMoreTime(t *testing.T) {
+	t.Parallel()
+	const endless, sent, fitMax = `EVAL "while true do end" 1 n`, 40, 18
+	s := connect(t, resp.Dialer{}, e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Plain: true}).Nodes[0].Plain)
+	s.pipeline(endless) // Scripts that have yet to be compiled go alone.
+	ran := 0
+	for _, got := range s.pipeline(slices.Repeat([]string{endless}, sent)...) {
+		if strings.Contains(got, "ran out of time") {
+			ran++
+		} else if !strings.HasPrefix(got, "-NOTDONE") && !strings.HasPrefix(got, "-UNCERTAIN") {
+			t.Error(got)
+		}
+	}
+	if ran > fitMax {
+		t.Errorf("%d scripts ran, which takes over 1.8 s", ran)
+	}
+}
