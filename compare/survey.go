@@ -112,10 +112,15 @@ func (v *survey) run(ctx context.Context, names []string) (err error) {
 			return err
 		}
 	}
+	for _, d := range systems { // A virtual machine is slow to supply the first memory that a server asks for.
+		if _, err := v.measure(ctx, "set-16KiB", way{dial: dialRueidis}, d, 3*time.Second); err != nil {
+			return err
+		}
+	}
 	var failures error
 	for _, name := range names {
 		for _, way := range v.ways {
-			line, err := v.measure(ctx, name, ways[way], systems[ways[way].redis])
+			line, err := v.measure(ctx, name, ways[way], systems[ways[way].redis], v.duration)
 			if err != nil {
 				line, failures = fmt.Sprint("failed: ", err), errors.New("some features failed")
 			}
@@ -187,7 +192,7 @@ func (d *deployment) cpu() (sum time.Duration) {
 	return sum
 }
 
-func (v *survey) measure(ctx context.Context, name string, w way, d *deployment) (line string, _ error) {
+func (v *survey) measure(ctx context.Context, name string, w way, d *deployment, length time.Duration) (line string, _ error) {
 	if name == backup {
 		start := time.Now()
 		err := d.backUp()
@@ -216,9 +221,9 @@ func (v *survey) measure(ctx context.Context, name string, w way, d *deployment)
 	var callers sync.WaitGroup
 	cpu, start := d.cpu(), time.Now()
 	for _, c := range crowd {
-		callers.Go(func() { c.repeat(f.step, start.Add(v.duration)) })
+		callers.Go(func() { c.repeat(f.step, start.Add(length)) })
 	}
-	bystander.repeat(writeNowAndThen, start.Add(v.duration))
+	bystander.repeat(writeNowAndThen, start.Add(length))
 	callers.Wait()
 	took, cpu := time.Since(start), d.cpu()-cpu
 
