@@ -127,7 +127,7 @@ func (g *generator) force(condition ast.Expr, value bool) {
 var boundaries = map[token.Token]token.Token{token.LSS: token.LEQ, token.LEQ: token.LSS, token.GTR: token.GEQ, token.GEQ: token.GTR}
 
 // untyped lists the constants that keep their "+ 1" or "- 1", because passing them through a function would make them ints.
-var untyped = []string{"Never", "kv.Never", "slotsPerBlock", "1<<PositionBits"}
+var untyped = []string{"Never", "kv.Never", "kv.Slots", "slotsPerBlock", "1<<PositionBits"}
 
 func (g *generator) mutateOperator(e *ast.BinaryExpr) {
 	operatorEnd := e.OpPos + token.Pos(len(e.Op.String()))
