@@ -159,7 +159,7 @@ func (p *Policy) waited(r Replica) time.Duration {
 	if s.ending {
 		overtime = min(3*p.roundTrip, overtimeMax)
 	}
-	if wait < crossingTime+overtime || s.opening {
+	if wait < crossingTime+overtime {
 		wait = min(wait, p.Now-s.crossedAt)
 	}
 	return wait

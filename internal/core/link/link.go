@@ -233,7 +233,7 @@ func (l *Link) Ending(group placement.GroupID) bool {
 			rest += len(p.data) - p.sent
 		}
 	}
-	return rest*len(l.lanes) <= l.carried
+	return rest*len(l.lanes) <= max(l.carried, burstGrowth*l.burstRoom())
 }
 
 // Pad fills the link with so many bytes of nothing, for a moment and behind all else, to show how it would bear them.
