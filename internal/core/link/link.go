@@ -233,7 +233,11 @@ func (l *Link) Ending(group placement.GroupID) bool {
 			rest += len(p.data) - p.sent
 		}
 	}
-	return rest*len(l.lanes) <= max(l.carried, burstGrowth*l.burstRoom())
+	room := l.carried
+	if !l.Saturated() { // its window is still opening
+		room = max(room, burstGrowth*l.burstRoom())
+	}
+	return rest*len(l.lanes) <= room
 }
 
 // Pad fills the link with so many bytes of nothing, for a moment and behind all else, to show how it would bear them.
