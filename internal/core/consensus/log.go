@@ -108,7 +108,8 @@ func (l *log) sliceIn(b *boxes, lo, hi, bytesMax uint64) []*pb.Entry {
 	entries := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]
 	n := 0
 	for bytes := uint64(0); n < len(entries); n++ {
-		if bytes += uint64(entries[n].size()); bytes > bytesMax && n > 0 {
+		// A term's first entry is empty, and goes along with a large probe instead of waiting a round trip for its answer.
+		if bytes += uint64(entries[n].size()); bytes > bytesMax && n > 0 && len(entries[n].data) > 0 {
 			break
 		}
 	}
