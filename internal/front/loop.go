@@ -36,6 +36,8 @@ type loop struct {
 
 	mu    sync.Mutex
 	inbox inbox
+	// arrivals has an element for each connection in the inbox, so a turn takes in no more than it can serve.
+	arrivals chan struct{}
 
 	share
 	clients     map[origin]*share
@@ -92,7 +94,7 @@ func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		hub: newAudience(), audiences: map[Credentials]*audience{},
+		arrivals: make(chan struct{}, 4), hub: newAudience(), audiences: map[Credentials]*audience{},
 	}
 }
 
@@ -112,6 +114,10 @@ func (l *loop) soon(errand func()) {
 // adopt gives the loop a connection, unless it is stopping.
 func (l *loop) adopt(c *conn) (ok bool) {
 	c.loop = l
+	select {
+	case l.arrivals <- struct{}{}:
+	case <-l.stopped:
+	}
 	l.post(func(in *inbox) {
 		if ok = !in.stopping; ok {
 			in.arrived = append(in.arrived, c)
@@ -151,6 +157,7 @@ func (l *loop) openInbox() {
 		p.finish()
 	}
 	for _, c := range in.arrived {
+		<-l.arrivals
 		c.start()
 	}
 	for _, errand := range in.errands {
