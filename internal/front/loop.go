@@ -27,6 +27,8 @@ const (
 
 	// Of the connections that hold more than the average, so many are compared. Where there are more, each frees too little to pay for a search of all.
 	shedSampleMax = 64
+
+	arrivalsMax = 32 // new connections in one turn
 )
 
 // A loop is the part of a Server that only one goroutine touches, but for the inbox.
@@ -94,7 +96,7 @@ func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		arrivals: make(chan struct{}, 4), hub: newAudience(), audiences: map[Credentials]*audience{},
+		arrivals: make(chan struct{}, arrivalsMax), hub: newAudience(), audiences: map[Credentials]*audience{},
 	}
 }
 
@@ -144,7 +146,7 @@ func (l *loop) keepTime(ctx context.Context) {
 	}
 }
 
-func (l *loop) openInbox() {
+func (l *loop) openInbox() (arrived int) {
 	l.mu.Lock()
 	in := l.inbox
 	l.inbox = inbox{stopping: in.stopping}
@@ -177,6 +179,7 @@ func (l *loop) openInbox() {
 		l.ended = true
 		close(l.stopped)
 	}
+	return len(in.arrived)
 }
 
 func (l *loop) tick() {

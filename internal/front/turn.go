@@ -46,10 +46,10 @@ func (l *loop) run(trade func([]*group.Request) (hasRoom bool)) (end func()) {
 }
 
 func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) {
-	l.openInbox()
+	arrived := l.openInbox()
 	l.deliver()
 	if trade(nil) {
-		l.serve(turnTimeMax)
+		l.serve(turnTimeMax + time.Duration(arrived)*goTime)
 		l.publishWaits()
 	}
 	hasRoom = trade(l.batch)

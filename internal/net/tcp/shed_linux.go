@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"fmt"
 	"net"
 	"syscall"
 	"time"
@@ -8,40 +9,62 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const shedTime, backlogMin, backlogMax = 300 * time.Millisecond, 16, 1 << 16
+// A process that is short of CPU may get connections faster than it could even close them one by one. It would
+// then serve only clients that have given up. But one system call resets all that wait in the kernel's backlog.
+const (
+	backlogCheckTime = 200 * time.Millisecond
+	backlogWaitMax   = 3 * time.Second // The Go client hangs up after this long.
+)
 
 type shedder struct {
 	net.Listener
-	since    time.Time
-	accepted int
-	backlog  int
+	raw syscall.RawConn
+	now func() time.Time
+
+	checkedAt time.Time
+	queued    int  // connections, at the last check
+	accepted  int  // since then
+	wasBehind bool // A single pause of the process can make one check fail, but not two in a row.
 }
 
-// Shed keeps the kernel's queue as short as what has lately been accepted, and resets all of a queue that is far longer.
+// Shed returns a listener that resets its whole backlog once that would take too long to accept. It is for one goroutine, but for Close.
 func Shed(l net.Listener) net.Listener {
-	return &shedder{Listener: l, since: time.Now(), backlog: backlogMax}
+	if c, ok := l.(syscall.Conn); ok {
+		if raw, err := c.SyscallConn(); err == nil {
+			return &shedder{Listener: l, raw: raw, now: time.Now}
+		}
+	}
+	return l
 }
 
-func (s *shedder) Accept() (net.Conn, error) {
-	if s.accepted++; time.Since(s.since) >= shedTime {
-		raw, _ := s.Listener.(syscall.Conn).SyscallConn()
-		_ = raw.Control(func(fd uintptr) { s.review(int(fd)) })
+func (s *shedder) Accept() (_ net.Conn, err error) {
+	if s.now().Sub(s.checkedAt) >= backlogCheckTime {
+		_ = s.raw.Control(func(fd uintptr) { err = s.check(int(fd)) }) // If it is closed, Accept says so.
 	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen at %s again: %w: %w", s.Addr(), err, net.ErrClosed)
+	}
+	s.accepted++
 	return s.Listener.Accept()
 }
 
-func (s *shedder) review(fd int) {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+func (s *shedder) check(fd int) error {
+	queued, now := 0, s.now()
+	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		queued = int(info.Unacked) // For a listener, this is the length of its backlog.
+	}
+	neverIdle := s.accepted < s.queued
+	behind := neverIdle && now.Sub(s.checkedAt)*time.Duration(queued) > backlogWaitMax*time.Duration(s.accepted)
+	sheds := behind && s.wasBehind
+	if s.checkedAt, s.queued, s.accepted, s.wasBehind = now, queued, 0, behind; !sheds {
+		return nil
+	}
+	s.queued = 0
+	addr, err := unix.Getsockname(fd)
 	if err != nil {
-		return
+		return err
 	}
-	queued, pace := int(info.Unacked), max(backlogMin, int(time.Duration(s.accepted)*shedTime/time.Since(s.since)))
-	if s.backlog = min(2*s.backlog, backlogMax); queued > 0 {
-		s.backlog = pace
-	}
-	if queued > 3*pace {
-		_ = unix.Shutdown(fd, unix.SHUT_RD)
-	}
-	_ = unix.Listen(fd, s.backlog)
-	s.since, s.accepted = time.Now(), 0
+	_ = unix.Shutdown(fd, unix.SHUT_RD) // If this fails, it is still listening.
+	_ = unix.Bind(fd, addr)             // Only a port that the kernel chose has been given up.
+	return unix.Listen(fd, -1)          // That asks for the longest backlog allowed.
 }
