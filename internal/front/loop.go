@@ -27,8 +27,6 @@ const (
 
 	// Of the connections that hold more than the average, so many are compared. Where there are more, each frees too little to pay for a search of all.
 	shedSampleMax = 64
-
-	arrivalsMax = 32 // new connections in one turn
 )
 
 // A loop is the part of a Server that only one goroutine touches, but for the inbox.
@@ -38,8 +36,6 @@ type loop struct {
 
 	mu    sync.Mutex
 	inbox inbox
-	// arrivals has an element for each connection in the inbox, so a turn takes in no more than it can serve.
-	arrivals chan struct{}
 
 	share
 	clients     map[origin]*share
@@ -96,7 +92,7 @@ func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		arrivals: make(chan struct{}, arrivalsMax), hub: newAudience(), audiences: map[Credentials]*audience{},
+		hub: newAudience(), audiences: map[Credentials]*audience{},
 	}
 }
 
@@ -116,10 +112,6 @@ func (l *loop) soon(errand func()) {
 // adopt gives the loop a connection, unless it is stopping.
 func (l *loop) adopt(c *conn) (ok bool) {
 	c.loop = l
-	select {
-	case l.arrivals <- struct{}{}:
-	case <-l.stopped:
-	}
 	l.post(func(in *inbox) {
 		if ok = !in.stopping; ok {
 			in.arrived = append(in.arrived, c)
@@ -146,7 +138,7 @@ func (l *loop) keepTime(ctx context.Context) {
 	}
 }
 
-func (l *loop) openInbox() (arrived int) {
+func (l *loop) openInbox() {
 	l.mu.Lock()
 	in := l.inbox
 	l.inbox = inbox{stopping: in.stopping}
@@ -159,7 +151,6 @@ func (l *loop) openInbox() (arrived int) {
 		p.finish()
 	}
 	for _, c := range in.arrived {
-		<-l.arrivals
 		c.start()
 	}
 	for _, errand := range in.errands {
@@ -179,7 +170,6 @@ func (l *loop) openInbox() (arrived int) {
 		l.ended = true
 		close(l.stopped)
 	}
-	return len(in.arrived)
 }
 
 func (l *loop) tick() {

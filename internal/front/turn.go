@@ -46,10 +46,10 @@ func (l *loop) run(trade func([]*group.Request) (hasRoom bool)) (end func()) {
 }
 
 func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) {
-	arrived := l.openInbox()
+	l.openInbox()
 	l.deliver()
 	if trade(nil) {
-		l.serve(turnTimeMax + time.Duration(arrived)*goTime)
+		l.serve(turnTimeMax)
 		l.publishWaits()
 	}
 	hasRoom = trade(l.batch)

@@ -95,8 +95,6 @@ func (l *Lobby) Serve(ctx context.Context, p Port) error {
 	rationed := tcp.Ration(p.Listener, l.accepts)
 	if !p.Open {
 		p.Listener = rationed
-	} else {
-		p.Listener = tcp.Shed(p.Listener)
 	}
 	context.AfterFunc(ctx, func() { p.Listener.Close() })
 	for {

@@ -15,6 +15,3 @@ func hasten(string, string, syscall.RawConn) error { return nil }
 func EndWhenSilent(net.Conn, time.Duration) {}
 
 func ignore(net.Listener, []netip.Prefix) {}
-
-// Shed needs Linux.
-func Shed(l net.Listener) net.Listener { return l }
