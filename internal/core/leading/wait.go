@@ -153,7 +153,7 @@ func (p *Policy) sinceCommit(r Replica) time.Duration {
 	return min(r.Wait(), p.Now-s.appliedAt)
 }
 
-// waited leaves out the time that its entries take to cross, too, up to crossingTime if the links are full.
+// waited leaves out the time that its entries take to cross, too, up to crossingTime.
 func (p *Policy) waited(r Replica) time.Duration {
 	wait, s, overtime := p.sinceCommit(r), &p.seats[r.Group()], -min(p.roundTrip, stuck)
 	if s.ending {

@@ -464,7 +464,6 @@ func TestPaddingEndsWithTheWriteThatCausedIt(t *testing.T) {
 // The links have room, but the new leader's windows are shut, and need as many round trips to open as its election took.
 func TestThreeServeThoughTwoLackALargeEntryOnFarLinks(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 40, `group 0 acknowledged no write for [56]\.`)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			scenario(t, with(roomy, func(s *settings) { s.groups = 5 }).seeded(seed+1), func(c stage) {
@@ -506,10 +505,9 @@ func TestAMajorityServesThoughAnUplinkBarelyCarriesItsHeartbeats(t *testing.T) {
 	})
 }
 
-// It is excused for as long as its windows are opening, which takes several round trips.
+// Its windows seem to be opening for so long that no time would be left for the election.
 func TestALeaderWithAThinUplinkGivesWayOnVeryFarLinks(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 40, `group 0 acknowledged no write for`)
 	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
 		c.delayAll(250 * ms)
