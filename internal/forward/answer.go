@@ -61,7 +61,7 @@ func (st *stream) deliver(items reply.Cursor) {
 			req.Reply.Add(item)
 			due += item.Children()
 		}
-		req.Answer(group.Done, 0)
+		req.End(group.Done, 0)
 	}
 	st.drop(st.sent)
 }
@@ -84,7 +84,11 @@ func (st *stream) refuse(n int, why string) {
 	st.drop(n)
 }
 
+// drop takes requests that have ended from the head of the queue.
 func (st *stream) drop(n int) {
+	for _, req := range st.queue[:n] {
+		st.server.ended = append(st.server.ended, req.Request)
+	}
 	st.queue, st.split.left = slices.Delete(st.queue, 0, n), max(0, st.split.left-n)
 }
 

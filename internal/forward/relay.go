@@ -14,17 +14,17 @@ import (
 
 // NewRelay returns a forwarder that runs on the loop of a cluster address, which has the given poller. It serves no port of its own.
 func NewRelay(poller *poll.Poller, logins *Logins) front.Relay {
-	return newForwarder(poller, logins, func() string { return "" })
+	return newForwarder(poller.Wake, logins, func() string { return "" })
 }
 
-func newForwarder(poller *poll.Poller, logins *Logins, trouble func() string) *Server {
-	return &Server{poller: poller, logins: logins, trouble: trouble, streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax)}
+func newForwarder(wake func(), logins *Logins, trouble func() string) *Server {
+	return &Server{wake: wake, logins: logins, trouble: trouble, streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax)}
 }
 
 // Forward is part of front.Relay.
 func (s *Server) Forward(requests []*group.Request) {
 	if len(requests)+len(s.streams) > 0 {
-		s.turn(requests)
+		s.turn(requests, group.DeliverAll)
 	}
 }
 

@@ -27,16 +27,19 @@ import (
 // returnedBytesMax bounds the large replies that have come back and wait for a turn. Beyond it, no more are read.
 const returnedBytesMax = 32 << 20
 
-// A Server serves one plain address. It has a loop of its own, which alone touches all but the fields below mu.
+// A Server serves one plain address. Its front has one thread, and its turns have another, which alone touches all but the fields below mu.
 type Server struct {
 	*front.Server
 	poller  *poll.Poller
+	woken   chan struct{}
+	wake    func() // It asks for a turn.
 	logins  *Logins
 	trouble func() string
 
 	streams      map[streamID]*stream // Each has a batch on its way.
 	unordered    streamID             // This is the last id given to a request that minds no order.
 	spare, ready []*stream            // Every turn reuses these.
+	ended        []*group.Request
 	scripts      scriptRoutes
 	leaving      []*client.Call
 	sender       front.Credentials // All that are leaving are this user's.
@@ -52,7 +55,14 @@ func New(config front.Config, logins *Logins) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := newForwarder(poller, logins, config.Plain.Trouble)
+	woken := make(chan struct{}, 1)
+	s := newForwarder(func() {
+		select {
+		case woken <- struct{}{}:
+		default:
+		}
+	}, logins, config.Plain.Trouble)
+	s.poller, s.woken = poller, woken
 	config.Poller, config.Relay, config.Plain.Forward, config.Plain.AskLeaders = poller, s, logins.forward, logins.askLeaders
 	s.Server = front.New(config)
 	return s, nil
@@ -61,14 +71,28 @@ func New(config front.Config, logins *Logins) (*Server, error) {
 // Serve serves a TCP listener until ctx ends. It then answers the commands that it has taken, and closes the logins.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.poller.Close()
-	defer s.RunWith(s.turn)()
+	exchange, endFront := s.RunWithExchange()
+	defer endFront()
+	exchange.Open(s.wake)
+	served := make(chan struct{})
+	defer func() { served <- struct{}{} }()
+	go func() {
+		for {
+			select {
+			case <-s.woken:
+				s.turn(exchange.Take(), exchange.Answer)
+			case <-served:
+				return
+			}
+		}
+	}()
 	defer s.logins.Close()
 	return s.Server.Serve(ctx, listener)
 }
 
 // turn passes on the answers that have come back, and sends what may go now. It queues all the
 // new requests first, so that those of one pipeline leave as one batch.
-func (s *Server) turn(requests []*group.Request) {
+func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request)) {
 	s.mu.Lock()
 	returned := s.returned
 	s.returned = s.spare
@@ -88,6 +112,7 @@ func (s *Server) turn(requests []*group.Request) {
 	for _, req := range requests {
 		if trouble != "" {
 			senderOf(req).Refuse(trouble)
+			s.ended = append(s.ended, req)
 			continue
 		}
 		id := s.streamOf(req)
@@ -97,6 +122,11 @@ func (s *Server) turn(requests []*group.Request) {
 			ready = append(ready, st)
 		}
 		st.queue = append(st.queue, queued{req, deadline})
+	}
+	if len(s.ended) > 0 {
+		deliver(s.ended)
+		clear(s.ended)
+		s.ended = s.ended[:0]
 	}
 
 	for _, st := range ready {
@@ -128,6 +158,9 @@ func (s *Server) flush() {
 func (s *Server) giveBack(st *stream) {
 	s.mu.Lock()
 	s.returned = append(s.returned, st)
+	first := len(s.returned) == 1
 	s.mu.Unlock()
-	s.poller.Wake()
+	if first {
+		s.wake()
+	}
 }

@@ -17,17 +17,18 @@ import (
 type call struct {
 	row [1]*command.Row // The Request's batch keeps its row here, in a cache line that the store reads anyway.
 	group.Request
-	conn    *conn
-	next    *call
-	version resp.Version  // as it was when the command came
-	arrived time.Duration // by the loop's clock
-	done    bool
-	large   bool // which window it is in
-	alone   bool // the connection runs nothing else meanwhile
-	relayed bool // a cluster address has given it to its forwarder
-	watch   watchRole
-	command uint16 // the Number of its row, if it is to be counted
-	text    []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
+	conn      *conn
+	next      *call
+	version   resp.Version  // as it was when the command came
+	arrived   time.Duration // by the loop's clock
+	done      bool
+	large     bool // which window it is in
+	alone     bool // the connection runs nothing else meanwhile
+	relayed   bool // a cluster address has given it to its forwarder
+	unordered bool // as its connection was when it left for a forwarder
+	watch     watchRole
+	command   uint16 // the Number of its row, if it is to be counted
+	text      []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
 	credentials *Credentials // as they were when the command came
 	relayedFor  string       // see Label

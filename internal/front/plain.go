@@ -43,18 +43,26 @@ type Sender interface {
 	MindsOrder() bool
 	// Context is for a request that MayWait, and ends if its client leaves.
 	Context() context.Context
-	// Refuse answers the request with an error of the store.
+	// Refuse ends the request with an error of the store. It must then be delivered, like any other.
 	Refuse(why string)
 }
 
 func (k *call) Identity() (*Credentials, int) { return k.credentials, k.conn.parent.number }
 
-func (k *call) MindsOrder() bool { return !k.conn.unordered }
+func (k *call) MindsOrder() bool { return !k.unordered }
+
+// noteSenders copies what a forwarder asks about connections into the calls that are about to leave, since it may run on another thread.
+func noteSenders(leaving []*group.Request) {
+	for _, req := range leaving {
+		if k, ok := req.Caller.(*call); ok {
+			k.relayedFor, k.unordered = k.Label(), k.conn.unordered
+		}
+	}
+}
 
 func (k *call) Refuse(why string) {
 	k.conn.server.failed.Add(1)
 	k.text = resp.AppendError(k.text, why)
-	k.Answered(nil)
 }
 
 func (s *Server) isPlain() bool { return s.config.Plain != nil }

@@ -130,7 +130,7 @@ type relayedMessage struct {
 
 func (m relayedMessage) MindsOrder() bool { return true }
 
-func (m relayedMessage) Refuse(string) { m.Answered(nil) }
+func (m relayedMessage) Refuse(string) {}
 
 func (m relayedMessage) Answered(*group.Request) {
 	c := m.conn
@@ -148,6 +148,7 @@ func (m relayedMessage) Answered(*group.Request) {
 // relay trades with a cluster address's forwarder. A plain address's gets all the requests, as its store.
 func (l *loop) relay() {
 	if s := l.server; s.config.Relay != nil && !s.isPlain() {
+		noteSenders(l.relayed)
 		s.config.Relay.Forward(l.relayed)
 		clear(l.relayed)
 		l.relayed = l.relayed[:0]

@@ -2,7 +2,6 @@ package front
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -27,10 +26,13 @@ func (s *Server) Traffic() traffic.Recent { return s.loop.sampler.Recent() }
 // Label names the connection that sent the call, by its address, a space and its name. If a forwarder has sent
 // the call, it is what that said of its own client, which nothing proves.
 func (k *call) Label() string {
-	if c := k.conn; k.relayedFor == "" && c.ownLabel == "" {
+	if k.relayedFor != "" {
+		return k.relayedFor
+	}
+	if c := k.conn; c.ownLabel == "" {
 		c.ownLabel = c.socket.RemoteAddr().String() + " " + c.name[:min(len(c.name), labelBytesMax/2)]
 	}
-	return cmp.Or(k.relayedFor, k.conn.ownLabel)
+	return k.conn.ownLabel
 }
 
 // relayFor notes the label that came with a batch.

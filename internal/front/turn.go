@@ -52,6 +52,9 @@ func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) 
 		l.serve(turnTimeMax)
 		l.publishWaits()
 	}
+	if l.server.isPlain() {
+		noteSenders(l.batch)
+	}
 	hasRoom = trade(l.batch)
 	clear(l.batch)
 	l.batch = l.batch[:0]
