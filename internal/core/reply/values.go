@@ -13,6 +13,8 @@ const (
 	FreeBytes = 1 << 10
 	// itemBytes is what an item costs besides its string. It is about what the protocol adds.
 	itemBytes = 16
+	// headBytesMin is an item's kind, and a short length.
+	headBytesMin = 2
 )
 
 // A Budget keeps a few bytes of requests from costing gigabytes of replies.
@@ -28,6 +30,7 @@ type Values struct {
 	data    []byte   // The encoded items.
 	shared  [][]byte // The strings that were not copied.
 	items   int
+	credit  int // So much has been spent ahead.
 	strings int // The bytes of all strings, even of those that were left out.
 }
 
@@ -37,7 +40,7 @@ func NewIn(room []byte) Values { return Values{data: room[:0]} }
 // Add appends an item, and copies its bytes.
 func (v *Values) Add(it Item) {
 	if v.admit(len(it.Bytes)) {
-		if len(it.Bytes) > cap(v.data)-len(v.data) {
+		if len(it.Bytes)+headBytesMin > cap(v.data)-len(v.data) {
 			v.data = slices.Grow(v.data, len(v.data)+len(it.Bytes)+itemBytes) // Appending would grow it by too little.
 		}
 		v.data = it.append(v.data)
@@ -59,11 +62,24 @@ func (v *Values) admit(bytes int) bool {
 		return false
 	}
 	free := v.Budget == nil || v.cost()+itemBytes <= FreeBytes
-	if !free && !v.Budget.Spend(itemBytes+bytes) {
+	if !free && !v.pay(itemBytes+bytes) {
 		v.Withheld = true
 		return false
 	}
 	v.items++
+	return true
+}
+
+// pay spends for many small items at once, because threads share the Budget.
+func (v *Values) pay(bytes int) bool {
+	switch ahead := v.cost() / 8; {
+	case bytes <= v.credit:
+		v.credit -= bytes
+	case ahead > bytes && v.Budget.Spend(ahead):
+		v.credit += ahead - bytes
+	default:
+		return v.Budget.Spend(bytes)
+	}
 	return true
 }
 
@@ -121,7 +137,7 @@ func (v *Values) Cut(to Mark) {
 func (v *Values) Reset() {
 	swollen := v.cost() > FreeBytes || v.HeldBytes() > 2*FreeBytes
 	v.Cut(Mark{})
-	if swollen {
+	if v.credit = 0; swollen {
 		v.data, v.shared = nil, nil
 	}
 }
