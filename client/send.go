@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -151,6 +152,7 @@ func (r *reply) export() Reply {
 		return Reply{Int: r.number, Text: strconv.FormatInt(r.number, 10)}
 	}
 	exported := Reply{Text: r.text}
+	exported.Items = slices.Grow(exported.Items, len(r.items))
 	for i := range r.items {
 		exported.Items = append(exported.Items, r.items[i].export())
 	}

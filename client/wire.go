@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -108,14 +109,34 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 // readFlat is like read, but puts the whole reply into r.flat, where a short item takes only a few bytes.
 func (r *reply) readFlat(from *bufio.Reader) error {
 	flat := new(typed.Values)
-	for due := int64(1); due > 0; due += r.children() - 1 {
+	for due := int64(1); due > 0; due-- {
+		if text, ok := takeBulk(from); ok {
+			flat.Bulk(text)
+			continue
+		}
 		if err := r.readHead(from); err != nil {
 			return err
 		}
 		r.appendTo(flat)
+		due += r.children()
 	}
 	*r = reply{kind: '*', flat: flat}
 	return nil
+}
+
+// takeBulk takes the next item if it is a string that lies whole in the buffer. Its bytes are valid until the next read.
+func takeBulk(from *bufio.Reader) (text []byte, ok bool) {
+	buffered, _ := from.Peek(from.Buffered())
+	start := bytes.IndexByte(buffered, '\n') + 1
+	if start < len("$0\r\n") || buffered[0] != '$' {
+		return nil, false
+	}
+	length, ok := resp.ParseInt(buffered[1 : start-2])
+	if !ok || length < 0 || length > int64(len(buffered)-start-2) {
+		return nil, false
+	}
+	_, _ = from.Discard(start + int(length) + 2) // cannot fail: they are in the buffer
+	return buffered[start:][:length], true
 }
 
 func hasItems(kind byte) bool { return kind == '*' || kind == '~' || kind == '%' }

@@ -42,6 +42,11 @@ func (c *Cursor) More() bool { return c.data.More() }
 
 // Next returns the next item. It has no Kind if there is none, or if it cannot be read.
 func (c *Cursor) Next() Item {
+	if rest := c.data.Rest(); len(rest) >= headBytesMin && Kind(rest[0]) == Bulk && rest[1] < 0x80 { // Long replies are mostly short strings.
+		if end := headBytesMin + int(rest[1]); end <= len(rest) {
+			return Item{Kind: Bulk, Bytes: c.data.Take(uint64(end))[headBytesMin:]}
+		}
+	}
 	it := Item{Kind: Kind(c.data.Uint())}
 	switch {
 	case it.Kind.hasBytes():
