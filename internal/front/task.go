@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -67,7 +68,9 @@ func administer(t task, args [][]byte) ([]byte, error) {
 	}
 	result, err := work(t.tasks, argument)
 	var text []byte
-	if err == nil {
+	if bulky, ok := result.(encoding.BinaryMarshaler); ok && err == nil {
+		text, err = bulky.MarshalBinary()
+	} else if err == nil {
 		text, err = json.Marshal(result)
 	}
 	if err != nil {

@@ -5,6 +5,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -190,6 +191,9 @@ func (a Admin) Call(ctx context.Context, given, verb string, arg, result any) er
 		return fmt.Errorf("%s does not answer as a node's client port would: %w", addr, err)
 	case result == nil:
 		return nil
+	}
+	if bulky, ok := result.(encoding.BinaryUnmarshaler); ok {
+		return bulky.UnmarshalBinary([]byte(reply.Text))
 	}
 	return json.Unmarshal([]byte(reply.Text), result)
 }
