@@ -33,8 +33,31 @@ type place struct {
 
 func (p place) found() bool { return p.start < p.end }
 
+// skim passes over the elements before a name, several at a time, since a step costs much less than a comparison. It may stop a few short.
+func (l leaf) skim(name []byte) (start, rank int) {
+	const stride = 8
+	for {
+		at := start
+		for range stride - 1 {
+			if at+1 >= len(l) || l[at]|l[at+1] >= 0x80 { // A leaf has only a few long elements.
+				return start, rank
+			}
+			at += 2 + int(l[at]) + int(l[at+1])
+		}
+		if at >= len(l) {
+			return start, rank
+		}
+		last, _, end := l.element(at)
+		if bytes.Compare(last, name) >= 0 {
+			return start, rank
+		}
+		start, rank = end, rank+stride
+	}
+}
+
 func (l leaf) search(name []byte) (p place) {
-	for ; p.start < len(l); p.rank++ {
+	p.start, p.rank = l.skim(name)
+	for p.end = p.start; p.start < len(l); p.rank++ {
 		other, value, end := l.element(p.start)
 		order := bytes.Compare(other, name)
 		if order == 0 {
