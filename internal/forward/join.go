@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -32,6 +33,7 @@ func (st *stream) pack() {
 	head, b := st.queue[0], &st.batch
 	*b = resp.Batch{Slot: head.Slot, Commands: b.Commands[:0], Token: head.Token, Reply: b.Reply}
 	st.sent = st.joinable()
+	b.Commands = slices.Grow(b.Commands, min(st.sent*len(head.Encoded()), joinedBytesMax)) // A pipeline's commands are mostly alike.
 	var earlier *command.Batch
 	for _, req := range st.queue[:st.sent] {
 		if st.marks(req.Request) {

@@ -60,6 +60,7 @@ type loop struct {
 	hub         *audience
 	audiences   map[Credentials]*audience // It changes only under mu, since PUBSUB reads it.
 	recent      recentMessages
+	announcing  announcement
 	deliveries  []*delivery
 	relayed     []*group.Request // These are for the Relay.
 	parcelBytes int
@@ -74,7 +75,7 @@ type loop struct {
 	// Scratch space, which spares every connection its own.
 	in, out     []byte
 	args        [][]byte
-	sampledArgs [][]byte
+	decodedArgs [][]byte
 	parsed      command.Parsed
 	unpacked    command.Parsed // for the commands inside a BATCH
 }

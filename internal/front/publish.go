@@ -60,7 +60,7 @@ func (k *call) readyToPublish(keys int) int {
 	case keys > 0 || !plain || k.Database() != 0: // If it were relayed, it could wait for its other channels on the very connection that those need.
 		return keys
 	}
-	k.Slot = k.ChannelSlot()
+	k.Slot = k.ChannelSlot(&k.conn.loop.decodedArgs)
 	return 1
 }
 
@@ -90,6 +90,7 @@ func (k *call) sendMessages() (waits bool) {
 		}
 		wait.relay(batch)
 	}
+	l.finishAnnouncing()
 	if outbox != nil {
 		k.text = outbox.Append(k.text)
 	}

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -31,12 +32,33 @@ func (m *recentMessage) to(t *topic) resp.Message {
 	return resp.Message{Topic: t.Topic, Channel: string(m.Channel), Payload: string(m.Payload), Reign: m.reign}
 }
 
-// announce sends a message to the forwarders that listen here.
+// An announcement sends messages to the forwarders that listen here. Those that follow one another on a topic go as one parcel.
+type announcement struct {
+	topic *topic
+	run   []resp.Message
+}
+
 func (l *loop) announce(m recentMessage) {
-	r := &l.recent
+	r, a := &l.recent, &l.announcing
+	if len(r.messages) == cap(r.messages) {
+		r.messages = slices.Grow(r.messages, 3*len(r.messages)) // Appending would copy each of a long queue four times.
+	}
 	r.messages, r.bytes = append(r.messages, m), r.bytes+m.bytes()
 	r.trim(l.now)
-	l.hub.match(m.Message, command.ComparedMax, func(t *topic) { l.broadcast(t, m.to(t)) })
+	l.hub.match(m.Message, command.ComparedMax, func(t *topic) {
+		if t != a.topic {
+			l.finishAnnouncing()
+		}
+		a.topic, a.run = t, append(a.run, m.to(t))
+	})
+}
+
+func (l *loop) finishAnnouncing() {
+	if a := &l.announcing; a.topic != nil {
+		l.broadcast(a.topic, a.run...)
+		clear(a.run)
+		a.topic, a.run = nil, a.run[:0]
+	}
 }
 
 func (r *recentMessages) trim(now time.Duration) {

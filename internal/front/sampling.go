@@ -62,7 +62,7 @@ func (l *loop) sampleOf(k *call) traffic.Sample {
 	var names []string
 	var keys [][]byte
 	every, i := (k.Len()+sampledCommandsMax-1)/sampledCommandsMax, 0
-	for row, args := range k.Commands(&l.sampledArgs) {
+	for row, args := range k.Commands(&l.decodedArgs) {
 		if k.Took >= traffic.SlowMin && len(names) <= namesMax {
 			if name := nameOf(row, args); !slices.Contains(names, name) {
 				names = append(names, name)
@@ -77,7 +77,7 @@ func (l *loop) sampleOf(k *call) traffic.Sample {
 			s.Keys = append(s.Keys, traffic.Key{})
 		}
 	}
-	clear(l.sampledArgs[:cap(l.sampledArgs)])
+	clear(l.decodedArgs[:cap(l.decodedArgs)])
 	s.Name, s.Runs = nameBatch(names, k)
 	return s
 }

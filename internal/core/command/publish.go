@@ -98,8 +98,9 @@ func publish(c *Call, args [][]byte) error {
 }
 
 // ChannelSlot returns the slot of the channel that a batch's first PUBLISH names.
-func (b *Batch) ChannelSlot() uint16 {
-	for row, args := range b.Commands(new(make([][]byte, 0, 3))) {
+func (b *Batch) ChannelSlot(scratch *[][]byte) uint16 {
+	defer func() { clear(*scratch) }()
+	for row, args := range b.Commands(scratch) {
 		if row.Flags&Publishes != 0 {
 			return placement.Slot(args[1])
 		}
