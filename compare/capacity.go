@@ -19,12 +19,13 @@ import (
 
 // loads say how each differs from the booking load with a Zipf skew.
 var loads = map[string]func(*bench.Job){
-	"zipf":   func(*bench.Job) {},
-	"train":  func(j *bench.Job) { j.Plan.Seats, j.Plan.Skew, j.Plan.OneGroup = 512, 0, true },
-	"key":    func(j *bench.Job) { j.Plan.Seats = 1 },
-	"tokens": func(j *bench.Job) { j.Tokens = true },
-	"wait":   func(j *bench.Job) { j.WaitFor = copies / 2 },
-	"8KiB":   func(j *bench.Job) { j.Plan.Seats, j.Plan.ValueBytes = 10_000, 8<<10 },
+	"zipf":    func(*bench.Job) {},
+	"train":   func(j *bench.Job) { j.Plan.Seats, j.Plan.Skew, j.Plan.OneGroup = 512, 0, true },
+	"key":     func(j *bench.Job) { j.Plan.Seats = 1 },
+	"scripts": func(j *bench.Job) { j.Plan.Scripts, j.Plan.Reads = 1, 0 },
+	"tokens":  func(j *bench.Job) { j.Tokens = true },
+	"wait":    func(j *bench.Job) { j.WaitFor = copies / 2 },
+	"8KiB":    func(j *bench.Job) { j.Plan.Seats, j.Plan.ValueBytes = 10_000, 8<<10 },
 }
 
 // A capacitySearch is the flags of the command capacity.
@@ -45,6 +46,7 @@ func capacityCommand(s *session) *cobra.Command {
   train    on 512 seats in one slot
   key      on one seat
   8KiB     on 10,000 seats with values of that size
+  scripts  zipf with only writes, each as a Lua script
   tokens   zipf with a token on each write, for Tappet
   wait     zipf with each write waiting for two replicas, for Redis
 

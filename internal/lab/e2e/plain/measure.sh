@@ -23,8 +23,8 @@ cpu_micros() { for pid; do cat /proc/"$pid"/stat; done | awk '{ticks += $14 + $1
 through_proxy() { # Its arguments are a command, the number of requests, of connections, and of requests in a pipeline.
   local before nodes_before rate
   before=$(cpu_micros "$proxy") nodes_before=$(cpu_micros $(field pid))
-  rate=$(taskset -c "$LOAD_CORES" redis-benchmark -t "$1" -n "$2" -c "$3" -P "$4" -r 1000000 -d 64 --threads "${THREADS:-4}" --csv 2>/dev/null | tail -1 | cut -d'"' -f4)
-  echo "$1, $3 connections, pipelines of $4: ${rate%.*} a second;" \
+  rate=$(taskset -c "$LOAD_CORES" redis-benchmark -n "$2" -c "$3" -P "$4" -r 1000000 --threads "${THREADS:-4}" --csv $1 2>/dev/null | tail -1 | cut -d'"' -f4)
+  echo "${1%% *}, $3 connections, pipelines of $4: ${rate%.*} a second;" \
     "ns of CPU each: proxy $((($(cpu_micros "$proxy") - before) * 1000 / $2)), nodes $((($(cpu_micros $(field pid)) - nodes_before) * 1000 / $2))"
 }
 
@@ -44,9 +44,11 @@ if [ "$2" = proxy ]; then
   taskset -c "$PROXY_CORES" "${PROXY:-$tappet}" proxy "$(field addr | head -1)" 2>>"$dir/log" &
   proxy=$!
   await_port
-  through_proxy set "$REQUESTS" 200 16
-  through_proxy get "$REQUESTS" 200 16
-  through_proxy get $((REQUESTS / 4)) 500 1
+  value=$(printf %064d 0)
+  through_proxy "set key:__rand_int__ $value" "$REQUESTS" 200 16
+  through_proxy "get key:__rand_int__" "$REQUESTS" 200 16
+  through_proxy "get key:__rand_int__" $((REQUESTS / 8)) 500 1
+  through_proxy "publish channel $value" "$REQUESTS" 16 100
 else
   printf 'defaults\n mode tcp\n timeout connect 1s\n timeout client 1h\n timeout server 1h\nlisten plain\n bind 127.0.0.1:6379\n option redis-check\n' >"$dir/haproxy.cfg"
   field plain | awk '{print " server n" NR, $1, "check"}' >>"$dir/haproxy.cfg"
