@@ -16,6 +16,7 @@ func (c chunk) MarshalBinary() ([]byte, error) {
 
 func (c *chunk) UnmarshalBinary(text []byte) error {
 	line, data, _ := bytes.Cut(text, []byte("\n"))
-	c.Data = data
-	return json.Unmarshal(line, c)
+	err := json.Unmarshal(line, c)
+	c.Data = append(c.Data, data...)
+	return err
 }
