@@ -10,7 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
-// These natives bring values into a script: its keys and arguments, and its commands' replies.
+// These natives run a script's commands, and bring their replies in.
 
 const commandBytesMax = 8 << 20
 
@@ -20,15 +20,6 @@ var errCommandSize = errors.New("ERR the script sent a command that is too large
 var marks = [...]string{
 	reply.Array: "*", reply.Set: "~", reply.Map: "%", reply.Status: "+", reply.Error: "-",
 	reply.Double: ",", reply.BigNumber: "(", reply.Verbatim: "=",
-}
-
-func (m *vm) returnStrings(f lua.Frame, list [][]byte) lua.Outcome {
-	m.values = m.values[:0]
-	for _, s := range list {
-		m.values = append(m.values, newString(f, s))
-	}
-	defer clear(m.values)
-	return f.ReturnValues(m.values...)
 }
 
 func newString(f lua.Frame, s []byte) lua.Value {

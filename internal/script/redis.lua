@@ -1,6 +1,6 @@
 -- This is the library that scripts know as redis or server. It returns the driver, which runs one script.
 local go, box = ...
-local call, take, put, putSpecial, keys, arguments = go.call, go.take, go.put, go.putSpecial, go.keys, go.arguments
+local call, take, put, putSpecial = go.call, go.take, go.put, go.putSpecial
 local error, next, rawget, select, tonumber, tostring, type, xpcall = error, next, rawget, select, tonumber, tostring, type, xpcall
 local globals = box.globals
 
@@ -165,12 +165,8 @@ local function describe(e)
   go.raise(e, line)
 end
 
-local script
-local function start() return script(globals.KEYS, globals.ARGV) end
-
 return function(program)
-  script, box.run, globals.KEYS, globals.ARGV = program, box.run + 1, {keys()}, {arguments()}
-  local ok, result = xpcall(start, describe)
-  globals.KEYS, globals.ARGV = false, false
+  box.run = box.run + 1
+  local ok, result = xpcall(program, describe)
   if ok then write(result, 1) else go.raise("ERR error in error handling", "") end
 end

@@ -61,6 +61,12 @@ func TestAScriptLeavesNothingForTheNext(t *testing.T) {
 		}
 		st.play(t, pristine)
 	}
+	for _, source := range []string{
+		`KEYS[2]=1`, `KEYS[1]=nil KEYS[3]=1`, `ARGV[0]=1`, `ARGV[1e9]=1`, `setmetatable(ARGV,{})`, `setmetatable(KEYS,{__metatable=false})`, `table.insert(ARGV,{}) error("no")`,
+	} {
+		st.eval(source)
+		st.play(t, `return {next(ARGV) or 0, next(KEYS,1) or 0, type(getmetatable(KEYS)), type(getmetatable(ARGV))} -> *4 0 0 nil nil`)
+	}
 	st.eval(`math.randomseed(1)`)
 	if st.eval(`return math.random(2^30)`) == st.eval(`math.randomseed(1) return math.random(2^30)`) {
 		t.Error("a seed has outlasted its script")
@@ -86,6 +92,7 @@ func TestShortcutsChangeNoScriptsMeaning(t *testing.T) {
 
 func TestOneScriptsGarbageDoesNotCountAgainstTheNext(t *testing.T) {
 	st := newStore()
+	st.play(t, `for i=1,2e5 do ARGV[i],KEYS[-i]=1,1 end for i=2e5,1,-1 do ARGV[i],KEYS[-i]=nil end -> nil`)
 	for i := range 10 {
 		st.play(t, fmt.Sprintf(`local t={} for i=1,12 do t[i]=("x"):rep(1e6)..i end error({t,err="ERR %d"}) -> -ERR %[1]d script…`, i))
 	}

@@ -25,9 +25,8 @@ type vm struct {
 	running
 
 	// Every command reuses these.
-	args   [][]byte
-	text   []byte
-	values []lua.Value
+	args [][]byte
+	text []byte
 }
 
 // running is what lasts for one run.
@@ -58,9 +57,7 @@ func takeVM() *vm {
 	m := &vm{sandbox: sandbox.New()}
 	lib.Install(m.sandbox)
 	m.driver = m.sandbox.Install(redisLibrary, sandbox.Natives{
-		"keys":      func(f lua.Frame) lua.Outcome { return m.returnStrings(f, m.eval.Keys) },
-		"arguments": func(f lua.Frame) lua.Outcome { return m.returnStrings(f, m.eval.Args) },
-		"call":      m.call, "take": m.take, "setresp": m.setVersion, "permits": m.permits,
+		"call": m.call, "take": m.take, "setresp": m.setVersion, "permits": m.permits,
 		"put": m.put, "putSpecial": m.putSpecial, "raise": m.raise, "tooDeep": tooDeep,
 		"sha1hex": sha1hex, "log": m.writeLog,
 	})
@@ -81,7 +78,7 @@ func (m *vm) run(s *Script, e *command.Eval, allowed time.Duration) (took time.D
 			s.say(slog.LevelError, "the Lua engine failed", "fault", recover(), "stack", string(debug.Stack()))
 		}
 	}()
-	took, err = m.sandbox.Run(m.driver, s.program, allowed)
+	took, err = m.sandbox.Run(m.driver, s.program, e.Keys, e.Args, allowed)
 	returned = true
 	return took, cmp.Or(err, m.failure)
 }
@@ -92,8 +89,8 @@ func (m *vm) release() {
 		return
 	}
 	m.running = running{}
-	if cap(m.args)+cap(m.text)+cap(m.values) > keptMax {
-		m.args, m.text, m.values = nil, nil, nil
+	if cap(m.args)+cap(m.text) > keptMax {
+		m.args, m.text = nil, nil
 	}
 	select {
 	case idle <- m:

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
@@ -56,10 +55,7 @@ func Compile(source string) (_ *Program, err error) {
 }
 
 // These globals are used most. A program keeps a local copy of each that it only reads, which is several times quicker.
-var (
-	constantGlobals = strings.Fields("redis cjson string table math tonumber tostring type ipairs pairs unpack")
-	runGlobals      = []string{"KEYS", "ARGV"} // The driver passes these to each run.
-)
+var constantGlobals = strings.Fields("KEYS ARGV redis cjson string table math tonumber tostring type ipairs pairs unpack")
 
 // enclose returns a chunk that takes what the rewritten script calls, and returns the script as a function. All that it adds is on the first and last lines.
 func enclose(script rewrite.Script, copies func(global string) bool) string {
@@ -69,15 +65,9 @@ func enclose(script rewrite.Script, copies func(global string) bool) string {
 			head += "local " + name + "=" + name + " "
 		}
 	}
-	parameters := slices.Clone(runGlobals)
-	for i, name := range parameters {
-		if !copies(name) {
-			parameters[i] = rewrite.Guard + name
-		}
-	}
-	head += "return function(" + strings.Join(parameters, ",")
+	head += "return function("
 	if script.OnlyReads("...") { // Lua 5.1 makes a table of the arguments in every call of a function that does not use its dots.
-		head += ",...) do local _=... end "
+		head += "...) do local _=... end "
 	} else {
 		head += ") "
 	}

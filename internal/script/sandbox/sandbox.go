@@ -13,6 +13,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -60,6 +61,9 @@ type Sandbox struct {
 	ctx   context.Context
 	watch *watchdog
 
+	keys, args list
+	soiled     bool // A script has left something in one of those.
+
 	loaded      map[*Program]lua.Value
 	loadedBytes int
 	random      generator
@@ -80,6 +84,7 @@ func New() *Sandbox {
 	s := &Sandbox{state: state, ctx: ctx, watch: newWatchdog(stop), loaded: map[*Program]lua.Value{}}
 	s.box = must(state.NewTableFrom(map[string]any{"null": must(state.NewUserData(nil)).Value(), "estimateMax": estimateBytesMax}))
 	check(state.SetContext(context.WithValue(ctx, watchdogKey{}, s.watch)))
+	s.keys, s.args = s.newList("KEYS"), s.newList("ARGV")
 	s.Install(guards, s.guardNatives())
 	s.Install(seal, s.standardNatives())
 	return s
@@ -98,15 +103,16 @@ func (s *Sandbox) Install(library Library, natives Natives) lua.Value {
 	return must(s.state.CallOne(must(s.state.LoadPrototype(library())).Value(), table.Value(), s.box.Value()))
 }
 
-// Run passes a program to a driver, which a library has returned.
+// Run passes a program to a driver, which a library has returned. Meanwhile KEYS and ARGV hold the given words.
 // The driver should catch the errors that Lua can, because any other wears the sandbox out.
-func (s *Sandbox) Run(driver lua.Value, p *Program, allowed time.Duration) (took time.Duration, err error) {
+func (s *Sandbox) Run(driver lua.Value, p *Program, keys, args [][]byte, allowed time.Duration) (took time.Duration, err error) {
 	s.random = generator(rand.Uint64())
 	s.watch.start(allowed)
 	main, err := s.load(p)
-	if err == nil {
+	if err = cmp.Or(err, s.fill(&s.keys, keys), s.fill(&s.args, args)); err == nil {
 		err = s.state.CallDiscard(driver, main)
 	}
+	s.soiled = err != nil || !s.empty(&s.keys) || !s.empty(&s.args)
 	took = allowed - s.watch.settle()
 
 	if failure, ok := errors.AsType[*lua.Error](err); ok && failure.Category() == lua.LimitError {
@@ -121,7 +127,9 @@ func (s *Sandbox) Run(driver lua.Value, p *Program, allowed time.Duration) (took
 }
 
 // Worn reports whether the sandbox must be replaced before the next run.
-func (s *Sandbox) Worn() bool { return s.ctx.Err() != nil || s.loadedBytes > loadedBytesMax }
+func (s *Sandbox) Worn() bool {
+	return s.soiled || s.ctx.Err() != nil || s.loadedBytes > loadedBytesMax
+}
 
 func (s *Sandbox) load(p *Program) (lua.Value, error) {
 	if main, ok := s.loaded[p]; ok {

@@ -39,6 +39,7 @@ for name in ("coroutine math string table"):gmatch("%S+") do
   globals[name] = seal(_G[name])
 end
 globals.os = seal({clock = go.clock})
+globals.KEYS, globals.ARGV = box.KEYS, box.ARGV
 globals._G = seal(globals)
 getmetatable("").__metatable = seal({__index = globals.string})
 
