@@ -28,7 +28,7 @@ func (s *scanner) want(what string) {
 	if s.at >= len(s.text) {
 		s.fail("the line is cut off: expected %s", what)
 	} else {
-		s.fail("expected %s at column %d", what, s.at+1)
+		s.fail("expected %s at column %d, but found %.16q", what, s.at+1, s.text[s.at:])
 	}
 }
 

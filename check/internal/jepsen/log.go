@@ -16,15 +16,18 @@ var logLine = regexp.MustCompile(`(?:^|\s)(\d+|:nemesis)\s+:(invoke|ok|fail|info
 // it looks like an event in any spelling. Events that are only quoted, in the test or its results, do not count.
 var (
 	quotedTypes = regexp.MustCompile(`:type\s+:\w+|[\[{(](?::[\w-]+\s*)+[\]})]`)
-	strayLine   = regexp.MustCompile(`:(invoke|ok|fail|info)\s+:`)
+	strayLine   = regexp.MustCompile(`(?i::(invoke|ok|fail|info))[^!-~]+:|(^|\s)\d+\s+(invoke|ok|fail|info)\s+:\w`)
 	strayMap    = regexp.MustCompile(`^[\[(]?(#[\w./-]+\s*)?\{[^{]*:type\s+:(invoke|ok)\b|^\s*\[?\s*\{.*"(op|process)"\s*:`)
 	testBegins  = regexp.MustCompile(`jepsen\.core\W+Running test\b`)
 )
 
+// colour matches what a terminal's logger or `grep --color` puts around words.
+var colour = regexp.MustCompile("\x1b\\[[0-9;]*[mK]")
+
 func (p *parser) parseLog(text string) error {
 	for line := range strings.Lines(text) {
 		p.line++
-		if err := errors.Join(p.ctx.Err(), p.parseLine(line)); err != nil {
+		if err := errors.Join(p.ctx.Err(), p.parseLine(colour.ReplaceAllString(line, ""))); err != nil {
 			return err
 		}
 	}
