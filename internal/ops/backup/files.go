@@ -103,8 +103,9 @@ func open(dir string) (*archive, error) {
 	}
 	a := &archive{dir: dir, sums: map[string]string{}}
 	for line := range strings.Lines(string(text)) {
-		sum, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "  ")
-		a.sums[name] = sum
+		if sum, name, _ := strings.Cut(strings.TrimRight(line, " \r\n"), "  "); sum != "" {
+			a.sums[name] = sum
+		}
 	}
 	if err := a.read(manifestName, a.Manifest.decode); err != nil {
 		return nil, err

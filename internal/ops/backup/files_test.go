@@ -138,3 +138,15 @@ func TestABackupThatDoubtsItselfIsUnproven(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestChecksumsAreReadAfterAnEditorHasSavedThem(t *testing.T) {
+	dir := smallBackup(t, format)
+	path := filepath.Join(dir, sumsName)
+	text, _ := os.ReadFile(path)
+	if err := os.WriteFile(path, []byte(strings.ReplaceAll(string(text), "\n", " \r\n\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := open(dir); err != nil {
+		t.Error(err)
+	}
+}
