@@ -69,7 +69,7 @@ type run struct {
 	ledger   ledger
 	telling  sync.Mutex
 
-	done, equal, leftOut, written, others, hyperLogLogs atomic.Int64
+	done, equal, leftOut, written, others, outlasting, hyperLogLogs atomic.Int64
 }
 
 // Run returns an error if the import could not go through all the keys.
@@ -119,6 +119,9 @@ func (r *run) notes(before, after survey) (notes []string) {
 	}
 	if i := slices.IndexFunc(after.shards, func(s shard) bool { return !r.wants(s.database) }); i >= 0 {
 		notes = append(notes, fmt.Sprintf("The source's URL names one database, so others, such as %d, are left out.", after.shards[i].database))
+	}
+	if n := r.outlasting.Load(); n > 0 {
+		notes = append(notes, fmt.Sprintf("%d keys have equal values but expire later in the target, as they do after an outage. --replace gives them the source's expiry.", n))
 	}
 	if n := r.hyperLogLogs.Load(); n > 0 {
 		notes = append(notes, fmt.Sprintf("%d of the strings are HyperLogLogs. Tappet keeps their bytes, but has no PFCOUNT or PFADD.", n))

@@ -110,6 +110,10 @@ func (j job) verify() (original reading, _ error) {
 		switch {
 		case err != nil || equal:
 			return original, err
+		case !j.Replace && copied.outlasts(original.summary) && !j.ledger.explains(j.to.number, j.key, copied.summary):
+			// An outage does that to a copy. So does a client that extends a hold, which must not be cut short.
+			j.outlasting.Add(1)
+			return original, nil
 		case j.DryRun && copied.exists() && !j.Replace:
 			return original, errConflict
 		case j.DryRun:

@@ -106,6 +106,11 @@ func (s summary) isCopyOf(original summary) bool {
 		s.latest >= original.earliest-earlyMillisMax && s.earliest <= original.latest+lateMillisMax
 }
 
+// outlasts reports whether the target's key differs from the original only in that it expires later.
+func (s summary) outlasts(original summary) bool {
+	return s.digest == original.digest && original.latest != 0 && s.earliest > original.latest
+}
+
 // A reading goes through one key, a page at a time.
 type reading struct {
 	ctx      context.Context
