@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -90,6 +92,7 @@ type Loop struct {
 	aside     aside
 	crew      crew
 	shared    sync.Mutex // of the engine, while its groups run side by side
+	founding  singleflight.Group
 	probe     probe
 	meter     workMeter
 	status    atomic.Pointer[datedStatus]

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -31,6 +32,12 @@ func (l *Loop) Survivors(ctx context.Context) (*placement.Map, []group.Survivor,
 // Refound has a replica begin its group's history anew, from all of its log. That state is first given to prepare.
 // It does nothing if the replica has got that far already, by itself or by the same order.
 func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State) error) error {
+	// Two callers at once would save different states in one file.
+	_, err, _ := l.founding.Do(fmt.Sprint(order.Group), func() (any, error) { return nil, l.refound(ctx, order, prepare) })
+	return err
+}
+
+func (l *Loop) refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State) error) error {
 	install := order.Install()
 	var applied *kv.Frozen
 	var rest [][]byte

@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -24,9 +22,6 @@ import (
 type Agent struct {
 	Member *cluster.Member
 	Loop   func() *loop.Loop // nil while the node is starting
-
-	// Two runs must not found a group at once. They would save different states, with different eras, in one file.
-	founding singleflight.Group
 }
 
 // Verbs returns the administrative commands.
@@ -102,6 +97,5 @@ func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ err
 		}
 		return nil
 	}
-	_, err, _ = a.founding.Do(fmt.Sprint(order.Group), func() (any, error) { return nil, a.Loop().Refound(ctx, order.Refounding, prepare) })
-	return true, err
+	return true, a.Loop().Refound(ctx, order.Refounding, prepare)
 }
