@@ -5,7 +5,9 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -71,5 +73,37 @@ func TestDamageToAStoppedDirectoryIsReported(t *testing.T) {
 	}
 	if _, err := Read(r.Dir, nil); !errors.Is(err, wire.ErrDamaged) {
 		t.Errorf("a damaged identity gives %v", err)
+	}
+}
+
+func TestAStoppedDirectoryIsNotJudgedWithoutAFileThatCannotBeRead(t *testing.T) {
+	for name, spoil := range map[string]func(string) error{
+		"cannot be opened": func(path string) error { return os.Symlink(path, path) },
+		"cannot be read":   func(path string) error { return os.MkdirAll(path+"/x", 0o700) },
+	} {
+		for file := range 2 {
+			r, d := newStoppedRig(t)
+			path := []string{r.WitnessDir + "/" + d.who.ID, r.segment(1)}[file]
+			r.must(errors.Join(os.Remove(path), spoil(path)))
+			if _, err := Read(r.Dir, []string{r.WitnessDir}); err == nil {
+				t.Errorf("no error, though %s %s", path, name)
+			}
+		}
+	}
+}
+
+// The last entry may have been acknowledged, though no disk knows that it is committed.
+func TestAStoppedReplicaEndsWithAllOfItsLog(t *testing.T) {
+	r, d := newStoppedRig(t)
+	overlay := kv.NewOverlay(kv.New())
+	overlay.Stamp(time.Hour)
+	const recordEntries, group, term, commit = 2, 1, 1, 2
+	record := wire.AppendBytes(wire.AppendUints(nil, recordEntries, group, term, 0, commit, 0, commit+1, 1, term, 0), overlay.Seal())
+	r.must(d.Append(d.LastBatch()+1, wire.AppendBytes(nil, record)))
+	stopped, err := Read(r.Dir, nil)
+	r.must(err)
+	state, err := stopped.StateAtEnd(stopped.Replicas[0])
+	if r.must(err); state.Now() != time.Hour {
+		t.Errorf("its time is %v", state.Now())
 	}
 }
