@@ -248,6 +248,12 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		c.resume(call, r)
 		return
 	}
+	if r.flat != nil && call.Batch.Reserve != nil {
+		if err := call.Batch.Reserve(r.flat); err != nil {
+			c.retry(call, err)
+			return
+		}
+	}
 	if r.kind != '-' {
 		if r.flat != nil {
 			call.Batch.Reply, r.flat = *r.flat, nil

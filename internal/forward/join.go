@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -69,6 +70,14 @@ func (st *stream) packBlocking() {
 	b.Relayed = how.InTries
 	if head.MayWait() {
 		b.Interest = senderOf(head.Request).Context()
+	}
+	if req := head.Request; !req.Writes() { // One write can wake more readers than there is room to answer at once.
+		b.Reserve = func(values *reply.Values) error {
+			if !req.Reply.Prepay(values) {
+				return resp.ServerError(errOverloaded)
+			}
+			return nil
+		}
 	}
 	if how.KeepsToken || head.HasToken() && !how.InTries {
 		b.Mode |= resp.KeepsToken

@@ -69,6 +69,15 @@ func (v *Values) admit(bytes int) bool {
 
 func (v *Values) cost() int { return v.strings + v.items*itemBytes }
 
+// Prepay asks the Budget at once for all the items of another reply. If it agrees, it is not asked again.
+func (v *Values) Prepay(other *Values) bool {
+	if v.Budget != nil && other.cost() > FreeBytes && !v.Budget.Spend(other.cost()) {
+		return false
+	}
+	v.Budget = nil
+	return true
+}
+
 var ok = []byte("OK")
 
 // These append the commonest items. An Array must be followed by its n values.

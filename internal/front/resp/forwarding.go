@@ -35,6 +35,8 @@ type Batch struct {
 	// If this is such a try, BlockedAt is when the wait began.
 	Relayed   bool
 	BlockedAt time.Time
+	// Reserve, if set, is asked for room for the reply to a read that may block. If it has none, the read is tried again.
+	Reserve func(*reply.Values) error
 
 	Reply reply.Values
 }

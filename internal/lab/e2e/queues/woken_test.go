@@ -6,12 +6,10 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Together the replies are far more than a node will hold at one time.
 func TestEveryReaderThatALargeEntryWakesGetsIt(t *testing.T) {
-	known.Sometimes(t, 260, `a woken reader got (TRYAGAIN|CLUSTERDOWN)`)
 	const readers = 300
 	s := site{Cluster: e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Plain: true}), t: t}
 	answers := make(chan error, readers)
