@@ -1,0 +1,80 @@
+package spec_test
+
+import (
+	"maps"
+	"testing"
+)
+
+// A lendingCase is one of the five models of lending.md, at one size.
+type lendingCase struct{ model, size string }
+
+func TestLending(t *testing.T) {
+	cases := []lendingCase{
+		{"lending", ""},
+		{"lending_waits", ""},
+		{"lending_moves", "Groups=2 Moves=2"},
+		{"lending_lives", "TimeMax=3"},
+		{"lending_views", "Commands=1 Writes=1"},
+		{"lending_views", "Backup=true Commands=1"},
+	}
+	if *large {
+		cases = append(cases, []lendingCase{
+			{"lending", "Terms=3"}, {"lending", "Marked=true Stamps=3"}, {"lending", "Lenders=2 Stamps=1"},
+			{"lending_moves", ""}, {"lending_lives", ""}, {"lending_views", ""}, {"lending_views", "Backup=true"},
+		}...)
+	}
+	for _, c := range cases {
+		t.Run(c.model+" "+c.size, func(t *testing.T) { model{c.model}.passes(t, c.size) })
+	}
+}
+
+// Each case costs a run of the C compiler, so without -large only one rule of each model is turned off.
+func TestLendingNeedsEachRule(t *testing.T) {
+	const latest, instant, whole, deadlock = "latest values", "one instant", "all of a command", "no deadlock"
+	cases := map[lendingCase]string{
+		{"lending", "ReturnQuotesStamp=false"}:                latest,
+		{"lending_waits", "AtHomeToo=false"}:                  deadlock,
+		{"lending_moves", "GiveWaitsForLoans=false"}:          latest,
+		{"lending_lives", "LivesAsLengths=false"}:             "never ends early",
+		{"lending_views", "Backup=true PauseStopsRuns=false"}: whole,
+	}
+	if *large {
+		maps.Copy(cases, map[lendingCase]string{
+			{"lending", "GrantAfterCommit=false"}:                                  latest,
+			{"lending", "AbortNamesAttempt=false"}:                                 latest,
+			{"lending", "LentKeysWait=false"}:                                      latest,
+			{"lending", "LenderNeverTimesOut=false"}:                               latest,
+			{"lending", "DoneAfterCommit=false"}:                                   latest,
+			{"lending", "DoneIsConfirmed=false"}:                                   latest,
+			{"lending", "ForgetAfterAll=false Lenders=2 Attempts=1"}:               latest,
+			{"lending", "DeposedStaysSilent=false"}:                                latest,
+			{"lending", "AbortAfterFirstCommit=false Terms=3"}:                     latest,
+			{"lending", "OlderTermStaysSilent=false"}:                              latest,
+			{"lending", "NoGivingUpOnceRun=false"}:                                 latest,
+			{"lending", "TokenAgainAtRun=false"}:                                   "token",
+			{"lending", "TokenAgainAtRefusal=false"}:                               "a refused token never takes effect",
+			{"lending_waits", "YoungerGivesUp=false Commands=2"}:                   deadlock,
+			{"lending_waits", "YoungerGivesUp=false HomeLocksToo=true Commands=2"}: deadlock,
+			{"lending_waits", "JudgedAgain=false"}:                                 deadlock,
+			{"lending_moves", "LoanNamesGroup=false"}:                              latest,
+			{"lending_moves", "LoanNamesGroup=false OutcomeTravels=true"}:          latest,
+			{"lending_moves", "LendChecksOwner=false"}:                             latest,
+			{"lending_moves", "RunChecksOwner=false"}:                              latest,
+			{"lending_lives", "Together=true"}:                                     "vanish together",
+			{"lending_lives", "LentKeyStays=false"}:                                "Renew finds its value",
+			{"lending_lives", "KeptExpiryStays=false"}:                             "only an extension",
+			{"lending_lives", "StepsNameAll=false"}:                                "what has ended is never sold",
+			{"lending_views", "ChecksAgain=false"}:                                 instant,
+			{"lending_views", "MarksNotValues=false Writes=4 Commands=1"}:          instant,
+			{"lending_views", "CheckWaitsForLoan=false"}:                           instant,
+			{"lending_views", "CheckNamesTerm=false"}:                              instant,
+			{"lending_views", "CheckIsConfirmed=false"}:                            instant,
+			{"lending_views", "Backup=true PauseStopsLends=false"}:                 whole,
+			{"lending_views", "Backup=true AllDrainFirst=false"}:                   whole,
+			{"lending_views", "Backup=true FrozenWhilePaused=false"}:               whole,
+		})
+	}
+	for c, property := range cases {
+		t.Run(c.model+" "+c.size, func(t *testing.T) { model{c.model}.fails(t, c.size, property) })
+	}
+}
