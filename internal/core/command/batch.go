@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -11,9 +12,10 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A Batch is what one request asks for: commands for one slot, which take effect at one instant and have one outcome.
+// A Batch is what one request asks for: commands, which take effect at one instant and have one outcome.
 // A lone command, a transaction and a forwarded pipeline are all batches.
 type Batch struct {
+	// Slot is that of all its keys, unless it Spans slots. It runs in that slot's group, which keeps its retry record.
 	Slot uint16
 	// Transaction makes the reply an array with a value for each command. Without it there is exactly one command.
 	Transaction bool
@@ -34,6 +36,10 @@ type Batch struct {
 	Blocking   Blocking
 	// Audience is for a batch that may publish. Without one, nobody has subscribed.
 	Audience Audience
+	// Borrowing is set by the leader of a batch that Spans slots, and Letter for a batch that another group has sent.
+	Borrowing *Borrowing
+	Letter    *Letter
+	firstRun  time.Duration // This is a log time. It is set only if the batch may wait for several loans.
 
 	scripts []Script
 	flags   Flags // Those of all the rows together.
@@ -65,6 +71,7 @@ func New[S string | []byte](name string, args ...S) (b Batch) {
 		b.Slot = placement.Slot(keys[0])
 	}
 	b.Add(row, all)
+	b.Reach(keys)
 	return b
 }
 
@@ -74,6 +81,7 @@ func NewTransaction(commands ...Batch) Batch {
 	for _, c := range commands {
 		for row, args := range c.Commands(new([][]byte)) {
 			b.Add(row, args)
+			b.Reach(row.AppendKeys(nil, args))
 		}
 	}
 	return b
@@ -93,6 +101,19 @@ func (b *Batch) Add(row *Row, args [][]byte) {
 		b.watches, b.watchBytes = b.watches+1, int32(len(b.args))
 	}
 }
+
+// Reach notes that the batch names these keys, which may lie outside its slot.
+func (b *Batch) Reach(keys [][]byte) {
+	if b.Database() == 0 && b.flags&Internal == 0 && slices.ContainsFunc(keys, func(key []byte) bool { return placement.Slot(key) != b.Slot }) {
+		b.Span()
+	}
+}
+
+// Span notes that the batch has keys outside its slot.
+func (b *Batch) Span() { b.flags |= Spans }
+
+// Spans reports whether it has.
+func (b *Batch) Spans() bool { return b.flags&Spans != 0 && b.Database() == 0 }
 
 // Commands yields each command's row and arguments. It keeps those in scratch, where they are valid until the next.
 func (b *Batch) Commands(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {

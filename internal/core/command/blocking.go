@@ -62,6 +62,14 @@ func (b *Batch) MayWait() bool {
 	return b.MayBlock() && (!b.Blocking.InTries || b.Blocking.TryUntil > 0)
 }
 
+// CheckSlots refuses a batch that would wait across slots, since no leader hears of changes in another group.
+func (b *Batch) CheckSlots() error {
+	if b.MayBlock() && b.Spans() {
+		return ErrCrossSlot
+	}
+	return nil
+}
+
 // CountKeys returns how many keys its commands name.
 func (b *Batch) CountKeys() (n int) {
 	for row, args := range b.Commands(new([][]byte)) {

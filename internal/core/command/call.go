@@ -28,9 +28,21 @@ type Call struct {
 	wish   wish
 	outbox outbox
 
+	lending
+	wary bool  // Some key may be lent, or lie outside the batch's slot.
+	halt Error // If this is not OK, the batch cannot run yet.
+	met  *Lock // This goes with Locked.
+
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State
 	draft *kv.Draft
+}
+
+// lending is what a leader keeps as a lender.
+type lending struct {
+	loans    loans
+	peeked   watchedKeys // These are apart from those of WATCH, which a flood of reads would otherwise crowd out.
+	peekedAt time.Duration
 }
 
 // An original is a large string that a batch found before it had changed anything. A retry record can refer to it by its key.
@@ -40,7 +52,7 @@ type original struct {
 }
 
 // Run runs a command, and adds its reply to out. If it fails, its own changes are undone, and its reply is the error.
-// The arguments must have been Parsed, and their keys must be of the call's slot.
+// The arguments must have been Parsed, and their keys must be of the call's slot, or among those that the batch names.
 func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	caller, callerFailure, savepoint, mark := c.Reply, c.failure, c.Savepoint(), out.Mark()
 	published := len(c.outbox.messages)
@@ -66,7 +78,7 @@ func (c *Call) GetString(key []byte) (v kv.Value, expiry int64, present bool, er
 	if v.Type != kv.String {
 		return kv.Value{}, expiry, present, ErrWrongType
 	}
-	if v.Large != nil && c.original.large == nil && c.Batch.HasToken() && c.Written() == 0 {
+	if v.Large != nil && c.original.large == nil && c.Batch.HasToken() && c.Written() == 0 && c.at(key).Slot() == c.Slot() {
 		c.original = original{append(c.original.key[:0], key...), v.Large}
 	}
 	return v, expiry, present, nil

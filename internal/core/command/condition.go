@@ -33,6 +33,9 @@ func (c *Call) holds(cond condition, args [][]byte, step int) (bool, error) {
 	if len(args)/step*len(cond.expected) > comparedBytesMax {
 		return false, errCompared
 	}
+	if c.refusedAbroad(cond) {
+		return false, nil
+	}
 	for i := 0; i < len(args); i += step {
 		if holds, err := c.holdsFor(cond, args[i]); !holds || err != nil {
 			return false, err

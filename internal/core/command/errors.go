@@ -37,6 +37,13 @@ const (
 	Malformed Error = 1
 	Blocked   Error = 20 // The batch is to run again later. See Runner.Wish.
 
+	// Only a leader sees these three.
+	Locked     Error = 21 // The batch is to run again once a lock has ended. See Runner.Met.
+	Lacking    Error = 22 // It is to run again once it has borrowed its keys.
+	LenderFull Error = 23 // It would add data to a group that has no room.
+
+	HushLapsed Error = 24
+
 	ReplyForgotten Error = 4 // An earlier attempt took effect.
 	TokenReused    Error = 5
 	TokenTooNew    Error = 6
@@ -68,6 +75,10 @@ var errorTexts = map[Error]string{
 	Restored:       "ERR the group's restore has finished",
 	NoSuchScript:   "NOSCRIPT No matching script. Please use EVAL.",
 	RunDivided:     "ERR some of these slots have just moved to another group; nothing was done",
+	Locked:         "ERR a key is lent",
+	Lacking:        "ERR a key has yet to be borrowed",
+	LenderFull:     "OOM a group of this request is at its memory limit",
+	HushLapsed:     "ERR the group has gone on with writes across slots",
 	NeedsSlot:      "ERR the script needs a slot",
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -39,7 +40,8 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 	defer p.Clear()
 	e.reply.Reset()
 	e.reply.RESP3 = e.RESP3
-	slot, err := e.check(args)
+	err := e.check(args)
+	slot, spans := p.Slot(c.Batch.Database())
 	switch {
 	case err != nil:
 		e.reply.Fail(err.Error())
@@ -49,7 +51,7 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 		}
 		c.Batch.Slot, c.Reply.Err = slot, NeedsSlot
 		return reply.Cursor{}, Failure(NeedsSlot.String())
-	case len(p.Keys) > 0 && slot != c.Slot():
+	case (spans || slot != c.Slot()) && slices.ContainsFunc(p.Keys, func(key []byte) bool { return !c.reaches(key) }):
 		e.reply.Fail(string(errScriptSlot))
 	default:
 		c.Run(p.Row, p.Args, &e.reply)
@@ -60,31 +62,31 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 	return e.reply.Cursor(), c.PassedLimit()
 }
 
-// check parses a script's command, and returns the slot of its keys.
-func (e *Eval) check(args [][]byte) (slot uint16, err error) {
+// check parses a script's command.
+func (e *Eval) check(args [][]byte) error {
 	row := Lookup(args[0])
 	switch {
 	case row == nil:
-		return 0, errScriptUnknown
+		return errScriptUnknown
 	case len(args) > 1 && row.lacksSubcommand(args[1]):
-		return 0, row.checkSubcommand(args)
+		return row.checkSubcommand(args)
 	case row.checkArity(args) != nil:
-		return 0, errScriptArity
+		return errScriptArity
 	case row.Run == nil || row.Flags&(NoScript|WholeGroup) != 0:
-		return 0, errScriptForbidden
+		return errScriptForbidden
 	case !e.Permits(row):
-		return 0, fmt.Errorf("ERR ACL failure in script: this user has no permissions to run the '%s' command", row.Name)
+		return fmt.Errorf("ERR ACL failure in script: this user has no permissions to run the '%s' command", row.Name)
 	case e.ReadOnly && row.Flags&Write != 0:
-		return 0, errScriptReadOnly
+		return errScriptReadOnly
 	}
 	copy(args[0], row.Name) // Commands expect their names in lower case, as a batch has them.
 	if err := e.parsed.Parse(row, args); err != nil {
-		return 0, err
+		return err
 	}
 	if e.parsed.Token != (kv.Token{}) {
-		return 0, errScriptToken
+		return errScriptToken
 	}
-	return e.parsed.Slot(e.call.Batch.Database())
+	return nil
 }
 
 // Permits reports whether the script's user may run a command.

@@ -87,6 +87,7 @@ func (c *Call) parseFeed(args [][]byte) kv.Feed {
 		}
 	}
 	c.require(named, ErrSyntax)
+	c.require(c.InSlot(f.Stream), errLendsFeed)
 	c.require(max(len(f.Stream), len(f.Prefix)) <= feedNameBytesMax, "ERR a feed's stream and its prefix may have at most 256 bytes each")
 	c.require(c.Batch.Database() != 0 || fixesSlot(f.Prefix, c.Slot()),
 		"ERR the prefix must contain the same {tag} as the stream, as in FEED {t1}:changes PREFIX {t1}:seat:")
@@ -100,15 +101,7 @@ func fixesSlot(prefix []byte, slot uint16) bool {
 }
 
 func overlapTooMuch(feeds []kv.Feed) bool {
-	return slices.ContainsFunc(feeds, func(f kv.Feed) bool {
-		covering := 0
-		for _, other := range feeds {
-			if other.Covers(f.Prefix) {
-				covering++
-			}
-		}
-		return covering > keyFeedsMax
-	})
+	return slices.ContainsFunc(feeds, func(f kv.Feed) bool { return kv.Declarations{Feeds: feeds}.Covering(f.Prefix) > keyFeedsMax })
 }
 
 // eraAfter returns the first part of a new run of ids. It is a time, so that not even a restored cluster uses one again.

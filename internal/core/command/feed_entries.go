@@ -20,14 +20,14 @@ var (
 // Reap removes about so many keys whose expiry is owed, and reports them to their feeds. Unless the batch is full, none are left.
 func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
-	c.Tx, c.work = d.Tx(0), work{}
+	c.Tx, c.draft, c.work, c.halt = d.Tx(0), d, work{}, OK
 	start := c.Savepoint()
 	full = d.Reap(keysMax)
 	c.upkeep += c.Written() / bytesPerRemoval * writeKeySteps
 	if c.reportEdits(); c.PassedLimit() != nil { // The bounds on a batch should prevent this. No key may go without its report.
 		c.Rollback(start)
 	}
-	c.watched.forgetWritten(d)
+	c.forgetWritten()
 	return full
 }
 
@@ -40,7 +40,8 @@ func (c *Call) reportEdits() {
 	if len(edits) == 0 {
 		return
 	}
-	own := c.Tx
+	own, wary := c.Tx, c.wary
+	c.wary = false // A stream is never lent, and only its readers wait for loans.
 	for len(edits) > 0 {
 		n := 1
 		for n < len(edits) && edits[n].Slot == edits[0].Slot {
@@ -52,7 +53,7 @@ func (c *Call) reportEdits() {
 		}
 		edits = edits[n:]
 	}
-	c.Tx = own
+	c.Tx, c.wary = own, wary
 }
 
 func (c *Call) report(f kv.Feed, edits []kv.Edit) {

@@ -86,7 +86,7 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Ba
 	if !b.WellFormed() {
 		return errNotABatch
 	}
-	return nil
+	return b.CheckSlots()
 }
 
 func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
@@ -106,9 +106,6 @@ func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
 	if p.Token != (kv.Token{}) {
 		return errNotABatch
 	}
-	slot, err := p.Slot(b.Database())
-	if err != nil || len(p.Keys) > 0 && slot != b.Slot {
-		return ErrCrossSlot
-	}
+	b.Reach(p.Keys)
 	return nil
 }

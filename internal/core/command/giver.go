@@ -101,6 +101,8 @@ func pause(c *Call, s Step) Verdict {
 	case c.Restoration().Closed: // The taker may be open, and would serve part of a backup.
 		c.Reply.Err = Restoring
 		return CopyLost
+	case !c.drained(s.SlotRange): // A loan names its group, so it cannot move.
+		return CopyLost
 	}
 	t := c.tenureIn(s)
 	t.Stage, t.Copy = kv.Paused, s.Copy
@@ -125,6 +127,7 @@ func drop(c *Call, s Step) Verdict {
 	if !c.hasGiven(s) {
 		return Past
 	}
+	c.awaitUnhushed()
 	c.export = export{}
 	for slot := range s.All() {
 		c.draft.Vacate(slot, kv.Tenure{Stage: kv.Dropped, Version: s.Version, Partner: s.To})

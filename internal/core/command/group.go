@@ -17,7 +17,7 @@ const (
 	// Scan takes a run of slots, a position in the first of them and a count, and finds about so many keys.
 	// It replies with an array: the slot and the position to go on from, and then each key and its kv.Type.
 	Scan = "slots-scan"
-	// Freeze replies with the committed state, in Reply.Frozen.
+	// Freeze replies with the committed state, in Reply.Frozen. It may take the number of a Hush, which must have lasted, and which it ends.
 	Freeze = "group-freeze"
 )
 
@@ -28,7 +28,7 @@ func init() {
 		Row{Name: CountSlots, Arity: 2, Flags: surveys, Run: countSlots},
 		Row{Name: FlushSlots, Arity: 2, Flags: Write | Admin | WholeGroup | Internal, Run: flushSlots},
 		Row{Name: Scan, Arity: 4, Flags: surveys, Run: scanSlots},
-		Row{Name: Freeze, Arity: 1, Flags: surveys | AnySlot, Run: freeze},
+		Row{Name: Freeze, Arity: -1, Flags: surveys | AnySlot, Run: freeze},
 	)
 }
 
@@ -36,6 +36,7 @@ func init() {
 func (b *Batch) is(name string) bool { return b.WholeGroup() && b.rows[0].Name == name }
 
 func countGroup(c *Call, _ [][]byte) error {
+	c.awaitEarlierLoans(allSlots)
 	c.Reply.Int(int64(c.countGroup()))
 	return nil
 }
@@ -48,7 +49,16 @@ func (c *Call) countGroup() int {
 }
 
 func countSlots(c *Call, args [][]byte) error { return c.tallySlots(args[1], func(kv.Tx) {}) }
-func flushSlots(c *Call, args [][]byte) error { return c.tallySlots(args[1], kv.Tx.Flush) }
+func flushSlots(c *Call, args [][]byte) error {
+	if last, _ := wire.ParseInt(args[1]); !c.drained(c.runTo(last)) {
+		return nil
+	}
+	return c.tallySlots(args[1], kv.Tx.Flush)
+}
+
+func (c *Call) runTo(last int64) placement.SlotRange {
+	return placement.SlotRange{First: c.Slot(), Last: uint16(min(last, kv.Slots))}
+}
 
 // tallySlots counts the keys of each slot in a run, and then visits it.
 func (c *Call) tallySlots(lastSlot []byte, visit func(kv.Tx)) error {
@@ -71,6 +81,7 @@ func (c *Call) tallySlots(lastSlot []byte, visit func(kv.Tx)) error {
 // requireRun fails the batch unless the group serves the whole run, which may come from an old table of slots.
 // No table has unmoved slots in one range with slots that were taken, so such slots are another group's.
 func (c *Call) requireRun(last int64) bool {
+	c.awaitEarlierLoans(c.runTo(last))
 	stage := c.Tenure().Stage
 	for slot := c.Slot(); int64(slot) <= min(last, kv.Slots-1); slot++ {
 		if tx := c.In(slot); !tx.Serves() || tx.Tenure().Stage != stage {
@@ -106,9 +117,13 @@ func scanSlots(c *Call, args [][]byte) error {
 	return nil
 }
 
-func freeze(c *Call, _ [][]byte) error {
+func freeze(c *Call, args [][]byte) error {
 	if c.state == nil {
 		c.Reply.Err = Malformed
+		return nil
+	}
+	if len(args) > 1 && !c.unhush(int64(c.integer(args[1]))) {
+		c.Reply.Err = HushLapsed
 		return nil
 	}
 	c.Reply.Frozen = c.state.Freeze()

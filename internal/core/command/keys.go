@@ -63,20 +63,24 @@ func copyKey(c *Call, args [][]byte) error {
 		}
 	}
 	c.require(string(from) != string(to), "ERR source and destination objects are the same")
+	c.Reply.Flag((replaces || !c.has(to)) && c.duplicate(from, to))
+	return nil
+}
+
+// duplicate gives a key the value and the expiry of another, and reports whether that was there.
+func (c *Call) duplicate(from, to []byte) bool {
 	v, expiry, present := c.Get(from)
-	copies := present && (replaces || !c.has(to))
 	switch {
-	case copies && v.Type == kv.String:
+	case present && v.Type == kv.String:
 		c.Put(to, v.Bytes(), expiry)
-	case copies:
+	case present:
 		c.Create(to, v.Type, expiry)
 		source, target := c.collection(from, v.Type), c.collection(to, v.Type)
 		for name, value := range source.walk(span{0, source.elements()}, kv.Ascending) {
 			target.put(name, value)
 		}
 	}
-	c.Reply.Flag(copies)
-	return nil
+	return present
 }
 
 func del(c *Call, args [][]byte) error {

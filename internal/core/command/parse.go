@@ -132,19 +132,19 @@ func (p *Parsed) setToken(text []byte) (err error) {
 	return nil
 }
 
-// Slot returns the one slot that the keys have in a database. In database 0, that is 0 if there are none.
-func (p *Parsed) Slot(in placement.Database) (slot uint16, err error) {
+// Slot returns the slot that the first key has in a database, and whether another key has another. In database 0, the slot is 0 if there are no keys.
+func (p *Parsed) Slot(in placement.Database) (slot uint16, spans bool) {
 	if in != 0 {
-		return in.Slot(nil), nil
+		return in.Slot(nil), false
 	}
 	for i, key := range p.Keys {
 		own := placement.Slot(key)
 		if i > 0 && own != slot {
-			return 0, ErrCrossSlot
+			return slot, true
 		}
 		slot = own
 	}
-	return slot, nil
+	return slot, false
 }
 
 // Clear lets go of the arguments, which would otherwise keep all of their input alive.

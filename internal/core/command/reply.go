@@ -12,6 +12,7 @@ type Reply struct {
 	Err      Error      // If this is not OK, the rest is empty. A command may set it to undo and fail its whole batch.
 	Frozen   *kv.Frozen // This is the reply to Freeze.
 	Shipment *Shipment  // A giver adds this to its verdict on a Step.
+	Letter   *Letter    // This is the answer to the batch's Letter, if it needs one.
 	Messages []Message  // The caller is to send these, if the batch turns out to be done.
 	// RESP3 is set by the caller. A few commands then nest pairs that they otherwise list one after another.
 	RESP3 bool
@@ -20,7 +21,7 @@ type Reply struct {
 // Reset empties r, and keeps its Budget and its RESP3.
 func (r *Reply) Reset() {
 	r.Values.Reset()
-	r.Err, r.Frozen, r.Shipment, r.Messages = OK, nil, nil, nil
+	r.Err, r.Frozen, r.Shipment, r.Letter, r.Messages = OK, nil, nil, nil, nil
 }
 
 func (r *Reply) refuse(why Error) {

@@ -70,7 +70,7 @@ func admit(r kv.Restoration, b *Batch) Error {
 func closeGroup(c *Call, _ [][]byte) error {
 	r := c.Restoration()
 	switch {
-	case r.Closed:
+	case r.Closed, !c.drained(allSlots):
 	case c.countGroup() > 0:
 		c.Reply.Err = NotEmpty
 	default:

@@ -22,7 +22,9 @@ type Runner struct {
 }
 
 // Lead gives the runner a number that no other leadership of any group has, so that it takes no other's tickets for its own.
-func (x *Runner) Lead(leadership uint64) { x.call.watched = watchedKeys{leadership: leadership} }
+func (x *Runner) Lead(leadership uint64) {
+	x.call.watched, x.call.peeked = watchedKeys{leadership: leadership}, watchedKeys{leadership: leadership}
+}
 
 // Clocks are wall clocks as the leader knows them, in Unix milliseconds. They are never logged.
 type Clocks struct {
@@ -56,7 +58,9 @@ func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 	default:
 		x.run(r)
 	}
-	x.call.watched.forgetWritten(d)
+	if b.flags&Lends == 0 { // To lend a key takes its expiry away for a while, which is no change to a watcher.
+		x.call.forgetWritten()
+	}
 }
 
 // RunStateless answers a batch that looks at no data. It needs no leader.
@@ -67,7 +71,8 @@ func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
 
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
-	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{}
+	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{unbounded: b.flags&Lends != 0}
+	x.call.halt, x.call.wary = OK, b.flags&Spans != 0 || len(x.call.loans.all) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
 	x.call.outbox = outbox{budget: r.Budget}
 	r.Reset()
@@ -79,8 +84,21 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	return r.Err == OK
 }
 
-// run runs the batch's commands in order. One that fails leaves the others standing, but a batch that passes a limit changes nothing.
+// run runs the batch, or leaves no trace of it if it has to wait.
 func (x *Runner) run(r *Reply) {
+	c := &x.call
+	if c.Batch.Spans() && c.Batch.Borrowing != nil {
+		x.runAcross(r)
+	} else {
+		x.runCommands(r)
+	}
+	if c.halt != OK { // That counts as a limit, so whatever the commands did has been undone.
+		r.refuse(c.halt)
+	}
+}
+
+// runCommands runs the batch's commands in order. One that fails leaves the others standing, but a batch that passes a limit changes nothing.
+func (x *Runner) runCommands(r *Reply) {
 	c := &x.call
 	start := c.Savepoint()
 	if c.Batch.Transaction {
@@ -143,5 +161,5 @@ func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
 
 // Shed lets go of the buffers that batches reuse, and of the batches that those point into.
 func (x *Runner) Shed() {
-	*x = Runner{call: Call{clock: x.call.clock, watched: x.call.watched, voters: x.call.voters, hasRoom: x.call.hasRoom, export: x.call.export}}
+	*x = Runner{call: Call{clock: x.call.clock, watched: x.call.watched, voters: x.call.voters, hasRoom: x.call.hasRoom, export: x.call.export, lending: x.call.lending}}
 }

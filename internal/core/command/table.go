@@ -68,6 +68,10 @@ const (
 	HandsOff
 	// Publishes marks a command whose first argument is a channel that it sends a message to.
 	Publishes
+	// Lends marks the command of a Letter.
+	Lends
+	// Spans marks no command, but a batch that has keys outside its slot.
+	Spans
 )
 
 // A KeyRange says which arguments are keys. Last counts from the end if it is negative. The zero value means none.

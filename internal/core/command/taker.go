@@ -63,6 +63,7 @@ func take(c *Call, s Step) Verdict {
 	case !c.stages(s) || c.tenureIn(s).Parts != s.N:
 		return CopyLost
 	}
+	c.awaitUnhushed()
 	c.draft.Adopt(s.SlotRange, s.Data)
 	c.setTenures(s, kv.Tenure{Stage: kv.Taken, Version: s.Version, Partner: s.Group})
 	return Agreed

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
-	"strconv"
 
 	"github.com/dchest/siphash"
 
@@ -47,7 +46,12 @@ func watchTicket(c *Call, args [][]byte) error {
 	if len(keys) > WatchedKeysMax {
 		return ErrWatchesTooMany
 	}
-	c.Reply.Bulk(c.ticket(c.watched.note(c.Slot(), keys), keys))
+	for _, key := range keys {
+		if slot := c.at(key).Slot(); slot != kv.Borrowed {
+			c.watched.note(slot, key)
+		}
+	}
+	c.Reply.Bulk(c.ticket(keys))
 	return nil
 }
 
@@ -56,73 +60,70 @@ func (x *Runner) watchesHold() bool {
 	b := x.call.Batch
 	for d := wire.NewDecoder(b.args[:b.watchBytes]); d.More(); {
 		x.args = decodeArgs(&d, x.args[:0])
-		if !x.call.unchangedSince(x.args[1], x.args[2:]) {
+		if !bytes.Equal(x.args[1], x.call.ticket(x.args[2:])) {
 			return false
 		}
 	}
 	return true
 }
 
-func (c *Call) unchangedSince(ticket []byte, keys [][]byte) bool {
-	digits, _, _ := bytes.Cut(ticket, []byte("-"))
-	number, _ := wire.ParseInt(digits)
-	return c.watched.unwrittenSince(number, c.Slot(), keys) && bytes.Equal(ticket, c.ticket(number, keys))
-}
-
-// ticket returns a number, and a hash of all that can change with no write by this leader: the leadership, the slot's
-// version, and which of the keys have not expired. The result is valid until the next command.
-func (c *Call) ticket(number int64, keys [][]byte) []byte {
-	facts := wire.AppendBytes(c.buffer[:0], c.Attribute(kv.Ownership))
+// ticket returns a hash of the keys' marks, which is valid until the next command.
+func (c *Call) ticket(keys [][]byte) []byte {
+	var sum uint64
 	for _, key := range keys {
-		_, _, present := c.Get(key)
-		facts = append(binary.BigEndian.AppendUint64(facts, watchHash(c.Slot(), key)), byte(wire.Bit(present)))
+		if tx := c.at(key); tx.Slot() == kv.Borrowed {
+			sum = siphash.Hash(sum, c.Batch.Borrowing.byName[string(key)].mark, nil)
+		} else {
+			sum = siphash.Hash(sum, c.watched.mark(tx, key), nil)
+		}
 	}
-	var sum [8]byte
-	binary.BigEndian.PutUint64(sum[:], siphash.Hash(c.watched.leadership, uint64(number), facts))
-	c.buffer = hex.AppendEncode(append(strconv.AppendInt(facts[:0], number, 10), '-'), sum[:])
+	c.buffer = hex.AppendEncode(c.buffer[:0], binary.BigEndian.AppendUint64(c.name[:0], sum))
 	return c.buffer
 }
 
 // notesMax is the size of each generation of notes. A watch outlasts at least so many others, and a leader's notes take about 2 MB at most.
 const notesMax = 4 * WatchedKeysMax
 
-// watchedKeys are the keys that a leader has not written since someone watched them. Each is noted with the number of
-// the first such ticket. To forget one is always safe, and so is to take two keys for one: both can only abort a transaction.
+// watchedKeys are the keys that a leader has not written since someone watched them. Each is noted with a number
+// of its own. To forget one is always safe, and so is to take two keys for one: both can only abort a transaction.
 type watchedKeys struct {
 	leadership    uint64
-	issued        int64            // The number of the latest ticket.
+	issued        int64            // The number of the latest note.
 	recent, older map[uint64]int64 // The keys are by watchHash.
 }
 
 func watchHash(slot uint16, key []byte) uint64 { return siphash.Hash(uint64(slot), 0, key) }
 
-// note returns the number of a new ticket.
-func (w *watchedKeys) note(slot uint16, keys [][]byte) int64 {
-	w.issued++
-	for _, key := range keys {
-		hash := watchHash(slot, key)
-		since := w.since(hash)
-		if since == 0 {
-			since = w.issued
-		}
-		if w.recent == nil || len(w.recent) == notesMax {
-			w.recent, w.older = map[uint64]int64{}, w.recent
-		}
-		w.recent[hash] = since
+func (w *watchedKeys) note(slot uint16, key []byte) {
+	hash := watchHash(slot, key)
+	since := w.since(hash)
+	if since == 0 {
+		w.issued++
+		since = w.issued
 	}
-	return w.issued
+	if w.recent == nil || len(w.recent) == notesMax {
+		w.recent, w.older = map[uint64]int64{}, w.recent
+	}
+	w.recent[hash] = since
 }
 
 // since returns the number of a key's note, or 0.
 func (w *watchedKeys) since(hash uint64) int64 { return max(w.recent[hash], w.older[hash]) }
 
-func (w *watchedKeys) unwrittenSince(number int64, slot uint16, keys [][]byte) bool {
-	for _, key := range keys {
-		if since := w.since(watchHash(slot, key)); since == 0 || since > number {
-			return false
-		}
+// mark is 0 for a key that has no note. Otherwise it is a hash of the note, and of all that can change
+// with no write by this leader: the leadership, the slot's version, and whether the key has expired.
+func (w *watchedKeys) mark(tx kv.Tx, key []byte) uint64 {
+	since := w.since(watchHash(tx.Slot(), key))
+	if since == 0 {
+		return 0
 	}
-	return true
+	_, _, present := tx.Get(key)
+	return siphash.Hash(w.leadership, uint64(since)<<1|wire.Bit(present), tx.Attribute(kv.Ownership))
+}
+
+func (c *Call) forgetWritten() {
+	c.watched.forgetWritten(c.draft)
+	c.peeked.forgetWritten(c.draft)
 }
 
 // forgetWritten is for a draft that is complete. A flush names no keys, but a ticket shows that its keys have gone.

@@ -24,8 +24,9 @@ const errTooMuchWork Failure = "ERR this request would read or change too many e
 // work is what a batch has done so far.
 type work struct {
 	steps      int
-	trimmed    int // So many bytes of effects have trimmed feeds.
-	upkeep     int // These steps take time, but count towards no limit.
+	trimmed    int  // So many bytes of effects have trimmed feeds.
+	upkeep     int  // These steps take time, but count towards no limit.
+	unbounded  bool // The batch is a letter, whose home has seen to its size.
 	scriptTime time.Duration
 	passed     error // The limit that it has passed, if any.
 	failure    error // Why the running command has failed, if it has. The writing of feeds can set it between commands.
@@ -82,6 +83,9 @@ func (c *Call) spendOnSorting(item []byte) { c.spend(lookupSteps, 4*len(item)) }
 // PassedLimit returns an error if the batch has done more than it may. None of its changes will then stand.
 func (c *Call) PassedLimit() error {
 	switch {
+	case c.halt != OK:
+		c.passed = Failure(c.halt.String())
+	case c.unbounded:
 	case c.steps+c.Probes()*probeSteps > stepsMax:
 		c.passed = errTooMuchWork
 	case c.Written() > WrittenBytesMax:

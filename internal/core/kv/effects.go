@@ -44,6 +44,7 @@ const (
 
 	Retime // The slot's staged expiries pass into this log's time, from the giver's millisecond N.
 	Purge  // The slot's keys go that expire before a life of N would.
+	Enter  // The ledger's item Key becomes Value, or goes if that is empty. N is 1 for a Cross.
 	kindsEnd
 )
 
@@ -82,6 +83,7 @@ var kinds = [kindsEnd]struct {
 	Describe:      {true, noKeys, (*State).describe, (*Overlay).describe},
 	Retime:        {true, allKeys, (*State).retime, nil},
 	Purge:         {true, noKeys, (*State).purge, (*Overlay).purge},
+	Enter:         {false, noKeys, (*State).enter, nil},
 }
 
 // slotFollows is set in the stored kind of an effect that names its slot. Logs from before 1.0
@@ -127,7 +129,7 @@ func (e *Effect) decode(d *wire.Decoder) {
 
 func (e *Effect) known() bool {
 	switch {
-	case e.Kind == 0 || e.Slot >= Slots:
+	case e.Kind == 0 || e.Slot >= Slots && e.Slot != Borrowed:
 		return false
 	case e.Kind == Create:
 		return len(e.Value) == 1 && Type(e.Value[0]) < typesEnd

@@ -36,8 +36,8 @@ func (x Export) Parts(bytes int) iter.Seq[[]byte] {
 	}
 }
 
-// hasLife reports whether the N of an effect is a key's life.
-func (k Kind) hasLife() bool { return k == Put || k == Create || k == Renew || k == Purge }
+// HasLife reports whether the N of an effect is a key's life.
+func (k Kind) HasLife() bool { return k == Put || k == Create || k == Renew || k == Purge }
 
 func slotOfRecord(stored []byte) uint16 { return binary.BigEndian.Uint16(stored) }
 
@@ -136,7 +136,7 @@ func (b *Backlog) Add(entry []byte) {
 	for e := range Effects(entry) {
 		if e.Kind == Stamp {
 			at.now = time.Duration(e.N)
-		} else if e.Kind.hasLife() {
+		} else if e.Kind.HasLife() {
 			e.N = uint64(at.expiryAfter(e.N))
 		}
 		if travels(e, b.Slots) {

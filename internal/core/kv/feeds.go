@@ -33,6 +33,14 @@ func (d Declarations) cover(key []byte) bool {
 	return slices.ContainsFunc(d.Feeds, func(f Feed) bool { return f.Covers(key) })
 }
 
+// Covering counts the feeds that cover a key.
+func (d Declarations) Covering(key []byte) (n int) {
+	for _, f := range d.Feeds {
+		n += int(wire.Bit(f.Covers(key)))
+	}
+	return n
+}
+
 // Encode returns the attribute.
 func (d Declarations) Encode() []byte {
 	b := wire.AppendUints(nil, d.Era)

@@ -30,7 +30,7 @@ func (d *Draft) Stage(slots placement.SlotRange, part []byte) bool {
 		if !travels(e, slots) {
 			return false
 		}
-		if e.Kind.hasLife() {
+		if e.Kind.HasLife() {
 			e.N = d.lifeUntil(stagedExpiry(int64(e.N)))
 		}
 		d.log(e)

@@ -32,6 +32,7 @@ func Load(r io.Reader) (*State, error) {
 	if in.version < 6 {
 		in.keys(s, func(r record) { s.openSlot(placement.Slot(r.key)).put(r.key, r.value, r.expiry) })
 	} else {
+		in.ledger(&s.ledger)
 		in.slots(s)
 	}
 	in.retries(s)

@@ -14,7 +14,8 @@ import (
 
 // snapshotVersion is the format that this program writes. Numbers are varints, and bytes follow their length:
 //
-//	snapshot   = version, log time, restoration, open spans, closed spans, slot..., 0, record..., 0
+//	snapshot   = version, log time, restoration, open spans, closed spans, ledger, slot..., 0, record..., 0
+//	ledger     = the time of the last crossing, count, (name, value)...
 //	slot       = its number + 1, seed, (attribute + 1, bytes)..., 0, record..., 0
 //	record     = type + 1, expiry + 1 or 0 for never, key, (string | collection)
 //	string     = small bytes, the number of its large value or 0, that value's bytes if it is new
@@ -30,6 +31,7 @@ type Frozen struct {
 	clock
 	restoration Restoration
 	ran         tokenTimes
+	ledger      ledger
 	slots       []frozenSlot
 	retries     retryView
 }
@@ -48,7 +50,7 @@ func (s *State) Freeze() *Frozen {
 
 // view returns the state's contents. Unless they are frozen, they are valid only until it changes.
 func (s *State) view(frozen bool) *Frozen {
-	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), retries: s.retries.view()}
+	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), ledger: s.ledger.clone(), retries: s.retries.view()}
 	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len()+s.keys.keeping.Len())
 	for number, slot := range s.slots.from(0) {
 		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view(frozen)})
@@ -69,6 +71,7 @@ func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 	w := snapshotWriter{out: out, clock: f.clock, larges: map[*Large]uint64{}}
 	w.numbers(snapshotVersion, uint64(f.now))
 	w.buffer = f.ran.closed.append(f.ran.open.append(f.restoration.append(w.buffer)))
+	w.ledger(&f.ledger)
 	for i := range f.slots {
 		w.slot(&f.slots[i])
 	}

@@ -27,6 +27,7 @@ type State struct {
 	reserved   int64 // This is the room that feeds have yet to fill.
 	unreckoned []*slot
 
+	ledger      ledger
 	restoration Restoration
 	handed      *uint64 // Handed keeps its result here until an attribute changes.
 	epoch       uint64  // The number of times that the state has been frozen.
@@ -54,7 +55,7 @@ func (s *State) countAt(c clock) int { return s.keys.records - s.keys.expired(c.
 // Size returns the bytes of keys, values and retry records in memory, with their index. Room for growth adds
 // about a sixth. A large value counts twice while both its key and retry records refer to it. A feed counts as full.
 func (s *State) Size() int64 {
-	return s.keys.bytes + s.retries.bytes + s.retries.largeBytes + s.reserved
+	return s.keys.bytes + s.retries.bytes + s.retries.largeBytes + s.reserved + s.ledger.bytes
 }
 
 func (s *State) advance(to time.Duration) {

@@ -1,0 +1,350 @@
+package command
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A Borrowing is what a home knows of the keys of a batch that Spans slots. Package group carries its letters.
+//
+// The batch first runs with nothing borrowed. That is enough if its token has a record, or if the home's own keys refuse it.
+// Otherwise it ends as Lacking, and runs again once the Borrowing is Complete.
+type Borrowing struct {
+	terms
+	attempt Attempt
+	keys    []wantedKey
+	byName  map[string]*wantedKey
+	moved   map[uint16]placement.GroupID // What lenders have said of slots that the home's table has wrong.
+
+	parts      []*part
+	unanswered int // So many of the parts.
+	asked      LetterKind
+	refusal    *Letter // It settles the batch, so no keys are needed.
+}
+
+type wantedKey struct {
+	name  []byte
+	slot  uint16
+	whole bool  // Some command may read its value.
+	part  *part // It is nil if the home has the key.
+
+	// The lender has said these.
+	mark   uint64
+	feeds  int
+	expiry int64
+}
+
+// A part is the keys that one other group has.
+type part struct {
+	group  placement.GroupID
+	keys   []*wantedKey
+	answer *Letter
+	showing
+	effects []byte
+}
+
+// blind has the commands that look only at whether their keys are there, and at their types and expiries.
+var blind = []string{
+	"del", "unlink", "exists", "touch", "type", "mset", "msetnx", "setnx", "setex", "psetex", WatchTicket, WatchSince,
+	"expire", "pexpire", "expireat", "pexpireat", "persist", "ttl", "pttl", "expiretime", "pexpiretime",
+}
+
+// NewBorrowing lists the keys of a batch.
+func NewBorrowing(batch *Batch, age Age) *Borrowing {
+	n := batch.CountKeys()
+	b := &Borrowing{terms: terms{age: age}, keys: make([]wantedKey, 0, n), byName: make(map[string]*wantedKey, n)}
+	if batch.Writes() {
+		b.reserved = int64(min(batch.Bytes(), lentBytesMax))
+	}
+	for row, args := range batch.Commands(new([][]byte)) {
+		b.watches = b.watches || row.Name == WatchTicket
+		reads := !slices.Contains(blind, row.Name)
+		for _, name := range row.AppendKeys(nil, args) {
+			k := b.byName[string(name)]
+			if k == nil {
+				b.keys = append(b.keys, wantedKey{name: name, slot: placement.Slot(name)})
+				k = &b.keys[len(b.keys)-1]
+				b.byName[string(name)] = k
+			}
+			k.whole = k.whole || reads
+		}
+	}
+	return b
+}
+
+// Plan begins an attempt, by sharing the keys out among their groups. It reports false if one of the home's slots is between groups.
+func (b *Borrowing) Plan(attempt Attempt, table *placement.SlotTable, home *kv.Overlay) bool {
+	b.attempt, b.parts, b.asked, b.refusal = attempt, nil, 0, nil
+	byGroup := map[placement.GroupID]*part{}
+	for i := range b.keys {
+		k := &b.keys[i]
+		group, moved := b.moved[k.slot]
+		if !moved {
+			group = table.GroupOf(k.slot)
+		}
+		if tx := home.Peek(k.slot); group == attempt.Home && !tx.Serves() {
+			if group = takerOf(tx); group == 0 {
+				return false
+			}
+		}
+		if k.part = byGroup[group]; group == attempt.Home {
+			continue
+		}
+		if k.part == nil {
+			k.part = &part{group: group}
+			b.parts, byGroup[group] = append(b.parts, k.part), k.part
+		}
+		k.part.keys = append(k.part.keys, k)
+	}
+	b.unanswered, b.sole = len(b.parts), len(b.parts) == 1
+	return true
+}
+
+// StillOwn reports whether the home serves all the slots that it did when the attempt was planned.
+func (b *Borrowing) StillOwn(home *kv.Overlay) bool {
+	return !slices.ContainsFunc(b.keys, func(k wantedKey) bool { return k.part == nil && !home.Peek(k.slot).Serves() })
+}
+
+// Attempt returns the one that was planned last.
+func (b *Borrowing) Attempt() Attempt { return b.attempt }
+
+// Local reports whether the home has all the keys.
+func (b *Borrowing) Local() bool { return len(b.parts) == 0 }
+
+// Complete reports whether the batch has all that it needs.
+func (b *Borrowing) Complete() bool { return b.unanswered == 0 }
+
+// MayWaitFor reports whether the batch may wait for a lock at its home, and keep what it has borrowed.
+func (b *Borrowing) MayWaitFor(lock *Lock) bool { return b.asked != Lend || lock.Admits(b.age) }
+
+// Ask returns a Peek or a Lend for each group that has yet to answer.
+func (b *Borrowing) Ask(kind LetterKind) (letters []*Letter) {
+	b.asked = kind
+	for _, p := range b.parts {
+		if p.answer != nil {
+			continue
+		}
+		body := b.terms.append(nil)
+		for _, k := range p.keys {
+			body = wire.AppendUints(wire.AppendBytes(body, k.name), wire.Bit(k.whole && p.version == 0))
+		}
+		letters = append(letters, b.letterTo(p, kind, body))
+	}
+	return letters
+}
+
+func (b *Borrowing) letterTo(p *part, kind LetterKind, body []byte) *Letter {
+	return &Letter{Kind: kind, From: b.attempt.Home, To: p.group, Attempt: b.attempt, Body: body}
+}
+
+// Peeked reports whether the batch has seen keys that were not locked. It must then Recheck them after it has run.
+func (b *Borrowing) Peeked() bool { return b.asked == Peek && b.refusal == nil }
+
+// Recheck forgets the answers, but not their versions. The new attempt keeps a late copy of one from passing for the next.
+func (b *Borrowing) Recheck(attempt Attempt) {
+	b.attempt, b.unanswered = attempt, len(b.parts)
+	for _, p := range b.parts {
+		p.answer = nil
+	}
+}
+
+// Hear takes in a lender's answer, and reports false if the attempt has failed.
+func (b *Borrowing) Hear(answer *Letter) bool {
+	i := slices.IndexFunc(b.parts, func(p *part) bool { return p.group == answer.From })
+	if i < 0 || b.parts[i].answer != nil {
+		return true
+	}
+	p, d := b.parts[i], wire.NewDecoder(answer.Body)
+	rechecks := p.version != 0
+	switch answer.Kind {
+	case Declined:
+		if b.moved == nil {
+			b.moved = map[uint16]placement.GroupID{}
+		}
+		for d.More() {
+			slot := uint16(d.Uint())
+			b.moved[slot] = placement.GroupID(d.Uint())
+		}
+		return false
+	case Refused:
+		b.refusal, b.unanswered = answer, 0
+		return !rechecks
+	}
+	was := p.version
+	p.answer, p.showing, b.unanswered = answer, decodeShowing(&d), b.unanswered-1
+	if rechecks {
+		return p.version == was
+	}
+	if b.Bytes() > lentBytesMax {
+		b.refusal, b.unanswered = &Letter{Body: []byte(errLendsTooMuch)}, 0
+	}
+	return true
+}
+
+// Bytes returns about how much the lenders have sent.
+func (b *Borrowing) Bytes() (bytes int) {
+	for _, p := range b.parts {
+		bytes += p.weight
+	}
+	return bytes
+}
+
+// Refused reports whether a lender has settled the batch.
+func (b *Borrowing) Refused() bool { return b.refusal != nil }
+
+// Abort returns the letters that end the attempt's loans. It is for an attempt that has made no Outcome, and never will.
+func (b *Borrowing) Abort() (letters []*Letter) {
+	if b.asked == Lend {
+		for _, p := range b.parts {
+			if b.refusal == nil || b.refusal.From != p.group {
+				letters = append(letters, b.letterTo(p, Aborted, nil))
+			}
+		}
+	}
+	b.asked = 0
+	return letters
+}
+
+// refusedAbroad is for a command that does nothing unless a condition holds for all its keys. If the command is
+// the whole batch, lenders test that too, so a seat that is taken costs no loan. It reports whether one has said no.
+func (c *Call) refusedAbroad(cond condition) bool {
+	b := c.Batch.Borrowing
+	if b == nil || c.Batch.Transaction || c.Batch.flags&Scripted != 0 {
+		return false
+	}
+	b.condition = cond
+	return b.Refused()
+}
+
+// runAcross is runCommands for a batch that has a Borrowing.
+func (x *Runner) runAcross(r *Reply) {
+	c, b, start := &x.call, x.call.Batch.Borrowing, x.call.Savepoint()
+	if b.Refused() && len(b.refusal.Body) > 0 {
+		r.Fail(string(b.refusal.Body))
+		return
+	}
+	if c.Batch.Writes() {
+		c.awaitUnhushed()
+	}
+	borrows := !b.Local() && b.Complete() && !b.Refused()
+	if borrows {
+		c.draft.Borrow(func(tx kv.Tx) { c.copyIn(b, tx) })
+	}
+	x.runCommands(r)
+	wrote := c.Written() > 0
+	if borrows && wrote && !c.shareOutEffects(b, r) || !wrote {
+		c.Rollback(start) // Nothing may be committed that would take the copies out of the overlay.
+	} else if b.Local() {
+		c.draft.Cross(kv.LedgerItem{})
+	}
+}
+
+// copyIn writes what the lenders have shown. See showing.
+func (c *Call) copyIn(b *Borrowing, tx kv.Tx) {
+	for _, p := range b.parts {
+		d := wire.NewDecoder(p.answer.Body)
+		c.upkeep += decodeShowing(&d).weight / lentItemBytes * readKeySteps
+		for _, k := range p.keys {
+			k.mark, k.feeds, k.expiry = d.Uint(), int(d.Uint()), kv.Never
+			kind := d.Uint()
+			if kind == 0 {
+				continue
+			}
+			if k.expiry = c.expiryOf(life(d.Uint())); kv.Type(kind-1) == kv.String {
+				tx.Put(k.name, d.Bytes(), k.expiry)
+				continue
+			}
+			tx.Create(k.name, kv.Type(kind-1), k.expiry)
+			for range d.Count() {
+				tx.Elements(k.name).Put(d.Bytes(), d.Bytes())
+			}
+		}
+	}
+}
+
+// shareOutEffects moves the effects on borrowed keys from the draft to their parts. If the lenders cannot take them, it fails the batch.
+func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
+	weight, full := 0, false
+	for _, e := range c.draft.TakeBorrowed() {
+		k := b.byName[string(e.Key)]
+		if expiry := c.draft.ExpiryOf(e); expiry == k.expiry {
+			e.N = uint64(asItWas)
+		} else {
+			e.N = uint64(c.lifeOf(expiry))
+		}
+		size := len(e.Key) + len(e.Name) + len(e.Value)
+		weight += lentItemBytes + size + k.feeds*(feedEntryBytes+size)
+		full = full || k.part.full && (e.Kind == kv.Put || e.Kind == kv.Create || e.Kind == kv.PutElement)
+		k.part.effects = appendReturned(k.part.effects, e)
+	}
+	switch {
+	case weight > lentBytesMax:
+		r.Reset()
+		r.Fail(string(errLendsTooMuch))
+	case full:
+		r.refuse(LenderFull)
+	default:
+		return true
+	}
+	for _, p := range b.parts {
+		p.effects = nil
+	}
+	return false
+}
+
+// An Outcome says that an attempt has run. Its home keeps it until every lender has committed its Return.
+type Outcome struct {
+	Attempt Attempt
+	Returns []*Letter
+}
+
+// Conclude is for a draft in which the batch has run, and which is about to be admitted. If the batch holds loans and has changed
+// anything, if only a retry record, it adds the Outcome. Otherwise it returns nil, and the loans must last until the reply is confirmed.
+func (b *Borrowing) Conclude(d *kv.Draft) *Outcome {
+	if b.asked != Lend || !d.Changes() && !slices.ContainsFunc(b.parts, func(p *part) bool { return p.effects != nil }) {
+		return nil
+	}
+	o := &Outcome{Attempt: b.attempt}
+	var value []byte
+	for _, p := range b.parts {
+		l := b.letterTo(p, Return, p.effects)
+		l.Stamp = p.answer.Stamp
+		o.Returns, value = append(o.Returns, l), wire.AppendBytes(wire.AppendUints(value, uint64(l.To), uint64(l.Stamp)), l.Body)
+	}
+	d.Cross(kv.LedgerItem{Name: b.attempt.nameOf(outcomeItem), Value: value})
+	b.asked = 0
+	return o
+}
+
+// OutcomesIn returns the committed ones.
+func OutcomesIn(s *kv.State) (all []*Outcome) {
+	for _, item := range s.Ledger() {
+		attempt, is := attemptNamed(item.Name, outcomeItem)
+		if !is {
+			continue
+		}
+		o := &Outcome{Attempt: attempt}
+		for d := wire.NewDecoder(item.Value); d.More(); {
+			to, stamp := placement.GroupID(d.Uint()), time.Duration(d.Uint())
+			o.Returns = append(o.Returns, &Letter{Kind: Return, From: attempt.Home, To: to, Attempt: attempt, Stamp: stamp, Body: d.Bytes()})
+		}
+		all = append(all, o)
+	}
+	return all
+}
+
+// Forget takes the outcome out of the ledger.
+func (o *Outcome) Forget(d *kv.Draft) { d.Strike(o.Attempt.nameOf(outcomeItem)) }
+
+// disown answers an Overdue about the attempt of another leadership. Once this leader is confirmed, that one is known
+// to have been earlier, and so its outcome is in the ledger or will never be.
+func disown(c *Call, _ [][]byte) error {
+	if l := c.Batch.Letter; !c.InLedger(l.Attempt.nameOf(outcomeItem)) {
+		c.Reply.Letter = l.Answer(Aborted, nil)
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package command
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// A Lock is what a batch may have to wait for: a loan, or a gate.
+type Lock struct {
+	age     Age
+	endedAt time.Duration // The log time at which the leader decided to end it, or 0.
+}
+
+// An Age is when a batch first came to its home. The lower is the older.
+type Age uint64
+
+// Ended reports whether the leader's view is free of the lock.
+func (l *Lock) Ended() bool { return l.endedAt != 0 }
+
+// Admits reports whether a batch that may hold loans may also wait for this lock. The older waits for the younger, so no wait is circular.
+func (l *Lock) Admits(waiter Age) bool { return waiter < l.age }
+
+// A loan locks some keys until their home says what has become of them. It never times out.
+type loan struct {
+	Lock
+	attempt  Attempt
+	stamp    time.Duration
+	keys     []lentKey
+	reserved int64         // About so many bytes may come back.
+	askAt    time.Duration // The log time at which it is next overdue.
+}
+
+// A lentKey has no expiry until it is back. The loan keeps the one that it had.
+type lentKey struct {
+	key    []byte
+	slot   uint16
+	expiry int64
+}
+
+func (l *loan) item() kv.LedgerItem {
+	b := wire.AppendUints(nil, uint64(l.age), uint64(l.stamp), uint64(l.reserved))
+	for _, k := range l.keys {
+		b = wire.AppendUints(wire.AppendBytes(b, k.key), uint64(k.expiry%kv.Never))
+	}
+	return kv.LedgerItem{Name: l.attempt.nameOf(loanItem), Value: b}
+}
+
+func decodeLoan(attempt Attempt, value []byte) *loan {
+	d := wire.NewDecoder(value)
+	l := &loan{Lock: Lock{age: Age(d.Uint())}, attempt: attempt, stamp: time.Duration(d.Uint()), reserved: int64(d.Uint())}
+	for d.More() {
+		key := d.Bytes()
+		l.keys = append(l.keys, lentKey{key, placement.Slot(key), cmp.Or(int64(d.Uint()), kv.Never)})
+	}
+	return l
+}
+
+func (l *loan) touches(slots placement.SlotRange) bool {
+	return slices.ContainsFunc(l.keys, func(k lentKey) bool { return slots.Has(k.slot) })
+}
+
+// loans are a leader's index of those in its ledger, and of those on their way into it or out of it. The zero value is empty.
+type loans struct {
+	all       []*loan
+	byKey     map[string]*loan  // The latest loan of each key.
+	open      map[Attempt]*loan // Those that have not Ended.
+	reserved  int64
+	returning int // So many have Ended.
+	gates     []*gate
+}
+
+func (ls *loans) add(l *loan) {
+	if ls.byKey == nil {
+		ls.byKey, ls.open = map[string]*loan{}, map[Attempt]*loan{}
+	}
+	ls.all, ls.open[l.attempt], ls.reserved = append(ls.all, l), l, ls.reserved+l.reserved
+	for _, k := range l.keys {
+		ls.byKey[string(k.key)] = l
+	}
+}
+
+func (ls *loans) end(l *loan, now time.Duration) {
+	l.endedAt, ls.reserved, ls.returning = now, ls.reserved-l.reserved, ls.returning+1
+	delete(ls.open, l.attempt)
+}
+
+// trim forgets the loans whose ends are committed.
+func (ls *loans) trim(committed time.Duration) {
+	if ls.returning == 0 {
+		return
+	}
+	ls.all = slices.DeleteFunc(ls.all, func(l *loan) bool {
+		if !l.Ended() || l.endedAt > committed {
+			return false
+		}
+		for _, k := range l.keys {
+			if ls.byKey[string(k.key)] == l {
+				delete(ls.byKey, string(k.key))
+			}
+		}
+		ls.returning--
+		return true
+	})
+}
+
+// Inherit takes over the committed loans, and returns the committed outcomes. The rest of the log must change neither.
+func (x *Runner) Inherit(s *kv.State) []*Outcome {
+	for _, item := range s.Ledger() {
+		if attempt, is := attemptNamed(item.Name, loanItem); is {
+			x.call.loans.add(decodeLoan(attempt, item.Value))
+		}
+	}
+	return OutcomesIn(s)
+}
+
+// Committed must be told the state's time whenever the leader has applied an entry.
+func (x *Runner) Committed(stamp time.Duration) { x.call.loans.trim(stamp) }
+
+// overdueAfter is how long a lender waits for word of a loan before it asks, and then asks again.
+const overdueAfter = 100 * time.Millisecond
+
+// peeksLast is how long the notes of a Peek are kept at least. It is longer than a request may take.
+const peeksLast = 2 * time.Second
+
+// Tick lets gates and the notes of peeks lapse, and returns a letter for each loan that is overdue.
+func (x *Runner) Tick(group placement.GroupID, now time.Duration) (overdue []*Letter) {
+	c := &x.call
+	c.loans.lapse(now)
+	if now > c.peekedAt+peeksLast {
+		c.peeked.recent, c.peeked.older = nil, nil
+	}
+	for _, l := range c.loans.all {
+		if !l.Ended() && l.askAt <= now {
+			l.askAt = now + overdueAfter
+			overdue = append(overdue, &Letter{Kind: Overdue, From: group, To: l.attempt.Home, Attempt: l.attempt})
+		}
+	}
+	return overdue
+}
+
+// Met returns the lock that the latest batch must wait for, if it was Locked.
+func (x *Runner) Met() *Lock { return x.call.met }
+
+// binds reports whether a loan is still open in the call's view.
+func (c *Call) binds(l *loan) bool { return l != nil && (!l.Ended() || c.draft == nil) }
+
+// meet stops the batch, which is to run again when the lock has ended.
+func (c *Call) meet(lock *Lock) {
+	if c.halt == OK {
+		c.halt, c.met = Locked, lock
+	}
+}
+
+var allSlots = placement.SlotRange{Last: placement.Slots - 1}
+
+// meetsLoans stops the batch if some of the slots have a loan from no later than the given time.
+func (c *Call) meetsLoans(slots placement.SlotRange, upTo time.Duration) bool {
+	for _, l := range slices.Backward(c.loans.all) {
+		if l.stamp <= upTo && c.binds(l) && l.touches(slots) {
+			c.meet(&l.Lock)
+			return true
+		}
+	}
+	return false
+}
+
+// awaitEarlierLoans is for a command that shows changes to keys which it does not name. The client of any open loan
+// may have had its answer. Later loans do not matter, and to wait for those too might never end.
+func (c *Call) awaitEarlierLoans(slots placement.SlotRange) {
+	c.Batch.firstRun = cmp.Or(c.Batch.firstRun, c.logTime)
+	c.meetsLoans(slots, c.Batch.firstRun)
+}

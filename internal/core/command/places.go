@@ -1,0 +1,60 @@
+package command
+
+import (
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// Commands reach keys only through the methods below, which take the place of those of the call's Tx. So no command
+// needs to know which slot a key is in, whether it is borrowed, or whether it is lent.
+
+func (c *Call) Get(key []byte) (v kv.Value, expiry int64, present bool) { return c.at(key).Get(key) }
+func (c *Call) SizeOf(key []byte) (size int, present bool)              { return c.at(key).SizeOf(key) }
+func (c *Call) Elements(key []byte) kv.Elements                         { return c.at(key).Elements(key) }
+func (c *Call) Put(key, value []byte, expiry int64)                     { c.at(key).Put(key, value, expiry) }
+func (c *Call) Create(key []byte, t kv.Type, expiry int64)              { c.at(key).Create(key, t, expiry) }
+func (c *Call) Expire(key []byte, expiry int64)                         { c.at(key).Expire(key, expiry) }
+func (c *Call) Delete(key []byte) bool                                  { return c.at(key).Delete(key) }
+
+// Rename must copy the value if the keys may be in different slots.
+func (c *Call) Rename(from, to []byte) bool {
+	if tx := c.at(from); string(from) == string(to) || tx.Slot() == c.at(to).Slot() && tx.Slot() != kv.Borrowed {
+		return tx.Rename(from, to)
+	}
+	return c.duplicate(from, to) && c.Delete(from)
+}
+
+// at returns the view that has a key.
+func (c *Call) at(key []byte) kv.Tx {
+	if c.wary {
+		return c.find(key)
+	}
+	return c.Tx
+}
+
+// find stops the batch if the key is lent, or has yet to be borrowed. The command may carry on for a while, but it will be undone.
+func (c *Call) find(key []byte) kv.Tx {
+	tx := c.Tx
+	if b := c.Batch.Borrowing; b != nil {
+		if k := b.byName[string(key)]; k != nil && k.part == nil {
+			tx = c.In(k.slot)
+		} else if k != nil {
+			if !b.Complete() && c.halt == OK {
+				c.halt = Lacking
+			}
+			return c.In(kv.Borrowed)
+		}
+	}
+	if l := c.loans.byKey[string(key)]; c.binds(l) {
+		c.meet(&l.Lock)
+	} else if tx.Declarations().Find(key) >= 0 {
+		c.awaitEarlierLoans(placement.SlotRange{First: tx.Slot(), Last: tx.Slot()})
+	}
+	return tx
+}
+
+// reaches reports whether a script may use a key.
+func (c *Call) reaches(key []byte) bool {
+	b := c.Batch.Borrowing
+	return b != nil && b.byName[string(key)] != nil || c.InSlot(key)
+}

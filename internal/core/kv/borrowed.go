@@ -1,0 +1,41 @@
+package kv
+
+import "bytes"
+
+// Borrowed is the slot in which a draft keeps its copies of other groups' keys. No state has it, and it is never logged.
+const Borrowed = uint16(len(slotIndex{})*slotsPerBlock - 1)
+
+// Borrow empties the slot Borrowed, and has fill write the copies there. That makes no effects.
+func (d *Draft) Borrow(fill func(Tx)) {
+	tx, before := d.Tx(Borrowed), len(d.effects)
+	tx.Flush()
+	tx.WithoutGrowth(func() { fill(tx) })
+	d.effects = d.effects[:before]
+}
+
+// TakeBorrowed removes the effects on the slot Borrowed from the draft, and returns those that change keys.
+// It must come before Admit. Of the savepoints, only those from before the draft's first effect stay valid.
+func (d *Draft) TakeBorrowed() (taken []Effect) {
+	all := bytes.Clone(d.effects)
+	d.effects = d.effects[:0]
+	for e := range Effects(all) {
+		if e.Slot != Borrowed {
+			d.log(e)
+		} else if e.Kind != Seed {
+			taken = append(taken, e)
+		}
+	}
+	return taken
+}
+
+// ExpiryOf returns the expiry that one of the draft's effects gives its key.
+func (d *Draft) ExpiryOf(e Effect) int64 { return d.expiryAfter(e.N) }
+
+// Reinstate gives a key back an expiry that was taken from it. If that has passed meanwhile, a feed reports the key as expired.
+func (tx Tx) Reinstate(key []byte, expiry int64) {
+	before := tx.Savepoint()
+	tx.Expire(key, expiry)
+	for i := range tx.EditsSince(before) {
+		tx.EditsSince(before)[i].Expired = true
+	}
+}
