@@ -103,5 +103,5 @@ func (st *stream) joinable() int {
 func mayJoin(head, req *group.Request) bool {
 	first, _ := senderOf(head).Identity()
 	own, _ := senderOf(req).Identity()
-	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && !req.Watches() && !req.MayBlock()
+	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && !req.Watches() && !req.MayBlock() && !req.Spans()
 }

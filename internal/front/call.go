@@ -182,6 +182,8 @@ func (s *Server) ownFailure(r *group.Request) string {
 		return "CLUSTERDOWN this key's group cannot commit, or has no leader that this node can reach; try another node"
 	case group.Busy:
 		return "TRYAGAIN the node is busy, or turned away an earlier command for this slot; nothing was done"
+	case group.Contended:
+		return "TRYAGAIN a request across slots could not get its keys from another group in time, or still has this one's; nothing was done"
 	case group.TooLarge:
 		return errThinLinks
 	case group.Full:

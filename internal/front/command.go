@@ -153,6 +153,9 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	p := &c.loop.parsed
 	defer p.Clear()
 	parseErr := p.Parse(cmd.Row, args)
+	if c.awaitsTail = c.head != nil && parseErr == nil && c.spansInOrder(p); c.awaitsTail {
+		return false
+	}
 	weight := c.weigh(cmd, p, bytes)
 	large := c.loop.isLarge(weight)
 	if large {
@@ -233,13 +236,13 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	case cmd.slow != nil:
 		c.spawn(cmd, p.Args)
 	default:
-		slot, err := p.Slot(c.database)
-		if err != nil {
-			return err
-		}
+		slot, spans := p.Slot(c.database)
 		k := c.newCall()
 		k.Slot, k.Token, k.First = slot, p.Token, p.First
-		if err := c.loop.add(&k.Batch, p.Row, p.Args); err != nil {
+		if spans {
+			k.Span()
+		}
+		if err := cmp.Or(c.loop.add(&k.Batch, p.Row, p.Args), k.CheckSlots()); err != nil {
 			k.release()
 			return err
 		}
@@ -312,7 +315,12 @@ func (c *conn) enrol(k *call) {
 	if k.MayWait() {
 		c.beginWait(k)
 	}
-	if !c.server.isPlain() && k.version != resp.Exact && !k.relayed { // Otherwise a forwarder keeps the order.
+	inAll := k.Spans() && !c.unordered && k.version != resp.Exact
+	switch k.alone = k.alone || inAll; {
+	case c.server.isPlain() || k.version == resp.Exact || k.relayed: // A forwarder keeps the order.
+	case inAll:
+		c.pipeline.AddSpanning(&k.Request)
+	default:
 		c.pipeline.Add(&k.Request)
 	}
 }

@@ -90,27 +90,30 @@ func (c *conn) queue(p *command.Parsed) error {
 	return nil
 }
 
-// slotFor holds the transaction to the slot of its first key. That may have been watched before a SELECT.
+// slotFor returns the slot that the transaction has with one more command, which is that of its first key. That may have been watched before a SELECT.
 func (t *transaction) slotFor(p *command.Parsed, in placement.Database) (uint16, error) {
-	if t.keys > 0 && t.Database() != in {
+	switch {
+	case t.keys > 0 && t.Database() != in:
 		return 0, command.ErrOtherDatabase
-	}
-	if len(p.Keys) == 0 && in == 0 {
+	case t.keys > 0 || len(p.Keys) == 0 && in == 0:
 		return t.Slot, nil
 	}
-	slot, err := p.Slot(in)
-	if err == nil && t.keys > 0 && slot != t.Slot {
-		err = command.ErrCrossSlot
-	}
-	return slot, err
+	slot, _ := p.Slot(in)
+	return slot, nil
 }
 
 func (t *transaction) addKeys(p *command.Parsed, in placement.Database) error {
 	slot, err := t.slotFor(p, in)
 	if err == nil {
 		t.Slot, t.keys = slot, t.keys+len(p.Keys)
+		t.Reach(p.Keys)
 	}
 	return err
+}
+
+// leftBy reports whether the key of an ONCE around the EXEC is in another slot than the transaction's first.
+func (t *transaction) leftBy(exec *command.Parsed) bool {
+	return t.keys > 0 && len(exec.Keys) > 0 && t.Database().Slot(exec.Keys[0]) != t.Slot
 }
 
 // exec submits the open transaction, under the token of its EXEC if that has one.
@@ -125,6 +128,9 @@ func (c *conn) exec(p *command.Parsed) error {
 	}
 	if err := t.addKeys(p, c.database); err != nil {
 		return err
+	}
+	if t.leftBy(p) { // That key says where the retry record is. A resend may have no watches, and so another first key.
+		t.Slot = placement.Slot(p.Keys[0])
 	}
 	k := c.newCall()
 	k.Batch = t.Batch

@@ -22,6 +22,7 @@ func (c *conn) watchKeys(p *command.Parsed) error {
 	k := c.newCall()
 	k.Slot, k.alone, k.watch = slot, true, getsTicket
 	k.Add(watchTicket, p.Args)
+	k.Reach(p.Keys)
 	c.submit(k, len(p.Keys))
 	return nil
 }
@@ -64,6 +65,7 @@ func (t *transaction) addWatch(slot uint16, args [][]byte) {
 	t.keys += len(args[2:])
 	t.arguments += len(args)
 	t.Add(watchSince, args)
+	t.Reach(args[2:])
 }
 
 // A watchRole is what a call has to do with the tickets that its connection holds.
@@ -90,11 +92,11 @@ func (k *call) keepTicket() {
 }
 
 // A client that pipelines may send its transaction before it sees that its WATCH has failed. But pooled connections are often
-// reused after that error with no UNWATCH, so it is held only against a transaction on the same slot.
+// reused after that error with no UNWATCH, so it is held only against a transaction that may have the same slot.
 const errWatchFailed = "the WATCH before it was turned away"
 
 func (t *transaction) watchFailed() bool {
-	return t.failedWatch != nil && (t.keys == 0 || t.Slot == *t.failedWatch)
+	return t.failedWatch != nil && (t.keys == 0 || t.Spans() || t.Slot == *t.failedWatch)
 }
 
 // appendAbort answers a watched EXEC that has not run. Its own error could have the client send the transaction again, with no WATCH.

@@ -216,7 +216,9 @@ func (c *Call) refusedAbroad(cond condition) bool {
 	if b == nil || c.Batch.Transaction || c.Batch.flags&Scripted != 0 {
 		return false
 	}
-	b.condition = cond
+	if !b.Complete() && c.halt == OK { // Otherwise the command has already used one of the keys in another way.
+		b.condition = cond
+	}
 	return b.Refused()
 }
 
@@ -238,8 +240,8 @@ func (x *Runner) runAcross(r *Reply) {
 	wrote := c.Written() > 0
 	if borrows && wrote && !c.shareOutEffects(b, r) || !wrote {
 		c.Rollback(start) // Nothing may be committed that would take the copies out of the overlay.
-	} else if b.Local() {
-		c.draft.Cross(kv.LedgerItem{})
+	} else {
+		c.draft.Cross(kv.LedgerItem{}) // So the draft has a change, and gets its retry record, even if all its writes were to borrowed keys.
 	}
 }
 
@@ -305,7 +307,7 @@ type Outcome struct {
 // Conclude is for a draft in which the batch has run, and which is about to be admitted. If the batch holds loans and has changed
 // anything, if only a retry record, it adds the Outcome. Otherwise it returns nil, and the loans must last until the reply is confirmed.
 func (b *Borrowing) Conclude(d *kv.Draft) *Outcome {
-	if b.asked != Lend || !d.Changes() && !slices.ContainsFunc(b.parts, func(p *part) bool { return p.effects != nil }) {
+	if b.asked != Lend || !d.Changes() {
 		return nil
 	}
 	o := &Outcome{Attempt: b.attempt}

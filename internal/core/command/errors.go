@@ -82,5 +82,8 @@ var errorTexts = map[Error]string{
 	NeedsSlot:      "ERR the script needs a slot",
 }
 
+// Postpones reports whether the batch is to run again later.
+func (e Error) Postpones() bool { return Blocked <= e && e <= Lacking }
+
 // String returns the line that a client gets.
 func (e Error) String() string { return errorTexts[e] }

@@ -91,12 +91,15 @@ func (l *Letter) Answer(kind LetterKind, body []byte) *Letter {
 var letterRows = map[LetterKind]*Row{
 	Peek:    {Name: "loan-peek", Flags: Read | Watches | ofLetter, Run: lend},
 	Lend:    {Name: "loan-lend", Flags: Write | ofLetter, Run: lend},
-	Return:  {Name: "loan-return", Flags: Write | ofLetter, Run: takeBack},
-	Aborted: {Name: "loan-abort", Flags: Write | ofLetter, Run: takeBack},
-	Overdue: {Name: "loan-overdue", Flags: Write | ofLetter, Run: disown}, // As a write, it does not trust a lease.
+	Return:  {Name: "loan-return", Flags: endsLoan, Run: takeBack},
+	Aborted: {Name: "loan-abort", Flags: endsLoan, Run: takeBack},
+	Overdue: {Name: "loan-overdue", Flags: endsLoan, Run: disown}, // As a write, it does not trust a lease.
 }
 
-const ofLetter = Lends | Internal | AnySlot
+const (
+	ofLetter = Lends | Internal | AnySlot
+	endsLoan = Write | ofLetter | HandsOff // No restore keeps these out.
+)
 
 // Batch returns the letter as a command, which it must be.
 func (l *Letter) Batch() Batch {

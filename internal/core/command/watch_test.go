@@ -86,7 +86,7 @@ func TestALeaderForgetsOnlyOldWatches(t *testing.T) {
 	watchOthers := func(n int) {
 		for range n {
 			others++
-			s.runner.call.watched.note(0, [][]byte{fmt.Append(nil, others)})
+			s.runner.call.watched.note(0, fmt.Append(nil, others))
 		}
 	}
 	watchOthers(notesMax - 1)

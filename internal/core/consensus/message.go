@@ -37,6 +37,9 @@ const (
 	Report                        // the answer: Term, Config, Leader, and the LogTerm of its last entry
 )
 
+// Post is for no replica. Its Body is a letter from one group to another, and its Index the node that wrote that.
+const Post Kind = 40
+
 var raftTypes = [...]pb.MessageType{
 	Append: pb.MsgApp, AppendReply: pb.MsgAppResp,
 	Heartbeat: pb.MsgHeartbeat, HeartbeatReply: pb.MsgHeartbeatResp,
@@ -68,7 +71,8 @@ type Message struct {
 	Entries  []*pb.Entry
 	Config   *membership.Config
 	Leader   membership.ID
-	Memo     Memo // with a Heartbeat
+	Memo     Memo   // with a Heartbeat
+	Body     []byte // of a Post
 }
 
 // leads reports whether m is a leader's sign of life. Its Hint is then the leader's tick.
@@ -80,7 +84,7 @@ var kindNames = [...]string{
 	Append: "Append", AppendReply: "AppendReply", Heartbeat: "Heartbeat", HeartbeatReply: "HeartbeatReply",
 	PreVote: "PreVote", PreVoteReply: "PreVoteReply", Vote: "Vote", VoteReply: "VoteReply",
 	TimeoutNow: "TimeoutNow", Install: "Install",
-	Confirm: "Confirm", ConfirmReply: "ConfirmReply", Ask: "Ask", Report: "Report",
+	Confirm: "Confirm", ConfirmReply: "ConfirmReply", Ask: "Ask", Report: "Report", Post: "Post",
 }
 
 func (m *Message) String() string {
@@ -93,6 +97,9 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.AppendUints(b, uint64(m.Kind), uint64(m.Group), uint64(m.From), uint64(m.To), uint64(m.Mark.Generation), m.Term, m.Index)
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
 		return b
+	}
+	if m.Kind == Post {
+		return wire.AppendBytes(b, m.Body)
 	}
 	b = wire.AppendUints(b, m.Mark.Incarnation, uint64(m.Mark.Standing), m.Addressee)
 	b = wire.AppendUints(b, m.LogTerm, m.Commit, m.Hint, wire.Bit(m.Reject), wire.Bit(m.Transfer))
@@ -116,6 +123,10 @@ func (m *Message) Decode(d *wire.Decoder) error {
 		Term: d.Uint(), Index: d.Uint(), Entries: spare,
 	}
 	if m.Kind == Confirm || m.Kind == ConfirmReply {
+		return d.Err()
+	}
+	if m.Kind == Post {
+		m.Body = d.Bytes()
 		return d.Err()
 	}
 	m.Mark.Incarnation, m.Mark.Standing, m.Addressee = d.Uint(), DecodeStanding(d), d.Uint()

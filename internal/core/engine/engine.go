@@ -127,6 +127,7 @@ type Engine struct {
 	sideBySide bool // its groups' tasks are running
 
 	peers
+	post
 	storage
 	checkpoints
 	policy  *leading.Policy
@@ -154,6 +155,7 @@ func New(c Config, now Time) *Engine {
 	e := &Engine{Config: c, now: now, nextTick: now.Monotonic}
 	e.policy = leading.New(host{e}, c.Self, len(c.Map.Groups))
 	e.makeRoomFor(len(c.Map.Groups))
+	e.writers = map[placement.GroupID]placement.NodeID{}
 	e.pacer = pace.New(host{e})
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
 	for _, s := range c.Stored {
@@ -312,6 +314,18 @@ func (e *Engine) flush() {
 	} else if e.untendedTicks > 0 {
 		e.tendStates()
 	}
+	for e.flushGroups(); e.flushPost(); {
+		e.flushGroups()
+	}
+	e.flushAnswers()
+	e.flushRecords()
+	link.Flush(e.links, e.now.Monotonic)
+	if len(e.jobs) >= jobsMin {
+		e.flushJobs()
+	}
+}
+
+func (e *Engine) flushGroups() {
 	for _, h := range e.touched {
 		h.Flush()
 		h.touched = false
@@ -329,12 +343,6 @@ func (e *Engine) flush() {
 	}
 	clear(e.touched)
 	e.touched = e.touched[:0]
-	e.flushAnswers()
-	e.flushRecords()
-	link.Flush(e.links, e.now.Monotonic)
-	if len(e.jobs) >= jobsMin {
-		e.flushJobs()
-	}
 }
 
 // shed lets go of the buffers that a burst has swollen, and of the frames that old entries point into.

@@ -124,6 +124,12 @@ func (e *Engine) step(from *peer, d wire.Decoder) error {
 		if m.From.Node() != from.id || m.To.Node() != e.Self || from.id == e.Self {
 			return wire.ErrMalformed
 		}
+		if m.Kind == consensus.Post {
+			if err := e.receiveLetter(m); err != nil {
+				return err
+			}
+			continue
+		}
 		if m.Kind == consensus.AppendReply && !m.Reject {
 			from.link.Acknowledged(m)
 		}

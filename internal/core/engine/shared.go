@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/leading"
@@ -41,6 +42,8 @@ func (s *sharedHost) Logger() *slog.Logger                    { return s.node.Lo
 func (s *sharedHost) Zone(node placement.NodeID) string       { return s.node.Zone(node) }
 func (s *sharedHost) Full(id placement.GroupID) (bool, int64) { return s.node.Full(id) }
 
+func (s *sharedHost) Slots() *placement.SlotTable { return s.node.Map.Slots }
+
 func (s *sharedHost) HasRoom(id placement.GroupID, bytes int64) bool {
 	return s.node.HasRoom(id, bytes)
 }
@@ -70,6 +73,12 @@ func (s *sharedHost) Send(m *consensus.Message) {
 	s.lock()
 	defer s.unlock()
 	s.node.Send(m)
+}
+
+func (s *sharedHost) Post(l *command.Letter, again bool) {
+	s.lock()
+	defer s.unlock()
+	s.node.Post(l, again)
 }
 
 func (s *sharedHost) Write(record []byte) uint64 {

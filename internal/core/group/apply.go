@@ -120,6 +120,8 @@ func (g *Group) apply(term uint64, entry []byte) {
 	if g.reign != nil {
 		g.reign.overlay.Trim()
 		g.reign.runner.Applied(entry)
+		g.reign.runner.Committed(g.state.Now())
+		g.sendReturns()
 		g.reign.appliedAt = g.host.Now()
 	}
 	g.answerCommitted(term)

@@ -38,6 +38,10 @@ type Host interface {
 	TooLarge(bytes int) bool
 	// Overran takes the time of a request that had waited here, and reports whether the turn has none left for more.
 	Overran(took time.Duration) bool
+	// Slots says which group has each slot. It may be out of date.
+	Slots() *placement.SlotTable
+	// Post sends a letter to the leader of another group, after this call has returned. Again means that an earlier one has had no answer.
+	Post(l *command.Letter, again bool)
 }
 
 // A Group is one replica, its state, and the requests that wait on it.
@@ -55,6 +59,8 @@ type Group struct {
 	decided queue // in order; they outlast the reign that decided them
 	bounced queue // certainly not applied; they wait only to learn where to go
 	parked  queue // for the taker of their slots, during a reign
+
+	letters map[subject]*Request // those that are unanswered
 
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
@@ -79,13 +85,16 @@ type reign struct {
 	unconfirmed queue // reads
 	cutFinder   cutFinder
 
+	borrower
+	held []heldRequest
+
 	blocked   waitingRoom
 	overranAt time.Duration // the latest turn that had no time left to wake them
 }
 
 // New starts a group from what the disk holds.
 func New(host Host, s *Stored, wanted placement.Group) *Group {
-	g := &Group{host: host, store: store{state: s.State, replayed: s.replayed}}
+	g := &Group{host: host, store: store{state: s.State, replayed: s.replayed}, letters: map[subject]*Request{}}
 	g.replica = consensus.New(host, machine{g}, s.Stored, wanted)
 	g.replica.Flush()
 	g.Measure()
@@ -104,6 +113,10 @@ func (g *Group) Submit(req *Request) {
 	}
 	g.unanswered++
 	req.deadline = g.host.Now() + Deadline - req.Waited
+	g.admit(req)
+}
+
+func (g *Group) admit(req *Request) {
 	if g.waiting.head == nil && g.bounced.head == nil && g.replica.Serving() && g.mayServe(req) {
 		g.serve(req)
 	} else {
@@ -120,31 +133,42 @@ func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
 
 // ahead reports whether a request must see what the leader has decided, and not only what is committed.
 func (g *Group) ahead(req *Request) bool {
-	return req.Flags()&(command.Write|command.Watches) != 0 || req.MayBlock() || req.followsDecided() || !g.replica.Current()
+	return req.Flags()&(command.Write|command.Watches) != 0 || req.MayBlock() || req.followsDecided() || !g.replica.Current() ||
+		req.wasHeld || req.attempt != nil && !req.Borrowing.Local()
 }
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
 func (g *Group) mayServe(req *Request) bool {
 	if !g.replica.Current() {
-		return !req.WholeGroup()
+		return req.Flags()&(command.WholeGroup|command.Spans|command.Lends) == 0
 	}
 	return g.reign.overlay.Empty() || !g.reign.alone && !(req.WholeGroup() && g.ahead(req))
 }
 
 // serve runs a request, and then the blocked ones that it has woken.
 func (g *Group) serve(req *Request) {
+	internal := req.Flags()&command.Internal != 0 // Only such a request ends a lock.
 	g.run(req)
 	g.wake()
+	if internal && g.reign != nil {
+		g.releaseHeld()
+	}
 }
 
 func (g *Group) run(req *Request) {
 	if req.EndIfBarred() {
-		g.unanswered--
-		g.host.Ended(req)
+		g.giveBack(req)
+		return
+	}
+	if req.followsHeld() {
+		g.hold(req, nil)
 		return
 	}
 	if !g.ownsSlotOf(req) || g.resumed() {
 		g.passOn(req)
+		return
+	}
+	if req.Spans() && !g.plan(req) {
 		return
 	}
 	g.reign.alone = false
@@ -157,7 +181,9 @@ func (g *Group) run(req *Request) {
 
 // Tick moves the timers on.
 func (g *Group) Tick() {
-	g.wakeDue()
+	if g.wakeDue(); g.reign != nil {
+		g.tickLending()
+	}
 	if g.replica.Serving() {
 		g.proposeTime()
 		g.reap()
@@ -231,7 +257,12 @@ func (g *Group) Close() {
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
 	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), overlay: overlay, overranAt: never}
-	g.reign.runner.Lead(siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group()))))
+	leadership := siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group())))
+	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
+	g.reign.runner.Lead(leadership)
+	for _, o := range g.reign.runner.Inherit(g.state) {
+		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o})
+	}
 	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
 	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
 }
@@ -277,6 +308,7 @@ func (g *Group) endReign() {
 			g.bounced.push(req)
 		}
 	}
+	g.bounceBorrowers(ended)
 	for g.parked.head != nil {
 		g.bounced.push(g.parked.pop())
 	}

@@ -7,6 +7,7 @@ type Pipeline struct {
 	added, replied place
 	seen           place     // What had been replied to at the last Lift.
 	barredAt       place     // The latest request that is known to have barred its stream.
+	allBarredAt    place     // The latest that has barred every stream. See AddSpanning.
 	told           []*stream // Those whose bars the client has been shown since the last Lift.
 }
 
@@ -19,9 +20,17 @@ func (p *Pipeline) Add(req *Request) {
 	if s.unanswered == 0 {
 		s.group = req.Group
 	}
-	req.Group, req.barred = s.group, s.barredAt > p.seen
+	req.Group, req.barred = s.group, max(s.barredAt, p.allBarredAt) > p.seen
 	s.unanswered++
 	s.unreplied++
+}
+
+// AddSpanning is Add for a request that spans slots, and so counts as part of every stream. Any bar turns it
+// away, and if it is turned away, so is all that follows. The pipeline may have no other request unanswered meanwhile.
+func (p *Pipeline) AddSpanning(req *Request) {
+	p.allBarredAt = p.barredAt
+	p.Add(req)
+	req.inAll = true
 }
 
 // TurnAway is Answer for a request that its own connection keeps from the store. It leaves the store's half of the stream alone.
@@ -35,6 +44,9 @@ func (p *Pipeline) answered(req *Request) {
 	s.unanswered--
 	if req.bars {
 		p.barredAt, s.barredAt = max(p.barredAt, req.place), max(s.barredAt, req.place)
+		if req.inAll {
+			p.allBarredAt = req.place
+		}
 	}
 }
 

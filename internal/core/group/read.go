@@ -7,6 +7,10 @@ package group
 func (g *Group) read(req *Request) {
 	g.reign.runner.Read(g.state, &req.Batch, g.logTime(), g.clocksFor(req).Wall, &req.Reply)
 	req.Took = g.reign.runner.Took()
+	if req.Reply.Err.Postpones() {
+		g.postpone(req)
+		return
+	}
 	req.barIfInVain()
 	if g.replica.Leased() {
 		g.answerAll(&g.reign.unconfirmed, Done) // the lease speaks for them too, and this one must not pass them

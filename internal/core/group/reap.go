@@ -18,14 +18,18 @@ type reaping struct {
 	written    int // The overlay's count of written keys after it.
 }
 
+// runsAlone reports whether a command about the whole group may be waiting for the overlay to empty. See mayServe.
+func (g *Group) runsAlone() bool {
+	return g.waiting.head != nil || g.reign.alone && !g.reign.overlay.Empty()
+}
+
 // reap joins the open entry. It opens one only for expiries that are committed, since proposeTime decides when time is worth an entry.
 func (g *Group) reap() {
 	reign := g.reign
 	if reign == nil || !g.state.Owes(g.logTime()) || reign.overlay.Open() == 0 && !g.state.Owes(g.state.Now()) {
 		return
 	}
-	runsAlone := g.waiting.head != nil || reign.alone && !reign.overlay.Empty() // See mayServe.
-	if runsAlone || reign.reaped.stamp > g.state.Now() || !g.replica.Serving() || g.replica.Stalled() {
+	if g.runsAlone() || reign.reaped.stamp > g.state.Now() || !g.replica.Serving() || g.replica.Stalled() {
 		return
 	}
 	written := reign.overlay.KeysWritten() - reign.reaped.written

@@ -46,6 +46,10 @@ type Request struct {
 	after  time.Duration // the last stamp that had been proposed
 	offset int           // how long the open entry was then
 	logged bool          // it has effects
+
+	wasHeld bool     // See held.go.
+	attempt *attempt // It is set if the request spans slots.
+	subject *subject // It is set if the request is a letter, which has no Caller.
 }
 
 const (
@@ -86,6 +90,7 @@ const (
 	Full                // the memory limit is reached
 	Uncertain           // it may have been applied, or may yet be; or so may one that follows it in its Pipeline
 	TooLarge            // for the links as they now are; worth sending again later
+	Contended           // a key stayed lent, or another group did not lend its keys in time; worth sending again
 )
 
 // End gives the request its outcome. Its Caller learns of that only from Deliver.
@@ -122,7 +127,7 @@ func DeliverAll(ended []*Request) {
 // turnedAway reports whether the answer is of the kind that says "not applied, send it again".
 func (req *Request) turnedAway() bool {
 	switch req.Outcome {
-	case Moved, Unavailable, CutOff, Busy, TooLarge:
+	case Moved, Unavailable, CutOff, Busy, TooLarge, Contended:
 		return true
 	case Done:
 		return req.Reply.Err == command.Restoring || req.Reply.Err == command.OK && req.Reply.Withheld && !req.Writes()

@@ -40,18 +40,24 @@ type rig struct {
 
 	pipelines [3]Pipeline // by session
 
+	slots  *placement.SlotTable
+	posted []*command.Letter
+
 	replay consensus.Replay
 	sent   []consensus.Message
 	log    []*pb.Entry // as it was sent to node 2
 }
 
 // newRig returns a leader.
-func newRig(t *testing.T, leases bool) *rig {
+func newRig(t *testing.T, leases bool) *rig { return newRigOf(t, 7, leases) }
+
+func newRigOf(t *testing.T, id placement.GroupID, leases bool) *rig {
 	r := &rig{t: t, leases: leases, now: time.Second, ticks: 1, replay: consensus.Replay{}, walls: [5]int64{0, 1000, 1000, 1000}}
 	for i := range r.pipelines {
 		r.pipelines[i].Streams = new(Streams)
 	}
-	r.Group = New(r, Load(consensus.Founding(7, 1, plan), kv.New()), plan)
+	r.slots, _ = placement.NewSlotTable([]placement.SlotRange{{Last: placement.Slots - 1, Group: id}})
+	r.Group = New(r, Load(consensus.Founding(id, 1, plan), kv.New()), plan)
 	r.elect()
 	r.acknowledge()
 	return r
@@ -77,6 +83,9 @@ func (r *rig) Full(placement.GroupID) (bool, int64)       { return r.full, 1000 
 func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
+
+func (r *rig) Slots() *placement.SlotTable    { return r.slots }
+func (r *rig) Post(l *command.Letter, _ bool) { r.posted = append(r.posted, l) }
 
 func (r *rig) Zone(placement.NodeID) string { return "" }
 

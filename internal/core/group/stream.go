@@ -39,6 +39,7 @@ type senderHalf struct {
 type storeHalf struct {
 	barredAt place    // The latest request that its client may send again.
 	decided  *Request // The latest that ran against the leader's view, until it is answered.
+	held     bool     // One of its requests waits for a loan to end.
 }
 
 // A place is the number of a request in its connection, from 1.
@@ -53,6 +54,7 @@ type order struct {
 	seen     place // Its client may have seen the replies up to this one before sending it.
 	barred   bool  // A bar was known to stand when it was added.
 	bars     bool  // It has barred its stream.
+	inAll    bool  // See AddSpanning.
 }
 
 // followsDecided reports whether a request of the same stream has run against the leader's view, and has yet to be answered.

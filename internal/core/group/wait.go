@@ -75,7 +75,10 @@ func (g *Group) answerAll(q *queue, outcome Outcome) {
 }
 
 func (g *Group) answer(req *Request, outcome Outcome) {
-	if outcome == Done {
+	if outcome == Done && req.attempt != nil && g.rechecks(req) {
+		return
+	}
+	if outcome == Done && req.subject == nil {
 		g.counts.Ops++
 		g.demand.count(placement.Home(req.Slot))
 		g.counts.Reads += wire.Bit(!req.Writes())
@@ -84,7 +87,20 @@ func (g *Group) answer(req *Request, outcome Outcome) {
 }
 
 func (g *Group) end(req *Request, outcome Outcome, leader placement.NodeID) {
-	g.unanswered--
 	req.End(outcome, leader)
-	g.host.Ended(req)
+	g.giveBack(req)
+}
+
+// giveBack is for a request that has its outcome.
+func (g *Group) giveBack(req *Request) {
+	g.unanswered--
+	if req.attempt != nil {
+		g.abandon(req.attempt)
+		req.attempt, req.Borrowing = nil, nil
+	}
+	if req.subject != nil {
+		g.endLetter(req)
+	} else {
+		g.host.Ended(req)
+	}
 }

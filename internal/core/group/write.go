@@ -31,12 +31,12 @@ func (g *Group) decide(req *Request) {
 	draft := reign.overlay.Draft(g.logTime())
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	req.Took = reign.runner.Took()
-	if req.Reply.Err == command.Blocked {
+	if req.Reply.Err.Postpones() {
 		draft.Discard()
-		g.block(req)
+		g.postpone(req)
 		return
 	}
-	if g.lacksRoomFor(draft) {
+	if req.Reply.Err == command.LenderFull || g.lacksRoomFor(draft) {
 		draft.Discard()
 		g.answer(req, Full)
 		return
@@ -45,6 +45,9 @@ func (g *Group) decide(req *Request) {
 		draft.Discard()
 		g.answer(req, TooLarge)
 		return
+	}
+	if req.attempt != nil {
+		g.conclude(req, draft)
 	}
 	req.offset = reign.overlay.Open()
 	draft.Admit()
@@ -67,6 +70,18 @@ func (g *Group) decide(req *Request) {
 	reign.alone = req.WholeGroup()
 	if reign.overlay.Open() >= entryBytesMax {
 		g.propose()
+	}
+}
+
+// postpone keeps a request that has just run, and done nothing, until it can run again.
+func (g *Group) postpone(req *Request) {
+	switch req.Reply.Err {
+	case command.Blocked:
+		g.block(req)
+	case command.Locked:
+		g.hold(req, g.reign.runner.Met())
+	case command.Lacking:
+		g.borrow(req)
 	}
 }
 

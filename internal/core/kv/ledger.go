@@ -7,15 +7,15 @@ import (
 	"time"
 )
 
-// A ledger has a group's unfinished business with other groups: the loans that it has made, and the outcomes that it
+// The ledger has a group's unfinished business with other groups: the loans that it has made, and the outcomes that it
 // has yet to deliver. It belongs to no slot, so it never moves. What an item means is up to package command.
-type ledger struct {
+type ledgerItems struct {
 	items     map[string][]byte
 	bytes     int64
 	crossedAt time.Duration
 }
 
-func (l *ledger) set(name string, value []byte) {
+func (l *ledgerItems) set(name string, value []byte) {
 	if old, found := l.items[name]; found {
 		l.bytes -= int64(len(name) + len(old))
 		delete(l.items, name)
@@ -29,12 +29,12 @@ func (l *ledger) set(name string, value []byte) {
 	l.items[name], l.bytes = bytes.Clone(value), l.bytes+int64(len(name)+len(value))
 }
 
-func (l ledger) clone() ledger {
+func (l ledgerItems) clone() ledgerItems {
 	l.items = maps.Clone(l.items)
 	return l
 }
 
-func (l *ledger) names() []string { return slices.Sorted(maps.Keys(l.items)) }
+func (l *ledgerItems) names() []string { return slices.Sorted(maps.Keys(l.items)) }
 
 func (s *State) enter(e *Effect) {
 	s.ledger.set(string(e.Key), e.Value)
@@ -69,7 +69,7 @@ func (d *Draft) Cross(item LedgerItem) {
 // Strike takes an item out of the ledger.
 func (d *Draft) Strike(name []byte) { d.log(Effect{Kind: Enter, Key: name}) }
 
-func (w *snapshotWriter) ledger(l *ledger) {
+func (w *snapshotWriter) ledger(l *ledgerItems) {
 	w.numbers(uint64(l.crossedAt), uint64(len(l.items)))
 	for _, name := range l.names() {
 		w.bytes([]byte(name))
@@ -77,7 +77,7 @@ func (w *snapshotWriter) ledger(l *ledger) {
 	}
 }
 
-func (r *snapshotReader) ledger(l *ledger) {
+func (r *snapshotReader) ledger(l *ledgerItems) {
 	l.crossedAt = time.Duration(r.number())
 	for n := r.number(); n > 0 && r.err == nil; n-- {
 		name := string(r.bytes())

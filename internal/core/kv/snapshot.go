@@ -31,7 +31,7 @@ type Frozen struct {
 	clock
 	restoration Restoration
 	ran         tokenTimes
-	ledger      ledger
+	ledger      ledgerItems
 	slots       []frozenSlot
 	retries     retryView
 }

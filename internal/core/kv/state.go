@@ -27,7 +27,7 @@ type State struct {
 	reserved   int64 // This is the room that feeds have yet to fill.
 	unreckoned []*slot
 
-	ledger      ledger
+	ledger      ledgerItems
 	restoration Restoration
 	handed      *uint64 // Handed keeps its result here until an attribute changes.
 	epoch       uint64  // The number of times that the state has been frozen.

@@ -67,7 +67,7 @@ func (s *simulation) auditOrder(conn *connection) {
 	var resent *attempt
 	for _, a := range conn.sent {
 		switch a.Request.Outcome {
-		case group.Moved, group.Unavailable, group.CutOff, group.Busy, group.TooLarge:
+		case group.Moved, group.Unavailable, group.CutOff, group.Busy, group.TooLarge, group.Contended:
 			resent = a
 		case group.Done, group.Uncertain:
 			if resent != nil {

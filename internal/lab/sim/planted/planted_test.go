@@ -156,7 +156,7 @@ var plantedBugs = []plantedBug{
 		"core/group/group.go", "g.reign.alone = false", "g.reign.alone = false\nif BUG && req.Flags()&command.Watches != 0 && !req.Writes() { req.stamp = g.logTime(); g.read(req); return }",
 		"WatchersInARush", unsent + "|" + wrongEffect + "|a stale read"},
 	{"a watch that is renewed by another client's",
-		"core/command/watch.go", "since > number", "since > number && !BUG",
+		"core/command/watch.go", "uint64(since)<<1", "uint64(since)*wire.Bit(!BUG)<<1",
 		"WatchersInARush", "a watch missed a write"},
 	{"a watch that misses an expiry",
 		"core/command/watch.go", "wire.Bit(present)", "wire.Bit(present || BUG)",

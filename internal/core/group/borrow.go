@@ -1,0 +1,217 @@
+package group
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// This file takes a request whose keys lie in several groups through its stages, at its home. See spec/lending.md.
+//
+//	idle --it lacks keys--> asking --all have answered--> ready --it runs--> ran --a read--> rechecking
+//	  ^                       |                                                                 |
+//	  +------ resting <-------+--------------- a lender declines, or a key has changed ---------+
+
+const (
+	resendAfter = 50 * time.Millisecond // It doubles each time.
+	peeksMax    = 2                     // A read whose keys have changed so often borrows them.
+	attemptsMax = 1 << 13
+	// borrowedBytesMax bounds what lenders have sent to one leader's requests that have yet to run.
+	borrowedBytesMax = 32 << 20
+)
+
+type stage uint8
+
+const (
+	idle       stage = iota // It has asked for nothing.
+	resting                 // It starts again at the next tick.
+	asking                  // It waits for its keys.
+	ready                   // It has them.
+	ran                     // Its reply waits to be confirmed.
+	rechecking              // It waits to hear that the keys which it has read were still the same.
+)
+
+// An attempt is how far a request has got with borrowing. Unless it is idle, its reign has it under its number.
+type attempt struct {
+	*Request
+	stage           stage
+	reign           *reign
+	number          uint64
+	peeks           int
+	bytes           int // This is its part of the reign's borrowedBytes.
+	resendAt, pause time.Duration
+}
+
+// inNoQueue reports whether only its reign's attempts have the request.
+func (a *attempt) inNoQueue() bool {
+	return a.stage == resting || a.stage == asking || a.stage == rechecking
+}
+
+// borrower is what a reign keeps as a home.
+type borrower struct {
+	leadership    uint64
+	attempts      map[uint64]*attempt
+	numbered      uint64
+	borrowedBytes int
+	outcomes      []*delivery // They are in order of stamp.
+	unsent        int         // So many of the last have yet to be committed.
+	inTouchAt     int         // The latest tick in which the leader was seen to reach a majority.
+}
+
+func (g *Group) nextAttempt() command.Attempt {
+	g.reign.numbered++
+	return command.Attempt{Home: g.replica.Group(), Leadership: g.reign.leadership, Number: g.reign.numbered}
+}
+
+// plan is for a request that spans slots, and is about to run. It reports whether it may.
+func (g *Group) plan(req *Request) bool {
+	if req.attempt == nil {
+		age := uint64(g.clocksFor(req).Wall)<<16 | (g.reign.leadership+g.reign.numbered)&0xffff // A wrong clock is only unfair.
+		req.attempt, req.Borrowing = &attempt{Request: req}, command.NewBorrowing(&req.Batch, command.Age(age))
+	}
+	a := req.attempt
+	if a.stage == ready && req.Borrowing.StillOwn(g.reign.overlay) {
+		return true
+	}
+	g.abandon(a)
+	planned := req.Borrowing.Plan(g.nextAttempt(), g.host.Slots(), g.reign.overlay)
+	if !planned {
+		g.advance(a, resting)
+	}
+	return planned
+}
+
+func (g *Group) advance(a *attempt, to stage) {
+	if a.reign != nil {
+		delete(a.reign.attempts, a.number)
+		a.reign.borrowedBytes -= a.bytes
+	}
+	if a.stage, a.reign = to, nil; to != idle {
+		a.reign, a.number, a.bytes = g.reign, a.Borrowing.Attempt().Number, a.Borrowing.Bytes()
+		a.reign.attempts[a.number] = a
+		a.reign.borrowedBytes += a.bytes
+	}
+}
+
+// abandon gives back whatever the attempt may have borrowed. Once it has an outcome, there is nothing.
+func (g *Group) abandon(a *attempt) {
+	g.post(a.Borrowing.Abort()...)
+	g.advance(a, idle)
+}
+
+// borrow is for a request that has run, and lacked keys.
+func (g *Group) borrow(req *Request) {
+	switch {
+	case len(g.reign.attempts)+len(g.reign.outcomes) >= attemptsMax:
+		g.answer(req, Busy)
+	case !g.inTouch(): // It could not commit, and its loans would last until another leader had.
+		g.advance(req.attempt, resting)
+	default:
+		g.beginAsking(req.attempt, asking)
+	}
+}
+
+func (g *Group) inTouch() bool {
+	linked := func(id membership.ID) uint64 { return wire.Bit(g.host.Health(id.Node()).Linked) }
+	if g.reign.inTouchAt != g.host.Ticks() && g.replica.Config().Reached(linked) != 0 {
+		g.reign.inTouchAt = g.host.Ticks()
+	}
+	return g.reign.inTouchAt == g.host.Ticks()
+}
+
+func (g *Group) beginAsking(a *attempt, s stage) {
+	g.advance(a, s)
+	a.pause = resendAfter
+	g.post(a.ask(g.host.Now())...)
+}
+
+func (a *attempt) ask(now time.Duration) []*command.Letter {
+	a.resendAt, a.pause = now+a.pause, min(2*a.pause, 4*resendAfter)
+	if a.Writes() || a.peeks >= peeksMax {
+		return a.Borrowing.Ask(command.Lend)
+	}
+	return a.Borrowing.Ask(command.Peek)
+}
+
+// hear takes in a lender's answer.
+func (g *Group) hear(a *attempt, answer *command.Letter) {
+	req, b := a.Request, a.Borrowing
+	switch agreed := b.Hear(answer); {
+	case !agreed && a.stage == rechecking:
+		a.peeks++
+		g.abandon(a)
+		g.resume(req)
+	case !agreed || g.reign.borrowedBytes > borrowedBytesMax:
+		g.abandon(a)
+		g.advance(a, resting)
+	case !b.Complete():
+		g.advance(a, a.stage)
+	case a.stage == rechecking:
+		g.abandon(a)
+		g.answer(req, Done)
+	default:
+		if b.Refused() {
+			g.post(b.Abort()...)
+		}
+		g.advance(a, ready)
+		g.resume(req)
+	}
+}
+
+// rechecks is for a request that spans slots, and whose reply its home has confirmed. It reports whether that is not yet enough.
+func (g *Group) rechecks(req *Request) bool {
+	switch a := req.attempt; {
+	case !req.Borrowing.Peeked():
+		return false
+	case a.reign != g.reign:
+		g.bounced.push(req)
+	default:
+		req.Borrowing.Recheck(g.nextAttempt())
+		g.beginAsking(a, rechecking)
+	}
+	return true
+}
+
+func (r *reign) attemptsInOrder() (all []*attempt) {
+	if len(r.attempts) == 0 {
+		return nil
+	}
+	for _, number := range slices.Sorted(maps.Keys(r.attempts)) {
+		all = append(all, r.attempts[number])
+	}
+	return all
+}
+
+func (g *Group) tickAttempts() {
+	for _, a := range g.reign.attemptsInOrder() {
+		switch now := g.host.Now(); {
+		case !a.inNoQueue():
+		case a.deadline <= now:
+			g.answer(a.Request, Contended)
+		case a.stage == resting:
+			g.advance(a, idle)
+			g.waiting.push(a.Request)
+		case a.resendAt <= now:
+			g.repost(a.ask(now)...)
+		}
+	}
+}
+
+// bounceBorrowers is for a reign that has ended. A request that has run keeps its loans for as long as it may yet be answered.
+func (g *Group) bounceBorrowers(ended *reign) {
+	for _, h := range g.takeHeld(ended) {
+		g.bounced.push(h.Request)
+	}
+	for _, a := range ended.attemptsInOrder() {
+		if a.inNoQueue() {
+			g.bounced.push(a.Request)
+		}
+		if a.stage != ran {
+			g.abandon(a)
+		}
+	}
+}

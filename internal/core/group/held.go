@@ -1,0 +1,56 @@
+package group
+
+import "github.com/harrowgate/tappet/internal/core/command"
+
+// A request that meets a lent key has done nothing, and is held until the loan ends. So are the later ones of its stream.
+// They are kept apart from those that wait for a leader, or they would hold up the very Return that they wait for.
+
+type heldRequest struct {
+	*Request
+	lock *command.Lock // It is nil if the request only follows another.
+}
+
+func (req *Request) followsHeld() bool { return req.store != nil && req.store.held }
+
+func (req *Request) noteHeld(held bool) {
+	if req.store != nil {
+		req.store.held = held
+	}
+}
+
+func (g *Group) hold(req *Request, lock *command.Lock) {
+	if a := req.attempt; a != nil && (lock == nil || !req.Borrowing.MayWaitFor(lock)) {
+		g.abandon(a)
+	}
+	req.noteHeld(true)
+	req.wasHeld = true
+	g.reign.held = append(g.reign.held, heldRequest{req, lock})
+}
+
+// releaseHeld puts the requests whose locks have ended ahead of all that wait, and ends those that are overdue.
+func (g *Group) releaseHeld() {
+	all, now := g.takeHeld(g.reign), g.host.Now()
+	var released queue
+	for _, h := range all {
+		switch {
+		case h.deadline <= now:
+			g.answer(h.Request, Contended)
+		case h.followsHeld() || h.lock != nil && !h.lock.Ended():
+			g.hold(h.Request, h.lock)
+		default:
+			released.push(h.Request)
+		}
+	}
+	clear(all[len(g.reign.held):])
+	g.waiting.prepend(released)
+}
+
+// takeHeld empties a reign's list, whose memory the result shares.
+func (g *Group) takeHeld(r *reign) []heldRequest {
+	all := r.held
+	r.held = all[:0]
+	for _, h := range all {
+		h.noteHeld(false)
+	}
+	return all
+}

@@ -1,0 +1,162 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// Reigns reports whether the group takes letters here.
+func (g *Group) Reigns() bool { return g.reign != nil }
+
+// Receive takes in a letter from another group's leader. The group must Reign.
+func (g *Group) Receive(l *command.Letter) {
+	r := g.reign
+	own := l.Attempt.Leadership == r.leadership
+	switch a := r.attempts[l.Attempt.Number]; {
+	case l.Kind <= command.Aborted, l.Kind == command.Overdue && !own:
+		g.submitLetter(l)
+	case l.Kind == command.Returned:
+		if d := r.deliveryOf(l.Attempt); d != nil {
+			d.Returns = slices.DeleteFunc(d.Returns, func(sent *command.Letter) bool { return sent.To == l.From })
+		}
+	case !own:
+	case a != nil:
+		if l.Kind != command.Overdue && (a.stage == asking || a.stage == rechecking) {
+			g.hear(a, l)
+		}
+	case (l.Kind == command.Granted || l.Kind == command.Overdue) && r.deliveryOf(l.Attempt) == nil:
+		g.post(l.Answer(command.Aborted, nil)) // This reign has dropped the attempt, or else the loan is for a late copy of its Lend.
+	}
+}
+
+// A subject is the same for all the copies of a letter.
+type subject struct {
+	kind    command.LetterKind
+	attempt command.Attempt
+}
+
+// submitLetter has a letter served like a client's request. No limit keeps out one that ends a loan.
+func (g *Group) submitLetter(l *command.Letter) {
+	endsLoan := l.Kind == command.Return || l.Kind == command.Aborted
+	if g.letters[subject{l.Kind, l.Attempt}] != nil || !endsLoan && g.unanswered >= requestsMax {
+		return
+	}
+	if lend := g.letters[subject{command.Lend, l.Attempt}]; lend != nil && l.Kind == command.Aborted {
+		lend.Batch = l.Batch() // If it is held, it now locks nothing when its turn comes.
+	}
+	req := &Request{Group: l.To, Batch: l.Batch(), subject: &subject{l.Kind, l.Attempt}, deadline: g.host.Now() + Deadline}
+	g.letters[*req.subject] = req
+	g.unanswered++
+	if endsLoan {
+		g.admit(req)
+	} else {
+		g.resume(req)
+	}
+	if g.waiting.head != nil && g.replica.Serving() {
+		g.dispatchWaiting()
+	}
+}
+
+// resume serves a request that no pacer has let in. A flood of those must not make the turn so long as to bring on an election.
+func (g *Group) resume(req *Request) {
+	r := g.reign
+	if r.overranAt == g.host.Now() {
+		g.answer(req, Busy)
+		return
+	}
+	if g.admit(req); g.host.Overran(req.Took) {
+		r.overranAt = g.host.Now()
+	}
+}
+
+// endLetter sends the answer, if there is one. Otherwise the sender will try again.
+func (g *Group) endLetter(req *Request) {
+	delete(g.letters, *req.subject)
+	if req.Outcome == Done && req.Reply.Letter != nil {
+		g.post(req.Reply.Letter)
+	}
+}
+
+func (g *Group) post(letters ...*command.Letter) {
+	for _, l := range letters {
+		g.host.Post(l, false)
+	}
+}
+
+func (g *Group) repost(letters ...*command.Letter) {
+	for _, l := range letters {
+		g.host.Post(l, true)
+	}
+}
+
+// A delivery is an outcome in the ledger, or on its way there, with the Returns that have yet to be answered.
+type delivery struct {
+	*command.Outcome
+	stamp, resendAt time.Duration
+}
+
+// returnsEvery is how often a Return is sent again.
+const returnsEvery = 200 * time.Millisecond
+
+func (r *reign) deliveryOf(attempt command.Attempt) *delivery {
+	if i := slices.IndexFunc(r.outcomes, func(d *delivery) bool { return d.Attempt == attempt }); i >= 0 {
+		return r.outcomes[i]
+	}
+	return nil
+}
+
+// conclude is for a request that spans slots, and whose draft is about to be admitted.
+func (g *Group) conclude(req *Request, draft *kv.Draft) {
+	if o := req.Borrowing.Conclude(draft); o != nil {
+		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o, stamp: draft.Now()})
+		g.reign.unsent++
+		g.advance(req.attempt, idle)
+	} else if req.attempt.stage == ready {
+		g.advance(req.attempt, ran)
+	}
+}
+
+// sendReturns is for an entry that has just been applied.
+func (g *Group) sendReturns() {
+	for r := g.reign; r.unsent > 0; r.unsent-- {
+		d := r.outcomes[len(r.outcomes)-r.unsent]
+		if d.stamp > g.state.Now() {
+			return
+		}
+		d.resendAt = g.host.Now() + returnsEvery
+		g.post(d.Returns...)
+	}
+}
+
+// tickLending moves on the timers of a reign, both as a home and as a lender.
+func (g *Group) tickLending() {
+	r, now := g.reign, g.host.Now()
+	if len(r.outcomes) > 0 && g.replica.Serving() && !g.replica.Stalled() && !g.runsAlone() {
+		g.forgetDelivered()
+	}
+	g.repost(r.runner.Tick(g.replica.Group(), g.logTime())...)
+	g.releaseHeld()
+	g.tickAttempts()
+	for _, d := range r.outcomes[:len(r.outcomes)-r.unsent] {
+		if d.resendAt <= now {
+			d.resendAt = now + returnsEvery
+			g.repost(d.Returns...)
+		}
+	}
+}
+
+func (g *Group) forgetDelivered() {
+	r := g.reign
+	draft := r.overlay.Draft(g.logTime())
+	r.outcomes = slices.DeleteFunc(r.outcomes, func(d *delivery) bool {
+		if len(d.Returns) == 0 {
+			d.Forget(draft)
+			r.alone = false
+		}
+		return len(d.Returns) == 0
+	})
+	draft.Admit()
+}
