@@ -84,7 +84,7 @@ func (a *attack) edges() {
 		SET $a @value = ERR
 		SET $@key x = ERR
 		MSET $a x $b @value = ERR
-		MSET $a x elsewhere y = CROSSSLOT
+		MSET $a x elsewhere @value = ERR
 		EXISTS $a $b = 0
 		MSETEX 2 $a h $b h NX PX 600000 = 1
 		MSETEX 2 $b i $c i NX PX 600000 = 0

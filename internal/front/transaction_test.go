@@ -45,7 +45,6 @@ func TestACommandThatCannotBeQueuedDoomsItsTransaction(t *testing.T) {
 	for _, line := range []string{
 		"NOSUCH -> ERR unknown command…",
 		"GET -> ERR wrong number…",
-		"GET other -> CROSSSLOT…",
 		"GET " + strings.Repeat("k", 5000) + " -> ERR a key may be…",
 		"MULTI -> ERR Command 'multi' not allowed inside a transaction",
 		"DBSIZE -> ERR Command 'dbsize' not allowed inside a transaction",
@@ -61,7 +60,6 @@ func TestAnExecThatIsRefusedEndsItsTransaction(t *testing.T) {
 	for _, line := range []string{
 		"EXEC now -> EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command",
 		"ONCE k soon EXEC -> EXECABORT Transaction discarded because of: a token must be…",
-		"ONCE other " + token + " EXEC -> CROSSSLOT…",
 		"FIRST forged ONCE k " + token + " EXEC -> UNCERTAIN…",
 	} {
 		u.play("MULTI -> OK\nINCR k -> QUEUED\n" + line + "\nGET k -> nil")

@@ -21,14 +21,14 @@ func TestAWatchLastsUntilExecDiscardOrUnwatch(t *testing.T) {
 	for meanwhile, want := range map[string]string{
 		"":                               "nil",
 		"WATCH foo {foo}b -> OK":         "nil",
-		"WATCH bar -> CROSSSLOT…":        "nil",
+		"WATCH bar -> OK":        "nil",
 		"EXEC -> ERR EXEC without MULTI": "nil",
 		"UNWATCH -> OK":                  "[1]",
 		"MULTI -> OK\nDISCARD -> OK":     "[1]",
 		"MULTI -> OK\nEXEC -> nil":       "[1]",
 		"MULTI -> OK\nUNWATCH -> QUEUED\nEXEC -> nil":            "[1]",
 		"MULTI -> OK\nWATCH foo -> ERR…\nEXEC -> EXECABORT…":     "[1]",
-		"MULTI -> OK\nGET bar -> CROSSSLOT…\nEXEC -> EXECABORT…": "[1]",
+		"MULTI -> OK\nGET -> ERR…\nEXEC -> EXECABORT…": "[1]",
 	} {
 		u.play("WATCH foo -> OK")
 		other.play("SET foo 0 -> OK")
@@ -114,7 +114,7 @@ func TestACommandThatIsTooLargeWaitsForTheWatchBeforeIt(t *testing.T) {
 // WATCHSINCE is sent in one pipeline with its transaction, so the client sees its error too late.
 func TestATransactionDoesNotRunBehindARefusedTicket(t *testing.T) {
 	u := newRig(t, Config{}).dial()
-	for _, refused := range []string{"WATCHSINCE 1-0 foo bar -> CROSSSLOT…", "WATCHSINCE foo -> ERR wrong number…"} {
+	for _, refused := range []string{"WATCHSINCE 1-0" + strings.Repeat(" foo", 9000) + " -> ERR a transaction may watch…", "WATCHSINCE foo -> ERR wrong number…"} {
 		u.play(refused + "\n" + incrementFoo + "EXEC -> EXECABORT…")
 	}
 	u.play(incrementFoo + "EXEC -> [1]")

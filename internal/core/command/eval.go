@@ -51,7 +51,9 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 		}
 		c.Batch.Slot, c.Reply.Err = slot, NeedsSlot
 		return reply.Cursor{}, Failure(NeedsSlot.String())
-	case (spans || slot != c.Slot()) && slices.ContainsFunc(p.Keys, func(key []byte) bool { return !c.reaches(key) }):
+	case spans && slices.ContainsFunc(p.Keys, c.outOfReach):
+		e.reply.Fail(string(ErrCrossSlot))
+	case slot != c.Slot() && slices.ContainsFunc(p.Keys, c.outOfReach):
 		e.reply.Fail(string(errScriptSlot))
 	default:
 		c.Run(p.Row, p.Args, &e.reply)

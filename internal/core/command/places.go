@@ -53,8 +53,8 @@ func (c *Call) find(key []byte) kv.Tx {
 	return tx
 }
 
-// reaches reports whether a script may use a key.
-func (c *Call) reaches(key []byte) bool {
+// outOfReach reports whether a script's key is neither in the batch's slot nor among those that the batch names.
+func (c *Call) outOfReach(key []byte) bool {
 	b := c.Batch.Borrowing
-	return b != nil && b.byName[string(key)] != nil || c.InSlot(key)
+	return !c.InSlot(key) && (b == nil || b.byName[string(key)] == nil)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/reply/replytest"
 )
 
 // A leader commits each write at once.
@@ -94,31 +95,11 @@ func show(r *Reply) string {
 		return r.Err.String()
 	}
 	items := r.Cursor()
-	text := showValue(&items)
+	text := replytest.Show(&items)
 	if items.More() {
 		panic("the reply goes on after " + text)
 	}
 	return text
-}
-
-func showValue(items *reply.Cursor) string {
-	switch it := items.Next(); it.Kind {
-	case reply.Null, reply.NullArray:
-		return "nil"
-	case reply.Int:
-		return fmt.Sprint(it.Int)
-	case reply.Bulk:
-		return "'" + string(it.Bytes) + "'"
-	case reply.Status, reply.Error, reply.Double:
-		return string(it.Bytes)
-	case reply.Array, reply.Set, reply.Map:
-		var parts []string
-		for range it.Children() {
-			parts = append(parts, showValue(items))
-		}
-		return "[" + strings.Join(parts, " ") + "]"
-	}
-	panic("the reply is cut short")
 }
 
 func snapshot(f *kv.Frozen) []byte {

@@ -19,6 +19,8 @@ import (
 
 var plan = placement.Group{Members: []placement.NodeID{1, 2, 3}, Leader: 1, Epoch: 1}
 
+var allIn7, _ = placement.NewSlotTable([]placement.SlotRange{{Last: placement.Slots - 1, Group: 7}})
+
 var slotOfK = placement.Slot([]byte("k"))
 
 // A rig is the host of one group on node 1, with a disk that syncs at once. The test plays node 2, and node 3 is silent.
@@ -56,7 +58,7 @@ func newRigOf(t *testing.T, id placement.GroupID, leases bool) *rig {
 	for i := range r.pipelines {
 		r.pipelines[i].Streams = new(Streams)
 	}
-	r.slots, _ = placement.NewSlotTable([]placement.SlotRange{{Last: placement.Slots - 1, Group: id}})
+	r.slots = allIn7
 	r.Group = New(r, Load(consensus.Founding(id, 1, plan), kv.New()), plan)
 	r.elect()
 	r.acknowledge()

@@ -130,7 +130,7 @@ func TestNeitherADigestNorASweepChangesWhatIsFrozen(t *testing.T) {
 func TestLoadRefusesASlotThatNoStateCouldHaveWritten(t *testing.T) {
 	const seed, text, hash = 9, uint64(String) + 1, uint64(Hash) + 1
 	load := func(slots ...uint64) error {
-		header := wire.AppendUints(nil, snapshotVersion, 0, 0, 0, 0, 0, 0, 0)
+		header := wire.AppendUints(nil, snapshotVersion, 0, 0, 0, 0, 0, 0, 0, 0, 0)
 		_, err := Load(bytes.NewReader(wire.AppendUints(wire.AppendUints(header, slots...), 0, 0)))
 		return err
 	}

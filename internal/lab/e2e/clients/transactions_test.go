@@ -196,7 +196,6 @@ func TestTheGoClientsTransactions(t *testing.T) {
 	}{
 		client.ErrAborted.Error():  {watch: spent},
 		"needs a key":              {watch: client.Watch{}},
-		"CROSSSLOT":                {fresh, [][]string{{"GET", "other"}}},
 		client.ErrTooLarge.Error(): {fresh, slices.Repeat([][]string{big}, 8)},
 		"the reply would exceed":   {fresh, [][]string{big, append([]string{"MGET"}, slices.Repeat([]string{seat}, 17)...)}},
 	} {

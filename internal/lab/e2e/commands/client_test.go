@@ -45,7 +45,7 @@ func TestTheGoClientSendsAnyCommand(t *testing.T) {
 	expect("true", errors.As(err, new(client.CommandError)))
 
 	_, unknown := store.Send(ctx, "PFADD", "h")
-	_, crossSlot := store.Send(ctx, "RENAME", "h", "{t}z")
+	_, crossSlot := store.Send(ctx, "BLPOP", "h", "{t}z", 1)
 	_, duration := store.Send(ctx, "EXPIRE", "h", time.Second)
 	_, wrongType := store.Incr(ctx, "h")
 	for want, err := range map[string]error{"HyperLogLog": unknown, "CROSSSLOT": crossSlot, "time.Duration": duration, "WRONGTYPE": wrongType} {

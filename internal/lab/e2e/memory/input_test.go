@@ -100,7 +100,7 @@ func sendBadInput(t *testing.T) {
 		"*1\r\n$536870912\r\n" + big:       "a command may be at most 8 MiB",
 		encode("GET", big):                 "a key may be at most 4 KiB",
 		encode("SET", "big", big+"v"):      "a value may be at most 1 MiB",
-		encode("DEL", "big", "other"):      "CROSSSLOT",
+		encode("BLPOP", "big", "other", "1"):      "CROSSSLOT",
 		"SHUTDOWN\r\n":                     "unknown command",
 	}
 	// The largest command that is allowed must get through the log and to the followers.

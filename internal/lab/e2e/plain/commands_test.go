@@ -29,7 +29,7 @@ func TestItLooksLikeOneStandaloneRedis(t *testing.T) {
 			}
 		}
 		s.expect("PING", "PONG", "SELECT 0", "OK", "CLUSTER SLOTS", "-ERR This instance has cluster support disabled",
-			"MSET a 1 b 2", "-CROSSSLOT", "EXISTS a", "0", "TAPPET overview", "-ERR")
+			"MSET a 1 b 2", "OK", "DEL a b", "2", "BLPOP a b 1", "-CROSSSLOT", "TAPPET overview", "-ERR")
 		for i := range 100 {
 			key := fmt.Sprint(" k", i)
 			s.expect("GET"+key, "nil", "SET"+key+" x", "OK", "INCR"+key, "-ERR value is not", "MGET"+key+key, "[x x]", "DEL"+key, "1")
@@ -50,7 +50,7 @@ func TestTransactionsAndTokensPassThrough(t *testing.T) {
 		connect(t, resp.Dialer{}, addr).expect(
 			"INCR n", "1", "MULTI", "OK", "INCR n", "QUEUED", "GET n", "QUEUED", "EXEC", "[2 2]", "INCR n", "3",
 			"ONCE n "+token+" INCR n", "4", "ONCE n "+token+" INCR n", "4", "ONCE n "+token+" DECR n", "-ERR this token was used",
-			"MULTI", "OK", "INCR n", "QUEUED", "INCR m", "-CROSSSLOT", "EXEC", "-EXECABORT", "GET n", "4",
+			"MULTI", "OK", "INCR n", "QUEUED", "INCR", "-ERR", "EXEC", "-EXECABORT", "GET n", "4",
 			"ONCE n "+ancient+" INCR n", "-UNCERTAIN this token is too old")
 		if again := e2e.AskLeader(t, c, "ONCE", "n", token, "INCR", "n"); again.Int != 4 {
 			t.Errorf("at the cluster address, the same token gave %v", again)
