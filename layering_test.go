@@ -40,7 +40,7 @@ var layers = [][]string{
 	{"cluster/view", "script"},
 	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
 	{"core/pace", "core/handoff"},
-	{"core/group", "core/leading", "core/link", "core/command/commandtest", "script/lib"},
+	{"core/group", "core/leading", "core/link", "core/command/commandtest", "core/reply/replytest", "script/lib"},
 	{"script/sandbox", "core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},

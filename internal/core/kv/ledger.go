@@ -60,6 +60,9 @@ func (tx Tx) InLedger(name []byte) bool { return tx.state.ledger.items[string(na
 // CrossedAt returns the stamp of the latest committed Cross, or 0. Backups go by it.
 func (tx Tx) CrossedAt() time.Duration { return tx.state.ledger.crossedAt }
 
+// CrossedAt is like that of a Tx.
+func (f *Frozen) CrossedAt() time.Duration { return f.ledger.crossedAt }
+
 // Cross notes that the group takes part in a write across slots, and enters the item in the ledger unless it is empty.
 // The overlay does not show the ledger.
 func (d *Draft) Cross(item LedgerItem) {

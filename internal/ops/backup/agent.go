@@ -32,6 +32,7 @@ type Agent struct {
 
 	mu        sync.Mutex
 	transfers map[string]*transfer
+	cuts      map[string]*keptCut
 }
 
 // A chunkRequest begins a transfer of the group, or goes on with one. A repeat gets the same answer, or an error.
@@ -44,6 +45,10 @@ type chunkRequest struct {
 	Number   int    `json:"number,omitempty"` // of the chunk, from 0
 	// Abandons names the caller's earlier tries, which would take up room until they timed out.
 	Abandons []string `json:"abandons,omitempty"`
+	// Cut names the one that a Step is about, or from which a transfer is to Begin.
+	Cut  string  `json:"cut,omitempty"`
+	Step cutStep `json:"step,omitempty"`
+	N    int64   `json:"n,omitempty"`
 }
 
 type chunk struct {
@@ -51,6 +56,7 @@ type chunk struct {
 	Next    int           `json:"next,omitempty"` // the number after its own
 	Sum     string        `json:"sum,omitempty"`  // of the whole file, in the last chunk
 	Refusal command.Error `json:"refusal,omitempty"`
+	N       int64         `json:"n,omitempty"` // the answer to a Step
 	// OtherCluster is the node's, if that is not the one asked for.
 	OtherCluster string `json:"other_cluster,omitempty"`
 }
@@ -60,14 +66,17 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	var req chunkRequest
 	err := json.Unmarshal(arg, &req)
 	view := a.View()
+	var n int64
 	switch {
 	case err != nil:
 	case view == nil:
 		err = errNotServed(req.Group)
-	case req.Cluster == "" || req.Begin == "" && req.Transfer == "":
+	case req.Cluster == "" || req.Begin == "" && req.Transfer == "" && req.Step == "":
 		err = refusal(command.Malformed) // an earlier version, which would not check the file
 	case req.Cluster != view.Map.Cluster:
 		return chunk{OtherCluster: view.Map.Cluster}, nil
+	case req.Step != "":
+		n, err = a.step(req)
 	case req.Begin != "" && a.transfer(req.Begin) == nil:
 		err = a.begin(req)
 	}
@@ -76,6 +85,9 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if req.Step != "" {
+		return chunk{N: n}, nil
 	}
 	t := a.transfer(cmp.Or(req.Begin, req.Transfer))
 	if t == nil {
@@ -86,17 +98,29 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 
 func (a *Agent) begin(req chunkRequest) error {
 	a.drop(req.Abandons...)
-	requests, err := a.submit(req.Group, command.New[string](command.Freeze))
-	if err != nil {
-		return err
+	state, err := a.frozen(req)
+	if err == nil {
+		err = a.addTransfer(req.Begin, func(w io.Writer) error { return writeGroup(w, req.Cluster, state) })
 	}
-	if requests[0].Outcome != group.Done {
-		return errNotServed(req.Group)
+	if err == nil {
+		a.handOn(req)
 	}
-	if why := requests[0].Reply.Err; why != command.OK {
-		return refusal(why)
+	return err
+}
+
+// ask runs one command. After an error its reply is empty.
+func (a *Agent) ask(g placement.GroupID, b command.Batch) (*command.Reply, error) {
+	requests, err := a.submit(g, b)
+	switch {
+	case err != nil:
+	case requests[0].Outcome != group.Done:
+		err = errNotServed(g)
+	case requests[0].Reply.Err != command.OK:
+		err = refusal(requests[0].Reply.Err)
+	default:
+		return &requests[0].Reply, nil
 	}
-	return a.addTransfer(req.Begin, func(w io.Writer) error { return writeGroup(w, req.Cluster, requests[0].Reply.Frozen) })
+	return new(command.Reply), err
 }
 
 // A batch is ops for one group.

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -91,9 +92,10 @@ func seal(dir string, m *Manifest, groupSums []string) error {
 // An archive is a finished backup.
 type archive struct {
 	Manifest
-	dir    string
-	sums   map[string]string // by file name
-	latest *latestCopies     // once it has been verified
+	dir      string
+	sums     map[string]string  // by file name
+	outcomes []*command.Outcome // Those in all the files, once they have been verified.
+	latest   *latestCopies      // once it has been verified
 }
 
 func open(dir string) (*archive, error) {

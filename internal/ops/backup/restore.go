@@ -117,6 +117,7 @@ func (t *target) fill(ctx context.Context, filesIn int) error {
 		if err != nil {
 			return err
 		}
+		command.Settle(state, file, t.backup.outcomes) // Stopped nodes may have had loans.
 		if err := t.write(ctx, state); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -46,7 +47,7 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 	if len(lacks) > 0 {
 		m.Unproven = fmt.Sprintf("it lacks all keys of the %d groups that had stopped: %s", len(lacks), abridge(lacks))
 	}
-	if err := Write(dir, m, func(w *Writer) error { c.writer = w; return c.copyCluster(ctx) }); err != nil {
+	if err := Write(dir, m, func(w *Writer) error { c.writer = w; return c.copyWhole(ctx) }); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -64,7 +65,7 @@ func abridge(items []string) string {
 // copyCluster begins with the group that a restore closes first and opens last, so that it can tell if one has come between.
 // It ends with the groups that have been handed slots meanwhile.
 func (c *copier) copyCluster(ctx context.Context) error {
-	w, groups := c.writer, c.Groups
+	w, known := c.writer, c.Overview
 	if err := c.copy(ctx, coordinator); err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (c *copier) copyCluster(ctx context.Context) error {
 		verb = "copied or left out"
 	}
 	err := eachGroup(ctx, 1, w.manifest.Groups, c.admin.Progress, verb, func(ctx context.Context, group placement.GroupID) error {
-		if group == coordinator || groups[group].Founding {
+		if group == coordinator || !c.isFounded(known, group) {
 			return nil
 		}
 		return c.copy(ctx, group)
@@ -92,10 +93,16 @@ type copier struct {
 	*leaders
 	writer  *Writer
 	copies  turns
+	cut     *cut
 	stopped []placement.GroupID // which are left out
 }
 
 func (c *copier) leavesOut(group placement.GroupID) bool { return slices.Contains(c.stopped, group) }
+
+// isFounded reports whether a group may have keys.
+func (c *copier) isFounded(known *cluster.Overview, group placement.GroupID) bool {
+	return c.writer.sumOf(group) != "" || int(group) < len(known.Groups) && !known.Groups[group].Founding
+}
 
 func (c *copier) lacking() []placement.GroupID {
 	return slices.DeleteFunc(c.writer.Lacking(), c.leavesOut)
@@ -107,10 +114,15 @@ func (c *copier) copy(ctx context.Context, group placement.GroupID) error {
 	}
 	var tries []string
 	err := c.at(ctx, group, func(leader string) error {
+		from, cut := c.cut.keepers.swap(group, ""), c.cut.name
+		if from == "" {
+			from, cut = leader, ""
+			c.cut.late.swap(group, true)
+		}
 		return c.copies.run(func() error {
-			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Abandons: tries}
+			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Abandons: tries, Cut: cut}
 			tries = append(tries, first.Begin)
-			return c.writer.save(group, func(file io.Writer) error { return download(ctx, c.admin, leader, first, file) })
+			return c.writer.save(group, func(file io.Writer) error { return download(ctx, c.admin, from, first, file) })
 		})
 	})
 	if err != nil {
@@ -142,18 +154,25 @@ func (e otherCluster) Error() string {
 	return fmt.Sprintf("%s now belongs to cluster %q, and the backup is of %q", e.addr, e.is, e.was)
 }
 
+func call(ctx context.Context, a admin.Admin, addr string, req chunkRequest) (c chunk, err error) {
+	switch err = a.Call(ctx, addr, "backup", req, &c); {
+	case err != nil:
+	case c.OtherCluster != "":
+		err = otherCluster{addr: addr, is: c.OtherCluster, was: req.Cluster}
+	case c.Refusal != command.OK:
+		err = refusal(c.Refusal)
+	}
+	return c, err
+}
+
 // download succeeds only if what it has written is what the node has read from the frozen group.
 func download(ctx context.Context, a admin.Admin, leader string, first chunkRequest, w io.Writer) error {
 	hash := sha256.New()
 	for req := first; ; req.Number++ {
-		var c chunk
-		switch err := a.Call(ctx, leader, "backup", req, &c); {
+		c, err := call(ctx, a, leader, req)
+		switch {
 		case err != nil:
 			return err
-		case c.OtherCluster != "":
-			return otherCluster{addr: leader, is: c.OtherCluster, was: req.Cluster}
-		case c.Refusal != command.OK:
-			return refusal(c.Refusal)
 		case c.Next != req.Number+1:
 			return refusal(command.Malformed) // an earlier version, which neither counts nor sums
 		}

@@ -20,7 +20,10 @@ const (
 	transferIdleMax = 10 * time.Second
 )
 
-var errOneAtATime = errors.New("the node is short of memory, and copies one group at a time")
+var (
+	errOneAtATime     = errors.New("the node is short of memory, and copies one group at a time")
+	errTooManyBackups = errors.New("too many backups are under way")
+)
 
 // A transfer is a frozen group that is being read. It keeps its latest
 // chunk, the last one too, as the network may have repeated the request for it.
@@ -82,7 +85,7 @@ func (a *Agent) addTransfer(name string, write func(io.Writer) error) error {
 	case a.ShortOfMemory() && underWay > 0:
 		return errOneAtATime
 	case underWay >= transfersMax:
-		return errors.New("too many backups are under way")
+		return errTooManyBackups
 	case len(a.transfers) >= transfersMax:
 		a.dropLocked(oldest)
 	case a.transfers == nil:

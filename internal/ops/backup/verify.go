@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -31,6 +33,7 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 		return nil, nil, err
 	}
 	ran := make([]kv.Spans, backup.Groups)
+	outcomes := make([][]*command.Outcome, backup.Groups)
 	var slots cover
 	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(_ context.Context, group placement.GroupID) error {
 		state, err := backup.load(group)
@@ -40,13 +43,13 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 		if state.Restoration().Closed {
 			return fmt.Errorf("%s is of a group whose own restore had not finished; use another backup", fileOf(group))
 		}
-		ran[group-1] = state.Tokens()
+		ran[group-1], outcomes[group-1] = state.Tokens(), command.OutcomesIn(state)
 		slots.note(group, state)
 		return nil
 	})
 	if err == nil && slots.keys() != backup.Keys {
 		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, slots.keys())
 	}
-	backup.latest = slots.latest()
+	backup.latest, backup.outcomes = slots.latest(), slices.Concat(outcomes...)
 	return backup, kv.Union(ran...), err
 }

@@ -81,6 +81,13 @@ func (w *Writer) sumOf(group placement.GroupID) string {
 	return w.sums[group]
 }
 
+// lastGroup returns the highest that the manifest counts, or that has a file.
+func (w *Writer) lastGroup() placement.GroupID {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Max(append(slices.Collect(maps.Keys(w.sums)), placement.GroupID(w.manifest.Groups)))
+}
+
 // readBack reads a group's file as a restore would: a backup is only as good as that.
 func (w *Writer) readBack(group placement.GroupID) error {
 	saved := archive{Manifest: *w.manifest, dir: w.dir, sums: map[string]string{fileOf(group): w.sumOf(group)}}
@@ -103,9 +110,7 @@ func (w *Writer) torn() bool {
 }
 
 func (w *Writer) finish() error {
-	for group := range w.sums {
-		w.manifest.Groups = max(w.manifest.Groups, int(group))
-	}
+	w.manifest.Groups = int(w.lastGroup())
 	var sums []string
 	for group := placement.GroupID(1); int(group) <= w.manifest.Groups; group++ {
 		if w.sums[group] == "" {

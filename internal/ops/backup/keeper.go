@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// This file is a node's end of a cut.
+
+// A cutStep is what a chunkRequest asks for in place of a chunk.
+type cutStep string
+
+const (
+	crossedStep cutStep = "crossed" // Run command.Crossed.
+	hushStep    cutStep = "hush"    // Run command.Hush for N milliseconds.
+	keepStep    cutStep = "keep"    // Freeze the group under the hush N, keep it, and answer as to crossedStep.
+	renewStep   cutStep = "renew"   // Go on keeping the cut's groups.
+	releaseStep cutStep = "release"
+)
+
+// Frozen groups keep old pages in memory, so a node keeps few cuts, and drops one that has been abandoned.
+const (
+	cutsMax     = 4
+	keptIdleMax = 15 * time.Second
+)
+
+var errNotKept = errors.New("the node no longer has the group as it was frozen")
+
+// A keptCut is the groups of one cut that a node has frozen, and that have yet to be copied.
+type keptCut struct {
+	groups map[placement.GroupID]*kv.Frozen
+	idle   *time.Timer
+}
+
+func (a *Agent) step(req chunkRequest) (int64, error) {
+	n := strconv.FormatInt(req.N, 10)
+	switch req.Step {
+	case crossedStep:
+		reply, err := a.ask(req.Group, command.New[string](command.Crossed))
+		return reply.First().Int, err
+	case hushStep:
+		reply, err := a.ask(req.Group, command.New(command.Hush, n))
+		return reply.First().Int, err
+	case keepStep:
+		reply, err := a.ask(req.Group, command.New(command.Freeze, n))
+		if err != nil {
+			return 0, err
+		}
+		return int64(reply.Frozen.CrossedAt()), a.keep(req.Cut, req.Group, reply.Frozen)
+	case renewStep:
+		a.renew(req.Cut)
+	case releaseStep:
+		a.release(req.Cut)
+	default:
+		return 0, refusal(command.Malformed)
+	}
+	return 0, nil
+}
+
+func (a *Agent) keep(name string, group placement.GroupID, state *kv.Frozen) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.cuts == nil {
+		a.cuts = map[string]*keptCut{}
+	}
+	if a.cuts[name] == nil {
+		if len(a.cuts) >= cutsMax {
+			return errTooManyBackups
+		}
+		a.cuts[name] = &keptCut{map[placement.GroupID]*kv.Frozen{}, time.AfterFunc(keptIdleMax, func() { a.release(name) })}
+	}
+	a.cuts[name].groups[group] = state
+	return nil
+}
+
+// renew puts the node's own bound on memory first.
+func (a *Agent) renew(name string) {
+	if a.ShortOfMemory() {
+		a.release(name)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := a.cuts[name]; c != nil {
+		c.idle.Reset(keptIdleMax)
+	}
+}
+
+func (a *Agent) release(name string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := a.cuts[name]; c != nil {
+		c.idle.Stop()
+		delete(a.cuts, name)
+	}
+}
+
+// frozen returns the state that a transfer is to send: the one that was kept for its cut, or with no cut the present one.
+func (a *Agent) frozen(req chunkRequest) (*kv.Frozen, error) {
+	if req.Cut == "" {
+		reply, err := a.ask(req.Group, command.New[string](command.Freeze))
+		return reply.Frozen, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := a.cuts[req.Cut]; c != nil && c.groups[req.Group] != nil {
+		return c.groups[req.Group], nil
+	}
+	return nil, errNotKept
+}
+
+// handOn is for a frozen group that a transfer now has.
+func (a *Agent) handOn(req chunkRequest) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := a.cuts[req.Cut]; c != nil {
+		if delete(c.groups, req.Group); len(c.groups) == 0 {
+			c.idle.Reset(0)
+		}
+	}
+}
