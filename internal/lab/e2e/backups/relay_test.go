@@ -27,6 +27,7 @@ type relayed struct {
 type step struct {
 	Group placement.GroupID
 	Ops   []struct{ Name string }
+	Step  string // It is set in a backup's questions, which copy nothing.
 	verb  string
 	args  []string
 }
@@ -63,6 +64,8 @@ func (c *relayed) inspect(args []string) *trap {
 	}
 	if len(s.Ops) > 0 {
 		s.verb = s.Ops[0].Name
+	} else if s.Step != "" {
+		s.verb = s.Step
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
