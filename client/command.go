@@ -37,8 +37,8 @@ const (
 	IfDiffers
 )
 
-// A Command acts on all of its keys at one instant. They must share a slot,
-// which keys with the same tag do: {train:12}:seat:4 and {train:12}:seat:5.
+// A Command acts on all of its keys at one instant. It is fastest if they share a slot, which keys with the same tag do:
+// {train:12}:seat:4 and {train:12}:seat:5. Otherwise the group of the first key borrows the rest.
 type Command struct {
 	Kind    Kind
 	Keys    []string
@@ -49,11 +49,13 @@ type Command struct {
 	KeepTTL bool          // for Set: leave each key's expiry as it is
 	By      int64         // for Incr; 0 means 1
 
-	// These are for Other, Transaction and Eval. Keys must then have at least one key of the slot, and a Session orders by them.
+	// These are for Other, Transaction and Eval. Keys must then begin with the first key that the words name, and a Session orders by them.
 	// Options.Recorder leaves these kinds out, so they must not write the keys of a history that is to be checked.
 	Args   []string   // for Other: the command's name, and all of its arguments; for Eval: the script's ARGV
 	Queued [][]string // for Transaction: the same for each command
 	Script *Script    // for Eval
+	// Database is from 0 to 15. Only these three kinds can use any but 0.
+	Database uint8
 }
 
 func (c *Command) writes() bool { return c.Kind != Get && c.Kind != TimeToLive }
@@ -68,7 +70,7 @@ func (c *Command) increment() int64 {
 	return c.By
 }
 
-// check returns the command's slot, or what is wrong with the command.
+// check returns the slot of the first key, or what is wrong with the command.
 func (c *Command) check() (slot uint16, err error) {
 	switch {
 	case c.Kind > Eval || c.If > IfDiffers:
@@ -79,6 +81,8 @@ func (c *Command) check() (slot uint16, err error) {
 		return 0, errors.New("Incr, Expire and TimeToLive take one key")
 	case c.Kind == Other && len(c.Args) == 0:
 		return 0, errors.New("a command of the kind Other needs Args")
+	case c.Database >= placement.Databases || c.Database != 0 && !c.spelledOut():
+		return 0, errors.New("the databases are 0 to 15, and only Other, Transaction and Eval can choose one")
 	case c.Kind == Eval && c.Script == nil:
 		return 0, errors.New("a command of the kind Eval needs a Script")
 	case c.Kind == Set && len(c.Values) != len(c.Keys):
@@ -88,13 +92,15 @@ func (c *Command) check() (slot uint16, err error) {
 	case c.TTL < 0 || c.TTL > 0 && c.KeepTTL:
 		return 0, errors.New("a TTL must be positive, and cannot go with KeepTTL")
 	}
-	slot = placement.Slot([]byte(c.Keys[0]))
-	for _, key := range c.Keys[1:] {
-		if placement.Slot([]byte(key)) != slot {
-			return 0, fmt.Errorf("keys %q and %q are in different slots: give them the same {tag}", c.Keys[0], key)
-		}
+	return placement.Slot([]byte(c.routingKey())), nil
+}
+
+// routingKey returns a key of the slot whose leader takes the command.
+func (c *Command) routingKey() string {
+	if c.Database == 0 {
+		return c.Keys[0]
 	}
-	return slot, nil
+	return keyFor(placement.Database(c.Database).Slot(nil))
 }
 
 var conditionWords = [...]string{IfAbsent: "NX", IfPresent: "XX", IfEquals: "IFEQ", IfDiffers: "IFNE"}
@@ -103,7 +109,7 @@ var conditionWords = [...]string{IfAbsent: "NX", IfPresent: "XX", IfEquals: "IFE
 func (c *Command) encode(r *request) {
 	r.reset()
 	if c.writes() {
-		r.word("ONCE", c.Keys[0])
+		r.word("ONCE", c.routingKey())
 		r.leaveRoomForToken()
 	}
 	switch {

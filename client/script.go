@@ -9,7 +9,7 @@ import (
 	"strconv"
 )
 
-// A Script is a Lua program, which reads and writes the keys of one slot at one instant. Goroutines and clients may share it.
+// A Script is a Lua program, which reads and writes keys at one instant. Goroutines and clients may share it.
 type Script struct{ source, sha string }
 
 // NewScript returns a script. There is no need to load it, since a call sends the source to any node that lacks it.
@@ -18,7 +18,7 @@ func NewScript(source string) *Script {
 }
 
 // Eval runs a script on at least one key. The arguments are as for [Client.Send].
-// The script takes effect once or not at all, however often it has to be sent.
+// The script takes effect once or not at all, however often it has to be sent. It may use other keys than these only in the first one's slot.
 //
 //	var take = client.NewScript(`return redis.call('zpopmin', KEYS[1], ARGV[1])`)
 //	best, err := c.Eval(ctx, take, []string{"{train:12}:free"}, 4)
@@ -32,6 +32,9 @@ func (c *Client) Eval(ctx context.Context, script *Script, keys []string, args .
 	r := c.Do(ctx, Command{Kind: Eval, Script: script, Keys: keys, Args: words})
 	return r.Reply, cmp.Or(r.Err, r.Reply.Err)
 }
+
+// SHA returns the name by which EVALSHA runs the script.
+func (s *Script) SHA() string { return s.sha }
 
 // Words returns the EVAL command that runs the script, which is what a transaction needs.
 func (s *Script) Words(keys []string, args ...string) []string {
@@ -50,7 +53,7 @@ func (s *Script) wordsBySHA(keys, args []string) []string {
 func (call *Call) includeSource() {
 	r := &call.request
 	token := [tokenTextBytes]byte(r.body[r.tokenAt:])
-	whole := Command{Kind: Other, Keys: call.Keys, Args: call.Script.Words(call.Keys, call.Args...)}
+	whole := Command{Kind: Other, Database: call.Database, Keys: call.Keys, Args: call.Script.Words(call.Keys, call.Args...)}
 	whole.encode(r)
 	copy(r.body[r.tokenAt:], token[:])
 }

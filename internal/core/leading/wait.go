@@ -153,13 +153,13 @@ func (p *Policy) sinceCommit(r Replica) time.Duration {
 	return min(r.Wait(), p.Now-s.appliedAt)
 }
 
-// waited leaves out the time that its entries take to cross, too, up to crossingTime if the links are full.
+// waited leaves out the time that its entries take to cross, too, up to crossingTime.
 func (p *Policy) waited(r Replica) time.Duration {
 	wait, s, overtime := p.sinceCommit(r), &p.seats[r.Group()], -min(p.roundTrip, stuck)
 	if s.ending {
 		overtime = min(3*p.roundTrip, overtimeMax)
 	}
-	if wait < crossingTime+overtime || s.opening {
+	if wait < crossingTime+overtime {
 		wait = min(wait, p.Now-s.crossedAt)
 	}
 	return wait
