@@ -21,14 +21,14 @@ func TestAWatchLastsUntilExecDiscardOrUnwatch(t *testing.T) {
 	for meanwhile, want := range map[string]string{
 		"":                               "nil",
 		"WATCH foo {foo}b -> OK":         "nil",
-		"WATCH bar -> OK":        "nil",
+		"WATCH bar -> OK":                "nil",
 		"EXEC -> ERR EXEC without MULTI": "nil",
 		"UNWATCH -> OK":                  "[1]",
 		"MULTI -> OK\nDISCARD -> OK":     "[1]",
 		"MULTI -> OK\nEXEC -> nil":       "[1]",
-		"MULTI -> OK\nUNWATCH -> QUEUED\nEXEC -> nil":            "[1]",
-		"MULTI -> OK\nWATCH foo -> ERR…\nEXEC -> EXECABORT…":     "[1]",
-		"MULTI -> OK\nGET -> ERR…\nEXEC -> EXECABORT…": "[1]",
+		"MULTI -> OK\nUNWATCH -> QUEUED\nEXEC -> nil":        "[1]",
+		"MULTI -> OK\nWATCH foo -> ERR…\nEXEC -> EXECABORT…": "[1]",
+		"MULTI -> OK\nGET -> ERR…\nEXEC -> EXECABORT…":       "[1]",
 	} {
 		u.play("WATCH foo -> OK")
 		other.play("SET foo 0 -> OK")

@@ -326,7 +326,7 @@ func TestWhatIsTooLargeToBorrowChangesNothing(t *testing.T) {
 		}
 	}
 	script := []string{"incr b; mget c {c}2 {c}3 {c}4", tooMuch, "incr b; mget c {c}2 {c}3 d", tooMuch, "incr b; scard {d}set", tooMuch,
-		"incr b"+strings.Repeat("; copy c g replace", 4), tooMuch, "exists b g", "0",
+		"incr b" + strings.Repeat("; copy c g replace", 4), tooMuch, "exists b g", "0",
 		"incr b; strlen c; strlen {c}2; strlen d", "[1 1048576 1048576 1048576]", "del b c {c}2 {c}3 {c}4 d {d}set", "7"}
 	for step := range slices.Chunk(script, 2) {
 		w.pass(consensus.TickInterval) // Each of these fills a turn.

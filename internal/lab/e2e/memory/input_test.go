@@ -92,16 +92,16 @@ func sendBadInput(t *testing.T) {
 
 	encode := func(args ...string) string { return string(resp.AppendCommand(nil, args...)) }
 	refusals := map[string]string{
-		"*1\r\n$x\r\n":                     "Protocol error: invalid bulk length",
-		"*2\r\n$3\r\nDEL\r\n$2\r\nbig\r\n": "Protocol error: expected CRLF",
-		"\x00\xff\x13 \"\r\n":              "Protocol error: unbalanced quotes",
-		big:                                "an inline command may be at most 64 KiB",
-		"*1000000\r\n":                     "at most 131072 arguments",
-		"*1\r\n$536870912\r\n" + big:       "a command may be at most 8 MiB",
-		encode("GET", big):                 "a key may be at most 4 KiB",
-		encode("SET", "big", big+"v"):      "a value may be at most 1 MiB",
-		encode("BLPOP", "big", "other", "1"):      "CROSSSLOT",
-		"SHUTDOWN\r\n":                     "unknown command",
+		"*1\r\n$x\r\n":                       "Protocol error: invalid bulk length",
+		"*2\r\n$3\r\nDEL\r\n$2\r\nbig\r\n":   "Protocol error: expected CRLF",
+		"\x00\xff\x13 \"\r\n":                "Protocol error: unbalanced quotes",
+		big:                                  "an inline command may be at most 64 KiB",
+		"*1000000\r\n":                       "at most 131072 arguments",
+		"*1\r\n$536870912\r\n" + big:         "a command may be at most 8 MiB",
+		encode("GET", big):                   "a key may be at most 4 KiB",
+		encode("SET", "big", big+"v"):        "a value may be at most 1 MiB",
+		encode("BLPOP", "big", "other", "1"): "CROSSSLOT",
+		"SHUTDOWN\r\n":                       "unknown command",
 	}
 	// The largest command that is allowed must get through the log and to the followers.
 	largest := []string{"MSET"}
