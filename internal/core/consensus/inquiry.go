@@ -56,16 +56,23 @@ func (r *Replica) onAsk(m *Message) {
 	if m.From == r.leader {
 		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
 	}
-	report := Message{Kind: Report, To: m.From, Term: r.term, LogTerm: r.log.last().Term, Config: new(r.config), Leader: r.leader}
-	report.Config.Generations = r.recorded // so that an outdated asker can tell its operator why nobody counts it
-	r.send(report)
+	r.report(m.From)
 	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() {
 		r.proposeChange(change)
 	}
 }
 
+func (r *Replica) report(to membership.ID) {
+	report := Message{Kind: Report, To: to, Term: r.term, LogTerm: r.log.last().Term, Config: new(r.config), Leader: r.leader}
+	report.Config.Generations = r.recorded // so that an outdated replica can tell its operator why nobody counts it
+	r.send(report)
+}
+
 func (r *Replica) onReport(m *Message) {
 	r.process()
+	if m.LogTerm >= r.log.last().Term { // what an earlier log records is in this one too, or was never committed (R5)
+		r.compareGeneration(m.Config.Generations.Of(r.id))
+	}
 	if r.leader != 0 {
 		return
 	}
@@ -73,9 +80,6 @@ func (r *Replica) onReport(m *Message) {
 		r.rumoured, r.rumouredAt = m.Leader, r.lostTicks
 	}
 	r.aimAt(m.Config.Target)
-	if m.LogTerm >= r.log.last().Term { // what an earlier log records is in this one too, or was never committed (R5)
-		r.compareGeneration(m.Config.Generations.Of(r.id))
-	}
 	// Its own ID is not enough: it may stand in for a replica that is out of sight, whose files would go with it.
 	if m.Config.Index >= r.config.Index && m.Config.Target.Epoch == r.target.Epoch && !m.Config.NeedsNode(r.host.Self()) {
 		r.dismissed = true

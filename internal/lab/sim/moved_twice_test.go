@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // The runs that showed B109. Any change to the core makes a seed another run.
@@ -48,10 +47,9 @@ func TestADirectoryHasNotRecoveredWhileItLacksTheRecordOfItsCopy(t *testing.T) {
 	})
 }
 
-// n3 moves while only three of five can store, and goes back. The record of its copy disowns it, so the group waits for a fourth, but n3 is not told (B126).
+// n3 moves while only three of five can store, and goes back. The record of its copy disowns it, so the group waits for a fourth, and n3 must be told (B126).
 func TestADisownedDirectoryDoesNotPassForSound(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 126, `a quorum did not serve within 5 s: group 0 had \[n1 n2 n3\]`)
 	scenario(t, five, func(c stage) {
 		c.set(c.n1, "before the move")
 		c.n5.kill()
