@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+type rewrites struct{ logs, snapshots int }
+
+func (r *rewrites) RewriteLog()                               { r.logs++ }
+func (r *rewrites) RewriteSnapshot(placement.GroupID, uint64) { r.snapshots++ }
+
+func TestEveryFileThatAStartNeedsIsRereadAndCanBeReplaced(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	d, _ = r.start()
+	replicas := make([]group.Status, 2) // The other has no snapshot.
+	replicas[0].Group, replicas[0].Snapshot = 1, 2
+
+	var asked rewrites
+	unpaced, rewritten := func(int) error { return nil }, map[string]bool{}
+	for _, f := range d.Files(&asked, replicas) {
+		name := filepath.Base(f.Path)
+		r.must(f.Reread(unpaced))
+		r.damage(name)
+		if err := f.Reread(unpaced); !errors.Is(err, wire.ErrDamaged) {
+			t.Errorf("damage to %s gives %v", name, err)
+		}
+		if f.Rewrite != nil {
+			r.must(errors.Join(f.Rewrite(), f.Reread(unpaced)))
+			rewritten[name] = true
+		} else if !f.Replace() {
+			t.Errorf("%s is not in use", name)
+		}
+	}
+	var who identity
+	if r.must(d.readJSON(identityFile, &who)); !rewritten[identityFile] || who.ID != d.who.ID || asked.logs == 0 || asked.snapshots != 1 {
+		t.Errorf("it rewrote %v, and asked for %+v", rewritten, asked)
+	}
+}
