@@ -153,7 +153,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	p := &c.loop.parsed
 	defer p.Clear()
 	parseErr := p.Parse(cmd.Row, args)
-	if c.awaitsTail = c.head != nil && parseErr == nil && c.spansInOrder(p); c.awaitsTail {
+	if c.awaitsTail = parseErr == nil && c.mayOvertake(p); c.awaitsTail {
 		return false
 	}
 	weight := c.weigh(cmd, p, bytes)
@@ -315,8 +315,7 @@ func (c *conn) enrol(k *call) {
 	if k.MayWait() {
 		c.beginWait(k)
 	}
-	inAll := k.Spans() && !c.unordered && k.version != resp.Exact
-	switch k.alone = k.alone || inAll; {
+	switch inAll := k.Spans() && c.keepsPlace(k); {
 	case c.server.isPlain() || k.version == resp.Exact || k.relayed: // A forwarder keeps the order.
 	case inAll:
 		c.pipeline.AddSpanning(&k.Request)

@@ -79,6 +79,7 @@ type conn struct {
 
 	database        placement.Database
 	credentials     *Credentials // They are for forwarding.
+	spanned         *slotSet     // These are the slots of its requests across slots, since it last owed no reply.
 	unordered       bool         // It has sent CLIENT UNORDERED.
 	askedAboutLogin bool         // The cluster was asked about the login in the next command.
 	loginUnchecked  error        // It is why that had no answer.
@@ -398,7 +399,7 @@ func (c *conn) push(k *call) {
 func (c *conn) pop() *call {
 	k := c.head
 	if c.head, k.next = k.next, nil; c.head == nil {
-		c.tail = nil
+		c.tail, c.spanned = nil, nil
 	}
 	return k
 }

@@ -1,7 +1,5 @@
 package front
 
-import "github.com/harrowgate/tappet/internal/core/command"
-
 import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -13,19 +11,6 @@ const (
 	catchUpTicksMax = 2 // see catchesUp
 	barTicksMax     = 3 // see checkBar; it outlasts the 2 s for which an election may keep the rest of a pipeline unread
 )
-
-// spansInOrder reports whether a command makes a request across slots that must keep its place among the others.
-// Those may be in any group, so it waits for the replies before it, and the next command waits for its reply.
-func (c *conn) spansInOrder(p *command.Parsed) (spans bool) {
-	switch {
-	case c.unordered:
-	case c.inMulti():
-		spans = isExec(p.Row) && (c.txn.Spans() || c.txn.leftBy(p))
-	case len(p.Keys) > 1:
-		_, spans = p.Slot(c.database)
-	}
-	return spans
-}
 
 func (c *conn) liftAtRest() {
 	if c.pipeline.Told() && c.atRest() {

@@ -115,6 +115,22 @@ func (b *Batch) Span() { b.flags |= Spans }
 // Spans reports whether it has.
 func (b *Batch) Spans() bool { return b.flags&Spans != 0 && b.Database() == 0 }
 
+// Slots yields the batch's own slot, and then that of each key.
+func (b *Batch) Slots() iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		if !yield(b.Slot) {
+			return
+		}
+		for row, args := range b.Commands(new([][]byte)) {
+			for _, key := range row.AppendKeys(nil, args) {
+				if !yield(b.Database().Slot(key)) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Commands yields each command's row and arguments. It keeps those in scratch, where they are valid until the next.
 func (b *Batch) Commands(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return decodeCommands(b.rows, b.args, scratch)

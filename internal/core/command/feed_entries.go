@@ -40,6 +40,7 @@ func (c *Call) reportEdits() {
 	if len(edits) == 0 {
 		return
 	}
+	slices.SortStableFunc(edits, func(a, b kv.Edit) int { return int(a.Slot) - int(b.Slot) })
 	own, wary := c.Tx, c.wary
 	c.wary = false // A stream is never lent, and only its readers wait for loans.
 	for len(edits) > 0 {

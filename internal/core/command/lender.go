@@ -270,8 +270,8 @@ func decodeReturned(d *wire.Decoder) kv.Effect {
 // replay makes one of the home's writes again, and notes whether that has given the key another expiry.
 func (c *Call) replay(e kv.Effect, retimed map[string]bool) {
 	tx, expiry := c.In(placement.Slot(e.Key)), c.expiryOf(life(e.N))
-	if !tx.Serves() { // The group has been rebuilt from an old state, and the slot has left it since.
-		return
+	if !tx.Serves() || (e.Kind == kv.PutElement || e.Kind == kv.RemoveElement) && !isCollection(tx, e.Key) {
+		return // The group has been rebuilt from an old state, and the slot has moved since.
 	}
 	if e.Kind.HasLife() {
 		retimed[string(e.Key)] = life(e.N) != asItWas
@@ -290,6 +290,11 @@ func (c *Call) replay(e kv.Effect, retimed map[string]bool) {
 	case kv.RemoveElement:
 		tx.Elements(e.Key).Remove(e.Name)
 	}
+}
+
+func isCollection(tx kv.Tx, key []byte) bool {
+	v, _, _ := tx.Get(key)
+	return v.Type.IsCollection()
 }
 
 // Settle ends the loans in a copy of a group's state, as its homes would. The outcomes are those in the copies of all the groups.

@@ -203,7 +203,7 @@ func (g *Group) tickAttempts() {
 
 // bounceBorrowers is for a reign that has ended. A request that has run keeps its loans for as long as it may yet be answered.
 func (g *Group) bounceBorrowers(ended *reign) {
-	for _, h := range g.takeHeld(ended) {
+	for _, h := range ended.takeHeld() {
 		g.bounced.push(h.Request)
 	}
 	for _, a := range ended.attemptsInOrder() {

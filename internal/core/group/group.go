@@ -60,7 +60,8 @@ type Group struct {
 	bounced queue // certainly not applied; they wait only to learn where to go
 	parked  queue // for the taker of their slots, during a reign
 
-	letters map[subject]*Request // those that are unanswered
+	letters     map[subject]*Request // those that are unanswered
+	letterBytes int
 
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn

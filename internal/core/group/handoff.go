@@ -15,6 +15,9 @@ func (g *Group) resumed() bool { return g.parked.head != nil && g.ownsSlotOf(g.p
 // passOn sends a request to the group that its slot has gone to, or has yet to come from. If the taker
 // is not known to serve the slot yet, the request waits for that, and holds up no other.
 func (g *Group) passOn(req *Request) {
+	if req.attempt != nil { // A backup may hold up the handoff until the loans have ended.
+		g.abandon(req.attempt)
+	}
 	if g.ownsSlotOf(req) || g.reign.overlay.Peek(req.Slot).Undecided() {
 		g.parked.push(req)
 		return

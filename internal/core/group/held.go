@@ -29,12 +29,14 @@ func (g *Group) hold(req *Request, lock *command.Lock) {
 
 // releaseHeld puts the requests whose locks have ended ahead of all that wait, and ends those that are overdue.
 func (g *Group) releaseHeld() {
-	all, now := g.takeHeld(g.reign), g.host.Now()
+	all, now := g.reign.takeHeld(), g.host.Now()
 	var released queue
 	for _, h := range all {
 		switch {
 		case h.deadline <= now:
 			g.answer(h.Request, Contended)
+		case h.abandoned(): // It must not pop for a client that has gone.
+			g.answer(h.Request, Busy)
 		case h.followsHeld() || h.lock != nil && !h.lock.Ended():
 			g.hold(h.Request, h.lock)
 		default:
@@ -45,8 +47,8 @@ func (g *Group) releaseHeld() {
 	g.waiting.prepend(released)
 }
 
-// takeHeld empties a reign's list, whose memory the result shares.
-func (g *Group) takeHeld(r *reign) []heldRequest {
+// takeHeld empties the list, whose memory the result shares.
+func (r *reign) takeHeld() []heldRequest {
 	all := r.held
 	r.held = all[:0]
 	for _, h := range all {

@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -333,4 +334,38 @@ func TestWhatIsTooLargeToBorrowChangesNothing(t *testing.T) {
 		w.play(step...)
 	}
 	w.endsClean()
+}
+
+func TestAFeedShowsARequestAsOneStepWhateverSlotsComeBetweenItsKeys(t *testing.T) {
+	for _, home := range []string{"b", "c"} {
+		w := newTrio(t)
+		w.play("feed {c}feed prefix {c}s", "OK", "mset "+home+" 1 {c}s1 1 {g}s 1 {c}s2 1", "OK", "feed {g}feed prefix {g}s", "OK", "del "+home+" {c}s1 {g}s {c}s2", "4")
+		entries := shown(&w.send("xrange {c}feed - +").Reply)
+		w.B.expect(strings.Count(entries, "'op'") == 4 && strings.Count(entries, "'last'") == 2, "the feed has %s", entries)
+	}
+}
+
+func TestAPopThatWaitsForALoanTakesNothingOnceItsClientHasGone(t *testing.T) {
+	w := newTrio(t)
+	w.keep(command.Return)
+	w.play("incr b; rpush c job", "[1 1]")
+	interest, leave := context.WithCancel(t.Context())
+	pop := &Request{Batch: batchOf("blpop c 0"), Caller: make(Signal, 1), Interest: interest}
+	w.C.Submit(pop)
+	leave()
+	w.release()
+	w.play("llen c", "1")
+}
+
+func TestALenderThatCannotAnswerKeepsOnlySoManyValues(t *testing.T) {
+	w := newTrio(t)
+	w.play("set c "+strings.Repeat("x", 1<<20), "OK")
+	w.stalled = w.C
+	var reads []*Request
+	for range 40 {
+		reads = append(reads, w.send("exists b; strlen c"))
+	}
+	w.B.expect(w.C.letterBytes < letterBytesMax+2<<20, "it keeps %d MiB", w.C.letterBytes>>20)
+	w.endsClean()
+	w.B.ended(Done, reads...)
 }

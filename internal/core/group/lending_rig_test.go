@@ -13,7 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/reply/replytest"
 )
 
-// A trio is the leaders of three groups, and the post between them. The keys b and f are in the group B, c is in C, and d is in D.
+// A trio is the leaders of three groups, and the post between them. The keys b and f are in the group B, c, g and k are in C, and d is in D.
 type trio struct {
 	*testing.T
 	B, C, D *rig
@@ -170,7 +170,7 @@ func (w *trio) endsClean() {
 	w.keeps, w.stalled = nil, nil
 	w.pass(time.Second)
 	for i, r := range w.rigs() {
-		left := []int{len(r.state.Ledger()), len(r.reign.attempts), len(r.reign.outcomes), len(r.reign.held), len(r.letters), r.reign.borrowedBytes, r.unanswered}
+		left := []int{len(r.state.Ledger()), len(r.reign.attempts), len(r.reign.outcomes), len(r.reign.held), len(r.letters), r.letterBytes, r.reign.borrowedBytes, r.unanswered}
 		r.expect(slices.Max(left) == 0 && slices.Min(left) == 0, "group %d is left with %v", i+1, left)
 	}
 }

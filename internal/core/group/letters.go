@@ -38,19 +38,42 @@ type subject struct {
 	attempt command.Attempt
 }
 
-// submitLetter has a letter served like a client's request. No limit keeps out one that ends a loan.
+// An errand is what a request has if it is a letter.
+type errand struct {
+	subject
+	bytes int // This is its part of the group's letterBytes.
+}
+
+// letterBytesMax bounds the letters that a group has yet to answer, with the answers that wait to be confirmed.
+const letterBytesMax = 16 << 20
+
+func (g *Group) charge(e *errand, l *command.Letter) {
+	if l != nil {
+		e.bytes, g.letterBytes = e.bytes+len(l.Body), g.letterBytes+len(l.Body)
+	}
+}
+
+func (s subject) endsLoan() bool { return s.kind == command.Return || s.kind == command.Aborted }
+
+// crowdsOut reports whether the group has no room for a letter. No limit keeps out one that ends a loan.
+func (g *Group) crowdsOut(s subject) bool {
+	return !s.endsLoan() && (g.unanswered > requestsMax || g.letterBytes > letterBytesMax)
+}
+
+// submitLetter has a letter served like a client's request.
 func (g *Group) submitLetter(l *command.Letter) {
-	endsLoan := l.Kind == command.Return || l.Kind == command.Aborted
-	if g.letters[subject{l.Kind, l.Attempt}] != nil || !endsLoan && g.unanswered >= requestsMax {
+	about := subject{l.Kind, l.Attempt}
+	if g.letters[about] != nil || g.crowdsOut(about) {
 		return
 	}
 	if lend := g.letters[subject{command.Lend, l.Attempt}]; lend != nil && l.Kind == command.Aborted {
 		lend.Batch = l.Batch() // If it is held, it now locks nothing when its turn comes.
 	}
-	req := &Request{Group: l.To, Batch: l.Batch(), subject: &subject{l.Kind, l.Attempt}, deadline: g.host.Now() + Deadline}
-	g.letters[*req.subject] = req
+	req := &Request{Group: l.To, Batch: l.Batch(), errand: &errand{subject: about}, deadline: g.host.Now() + Deadline}
+	g.letters[about] = req
+	g.charge(req.errand, l)
 	g.unanswered++
-	if endsLoan {
+	if about.endsLoan() {
 		g.admit(req)
 	} else {
 		g.resume(req)
@@ -74,7 +97,8 @@ func (g *Group) resume(req *Request) {
 
 // endLetter sends the answer, if there is one. Otherwise the sender will try again.
 func (g *Group) endLetter(req *Request) {
-	delete(g.letters, *req.subject)
+	delete(g.letters, req.errand.subject)
+	g.letterBytes -= req.errand.bytes
 	if req.Outcome == Done && req.Reply.Letter != nil {
 		g.post(req.Reply.Letter)
 	}

@@ -26,7 +26,7 @@ func (p *Pipeline) Add(req *Request) {
 }
 
 // AddSpanning is Add for a request that spans slots, and so counts as part of every stream. Any bar turns it
-// away, and if it is turned away, so is all that follows. The pipeline may have no other request unanswered meanwhile.
+// away, and if it is turned away, so is all that follows. The pipeline may have no other request on its slots unanswered meanwhile.
 func (p *Pipeline) AddSpanning(req *Request) {
 	p.allBarredAt = p.barredAt
 	p.Add(req)

@@ -49,7 +49,7 @@ type Request struct {
 
 	wasHeld bool     // See held.go.
 	attempt *attempt // It is set if the request spans slots.
-	subject *subject // It is set if the request is a letter, which has no Caller.
+	errand  *errand  // It is set if the request is a letter, which has no Caller.
 }
 
 const (

@@ -78,7 +78,7 @@ func (g *Group) answer(req *Request, outcome Outcome) {
 	if outcome == Done && req.attempt != nil && g.rechecks(req) {
 		return
 	}
-	if outcome == Done && req.subject == nil {
+	if outcome == Done && req.errand == nil {
 		g.counts.Ops++
 		g.demand.count(placement.Home(req.Slot))
 		g.counts.Reads += wire.Bit(!req.Writes())
@@ -98,7 +98,7 @@ func (g *Group) giveBack(req *Request) {
 		g.abandon(req.attempt)
 		req.attempt, req.Borrowing = nil, nil
 	}
-	if req.subject != nil {
+	if req.errand != nil {
 		g.endLetter(req)
 	} else {
 		g.host.Ended(req)

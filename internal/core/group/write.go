@@ -24,7 +24,7 @@ const (
 func (g *Group) decide(req *Request) {
 	reign := g.reign
 	// More could only pile up, in the memory of every replica that is well.
-	if g.replica.Stalled() || req.Writes() && reign.overlay.Memory() > overlayBytesMax {
+	if g.replica.Stalled() || req.Writes() && reign.overlay.Memory() > overlayBytesMax || req.errand != nil && g.crowdsOut(req.errand.subject) {
 		g.answer(req, g.backedUp())
 		return
 	}
@@ -48,6 +48,8 @@ func (g *Group) decide(req *Request) {
 	}
 	if req.attempt != nil {
 		g.conclude(req, draft)
+	} else if req.errand != nil {
+		g.charge(req.errand, req.Reply.Letter)
 	}
 	req.offset = reign.overlay.Open()
 	draft.Admit()
