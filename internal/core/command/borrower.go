@@ -249,7 +249,8 @@ func (x *Runner) runAcross(r *Reply) {
 func (c *Call) copyIn(b *Borrowing, tx kv.Tx) {
 	for _, p := range b.parts {
 		d := wire.NewDecoder(p.answer.Body)
-		c.upkeep += decodeShowing(&d).weight / lentItemBytes * readKeySteps
+		decodeShowing(&d)
+		c.upkeep += len(p.keys)*readKeySteps + len(p.answer.Body)/bytesPerStep
 		for _, k := range p.keys {
 			k.mark, k.feeds, k.expiry = d.Uint(), int(d.Uint()), kv.Never
 			kind := d.Uint()
@@ -263,6 +264,7 @@ func (c *Call) copyIn(b *Borrowing, tx kv.Tx) {
 			tx.Create(k.name, kv.Type(kind-1), k.expiry)
 			for range d.Count() {
 				tx.Elements(k.name).Put(d.Bytes(), d.Bytes())
+				c.upkeep += readKeySteps
 			}
 		}
 	}
