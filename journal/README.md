@@ -115,6 +115,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [audit-first-fixes.md](audit-first-fixes.md) | the same attack on the first fixes |
 | [audit-after-the-fixes.md](audit-after-the-fixes.md) | the same again, after the later fixes |
 | [audit-new-features.md](audit-new-features.md) | the audit of types, scripts, queues, the proxy and splits |
+| [findings-again.md](findings-again.md) | the faults of the last release, tried again as a user |
 | [audit-feeds-and-recovery.md](audit-feeds-and-recovery.md) | the audit of feeds, databases, channels, growth and recovery |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |

@@ -57,8 +57,8 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 |---|---|
 | [B1](bugs/01-volume-under-a-running-node.md) | A volume that was mounted under a running node was overwritten |
 | [B2](bugs/02-old-founder.md) | A founder's old disk sold a sold seat |
-| [B3](bugs/03-a-second-cluster.md) | `init` founded a second cluster beside a healthy one (partly open) |
-| [B4](bugs/04-a-client-strays.md) | The Go client strayed into another cluster, and `status` took another's word (partly open) |
+| [B3](bugs/03-a-second-cluster.md) | `init` founded a second cluster beside a healthy one |
+| [B4](bugs/04-a-client-strays.md) | The Go client strayed into another cluster, and `status` took another's word |
 | [B5](bugs/05-copies-of-an-attempt.md) | One call of the Go client applied twice, and a write that was "not done" was done |
 | [B6](bugs/06-token-fingerprint.md) | A reused token ended nodes, or was acknowledged and not applied |
 | [B7](bugs/07-files-of-a-moving-group.md) | A node deleted what a stopped group needed |
@@ -180,7 +180,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B123](bugs/123-swapped-addresses.md) | Nodes that had swapped addresses did not find each other |
 | [B124](bugs/124-hand-overs-and-holds.md) | Hand-overs made holds end late (open on slow disks and far links) |
 | [B125](bugs/125-a-slow-save.md) | A snapshot that was slow to save was sent for ever |
-| [B126](bugs/126-disowned-and-not-told.md) | A directory that is disowned is not told while its group cannot commit (open) |
+| [B126](bugs/126-disowned-and-not-told.md) | A directory that is disowned is not told while its group cannot commit |
 | [B127](bugs/127-a-removed-machines-disk.md) | The simulator waited for the disk of a machine that had been removed |
 | [B128](bugs/128-a-group-at-its-limit.md) | A follower does not catch up in a group that is written at its limit |
 | [B129](bugs/129-a-spare-file-that-is-gone.md) | A spare log file that was deleted stopped a running node's writes |
@@ -197,8 +197,9 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B260](bugs/260-a-large-entry-wakes-a-crowd.md) | A large entry that wakes a crowd turns some of it away |
 | [B280](bugs/280-one-address-one-group.md) | A Go client that was given only the leader of a cluster with one group could not fail over |
 | [B350](bugs/350-a-subscriber-before-the-cluster.md) | A subscriber crashed a node that had no cluster yet |
-| [B351](bugs/351-an-import-after-an-outage.md) | After an outage, an import takes its own copies for conflicts (open) |
+| [B351](bugs/351-an-import-after-an-outage.md) | After an outage, an import takes its own copies for conflicts |
 | [B360](bugs/360-a-partial-backup-said-saved.md) | A partial backup said "Saved", which is promised only of a whole one |
+| [B450](bugs/450-a-coloured-event.md) | The checker skipped a coloured event of a Jepsen log, and passed a stale read |
 
 ## Wrong answers and lost data
 

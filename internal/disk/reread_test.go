@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -19,6 +20,7 @@ func TestEveryFileThatAStartNeedsIsRereadAndCanBeReplaced(t *testing.T) {
 	r := newRig(t)
 	d, _ := r.start()
 	r.must(store(d, 1, 2))
+	r.must(os.RemoveAll(r.WitnessDir)) // Only then does a start read the file of starts.
 	d, _ = r.start()
 	replicas := make([]group.Status, 2) // The other has no snapshot.
 	replicas[0].Group, replicas[0].Snapshot = 1, 2
@@ -40,7 +42,7 @@ func TestEveryFileThatAStartNeedsIsRereadAndCanBeReplaced(t *testing.T) {
 		}
 	}
 	var who identity
-	if r.must(d.readJSON(identityFile, &who)); !rewritten[identityFile] || who.ID != d.who.ID || asked.logs == 0 || asked.snapshots != 1 {
+	if r.must(d.readJSON(identityFile, &who)); !rewritten[identityFile] || !rewritten[startsFile] || who.ID != d.who.ID || asked.logs == 0 || asked.snapshots != 1 {
 		t.Errorf("it rewrote %v, and asked for %+v", rewritten, asked)
 	}
 }

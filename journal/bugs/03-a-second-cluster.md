@@ -1,6 +1,6 @@
 # B3: `init` founded a second cluster beside a healthy one
 
-**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
+What this page leaves open ended when [clients began to name their cluster](../naming-the-cluster.md). Found by an independent review of `8d8a9ea`.
 
 **How it showed.** A founder lost its disk, and its start script ran `init` again. If the survivors' calls came late, or it had
 another name, it founded an empty cluster, which sold the sold seats again. Both stayed green for good.

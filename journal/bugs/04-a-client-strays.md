@@ -1,6 +1,6 @@
 # B4: the Go client strayed into another cluster, and `status` took another's word
 
-**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
+What this page leaves open ended when [clients began to name their cluster](../naming-the-cluster.md). Found by an independent review of `8d8a9ea`.
 
 **How it showed.** A retired machine ran a node of another cluster at its old address, which a client still had among its seeds.
 In a rolling restart the client asked it for routes, and sold seats there that it had sold before. And `tappet status` of a dead

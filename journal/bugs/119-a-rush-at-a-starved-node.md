@@ -50,3 +50,22 @@ A queue of 16 would make an honest burst at a healthy node wait a second for TCP
 
 **What to build next.** Accept only while few connections wait for their first go, and set the queue's length to what the node has lately accepted in half a second. That would bound the wait in a rush that lasts.
 It would not pass this test, whose starvation and rush begin at the same instant, before the node can run to shorten anything.
+
+## That design, and two more, built
+
+In the marked test the node gets 18 ms of CPU a second, and each thread about 5. With 10 connections a second it answers within 0.33 s. With 200 it kept up in one run of two. The test sends 1,667.
+Each design below also limits how many connections one turn takes in. We let the test send all its 12,000 requests; those not counted here never got a connection.
+
+| | Runs that passed | No answer in 3 s | Answered | Reset |
+|---|---|---|---|---|
+| As it is | 0 of 2 | 6,200 | 215 to 360 | 0 |
+| A backlog as short as what was lately accepted, and a long one reset at once by `shutdown` (`414e952f`) | 1 of 6 | 0 to 24 | 510 to 810 | 100 to 510 |
+| The same, with `net.ipv4.tcp_abort_on_overflow=1` | 6 of 6 | 0 | 450 to 860 | 160 to 740 |
+| Only the reset, at the first check that finds a long backlog | 6 of 6 | 0 | 90 to 360 | 2,500 to 3,100 |
+| Only the reset, after two such checks in a row (`aa7f6856`) | 1 of 10 | 0 to 3,200 | 440 to 850 | 1,700 to 3,400 |
+
+- The last few of the second row are handshakes that ended as the backlog filled, as the third row shows. The client takes them for open and the process never sees them, so only a setting of the whole machine ends them.
+- The fourth row passes, but one check cannot tell a starved node from a healthy one that was paused or idle just before a burst. It would reset the opening rush of a sale, which is the job that Tappet is for.
+- Two checks can tell, but the node ran them up to 1.2 s apart, and by then 2,700 to 3,000 connections waited. **The one call that resets them took 4 s** of the starved thread's time.
+
+So the cheapest refusal that we know goes at 700 connections a second there, against 1,667 that arrive. A node must refuse before it can know that it should, or be late. We kept none of these, and the mark stays.

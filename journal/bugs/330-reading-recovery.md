@@ -53,4 +53,4 @@ If three members of a new group were lost before it had voters, `tappet recover`
 
 Both pass the same checks, and each begins its own era in the feeds. The source's memory and its disk could then differ.
 
-**Fix.** A node founds a group for one caller at a time, and an order that has been carried out already is no error. This was found by reading, and has no test of its own. Two runs at once were tried by hand, and both succeeded.
+**Fix.** A node founds a group for one caller at a time, and an order that has been carried out already is no error. This was found by reading. `loop.TestTwoOrdersAtOnceFoundAGroupOnOneState` fails without the fix. Two runs at once were tried by hand, and both succeeded.

@@ -158,8 +158,47 @@ The group's longest stop in the simulator, as median and worst, and how many see
 **Tried, and dropped: taking a far link for full sooner** (`78cb9df0`, and two variants). At 500 ms the thin uplink's median stop fell from 6.3 s to between 4.9 and 5.1. But round trips that vary by half look like a queue too,
 so on wide links at 500 ms, the next write of 1 MiB was refused with 4 to 12 seeds of 40, in place of none.
 
-**Still open,** with their marks:
+**Still open then,** with their marks:
 
 - The thin uplink at 500 ms. After three bursts, which take 2 s, nothing tells it from a wide one.
 - Two large entries that only one node has. Its election takes 0.45 s, and the entries need 4.3 s of links that carry the other groups' writes too. No design that keeps those going gets under 5 s.
 - A majority that lacks 900 KiB at 300 ms, with a few seeds in a hundred. Neither change touches it.
+
+## One excuse fewer, and one round trip fewer
+
+Two more marks are gone, and their scenarios are unchanged. The figures are the group's longest stop in the simulator: median, worst, and seeds over 5 s.
+
+**A window that is opening no longer excuses a leader** for as long as it seems to open. The question at the deadline is only whether the rest of the entry is about to be sent.
+That estimate now counts a window that is not full as four times its last burst. After four bursts a wide link has shown hundreds of kB and a thin one under 100, so this needs no verdict on which it is.
+
+| | Before | The excuse deleted | Every window counted fourfold (`656abdb4`) | Only one that is not full (kept) |
+|---|---|---|---|---|
+| A thin uplink at 500 ms, 100 seeds | 5.5, 6.9 (76) | 4.7, 5.2 (1) | 4.7, 5.4 (2) | 4.7, 5.3 (2) |
+| 1 MiB on wide links at 400 ms: seeds of 20 with an election | 0 | 3 | 0 | 0 |
+| The same at 500 ms | 0 | 17 | 1 | 1 |
+| 700 kB on 200 kB/s at 300 ms, 20 seeds | 4.2, 4.4 (0) | | 4.3, 5.0 (0) | 4.2, 4.4 (0) |
+| 1 MB on 200 kB/s at 400 ms | 5.1, 6.0 (11) | | 4.7, 5.4 (2) | 4.7, 5.4 (2) |
+| 700 kB there | 5.0, 7.5 (9) | | 5.5, 7.5 (12) | 5.4, 7.5 (12) |
+
+**Cost.** The last row is a little worse. And one command of 7 MB on wide links at 400 ms now causes an election with 2 seeds of 20, where it caused none; 4 MB cause none.
+So on links that are both thin and 400 ms long, a write that is just too large still misses the 5 s.
+
+**A term's first entry goes along with a large probe.** The probe was full, so that empty entry waited a round trip for its answer, and the group could not serve before it was committed.
+By itself this takes the majority that lacks 900 KiB from 4.4, 5.0 (2 of 100) to 4.1, 4.6 (0).
+
+**Tried, and dropped.** Letting a new leader run requests early on far links, as it does on slow disks, changed no figure, because these scenarios write only to a leader that serves.
+
+### What is left is the time to copy
+
+`TestThreeServeThoughOnlyOneHasTwoLargeEntries` keeps its mark, at 5.2 s with every seed. Both entries may have been committed, so neither can be dropped, and each follower needs both.
+
+| | Seconds |
+|---|---|
+| The election | 0.45 |
+| 860 kB at 200 kB/s | 4.30 |
+| Other groups' entries, acknowledgements and heartbeats: 10 kB/s | 0.24 |
+| The frames' headers: 8 kB/s | 0.18 |
+
+So physics allows 4.75 s, but even with no headers at all, a leader that sends to each follower itself and keeps its other groups going needs 4.99 s before the commit.
+Followers that passed pieces to each other could halve the copying. That would be a second way to replicate, and entries twice as large would defeat it too.
+The guarantees have always added the time to copy what a majority lacks to a failover, and that is the limit.

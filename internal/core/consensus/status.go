@@ -70,7 +70,7 @@ func (r *Replica) Status() Status {
 const vouchAdvice = "if you are sure of this disk, run 'tappet node vouch' with this node's address"
 
 // leaderAdvice covers both cases, because a replica cannot tell a node that is down from one that is up and cannot vote.
-const leaderAdvice = "start any of the group's nodes that are down or, if none is, see 'A lost majority' in the guide to operating"
+const leaderAdvice = "start any of the group's nodes that are down or, if none is, see 'A lost majority' in docs/recovery.md"
 
 func (r *Replica) waitingFor() string {
 	led, voters := r.Leader() != 0, len(r.config.Voters)
@@ -86,7 +86,7 @@ func (r *Replica) waitingFor() string {
 	case r.wanted.SeeksVoters():
 		return "for all the nodes of this new group to be up, so that it can be founded"
 	case r.copied:
-		return "for a leader to catch up from, as its directory is a copy: start a majority of the group's nodes on their own directories, or see 'Moving to other machines' in the guide to operating"
+		return "for a leader to catch up from, as its directory is a copy: start a majority of the group's nodes on their own directories, or see 'Moving to other machines' in docs/nodes.md"
 	case voters == 0:
 		return "for a leader to copy from, as it has no data: " + leaderAdvice
 	case r.standing == recovery.Suspect && voters == 1:

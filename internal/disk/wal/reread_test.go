@@ -28,7 +28,7 @@ func TestRereadingFindsAnyDamageToAFrame(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, other := logOf(t, data(9))
-	spoiled := [][]byte{nil, sound[:2048], sound[:3000], slices.Concat(other[:1024], sound[1024:])}
+	spoiled := [][]byte{nil, make([]byte, len(sound)), sound[:2048], sound[:3000], slices.Concat(other[:1024], sound[1024:])}
 	for _, at := range []int{0, 4, 8, headerBytes - 1, headerBytes, 1023, 1024, 1947, 2048, 3071} {
 		flipped := slices.Clone(sound)
 		flipped[at] ^= 1
