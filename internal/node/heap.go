@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -39,25 +41,48 @@ func (h *headroom) percent(live, allocated uint64) int {
 	return int(100 * max(forGarbage, min(live, headroomBytesMin), live/headroomParts) / live)
 }
 
-// paceCollector adjusts the room until ctx ends, unless the operator has set it.
-func paceCollector(ctx context.Context) {
+// paceCollector adjusts the room until ctx ends, unless the operator has set it. Garbage earns room only while the count of work rises,
+// because otherwise a collection delays nobody. In a large cluster, gossip alone would earn each idle node many times its live heap.
+func paceCollector(ctx context.Context, work func() int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	room, set := headroom{allocated: samples[1].Value.Uint64()}, 100
+	room, set, done := headroom{}, 100, work()
 	for readAt := time.Now(); pause.Until(ctx, pause.Beat(memoryInterval)); readAt = time.Now() {
-		before := samples[1].Value.Uint64()
+		allocatedBefore, doneBefore := samples[1].Value.Uint64(), done
 		metrics.Read(samples)
-		// A process that is short of CPU wakes late, and must not take all the garbage since for one interval's.
-		intervals := max(1, float64(time.Since(readAt))/float64(memoryInterval))
-		wanted := room.percent(samples[0].Value.Uint64(), room.allocated+uint64(float64(samples[1].Value.Uint64()-before)/intervals))
+		var garbage uint64
+		if done = work(); done > doneBefore {
+			// A process that is short of CPU wakes late, and must not take all the garbage since for one interval's.
+			intervals := max(1, float64(time.Since(readAt))/float64(memoryInterval))
+			garbage = uint64(float64(samples[1].Value.Uint64()-allocatedBefore) / intervals)
+		}
+		wanted := room.percent(samples[0].Value.Uint64(), room.allocated+garbage)
 		if 8*max(wanted-set, set-wanted) > set { // Each change stops the world for a moment.
 			debug.SetGCPercent(wanted)
 			set = wanted
 		}
 	}
+}
+
+// workOf counts the requests that the replicas have served, and the entries that they have applied.
+// It leaves out what no client asked for: the map, and the entry with which each term begins.
+func workOf(replicas []group.Status) (work int64) {
+	for _, r := range replicas {
+		if r.Group != placement.Meta {
+			work += int64(r.Ops) + max(int64(r.Applied)-int64(r.Term), 0)
+		}
+	}
+	return work
+}
+
+func (n *node) work() int64 {
+	if l := n.loop.Load(); l != nil {
+		return workOf(l.Status().Groups)
+	}
+	return 0
 }
 
 // aheadBytesMax is what a slow machine supplies in a second. An interval lasts until that is done, so with no bound each would ask for more than the last.

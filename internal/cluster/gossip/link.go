@@ -104,6 +104,9 @@ func (g *Gossip) speak(ctx context.Context, l *link) {
 				return
 			}
 			beat.Reset(time.Until(pause.Beat(heartbeat)))
+			if len(msg.reports) == 0 { // The link is quiet. Its buffers grow with the cluster, so it does not keep them.
+				*msg, buffer = message{}, nil
+			}
 			if !due {
 				time.Sleep(time.Until(pause.Beat(gap)))
 			}
@@ -161,6 +164,9 @@ func (g *Gossip) listen(l *link) error {
 				return err
 			}
 			g.adopt(m, encoded)
+		}
+		if len(msg.reports) == 0 { // The link is quiet, as in speak.
+			*msg, buffer = message{}, nil
 		}
 	}
 }

@@ -22,6 +22,7 @@ type Watcher struct {
 	heard  []news.Lead
 	local  []localWord
 	meters map[placement.GroupID]*meter
+	draft  placement.View // Most news changes no view, so each is first worked out in the same memory.
 }
 
 // A localWord is what one of the node's own replicas knows that matters for routing.
@@ -57,22 +58,22 @@ func inMap(replicas []group.Status, m *placement.Map) []group.Status {
 }
 
 func (w *Watcher) nextView(replicas []group.Status) *placement.View {
-	last := w.view
-	v := &placement.View{
-		Map: w.news.Map, Self: last.Self, Slots: w.slots(replicas), Bytes: make([]int64, len(w.heard)),
-		Leaders: slices.Clone(last.Leaders), Peers: make([]placement.Presence, len(w.news.Map.Nodes)),
+	last, v := w.view, &w.draft
+	*v = placement.View{
+		Map: w.news.Map, Self: last.Self, Slots: w.slots(replicas),
+		Leaders: append(v.Leaders[:0], last.Leaders...), Peers: v.Peers[:0], Bytes: v.Bytes[:0],
 	}
 	for _, added := range v.Map.Groups[len(v.Leaders):] {
 		v.Leaders = append(v.Leaders, added.Leader)
 	}
 	for i, n := range v.Map.Nodes {
-		v.Peers[i] = placement.Presence{Addrs: w.news.Addrs(n.ID), Down: !w.news.Up[n.ID] || n.State == placement.Removed}
+		v.Peers = append(v.Peers, placement.Presence{Addrs: w.news.Addrs(n.ID), Down: !w.news.Up[n.ID] || n.State == placement.Removed})
 		if r := w.news.Reports[n.ID]; r != nil {
 			v.Peers[i].Memory = r.Memory
 		}
 	}
 	for g, l := range w.heard {
-		v.Bytes[g] = l.Bytes
+		v.Bytes = append(v.Bytes, l.Bytes)
 		if l.Node != 0 {
 			v.Leaders[g] = l.Node
 		}
@@ -102,7 +103,17 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 	if v.Map == last.Map && sameSlots && slices.Equal(v.Leaders, last.Leaders) && slices.Equal(v.Peers, last.Peers) && slices.Equal(v.Bytes, last.Bytes) {
 		return last
 	}
-	return v
+	next := *v
+	next.Leaders, next.Peers, next.Bytes = lasting(v.Leaders, last.Leaders), lasting(v.Peers, last.Peers), lasting(v.Bytes, last.Bytes)
+	return &next
+}
+
+// lasting returns a copy of the draft, or the earlier list if that is the same.
+func lasting[E comparable](draft, earlier []E) []E {
+	if slices.Equal(draft, earlier) {
+		return earlier
+	}
+	return slices.Clone(draft)
 }
 
 // slots does not wait for the map to show a handoff. Clients are waiting, and group 0 may be down.

@@ -166,8 +166,7 @@ func (g *Group) Tick() {
 	g.replica.Tick()
 	g.turnAway()
 	g.expireRequests()
-	// Entries are kept for followers that lag, up to the point where a snapshot would be as cheap to send.
-	g.replica.TrimLog(max(g.host.LogBytesMin(), g.Bytes()/4))
+	g.replica.TrimLog(max(g.host.LogBytesMin(), logTailBytes(g.Bytes())))
 	g.shed()
 }
 

@@ -36,7 +36,8 @@ const (
 	blankToken = "00000000-0000-7000-8000-000000000000"
 )
 
-var megabyte = strings.Repeat("v", 1<<20)
+// megabyte is made when it is first used, because every node has this package too.
+var megabyte = sync.OnceValue(func() string { return strings.Repeat("v", 1<<20) })
 
 func always(args ...string) func(Target) []string { return func(Target) []string { return args } }
 
@@ -65,14 +66,14 @@ var Attacks = []Attack{
 	{Name: "unread-replies", command: onBig("GET"), deaf: true},
 	LargestReads,
 	{Name: "widest-reads", command: func(t Target) []string { return repeat("MGET", 4000, t.key("none")) }},
-	{Name: "large-writes", command: onBig("SET", megabyte)},
-	{Name: "largest-writes", command: func(t Target) []string { return repeat("MSET", 7, t.key("big"), megabyte) }},
+	{Name: "large-writes", command: func(t Target) []string { return []string{"SET", t.key("big"), megabyte()} }},
+	{Name: "largest-writes", command: func(t Target) []string { return repeat("MSET", 7, t.key("big"), megabyte()) }},
 	{Name: "widest-writes", command: func(t Target) []string { return repeat("MSET", 2000, t.key("small"), "x") }},
 	{Name: "widest-comparisons", command: func(t Target) []string {
-		return slices.Concat([]string{"MDELIFEQ"}, repeat("4001", 4000, t.key("big")), []string{t.key("none"), megabyte})
+		return slices.Concat([]string{"MDELIFEQ"}, repeat("4001", 4000, t.key("big")), []string{t.key("none"), megabyte()})
 	}},
 	{Name: "small-writes", command: func(t Target) []string { return []string{"INCR", t.key("n")} }},
-	{Name: "medium-writes", command: func(t Target) []string { return []string{"SET", t.key("medium"), megabyte[:2<<10]} }},
+	{Name: "medium-writes", command: func(t Target) []string { return []string{"SET", t.key("medium"), megabyte()[:2<<10]} }},
 	{Name: "scans", command: always("SCAN", "0", "COUNT", "1000", "MATCH", "*"+strings.Repeat("?", 254)+"x")},
 	{Name: "info", command: always("INFO")},
 	{Name: "routes", command: always("CLUSTER", "SHARDS")},
@@ -110,7 +111,7 @@ func (t Target) Prepare(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
-	_, err = conn.Do(ctx, "MSET", t.key("big"), megabyte, t.key("copied"), megabyte[:1<<10])
+	_, err = conn.Do(ctx, "MSET", t.key("big"), megabyte(), t.key("copied"), megabyte()[:1<<10])
 	return err
 }
 
