@@ -42,12 +42,14 @@ type process struct {
 	applied      []consensus.Position // by group, as last audited
 	kept         []*consensus.Replica // likewise
 	transfers    int
+	undoRot      func()                             // while it has a damaged file
 	pieces       [machinesMax + 1]framing.Assembler // that it has sent to each machine
 
 	records            []byte // that wait for the disk
 	batch              uint64
 	released, hollowed uint64
 	appending          bool
+	caughtUpBy         *uint64 // the batch since which it has been seen to be caught up
 }
 
 func (p *process) alive() bool { return p.process == p }
