@@ -3,6 +3,10 @@ package node
 import (
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func TestTheRoomForGarbageFollowsHowFastItIsMade(t *testing.T) {
@@ -27,6 +31,24 @@ func TestTheRoomForGarbageFollowsHowFastItIsMade(t *testing.T) {
 		}
 		if percent < step.least || percent > step.most {
 			t.Errorf("%s: the room is %d%%, want %d to %d", step.what, percent, step.least, step.most)
+		}
+	}
+}
+
+func TestOnlyWhatClientsAskForCountsAsWork(t *testing.T) {
+	for _, c := range []struct {
+		what    string
+		replica group.Status
+		want    int64
+	}{
+		{"three elections", group.Status{Status: consensus.Status{Group: 1, Term: 4, Applied: 4}}, 0},
+		{"elections that nobody won", group.Status{Status: consensus.Status{Group: 1, Term: 9, Applied: 2}}, 0},
+		{"the map", group.Status{Status: consensus.Status{Group: placement.Meta, Term: 2, Applied: 9}, Counts: group.Counts{Ops: 50}}, 0},
+		{"a leader's reads", group.Status{Status: consensus.Status{Group: 1, Term: 2, Applied: 2}, Counts: group.Counts{Ops: 50}}, 50},
+		{"a follower's entries", group.Status{Status: consensus.Status{Group: 1, Term: 2, Applied: 9}}, 7},
+	} {
+		if got := workOf([]group.Status{c.replica}); got != c.want {
+			t.Errorf("%s: the work is %d, want %d", c.what, got, c.want)
 		}
 	}
 }

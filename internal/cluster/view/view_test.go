@@ -38,3 +38,21 @@ func TestViewNamesTheBestLiveLeader(t *testing.T) {
 		t.Errorf("the small side of a split names node %d, and not the last leader", got)
 	}
 }
+
+func TestALaterLookLeavesEarlierViewsAsTheyWere(t *testing.T) {
+	m, err := placement.Found("c", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	watcher, views := NewWatcher(placement.NewView(m, 1)), map[placement.NodeID]*placement.View{}
+	for id := placement.NodeID(1); id <= 3; id++ {
+		report := &news.Report{Leads: []news.Claim{{Group: 1, Term: uint64(id), Sighting: placement.Sighting{Bytes: int64(id)}}}}
+		heard := &news.News{Map: m, Reports: map[placement.NodeID]*news.Report{id: report}, Up: map[placement.NodeID]bool{id: true}}
+		views[id], _ = watcher.Look(heard, nil, 0)
+	}
+	for id, v := range views {
+		if v.Leaders[1] != id || v.Bytes[1] != int64(id) || v.Peer(id).Down {
+			t.Errorf("the view in which node %d led has become %+v", id, v)
+		}
+	}
+}

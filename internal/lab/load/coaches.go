@@ -40,10 +40,13 @@ func (run *Run) preload(ctx context.Context) error {
 func (run *Run) preloadCoach(first, end int) error {
 	command, now := client.Command{Kind: client.Set}, run.now()
 	for i := first; i < end; i++ {
-		r, text := &run.preloaded.requests[i], run.preloadedText(row(i))
+		r, text := &run.preloaded.requests[i], string(run.plan.appendPreloaded(nil, row(i)))
 		r.client, r.call, r.other = 1, now, valueOf(text)
 		command.Keys, command.TTL = run.seats.appendKeys(command.Keys, r), run.ttl(r)
-		for range r.seats {
+		for seat := r.seat; seat < r.end(); seat++ {
+			if !run.seats.inSample(seat) {
+				text = run.crowd.sold[seat%crowdValues]
+			}
 			command.Values = append(command.Values, text)
 		}
 	}
@@ -55,13 +58,6 @@ func (run *Run) preloadCoach(first, end int) error {
 		run.preloaded.requests[i].returned, run.preloaded.requests[i].outcome = now, history.OK
 	}
 	return nil
-}
-
-func (run *Run) preloadedText(booking row) string {
-	if seat := run.preloaded.requests[booking].seat; !run.seats.inSample(seat) {
-		return run.crowd.sold[seat%crowdValues]
-	}
-	return string(run.plan.appendPreloaded(nil, booking))
 }
 
 // Sweep reads every seat of the sample into the history, so that a lost write shows even if the load never came
