@@ -39,17 +39,14 @@ In a script that may run again, give --id-file on a disk that outlasts the nodes
 exists, init founds nothing. It prints the same URL if the cluster serves, and fails otherwise.
 
 There is no need to choose a number of groups. The default of 4 for each node, and at least 20, is
-the fastest, and the cluster adds more as it needs them. It never has fewer than it began with.`,
+the fastest, and the cluster adds more as it needs them. It never has fewer than --groups.`,
 		Args: needs(1, -1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			addrs, err := readAddresses(args)
 			if err != nil {
 				return err
 			}
-			if !cmd.Flags().Changed("groups") {
-				founding.Groups = placement.GroupsFor(len(addrs))
-			}
-			if founding.Groups < 1 || founding.Groups > placement.GroupsMax {
+			if cmd.Flags().Changed("groups") && (founding.Groups < 1 || founding.Groups > placement.GroupsMax) {
 				return exitError{2, fmt.Errorf("--groups must be from 1 to %d", placement.GroupsMax)}
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
@@ -85,7 +82,7 @@ func found(ctx context.Context, addrs []string, founding admin.Founding) error {
 		return adopt(ctx, addrs, earlier, founding.Record)
 	}
 	if m != nil { // the cluster exists, even if its groups were slow to commit
-		fmt.Printf("Founded cluster %s: %d nodes, %d groups of %d replicas.\n", m.Cluster, len(m.Nodes), founding.Groups, len(m.Groups[1].Members))
+		fmt.Printf("Founded cluster %s: %d nodes, %d groups of %d replicas.\n", m.Cluster, len(m.Nodes), m.DataGroups(), len(m.Groups[1].Members))
 		printURL(m.Cluster, m.Nodes[0].Client)
 	}
 	return err

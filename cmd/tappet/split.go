@@ -15,7 +15,7 @@ func init() {
 		Short: "Raise the number of groups of a serving cluster",
 		Long: `Adds groups until the cluster has N, gives each an even share of the slots, and waits until
 that is done. The cluster serves meanwhile. Slots are copied ahead, so their clients wait only
-for a moment, and are then redirected. The number of groups cannot be lowered again.
+for a moment, and are then redirected. Idle groups will not merge below N.
 
 The cluster carries on with the work if this command is interrupted, or if nodes fail. Run it
 again to go on watching.`,

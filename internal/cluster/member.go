@@ -109,6 +109,8 @@ type Member struct {
 	streams *streams
 	movers  movers
 
+	backupUntil atomic.Int64 // see NoteBackup
+
 	applicants applicants
 
 	strangers, otherBuilds rate.Sometimes // they try twice a second

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -72,15 +73,16 @@ type NodeOverview struct {
 
 // A GroupOverview is a group.
 type GroupOverview struct {
-	ID        placement.GroupID  `json:"id"`
-	Slots     string             `json:"slots,omitempty"`
-	Leader    placement.NodeID   `json:"leader"`    // 0 if no node that is up claims it
-	Preferred placement.NodeID   `json:"preferred"` // the leader that the map wants
-	Term      uint64             `json:"term"`
-	Members   []placement.NodeID `json:"members"`
-	Moving    bool               `json:"moving,omitempty"`
-	Founding  bool               `json:"founding,omitempty"` // a split has added it, and it holds nothing yet
-	Load      Load               `json:"load"`
+	ID        placement.GroupID    `json:"id"`
+	Slots     string               `json:"slots,omitempty"`
+	Leader    placement.NodeID     `json:"leader"`    // 0 if no node that is up claims it
+	Preferred placement.NodeID     `json:"preferred"` // the leader that the map wants
+	Term      uint64               `json:"term"`
+	Members   []placement.NodeID   `json:"members"`
+	Moving    bool                 `json:"moving,omitempty"`
+	Founding  bool                 `json:"founding,omitempty"` // a split has added it, and it holds nothing yet
+	State     placement.GroupState `json:"state,omitempty"`
+	Load      Load                 `json:"load"`
 	group.Condition
 }
 
@@ -114,6 +116,16 @@ func (m *Member) Verbs() map[string]Verb {
 		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
 		"vouch":    running(WithArg(m.vouch)),
 	}
+}
+
+// Needed is false for a group that has yet to get slots, or has given all of them away for good.
+func (g GroupOverview) Needed() bool {
+	return !g.Founding && (g.State == placement.InUse || g.Slots != "")
+}
+
+// LiveGroups leaves out those that are retired.
+func (o *Overview) LiveGroups() []GroupOverview {
+	return slices.DeleteFunc(slices.Clone(o.Groups), func(g GroupOverview) bool { return g.State == placement.Retired })
 }
 
 // An Addressee says whom a request is for, since an address may have passed to another node, of any cluster.
@@ -232,7 +244,8 @@ func (m *Member) Overview() *Overview {
 		planned := v.Map.Groups[id]
 		g := GroupOverview{
 			ID: placement.GroupID(id), Leader: l.Node, Preferred: planned.Leader, Term: l.Term,
-			Members: planned.Members, Moving: planned.Moving(), Founding: planned.Founding != nil, Load: Load(l.Rate), Condition: l.Condition,
+			Members: planned.Members, Moving: planned.Moving(), Founding: planned.Founding != nil, State: planned.State,
+			Load: Load(l.Rate), Condition: l.Condition,
 		}
 		if g.ID != placement.Meta {
 			g.Slots = strings.Join(slots[g.ID], ",")

@@ -49,6 +49,7 @@ func (m *Member) watch(ctx context.Context) error {
 		for i, claim := range claims {
 			claims[i].Rate = rates.Of(claim.Group)
 			_, claims[i].TakerFull = m.movers.noRoom.Load(claim.Group)
+			claims[i].BackupRuns = now < time.Duration(m.backupUntil.Load())
 		}
 		m.gossip.SetMemory(status.Memory)
 		m.gossip.Report(claims)
@@ -82,3 +83,6 @@ func (m *Member) LookNow() {
 		m.alarm.Wake()
 	}
 }
+
+// NoteBackup has the node say, for a while, that a backup runs. That outlasts a backup's wait for a leader.
+func (m *Member) NoteBackup() { m.backupUntil.Store(int64(time.Since(m.opened) + 30*time.Second)) }

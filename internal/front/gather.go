@@ -84,7 +84,7 @@ func (t task) keyCount() (_ KeyCount, groups int) {
 	if member == nil || t.config.Keys == nil {
 		return KeyCount{}, 0
 	}
-	return t.config.Keys(), len(member.view().Map.Groups) - 1
+	return t.config.Keys(), member.view().Map.LiveDataGroups()
 }
 
 // A keyCountCache spares the nodes a question for each INFO, which some clients send on every new connection.

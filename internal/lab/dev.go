@@ -200,7 +200,7 @@ func (c *Cluster) awaitSettledLeaders(ctx context.Context) {
 	defer cancel()
 	seesMoves := func(n *Node) bool {
 		o, err := admin.Admin{}.Overview(ctx, n.Addr)
-		return err != nil || slices.ContainsFunc(o.Groups, func(g cluster.GroupOverview) bool { return g.Leader != g.Preferred || !g.Commits })
+		return err != nil || slices.ContainsFunc(o.LiveGroups(), func(g cluster.GroupOverview) bool { return g.Leader != g.Preferred || !g.Commits })
 	}
 	for slices.ContainsFunc(c.Nodes, seesMoves) && pause.For(ctx, pollEvery) {
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ type strains map[placement.Strain]time.Duration
 // rebalance lets the policies act, and returns the strains that they have seen.
 func (before strains) rebalance(next *placement.Map, v *placement.View, leads []news.Lead, seen []placement.Sighting, now time.Duration) strains {
 	for id, l := range leads {
-		if l.Node == 0 && next.Groups[id].Founding == nil {
+		if l.Node == 0 && next.Groups[id].Founding == nil && next.Groups[id].State != placement.Retired {
 			return nil // After a power cut, a cell whose groups have yet to report would seem empty.
 		}
 	}
@@ -29,7 +30,7 @@ func (before strains) rebalance(next *placement.Map, v *placement.View, leads []
 			since = now
 		}
 		current[s] = since
-		return now-since >= strainedFor
+		return now-since >= cmp.Or(s.Patience, strainedFor)
 	})
 	return current
 }

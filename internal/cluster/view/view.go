@@ -91,7 +91,9 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 	// named only itself, clients would forget the side that serves.
 	up := func(id placement.NodeID) bool { return !v.Peer(id).Down }
 	for g, group := range v.Map.Groups {
-		if leader := v.Leaders[g]; !up(leader) && (v.MajorityUp(group.Members) || !group.Has(leader)) {
+		if group.State == placement.Retired {
+			v.Leaders[g] = v.Self
+		} else if leader := v.Leaders[g]; !up(leader) && (v.MajorityUp(group.Members) || !group.Has(leader)) {
 			v.Leaders[g] = group.Leader
 			if i := slices.IndexFunc(group.Members, up); i >= 0 && !up(group.Leader) {
 				v.Leaders[g] = group.Members[i]
@@ -133,6 +135,7 @@ func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []n
 		}
 		m.measure(&r, sizeStep(w.view.Peer(w.view.Self).Memory, len(replicas)), now)
 		seen := placement.Sighting{Arrived: r.Arrived, Load: m.load, Centre: m.centre, Bytes: m.bytes, Cut: r.Cut, NoRoomAt: r.NoRoomAt, Handed: r.Handed}
+		seen.LedgerEmpty = w.view.Map.Groups[r.Group].State == placement.Merging && r.Ledger == 0
 		claims = append(claims, news.Claim{Group: r.Group, Term: r.Term, Sighting: seen, Condition: r.Condition()})
 	}
 	return claims

@@ -112,8 +112,13 @@ func (r *Replica) Retire() bool {
 		return false
 	}
 	if !r.provisional() { // or the record would also end a better replica that is out of sight
-		r.write(DropRecord(r.group))
-		r.host.DiscardSnapshots(r.group, r.applied.Index+1)
+		r.Drop()
 	}
 	return true
+}
+
+// Drop gives up the replica's data. It must not be used again.
+func (r *Replica) Drop() {
+	r.write(DropRecord(r.group))
+	r.host.DiscardSnapshots(r.group, r.applied.Index+1)
 }

@@ -373,14 +373,19 @@ func (e *Engine) tick() {
 	e.tickStorage()
 }
 
-// retireReplicas deletes those whose groups have moved off the node, and replaces unfit founders. A disk that is in doubt may have forgotten
+// retireReplicas deletes those whose groups are retired or have moved off the node, and replaces unfit founders. A disk that is in doubt may have forgotten
 // that a group has come back, so its replica is set aside, whole, until the node's map is known to be current (M3).
 func (e *Engine) retireReplicas() {
 	var retired []*hosted
 	e.replicas = slices.DeleteFunc(e.replicas, func(h *hosted) bool {
 		r := h.Replica()
 		informed := r.Standing() == recovery.Sound || e.mapIsCurrent()
-		if h.touched || !informed || !r.Retire() {
+		switch {
+		case h.touched:
+			return false
+		case e.planned(h.id).State == placement.Retired: // No later map brings it back.
+			r.Drop()
+		case !informed || !r.Retire():
 			return false
 		}
 		h.Close()

@@ -42,7 +42,7 @@ type division struct {
 func (w *weighing) divideGroups() {
 	m := w.m
 	d := division{
-		weighing: w, room: newRoom(m, w.v), large: w.largeBytes(), slots: m.countSlots(), engaged: make([]bool, len(m.Groups)),
+		weighing: w, room: newRoom(m, w.v), large: m.largeBytes(w.v), slots: m.countSlots(), engaged: make([]bool, len(m.Groups)),
 		led: make([]int, len(m.Nodes)+1), heaviest: make([]GroupID, len(m.Nodes)+1),
 	}
 	for id := Meta + 1; int(id) < len(m.Groups); id++ {
@@ -79,13 +79,13 @@ func (w *weighing) divideGroups() {
 }
 
 // largeBytes goes by the median limit, so that one node with a mistaken limit does not shred every group.
-func (w *weighing) largeBytes() int64 {
-	if len(w.cells) == 1 {
+func (m *Map) largeBytes(v *View) int64 {
+	if len(m.cells()) == 1 {
 		return LargeBytes
 	}
 	var limits []int64
-	for _, id := range w.m.active() {
-		limits = append(limits, w.v.Peer(id).Memory.limit())
+	for _, id := range m.active() {
+		limits = append(limits, v.Peer(id).Memory.limit())
 	}
 	slices.Sort(limits)
 	return min(LargeBytes, limits[len(limits)/2]/largeParts)
@@ -134,7 +134,7 @@ func (d *division) quietGroup(giver GroupID, leaving *surplus) (best GroupID) {
 		s, members := d.seen[id], d.m.Groups[id].Members
 		quiet := s.Load <= d.fairLoad/groupsPerNode && s.Bytes+bytes <= d.large*(100-unevenPercent)/100
 		eases := leaving.load == 0 || led(id)+leaving.load < led(giver)
-		if quiet && eases && !d.engaged[id] && d.canTake(bytes, members) && (best == Meta || cmp.Or(d.slots[id]-d.slots[best], s.Load-d.seen[best].Load) < 0) {
+		if quiet && eases && d.m.Groups[id].State == InUse && !d.engaged[id] && d.canTake(bytes, members) && (best == Meta || cmp.Or(d.slots[id]-d.slots[best], s.Load-d.seen[best].Load) < 0) {
 			best = id
 		}
 	}
@@ -162,7 +162,7 @@ func (d *division) addGroup(bytes int64) GroupID {
 		pin = m.Node(cell[0]).Cell
 	}
 	m.addGroups(m.DataGroups()+1, pin, d.v)
-	return GroupID(m.DataGroups())
+	return GroupID(len(m.Groups) - 1)
 }
 
 // countSlots returns, by GroupID, how many slots each group owns.

@@ -55,17 +55,18 @@ func (m *Map) decode(b []byte) error {
 	}
 	if m.Level == 0 { // stored by a build from before format levels, which also had no table of slots
 		m.Level, m.Slots = format.First, EvenSlots(m.DataGroups())
+		m.Settings.GroupsMin = m.DataGroups()
 	}
 	m.SizedFor = cmp.Or(m.SizedFor, len(m.cells())) // An upgrade alone adds no groups.
 	if !format.Spoken.Has(m.Level) {
 		return fmt.Errorf("%w: it is at level %d, and this build speaks %v", ErrLevel, m.Level, format.Spoken)
 	}
-	if m.Slots == nil || slices.ContainsFunc(m.Slots.ranges, func(r SlotRange) bool { return int(r.Group) > m.DataGroups() }) {
+	if m.Slots == nil || slices.ContainsFunc(m.Slots.ranges, func(r SlotRange) bool { return !m.Lives(r.Group) }) {
 		return errors.New("some slots belong to none of its groups")
 	}
 	for _, h := range m.Handoffs {
 		owned := h.First <= h.Last && h.Last < Slots && m.GroupOf(h.First) == h.Group && m.Slots.RangeOf(h.First).Has(h.Last)
-		if !owned || h.To == Meta || h.To == h.Group || int(h.To) > m.DataGroups() {
+		if !owned || h.To == Meta || h.To == h.Group || !m.Lives(h.To) {
 			return fmt.Errorf("slots %v cannot pass from group %d to group %d", h.SlotRange, h.Group, h.To)
 		}
 	}
@@ -78,7 +79,7 @@ func (m *Map) decode(b []byte) error {
 	}
 	unknown := func(id NodeID) bool { return m.Node(id) == nil }
 	for id, g := range m.Groups {
-		if !g.Has(g.Leader) || slices.ContainsFunc(g.Members, unknown) || slices.ContainsFunc(g.Former, unknown) {
+		if !g.Has(g.Leader) && g.State != Retired || slices.ContainsFunc(g.Members, unknown) || slices.ContainsFunc(g.Former, unknown) {
 			return fmt.Errorf("group %d names a node that it does not have", id)
 		}
 	}
@@ -95,6 +96,7 @@ func (m *Map) SamePlaces(other *Map) bool {
 	}
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {
 		sameFounding := (a.Founding == nil) == (b.Founding == nil) && a.SeeksVoters() == b.SeeksVoters()
-		return sameFounding && a.Leader == b.Leader && a.Epoch == b.Epoch && a.Cell == b.Cell && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
+		sameLife := sameFounding && a.State == b.State && a.Gave == b.Gave
+		return sameLife && a.Leader == b.Leader && a.Epoch == b.Epoch && a.Cell == b.Cell && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
 	})
 }

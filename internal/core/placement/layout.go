@@ -43,6 +43,9 @@ func newLayout(m *Map, v *View) *layout {
 // suggest returns the best members for the group, ascending. Its present ones
 // stay unless there is something to gain.
 func (l *layout) suggest(g GroupID) []NodeID {
+	if l.m.Groups[g].State == Retired {
+		return nil
+	}
 	cell, now := l.cell[g], l.m.Groups[g].Members
 	// cost is what it takes to seat a node beside those already chosen.
 	var members []NodeID
@@ -153,7 +156,7 @@ func (m *Map) shareOut(cells [][]NodeID) [][]GroupID {
 	for g := GroupID(1); int(g) < len(m.Groups); g++ {
 		if c := home(g); c != none {
 			shares[c] = append(shares[c], g)
-		} else if m.Groups[g].Cell == 0 {
+		} else if m.Groups[g].Cell == 0 && m.Groups[g].State != Retired {
 			homeless = append(homeless, g)
 		}
 	}

@@ -21,7 +21,7 @@ func (m *Map) appointLeaders() {
 	led := m.countLed()
 	for i := range m.Groups {
 		g := &m.Groups[(i+1)%len(m.Groups)] // Meta last: it must not skew the rest
-		if !g.Has(g.Leader) {
+		if !g.Has(g.Leader) && g.State != Retired {
 			g.Leader = slices.MinFunc(g.Members, func(a, b NodeID) int { return led[a] - led[b] })
 			led[g.Leader]++
 		}

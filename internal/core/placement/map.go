@@ -104,7 +104,10 @@ type Group struct {
 	// Former lists the members before a move, until the move is seen to be over.
 	Former []NodeID `json:"former,omitempty"`
 	// Founding is set from when a split adds the group until it is seen to commit. It has no slots meanwhile.
-	Founding *Founding `json:"founding,omitempty"`
+	Founding *Founding  `json:"founding,omitempty"`
+	State    GroupState `json:"state,omitempty"`
+	// Gave is the version of the last handoff that a merging group has finished.
+	Gave uint64 `json:"gave,omitempty"`
 }
 
 // Has reports whether the group should have a replica on the node.
@@ -170,8 +173,8 @@ func (m *Map) GroupsOn(node NodeID) (groups []GroupID) {
 	return groups
 }
 
-// DataGroups is the number of groups that have slots.
-func (m *Map) DataGroups() int { return len(m.Groups) - 1 }
+// DataGroups is the number of groups that have slots, once those that split or merge have done so.
+func (m *Map) DataGroups() int { return len(m.InUse()) }
 
 // GroupOf returns the group that owns the slot.
 func (m *Map) GroupOf(slot uint16) GroupID { return m.Slots.GroupOf(slot) }

@@ -19,6 +19,10 @@ type Sighting struct {
 	Handed uint64 `json:"handed,omitempty"`
 	// TakerFull means that the group is to give slots to one that has no room for them.
 	TakerFull bool `json:"taker_full,omitempty"`
+	// LedgerEmpty is said only of a merging group: as of Handed, it had no unfinished business with any other.
+	LedgerEmpty bool `json:"ledger_empty,omitempty"`
+	// BackupRuns means that the leader's node has lately served a backup.
+	BackupRuns bool `json:"backup_runs,omitempty"`
 }
 
 // FinishMoves notes the groups that have arrived, and removes

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
 
 const (
 	replaceAfterDefault = 10 * time.Minute // A reboot takes less.
+	mergeAfterDefault   = 24 * time.Hour   // A group that is busy every day stays.
 	scrubEveryDefault   = time.Hour
 	timeMin             = time.Second
 	timeOff             = -1
@@ -26,6 +28,13 @@ type Settings struct {
 	LeaderZone   string        `json:"leader_zone,omitempty"`
 	FixedGroups  bool          `json:"fixed_groups,omitempty"` // Only an operator splits groups.
 	ScrubEvery   time.Duration `json:"scrub_every,omitempty"`  // Read it through ScrubPeriod.
+	MergeAfter   time.Duration `json:"merge_after,omitempty"`  // Read it through MergePatience.
+	GroupsMin    int           `json:"groups_min,omitempty"`   // This is the number of groups that an operator last gave, or 0.
+}
+
+// MergePatience returns how long a group must be idle to be merged, or 0 if none ever is.
+func (s Settings) MergePatience() time.Duration {
+	return max(0, cmp.Or(s.MergeAfter, mergeAfterDefault))
 }
 
 // ScrubPeriod returns how often files are reread and replicas compared, or 0 if they never are.
@@ -51,6 +60,12 @@ var AllSettings = []Setting{
 	{
 		Name: "leader-zone", Help: "the zone in which groups are led while it is well, or off (the default)",
 		Get: func(s Settings) string { return cmp.Or(s.LeaderZone, valueOff) }, Set: setLeaderZone,
+	},
+	timeSetting("merge-after", "how long a group is idle before it is merged into others",
+		mergeAfterDefault, func(s *Settings) *time.Duration { return &s.MergeAfter }),
+	{
+		Name: "min-groups", Help: "the fewest groups that merging leaves, or off (the default); --groups of init and split sets it",
+		Get: getGroupsMin, Set: setGroupsMin,
 	},
 	replaceAfter,
 	timeSetting("scrub-every", "how often each node rereads its files, and replicas compare their data",
@@ -121,5 +136,21 @@ func setSplitGroups(m *Map, value string) error {
 		return fmt.Errorf("split-groups must be on or off, and not %q", value)
 	}
 	m.Settings.FixedGroups = value == valueOff
+	return nil
+}
+
+func getGroupsMin(s Settings) string {
+	if s.GroupsMin == 0 {
+		return valueOff
+	}
+	return strconv.Itoa(s.GroupsMin)
+}
+
+func setGroupsMin(m *Map, value string) error {
+	groups, err := strconv.Atoi(value)
+	if value != valueOff && value != valueDefault && (err != nil || groups < 1 || groups > m.DataGroups()) {
+		return fmt.Errorf("min-groups must be off, or from 1 to the cluster's %d groups, and not %q; 'tappet split' adds more", m.DataGroups(), value)
+	}
+	m.Settings.GroupsMin = groups
 	return nil
 }

@@ -38,51 +38,52 @@ type Founding struct {
 // SeeksVoters reports whether the group is waiting for each of its members to save an empty replica.
 func (g *Group) SeeksVoters() bool { return g.Founding != nil && len(g.Founding.Voters) == 0 }
 
-// Split raises the number of data groups. It changes nothing if the map has that many already.
+// Split raises the number of data groups, unless the map has that many already. No merge will go below it.
 func (m *Map) Split(groups int, v *View) error {
 	switch had := m.DataGroups(); {
 	case groups == had:
-		return nil
 	case groups < had:
-		return fmt.Errorf("the cluster already has %d groups, and their number cannot be lowered", had)
+		return fmt.Errorf("the cluster already has %d groups, and their number cannot be lowered by a split; idle ones merge, down to the setting min-groups", had)
 	case groups > GroupsMax:
 		return fmt.Errorf("a cluster can have at most %d groups, not %d", GroupsMax, groups)
 	case len(m.Handoffs) > 0:
 		return fmt.Errorf("the cluster is still splitting into %d groups; wait for that with 'tappet split --groups %[1]d'", had)
+	default:
+		m.splitEvenly(groups, v)
 	}
-	m.splitEvenly(groups, v)
+	m.Settings.GroupsMin = groups
 	return nil
 }
 
 func (m *Map) splitEvenly(groups int, v *View) {
 	m.addGroups(groups, 0, v)
-	m.Handoffs = planHandoffs(m.Slots, groups)
+	m.Handoffs = planHandoffs(m.Slots, m.InUse())
 	m.Slots = m.Slots.cutFor(m.Handoffs)
 }
 
 // addGroups adds empty groups until there are so many. They are pinned to the cell, unless that is 0.
 func (m *Map) addGroups(groups, cell int, v *View) {
 	first := GroupID(len(m.Groups))
-	for m.DataGroups() < groups {
+	for range groups - m.DataGroups() {
 		m.Groups = append(m.Groups, Group{Cell: cell, Founding: &Founding{}})
 	}
 	l := newLayout(m, v)
-	for g := first; int(g) <= groups; g++ {
+	for g := first; int(g) < len(m.Groups); g++ {
 		l.set(g, l.suggest(g))
 	}
 	m.appointLeaders()
 }
 
-// planHandoffs evens out the slots among so many groups. Those that have too many give their highest.
-func planHandoffs(t *SlotTable, groups int) (plan []Handoff) {
-	surplus := make([]int, groups+1)
+// planHandoffs evens out the slots among the groups, which are in order. Those that have too many give their highest.
+func planHandoffs(t *SlotTable, groups []GroupID) (plan []Handoff) {
+	to := groups[len(groups)-1]
+	surplus := make([]int, to+1)
 	for _, r := range t.ranges {
 		surplus[r.Group] += r.Len()
 	}
-	for g := 1; g <= groups; g++ {
-		surplus[g] -= (Slots + groups - g) / groups // The first groups keep the odd slots.
+	for i, g := range groups {
+		surplus[g] -= (Slots + len(groups) - 1 - i) / len(groups) // The first groups keep the odd slots.
 	}
-	to := groups
 	for _, r := range slices.Backward(t.ranges) {
 		for left := r.Len(); left > 0 && surplus[r.Group] > 0; {
 			for surplus[to] >= 0 {
@@ -91,7 +92,7 @@ func planHandoffs(t *SlotTable, groups int) (plan []Handoff) {
 			n := min(left, surplus[r.Group], -surplus[to], handoffSlotsMax)
 			left, surplus[r.Group], surplus[to] = left-n, surplus[r.Group]-n, surplus[to]+n
 			first := r.First + uint16(left)
-			plan = append(plan, Handoff{SlotRange: SlotRange{first, first + uint16(n) - 1, r.Group}, To: GroupID(to)})
+			plan = append(plan, Handoff{SlotRange: SlotRange{first, first + uint16(n) - 1, r.Group}, To: to})
 		}
 	}
 	return plan
@@ -122,6 +123,9 @@ func (m *Map) FinishHandoffs(seen []Sighting) {
 		over := h.Started() && seen[h.Group].Handed >= h.Version
 		if over {
 			m.Slots = m.Slots.After(h)
+		}
+		if giver := &m.Groups[h.Group]; over && giver.State == Merging {
+			giver.Gave = h.Version
 		}
 		return over
 	})

@@ -1,13 +1,17 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// Nobody has to choose the number of groups, or their cells. Four policies do, and each acts only where it gains:
+// Nobody has to choose the number of groups, or their cells. Five policies do, and each acts only where it gains:
 //
 //   - A new cell gets groups of its own (growWithCells).
 //   - A group that overloads its leader, or is too large to copy easily, gives slots away (divide.go).
 //   - A cell that is filling up gives whole groups to one that has room (share.go).
 //   - So does a cell that has clearly more load than another.
+//   - Idle groups merge, if there are more than the cluster wants (merge.go).
 //
 // All go by what leaders last reported. A wrong report can cost some copying, and nothing else.
 
@@ -25,6 +29,8 @@ func GroupsFor(nodes int) int { return min(groupsPerNode*max(nodes, Replicas), G
 type Strain struct {
 	Group GroupID
 	Cell  int
+	// Patience is set for a group that costs more than it is worth, and says how long that must last.
+	Patience time.Duration
 }
 
 // A weighing is one round of the policies.
@@ -51,24 +57,30 @@ func (m *Map) Rebalance(v *View, seen []Sighting, maySplit bool, lasted func(Str
 	w.fairLoad /= len(m.active())
 
 	if maySplit && !m.Settings.FixedGroups && len(m.Handoffs) == 0 && !w.growWithCells() {
-		w.divideGroups()
+		if w.divideGroups(); len(m.Handoffs) == 0 {
+			w.mergeGroups()
+		}
 	}
+	w.retireGroups()
 	// While slots move, the groups' sizes and loads say little. But a handoff that waits for room may need a group to leave.
 	if len(m.Handoffs) == 0 || slices.ContainsFunc(m.Handoffs, func(h Handoff) bool { return seen[h.Group].TakerFull }) {
 		w.shareGroups()
 	}
 }
 
+// fullCells is the number of cells that the nodes would make, were none short of nodes.
+func (m *Map) fullCells() int { return max(1, min(len(m.cells()), len(m.active())/Replicas)) }
+
 // growWithCells reports whether it has added groups. They are founded in the new cells, so data goes there in one copy.
 func (w *weighing) growWithCells() bool {
 	m := w.m
-	if len(w.cells) <= max(1, m.SizedFor) {
+	if m.fullCells() <= max(1, m.SizedFor) {
 		return false
 	}
 	had, nodes := m.DataGroups(), len(m.active())
 	// An operator who chose fewer than the default gets no more for this, until most nodes would lead nothing.
 	chosen := had < GroupsFor(m.SizedFor*Replicas) && 2*had >= nodes
-	m.SizedFor = len(w.cells)
+	m.SizedFor = m.fullCells()
 	if chosen || had >= GroupsFor(nodes) {
 		return false
 	}

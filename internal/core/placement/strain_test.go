@@ -67,6 +67,7 @@ func (w *world) look() (*View, []Sighting) {
 	}
 	for g := range seen {
 		seen[g].Arrived, seen[g].Handed, v.Bytes[g] = w.m.Groups[g].Epoch, w.m.Version, seen[g].Bytes
+		seen[g].LedgerEmpty = true
 		if w.noise != nil {
 			seen[g].Load = seen[g].Load * (95 + w.noise.IntN(11)) / 100
 		}
@@ -94,7 +95,10 @@ func (w *world) round() (changed bool) {
 		next.BalanceLeaders(v, append(seen, make([]Sighting, len(next.Groups)-len(seen))...))
 	}
 	changed, w.m = !next.SamePlaces(w.m), next
-	return changed || len(w.strained) > 0
+	for s, rounds := range w.strained {
+		changed = changed || s.Patience == 0 || rounds <= 12 // A group may stay idle, and have nowhere to go.
+	}
+	return changed
 }
 
 // settle returns the number of copies that it took.

@@ -1,13 +1,16 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A View is what one process knows of the cluster now: the map, and hints
 // that may be stale. It is immutable; a newer one replaces it whole.
 type View struct {
 	Map     *Map
 	Self    NodeID
-	Leaders []NodeID   // by GroupID: the last known leader, never 0
+	Leaders []NodeID   // by GroupID: the last known leader, never 0. For a retired group it is this node, whose table has the slots' owners.
 	Peers   []Presence // in step with Map.Nodes
 	// Slots is the table by which requests are routed: that of the map, after the handoffs whose takers are known to serve.
 	Slots *SlotTable
@@ -26,7 +29,7 @@ type Presence struct {
 func NewView(m *Map, self NodeID) *View {
 	v := &View{m, self, make([]NodeID, len(m.Groups)), make([]Presence, len(m.Nodes)), m.Slots, make([]int64, len(m.Groups))}
 	for g := range m.Groups {
-		v.Leaders[g] = m.Groups[g].Leader
+		v.Leaders[g] = cmp.Or(m.Groups[g].Leader, self)
 	}
 	for i, n := range m.Nodes {
 		v.Peers[i] = Presence{Addrs: n.Addrs, Down: n.State == Removed}

@@ -134,7 +134,7 @@ func ledAsPreferred(ctx context.Context, c *lab.Cluster) error {
 	if err != nil {
 		return err
 	}
-	for _, g := range o.Groups {
+	for _, g := range o.LiveGroups() {
 		if g.Leader != g.Preferred {
 			return fmt.Errorf("group %d is led by node %d, not %d", g.ID, g.Leader, g.Preferred)
 		}

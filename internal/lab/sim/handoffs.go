@@ -72,20 +72,24 @@ func (s *simulation) startRoaming() {
 
 // orderHandoffs sends each range of roaming slots, or part of it, to another group. That may be a new one, or one that has had them before.
 func (s *simulation) orderHandoffs(next *placement.Map) {
-	if len(next.Handoffs) > 0 {
+	if s.mayOrderMerge(next); len(next.Handoffs) > 0 {
 		return
 	}
-	groups := next.DataGroups()
-	splits := groups == 1 || groups+1 < groupsMax && s.chance(0.2)
+	inUse := next.InUse()
+	groups := len(inUse)
+	splits := groups == 1 || groups+1 < groupsMax && s.chance(0.2) || groups < s.mergesFrom
+	if splits && len(next.Groups) == groupsEverMax {
+		return
+	}
 	if splits {
 		_ = next.Split(groups+1, placement.NewView(next, 0)) // It has no reason to refuse.
 		next.Handoffs = nil
 	}
 	for first := roamingSlots.First; first <= roamingSlots.Last; {
-		h := placement.Handoff{SlotRange: next.Slots.RangeOf(first), To: placement.GroupID(groups + 1)}
+		h := placement.Handoff{SlotRange: next.Slots.RangeOf(first), To: placement.GroupID(len(next.Groups) - 1)}
 		h.First, h.Last = first, oneOf(s.dice, first, min(h.Last, roamingSlots.Last), min(h.Last, roamingSlots.Last))
 		if !splits {
-			h.To = placement.GroupID(1 + (int(h.Group)+s.rand.IntN(groups-1))%groups)
+			h.To = inUse[(1+slices.Index(inUse, h.Group)+s.rand.IntN(groups-1))%groups]
 		}
 		next.Handoffs, first = append(next.Handoffs, h), h.Last+1
 	}
@@ -102,7 +106,7 @@ func (s *simulation) addGroup() {
 	var await func()
 	await = func() {
 		s.ledgers[g].readAt, s.ledgers[g].wroteAt = s.now, s.now
-		if s.plan.Groups[g].Founding != nil {
+		if s.plan.Groups[g].Founding != nil || s.mayMerge(g) {
 			s.after(surveyEvery, await)
 			return
 		}

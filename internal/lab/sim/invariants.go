@@ -45,6 +45,7 @@ type ledger struct {
 
 	config    membership.Config // the latest applied anywhere
 	proposals []proposal
+	retired   bool
 	guards
 	effects
 

@@ -106,6 +106,8 @@ func (s *simulation) followHints(c *call, hint **machine, limit time.Duration) f
 			*hint = s.machine(last.Leader)
 		case c.answer == group.Moved && p.knowsOf(cmp.Or(last.MovedTo, last.Group)) && (last.MovedTo != 0 || s.chance(0.5)):
 			*hint = s.machine(p.view.Leaders[cmp.Or(last.MovedTo, last.Group)])
+		case s.ledgers[c.groupAt(last.to)].retired: // That node has an old table.
+			*hint = oneOf(s.dice, s.allBut()...)
 		case *hint == last.to && (c.answer != 0 || s.chance(0.5)):
 			*hint = s.machine(oneOf(s.dice, s.plan.Groups[c.groupAt(last.to)].Holders()...))
 		}
@@ -213,7 +215,7 @@ func (s *simulation) sweep() {
 		s.try(hint, c)
 	}
 	var groups []int
-	for group := range s.groups {
+	for group := range cmp.Or(s.mergesFrom, s.groups) {
 		groups = append(groups, group)
 	}
 	for _, group := range append(groups, s.roaming...) {

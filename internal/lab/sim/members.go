@@ -42,6 +42,9 @@ func (s *simulation) noteProposal(from *process, g int, e *pb.Entry) {
 // voterSets returns each set of voters whose majority the group needs, or may
 // come to need without another decision: a new leader commits what is in its log.
 func (l *ledger) voterSets() [][]membership.ID {
+	if l.retired {
+		return nil
+	}
 	sets := [][]membership.ID{l.config.Voters, l.config.Outgoing, l.config.Former}
 	for _, p := range l.proposals {
 		if p.index > l.top {
@@ -55,6 +58,9 @@ func (l *ledger) voterSets() [][]membership.ID {
 
 // countsOn returns the replicas that the committed configuration may need.
 func (l *ledger) countsOn() []membership.ID {
+	if l.retired {
+		return nil
+	}
 	return slices.Concat(l.config.Voters, l.config.Outgoing, l.config.Former)
 }
 
@@ -102,6 +108,9 @@ func (s *simulation) auditMap(m *placement.Map) {
 		s.addGroup()
 	}
 	for g, wanted := range m.Groups {
+		if wanted.State == placement.Retired && !s.ledgers[g].retired {
+			s.auditRetirement(g)
+		}
 		for _, id := range s.ledgers[g].countsOn() {
 			if !slices.Contains(wanted.Holders(), id.Node()) {
 				s.violated("a move was ended too soon: group %d needs %v, and map %d has %+v\n%s", g, id, m.Version, wanted, s.describe())
@@ -129,7 +138,7 @@ func (s *simulation) publish(plan *placement.Map) {
 	for g, now := range plan.Groups[:len(s.plan.Groups)] {
 		was := s.plan.Groups[g].Members
 		switch {
-		case slices.Equal(now.Members, was):
+		case slices.Equal(now.Members, was), now.State == placement.Retired:
 			continue
 		case slices.Equal(now.Members, s.homes[g]):
 			s.marks["group sent back"]++

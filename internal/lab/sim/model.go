@@ -119,6 +119,9 @@ func (m *machine) recovered() bool {
 	}
 	for g, wanted := range m.sim.plan.Groups {
 		r, config := m.replica(g), &m.sim.ledgers[g].config
+		if m.sim.ledgers[g].retired && r == nil {
+			continue
+		}
 		if !config.Arrived() || config.Target.Epoch != wanted.Epoch || len(config.Learners) > 0 {
 			return false
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -68,7 +69,7 @@ func (s *simulation) plot() {
 	oneOf(s.dice, plots...)(s, s.someGroup())
 }
 
-func (s *simulation) someGroup() int { return s.rand.IntN(s.groups) }
+func (s *simulation) someGroup() int { return s.rand.IntN(cmp.Or(s.mergesFrom, s.groups)) }
 
 func (s *simulation) idle(d time.Duration) {
 	s.lulled = true

@@ -16,6 +16,7 @@ import (
 type operator struct {
 	nodesWanted int                  // ever, those that have left included
 	homes       [][]placement.NodeID // by group: its members before they last changed
+	mergesFrom  int                  // the first group that may be merged, or 0
 	settling    bool                 // they order no handoffs meanwhile
 
 	claimedLimits map[placement.NodeID]int64 // the memory limits that nodes report, though they have none

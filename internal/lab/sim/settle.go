@@ -48,7 +48,7 @@ func (p *process) asksForVouching() bool {
 func (s *simulation) settled(group int) bool {
 	wanted := s.plan.Groups[group]
 	leader, led := s.leader(group)
-	return leader != nil && !slices.ContainsFunc(wanted.Members, func(id placement.NodeID) bool {
+	return wanted.State == placement.Retired || wanted.State == placement.InUse && leader != nil && !slices.ContainsFunc(wanted.Members, func(id placement.NodeID) bool {
 		r := s.machine(id).replica(group)
 		if r == nil || r.Replica().Applied().Term != led.Term {
 			return true

@@ -36,7 +36,7 @@ func collate(o *cluster.Overview, answers []nodeAnswer) *Status {
 	}
 
 	lag, lagUnknown := map[placement.NodeID]uint64{}, map[placement.NodeID]bool{}
-	for _, heard := range o.Groups {
+	for _, heard := range o.LiveGroups() {
 		g := GroupStatus{GroupOverview: heard}
 		g.Condition = group.Condition{} // only the leader's own word counts
 		for _, r := range replicas[g.ID] {

@@ -19,6 +19,7 @@ import (
 
 // A Founding describes the cluster that Init is to found.
 type Founding struct {
+	// Groups is the least that the cluster will ever have, or 0 to begin with the fastest number.
 	Groups int
 	// Dev makes it a cluster on loopback that also serves clients which do not name it.
 	Dev bool
@@ -42,10 +43,11 @@ func (a Admin) Init(ctx context.Context, addrs []string, f Founding) (*placement
 	if f.Dev {
 		id = clusterid.NewDev()
 	}
-	m, err := placement.Found(id, nodes, f.Groups)
+	m, err := placement.Found(id, nodes, cmp.Or(f.Groups, placement.GroupsFor(len(nodes))))
 	if err != nil {
 		return nil, err
 	}
+	m.Settings.GroupsMin = f.Groups
 	if err := a.found(ctx, addrs, m, f.Record); err != nil {
 		return nil, err
 	}
@@ -65,7 +67,7 @@ func (a Admin) Confirm(ctx context.Context, addrs []string, id string) (advertis
 
 func (a Admin) awaitGroups(ctx context.Context, id string, addrs []string) error {
 	return a.await(ctx, id, addrs, func(o *cluster.Overview) (string, bool) {
-		groups := len(o.Groups) - 1
+		groups := len(o.LiveGroups()) - 1
 		up := count(o.Nodes, func(n cluster.NodeOverview) bool { return n.Up })
 		led := count(o.Groups[1:], func(g cluster.GroupOverview) bool { return g.Commits })
 		return fmt.Sprintf("%d of %d nodes are up, and %d of %d groups can commit", up, len(o.Nodes), led, groups),

@@ -158,7 +158,9 @@ func (s *Status) printGroupProblems(out io.Writer) {
 			fmt.Fprintf(out, format+"\n", groups)
 		}
 	}
-	if s.Splitting.Slots > 0 {
+	if merging := count(s.Groups, func(g GroupStatus) bool { return g.State == placement.Merging }); merging > 0 {
+		say("%d idle groups are being merged into others.", merging)
+	} else if s.Splitting.Slots > 0 {
 		fmt.Fprintf(out, "The cluster is splitting into %d groups: %v.\n", len(s.Groups)-1, s.Splitting)
 	}
 	say("%d groups have yet to finish moving.", s.Unsettled)
@@ -168,7 +170,7 @@ func (s *Status) printGroupProblems(out io.Writer) {
 	say("It is unknown whether %d groups can commit, because their leaders could not be asked.",
 		count(s.Groups, func(g GroupStatus) bool { return g.Unknown }))
 	say("%d groups cannot commit.",
-		count(s.Groups, func(g GroupStatus) bool { return !g.Commits && !g.Unknown && !g.Founding }))
+		count(s.Groups, func(g GroupStatus) bool { return !g.Commits && !g.Unknown && g.Needed() }))
 	say("%d groups refuse writes that add data, as their leaders are at --memory-bytes.",
 		count(s.Groups, func(g GroupStatus) bool { return g.OutOfMemory }))
 	say("%d groups refuse writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.",

@@ -31,7 +31,7 @@ func (a Admin) Split(ctx context.Context, addr string, groups int) error {
 			return "", now.Version >= version
 		}
 		line := now.Splitting.String()
-		if stopped := count(now.Groups, func(g cluster.GroupOverview) bool { return !g.Commits && !g.Founding }); stopped > 0 {
+		if stopped := count(now.Groups, func(g cluster.GroupOverview) bool { return !g.Commits && g.Needed() }); stopped > 0 {
 			line += fmt.Sprintf("; %d groups cannot commit", stopped)
 		}
 		return line, false

@@ -61,9 +61,9 @@ type GroupStatus struct {
 // Led reports whether a leader of the group has answered.
 func (g *GroupStatus) Led() bool { return g.Live > 0 }
 
-// Serves reports whether every group, the map's included, would take a write. No client needs one that is being founded.
+// Serves reports whether every group that is needed, the map's included, would take a write.
 func (s *Status) Serves() bool {
-	return !slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return !g.Serves() && !g.Founding })
+	return !slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return !g.Serves() && g.Needed() })
 }
 
 // Restoring counts the groups that are closed until a restore has finished.

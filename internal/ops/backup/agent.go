@@ -29,6 +29,7 @@ type Agent struct {
 	Store         func() front.Store     // nil while the node is starting
 	View          func() *placement.View // nil until it belongs to a cluster
 	ShortOfMemory func() bool
+	Asked         func() // if set, is told of each chunk that a backup asks for
 
 	mu        sync.Mutex
 	transfers map[string]*transfer
@@ -80,6 +81,9 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	t := a.transfer(cmp.Or(req.Begin, req.Transfer))
 	if t == nil {
 		return nil, errors.New("the transfer was dropped")
+	}
+	if a.Asked != nil {
+		a.Asked()
 	}
 	return t.read(req.Number)
 }

@@ -82,6 +82,15 @@ func (l *leaders) addrOf(group placement.GroupID) string {
 	return ""
 }
 
+func (l *leaders) stateOf(group placement.GroupID) placement.GroupState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if int(group) >= len(l.Groups) {
+		return placement.InUse
+	}
+	return l.Groups[group].State
+}
+
 // refresh asks a few nodes at once, as any minority may be silent or cut off, and
 // believes the one that knows of the group's latest leader.
 func (l *leaders) refresh(ctx context.Context, group placement.GroupID) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -99,8 +100,8 @@ func (t *target) closeOthers(ctx context.Context) error {
 // checkNoSplitBegan makes sure that the groups which have been closed are all that there are. They give no slots away from now on.
 func (t *target) checkNoSplitBegan(ctx context.Context) error {
 	t.refresh(ctx, coordinator)
-	if len(t.Groups)-1 > t.groups {
-		return errors.New("the cluster has begun to split")
+	if len(t.Groups)-1 > t.groups || !slices.Equal(t.Slots.Joined(), t.slots.Joined()) {
+		return errors.New("the cluster has begun to split or merge its groups")
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 	c := &copier{leaders: l}
 	var lacks []string
 	for _, g := range l.Groups[1:] {
-		if partial && !g.Commits && !g.Founding {
+		if partial && !g.Commits && g.Needed() {
 			c.stopped, lacks = append(c.stopped, g.ID), append(lacks, fmt.Sprintf("%d (slots %s)", g.ID, g.Slots))
 		}
 	}
@@ -73,7 +73,7 @@ func (c *copier) copyCluster(ctx context.Context) error {
 		verb = "copied or left out"
 	}
 	err := eachGroup(ctx, 1, w.manifest.Groups, c.admin.Progress, verb, func(ctx context.Context, group placement.GroupID) error {
-		if group == coordinator || groups[group].Founding {
+		if group == coordinator || !groups[group].Needed() {
 			return nil
 		}
 		return c.copy(ctx, group)
@@ -95,7 +95,9 @@ type copier struct {
 	stopped []placement.GroupID // which are left out
 }
 
-func (c *copier) leavesOut(group placement.GroupID) bool { return slices.Contains(c.stopped, group) }
+func (c *copier) leavesOut(group placement.GroupID) bool {
+	return slices.Contains(c.stopped, group) || len(c.stopped) > 0 && c.stateOf(group) == placement.Retired // Its slots went to one that has stopped.
+}
 
 func (c *copier) lacking() []placement.GroupID {
 	return slices.DeleteFunc(c.writer.Lacking(), c.leavesOut)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -14,7 +15,8 @@ import (
 type target struct {
 	*leaders
 	cluster   string
-	groups    int // with data
+	groups    int                     // with data
+	began     []cluster.GroupOverview // as they were when the run began
 	slots     *placement.SlotTable
 	splitting bool
 	backup    *archive
@@ -30,12 +32,17 @@ func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive
 	if l.Slots == nil {
 		return nil, errors.New("the cluster runs an earlier version of Tappet; upgrade it first")
 	}
-	return &target{leaders: l, cluster: l.Cluster, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.id()}, nil
+	return &target{leaders: l, cluster: l.Cluster, groups: len(l.Groups) - 1, began: l.Groups, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.id()}, nil
 }
 
-// eachOtherGroup runs work for every group but the coordinator.
+// eachOtherGroup runs work for every group but the coordinator, and those that have merged into others.
 func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, placement.GroupID) error) error {
-	return eachGroup(ctx, int(coordinator)+1, t.groups, nil, "", work)
+	return eachGroup(ctx, int(coordinator)+1, t.groups, nil, "", func(ctx context.Context, group placement.GroupID) error {
+		if !t.began[group].Needed() && !t.began[group].Founding {
+			return nil
+		}
+		return work(ctx, group)
+	})
 }
 
 // step runs ops as part of the restore. A group that some run has opened is past every step.

@@ -30,13 +30,14 @@ func healthOf(c group.Condition) health {
 // A census sorts a cluster's nodes and groups by what their leaders say.
 type census struct {
 	*cluster.Overview
+	Groups       []cluster.GroupOverview // but for the retired
 	nodes        map[placement.NodeID]cluster.NodeOverview
 	lacked       map[placement.NodeID]bool // by some group
 	down, ailing []string                  // nodes' names
 }
 
 func takeCensus(o *cluster.Overview) *census {
-	c := &census{Overview: o, nodes: map[placement.NodeID]cluster.NodeOverview{}, lacked: map[placement.NodeID]bool{}}
+	c := &census{Overview: o, Groups: o.LiveGroups(), nodes: map[placement.NodeID]cluster.NodeOverview{}, lacked: map[placement.NodeID]bool{}}
 	for _, g := range o.Groups {
 		for _, id := range g.Lacks {
 			c.lacked[id] = true
@@ -64,10 +65,10 @@ func (c *census) healthOf(n cluster.NodeOverview) health {
 	return whole
 }
 
-// groups returns those that match, the group of the map included. No client needs one that is being founded.
+// groups returns those that match and are needed, the group of the map included.
 func (c *census) groups(matches func(group.Condition) bool) (ids []placement.GroupID) {
 	for _, g := range c.Groups {
-		if matches(g.Condition) && !g.Founding {
+		if matches(g.Condition) && g.Needed() {
 			ids = append(ids, g.ID)
 		}
 	}
@@ -100,7 +101,7 @@ func (c *census) stalledRepairs() (n int) {
 func (c *census) spare() int {
 	least := len(c.Nodes)
 	for _, g := range c.Groups {
-		if g.Founding {
+		if !g.Needed() {
 			continue
 		}
 		if !g.Commits {

@@ -129,7 +129,7 @@ func (p *page) addNodes(c *census) {
 
 func (p *page) addGroups(c *census) {
 	most := slices.MaxFunc(p.Cluster.Groups, func(a, b cluster.GroupOverview) int { return a.Load.Rounded() - b.Load.Rounded() }).Load.Rounded()
-	for _, g := range p.Cluster.Groups[1:] {
+	for _, g := range c.Groups[1:] {
 		row := groupRow{g, healthOf(g.Condition), cmp.Or(c.nodes[g.Leader].Name, "no leader"), 100 * g.Load.Rounded() / max(most, 1)}
 		p.Groups = append(p.Groups, row)
 		if row.Health != stopped {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -130,7 +131,9 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 	if n := s.Cluster.Unsettled; n > 0 {
 		say(whole, "%s %s moving between nodes, and %s meanwhile.", figure(float64(n)), plural(n, "group is", "groups are"), plural(n, "serves", "serve"))
 	}
-	if s.Cluster.Splitting.Slots > 0 {
+	if slices.ContainsFunc(c.Groups, func(g cluster.GroupOverview) bool { return g.State == placement.Merging }) {
+		say(whole, "Idle groups are being merged into others, and serve meanwhile.")
+	} else if s.Cluster.Splitting.Slots > 0 {
 		say(whole, "The cluster is splitting into %d groups, and serves meanwhile: %v.", len(c.Groups)-1, s.Cluster.Splitting)
 	}
 	return all

@@ -58,6 +58,9 @@ func MakePlan(ctx context.Context, a admin.Admin, addr, backupDir string) (p *Pl
 func (p *Plan) judge(g placement.GroupID) error {
 	s := p.survey
 	planned, source := s.newest.Groups[g], s.source(g)
+	if planned.State == placement.Retired {
+		return nil
+	}
 	if source.Restoring && source.Backup.IsRefill() {
 		if p.backup == nil || p.backup.ID() != source.Backup {
 			return fmt.Errorf("group %d is being filled from a backup; give that one with --backup, to finish", g)

@@ -74,6 +74,11 @@ func (s *survey) readAll(ctx context.Context, paths []string) error {
 		return errors.New("the file 'member' is missing or damaged in every directory, so the number of groups is not known")
 	}
 	s.group(placement.GroupID(len(s.layout.Groups) - 1))
+	for _, g := range s.groups[:len(s.layout.Groups)-1] {
+		if !s.layout.Lives(g.id) { // Some node had yet to delete what is left of it.
+			g.replicas = nil
+		}
+	}
 	return nil
 }
 

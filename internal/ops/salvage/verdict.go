@@ -32,9 +32,9 @@ func (s *survey) verdict() (unproven string, _ error) {
 	return "", nil
 }
 
-// mayHaveSlots is false for a group that a split was still founding. Had it been handed slots since, their giver's log would show that.
+// mayHaveSlots is false for a retired group, and one that a split was still founding. Had it been handed slots since, their giver's log would show that.
 func (s *survey) mayHaveSlots(g *group) bool {
-	founded := int(g.id) < len(s.layout.Groups) && s.layout.Groups[g.id].Founding == nil
+	founded := s.layout.Lives(g.id) && s.layout.Groups[g.id].Founding == nil
 	return founded || g.newest() != nil || g.lacksSlots
 }
 

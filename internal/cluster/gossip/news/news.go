@@ -89,6 +89,11 @@ func (n *News) LeadsIn(earlier []Lead) []Lead {
 			}
 		}
 	}
+	for id := range leads {
+		if n.Map.Groups[id].State == placement.Retired { // A dead node's claim to it would stay for ever.
+			leads[id] = Lead{Claim: Claim{Rate: Rate{Known: true}}}
+		}
+	}
 	return leads
 }
 

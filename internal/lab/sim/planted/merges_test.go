@@ -1,0 +1,12 @@
+package planted
+
+func init() {
+	plantedBugs = append(plantedBugs, []plantedBug{
+		{"a group retired while it has slots",
+			"core/placement/merge.go", "slots[id] == 0", "(slots[id] == 0 || BUG)",
+			"MergesInARush", "retired too soon|unusable cluster map"},
+		{"a retired group's replicas kept",
+			"core/engine/engine.go", "e.planned(h.id).State == placement.Retired", "e.planned(h.id).State == placement.Retired && !BUG",
+			"MergesInARush", "did not settle"},
+	}...)
+}
