@@ -36,7 +36,7 @@ type Contents struct {
 func (g *Group) Measure() {
 	state := g.State()
 	g.replica.Finished()
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), 0, state.Databases()}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.LedgerLen(), state.Databases()}
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.
@@ -125,6 +125,8 @@ func (g *Group) apply(term uint64, entry []byte) {
 	if g.reign != nil {
 		g.reign.overlay.Trim()
 		g.reign.runner.Applied(entry)
+		g.reign.runner.Committed(g.state.Now())
+		g.sendReturns()
 		g.reign.appliedAt = g.host.Now()
 	}
 	g.answerCommitted(term)
