@@ -73,4 +73,4 @@ Naming copies by term would order them. It was not built, since a group that is 
 
 - A handoff is bounded in slots and not in bytes. Each takes a round of the controller, at least 200 ms, and a node has four at a time. So a split into hundreds of groups on one cell takes minutes.
   A split of 60 groups into 4,096 on three busy nodes founded them all, but had moved only 270 of 16,144 slots when it was stopped after 45 s.
-- An order is never withdrawn, and groups never merge. [rebalancing.md](rebalancing.md) says when they split unasked.
+- An order is never withdrawn. [rebalancing.md](rebalancing.md) says when groups split unasked, and [merging.md](merging.md) when they merge.

@@ -77,8 +77,28 @@ All ran on three cores of a machine with a load average of 80 to 300, under a ch
 In the simulator, `TestFaultsWhileTheClusterRebalances` mixes moves between cells, handoffs and repairs with the other faults, and 150 runs found no violation. Nor did 2,000 of `TestRandomRunsWithHandoffs`. The policies that order handoffs do not run there or in torture,
 because both keep a load or a probe in each group. Their handoffs are the same as those that are ordered by hand.
 
+## Why the worst second took 190 ms
+
+Twenty-five processes were sharing three cores. On two cores it took 285 to 807 ms, and in each slow second the nodes alone used about 1.5 to 2.0 cores. A profile showed no one cause: about 40% was system calls, and 20% Go's scheduler.
+
+On 32 cores, 22 nodes joined three at once under `tappet bench --rate 30000 --seats 500000 --skew 0 --duration 17s --sample 0.1`. Each of six runs had 100 groups within 11 s, failed no request, and had a valid history.
+Nothing was changed for them.
+
+| Steal time | 0.2% | 9% | 24% | 26% | 28% | 46% |
+|---|--:|--:|--:|--:|--:|--:|
+| Write p99 of the worst second, ms | 30 | 16 | 37 | 21 | 34 | 74 |
+| Slowest request, ms | 49 | 45 | 72 | 52 | 66 | 125 |
+
+These were run again on two cores, with checked histories:
+
+| Trial | Result |
+|---|---|
+| 3 nodes grow to 25 | The busiest led 1.11 times the mean. |
+| A hot train | It had a group and a leader to itself after 42 s. |
+| 15 nodes lose five in turn | Each held 21 to 27 replicas, and exactly as many were copied. No request failed. |
+| `node remove` of a dead, a live and a dead node, from 15 nodes and from 8 | Exactly the lost replicas were copied each time. |
+| `leader-zone` on those two clusters | The zone led every data group within 3 s, and still did after the removals. |
+
 ## Not built
 
-Groups never merge. Their ids are dense, and a giver's tenures are what redirects an old table of slots, so removing a group needs new rules in `spec/`.
-A quiet group takes slots before any is added, so load that comes and goes does not raise their number. A cluster that shrinks does keep its groups.
 Within a cell of six to nine, replicas are still shared by count and not by size.

@@ -29,7 +29,7 @@ type Agent struct {
 	Store         func() front.Store     // nil while the node is starting
 	View          func() *placement.View // nil until it belongs to a cluster
 	ShortOfMemory func() bool
-	Asked         func() // if set, is told of each chunk that a backup asks for
+	Asked         func() // if set, is told of each step of a backup
 
 	mu        sync.Mutex
 	transfers map[string]*transfer
@@ -87,15 +87,15 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.Asked != nil {
+		a.Asked()
+	}
 	if req.Step != "" {
 		return chunk{N: n}, nil
 	}
 	t := a.transfer(cmp.Or(req.Begin, req.Transfer))
 	if t == nil {
 		return nil, errors.New("the transfer was dropped")
-	}
-	if a.Asked != nil {
-		a.Asked()
 	}
 	return t.read(req.Number)
 }
