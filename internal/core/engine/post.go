@@ -28,7 +28,9 @@ func (h host) Post(l *command.Letter, again bool) { h.outbox = append(h.outbox, 
 func (e *Engine) flushPost() (delivered bool) {
 	for i := 0; i < len(e.outbox); i++ {
 		l := e.outbox[i].letter
-		if g := e.Group(l.To); g != nil && g.Reigns() {
+		if e.planned(l.To).State == placement.Retired {
+			e.answerForRetired(l)
+		} else if g := e.Group(l.To); g != nil && g.Reigns() {
 			e.touch(l.To).Receive(l)
 			delivered = true
 		} else {
@@ -38,6 +40,16 @@ func (e *Engine) flushPost() (delivered bool) {
 	clear(e.outbox)
 	e.outbox = e.outbox[:0]
 	return delivered
+}
+
+// answerForRetired speaks for a group that ended with no loan and no outcome. See spec/handoff.md.
+func (e *Engine) answerForRetired(l *command.Letter) {
+	switch l.Kind {
+	case command.Overdue:
+		host{e}.Post(l.Answer(command.Aborted, nil), false)
+	case command.Return:
+		host{e}.Post(l.Answer(command.Returned, nil), false)
+	}
 }
 
 // guessLeader returns 0 if there is nobody to try. For a letter that has had no answer, it tries any member.

@@ -54,6 +54,9 @@ func (s *State) Ledger() (all []LedgerItem) {
 	return all
 }
 
+// LedgerLen counts them.
+func (s *State) LedgerLen() int { return len(s.ledger.items) }
+
 // InLedger reports whether an item is committed.
 func (tx Tx) InLedger(name []byte) bool { return tx.state.ledger.items[string(name)] != nil }
 
