@@ -147,6 +147,20 @@ which is not compiled here. Tests on real processes are no judges, so we do not 
 
 `kv/tree` is in scope now. Of its 219 mutants, 33 survived. One of those let a fork write into the tree that a snapshot reads, and has a test now; one is listed. The other 31 are not sorted yet.
 
+## Once more, with scrubbing
+
+The same command, with all the judges, no longer built: a new untyped constant had become an `int`. Nothing in CI would have shown that.
+It then left 54 of 1,077 unexplained, and the code that rereads files added some 45 more, because only a test on real processes ran it. None showed a bug in the store. These had no quick test:
+
+- a reread segment's checksums, its chain of frames, its length and its absence, and a file of zeros;
+- a condemned segment is deleted and never reused, and a small file is rewritten with what it held;
+- spare segments stay during heavy writing, and a quarter of the log afterwards;
+- salvage applies the entries that no disk knows to be committed, and stops at a witness or a log that it cannot read.
+
+With those tests, and `-quick`, 50 of 1,118 survive unlisted. None decides a sync, a checksum or a deletion, but they are not shown to be harmless.
+41 are about the witness and a directory's identity, and five about refusing a directory with too few voters. One opens a flawed segment that it then never writes,
+one rewrites the log needlessly, and two are about an error that comes with part of a reread piece. Thirty names in `harmless.txt`, all outside the disk, are of code that has gone.
+
 ## The kinds that it does not make
 
 A second independent review made 40 by hand, of the kinds that the generator leaves out: a wrong term or index, swapped
