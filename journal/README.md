@@ -15,6 +15,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [suspects.md](suspects.md) | the second: leave any one suspect out |
 | [generations.md](generations.md) | a directory that was left on another machine |
 | [damage.md](damage.md) | what one flipped bit costs |
+| [merging.md](merging.md) | merging idle groups, and retiring the empty ones |
+| [scrubbing.md](scrubbing.md) | rereading files, and comparing replicas |
 | [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
 | [one-or-three.md](one-or-three.md) | a cluster is one node for life, or at least three |
@@ -62,6 +64,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [stalls.md](stalls.md) | tracing the stalls that set the capacity, and making less garbage |
 | [steady.md](steady.md) | a leader that sends and commits without the Raft library between ticks |
 | [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
+| [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 
 | Running a cluster | |
@@ -114,6 +117,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [audit-first-fixes.md](audit-first-fixes.md) | the same attack on the first fixes |
 | [audit-after-the-fixes.md](audit-after-the-fixes.md) | the same again, after the later fixes |
 | [audit-new-features.md](audit-new-features.md) | the audit of types, scripts, queues, the proxy and splits |
+| [findings-again.md](findings-again.md) | the faults of the last release, tried again as a user |
 | [audit-feeds-and-recovery.md](audit-feeds-and-recovery.md) | the audit of feeds, databases, channels, growth and recovery |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |

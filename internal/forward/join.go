@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -72,6 +73,14 @@ func (st *stream) packBlocking() {
 	if head.MayWait() {
 		b.Interest = senderOf(head.Request).Context()
 	}
+	if req := head.Request; !req.Writes() { // One write can wake more readers than there is room to answer at once.
+		b.Reserve = func(values *reply.Values) error {
+			if !req.Reply.Prepay(values) {
+				return resp.ServerError(errOverloaded)
+			}
+			return nil
+		}
+	}
 	if how.KeepsToken || head.HasToken() && !how.InTries {
 		b.Mode |= resp.KeepsToken
 	}
@@ -105,5 +114,5 @@ func (st *stream) joinable() int {
 func mayJoin(head, req *group.Request) bool {
 	first, _ := senderOf(head).Identity()
 	own, _ := senderOf(req).Identity()
-	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && !req.Watches() && !req.MayBlock()
+	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && !req.Watches() && !req.MayBlock() && !req.Spans()
 }

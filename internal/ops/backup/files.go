@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -91,9 +92,10 @@ func seal(dir string, m *Manifest, groupSums []string) error {
 // An archive is a finished backup.
 type archive struct {
 	Manifest
-	dir    string
-	sums   map[string]string // by file name
-	latest *latestCopies     // once it has been verified
+	dir      string
+	sums     map[string]string  // by file name
+	outcomes []*command.Outcome // Those in all the files, once they have been verified.
+	latest   *latestCopies      // once it has been verified
 }
 
 func open(dir string) (*archive, error) {
@@ -103,8 +105,9 @@ func open(dir string) (*archive, error) {
 	}
 	a := &archive{dir: dir, sums: map[string]string{}}
 	for line := range strings.Lines(string(text)) {
-		sum, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "  ")
-		a.sums[name] = sum
+		if sum, name, _ := strings.Cut(strings.TrimRight(line, " \r\n"), "  "); sum != "" {
+			a.sums[name] = sum
+		}
 	}
 	if err := a.read(manifestName, a.Manifest.decode); err != nil {
 		return nil, err
