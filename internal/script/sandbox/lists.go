@@ -1,6 +1,10 @@
 package sandbox
 
-import lua "github.com/mmcdole/lunar"
+import (
+	"time"
+
+	lua "github.com/mmcdole/lunar"
+)
 
 // A list is a global table that holds some strings for the length of one run.
 // To make a new one each time was most of a short script's garbage, so it is emptied and used again.
@@ -32,6 +36,11 @@ func (s *Sandbox) fill(l *list, words [][]byte) error {
 		}
 	}
 	return nil
+}
+
+// mayBeSwollen is for a script that might have filled a list and emptied it again, which leaves it its room. That takes some time.
+func (s *Sandbox) mayBeSwollen(took time.Duration) bool {
+	return took > time.Millisecond && must(s.state.HeapBytes()) > HeapBytesMax/8
 }
 
 // empty reports whether the list is now as good as new. It is not if the script has given it a field or a metatable.

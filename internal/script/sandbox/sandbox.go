@@ -112,8 +112,8 @@ func (s *Sandbox) Run(driver lua.Value, p *Program, keys, args [][]byte, allowed
 	if err = cmp.Or(err, s.fill(&s.keys, keys), s.fill(&s.args, args)); err == nil {
 		err = s.state.CallDiscard(driver, main)
 	}
-	s.soiled = err != nil || !s.empty(&s.keys) || !s.empty(&s.args)
 	took = allowed - s.watch.settle()
+	s.soiled = err != nil || !s.empty(&s.keys) || !s.empty(&s.args) || s.mayBeSwollen(took)
 
 	if failure, ok := errors.AsType[*lua.Error](err); ok && failure.Category() == lua.LimitError {
 		s.watch.stop(ErrMemory)

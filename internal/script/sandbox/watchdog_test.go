@@ -20,7 +20,7 @@ func runBy(t *testing.T, source string, gap func(n int) time.Duration) (passed t
 		passed += gap(readings)
 		return passed
 	}
-	_, err = s.Run(main, program, 100*time.Millisecond)
+	_, err = s.Run(main, program, nil, nil, 100*time.Millisecond)
 	return passed, err
 }
 

@@ -35,7 +35,7 @@ func feedOf(train int) string { return fmt.Sprintf("{%d}:feed", train) }
 
 func startTrains(b *testing.B) (*lab.Cluster, *client.Client) {
 	c := e2e.StartSteadyCluster(b, lab.Config{Nodes: *nodes, Groups: 4 * *nodes})
-	store := e2e.DialStore(b, c, client.Options{})
+	store := e2e.DialStore(b, c, client.Options{ConnsPerNode: 4})
 	for train := 0; train < *trains && !*unfed; train++ {
 		send(b, store, "FEED", feedOf(train), "PREFIX", fmt.Sprintf("{%d}:", train), "MAXBYTES", 512<<10)
 	}
