@@ -15,11 +15,15 @@ import (
 const (
 	dialTimeout = time.Second
 	redialPause = 100 * time.Millisecond
+	silenceMax  = 150 * time.Millisecond // After this, the other nodes are asked who leads, as the Go client does.
 	readBytes   = 128 << 10
 	callsAhead  = 4 // A call has left the cache by the time of its reply, so it is fetched this far ahead.
 )
 
-var errUnasked = errors.New("a reply came that no request had asked for")
+var (
+	errUnasked  = errors.New("a reply came that no request had asked for")
+	errReplaced = errors.New("the node fell silent, and others now lead its slots")
+)
 
 // A conn is one pipelined connection. It is opened again when it is next needed.
 type conn struct {
@@ -27,6 +31,7 @@ type conn struct {
 	waits    bool         // Its calls end only with the answer to the WAIT that follows them.
 	socket   *poll.Socket // It is nil while the connection is closed.
 	redialAt time.Time
+	heardAt  time.Time // It last had a reply, or was owed none.
 	tokens   tokens
 
 	out, in  []byte
@@ -56,7 +61,7 @@ func (c *conn) open() error {
 	if err := socket.Detach(); err != nil {
 		return err
 	}
-	c.socket = socket
+	c.socket, c.heardAt = socket, time.Now()
 	return nil
 }
 
@@ -92,10 +97,18 @@ func (c *conn) unended() []*client.Call {
 }
 
 func (c *conn) receive(now time.Time) {
-	if len(c.unended()) == 0 {
+	owed := len(c.unended())
+	if owed == 0 {
+		c.heardAt = now
 		return
 	}
 	err := c.read()
+	if len(c.unended()) != owed {
+		c.heardAt = now
+	}
+	if err == nil && now.Sub(c.heardAt) > silenceMax && c.node.line.hasBeenReplaced(c.node, now) {
+		err, c.redialAt = errReplaced, now.Add(dialTimeout)
+	}
 	if left := c.unended(); err == nil && len(left) > 0 && now.After(left[0].Deadline) {
 		err = context.DeadlineExceeded
 	}

@@ -1,14 +1,15 @@
 // Package lean is a client for the load generator alone. It carries the booking load to Tappet, Redis
 // or Valkey at the least cost, so that a few cores can offer more than a cluster can take.
 //
-// It has no goroutines or locks, and allocates next to nothing. It follows redirections, but never
-// repeats a write that may have run. To see what a failure costs users, measure with a real client.
+// It has no goroutines or locks, and allocates next to nothing. It follows redirections, and leaves a silent node
+// that has been replaced. But it never repeats a write that may have run, so those fail where the Go client's would not.
 package lean
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -20,8 +21,10 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
-// retryEvery is how often calls that were turned away are sent again.
-const retryEvery = 10 * time.Millisecond
+const (
+	retryEvery = 10 * time.Millisecond // Calls that were turned away are sent again this often.
+	askEvery   = 50 * time.Millisecond // While a node is silent, another is asked this often who leads.
+)
 
 // Options say how a line talks to its cluster.
 type Options struct {
@@ -42,6 +45,7 @@ type Line struct {
 
 	turnedAway []*client.Call
 	retryAt    time.Time
+	askAt      time.Time
 }
 
 // Dial returns a line that is connected to every leader.
@@ -93,6 +97,18 @@ func (l *Line) discover(ctx context.Context, addr string) error {
 		}
 	}
 	return err
+}
+
+// hasBeenReplaced asks another node who leads, unless it is too soon, and reports whether the silent one has lost all of its slots.
+func (l *Line) hasBeenReplaced(silent *node, now time.Time) bool {
+	other := l.nodes[rand.N(len(l.nodes))]
+	if now.Before(l.askAt) || other.conns[0].socket == nil || now.Sub(other.conns[0].heardAt) > askEvery || other == silent {
+		return false
+	}
+	l.askAt = now.Add(askEvery)
+	ctx, cancel := context.WithDeadline(context.Background(), l.askAt)
+	defer cancel()
+	return l.discover(ctx, other.addr) == nil && !slices.Contains(l.leaders[:], l.placeOf(silent.addr))
 }
 
 // placeOf returns where in nodes an address is, and adds it if it is new.
