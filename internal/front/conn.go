@@ -140,7 +140,7 @@ func (c *conn) serve(until time.Duration) {
 	barred := c.pipeline.Barred()
 	if barred { // what has arrived before an error leaves is no answer to it
 		c.expectInput()
-		c.read(until)
+		c.read(until + goTimeMax - goTime) // A pause shows only if one go takes all that has come since the last.
 	}
 	if c.drain() != nil {
 		c.close()

@@ -8,6 +8,7 @@ import (
 // Package group keeps the order of a connection's requests, and bars a slot once one of them is turned away. All that it
 // needs from here is when to lift the bar: once the client has been sent the error, and has paused in its sending.
 const (
+	movedTicksMax   = 2 // see catchesUp
 	catchUpTicksMax = 2 // see catchesUp
 	barTicksMax     = 3 // see checkBar; it outlasts the 2 s for which an election may keep the rest of a pipeline unread
 )
@@ -30,9 +31,11 @@ func (c *conn) midInput() bool {
 
 // catchesUp has replies wait while a bar stands and there is more to take, or a backlog in which its
 // error may be. A busy client sends more for each reply, so otherwise it would never come to rest.
+// One that has only been sent elsewhere loses nothing by its bars, so it first gets time to pause by itself.
 func (c *conn) catchesUp() bool {
 	behind := c.pipeline.Barred() && (c.paused || c.readable) || c.pipeline.Told() && len(c.socket.Unsent()) > 0
-	return behind && c.phase == serving && !c.mustReply() && c.loop.ticks-c.repliedAt < catchUpTicksMax
+	urgent := c.pipeline.NeedsLift() || c.pipeline.Told() && c.loop.ticks-c.toldAt >= movedTicksMax
+	return behind && urgent && c.phase == serving && !c.mustReply() && c.loop.ticks-c.repliedAt < catchUpTicksMax
 }
 
 // checkBar ends a connection that is shut out of a slot because it never rests. To let it in could split a pipeline.

@@ -48,6 +48,9 @@ func (m Machines) On(n int, argv []string) []string {
 	return append([]string{"taskset", "--cpu-list", m[n%len(m)]}, argv...)
 }
 
+// Pinned reports whether each node has cores of its own.
+func (c *Cluster) Pinned() bool { return len(c.config.Machines) > 0 }
+
 func pin(pid int, cores string) error {
 	out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", cores, strconv.Itoa(pid)).CombinedOutput()
 	if err != nil {

@@ -7,6 +7,7 @@ type Pipeline struct {
 	added, replied place
 	seen           place     // What had been replied to at the last Lift.
 	barredAt       place     // The latest request that is known to have barred its stream.
+	wantedAt       place     // The latest that was turned away, and not to the node that now leads.
 	told           []*stream // Those whose bars the client has been shown since the last Lift.
 }
 
@@ -33,6 +34,9 @@ func (req *Request) TurnAway(outcome Outcome) {
 func (p *Pipeline) answered(req *Request) {
 	s := &req.stream.sender
 	s.unanswered--
+	if req.Outcome != Moved && req.turnedAway() || req.MovedTo != 0 {
+		p.wantedAt = max(p.wantedAt, req.place)
+	}
 	if req.bars {
 		p.barredAt, s.barredAt = max(p.barredAt, req.place), max(s.barredAt, req.place)
 	}
@@ -47,6 +51,9 @@ func (req *Request) Refusal(own string) string {
 	s := &req.stream.sender
 	if req.seen >= s.refusedAt {
 		s.refusal, s.refusedAt = own, req.place
+	}
+	if s.refusal != own {
+		req.pipeline.wantedAt = max(req.pipeline.wantedAt, req.place)
 	}
 	return s.refusal
 }
@@ -86,6 +93,9 @@ func (p *Pipeline) closeIfDone(s *stream) {
 
 // Barred reports whether any bar stands.
 func (p *Pipeline) Barred() bool { return p.barredAt > p.seen }
+
+// NeedsLift reports whether the client is likely to come back to a stream whose bar stands.
+func (p *Pipeline) NeedsLift() bool { return p.wantedAt > p.seen }
 
 // Told reports whether Lift has something to do.
 func (p *Pipeline) Told() bool { return len(p.told) > 0 }

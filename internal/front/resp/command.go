@@ -171,6 +171,14 @@ func parseBulkHeader(in []byte) (size int64, length int, err error) {
 // parseHeader parses a line such as "$12\r\n". Its length is 0 if more input
 // could complete it.
 func parseHeader(in []byte) (n int64, length int, ok bool) {
+	if len(in) >= 5 { // Nearly all have one digit or two.
+		switch first, second := in[1]-'0', in[2]-'0'; {
+		case first <= 9 && string(in[2:4]) == "\r\n":
+			return int64(first), 4, true
+		case first-1 < 9 && second <= 9 && string(in[3:5]) == "\r\n":
+			return int64(10*first + second), 5, true
+		}
+	}
 	for i := 1; i < headerBytesMax; i++ {
 		if i+1 >= len(in) {
 			return 0, 0, true

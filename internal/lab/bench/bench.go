@@ -94,7 +94,7 @@ func run(ctx context.Context, target *Target, options Options, prepare preparer)
 	}
 	plan := &options.Plan
 	options.Addrs = target.Addrs
-	if len(target.Processes) > 0 { // Go would spin and collect on every core, the servers' included
+	if len(target.Processes) > 0 && (target.cluster == nil || !target.cluster.Pinned()) { // Go would spin and collect on every core, the servers' included
 		options.Cores = max(coresMin, runtime.GOMAXPROCS(0)/2/options.Processes)
 	}
 	if options.Event == Expiry {
