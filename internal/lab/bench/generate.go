@@ -105,7 +105,7 @@ func generate(ctx context.Context, job Job, connect Connect, prepare preparer, h
 func (j *Job) processors(cores int) int {
 	if j.Driver == LeanDriver {
 		const spare = 4 // for the schedule, the report and the garbage, so that no pacer has to wait for those
-		return j.Connections + spare
+		return j.leanThreads() + spare
 	}
 	return min(cores, cmp.Or(j.Cores, cores))
 }

@@ -15,6 +15,15 @@ type leanStore struct {
 	lines []*lean.Line
 }
 
+// leanThreads gives each connection to a node a thread of its own, unless they are a crowd.
+func (j *Job) leanThreads() int {
+	const crowdMin, connectionsEach = 64, 1000
+	if j.Connections < crowdMin {
+		return j.Connections
+	}
+	return (j.Connections + connectionsEach - 1) / connectionsEach
+}
+
 func dialLean(ctx context.Context, job Job, dial Dial, access resp.Dialer) (Store, error) {
 	job.Driver = DriverFor(ctx, job.Addrs[0], access)
 	ordinary, err := Driver(access)(ctx, job, dial)
@@ -22,8 +31,8 @@ func dialLean(ctx context.Context, job Job, dial Dial, access resp.Dialer) (Stor
 		return nil, err
 	}
 	s := &leanStore{Store: ordinary}
-	for range job.Connections {
-		line, err := lean.Dial(ctx, lean.Options{Addrs: job.Addrs, Access: access, Tokens: job.Tokens, WaitFor: job.WaitFor})
+	for i := range job.leanThreads() {
+		line, err := lean.Dial(ctx, lean.Options{Addrs: job.Addrs, Access: access, Connections: (job.Connections + i) / job.leanThreads(), Tokens: job.Tokens, WaitFor: job.WaitFor})
 		if err != nil {
 			s.Close()
 			return nil, err

@@ -31,6 +31,7 @@ type conn struct {
 	waits    bool         // Its calls end only with the answer to the WAIT that follows them.
 	socket   *poll.Socket // It is nil while the connection is closed.
 	redialAt time.Time
+	busy     bool      // It is in the line's list.
 	heardAt  time.Time // It last had a reply, or was owed none.
 	tokens   tokens
 
@@ -61,7 +62,7 @@ func (c *conn) open() error {
 	if err := socket.Detach(); err != nil {
 		return err
 	}
-	c.socket, c.heardAt = socket, time.Now()
+	c.socket = socket
 	return nil
 }
 
@@ -70,6 +71,9 @@ func (c *conn) queue(call *client.Call) {
 	if c.socket == nil && (time.Now().Before(c.redialAt) || c.open() != nil) {
 		line.tryElsewhere(call, c.node)
 		return
+	}
+	if !c.busy {
+		c.busy, c.heardAt, line.busy = true, time.Now(), append(line.busy, c)
 	}
 	c.out, c.calls = c.appendCommand(c.out, &call.Command), append(c.calls, call)
 }
@@ -99,12 +103,11 @@ func (c *conn) unended() []*client.Call {
 func (c *conn) receive(now time.Time) {
 	owed := len(c.unended())
 	if owed == 0 {
-		c.heardAt = now
 		return
 	}
 	err := c.read()
 	if len(c.unended()) != owed {
-		c.heardAt = now
+		c.heardAt, c.node.heardAt = now, now
 	}
 	if err == nil && now.Sub(c.heardAt) > silenceMax && c.node.line.hasBeenReplaced(c.node, now) {
 		err, c.redialAt = errReplaced, now.Add(dialTimeout)
@@ -121,13 +124,16 @@ func (c *conn) receive(now time.Time) {
 
 // read takes in the replies that the kernel has.
 func (c *conn) read() error {
-	c.in = slices.Grow(c.in, readBytes)
+	rest := c.node.line.in
 	c.socket.Allow(readBytes)
-	n, err := c.socket.Read(c.in[len(c.in):cap(c.in)])
+	n, err := c.socket.Read(rest)
 	if err == syscall.EAGAIN {
 		return nil
 	}
-	rest := c.in[:len(c.in)+n]
+	if rest = rest[:n]; len(c.in) > 0 {
+		c.in = append(c.in, rest...)
+		rest = c.in
+	}
 	for err == nil {
 		r, size := parseReply(rest)
 		if size == 0 {

@@ -30,6 +30,8 @@ const (
 type Options struct {
 	Addrs  []string
 	Access resp.Dialer
+	// Connections is how many there are to each node, and at least one.
+	Connections int
 	// Tokens puts a token on each write, as Tappet's own client does.
 	Tokens bool
 	// WaitFor is how many replicas Redis must say have a write before it counts as answered.
@@ -41,7 +43,9 @@ type Line struct {
 	options  Options
 	leaders  [placement.Slots]uint16 // as places in nodes
 	nodes    []*node
-	hasDelEx bool // the command with which Redis deletes on a condition
+	busy     []*conn // These have calls, or have just had.
+	in       []byte  // All connections read into this.
+	hasDelEx bool    // the command with which Redis deletes on a condition
 
 	turnedAway []*client.Call
 	retryAt    time.Time
@@ -53,7 +57,7 @@ func Dial(ctx context.Context, options Options) (*Line, error) {
 	if options.Access.TLS != nil {
 		return nil, errors.New("the lean driver has no TLS: choose another")
 	}
-	l := &Line{options: options}
+	l := &Line{options: options, in: make([]byte, readBytes)}
 	var err error
 	for _, addr := range options.Addrs {
 		if err = l.discover(ctx, addr); err == nil {
@@ -61,7 +65,7 @@ func Dial(ctx context.Context, options Options) (*Line, error) {
 		}
 	}
 	for _, n := range l.nodes {
-		for _, c := range n.conns {
+		for _, c := range slices.Concat(n.conns, n.waiting) {
 			err = errors.Join(err, c.open())
 		}
 	}
@@ -102,7 +106,7 @@ func (l *Line) discover(ctx context.Context, addr string) error {
 // hasBeenReplaced asks another node who leads, unless it is too soon, and reports whether the silent one has lost all of its slots.
 func (l *Line) hasBeenReplaced(silent *node, now time.Time) bool {
 	other := l.nodes[rand.N(len(l.nodes))]
-	if now.Before(l.askAt) || other.conns[0].socket == nil || now.Sub(other.conns[0].heardAt) > askEvery || other == silent {
+	if now.Before(l.askAt) || !other.heardAt.After(silent.heardAt) {
 		return false
 	}
 	l.askAt = now.Add(askEvery)
@@ -138,18 +142,23 @@ func (l *Line) attempt(call *client.Call) {
 // Send sends all that is queued.
 func (l *Line) Send() {
 	for _, n := range l.nodes {
-		n.send()
+		n.queueGathered()
+	}
+	for _, c := range l.busy {
+		c.send()
 	}
 }
 
 // Receive ends the calls whose answers have come, and those whose time is up.
 func (l *Line) Receive() {
 	now := time.Now()
-	for _, n := range l.nodes {
-		for _, c := range n.conns {
-			c.receive(now)
-		}
+	for _, c := range l.busy {
+		c.receive(now)
 	}
+	l.busy = slices.DeleteFunc(l.busy, func(c *conn) bool {
+		c.busy = len(c.unended()) > 0
+		return !c.busy
+	})
 	if len(l.turnedAway) == 0 || now.Before(l.retryAt) {
 		return
 	}
@@ -201,7 +210,7 @@ func fail(call *client.Call, outcome client.Outcome, cause error) {
 // Close closes the connections, once every call has ended.
 func (l *Line) Close() {
 	for _, n := range l.nodes {
-		for _, c := range n.conns {
+		for _, c := range slices.Concat(n.conns, n.waiting) {
 			c.drop(net.ErrClosed)
 		}
 	}

@@ -1,7 +1,10 @@
 package lean
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -15,37 +18,37 @@ const waitingConns = 4
 type node struct {
 	line     *Line
 	addr     string
-	conns    []*conn        // All but the first are for writes that wait.
+	heardAt  time.Time      // It last gave a reply.
+	conns    []*conn        // Each call takes any of these.
+	waiting  []*conn        // These are for writes that wait.
 	gathered []*client.Call // Such writes, until one of those is free.
 }
 
 func newNode(l *Line, addr string) *node {
 	n := &node{line: l, addr: addr}
-	n.conns = []*conn{{node: n}}
-	for l.options.WaitFor > 0 && len(n.conns) <= waitingConns {
-		n.conns = append(n.conns, &conn{node: n, waits: true})
+	for range max(1, l.options.Connections) {
+		n.conns = append(n.conns, &conn{node: n})
+	}
+	for l.options.WaitFor > 0 && len(n.waiting) < waitingConns {
+		n.waiting = append(n.waiting, &conn{node: n, waits: true})
 	}
 	return n
 }
 
 func (n *node) queue(call *client.Call) {
-	if call.Kind != client.Get && len(n.conns) > 1 {
+	if call.Kind != client.Get && len(n.waiting) > 0 {
 		n.gathered = append(n.gathered, call)
 	} else {
-		n.conns[0].queue(call)
+		n.conns[rand.N(len(n.conns))].queue(call)
 	}
 }
 
-func (n *node) send() {
-	for _, c := range n.conns {
-		if c.waits && len(c.calls) == 0 {
-			n.queueGathered(c)
-		}
-		c.send()
+func (n *node) queueGathered() {
+	free := slices.IndexFunc(n.waiting, func(c *conn) bool { return len(c.calls) == 0 })
+	if free < 0 {
+		return
 	}
-}
-
-func (n *node) queueGathered(c *conn) {
+	c := n.waiting[free]
 	for _, call := range n.gathered {
 		c.queue(call)
 	}
