@@ -34,6 +34,7 @@ type conn struct {
 	busy     bool      // It is in the line's list.
 	heardAt  time.Time // It last had a reply, or was owed none.
 	tokens   tokens
+	loaded   *client.Script // Its source has been sent since the connection was opened.
 
 	out, in  []byte
 	digits   [20]byte       // for a number in a command
@@ -62,7 +63,7 @@ func (c *conn) open() error {
 	if err := socket.Detach(); err != nil {
 		return err
 	}
-	c.socket = socket
+	c.socket, c.loaded = socket, nil
 	return nil
 }
 
