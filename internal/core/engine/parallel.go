@@ -19,6 +19,7 @@ type task struct {
 	begun      int // The rest are left to the pacer.
 	ended      []*group.Request
 	prefetcher kv.Prefetcher
+	load       int // This is a moving sum of how many requests it has had.
 }
 
 // sharesOut reports whether the requests are worth waking other threads for, and none needs the engine's own attention.
@@ -56,9 +57,10 @@ func (e *Engine) submitSideBySide(requests []*group.Request) {
 	}
 }
 
-// shareOut returns the groups that it has given requests, those with the most first.
+// shareOut returns the groups that it has given requests, those that usually have the most first.
+// That order seldom changes, so a group can keep to one thread.
 func (e *Engine) shareOut(requests []*group.Request) (busy []*hosted) {
-	const ahead = 16
+	const ahead, loadTurns = 16, 256
 	for i, req := range requests {
 		prefetch.Value(&requests[min(i+ahead, len(requests)-1)].Group)
 		h := e.touch(req.Group)
@@ -71,7 +73,10 @@ func (e *Engine) shareOut(requests []*group.Request) (busy []*hosted) {
 		}
 		h.task.requests = append(h.task.requests, req)
 	}
-	slices.SortStableFunc(busy, func(a, b *hosted) int { return len(b.task.requests) - len(a.task.requests) })
+	for _, h := range busy {
+		h.task.load += len(h.task.requests)*loadTurns - h.task.load/loadTurns
+	}
+	slices.SortStableFunc(busy, func(a, b *hosted) int { return b.task.load - a.task.load })
 	return busy
 }
 

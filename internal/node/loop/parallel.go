@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 const (
@@ -15,68 +17,118 @@ const (
 
 // A shift is one call of Parallel.
 type shift struct {
-	tasks        atomic.Int32 // It is 0 until the rest has been set.
-	task         func(int)
-	begun, ended atomic.Int32
-	running      sync.WaitGroup
+	open    atomic.Bool // The rest has been set.
+	task    func(int)
+	taken   []atomic.Bool
+	ended   atomic.Int32
+	running sync.WaitGroup
 }
 
-// crew is the loop's record of its helpers.
+// crew is the loop's record of its helpers. Like a loop, a busy helper sleeps in the kernel and keeps its thread.
+// It is then quick to wake, even while Go collects garbage, and its groups are still in its core's cache.
 type crew struct {
-	called *shift // Helpers are on their way to it.
-	worked bool   // They had some in the last turn.
+	helpers []*poll.Poller
+	shift   atomic.Pointer[shift] // This is the latest.
+	called  bool                  // Helpers are on their way to it, and it has yet to open.
+	worked  bool                  // They had one in the last turn.
 }
 
-func spinUntil(done func() bool) {
-	for began := time.Now(); !done() && time.Since(began) < spinTimeMax; {
+// spinUntil reports whether the wait was short enough.
+func spinUntil(done func() bool) bool {
+	for began := time.Now(); !done(); {
+		if time.Since(began) >= spinTimeMax {
+			return false
+		}
+	}
+	return true
+}
+
+// work has the nth of so many threads take its own tasks, and then any that are left, the smallest first.
+func (s *shift) work(nth, threads int) {
+	for i := nth; i < len(s.taken); i += threads {
+		s.try(i)
+	}
+	for i := len(s.taken) - 1; i >= 0; i-- {
+		s.try(i)
 	}
 }
 
-func (s *shift) work() {
-	for n := s.tasks.Load(); n > 0; {
-		i := s.begun.Add(1)
-		if i > n {
-			return
-		}
-		s.task(int(i - 1))
+func (s *shift) try(i int) {
+	if !s.taken[i].Load() && !s.taken[i].Swap(true) {
+		s.task(i)
 		s.running.Done()
 		s.ended.Add(1)
 	}
 }
 
-func (l *Loop) callHelpers() *shift {
-	s := new(shift)
-	for range l.config.Helpers {
-		go func() {
-			spinUntil(func() bool { return s.tasks.Load() > 0 })
-			s.work()
-		}()
+// startHelpers returns a function that ends them, for when the loop has ended.
+func (l *Loop) startHelpers() (end func()) {
+	var helping sync.WaitGroup
+	for nth := 1; nth <= l.config.Helpers; nth++ {
+		poller, err := poll.New(0)
+		if err != nil {
+			l.stop(err)
+			break
+		}
+		l.crew.helpers = append(l.crew.helpers, poller)
+		helping.Go(func() { l.help(nth, poller) })
 	}
-	return s
+	return func() {
+		l.crew.call()
+		helping.Wait()
+		for _, poller := range l.crew.helpers {
+			poller.Close()
+		}
+	}
+}
+
+func (l *Loop) help(nth int, poller *poll.Poller) {
+	for l.ctx.Err() == nil {
+		poller.Wait(time.Hour)
+		if s := l.crew.shift.Load(); s != nil && spinUntil(s.open.Load) {
+			s.work(nth, 1+l.config.Helpers)
+		}
+	}
+}
+
+func (c *crew) call() {
+	c.called = true
+	c.shift.Store(new(shift))
+	for _, helper := range c.helpers {
+		helper.Wake()
+	}
 }
 
 // expect has the helpers wake while the loop hears its peers, if this turn is likely to need them.
 func (l *Loop) expect(requests int) {
-	likely := l.crew.worked && requests >= parallelRequestsMin
-	if l.crew = (crew{}); likely {
-		l.crew.called = l.callHelpers()
+	c := &l.crew
+	likely := c.worked && requests >= parallelRequestsMin
+	if c.called, c.worked = false, false; likely {
+		c.call()
 	}
 }
 
 // Parallel has the loop take tasks too. So a helper that is slow to wake holds up nothing, and only finds none left.
 func (w world) Parallel(n int, task func(int)) {
-	s := w.crew.called
-	if s == nil {
-		s = w.callHelpers()
+	c := &w.crew
+	if !c.called {
+		c.call()
 	}
-	w.crew = crew{worked: true}
-	s.task = task
+	c.called, c.worked = false, true
+	s := c.shift.Load()
+	s.task, s.taken = task, make([]atomic.Bool, n)
 	s.running.Add(n)
-	s.tasks.Store(int32(n))
-	s.work()
+	s.open.Store(true)
+	s.work(0, 1+w.config.Helpers)
 	spinUntil(func() bool { return int(s.ended.Load()) == n })
 	s.running.Wait()
 }
 
-func (w world) Lock()   { w.shared.Lock() }
+// Lock spins for longer than Go does. The lock is held for microseconds, and a thread that slept for it would hold up the turn.
+func (w world) Lock() {
+	if !w.shared.TryLock() && !spinUntil(w.shared.TryLock) {
+		w.shared.Lock()
+	}
+}
+
 func (w world) Unlock() { w.shared.Unlock() }
