@@ -8,6 +8,7 @@ type Pipeline struct {
 	seen           place     // What had been replied to at the last Lift.
 	barredAt       place     // The latest request that is known to have barred its stream.
 	wantedAt       place     // The latest that was turned away, and not to the node that now leads.
+	allBarredAt    place     // The latest that has barred every stream. See AddSpanning.
 	told           []*stream // Those whose bars the client has been shown since the last Lift.
 }
 
@@ -20,9 +21,17 @@ func (p *Pipeline) Add(req *Request) {
 	if s.unanswered == 0 {
 		s.group = req.Group
 	}
-	req.Group, req.barred = s.group, s.barredAt > p.seen
+	req.Group, req.barred = s.group, max(s.barredAt, p.allBarredAt) > p.seen
 	s.unanswered++
 	s.unreplied++
+}
+
+// AddSpanning is Add for a request that spans slots, and so counts as part of every stream. Any bar turns it
+// away, and if it is turned away, so is all that follows. The pipeline may have no other request unanswered meanwhile.
+func (p *Pipeline) AddSpanning(req *Request) {
+	p.allBarredAt = p.barredAt
+	p.Add(req)
+	req.inAll = true
 }
 
 // TurnAway is Answer for a request that its own connection keeps from the store. It leaves the store's half of the stream alone.
@@ -39,6 +48,9 @@ func (p *Pipeline) answered(req *Request) {
 	}
 	if req.bars {
 		p.barredAt, s.barredAt = max(p.barredAt, req.place), max(s.barredAt, req.place)
+		if req.inAll {
+			p.allBarredAt = req.place
+		}
 	}
 }
 
