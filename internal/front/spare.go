@@ -37,7 +37,7 @@ func (s *spareCalls) get() *call {
 		return makeCall()
 	}
 	prefetch.Value((*s)[max(0, last-2*spareAhead)])
-	(*s)[max(0, last-spareAhead)].Batch.Warm()
+	(*s)[max(0, last-spareAhead)].WarmToFill()
 	k := (*s)[last]
 	(*s)[last], *s = nil, (*s)[:last]
 	return k
