@@ -108,7 +108,7 @@ func (c *conn) receive(now time.Time) {
 	}
 	err := c.read()
 	if len(c.unended()) != owed {
-		c.heardAt, c.node.heardAt = now, now
+		c.heardAt = now
 	}
 	if err == nil && now.Sub(c.heardAt) > silenceMax && c.node.line.hasBeenReplaced(c.node, now) {
 		err, c.redialAt = errReplaced, now.Add(dialTimeout)

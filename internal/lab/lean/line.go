@@ -105,8 +105,9 @@ func (l *Line) discover(ctx context.Context, addr string) error {
 
 // hasBeenReplaced asks another node who leads, unless it is too soon, and reports whether the silent one has lost all of its slots.
 func (l *Line) hasBeenReplaced(silent *node, now time.Time) bool {
+	silent.silentAt = now
 	other := l.nodes[rand.N(len(l.nodes))]
-	if now.Before(l.askAt) || !other.heardAt.After(silent.heardAt) {
+	if now.Before(l.askAt) || now.Sub(other.silentAt) < askEvery {
 		return false
 	}
 	l.askAt = now.Add(askEvery)

@@ -22,6 +22,10 @@ const hangUp = ""
 
 // serve starts a server that has no cluster, and answers the load's commands as it is told.
 func serve(t *testing.T, answer func(command string) string) (addr string) {
+	return serveSlots(t, func() string { return "-" + resp.NoClusterSupport }, answer)
+}
+
+func serveSlots(t *testing.T, slots func() string, answer func(command string) string) (addr string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -29,13 +33,13 @@ func serve(t *testing.T, answer func(command string) string) (addr string) {
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go converse(conn, answer)
+			go converse(conn, slots, answer)
 		}
 	}()
 	return listener.Addr().String()
 }
 
-func converse(conn net.Conn, answer func(command string) string) {
+func converse(conn net.Conn, slots func() string, answer func(command string) string) {
 	defer conn.Close()
 	commands := resp.NewReader(conn)
 	for command, err := commands.Read(); err == nil; command, err = commands.Read() {
@@ -43,7 +47,7 @@ func converse(conn net.Conn, answer func(command string) string) {
 		for _, word := range command.Items {
 			words = append(words, word.Text)
 		}
-		reply := "-" + resp.NoClusterSupport
+		reply := slots()
 		if len(words) > 1 && words[0] != "CLUSTER" {
 			reply = answer(strings.Join(words, " "))
 		}

@@ -18,7 +18,7 @@ const waitingConns = 4
 type node struct {
 	line     *Line
 	addr     string
-	heardAt  time.Time      // It last gave a reply.
+	silentAt time.Time      // It was last found to be silent.
 	conns    []*conn        // Each call takes any of these.
 	waiting  []*conn        // These are for writes that wait.
 	gathered []*client.Call // Such writes, until one of those is free.
