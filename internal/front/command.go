@@ -237,7 +237,6 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 		c.spawn(cmd, p.Args)
 	default:
 		slot, spans := p.Slot(c.database)
-		c.warmRoute(slot)
 		k := c.newCall()
 		k.Slot, k.Token, k.First = slot, p.Token, p.First
 		if spans {

@@ -37,7 +37,7 @@ func (s *spareCalls) get() *call {
 		return makeCall()
 	}
 	prefetch.Value((*s)[max(0, last-2*spareAhead)])
-	(*s)[max(0, last-spareAhead)].WarmToFill()
+	(*s)[max(0, last-spareAhead)].Batch.Warm()
 	k := (*s)[last]
 	(*s)[last], *s = nil, (*s)[:last]
 	return k
@@ -46,19 +46,10 @@ func (s *spareCalls) get() *call {
 // shrink lets go of an eighth, so that a burst's calls do not stay for ever.
 func (s *spareCalls) shrink() { *s = slices.Delete(*s, 0, len(*s)/8) }
 
-// warmRoute asks the processor for what dispatch will need. So many calls pass through the cache that no table stays in it.
-func (c *conn) warmRoute(slot uint16) {
-	c.loop.streams.Warm(c.session, slot)
-	if member := c.server.member.Load(); member != nil {
-		member.view().Slots.Warm(slot)
-	}
-}
-
 // warmNext asks the processor for what the next two replies of the connection will need.
 func (k *call) warmNext() {
 	if next := k.next; next != nil && next.done {
 		next.WarmToReply()
-		k.conn.loop.streams.Warm(next.Session, next.Slot)
 		prefetch.Value(next.next)
 	}
 }

@@ -178,9 +178,6 @@ const pointerBytes = 8
 // Warm asks for its arguments, and the place for the next, to be brought into the processor's cache.
 func (b *Batch) Warm() { prefetch.Start(b.args[:0:min(len(b.args)+1, cap(b.args))]) }
 
-// WarmToFill asks for the room in which its arguments will be.
-func (b *Batch) WarmToFill() { prefetch.Start(b.args) }
-
 // NewIn returns an empty batch that keeps its first row and its arguments in the given room, for as long as they fit.
 func NewIn(row *[1]*Row, args []byte) Batch { return Batch{rows: row[:0], args: args[:0]} }
 

@@ -31,17 +31,11 @@ var streamFactor = maphash.String(maphash.MakeSeed(), "streams") | 1
 // Len returns the number of open streams.
 func (all *Streams) Len() int { return all.open }
 
-func idOf(session uint64, slot uint16) streamID { return streamID(session<<16 | uint64(slot)) }
-
-func (all *Streams) chainOf(id streamID) **stream {
-	hash := uint64(id) * streamFactor
-	chain, _ := bits.Mul64((hash^hash>>32)*streamFactor, uint64(len(all.chains)))
-	return &all.chains[chain]
-}
-
 // linkTo returns the link that leads to a stream, or else the one at the end of its chain.
 func (all *Streams) linkTo(id streamID) **stream {
-	link := all.chainOf(id)
+	hash := uint64(id) * streamFactor
+	chain, _ := bits.Mul64((hash^hash>>32)*streamFactor, uint64(len(all.chains)))
+	link := &all.chains[chain]
 	for *link != nil && (*link).id != id {
 		link = &(*link).next
 	}
@@ -52,7 +46,7 @@ func (all *Streams) of(req *Request) *stream {
 	if 2*all.open >= len(all.chains) {
 		all.rehash()
 	}
-	id := idOf(req.Session, req.Slot)
+	id := streamID(req.Session<<16 | uint64(req.Slot))
 	link := all.linkTo(id)
 	if *link == nil {
 		*link = all.takeSpare()

@@ -27,13 +27,6 @@ func (req *Request) WarmToReply() {
 	prefetch.Value(req.stream)
 }
 
-// Warm asks for the chain in which a connection's stream for a slot is, or will be.
-func (all *Streams) Warm(session uint64, slot uint16) {
-	if len(all.chains) > 0 {
-		prefetch.Value(all.chainOf(idOf(session, slot)))
-	}
-}
-
 // warm asks for a request that is far ahead. It returns a nearer one, which has arrived by now, so that its pointers can be followed.
 func warm(requests []*Request, next int) *Request {
 	if i := next + 2*warmAhead; i < len(requests) {

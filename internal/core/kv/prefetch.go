@@ -19,7 +19,6 @@ const (
 )
 
 type probe struct {
-	tx   Tx
 	slot *slot
 	key  []byte
 	rank uint32
@@ -29,10 +28,7 @@ type probe struct {
 // Fetch names a key that is about to be looked up. Neither the key nor the state may change before Run.
 func (p *Prefetcher) Fetch(tx Tx, key []byte) {
 	if !p.Full() {
-		if block := tx.state.slots[tx.slot/slotsPerBlock]; block != nil {
-			prefetch.Value(&block[tx.slot%slotsPerBlock])
-		}
-		p.probes = append(p.probes, probe{tx: tx, key: key})
+		p.probes = append(p.probes, probe{slot: tx.committed(), key: key})
 	}
 }
 
@@ -53,7 +49,6 @@ func (p *Prefetcher) forget() {
 func (p *Prefetcher) load() {
 	probes := p.probes
 	for i := range probes {
-		probes[i].slot = probes[i].tx.committed()
 		prefetch.Value(probes[i].slot)
 	}
 	for i := range probes {

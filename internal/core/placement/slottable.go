@@ -7,8 +7,6 @@ import (
 	"iter"
 	"slices"
 	"sort"
-
-	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // A SlotRange is a run of slots that one group owns. Both ends are included.
@@ -78,9 +76,6 @@ func EvenSlots(groups int) *SlotTable {
 
 // GroupOf returns the group that owns the slot.
 func (t *SlotTable) GroupOf(slot uint16) GroupID { return t.owners[slot] }
-
-// Warm asks the processor for what GroupOf will read.
-func (t *SlotTable) Warm(slot uint16) { prefetch.Value(&t.owners[slot]) }
 
 // RangeOf returns the range that the slot is in.
 func (t *SlotTable) RangeOf(slot uint16) SlotRange {
