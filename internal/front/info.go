@@ -90,7 +90,8 @@ func (t task) memoryInfo() string {
 		peak = max(t.loop.meter.memoryPeak, used)
 		t.loop.meter.memoryPeak = peak
 	})
-	fields := sizeFields("used_memory", used) + residentMemory() + sizeFields("used_memory_peak", max(peak, used))
+	fields := sizeFields("used_memory", used) + residentMemory() + sizeFields("used_memory_peak", peak) +
+		fmt.Sprintf("used_memory_peak_perc:%.2f%% ", 100*float64(used)/float64(peak))
 	if t.config.DataBytes != nil {
 		fields += fmt.Sprintf("used_memory_dataset:%d ", t.config.DataBytes())
 	}
