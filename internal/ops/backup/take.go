@@ -40,7 +40,7 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 	c := &copier{leaders: l}
 	var lacks []string
 	for _, g := range l.Groups[1:] {
-		if partial && !g.Commits && !g.Founding {
+		if partial && !g.Commits && g.Needed() {
 			c.stopped, lacks = append(c.stopped, g.ID), append(lacks, fmt.Sprintf("%d (slots %s)", g.ID, g.Slots))
 		}
 	}
@@ -97,11 +97,17 @@ type copier struct {
 	stopped []placement.GroupID // which are left out
 }
 
-func (c *copier) leavesOut(group placement.GroupID) bool { return slices.Contains(c.stopped, group) }
+func (c *copier) leavesOut(group placement.GroupID) bool {
+	return slices.Contains(c.stopped, group) || len(c.stopped) > 0 && c.stateOf(group) == placement.Retired // Its slots went to one that has stopped.
+}
 
 // isFounded reports whether a group may have keys.
 func (c *copier) isFounded(known *cluster.Overview, group placement.GroupID) bool {
-	return c.writer.sumOf(group) != "" || int(group) < len(known.Groups) && !known.Groups[group].Founding
+	copied := c.writer.sumOf(group) != ""
+	if int(group) >= len(known.Groups) || known.Groups[group].Founding {
+		return copied
+	}
+	return known.Groups[group].Needed()
 }
 
 func (c *copier) lacking() []placement.GroupID {
