@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"lab/torture"},
 	{"lab/bench"},
 	{"lab/judge", "ops/salvage"},
-	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/hostile"},
+	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/journeys", "lab/hostile"},
 	{"node"},
 	{"client/booking", "ops/changes", "ops/importer", "lab/scripted", "forward"},
 	{"client/feed"},

@@ -74,6 +74,7 @@ Faults:` + catalogue.String(),
 	flags.BoolVar(&plan.Load.Impatient, "impatient", plan.Load.Impatient, impatientUsage)
 	flags.Float64Var(&plan.Watching, "watching", 0, "share of writes, from 0 to 1, that use WATCH and a transaction in place of a condition")
 	flags.Float64Var(&plan.Load.Scripts, "scripts", 0, scriptsUsage)
+	flags.Float64Var(&plan.Load.Journeys, "journeys", 0, journeysUsage)
 	// This tests the proxy and the plain addresses; there is no gain to measure. It is off because the load then says less about the Go client.
 	// Turn it on after a change to forwarding. See journal/plain-address.md.
 	flags.BoolVar(&plan.Forwarded, "forwarded", false, "send the load through a proxy and the plain addresses, by a stock client with no tokens")

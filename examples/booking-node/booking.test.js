@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Redis } from "ioredis";
 import { createClient } from "redis";
-import { Desk, Ended, Sold, Taken } from "./booking.js";
+import { Desk, Ended, Sold, Taken, Unknown } from "./booking.js";
 
 const url = process.env.TAPPET_URL ?? "redis://127.0.0.1:6379";
 const long = 600_000;
@@ -52,6 +52,21 @@ for (const [name, client] of Object.entries({ ioredis, "node-redis": nodeRedis, 
     await assert.rejects(desk.confirm(next), Ended);
   });
 
+  await test(`${name}: a journey is sold on both trains or on neither`, async () => {
+    const out = newTrain(), back = newTrain(), hold = await desk.hold("ann", long, [...out(1), ...back(1)]);
+    await assert.rejects(desk.hold("bob", long, [...out(2), ...back(1)]), Taken);
+    await desk.extend(hold);
+    const sale = await desk.confirm(hold);
+    await assert.rejects(desk.release(hold), Sold);
+    await desk.refund(sale);
+
+    const seats = [...out(1, 2), ...back(1)], next = await desk.hold("bob", long, seats);
+    await desk.release({ ...next, seats: out(1, 2) }); // This is as if it had expired on one train.
+    await assert.rejects(desk.confirm(next), Ended);
+    await desk.release(next);
+    await desk.hold("cy", long, seats);
+  });
+
   await test(`${name}: a hold that has expired cannot be confirmed`, async () => {
     const seats = newTrain(), hold = await desk.hold("ann", 1, seats(1));
     while (await ioredis.exists(seats(1)).catch(() => true)) await sleep(10);
@@ -74,6 +89,7 @@ await test("wrong use gets an error at once", async () => {
   }
   const hold = await desk.hold("ann", long, seats(1));
   await assert.rejects(desk.refund(hold), TypeError);
+  await assert.rejects(desk.hold("ann", long, ["a".repeat(5000)]), (error) => error instanceof Unknown && /ERR /.test(error.message));
   assert.throws(() => new Desk(new Redis({ keyPrefix: "shop:", lazyConnect: true })), TypeError);
 });
 

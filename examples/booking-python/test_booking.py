@@ -11,7 +11,7 @@ from contextlib import suppress
 
 import redis
 
-from tappet_booking import Desk, Ended, Hold, Sold, Taken
+from tappet_booking import Desk, Ended, Hold, Sold, Taken, Unknown
 
 URL = os.environ.get("TAPPET_URL", "redis://127.0.0.1:6379")
 LONG = 600_000
@@ -58,6 +58,21 @@ class Booking(unittest.TestCase):
         desk.release(later)
         self.assertRaises(Ended, desk.confirm, later)
 
+    def test_a_journey_is_sold_on_both_trains_or_on_neither(self):
+        desk, back = self.desk, [f"{{{self.tag}:back}}:seat:1"]
+        hold = desk.hold("ann", LONG, self.seats(1) + back)
+        self.assertRaises(Taken, desk.hold, "bob", LONG, self.seats(2) + back)
+        desk.extend(hold)
+        sale = desk.confirm(hold)
+        self.assertRaises(Sold, desk.release, hold)
+        desk.refund(sale)
+
+        later = desk.hold("bob", LONG, self.seats(1, 2) + back)
+        desk.release(later._replace(seats=self.seats(1, 2)))  # This is as if it had expired on one train.
+        self.assertRaises(Ended, desk.confirm, later)
+        desk.release(later)
+        desk.hold("cy", LONG, later.seats)
+
     def test_a_hold_that_has_expired_cannot_be_confirmed(self):
         hold, later = self.desk.hold("ann", 1, self.seats(1)), None
         while not later:
@@ -81,6 +96,7 @@ class Booking(unittest.TestCase):
         for millis, party in (0, self.seats(1)), (1.5, self.seats(1)), (LONG, []), (LONG, self.seats(1, 1)), (LONG, "a"):
             self.assertRaises(ValueError, self.desk.hold, "ann", millis, party)
         self.assertRaises(ValueError, self.desk.refund, self.desk.hold("ann", LONG, self.seats(1)))
+        self.assertRaisesRegex(Unknown, "key", self.desk.hold, "ann", LONG, ["a" * 5000])
 
 
 class BookingWithLostReplies(Booking):

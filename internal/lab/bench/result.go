@@ -228,6 +228,8 @@ func (r *Result) writeWaits(out io.Writer, s Summary) {
 	}
 	row("writes", r.Report.Writes, s.WriteWorstSecond)
 	row("reads", r.Report.Reads, s.ReadWorstSecond)
+	row("holds on one train", r.Report.Holds, "")
+	row("holds of journeys", r.Report.Journeys, "")
 	row("hot seat writes", r.Report.HotSeat.Writes, "")
 	row("hot seat reads", r.Report.HotSeat.Reads, "")
 }

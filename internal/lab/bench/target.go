@@ -60,6 +60,9 @@ func Driver(access resp.Dialer) Connect {
 		if job.Plan.Scripts > 0 && job.Driver != OwnDriver {
 			return nil, fmt.Errorf("--scripts is for the driver %s; the driver %s sends scripts by itself", OwnDriver, RedisDriver)
 		}
+		if job.Plan.Journeys > 0 && job.Driver != OwnDriver && job.Driver != PlainDriver {
+			return nil, fmt.Errorf("--journeys is for the drivers %s and %s", OwnDriver, PlainDriver)
+		}
 		switch job.Driver {
 		case OwnDriver:
 			return client.Dial(ctx, client.Options{

@@ -201,7 +201,7 @@ func (a *auditor) hear(r *request) {
 	case r.action == refund && mayHave:
 		t.refunded = min(t.refunded, r.call)
 	}
-	if did {
+	if did && (r.action != release || !a.run.plan.isJourney(r)) { // That shows only that the hold stood on its first train.
 		t.stood = max(t.stood, r.call)
 	}
 	if t.sold = t.sold || r.told == toldSold; t.lost != forever {

@@ -76,7 +76,7 @@ func (run *Run) collect(at **page, paced <-chan struct{}) {
 			}
 			run.tally(r)
 			if r.client != 0 && run.history != nil && run.seats.inSample(r.seat) {
-				run.history.Write(run.describe(p, r))
+				run.record(p, r)
 				run.audit(p, r)
 			}
 		}
@@ -132,6 +132,7 @@ func (run *Run) describe(p *page, r *request) *history.Op {
 		Keys: run.seats.appendKeys(op.Keys[:0], r), Values: op.Values[:0], Saw: op.Saw[:0],
 		Call: int64(r.call), Return: int64(r.returned), Outcome: r.outcome,
 	}
+	op.Apart = op.TTL > 0 && run.plan.isJourney(r)
 	switch r.action {
 	case readSeat, readCoach:
 		op.Kind = history.Get

@@ -34,6 +34,9 @@ func (run *Run) choose(r *request) *owner {
 	o := run.ownerOf(r.seat, r.call)
 	if o == nil || !o.act(r, run.plan.Impatient) {
 		run.seatParty(r, o == nil)
+		if run.plan.Journeys > 0 {
+			run.addReturn(r, o == nil)
+		}
 		return nil
 	}
 	r.seat, r.seats = o.seat, o.seats

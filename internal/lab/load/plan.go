@@ -43,6 +43,7 @@ type Plan struct {
 	SurgeRate    float64 // replaces Rate for the middle third of the run; 0 is no surge
 	SurgeCoaches int     // if not 0, what the surge adds is all for so many coaches
 	Scripts      float64 // share of writes that are sent as Lua scripts
+	Journeys     float64 // share of bookings that have seats on two trains, in different slots
 	LostReplies  float64 // share of replies that are thrown away unread
 
 	// Sample is the share of coaches whose requests are made at a desk, recorded and audited. Unless it is 0,
@@ -81,10 +82,12 @@ func (p *Plan) Validate() error {
 		return errors.New("the rate must be above 0")
 	case p.Duration <= 0 || p.Timeout <= 0 || p.Hold < time.Millisecond || p.Warmup < 0 || p.MoveEvery < 0:
 		return errors.New("the duration, the timeout and the length of a hold must be above 0, and no time below it")
-	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies) || !share(p.Scripts):
+	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies) || !share(p.Scripts) || !share(p.Journeys):
 		return errors.New("a share must be from 0 to 1, such as 0.7")
-	case !share(p.Sample) || p.Sample < 1 && (p.Party > 1 || p.Scripts > 0 || p.preloadsHolds()):
-		return errors.New("a sample is a share from 0 to 1, and parties, scripts and a wave of expiry need all of it")
+	case !share(p.Sample) || p.Sample < 1 && (p.Party > 1 || p.Scripts > 0 || p.Journeys > 0 || p.preloadsHolds()):
+		return errors.New("a sample is a share from 0 to 1, and parties, scripts, journeys and a wave of expiry need all of it")
+	case p.Journeys > 0 && (p.Seats%2 != 0 || p.OneGroup):
+		return errors.New("journeys need an even number of seats, in more than one group")
 	case !(p.Skew >= 0 && p.Skew <= 5):
 		return errors.New("the skew must be from 0 (uniform) to 5")
 	case p.SurgeCoaches < 0 || p.SurgeCoaches*coachSeats > p.Seats:

@@ -58,6 +58,8 @@ type Run struct {
 	start   time.Duration // of the measured time, from the epoch
 	elapsed time.Duration // of the measured time: the plan's duration, unless it was cut short
 
+	bookings, journeys atomic.Int64 // that have been made, if the plan has journeys
+
 	retried    atomic.Int64
 	firstError atomic.Pointer[error]
 }

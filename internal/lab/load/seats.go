@@ -31,16 +31,19 @@ func newSeats(plan *Plan) *seats {
 	}
 	// A history starts with its keys absent, so each run has its own. The prefix is outside the
 	// tag, so that equal plans still load the same groups.
-	prefix, format := strings.ToLower(rand.Text()[:6]), "%s:{%07d}:"
+	prefix, format := strings.ToLower(rand.Text()[:6]), "%s:{%07d%s}:"
 	if plan.OneGroup {
-		format = "%s:{0}:%07d:"
+		format = "%s:{0}:%07d%s:"
 	}
 	var keys strings.Builder
 	for coach := range int(s.hot()/coachSeats) + 1 {
-		stem := fmt.Sprintf(format, prefix, coach*plan.Parts+plan.Part)
-		s.keyBytes = len(stem) + 2
+		var stems [2]string
+		for place := range byte(len(stems)) {
+			stems[place] = fmt.Sprintf(format, prefix, coach*plan.Parts+plan.Part, plan.trainOf(place))
+		}
+		s.keyBytes = len(stems[0]) + 2
 		for place := range byte(coachSeats) {
-			keys.WriteString(stem)
+			keys.WriteString(stems[place%2])
 			keys.Write([]byte{'0' + place/10, '0' + place%10})
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // Some runs have a feed on each roaming slot, and a reader that rebuilds the slot's strings from it. Each entry must follow from the one before,
 // the rebuilt keys must be the store's at every id at which both are seen, and the entries must be those that the history calls for.
 
-var fedNames = [...]string{"a", "b", "c", "note", "counter", "piped", "brief"}
+var fedNames = [...]string{"a", "b", "c", "note", "counter", "piped", "brief", "account"}
 
 type fedKeys [len(fedNames)]history.Value
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -53,7 +54,9 @@ func handedOver(e kv.Effect) bool {
 }
 
 // startRoaming makes every kind of call on the roaming slots, and keeps them moving.
-func (s *simulation) startRoaming() {
+func (s *simulation) startRoaming() { s.roamEvery(300 * ms) }
+
+func (s *simulation) roamEvery(gap time.Duration) {
 	s.roaming = roamingTags
 	for _, tag := range roamingTags {
 		hint := s.machines[0]
@@ -63,7 +66,7 @@ func (s *simulation) startRoaming() {
 			}
 		})
 	}
-	s.every(300*ms, func() {
+	s.every(gap, func() {
 		if !s.lulled && !s.settling && len(s.plan.Handoffs) == 0 {
 			s.edit(s.orderHandoffs)
 		}

@@ -197,29 +197,32 @@ func (s *simulation) pipelined(group int, kinds ...history.Kind) (calls []*call)
 	return calls
 }
 
+// insist makes a call that has to succeed within 5 s.
+func (s *simulation) insist(group int, op history.Op) *call {
+	c := s.newCall(group, op, op.Kind != history.Get)
+	hint := s.machine(s.plan.Groups[c.groupAt(s.machines[0])].Leader)
+	c.patience, c.retry = 500*ms, s.followHints(c, &hint, 5*sec)
+	c.ended = func() {
+		if c.Outcome != history.OK {
+			s.violated("a healed cluster did not serve %v\n%s", c, s.describe())
+		}
+	}
+	s.try(hint, c)
+	return c
+}
+
 // sweep writes once to every group, and reads every key that has been named.
 func (s *simulation) sweep() {
 	s.lostReplies, s.lateRequests = 0, 0
 	s.within(time.Minute, 100*ms, func() bool { return !s.leaptTo(s.now) })
-	insist := func(group int, op history.Op) {
-		c := s.newCall(group, op, op.Kind != history.Get)
-		hint := s.machine(s.plan.Groups[c.groupAt(s.machines[0])].Leader)
-		c.patience, c.retry = 500*ms, s.followHints(c, &hint, 5*sec)
-		c.ended = func() {
-			if c.Outcome != history.OK {
-				s.violated("a healed cluster did not serve %v\n%s", c, s.describe())
-			}
-		}
-		s.try(hint, c)
-	}
 	var groups []int
 	for group := range s.groups {
 		groups = append(groups, group)
 	}
 	for _, group := range append(groups, s.roaming...) {
-		insist(group, history.Op{Kind: history.Incr, Keys: []string{key(group, "counter")}, By: 1})
+		s.insist(group, history.Op{Kind: history.Incr, Keys: []string{key(group, "counter")}, By: 1})
 		for _, name := range []string{"a", "b", "c", "note", "piped"} {
-			insist(group, history.Op{Kind: history.Get, Keys: []string{key(group, name)}})
+			s.insist(group, history.Op{Kind: history.Get, Keys: []string{key(group, name)}})
 		}
 	}
 	s.within(time.Minute, 20*ms, func() bool { return s.pending == 0 })

@@ -41,18 +41,28 @@ func TestRandomRunsWithScripts(t *testing.T) {
 var conditionalWrite = script.New([]byte(scripted.Source), slog.New(slog.DiscardHandler))
 
 func (s *simulation) writeByScript(g int, hint **machine) {
-	op := s.someOp(g)
-	if op.Kind != history.Set && (op.Kind != history.Del || op.If == history.Always) {
-		return
+	if op := s.someOp(g); scriptable(op) {
+		s.sendByHints(s.scriptedCall(g, op), hint)
 	}
-	c := s.newCall(g, op, s.chance(0.8))
+}
+
+func scriptable(op history.Op) bool {
+	return op.Kind == history.Set || op.Kind == history.Del && op.If != history.Always
+}
+
+// scriptedCall is plainCall, but by a script if there is one for the operation.
+func (s *simulation) scriptedCall(g int, op history.Op) *call {
+	c := s.plainCall(g, op)
+	if !scriptable(op) {
+		return c
+	}
 	token := c.batch.Token
 	c.batch = command.New("evalsha", slices.Concat([]string{conditionalWrite.SHA(), strconv.Itoa(len(op.Keys))}, op.Keys, scripted.Args(op))...)
 	if err := c.batch.Attach(seededScript{conditionalWrite, s, oneOf(s.dice, 10*µs, 10*µs, ms, 10*ms, 60*ms)}); err != nil {
 		s.violated("%v", err)
 	}
 	c.batch.Token = token
-	s.sendByHints(c, hint)
+	return c
 }
 
 // A seededScript runs real Lua, but claims the time that the seed gave it, so that a run replays exactly.

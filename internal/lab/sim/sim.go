@@ -100,6 +100,7 @@ func runWith(seed uint64, trace io.Writer, start func(*simulation)) (Result, err
 		s.startJudge()
 		s.torment()
 		s.auditHealed()
+		s.auditJourneys()
 		s.auditFeeds()
 		if len(s.machines) > 1 && s.chance(0.15) {
 			s.ruin()

@@ -62,6 +62,9 @@ func (s *scene) startProbes(c *client.Client) {
 	for i := range feedProbes {
 		s.probes.Go(func() { s.keepFollowingFeeds(i, c, c, s.router.lossy.Client) })
 	}
+	for i := range journeyProbes {
+		s.probes.Go(func() { s.keepTravelling(i, c, c, s.router.lossy.Client) })
+	}
 	for i := range popProbes {
 		s.probes.Go(func() { s.keepPopping(i, c, s.router.lossy.Client) })
 	}

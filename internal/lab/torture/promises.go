@@ -44,6 +44,9 @@ type promises struct {
 	collections   tally
 	collectionOps atomic.Int64
 
+	journeys, unlocked, backups tally
+	journeyOps, journeysSold    atomic.Int64
+
 	feeds, pops        tally
 	fedChanges, popped atomic.Int64
 
@@ -88,6 +91,9 @@ func (p *promises) list(r *Report) []Promise {
 	return []Promise{
 		p.linearizable.state("Every operation takes effect at one instant", "the checker's verdict on %d operations: %s", r.Operations, r.Verdict),
 		p.collections.state("So does every command on a collection", "%d histories of hashes, sets, sorted sets, lists and streams, with %d operations", p.collections.Checks, p.collectionOps.Load()),
+		p.journeys.state("So does every command across groups", "%d histories of journeys and transfers, with %d operations and %d sales", p.journeys.Checks, p.journeyOps.Load(), p.journeysSold.Load()),
+		p.unlocked.state("No key stays locked", "%d reads and deletes of keys that had been lent", p.unlocked.Checks),
+		p.backups.state("A backup has no half of a command", "%d backups were read", p.backups.Checks),
 		p.feeds.state("A feed has each change once, in order", "%d trains rebuilt from %d entries", p.feeds.Checks, p.fedChanges.Load()),
 		p.pops.state("A blocking pop gives an item to one client", "%d queues, with %d items", p.pops.Checks, p.popped.Load()),
 		p.soldOnce.state("No seat is sold twice, and no sale is lost", "audit of %d writes that changed a seat", r.Load.Changed),
@@ -109,7 +115,7 @@ func (p *promises) list(r *Report) []Promise {
 }
 
 func (p *promises) anyBroken() bool {
-	for _, t := range []*tally{&p.collections, &p.feeds, &p.pops, &p.durable, &p.once, &p.fresh, &p.minority, &p.available, &p.notEarly, &p.notLate, &p.ordered, &p.badDisk, &p.recovers, &p.bounded, &p.thorough} {
+	for _, t := range []*tally{&p.collections, &p.journeys, &p.unlocked, &p.backups, &p.feeds, &p.pops, &p.durable, &p.once, &p.fresh, &p.minority, &p.available, &p.notEarly, &p.notLate, &p.ordered, &p.badDisk, &p.recovers, &p.bounded, &p.thorough} {
 		t.mu.Lock()
 		broken := t.Broken
 		t.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/lab/journeys"
 	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/pause"
@@ -40,6 +41,7 @@ type scene struct {
 
 	mu      sync.Mutex
 	members []*member
+	routes  []journeys.Route // of every round so far
 	serial  int
 	layers  map[int]layer // by the serial at which each was imposed
 }

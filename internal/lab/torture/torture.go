@@ -206,6 +206,7 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 		s.admit(n)
 	}
 	s.startProbes(prober)
+	s.probes.Go(func() { s.keepBackingUp(filepath.Join(report.Dir, "backup")) })
 	s.watchBounds(s.everyone()[0])
 	plan.Progress("Selling them at %.0f requests a second, with faults from seed %d:", plan.Load.Rate, plan.Seed)
 	start := time.Now()

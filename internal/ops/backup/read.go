@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// Read verifies a backup, and visits each key that a restore of it would write.
+func Read(ctx context.Context, dir string, visit func(kv.Item)) error {
+	backup, _, err := verify(ctx, dir, nil)
+	if err != nil {
+		return err
+	}
+	for group := range backup.Groups {
+		state, err := backup.load(placement.GroupID(1 + group))
+		if err != nil {
+			return err
+		}
+		for item := range state.All() {
+			if backup.latest.has(item.Slot, state.Tx(item.Slot).Tenure()) {
+				visit(item)
+			}
+		}
+	}
+	return nil
+}
