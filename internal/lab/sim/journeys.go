@@ -1,11 +1,17 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab/journeys"
 )
 
@@ -34,6 +40,9 @@ func (s *simulation) startJourneys(gap time.Duration, makers ...callMaker) {
 			c := oneOf(s.dice, makers...)(s, roamingTags[home], op)
 			s.sendByHints(c, &hints[home])
 			c.ended = func() { s.learnOfJourney(c) }
+			if notes := s.traveller.Notes; s.chance(0.1) {
+				s.watchAndSwapKeys(roamingTags[home], []string{notes[home], notes[(home+1)%len(notes)]}, &hints[home])
+			}
 		}
 		s.after(s.upTo(oneOf(s.dice, ms, 3*gap, 3*gap)), next)
 	}
@@ -66,5 +75,81 @@ func (s *simulation) auditJourneys() {
 		c := s.insist(roamingTags[homeOf(op)], op)
 		s.within(time.Minute, 20*ms, func() bool { return s.pending == 0 })
 		s.learnOfJourney(c)
+	}
+	for g := range s.groups {
+		if !s.within(5*sec, 20*ms, func() bool {
+			leader, _ := s.leader(g)
+			return leader != nil && len(leader.replica(g).State().Ledger()) == 0
+		}) {
+			s.violated("a loan or an outcome was left in group %d", g)
+		}
+	}
+}
+
+// keepCutting takes the steps by which package backup freezes all groups at one instant, and audits what they hold then.
+func (s *simulation) keepCutting() {
+	s.every(s.about(2*sec), func() {
+		if s.lulled {
+			return
+		}
+		hush := command.New(command.Hush, oneOf(s.dice, "30", "1000"))
+		s.askEachGroup(slices.Repeat([]command.Batch{hush}, s.plan.DataGroups()), func(hushed []group.Request) {
+			var freezes []command.Batch
+			for i := range hushed {
+				freezes = append(freezes, command.New(command.Freeze, strconv.FormatInt(hushed[i].Reply.First().Int, 10)))
+			}
+			s.askEachGroup(freezes, s.auditCut)
+		})
+	})
+}
+
+// askEachGroup sends the nth batch to the leader of the nth data group, each after a delay of its own. It goes on only if all succeed.
+func (s *simulation) askEachGroup(batches []command.Batch, then func([]group.Request)) {
+	requests, unanswered := make([]group.Request, len(batches)), len(batches)
+	for i, batch := range batches {
+		req := &requests[i]
+		req.Group, req.Batch = placement.GroupID(1+i), batch
+		req.Caller = answered(func() {
+			if req.Outcome != group.Done || req.Reply.Err != command.OK {
+				return
+			}
+			if unanswered--; unanswered == 0 {
+				then(requests)
+			}
+		})
+		s.after(s.upTo(oneOf(s.dice, s.hop, 150*ms)), func() {
+			if leader, _ := s.leader(1 + i); leader != nil {
+				p := leader.process
+				p.input(func() { p.engine.Submit(req) })
+			}
+		})
+	}
+}
+
+// auditCut passes over a cut that finds a slot between two groups.
+func (s *simulation) auditCut(frozen []group.Request) {
+	keys := s.traveller.Keys()
+	saw, found := make([]history.Value, len(keys)), 0
+	for i := range frozen {
+		var file bytes.Buffer
+		_, _ = frozen[i].Reply.Frozen.WriteTo(&file) // A buffer takes everything.
+		state, err := kv.Load(&file)
+		if err != nil {
+			s.violated("a frozen group cannot be read: %v", err)
+		}
+		for k, key := range keys {
+			slot := placement.Slot([]byte(key))
+			if tx := state.Tx(slot); tx.Serves() && (tx.Tenure().Version > 0 || frozen[i].Group == 1) { // The roaming slots begin in group 1.
+				v, _, present := tx.Get([]byte(key))
+				saw[k], found = history.Value{Text: string(v.Bytes()), Present: present}, found+1
+			}
+		}
+	}
+	if found < len(keys) {
+		return
+	}
+	s.marks["backup audited"]++
+	if err := s.traveller.Audit(keys, saw); err != nil || found > len(keys) {
+		s.violated("a backup is torn: it has %d keys of %d; %v", found, len(keys), err)
 	}
 }

@@ -4,13 +4,16 @@ import "testing"
 
 func TestRandomRunsWithJourneys(t *testing.T) {
 	t.Parallel()
-	playShare(t, 20, []string{"journey sold", "transfer made", "script ran", "slots handed over"}, func(s *simulation) {
+	playShare(t, 20, []string{"journey sold", "transfer made", "script ran", "slots handed over", "backup audited"}, func(s *simulation) {
 		if s.chance(0.2) {
 			s.startFeeds()
 		} else {
 			s.roamEvery(oneOf(s.dice, 300*ms, 3*sec))
 		}
 		s.startJourneys(oneOf(s.dice, callGap/3, callGap), (*simulation).plainCall, (*simulation).plainCall, (*simulation).scriptedCall)
+		if s.chance(0.5) {
+			s.keepCutting()
+		}
 	})
 }
 
@@ -25,6 +28,7 @@ func TestJourneysInARush(t *testing.T) {
 		s.wait(10 * sec)
 		s.roamEvery(sec)
 		s.startJourneys(callGap/3, (*simulation).plainCall)
+		s.keepCutting()
 		for range 30 {
 			s.wait(2 * sec)
 			m := s.victim()

@@ -30,7 +30,11 @@ func (s *simulation) transact(g int, hint **machine) {
 // watchAndSwap watches some keys, reads them, and then replaces them. The history has that as a transaction with the condition
 // that each key is as it was read. The store is sent no condition, so only the watch can keep it.
 func (s *simulation) watchAndSwap(g int, hint **machine) {
-	w := &heldWatch{keys: oneOf(s.dice, []string{key(g, "note")}, []string{key(g, "a")}, []string{key(g, "b"), key(g, "c")})}
+	s.watchAndSwapKeys(g, oneOf(s.dice, []string{key(g, "note")}, []string{key(g, "a")}, []string{key(g, "b"), key(g, "c")}), hint)
+}
+
+func (s *simulation) watchAndSwapKeys(g int, keys []string, hint **machine) {
+	w := &heldWatch{keys: keys}
 	reading := history.Op{Kind: history.Get, Keys: w.keys}
 	asking := s.newCall(g, reading, false)
 	asking.batch, asking.watch = command.New(command.WatchTicket, w.keys...), w

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -18,6 +19,7 @@ func Read(ctx context.Context, dir string, visit func(kv.Item)) error {
 		if err != nil {
 			return err
 		}
+		command.Settle(state, placement.GroupID(1+group), backup.outcomes)
 		for item := range state.All() {
 			if backup.latest.has(item.Slot, state.Tx(item.Slot).Tenure()) {
 				visit(item)
