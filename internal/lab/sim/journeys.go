@@ -87,12 +87,12 @@ func (s *simulation) auditJourneys() {
 }
 
 // keepCutting takes the steps by which package backup freezes all groups at one instant, and audits what they hold then.
-func (s *simulation) keepCutting() {
-	s.every(s.about(2*sec), func() {
+func (s *simulation) keepCutting(gap time.Duration) {
+	s.every(gap, func() {
 		if s.lulled {
 			return
 		}
-		hush := command.New(command.Hush, oneOf(s.dice, "30", "1000"))
+		hush := command.New(command.Hush, oneOf(s.dice, "30", strconv.FormatInt(gap.Milliseconds()/2, 10)))
 		s.askEachGroup(slices.Repeat([]command.Batch{hush}, s.plan.DataGroups()), func(hushed []group.Request) {
 			var freezes []command.Batch
 			for i := range hushed {

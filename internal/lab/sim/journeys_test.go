@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+)
 
 func TestRandomRunsWithJourneys(t *testing.T) {
 	t.Parallel()
@@ -12,37 +17,54 @@ func TestRandomRunsWithJourneys(t *testing.T) {
 		}
 		s.startJourneys(oneOf(s.dice, callGap/3, callGap), (*simulation).plainCall, (*simulation).plainCall, (*simulation).scriptedCall)
 		if s.chance(0.5) {
-			s.keepCutting()
+			s.keepCutting(s.about(2 * sec))
 		}
 	})
 }
 
-// The groups' log times are far apart, and their disks are so slow that some key is nearly always lent. Replies are lost, and leaders are killed or paused.
+// The disks are so slow that some key is nearly always lent. Replies are lost, old frames come again,
+// and during a loan the letters are held up and a leader is killed.
 func TestJourneysInARush(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(newDice(*first), settings{nodes: 3, groups: 4, logBytes: 4 << 10, hop: ms, sync: 10 * ms, drift: 0.001}, audience())
 	err := s.play(func() {
 		s.found(s.spreadGroups())
 		s.lostReplies, s.raging = 0.1, true
-		s.startLoad()
-		s.wait(10 * sec)
 		s.roamEvery(sec)
-		s.startJourneys(callGap/3, (*simulation).plainCall)
-		s.keepCutting()
-		for range 30 {
-			s.wait(2 * sec)
+		s.startJourneys(callGap/4, (*simulation).plainCall)
+		s.keepCutting(300 * ms)
+		for range 20 {
+			s.record()
+			s.wait(1500 * ms)
+			recent := s.stopRecording()
+			each(func(m *machine) { s.replay(recent, m) }, s.machines...)
+			s.wait(200 * ms)
+			s.within(sec, ms, s.lends)
+			s.withheld = append(s.withheld, kind(consensus.Post))
+			s.wait(150 * ms)
 			m := s.victim()
-			oneOf(s.dice, m.kill, m.pause)()
-			s.wait(s.upTo(2 * sec))
-			m.resume()
+			m.kill()
 			m.start()
+			s.release()
 		}
 		s.heal()
 		s.auditHealed()
 		s.auditJourneys()
 		s.auditHistory()
 	})
-	if sold, transfers := s.marks["journey sold"], s.marks["transfer made"]; err != nil || sold < 10 || transfers < 100 {
+	if sold, transfers := s.marks["journey sold"], s.marks["transfer made"]; err != nil || sold == 0 || transfers < 30 {
 		t.Fatalf("after %d journeys and %d transfers: %v", sold, transfers, err)
 	}
+}
+
+// lends reports whether some group has committed a loan that has yet to end.
+func (s *simulation) lends() bool {
+	for g := range s.groups {
+		if leader, _ := s.leader(g); leader != nil {
+			if state := leader.replica(g).State(); len(state.Ledger()) > len(command.OutcomesIn(state)) {
+				return true
+			}
+		}
+	}
+	return false
 }
