@@ -187,3 +187,12 @@ func BenchmarkHardShapes(b *testing.B) {
 		}
 	}
 }
+
+// The simulator recorded this. It has 45 unanswered writes on six seats, and without frugal runs it took over two minutes.
+func TestJourneysAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	result, err := check.Files(t.Context(), []string{"testdata/journeys-after-an-outage.jsonl"}, check.Options{ClockRateError: 0.25})
+	if err != nil || result.Verdict != check.Valid {
+		t.Fatal(result, err)
+	}
+}

@@ -33,7 +33,7 @@ func (s *searcher) alternatives(tried move) []move {
 	consider := func(c *cell) bool {
 		s.work++
 		o := &s.ops[c.op]
-		if o.either || !s.accepts(c, s.slots[c.key].value) || !s.walk.firstAtOp(c.op) {
+		if o.either || !s.accepts(c, s.slots[c.key].value) || !s.affords(c.op) || !s.walk.firstAtOp(c.op) {
 			return true
 		}
 		if unmet := s.unmet(o); unmet != nil {

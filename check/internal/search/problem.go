@@ -12,6 +12,7 @@
 //	suggest.go       the first move to try: only speed depends on it
 //	alternatives.go  every other move that could matter: completeness depends on it
 //	search.go        backtracking, and if that gets nowhere:
+//	frugal.go        for several keys, runs that take few of the unanswered writes
 //	sweep.go         for a few values that repeat, every state at once; prices.go steers it
 package search
 

@@ -91,6 +91,9 @@ func (s *searcher) decide(ctx context.Context) Outcome {
 	if outcome := s.run(ctx); outcome != OutOfEffort || s.config.Refuting || ctx.Err() != nil {
 		return outcome
 	}
+	if len(s.optional) > 0 && len(s.keys) > 1 && s.runFrugally(ctx, start) {
+		return Ordered
+	}
 	s.rewind(start)
 	return s.haggle(ctx, 1+s.limits.Effort/effortPerRound)
 }
@@ -109,6 +112,9 @@ type searcher struct {
 	// A hasty run takes an optional write only when suggest does. It gets back to a wrong turn
 	// without trying thousands of them at each fork, but cannot prove that there is no order.
 	hasty bool
+	// See frugal.go for these.
+	frugal  bool
+	stuckAt []int32 // the goal at which each run ended
 
 	path    []fork
 	visited map[hash]int32 // the latest entry for each state
@@ -159,6 +165,7 @@ type entry struct{ used, previous int32 }
 // A use is a link in a list of optional writes that were used up.
 type use struct {
 	op, previous int32
+	spent        int32 // how many were unseen, up to this one
 	onPath       bool
 }
 
@@ -218,7 +225,11 @@ func (s *searcher) enter() bool {
 
 func (s *searcher) take(m move) {
 	if m.kind == apply && !s.ops[m.id].required {
-		s.uses = append(s.uses, use{op: m.id, previous: s.used, onPath: true})
+		u := use{op: m.id, previous: s.used, spent: s.spent(), onPath: true}
+		if s.unseen(m.id) {
+			u.spent++
+		}
+		s.uses = append(s.uses, u)
 		s.used = int32(len(s.uses) - 1)
 	}
 	s.play(m)

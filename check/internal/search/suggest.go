@@ -28,7 +28,7 @@ func (s *searcher) suggest() move {
 // pursue returns a move towards doing an operation.
 func (s *searcher) pursue(id int32) move {
 	o := &s.ops[id]
-	if s.done[id] || o.lo > s.horizon() || !s.walk.firstAtOp(id) {
+	if s.done[id] || o.lo > s.horizon() || !s.affords(id) || !s.walk.firstAtOp(id) {
 		return move{}
 	}
 	if o.either {
