@@ -84,8 +84,8 @@ func (p *Plan) Validate() error {
 		return errors.New("the duration, the timeout and the length of a hold must be above 0, and no time below it")
 	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies) || !share(p.Scripts) || !share(p.Journeys):
 		return errors.New("a share must be from 0 to 1, such as 0.7")
-	case !share(p.Sample) || p.Sample < 1 && (p.Party > 1 || p.Scripts > 0 || p.Journeys > 0 || p.preloadsHolds()):
-		return errors.New("a sample is a share from 0 to 1, and parties, scripts, journeys and a wave of expiry need all of it")
+	case !share(p.Sample) || p.Sample < 1 && (p.Party > 1 || p.Journeys > 0 || p.preloadsHolds()):
+		return errors.New("a sample is a share from 0 to 1, and parties, journeys and a wave of expiry need all of it")
 	case p.Journeys > 0 && (p.Seats%2 != 0 || p.OneGroup):
 		return errors.New("journeys need an even number of seats, in more than one group")
 	case !(p.Skew >= 0 && p.Skew <= 5):
