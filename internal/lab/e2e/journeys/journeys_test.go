@@ -93,7 +93,7 @@ func TestAnOnSaleWithJourneysThroughAKilledLeader(t *testing.T) {
 			_, err := store.Del(t.Context(), tags[1], tags[2], tags[3])
 			e2e.NoError(t, err)
 		}
-	}, func(p *load.Plan) { p.Journeys = 0.5 })
+	}, func(p *load.Plan) { p.Journeys, p.Seats, p.Reads = 0.5, 64, 0.3 })
 	if report.Journeys.Count() == 0 {
 		t.Error("no journey was held")
 	}
