@@ -60,7 +60,8 @@ type Group struct {
 	bounced queue // certainly not applied; they wait only to learn where to go
 	parked  queue // for the taker of their slots, during a reign
 
-	letters map[subject]*Request // those that are unanswered
+	letters     map[subject]*Request // those that are unanswered
+	letterBytes int
 
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
@@ -194,8 +195,7 @@ func (g *Group) Tick() {
 	g.replica.Tick()
 	g.turnAway()
 	g.expireRequests()
-	// Entries are kept for followers that lag, up to the point where a snapshot would be as cheap to send.
-	g.replica.TrimLog(max(g.host.LogBytesMin(), g.Bytes()/4))
+	g.replica.TrimLog(max(g.host.LogBytesMin(), logTailBytes(g.Bytes())))
 	g.shed()
 }
 
