@@ -73,6 +73,7 @@ func TestAnInvalidThatIsNotConfirmedIsInconclusive(t *testing.T) {
 func TestHistoriesThatOnceGotNoVerdictOrAWrongOne(t *testing.T) {
 	for name, want := range map[string]check.Verdict{
 		"counters-near-overflow": check.Valid, "five-values-valid": check.Valid, "five-values-invalid": check.Invalid,
+		"journeys-after-an-outage": check.Valid,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
