@@ -2,9 +2,9 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,25 +40,23 @@ func DialStore(t testing.TB, c *lab.Cluster, options client.Options) *client.Cli
 	return store
 }
 
-// LeaderOf asks each node twice, since the group may be handed to one that has just been asked.
-func LeaderOf(t testing.TB, c *lab.Cluster, key string) *lab.Node {
-	for _, n := range slices.Repeat(c.Nodes, 2) {
-		if Attempt(t.Context(), resp.Dialer(c.Login), n.Addr, "EXISTS", key) == nil {
-			return n
+// LeaderOf waits out any change of leader.
+func LeaderOf(t testing.TB, c *lab.Cluster, key string) (leader *lab.Node) {
+	t.Helper()
+	Eventually(t, func() error {
+		for _, leader = range c.Nodes {
+			if Attempt(t.Context(), resp.Dialer(c.Login), leader.Addr, "EXISTS", key) == nil {
+				return nil
+			}
 		}
-	}
-	t.Fatal("no node serves " + key)
-	return nil
+		return errors.New("no node serves " + key)
+	})
+	return leader
 }
 
 func AskNode(t *testing.T, addr string, args ...string) (resp.Value, error) {
 	t.Helper()
-	return askAs(t, resp.Dialer{}, addr, args)
-}
-
-func askAs(t *testing.T, as resp.Dialer, addr string, args []string) (resp.Value, error) {
-	t.Helper()
-	conn, err := as.Dial(t.Context(), addr)
+	conn, err := resp.Dialer{}.Dial(t.Context(), addr)
 	NoError(t, err)
 	defer conn.Close()
 	return conn.Do(t.Context(), args...)
@@ -70,7 +68,7 @@ func AskLeader(t *testing.T, c *lab.Cluster, args ...string) (v resp.Value) {
 	Eventually(t, func() (err error) {
 		for _, n := range c.Nodes {
 			if n.Running() {
-				if v, err = askAs(t, resp.Dialer(c.Login), n.Addr, args); err == nil {
+				if v, err = ask(t.Context(), resp.Dialer(c.Login), n.Addr, args); err == nil {
 					break
 				}
 			}
@@ -88,13 +86,17 @@ func LoginOf(t *testing.T, set security.Set, name string) resp.Dialer {
 
 // Attempt makes a connection for one command.
 func Attempt(ctx context.Context, as resp.Dialer, addr string, args ...string) error {
+	_, err := ask(ctx, as, addr, args)
+	return err
+}
+
+func ask(ctx context.Context, as resp.Dialer, addr string, args []string) (resp.Value, error) {
 	conn, err := as.Dial(ctx, addr)
 	if err != nil {
-		return err
+		return resp.Value{}, err
 	}
 	defer conn.Close()
-	_, err = conn.Do(ctx, args...)
-	return err
+	return conn.Do(ctx, args...)
 }
 
 // Connect opens a bare connection that lasts no longer than the test.

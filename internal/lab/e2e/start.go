@@ -77,6 +77,8 @@ func StartLoneNode(t *testing.T, env []string, flags ...string) *lab.Process {
 // The test fails if a node exits by itself; see Forgive for one that should.
 func StartCluster(t testing.TB, config lab.Config) *lab.Cluster {
 	t.Helper()
+	// Cleanups run in reverse, and the first call arranges for all of a test's directories to be deleted. A node may come to run in one.
+	t.TempDir()
 	config.Binary = Binary
 	c, err := lab.Start(t.Context(), config)
 	if err != nil {

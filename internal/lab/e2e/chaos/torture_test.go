@@ -28,8 +28,8 @@ func survive(t *testing.T, plan torture.Plan) {
 	t.Helper()
 	report, err := torture.Run(t.Context(), plan)
 	e2e.NoError(t, err)
-	if !report.Passed {
-		t.Fatalf("\n%v", report)
+	if t.Logf("\n%v", report); !report.Passed {
+		t.FailNow()
 	}
 }
 

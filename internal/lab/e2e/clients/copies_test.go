@@ -199,6 +199,7 @@ func TestOneCallOfTheGoClientAppliesOnce(t *testing.T) {
 	defer cancel()
 	_, err := store.Incr(ctx, "sales")
 	e2e.NoError(t, err)
+	e2e.NoError(t, c.WaitServing(t.Context()))
 	echo.repeat(t, c)
 	if n, _, err := store.Get(t.Context(), "sales"); err != nil || n != "1" {
 		t.Fatalf("one Incr left the counter at %q (%v)", n, err)

@@ -131,12 +131,7 @@ func TestAResentWriteAppliesOnce(t *testing.T) {
 	}
 	resend("at first")
 
-	var leader *lab.Node
-	for _, n := range c.Nodes {
-		if _, err := e2e.AskNode(t, n.Addr, "GET", "n"); err == nil {
-			leader = n
-		}
-	}
+	leader := e2e.LeaderOf(t, c, "n")
 	leader.Kill()
 	resend("under a new leader")
 	e2e.Restart(t, c)

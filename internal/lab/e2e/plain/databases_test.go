@@ -32,6 +32,7 @@ SELECT 0, KEYS *, DBSIZE, FLUSHDB, SELECT 2, GET a, SELECT 15, SET a fifteen, FL
 func TestANumberedDatabaseAnswersAsAStandaloneRedisDoes(t *testing.T) {
 	t.Parallel()
 	atBoth(t, lab.Config{}, func(t *testing.T, c *lab.Cluster, addr string) {
+		e2e.AwaitPreferredLeaders(t, c) // A change of leader would end a watch.
 		valkey, s := connect(t, resp.Dialer{}, e2e.StartRedisAs(t, "/opt/valkey/bin/valkey-server")), connect(t, resp.Dialer{}, addr)
 		commands := strings.Split(strings.Join(inDatabases, ", "), ", ")
 		for _, line := range commands {

@@ -28,8 +28,8 @@ func TestAStarvedNodeAnswersARushOfConnectionsInTime(t *testing.T) {
 	var allowed unix.CPUSet
 	e2e.NoError(t, unix.SchedGetaffinity(0, &allowed))
 	core := 0
-	for !allowed.IsSet(core) {
-		core++
+	for ; allowed.Count() > 1 || !allowed.IsSet(core); core++ { // It takes the last, as package strangers may have taken the first few.
+		allowed.Clear(core)
 	}
 	n := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1}).Nodes[0]
 	_ = exec.Command("taskset", "-acp", fmt.Sprint(core), fmt.Sprint(n.PID())).Run() // a thread may end meanwhile

@@ -42,10 +42,16 @@ def main(library):
     results = []
     while not select.select([sys.stdin], [], [], 0.03)[0]:
         results.append(add(len(results)))
-    missing, deadline = dict(enumerate(results)), time.time() + 60
-    while missing and time.time() < deadline:
-        missing = {number: result for number, result in missing.items() if result() != number}
-    print(len(results), "jobs were added, and", len(missing), "never ran")
+    # RQ's worker is slower than this program, so the wait ends only once no job has run for a minute.
+    missing, deadline = 0, time.monotonic() + 60
+    for number, result in enumerate(results):
+        while not (ran := result() == number) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        if ran:
+            deadline = time.monotonic() + 60
+        else:
+            missing += 1
+    print(len(results), "jobs were added, and", missing, "never ran")
 
 
 if __name__ == "__main__":
