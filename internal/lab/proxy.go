@@ -2,8 +2,9 @@ package lab
 
 import (
 	"context"
-	"net"
 	"path/filepath"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // A Proxy is one `tappet proxy`.
@@ -12,7 +13,7 @@ type Proxy struct {
 	Addr string
 }
 
-// StartProxy returns a proxy for the cluster once it listens. The caller must end it.
+// StartProxy returns a proxy for the cluster once it has met that. The caller must end it.
 func (c *Cluster) StartProxy(ctx context.Context, flags ...string) (*Proxy, error) {
 	addr, err := FreeAddr(0)
 	if err != nil {
@@ -27,12 +28,17 @@ func (c *Cluster) StartProxy(ctx context.Context, flags ...string) (*Proxy, erro
 	if err := p.Start(); err != nil {
 		return nil, err
 	}
+	// It listens at once, but gives no answer, not even a refusal, for as long as it needs the first node.
 	err = p.Await(ctx, func(ctx context.Context) error {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		conn, err := resp.Dialer{}.Dial(ctx, addr)
 		if err != nil {
 			return err
 		}
-		return conn.Close()
+		defer conn.Close()
+		if reply, err := conn.Do(ctx, "PING"); reply.Kind != resp.Error {
+			return err
+		}
+		return nil
 	})
 	if err != nil {
 		p.Kill()

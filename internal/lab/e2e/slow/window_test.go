@@ -18,7 +18,6 @@ import (
 // "A greedy connection is slowed or gets an error, and others are served meanwhile." Round trips take 20 ms.
 // Four connections keep writing 8 MB to one group, and 600 write 16 KiB to another. Alone, those wait about 0.7 s.
 func TestLargeWritesToOneGroupHoldUpNoOther(t *testing.T) {
-	t.Parallel()
 	known.Sometimes(t, 106, `writes to another group waited for a median of \S+`)
 	const groups = 12
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: groups, Prepare: e2e.WithFaults})
