@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/journeys"
+)
+
+// Some runs make calls on several of the roaming slots at once. Those lie now in one group and now in three, so a loan meets every step of a handoff.
+
+// A callMaker makes the call for an operation whose first key has the tag.
+type callMaker func(s *simulation, tag int, op history.Op) *call
+
+func (s *simulation) plainCall(tag int, op history.Op) *call {
+	return s.newCall(tag, op, op.Kind != history.Get && s.chance(0.8))
+}
+
+// startJourneys makes a call about once in each gap. The slots must be roaming.
+func (s *simulation) startJourneys(gap time.Duration, makers ...callMaker) {
+	var trains []string
+	for _, tag := range roamingTags {
+		trains = append(trains, key(tag, ""))
+	}
+	s.traveller = new(journeys.NewRoute(trains...).Traveller())
+	hints := slices.Repeat(s.machines[:1], len(trains))
+	var next func()
+	next = func() {
+		if !s.lulled {
+			op := s.traveller.Draw(s.rand, s.calls)
+			home := homeOf(op)
+			c := oneOf(s.dice, makers...)(s, roamingTags[home], op)
+			s.sendByHints(c, &hints[home])
+			c.ended = func() { s.learnOfJourney(c) }
+			if notes := s.traveller.Notes; s.chance(0.1) {
+				s.watchAndSwapKeys(roamingTags[home], []string{notes[home], notes[(home+1)%len(notes)]}, &hints[home])
+			}
+		}
+		s.after(s.upTo(oneOf(s.dice, ms, 3*gap, 3*gap)), next)
+	}
+	next()
+}
+
+// homeOf returns the place among the roaming tags of that of the first key.
+func homeOf(op history.Op) int {
+	return slices.IndexFunc(roamingTags, func(tag int) bool { return strings.HasPrefix(op.Keys[0], key(tag, "")) })
+}
+
+func (s *simulation) learnOfJourney(c *call) {
+	if err := s.traveller.Learn(&c.Op); err != nil {
+		s.violated("%v, as %v shows", err, c)
+	}
+	switch {
+	case journeys.Sells(&c.Op):
+		s.marks["journey sold"]++
+	case c.Kind == history.Txn && c.Outcome == history.OK:
+		s.marks["transfer made"]++
+	}
+}
+
+// auditJourneys is for a healed cluster with no load. No key may have stayed locked.
+func (s *simulation) auditJourneys() {
+	if s.traveller == nil {
+		return
+	}
+	for _, op := range s.traveller.Closing() {
+		c := s.insist(roamingTags[homeOf(op)], op)
+		s.within(time.Minute, 20*ms, func() bool { return s.pending == 0 })
+		s.learnOfJourney(c)
+	}
+	for g := range s.groups {
+		if !s.within(5*sec, 20*ms, func() bool {
+			leader, _ := s.leader(g)
+			return leader != nil && len(leader.replica(g).State().Ledger()) == 0
+		}) {
+			s.violated("a loan or an outcome was left in group %d", g)
+		}
+	}
+}
+
+// keepCutting takes the steps by which package backup freezes all groups at one instant, and audits what they hold then.
+func (s *simulation) keepCutting(gap time.Duration) {
+	s.every(gap, func() {
+		if s.lulled {
+			return
+		}
+		hush := command.New(command.Hush, oneOf(s.dice, "30", strconv.FormatInt(gap.Milliseconds()/2, 10)))
+		s.askEachGroup(slices.Repeat([]command.Batch{hush}, s.plan.DataGroups()), func(hushed []group.Request) {
+			var freezes []command.Batch
+			for i := range hushed {
+				freezes = append(freezes, command.New(command.Freeze, strconv.FormatInt(hushed[i].Reply.First().Int, 10)))
+			}
+			s.askEachGroup(freezes, s.auditCut)
+		})
+	})
+}
+
+// askEachGroup sends the nth batch to the leader of the nth data group, each after a delay of its own. It goes on only if all succeed.
+func (s *simulation) askEachGroup(batches []command.Batch, then func([]group.Request)) {
+	requests, unanswered := make([]group.Request, len(batches)), len(batches)
+	for i, batch := range batches {
+		req := &requests[i]
+		req.Group, req.Batch = placement.GroupID(1+i), batch
+		req.Caller = answered(func() {
+			if req.Outcome != group.Done || req.Reply.Err != command.OK {
+				return
+			}
+			if unanswered--; unanswered == 0 {
+				then(requests)
+			}
+		})
+		s.after(s.upTo(oneOf(s.dice, s.hop, 150*ms)), func() {
+			if leader, _ := s.leader(1 + i); leader != nil {
+				p := leader.process
+				p.input(func() { p.engine.Submit(req) })
+			}
+		})
+	}
+}
+
+// auditCut passes over a cut that finds a slot between two groups.
+func (s *simulation) auditCut(frozen []group.Request) {
+	keys := s.traveller.Keys()
+	saw, found := make([]history.Value, len(keys)), 0
+	for i := range frozen {
+		var file bytes.Buffer
+		_, _ = frozen[i].Reply.Frozen.WriteTo(&file) // A buffer takes everything.
+		state, err := kv.Load(&file)
+		if err != nil {
+			s.violated("a frozen group cannot be read: %v", err)
+		}
+		for k, key := range keys {
+			slot := placement.Slot([]byte(key))
+			if tx := state.Tx(slot); tx.Serves() && (tx.Tenure().Version > 0 || frozen[i].Group == 1) { // The roaming slots begin in group 1.
+				v, _, present := tx.Get([]byte(key))
+				saw[k], found = history.Value{Text: string(v.Bytes()), Present: present}, found+1
+			}
+		}
+	}
+	if found < len(keys) {
+		return
+	}
+	s.marks["backup audited"]++
+	if err := s.traveller.Audit(keys, saw); err != nil || found > len(keys) {
+		s.violated("a backup is torn: it has %d keys of %d; %v", found, len(keys), err)
+	}
+}
