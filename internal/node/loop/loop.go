@@ -122,10 +122,13 @@ func Open(c Config) (*Loop, error) {
 		return nil, err
 	}
 	l := &Loop{config: c, disk: d}
+	if err := l.startCrew(); err != nil {
+		d.Close()
+		return nil, err
+	}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.transport = peer.New(l.ctx, peer.Config{Self: c.Self, Dial: c.Dial, Bulk: l.receiveSnapshot, Poller: c.Poller, Log: c.Log})
 	l.inbox.wake = c.Poller.Wake
-	l.aside.start()
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
 		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
@@ -151,12 +154,10 @@ func (l *Loop) Run(ctx context.Context) error {
 	l.workers.Go(l.watchSpace)
 	l.workers.Go(l.keepWitness)
 	l.workers.Go(l.scrub)
-	endHelpers := l.startHelpers()
 	l.host(l.takeTurns)
-	endHelpers()
 	refuse(append(l.posted.requests, l.inbox.close()...))
 	l.engine.Close()
-	close(l.aside.jobs)
+	l.endCrew()
 	l.workers.Wait()
 	l.transport.Close()
 	l.disk.Close()

@@ -28,6 +28,8 @@ type shift struct {
 // It is then quick to wake, even while Go collects garbage, and its groups are still in its core's cache.
 type crew struct {
 	helpers []*poll.Poller
+	running sync.WaitGroup
+	ended   atomic.Bool
 	shift   atomic.Pointer[shift] // This is the latest.
 	called  bool                  // Helpers are on their way to it, and it has yet to open.
 	worked  bool                  // They had one in the last turn.
@@ -61,32 +63,43 @@ func (s *shift) try(i int) {
 	}
 }
 
-// startHelpers returns a function that ends them, for when the loop has ended.
-func (l *Loop) startHelpers() (end func()) {
-	var helping sync.WaitGroup
+func (l *Loop) startCrew() error {
+	l.aside.jobs = make(chan []func(), asideBatchesMax)
+	if l.config.Helpers == 0 {
+		l.crew.running.Go(l.aside.run)
+	}
 	for nth := 1; nth <= l.config.Helpers; nth++ {
 		poller, err := poll.New(0)
 		if err != nil {
-			l.stop(err)
-			break
+			l.endCrew()
+			return err
 		}
 		l.crew.helpers = append(l.crew.helpers, poller)
-		helping.Go(func() { l.help(nth, poller) })
+		l.crew.running.Go(func() { l.help(nth, poller) })
 	}
-	return func() {
-		l.crew.call()
-		helping.Wait()
-		for _, poller := range l.crew.helpers {
-			poller.Close()
-		}
+	return nil
+}
+
+// endCrew is for when the engine has closed.
+func (l *Loop) endCrew() {
+	close(l.aside.jobs)
+	l.crew.ended.Store(true)
+	l.crew.call()
+	l.crew.running.Wait()
+	for _, poller := range l.crew.helpers {
+		poller.Close()
 	}
 }
 
 func (l *Loop) help(nth int, poller *poll.Poller) {
-	for l.ctx.Err() == nil {
-		poller.Wait(time.Hour)
-		if s := l.crew.shift.Load(); s != nil && spinUntil(s.open.Load) {
-			s.work(nth, 1+l.config.Helpers)
+	for joined := (*shift)(nil); !l.crew.ended.Load(); {
+		if s := l.crew.shift.Load(); s != joined {
+			if joined = s; spinUntil(s.open.Load) {
+				s.work(nth, 1+l.config.Helpers)
+			}
+		}
+		if nth < l.config.Helpers || !l.aside.step() {
+			poller.Wait(time.Hour)
 		}
 	}
 }

@@ -3,8 +3,6 @@ package loop
 import (
 	"errors"
 	"io"
-	"sync"
-	"sync/atomic"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
@@ -54,37 +52,7 @@ func (l *Loop) failedIf(err error, message string, group placement.GroupID) {
 	}
 }
 
-// aside is a second goroutine for the engine's computing. When it falls behind, the loop waits.
-type aside struct {
-	jobs    chan []func()
-	pending sync.WaitGroup
-	batches atomic.Int32 // that are pending
-}
-
-func (a *aside) start() {
-	const batchesMax = 32
-	a.jobs = make(chan []func(), batchesMax)
-	go func() {
-		for jobs := range a.jobs {
-			for _, job := range jobs {
-				job()
-			}
-			a.pending.Done()
-			a.batches.Add(-1)
-		}
-	}()
-}
-
-func (w world) Aside(jobs []func()) {
-	w.aside.pending.Add(1)
-	w.aside.batches.Add(1)
-	w.aside.jobs <- jobs
-}
-
 func (w world) Answer(ended []*group.Request) { w.config.Clients.Answer(ended) }
-
-func (w world) AwaitAside()     { w.aside.pending.Wait() }
-func (w world) BusyAside() bool { return w.aside.batches.Load() > 0 }
 
 // receiveSnapshot loads a leader's snapshot, and installs it.
 func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
