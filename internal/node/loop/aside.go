@@ -48,7 +48,7 @@ func (w world) Aside(jobs []func()) {
 	w.aside.batches.Add(1)
 	w.aside.jobs <- jobs
 	if helpers := w.crew.helpers; len(helpers) > 0 {
-		helpers[len(helpers)-1].Wake()
+		helpers[len(helpers)-1].Ring()
 	}
 }
 

@@ -27,7 +27,7 @@ type shift struct {
 // crew is the loop's record of its helpers. Like a loop, a busy helper sleeps in the kernel and keeps its thread.
 // It is then quick to wake, even while Go collects garbage, and its groups are still in its core's cache.
 type crew struct {
-	helpers []*poll.Poller
+	helpers []*poll.Bell
 	running sync.WaitGroup
 	ended   atomic.Bool
 	shift   atomic.Pointer[shift] // This is the latest.
@@ -69,13 +69,13 @@ func (l *Loop) startCrew() error {
 		l.crew.running.Go(l.aside.run)
 	}
 	for nth := 1; nth <= l.config.Helpers; nth++ {
-		poller, err := poll.New(0)
+		bell, err := poll.NewBell()
 		if err != nil {
 			l.endCrew()
 			return err
 		}
-		l.crew.helpers = append(l.crew.helpers, poller)
-		l.crew.running.Go(func() { l.help(nth, poller) })
+		l.crew.helpers = append(l.crew.helpers, bell)
+		l.crew.running.Go(func() { l.help(nth, bell) })
 	}
 	return nil
 }
@@ -86,20 +86,22 @@ func (l *Loop) endCrew() {
 	l.crew.ended.Store(true)
 	l.crew.call()
 	l.crew.running.Wait()
-	for _, poller := range l.crew.helpers {
-		poller.Close()
+	for _, bell := range l.crew.helpers {
+		bell.Close()
 	}
 }
 
-func (l *Loop) help(nth int, poller *poll.Poller) {
+func (l *Loop) help(nth int, bell *poll.Bell) {
+	var busyAt time.Time
 	for joined := (*shift)(nil); !l.crew.ended.Load(); {
 		if s := l.crew.shift.Load(); s != joined {
 			if joined = s; spinUntil(s.open.Load) {
 				s.work(nth, 1+l.config.Helpers)
+				busyAt = time.Now()
 			}
 		}
 		if nth < l.config.Helpers || !l.aside.step() {
-			poller.Wait(time.Hour)
+			bell.Wait(busyAt)
 		}
 	}
 }
@@ -108,7 +110,7 @@ func (c *crew) call() {
 	c.called = true
 	c.shift.Store(new(shift))
 	for _, helper := range c.helpers {
-		helper.Wake()
+		helper.Ring()
 	}
 }
 
