@@ -47,7 +47,7 @@ func (e *Engine) guessLeader(id placement.GroupID, again bool) placement.NodeID 
 	}
 	planned := e.planned(id)
 	if again && len(planned.Members) > 0 {
-		e.writers[id] = planned.Members[e.Random()%uint64(len(planned.Members))]
+		return planned.Members[e.Random()%uint64(len(planned.Members))]
 	}
 	if writer, known := e.writers[id]; known {
 		return writer
