@@ -42,9 +42,6 @@ func decodeTerms(d *wire.Decoder) terms {
 	return terms{Age(d.Uint()), d.Bool(), d.Bool(), int64(d.Uint()), condition{test(d.Uint()), d.Bytes()}}
 }
 
-// Age returns that of the batch for which a Lend asks.
-func (l *Letter) Age() Age { return decodeTerms(new(wire.NewDecoder(l.Body))).age }
-
 // A life is how an expiry travels between groups, whose log times are unrelated.
 type life uint64
 

@@ -1,11 +1,6 @@
 package group
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/harrowgate/tappet/internal/core/command"
-)
+import "github.com/harrowgate/tappet/internal/core/command"
 
 // A request that meets a lent key has done nothing, and is held until the loan ends. So are the later ones of its stream.
 // They are kept apart from those that wait for a leader, or they would hold up the very Return that they wait for.
@@ -33,11 +28,9 @@ func (g *Group) hold(req *Request, lock *command.Lock) {
 }
 
 // releaseHeld puts the requests whose locks have ended ahead of all that wait, and ends those that are overdue.
-// Lends go last, since they lock the keys again. The oldest goes first, or each younger one would get its loan only to give it up.
 func (g *Group) releaseHeld() {
 	all, now := g.reign.takeHeld(), g.host.Now()
 	var released queue
-	var lends []*Request
 	for _, h := range all {
 		switch {
 		case h.deadline <= now:
@@ -46,15 +39,9 @@ func (g *Group) releaseHeld() {
 			g.answer(h.Request, Busy)
 		case h.followsHeld() || h.lock != nil && !h.lock.Ended():
 			g.hold(h.Request, h.lock)
-		case h.Letter != nil && h.Letter.Kind == command.Lend:
-			lends = append(lends, h.Request)
 		default:
 			released.push(h.Request)
 		}
-	}
-	slices.SortStableFunc(lends, func(a, b *Request) int { return cmp.Compare(a.Letter.Age(), b.Letter.Age()) })
-	for _, lend := range lends {
-		released.push(lend)
 	}
 	clear(all[len(g.reign.held):])
 	g.waiting.prepend(released)

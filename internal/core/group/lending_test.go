@@ -3,7 +3,6 @@ package group
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -322,18 +321,4 @@ func TestAHomeForgetsItsOutcomeWhenTheLenderWasRebuiltWithNothing(t *testing.T) 
 	w.play("mset b 1 c 1", "OK")
 	w.C = newTrio(t).C
 	w.endsClean()
-}
-
-func TestTheOldestOfTheWaitingLendsGetsAKeyFirst(t *testing.T) {
-	w := newTrio(t)
-	w.keep(command.Return)
-	w.play("mset d 0 c 0", "OK")
-	w.keep(command.Lend)
-	older := w.send("incr b; incr c")
-	w.pass(consensus.TickInterval)
-	younger := w.send("incr f; incr c")
-	slices.Reverse(w.kept)
-	w.release()
-	w.replied(older, "[1 1]")
-	w.replied(younger, "[1 2]")
 }
