@@ -11,7 +11,7 @@ type lendingCase struct{ model, size string }
 func TestLending(t *testing.T) {
 	cases := []lendingCase{
 		{"lending", ""},
-		{"lending_waits", ""},
+		{"lending_waits", "Grows=true Commands=2"},
 		{"lending_moves", "Groups=2 Moves=2"},
 		{"lending_lives", "TimeMax=3"},
 		{"lending_views", "Commands=1 Writes=1"},
@@ -20,7 +20,7 @@ func TestLending(t *testing.T) {
 	if *large {
 		cases = append(cases, []lendingCase{
 			{"lending", "Terms=3"}, {"lending", "Marked=true Stamps=3"}, {"lending", "Lenders=2 Stamps=1"},
-			{"lending_moves", ""}, {"lending_lives", ""}, {"lending_views", ""}, {"lending_views", "Backup=true"},
+			{"lending_waits", "Grows=true"}, {"lending_moves", ""}, {"lending_lives", ""}, {"lending_views", ""}, {"lending_views", "Backup=true"},
 		}...)
 	}
 	for _, c := range cases {
@@ -55,6 +55,7 @@ func TestLendingNeedsEachRule(t *testing.T) {
 			{"lending", "TokenAgainAtRefusal=false"}:                               "a refused token never takes effect",
 			{"lending_waits", "YoungerGivesUp=false Commands=2"}:                   deadlock,
 			{"lending_waits", "YoungerGivesUp=false HomeLocksToo=true Commands=2"}: deadlock,
+			{"lending_waits", "Grows=true SoleHoldsNothing=false"}:                 deadlock,
 			{"lending_waits", "JudgedAgain=false"}:                                 deadlock,
 			{"lending_moves", "LoanNamesGroup=false"}:                              latest,
 			{"lending_moves", "LoanNamesGroup=false OutcomeTravels=true"}:          latest,
