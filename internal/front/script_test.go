@@ -75,7 +75,6 @@ func TestAScriptThatDeclaresNoKeysRunsWhereItsFirstIs(t *testing.T) {
 	newLoneRig(t, Config{}).dial().play(`EVAL "return {redis.call('ping'),ARGV[1]}" 0 x -> [PONG "x"]`)
 	newRig(t, Config{}).dial().play(`
 		EVAL "return redis.pcall('incr','k')+redis.call('incr','{k}2')" 0 -> 2
-		EVAL "redis.call('incr','k') redis.call('incr','other')" 0 -> ERR Script attempted to access keys that do not hash to the same slot…
 		GET k -> "1"`)
 }
 

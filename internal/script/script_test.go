@@ -24,11 +24,9 @@ func TestAScriptThatRaisesChangesNothing(t *testing.T) {
 		redis.call("incr","k") redis.pcall("lpush","k",1) return redis.call("mget","k","{k}1") -> *2 2 nil`)
 }
 
-func TestAScriptKeepsToItsSlotAndToCommandsOnData(t *testing.T) {
+func TestAScriptKeepsToCommandsOnData(t *testing.T) {
 	newStore().play(t, `
 		return redis.call("SeT","{k}:undeclared",1) -> +OK
-		return redis.pcall("get","other") -> -ERR Script attempted to access keys that do not hash to the same slot
-		return redis.pcall("mget","k","other") -> -CROSSSLOT…
 		return redis.pcall("eval","return 1",0) -> -ERR This command is not allowed from script
 		return redis.pcall("multi") -> -ERR This command is not allowed from script
 		return redis.pcall("tappet","status") -> -ERR Unknown command called from script

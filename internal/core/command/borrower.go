@@ -16,7 +16,8 @@ import (
 type Borrowing struct {
 	terms
 	attempt Attempt
-	keys    []wantedKey
+	rounds  uint64
+	keys    []*wantedKey
 	byName  map[string]*wantedKey
 	moved   map[uint16]placement.GroupID // What lenders have said of slots that the home's table has wrong.
 
@@ -38,13 +39,18 @@ type wantedKey struct {
 	expiry int64
 }
 
-// A part is the keys that one other group has.
+// A part is the keys that one other group is asked for in one round.
 type part struct {
 	group  placement.GroupID
+	round  uint64
 	keys   []*wantedKey
 	answer *Letter
 	showing
 	effects []byte
+}
+
+func (p *part) wrote(l *Letter) bool {
+	return l != nil && l.From == p.group && l.Attempt.Round == p.round
 }
 
 // blind has the commands that look only at whether their keys are there, and at their types and expiries.
@@ -55,58 +61,81 @@ var blind = []string{
 
 // NewBorrowing lists the keys of a batch.
 func NewBorrowing(batch *Batch, age Age) *Borrowing {
-	n := batch.CountKeys()
-	b := &Borrowing{terms: terms{age: age}, keys: make([]wantedKey, 0, n), byName: make(map[string]*wantedKey, n)}
+	b := &Borrowing{terms: terms{age: age}, byName: map[string]*wantedKey{}}
 	if batch.Writes() {
 		b.reserved = int64(min(batch.Bytes(), lentBytesMax))
 	}
 	for row, args := range batch.Commands(new([][]byte)) {
 		b.watches = b.watches || row.Name == WatchTicket
-		reads := !slices.Contains(blind, row.Name)
-		for _, name := range row.AppendKeys(nil, args) {
-			k := b.byName[string(name)]
-			if k == nil {
-				b.keys = append(b.keys, wantedKey{name: name, slot: placement.Slot(name)})
-				k = &b.keys[len(b.keys)-1]
-				b.byName[string(name)] = k
-			}
-			k.whole = k.whole || reads
-		}
+		b.want(row.AppendKeys(nil, args), batch.flags&Scripted != 0 || !slices.Contains(blind, row.Name))
 	}
 	return b
 }
 
+func (b *Borrowing) want(names [][]byte, whole bool) {
+	for _, name := range names {
+		k := b.byName[string(name)]
+		if k == nil {
+			k = &wantedKey{name: name, slot: placement.Slot(name)}
+			b.keys, b.byName[string(name)] = append(b.keys, k), k
+		}
+		k.whole = k.whole || whole
+	}
+}
+
 // Plan begins an attempt, by sharing the keys out among their groups. It reports false if one of the home's slots is between groups.
 func (b *Borrowing) Plan(attempt Attempt, table *placement.SlotTable, home *kv.Overlay) bool {
-	b.attempt, b.parts, b.asked, b.refusal = attempt, nil, 0, nil
+	b.attempt, b.rounds, b.parts, b.unanswered, b.asked, b.refusal = attempt, 0, nil, 0, 0, nil
+	return b.shareOut(b.keys, table, home)
+}
+
+const (
+	roundsMax = 64
+
+	errTooManyRounds Failure = "ERR the script still found undeclared keys in other slots after 64 runs; declare its keys, or give them one {tag}; nothing was done"
+)
+
+// Widen adds a round to the attempt, for the keys that Runner.Strays has returned. It reports what Plan does.
+func (b *Borrowing) Widen(strays [][]byte, table *placement.SlotTable, home *kv.Overlay) bool {
+	if b.rounds++; b.rounds == roundsMax {
+		b.refuse(errTooManyRounds)
+		return true
+	}
+	known := len(b.keys)
+	b.want(strays, true)
+	return b.shareOut(b.keys[known:], table, home)
+}
+
+func (b *Borrowing) refuse(why Failure) { b.refusal, b.unanswered = &Letter{Body: []byte(why)}, 0 }
+
+func (b *Borrowing) shareOut(keys []*wantedKey, table *placement.SlotTable, home *kv.Overlay) bool {
 	byGroup := map[placement.GroupID]*part{}
-	for i := range b.keys {
-		k := &b.keys[i]
+	for _, k := range keys {
 		group, moved := b.moved[k.slot]
 		if !moved {
 			group = table.GroupOf(k.slot)
 		}
-		if tx := home.Peek(k.slot); group == attempt.Home && !tx.Serves() {
+		if tx := home.Peek(k.slot); group == b.attempt.Home && !tx.Serves() {
 			if group = takerOf(tx); group == 0 {
 				return false
 			}
 		}
-		if k.part = byGroup[group]; group == attempt.Home {
+		if k.part = byGroup[group]; group == b.attempt.Home {
 			continue
 		}
 		if k.part == nil {
-			k.part = &part{group: group}
-			b.parts, byGroup[group] = append(b.parts, k.part), k.part
+			k.part = &part{group: group, round: b.rounds}
+			b.parts, byGroup[group], b.unanswered = append(b.parts, k.part), k.part, b.unanswered+1
 		}
 		k.part.keys = append(k.part.keys, k)
 	}
-	b.unanswered, b.sole = len(b.parts), len(b.parts) == 1
+	b.sole = len(b.parts) == 1
 	return true
 }
 
 // StillOwn reports whether the home serves all the slots that it did when the attempt was planned.
 func (b *Borrowing) StillOwn(home *kv.Overlay) bool {
-	return !slices.ContainsFunc(b.keys, func(k wantedKey) bool { return k.part == nil && !home.Peek(k.slot).Serves() })
+	return !slices.ContainsFunc(b.keys, func(k *wantedKey) bool { return k.part == nil && !home.Peek(k.slot).Serves() })
 }
 
 // Attempt returns the one that was planned last.
@@ -138,7 +167,7 @@ func (b *Borrowing) Ask(kind LetterKind) (letters []*Letter) {
 }
 
 func (b *Borrowing) letterTo(p *part, kind LetterKind, body []byte) *Letter {
-	return &Letter{Kind: kind, From: b.attempt.Home, To: p.group, Attempt: b.attempt, Body: body}
+	return &Letter{Kind: kind, From: b.attempt.Home, To: p.group, Attempt: b.attempt.inRound(p.round), Body: body}
 }
 
 // Peeked reports whether the batch has seen keys that were not locked. It must then Recheck them after it has run.
@@ -154,7 +183,7 @@ func (b *Borrowing) Recheck(attempt Attempt) {
 
 // Hear takes in a lender's answer, and reports false if the attempt has failed.
 func (b *Borrowing) Hear(answer *Letter) bool {
-	i := slices.IndexFunc(b.parts, func(p *part) bool { return p.group == answer.From })
+	i := slices.IndexFunc(b.parts, func(p *part) bool { return p.wrote(answer) })
 	if i < 0 || b.parts[i].answer != nil {
 		return true
 	}
@@ -180,7 +209,7 @@ func (b *Borrowing) Hear(answer *Letter) bool {
 		return p.version == was
 	}
 	if b.Bytes() > lentBytesMax {
-		b.refusal, b.unanswered = &Letter{Body: []byte(errLendsTooMuch)}, 0
+		b.refuse(errLendsTooMuch)
 	}
 	return true
 }
@@ -200,7 +229,7 @@ func (b *Borrowing) Refused() bool { return b.refusal != nil }
 func (b *Borrowing) Abort() (letters []*Letter) {
 	if b.asked == Lend {
 		for _, p := range b.parts {
-			if b.refusal == nil || b.refusal.From != p.group {
+			if !p.wrote(b.refusal) {
 				letters = append(letters, b.letterTo(p, Aborted, nil))
 			}
 		}
@@ -317,7 +346,7 @@ func (b *Borrowing) Conclude(d *kv.Draft) *Outcome {
 	for _, p := range b.parts {
 		l := b.letterTo(p, Return, p.effects)
 		l.Stamp = p.answer.Stamp
-		o.Returns, value = append(o.Returns, l), wire.AppendBytes(wire.AppendUints(value, uint64(l.To), uint64(l.Stamp)), l.Body)
+		o.Returns, value = append(o.Returns, l), wire.AppendBytes(wire.AppendUints(value, uint64(l.To), p.round, uint64(l.Stamp)), l.Body)
 	}
 	d.Cross(kv.LedgerItem{Name: b.attempt.nameOf(outcomeItem), Value: value})
 	b.asked = 0
@@ -333,8 +362,8 @@ func OutcomesIn(s *kv.State) (all []*Outcome) {
 		}
 		o := &Outcome{Attempt: attempt}
 		for d := wire.NewDecoder(item.Value); d.More(); {
-			to, stamp := placement.GroupID(d.Uint()), time.Duration(d.Uint())
-			o.Returns = append(o.Returns, &Letter{Kind: Return, From: attempt.Home, To: to, Attempt: attempt, Stamp: stamp, Body: d.Bytes()})
+			to, round, stamp := placement.GroupID(d.Uint()), d.Uint(), time.Duration(d.Uint())
+			o.Returns = append(o.Returns, &Letter{Kind: Return, From: attempt.Home, To: to, Attempt: attempt.inRound(round), Stamp: stamp, Body: d.Bytes()})
 		}
 		all = append(all, o)
 	}
@@ -347,7 +376,7 @@ func (o *Outcome) Forget(d *kv.Draft) { d.Strike(o.Attempt.nameOf(outcomeItem)) 
 // disown answers an Overdue about the attempt of another leadership. Once this leader is confirmed, that one is known
 // to have been earlier, and so its outcome is in the ledger or will never be.
 func disown(c *Call, _ [][]byte) error {
-	if l := c.Batch.Letter; !c.InLedger(l.Attempt.nameOf(outcomeItem)) {
+	if l := c.Batch.Letter; !c.InLedger(l.Attempt.Whole().nameOf(outcomeItem)) {
 		c.Reply.Letter = l.Answer(Aborted, nil)
 	}
 	return nil

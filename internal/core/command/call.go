@@ -29,9 +29,10 @@ type Call struct {
 	outbox outbox
 
 	lending
-	wary bool  // Some key may be lent, or lie outside the batch's slot.
-	halt Error // If this is not OK, the batch cannot run yet.
-	met  *Lock // This goes with Locked.
+	wary   bool  // Some key may be lent, or lie outside the batch's slot.
+	halt   Error // If this is not OK, the batch cannot run yet.
+	met    *Lock // This goes with Locked.
+	strays [][]byte
 
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State

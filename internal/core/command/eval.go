@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -30,7 +29,6 @@ const (
 	errScriptArity     Failure = "ERR Wrong number of args calling command from script"
 	errScriptReadOnly  Failure = "ERR Write commands are not allowed from read-only scripts."
 	errScriptToken     Failure = "ERR a command in a script cannot have a token; send ONCE key token EVALSHA"
-	errScriptSlot      Failure = "ERR Script attempted to access keys that do not hash to the same slot"
 )
 
 // Call runs a command for the script. It may change args. The reply, which may be an error, is valid until the next call.
@@ -51,11 +49,10 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 		}
 		c.Batch.Slot, c.Reply.Err = slot, NeedsSlot
 		return reply.Cursor{}, Failure(NeedsSlot.String())
-	case spans && slices.ContainsFunc(p.Keys, c.outOfReach):
-		e.reply.Fail(string(ErrCrossSlot))
-	case slot != c.Slot() && slices.ContainsFunc(p.Keys, c.outOfReach):
-		e.reply.Fail(string(errScriptSlot))
 	default:
+		if spans || slot != c.Slot() {
+			c.noteStrays(p.Keys)
+		}
 		c.Run(p.Row, p.Args, &e.reply)
 	}
 	if e.reply.TooLarge() {

@@ -20,14 +20,24 @@ type Attempt struct {
 	Home       placement.GroupID
 	Leadership uint64 // See Runner.Lead.
 	Number     uint64
+	// Round tells apart the loans of an attempt that finds, as it runs, that it needs more keys. They have one outcome.
+	Round uint64
+}
+
+// Whole returns the attempt without its round.
+func (a Attempt) Whole() Attempt { return a.inRound(0) }
+
+func (a Attempt) inRound(round uint64) Attempt {
+	a.Round = round
+	return a
 }
 
 func (a Attempt) append(b []byte) []byte {
-	return wire.AppendUints(b, uint64(a.Home), a.Leadership, a.Number)
+	return wire.AppendUints(b, uint64(a.Home), a.Leadership, a.Number, a.Round)
 }
 
 func decodeAttempt(d *wire.Decoder) Attempt {
-	return Attempt{placement.GroupID(d.Uint()), d.Uint(), d.Uint()}
+	return Attempt{placement.GroupID(d.Uint()), d.Uint(), d.Uint(), d.Uint()}
 }
 
 // The name of an item in the ledger is one of these bytes, and then its attempt.

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -34,13 +36,16 @@ func (c *Call) at(key []byte) kv.Tx {
 
 // find stops the batch if the key is lent, or has yet to be borrowed. The command may carry on for a while, but it will be undone.
 func (c *Call) find(key []byte) kv.Tx {
+	if len(c.strays) > 0 && c.outOfReach(key) {
+		return c.In(kv.Borrowed)
+	}
 	tx := c.Tx
 	if b := c.Batch.Borrowing; b != nil {
 		if k := b.byName[string(key)]; k != nil && k.part == nil {
 			tx = c.In(k.slot)
 		} else if k != nil {
-			if !b.Complete() && c.halt == OK {
-				c.halt = Lacking
+			if !b.Complete() {
+				c.lack()
 			}
 			return c.In(kv.Borrowed)
 		}
@@ -51,6 +56,28 @@ func (c *Call) find(key []byte) kv.Tx {
 		c.awaitEarlierLoans(placement.SlotRange{First: tx.Slot(), Last: tx.Slot()})
 	}
 	return tx
+}
+
+// straysMax bounds the keys that one run of a script finds.
+const straysMax = 1 << 10
+
+// noteStrays is for the keys of a script's command. If one is out of reach, the script will be undone.
+// But it first carries on as if the key were absent, so that one round can borrow most of what it needs.
+func (c *Call) noteStrays(keys [][]byte) {
+	for _, key := range keys {
+		if len(c.strays) < straysMax && c.outOfReach(key) {
+			c.strays, c.wary = append(c.strays, bytes.Clone(key)), true
+		}
+	}
+}
+
+// Strays returns the keys that the latest batch has used without naming them, if it was Lacking. Some may come more than once.
+func (x *Runner) Strays() [][]byte { return x.call.strays }
+
+func (c *Call) lack() {
+	if c.halt == OK {
+		c.halt = Lacking
+	}
 }
 
 // outOfReach reports whether a script's key is neither in the batch's slot nor among those that the batch names.

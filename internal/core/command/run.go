@@ -72,7 +72,8 @@ func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{unbounded: b.flags&Lends != 0}
-	x.call.halt, x.call.wary = OK, b.flags&Spans != 0 || len(x.call.loans.all) > 0 && b.flags&Lends == 0 && b.Database() == 0
+	x.call.halt, x.call.strays = OK, nil
+	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
 	x.call.outbox = outbox{budget: r.Budget}
 	r.Reset()

@@ -107,6 +107,9 @@ func eval(c *Call, args [][]byte) error {
 	passed := c.PassedLimit() != nil || c.Reply.TooLarge() || c.scriptTime+took >= c.Batch.ScriptTime
 	c.work = before // The time covers its commands' steps. So a limit that it has passed does not fail its neighbours.
 	c.scriptTime += took
+	if len(c.strays) > 0 {
+		c.lack()
+	}
 	if err != nil && c.Batch.Joined && passed { // Its neighbours may have used up what it lacked.
 		c.passed = errTooMuchWork
 	}

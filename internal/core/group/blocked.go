@@ -84,9 +84,7 @@ func (g *Group) rerun(w *waiter) bool {
 		g.run(req)
 	}
 	blocked.dropRunning()
-	if g.reign != nil && g.host.Overran(max(req.Took, rerunTime)) {
-		g.reign.overranAt = g.host.Now()
-	}
+	g.spend(max(req.Took, rerunTime))
 	return true
 }
 

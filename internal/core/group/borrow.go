@@ -103,16 +103,36 @@ func (g *Group) abandon(a *attempt) {
 	g.advance(a, idle)
 }
 
+func (g *Group) rest(a *attempt) {
+	g.abandon(a)
+	g.advance(a, resting)
+}
+
 // borrow is for a request that has run, and lacked keys.
 func (g *Group) borrow(req *Request) {
-	switch {
+	switch strays := g.reign.runner.Strays(); {
 	case len(g.reign.attempts)+len(g.reign.outcomes) >= attemptsMax:
 		g.answer(req, Busy)
+	case len(strays) > 0 && !g.widen(req, strays):
+		g.rest(req.attempt)
+	case req.Borrowing.Complete():
+		g.advance(req.attempt, ready)
+		g.spend(req.Took)
+		g.resume(req)
 	case !g.inTouch(): // It could not commit, and its loans would last until another leader had.
-		g.advance(req.attempt, resting)
+		g.rest(req.attempt)
 	default:
 		g.beginAsking(req.attempt, asking)
 	}
+}
+
+// widen adds the keys that a script has used without naming them. It reports false if some are between groups.
+func (g *Group) widen(req *Request, strays [][]byte) bool {
+	if req.store != nil && !req.Spans() {
+		req.store.strayed = req
+	}
+	req.Span()
+	return (req.attempt != nil || g.plan(req)) && req.Borrowing.Widen(strays, g.host.Slots(), g.reign.overlay)
 }
 
 func (g *Group) inTouch() bool {
@@ -146,8 +166,7 @@ func (g *Group) hear(a *attempt, answer *command.Letter) {
 		g.abandon(a)
 		g.resume(req)
 	case !agreed || g.reign.borrowedBytes > borrowedBytesMax:
-		g.abandon(a)
-		g.advance(a, resting)
+		g.rest(a)
 	case !b.Complete():
 		g.advance(a, a.stage)
 	case a.stage == rechecking:

@@ -63,6 +63,8 @@ type Group struct {
 	letters     map[subject]*Request // those that are unanswered
 	letterBytes int
 
+	mayRelease bool // Some held requests may have only been following one that has now ended.
+
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
@@ -231,7 +233,9 @@ func (g *Group) HandOver(to placement.NodeID) {
 // Flush ends a turn: the writes submitted since the last one become one
 // entry, and the reads join one round of confirmation.
 func (g *Group) Flush() {
-	g.wake()
+	if g.wake(); g.mayRelease && g.reign != nil {
+		g.releaseHeld()
+	}
 	if g.waiting.head != nil || g.bounced.head != nil {
 		g.replica.Flush()
 		g.dispatchWaiting()
@@ -242,7 +246,7 @@ func (g *Group) Flush() {
 	if g.reign != nil {
 		g.answerConfirmed()
 		g.answerUnlogged()
-		if g.releaseParked() {
+		if g.releaseParked() || g.mayRelease {
 			g.Flush()
 		}
 	}

@@ -10,7 +10,10 @@ type heldRequest struct {
 	lock *command.Lock // It is nil if the request only follows another.
 }
 
-func (req *Request) followsHeld() bool { return req.store != nil && req.store.held }
+func (req *Request) followsHeld() bool {
+	s := req.store
+	return s != nil && (s.held || s.strayed != nil) && s.strayed != req
+}
 
 func (req *Request) noteHeld(held bool) {
 	if req.store != nil {
@@ -30,6 +33,7 @@ func (g *Group) hold(req *Request, lock *command.Lock) {
 // releaseHeld puts the requests whose locks have ended ahead of all that wait, and ends those that are overdue.
 func (g *Group) releaseHeld() {
 	all, now := g.reign.takeHeld(), g.host.Now()
+	g.mayRelease = false
 	var released queue
 	for _, h := range all {
 		switch {

@@ -222,23 +222,6 @@ func TestAWatchSeesChangesInEveryGroupButNotLoans(t *testing.T) {
 	}
 }
 
-// getsC is a script that reads a key which it has not declared.
-type getsC struct{ tellsTime }
-
-func (getsC) Run(e *command.Eval, _ time.Duration) (time.Duration, error) {
-	items, err := e.Call([][]byte{[]byte("get"), []byte("c")})
-	if err != nil {
-		return 0, err
-	}
-	return 0, e.Return(items.Next())
-}
-
-func (w *trio) evalGetsC(keys string) *Request {
-	b := batchOf("evalsha sha " + keys)
-	w.B.expect(b.Attach(getsC{}) == nil, "the script was refused")
-	return w.sendBatch(b)
-}
-
 func TestWhatDoesNotNameALentKeyStillSeesAWriteThatWasAnswered(t *testing.T) {
 	w := newTrio(t)
 	w.play("feed {c}feed prefix {c}s", "OK")
@@ -246,7 +229,7 @@ func TestWhatDoesNotNameALentKeyStillSeesAWriteThatWasAnswered(t *testing.T) {
 	w.play("mset b 1 c 1 {c}seat 1", "OK")
 	scan := commandtest.Batch(command.CountSlots, placement.Slot([]byte("c")))
 	scan.Slot = placement.Slot([]byte("c"))
-	waiters := []*Request{w.sendTo(w.C, batchOf(command.Count)), w.sendBatch(scan), w.send("xlen {c}feed"), w.evalGetsC("1 {c}other")}
+	waiters := []*Request{w.sendTo(w.C, batchOf(command.Count)), w.sendBatch(scan), w.send("xlen {c}feed"), w.sendBatch(scripted("evalsha sha 1 {c}other", "get c"))}
 	w.waiting(waiters...)
 	w.pass(consensus.TickInterval)
 	w.play("mset d 1 {c}later 1", "OK")
@@ -255,13 +238,6 @@ func TestWhatDoesNotNameALentKeyStillSeesAWriteThatWasAnswered(t *testing.T) {
 	for i, want := range []string{"3", "3", "1", "'1'"} {
 		w.replied(waiters[i], want)
 	}
-}
-
-func TestAScriptReachesOnlyDeclaredKeysOutsideItsSlot(t *testing.T) {
-	w := newTrio(t)
-	w.play("set c 1", "OK")
-	w.replied(w.evalGetsC("2 b c"), "'1'")
-	w.replied(w.evalGetsC("2 b {c}other"), "ERR Script attempted to access keys…")
 }
 
 func TestAFlushWaitsForLoans(t *testing.T) {

@@ -101,6 +101,14 @@ func (w *trio) pass(d time.Duration) {
 	}
 }
 
+// forgetMessages keeps a long test from slowing down.
+func (w *trio) forgetMessages() {
+	w.settle()
+	for _, r := range w.rigs() {
+		r.sent, r.log = nil, r.log[len(r.log)-1:]
+	}
+}
+
 // batchOf reads a command, or a transaction with a semicolon between its commands.
 func batchOf(text string) command.Batch {
 	var all []command.Batch

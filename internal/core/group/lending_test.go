@@ -35,9 +35,8 @@ func TestCommandsAcrossGroupsDoWhatTheyDoInOneSlot(t *testing.T) {
 		if got != want {
 			t.Fatalf("%s: got %s, want %s", apart, got, want)
 		}
-		for _, r := range append(w.rigs(), reference.rigs()...) {
-			r.sent, r.log = nil, r.log[len(r.log)-1:]
-		}
+		w.forgetMessages()
+		reference.forgetMessages()
 	}
 	w.endsClean()
 }

@@ -20,7 +20,7 @@ func (g *Group) Receive(l *command.Letter) {
 		g.submitLetter(l)
 	case l.Kind == command.Returned:
 		if d := r.deliveryOf(l.Attempt); d != nil {
-			d.Returns = slices.DeleteFunc(d.Returns, func(sent *command.Letter) bool { return sent.To == l.From })
+			d.Returns = slices.DeleteFunc(d.Returns, func(sent *command.Letter) bool { return sent.To == l.From && sent.Attempt == l.Attempt })
 		}
 	case !own:
 	case a != nil:
@@ -85,13 +85,18 @@ func (g *Group) submitLetter(l *command.Letter) {
 
 // resume serves a request that no pacer has let in. A flood of those must not make the turn so long as to bring on an election.
 func (g *Group) resume(req *Request) {
-	r := g.reign
-	if r.overranAt == g.host.Now() {
+	if g.reign.overranAt == g.host.Now() {
 		g.answer(req, Busy)
 		return
 	}
-	if g.admit(req); g.host.Overran(req.Took) {
-		r.overranAt = g.host.Now()
+	g.admit(req)
+	g.spend(req.Took)
+}
+
+// spend counts the time of a request that has run outside the pacer.
+func (g *Group) spend(took time.Duration) {
+	if g.reign != nil && g.host.Overran(took) {
+		g.reign.overranAt = g.host.Now()
 	}
 }
 
@@ -126,7 +131,7 @@ type delivery struct {
 const returnsEvery = 200 * time.Millisecond
 
 func (r *reign) deliveryOf(attempt command.Attempt) *delivery {
-	if i := slices.IndexFunc(r.outcomes, func(d *delivery) bool { return d.Attempt == attempt }); i >= 0 {
+	if i := slices.IndexFunc(r.outcomes, func(d *delivery) bool { return d.Attempt == attempt.Whole() }); i >= 0 {
 		return r.outcomes[i]
 	}
 	return nil

@@ -40,6 +40,7 @@ type storeHalf struct {
 	barredAt place    // The latest request that its client may send again.
 	decided  *Request // The latest that ran against the leader's view, until it is answered.
 	held     bool     // One of its requests waits for a loan to end.
+	strayed  *Request // This one has turned out to span slots, which its connection does not know. The rest wait for its answer.
 }
 
 // A place is the number of a request in its connection, from 1.

@@ -97,6 +97,9 @@ func (g *Group) giveBack(req *Request) {
 	if req.attempt != nil {
 		g.abandon(req.attempt)
 		req.attempt, req.Borrowing = nil, nil
+		if req.store != nil && req.store.strayed == req {
+			req.store.strayed, g.mayRelease = nil, true
+		}
 	}
 	if req.errand != nil {
 		g.endLetter(req)

@@ -44,6 +44,13 @@ func seat(buyer int, n int64) (key, value string) {
 }
 
 func sell(t *testing.T, c *lab.Cluster) *sales {
+	return sellWith(t, c, func(ctx context.Context, store *client.Client, buyer int, n int64) error {
+		key, value := seat(buyer, n)
+		return store.Set(ctx, key, value, 0)
+	})
+}
+
+func sellWith(t *testing.T, c *lab.Cluster, buy func(_ context.Context, _ *client.Client, buyer int, n int64) error) *sales {
 	store := e2e.DialStore(t, c, client.Options{})
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -52,8 +59,7 @@ func sell(t *testing.T, c *lab.Cluster) *sales {
 	for buyer := range buyers {
 		running.Go(func() {
 			for ctx.Err() == nil {
-				key, value := seat(buyer, s.sold[buyer].Load())
-				if store.Set(ctx, key, value, 0) == nil {
+				if buy(ctx, store, buyer, s.sold[buyer].Load()) == nil {
 					s.sold[buyer].Add(1)
 				}
 			}
@@ -80,12 +86,17 @@ func (s *sales) killAll(c *lab.Cluster) {
 	s.stop()
 }
 
-// missingFrom restores the backup into a new cluster, and counts the acknowledged sales that this lacks.
-func (s *sales) missingFrom(t *testing.T, backup string) int64 {
+func restored(t *testing.T, backup string) *lab.Cluster {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 4})
-	defer c.Each((*lab.Node).Kill)
 	_, err := c.Tappet(t.Context(), "restore", c.URL(c.Nodes[0].Addr), backup)
 	e2e.NoError(t, err)
+	return c
+}
+
+// missingFrom restores the backup into a new cluster, and counts the acknowledged sales that this lacks.
+func (s *sales) missingFrom(t *testing.T, backup string) int64 {
+	c := restored(t, backup)
+	defer c.Each((*lab.Node).Kill)
 	store := e2e.DialStore(t, c, client.Options{})
 	var missing atomic.Int64
 	var readers errgroup.Group
