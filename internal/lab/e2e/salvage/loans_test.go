@@ -22,11 +22,11 @@ func TestASalvagedClusterHasAllOfEachWriteAcrossGroups(t *testing.T) {
 	}
 	c := start(t, 3)
 	s := sellWith(t, c, func(ctx context.Context, store *client.Client, buyer int, n int64) error {
-		words := []any{"MSET"}
+		var words []any
 		for _, key := range keysOf(buyer) {
 			words = append(words, key, n+1)
 		}
-		_, err := store.Send(ctx, words...)
+		_, err := store.Send(ctx, "MSET", keysOf(buyer)[0], words[1:]...)
 		return err
 	})
 	s.killAll(c)
