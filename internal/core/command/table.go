@@ -1,7 +1,7 @@
 // Package command says what each command does. A command is one Row of a table and one function, which reads and writes
 // a slot through a kv.Tx and builds a typed reply. Each family of commands has a file that registers its rows.
 //
-// A request is a Batch of commands for one slot, which a Runner runs at one instant. Only a leader does so, and only the
+// A request is a Batch of commands, which a Runner runs at one instant. Only a leader does so, and only the
 // effects are logged, so a new command needs no new format. The package has no I/O and no clock.
 package command
 
