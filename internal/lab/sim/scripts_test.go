@@ -52,13 +52,26 @@ func scriptable(op history.Op) bool {
 
 // scriptedCall is plainCall, but by a script if there is one for the operation.
 func (s *simulation) scriptedCall(g int, op history.Op) *call {
+	return s.callScript(g, op, conditionalWrite, slices.Concat([]string{strconv.Itoa(len(op.Keys))}, op.Keys))
+}
+
+// undeclaredWrite declares only its first key. Its arguments begin with the number of keys, and then all of them.
+var undeclaredWrite = script.New([]byte(`local n = tonumber(ARGV[1])
+local KEYS, ARGV = {unpack(ARGV, 2, n + 1)}, {unpack(ARGV, n + 2)}
+`+scripted.Source), slog.New(slog.DiscardHandler))
+
+func (s *simulation) undeclaredCall(g int, op history.Op) *call {
+	return s.callScript(g, op, undeclaredWrite, slices.Concat([]string{"1", op.Keys[0], strconv.Itoa(len(op.Keys))}, op.Keys))
+}
+
+func (s *simulation) callScript(g int, op history.Op, write *script.Script, keys []string) *call {
 	c := s.plainCall(g, op)
 	if !scriptable(op) {
 		return c
 	}
 	token := c.batch.Token
-	c.batch = command.New("evalsha", slices.Concat([]string{conditionalWrite.SHA(), strconv.Itoa(len(op.Keys))}, op.Keys, scripted.Args(op))...)
-	if err := c.batch.Attach(seededScript{conditionalWrite, s, oneOf(s.dice, 10*µs, 10*µs, ms, 10*ms, 60*ms)}); err != nil {
+	c.batch = command.New("evalsha", slices.Concat([]string{write.SHA()}, keys, scripted.Args(op))...)
+	if err := c.batch.Attach(seededScript{write, s, oneOf(s.dice, 10*µs, 10*µs, ms, 10*ms, 60*ms)}); err != nil {
 		s.violated("%v", err)
 	}
 	c.batch.Token = token
