@@ -79,7 +79,7 @@ func (s *simulation) auditJourneys() {
 	for g := range s.groups {
 		if !s.within(5*sec, 20*ms, func() bool {
 			leader, _ := s.leader(g)
-			return leader != nil && len(leader.replica(g).State().Ledger()) == 0
+			return s.ledgers[g].retired || leader != nil && len(leader.replica(g).State().Ledger()) == 0
 		}) {
 			s.violated("a loan or an outcome was left in group %d", g)
 		}

@@ -35,6 +35,9 @@ func (s *simulation) auditRetirement(g int) {
 		if r == nil || r.Replica().Applied().Index != l.top {
 			continue
 		}
+		if r.State().LedgerLen() > 0 {
+			s.violated("a group was retired too soon: group %d has a loan or an outcome", g)
+		}
 		for slot := range roamingSlots.All() {
 			if stage := r.State().Tx(slot).Tenure().Stage; stage == kv.Taken || stage == kv.Paused || stage == kv.Given {
 				s.violated("a group was retired too soon: group %d has slot %d", g, slot)

@@ -4,7 +4,11 @@ import "testing"
 
 func TestRandomRunsWithMerges(t *testing.T) {
 	t.Parallel()
-	playShare(t, 25, []string{"group retired", "handoff begun again"}, (*simulation).startMerging)
+	playShare(t, 25, []string{"group retired", "handoff begun again", "transfer made"}, func(s *simulation) {
+		if s.startMerging(); s.chance(0.5) {
+			s.startJourneys(callGap/2, (*simulation).plainCall)
+		}
+	})
 }
 
 // Groups come and go all the time, on disks so slow that writes are always in flight.
