@@ -20,8 +20,8 @@ func (w *world) wantMergedInto(groups int) {
 	w.t.Helper()
 	w.settle()
 	w.wantGroups(groups)
-	if _, err := Decode(w.m.Encode()); err != nil || w.m.LiveDataGroups() != groups {
-		w.t.Errorf("%d groups have replicas; %v", w.m.LiveDataGroups(), err)
+	if _, err := Decode(w.m.Encode()); err != nil || w.m.TooSmall() || w.m.LiveDataGroups() != groups {
+		w.t.Errorf("%d groups have replicas; too small to start: %v; %v", w.m.LiveDataGroups(), w.m.TooSmall(), err)
 	}
 }
 

@@ -25,7 +25,9 @@ func CheckNodeCount(nodes int) error {
 
 // TooSmall reports whether an earlier release left the cluster with two nodes, or on its way to or from fewer than three.
 func (m *Map) TooSmall() bool {
-	small := func(g Group) bool { return len(g.Members) < VotersMin || g.Moving() && len(g.Former) < VotersMin }
+	small := func(g Group) bool {
+		return g.State != Retired && (len(g.Members) < VotersMin || g.Moving() && len(g.Former) < VotersMin)
+	}
 	staying := slices.DeleteFunc(m.Present(), func(n Node) bool { return n.State != Active })
 	return !m.Sole() && (len(staying) < VotersMin || slices.ContainsFunc(m.Groups, small))
 }

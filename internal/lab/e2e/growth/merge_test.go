@@ -52,6 +52,7 @@ func TestIdleGroupsMergeAndTheClusterStaysWhole(t *testing.T) {
 		}
 		return nil
 	})
+	c.Each((*lab.Node).Kill)
 	e2e.Restart(t, c)
 	intact()
 
