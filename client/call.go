@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,7 @@ type Call struct {
 	ctx        context.Context // only under Do, or for a batch that is blocked
 	request    request
 	slot       uint16
+	spans      bool // some of its keys are in other slots
 	deadline   time.Time
 	queuedAt   time.Time        // for its latest attempt
 	blockedAt  time.Time        // when its command began to wait, if it has
@@ -79,7 +81,7 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 
 func (call *Call) reset(now time.Time, timeout time.Duration) {
 	call.Result = Result{Saw: call.Saw[:0]}
-	call.setbacks, call.maybe, call.cause, call.blockedAt = 0, false, nil, time.Time{}
+	call.setbacks, call.maybe, call.cause, call.blockedAt, call.spans = 0, false, nil, time.Time{}, false
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(timeout)
 	}
@@ -106,6 +108,7 @@ func (call *Call) prepare() (err error) {
 	} else if call.slot, err = call.check(); err != nil {
 		return err
 	} else {
+		call.spans = call.Database == 0 && slices.ContainsFunc(call.Keys[1:], func(key string) bool { return placement.Slot([]byte(key)) != call.slot })
 		call.encode(&call.request)
 	}
 	if !call.request.fits(0, 0) {

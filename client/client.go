@@ -56,7 +56,7 @@ type Options struct {
 
 	// ConnsPerNode is how many connections calls to one node are spread over.
 	// Each is opened when first needed. The default is 1. While a node holds
-	// a request up, its other groups get a connection each, up to 64.
+	// a request up, its other groups get a connection each, up to 64. Calls across slots have their own.
 	ConnsPerNode int
 	// ConnsApart is for Tappet's own forwarder. The calls of so many of those connections, the last, never share one with any other's.
 	ConnsApart int

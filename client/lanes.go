@@ -23,8 +23,9 @@ const (
 )
 
 type lanes struct {
-	until   atomic.Pointer[time.Time]
-	opening atomic.Bool
+	spanning bool // They and their link are for calls across slots.
+	until    atomic.Pointer[time.Time]
+	opening  atomic.Bool
 
 	// Guarded by the node's lock.
 	links   []*link
@@ -46,8 +47,8 @@ func (s *lanes) useFrom(now time.Time) { s.until.Store(new(now.Add(lanesLast))) 
 
 // lanesOf returns the lanes for a node's ith link. One that is kept apart has its own, or a flood on it would follow the other links' calls into theirs.
 func (n *node) lanesOf(i int) *lanes {
-	if o := &n.client.options; o.ConnsPerNode-o.ConnsApart <= i && i < o.ConnsPerNode {
-		return &lanes{byGroup: map[uint16]*link{}}
+	if o := &n.client.options; o.ConnsPerNode-o.ConnsApart <= i && i <= o.ConnsPerNode {
+		return &lanes{spanning: i == o.ConnsPerNode, byGroup: map[uint16]*link{}}
 	}
 	return &n.lanes
 }

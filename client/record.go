@@ -4,7 +4,6 @@ import (
 	"strconv"
 
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 var (
@@ -27,7 +26,7 @@ func (call *Call) question() history.Op {
 	switch call.Kind {
 	case Set:
 		op.Values, op.TTL, op.KeepTTL = call.Values, call.TTL, call.KeepTTL
-		op.Apart = op.TTL > 0 && len(placement.BySlot(op.Keys)) > 1
+		op.Apart = op.TTL > 0 && call.spans
 	case Incr:
 		op.By = call.increment()
 	case Expire:

@@ -53,8 +53,13 @@ const ownLinks = 2
 func (n *node) routesLink() *link { return n.link(len(n.links) - 1) }
 func (n *node) probeLink() *link  { return n.link(len(n.links) - 2) }
 
+// linkFor gives calls across slots one link more. Their replies take twice as long, and would hold up all those behind them.
 func (n *node) linkFor(call *Call, now time.Time) *link {
-	usual := n.link(int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(len(n.links)-ownLinks)))
+	i := n.client.options.ConnsPerNode
+	if !call.spans {
+		i = int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(i))
+	}
+	usual := n.link(i)
 	return cmp.Or(usual.laneFor(call, now), usual)
 }
 
@@ -127,7 +132,7 @@ func (r *routes) group(slot uint16) uint16 { return uint16(r.firsts[slot].Load()
 func (r *routes) node(addr string) *node {
 	n := r.byAddr[addr]
 	if n == nil {
-		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+ownLinks)}
+		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+1+ownLinks)}
 		n.lanes.byGroup = map[uint16]*link{}
 		r.byAddr[addr] = n
 	}
