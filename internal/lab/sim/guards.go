@@ -171,8 +171,7 @@ func (s *simulation) guardTurn(p *process) {
 			if now.term != sh.memory.term {
 				sh.termSince, sh.votes, sh.acks, sh.won = s.now, poll{}, poll{}, false
 			}
-			sh.memory, sh.unsynced = now, append(sh.unsynced, written{now, p.batch})
-			l.ends[now.end.Term] = max(l.ends[now.end.Term], now.end.Index)
+			sh.wrote(l, now, p.batch)
 		}
 		if r.Leads() && !sh.won {
 			sh.won = true
@@ -185,6 +184,24 @@ func (s *simulation) guardTurn(p *process) {
 		sh.standing, sh.forced = r.Standing(), sh.forced && r.WantsCheckpoint()
 	}
 	p.vouched, p.forced = false, false
+}
+
+func (sh *shadow) wrote(l *ledger, now progress, batch uint64) {
+	sh.memory, sh.unsynced = now, append(sh.unsynced, written{now, batch})
+	l.ends[now.end.Term] = max(l.ends[now.end.Term], now.end.Index)
+}
+
+// guardBatch notes what the leaders have in a batch. A turn that follows a slow request writes two, and may count on the first alone.
+func (s *simulation) guardBatch(p *process) {
+	for g := range p.shadows {
+		sh := &p.shadows[g]
+		if !sh.won || p.replica(g) == nil {
+			continue
+		}
+		if r := p.replica(g).Replica(); r.ID() == sh.id && r.Term() == sh.memory.term && r.LogEnd() != sh.memory.end {
+			sh.wrote(&s.ledgers[g], progress{r.Term(), r.LogEnd()}, p.batch)
+		}
+	}
 }
 
 // followDisk notes what has been synced. That is also the replica's answer to itself, which is in no frame.

@@ -151,6 +151,7 @@ func diskFault(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors
 
 func (p *process) Append(batch uint64, records []byte) {
 	p.records, p.batch = append(p.records, records...), batch
+	p.sim.guardBatch(p)
 	p.appendGathered()
 }
 
