@@ -10,7 +10,6 @@ package handoff
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -20,6 +19,10 @@ import (
 
 // PartBytes is small enough that staging a part holds up the taker's other requests for about a millisecond.
 const PartBytes = 256 << 10
+
+// A part waits for a commit, so where those are slow, a copy that falls behind can gain by parts of so many times the size.
+// They are then like the largest value, which has to get through anyway.
+const partGrowth = 4
 
 // triesMax is how often in a row the taker may fail to answer before the copy is given up. It outlasts an election.
 const triesMax = 100
@@ -83,6 +86,7 @@ type Mover struct {
 	PartBytes int
 
 	copy, parts uint64
+	partBytes   int // of the present copy
 	outruns     int
 }
 
@@ -119,7 +123,7 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 		}
 		room = 0 // It is too late to refuse.
 	}
-	m.copy, m.parts = m.Host.Random()|1, 0
+	m.copy, m.parts, m.partBytes = m.Host.Random()|1, 0, m.PartBytes
 	err := m.askTaker(command.Begin, room, nil)
 	if errors.Is(err, errPast) {
 		return nil
@@ -137,14 +141,22 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 	return m.switchOver()
 }
 
-// copyAhead sends the slots and then their changes, until few are left or their number stops falling.
+// copyAhead sends the slots and then their changes, until few are left, or even larger parts leave three quarters as many as the round before.
 func (m *Mover) copyAhead() error {
 	if _, err := m.ship(command.Copy); err != nil {
 		return err
 	}
-	for before := int64(math.MaxInt64); ; {
-		changes, err := m.ship(command.Drain)
-		if err != nil || changes.Bytes <= int64(m.PartBytes) || changes.Bytes >= before {
+	for before := int64(m.parts) * int64(m.partBytes); ; {
+		changes, err := m.askGiver(command.Drain)
+		if err != nil {
+			return err
+		}
+		behind := 4*changes.Bytes > 3*before
+		last := changes.Bytes <= int64(m.partBytes) || behind && m.partBytes > m.PartBytes
+		if behind {
+			m.partBytes = partGrowth * m.PartBytes
+		}
+		if err := m.send(changes.Export); err != nil || last {
 			return err
 		}
 		before = changes.Bytes
@@ -176,7 +188,7 @@ func (m *Mover) ship(step string) (*command.Shipment, error) {
 }
 
 func (m *Mover) send(export kv.Export) error {
-	for part := range export.Parts(m.PartBytes) {
+	for part := range export.Parts(m.partBytes) {
 		m.parts++
 		if err := m.askTaker(command.Part, m.parts, part); err != nil {
 			return err

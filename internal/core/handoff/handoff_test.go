@@ -325,3 +325,25 @@ func TestARunOfSlotsFromAnOldTableIsRefused(t *testing.T) {
 		t.Errorf("the giver answered %v", got)
 	}
 }
+
+// B400. For each part that is sent, nearly a part's worth is written, so rounds of the first size would gain only a little each.
+func TestACopyThatBarelyGainsOnTheWritesEndsSoon(t *testing.T) {
+	p, write := newPair(), "set seat "+strings.Repeat("v", 1<<10)
+	for i := range 200 {
+		p.giver.do(fmt.Sprint("set seat", i, " ", strings.Repeat("v", 1<<10)))
+	}
+	parts, partsWhilePaused := 0, 0
+	p.before = func(s command.Step) {
+		if s.Name != command.Part {
+			return
+		}
+		if parts++; !p.giver.serves() {
+			partsWhilePaused++
+		} else if parts%20 != 0 {
+			p.giver.do(write)
+		}
+	}
+	if err := p.mover().Run(); err != nil || parts > 400 || partsWhilePaused > 2 {
+		t.Fatalf("it took %d parts, and clients waited for %d: %v", parts, partsWhilePaused, err)
+	}
+}
