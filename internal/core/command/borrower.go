@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,9 @@ type Borrowing struct {
 	unanswered int // So many of the parts.
 	asked      LetterKind
 	refusal    *Letter // It settles the batch, so no keys are needed.
+
+	completeAt time.Duration  // The log time of its first run with all the keys that it has asked for.
+	given      map[int64]bool // See Call.gives.
 }
 
 type wantedKey struct {
@@ -129,7 +133,7 @@ func (b *Borrowing) shareOut(keys []*wantedKey, table *placement.SlotTable, home
 		}
 		k.part.keys = append(k.part.keys, k)
 	}
-	b.sole = len(b.parts) == 1
+	b.sole, b.completeAt = len(b.parts) == 1, 0
 	return true
 }
 
@@ -263,6 +267,7 @@ func (x *Runner) runAcross(r *Reply) {
 	}
 	borrows := !b.Local() && b.Complete() && !b.Refused()
 	if borrows {
+		b.completeAt, b.given = cmp.Or(b.completeAt, c.logTime), nil
 		c.draft.Borrow(func(tx kv.Tx) { c.copyIn(b, tx) })
 	}
 	x.runCommands(r)
@@ -299,12 +304,24 @@ func (c *Call) copyIn(b *Borrowing, tx kv.Tx) {
 	}
 }
 
+// gives returns an expiry that comes from a Unix time or from another key. If a borrowed copy happens to have
+// the same one, that must not pass for unchanged: the copy's is later than its lender's, by the time that it took to arrive.
+func (c *Call) gives(expiry int64) int64 {
+	if b := c.Batch.Borrowing; b != nil {
+		if b.given == nil {
+			b.given = map[int64]bool{}
+		}
+		b.given[expiry] = true
+	}
+	return expiry
+}
+
 // shareOutEffects moves the effects on borrowed keys from the draft to their parts. If the lenders cannot take them, it fails the batch.
 func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 	weight, full := 0, false
 	for _, e := range c.draft.TakeBorrowed() {
 		k := b.byName[string(e.Key)]
-		if expiry := c.draft.ExpiryOf(e); expiry == k.expiry {
+		if expiry := c.draft.ExpiryOf(e); expiry == k.expiry && !b.given[expiry] {
 			e.N = uint64(asItWas)
 		} else {
 			e.N = uint64(c.lifeOf(expiry))

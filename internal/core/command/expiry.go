@@ -143,7 +143,7 @@ func (c *Call) parseExpiry(name []byte, u unit, arg []byte) (int64, error) {
 	if u.relative() {
 		return expiryAfter(kv.MillisUp(c.logTime), millis), nil
 	}
-	return expiryAfter(c.wall+c.wallToLog, max(millis, 0)-c.wall), nil
+	return c.gives(expiryAfter(c.wall+c.wallToLog, max(millis, 0)-c.wall)), nil
 }
 
 // parseLife is parseExpiry for the commands that store a value, which take only a positive number.

@@ -69,6 +69,7 @@ func (c *Call) report(f kv.Feed, edits []kv.Edit) {
 	if next < 0 {
 		return
 	}
+	c.watched.forget(c.Slot(), f.Stream) // After a letter, nothing else would.
 	c.Reporting(func() {
 		w := c.openFeed(f)
 		before := w.bytes

@@ -45,7 +45,7 @@ func init() {
 func (ls *loans) lapse(now time.Duration) {
 	ls.gates = slices.DeleteFunc(ls.gates, func(g *gate) bool {
 		if g.until <= now {
-			g.endedAt = now
+			g.endedAt, ls.unlocked = now, true
 		}
 		return g.Ended()
 	})

@@ -72,9 +72,9 @@ func (c *Call) duplicate(from, to []byte) bool {
 	v, expiry, present := c.Get(from)
 	switch {
 	case present && v.Type == kv.String:
-		c.Put(to, v.Bytes(), expiry)
+		c.Put(to, v.Bytes(), c.gives(expiry))
 	case present:
-		c.Create(to, v.Type, expiry)
+		c.Create(to, v.Type, c.gives(expiry))
 		source, target := c.collection(from, v.Type), c.collection(to, v.Type)
 		for name, value := range source.walk(span{0, source.elements()}, kv.Ascending) {
 			target.put(name, value)

@@ -72,6 +72,7 @@ type loans struct {
 	reserved  int64
 	returning int // So many have Ended.
 	gates     []*gate
+	unlocked  bool // See Runner.Unlocked.
 }
 
 func (ls *loans) add(l *loan) {
@@ -87,6 +88,7 @@ func (ls *loans) add(l *loan) {
 func (ls *loans) end(l *loan, now time.Duration) {
 	l.endedAt, ls.reserved, ls.returning = now, ls.reserved-l.reserved, ls.returning+1
 	delete(ls.open, l.attempt)
+	ls.unlocked = true
 }
 
 // trim forgets the loans whose ends are committed.
@@ -146,6 +148,12 @@ func (x *Runner) Tick(group placement.GroupID, now time.Duration) (overdue []*Le
 // Met returns the lock that the latest batch must wait for, if it was Locked.
 func (x *Runner) Met() *Lock { return x.call.met }
 
+// Unlocked reports whether a lock has ended since it was last called.
+func (x *Runner) Unlocked() (unlocked bool) {
+	unlocked, x.call.loans.unlocked = x.call.loans.unlocked, false
+	return unlocked
+}
+
 // binds reports whether a loan is still open in the call's view.
 func (c *Call) binds(l *loan) bool { return l != nil && (!l.Ended() || c.draft == nil) }
 
@@ -170,8 +178,12 @@ func (c *Call) meetsLoans(slots placement.SlotRange, upTo time.Duration) bool {
 }
 
 // awaitEarlierLoans is for a command that shows changes to keys which it does not name. The client of any open loan
-// may have had its answer. Later loans do not matter, and to wait for those too might never end.
+// may have had its answer, or the batch may have borrowed what that wrote. Later loans do not matter, and to wait for those too might never end.
 func (c *Call) awaitEarlierLoans(slots placement.SlotRange) {
 	c.Batch.firstRun = cmp.Or(c.Batch.firstRun, c.logTime)
-	c.meetsLoans(slots, c.Batch.firstRun)
+	upTo := c.Batch.firstRun
+	if b := c.Batch.Borrowing; b != nil {
+		upTo = max(upTo, b.completeAt)
+	}
+	c.meetsLoans(slots, upTo)
 }

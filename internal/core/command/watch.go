@@ -132,8 +132,12 @@ func (w *watchedKeys) forgetWritten(d *kv.Draft) {
 		return
 	}
 	for change := range d.Changed() {
-		hash := watchHash(change.Slot, change.Key)
-		delete(w.recent, hash)
-		delete(w.older, hash)
+		w.forget(change.Slot, change.Key)
 	}
+}
+
+func (w *watchedKeys) forget(slot uint16, key []byte) {
+	hash := watchHash(slot, key)
+	delete(w.recent, hash)
+	delete(w.older, hash)
 }

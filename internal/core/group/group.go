@@ -63,7 +63,7 @@ type Group struct {
 	letters     map[subject]*Request // those that are unanswered
 	letterBytes int
 
-	mayRelease bool // Some held requests may have only been following one that has now ended.
+	mayRelease bool // Some held requests may wait only for a request or a lock that has ended.
 
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
@@ -152,10 +152,9 @@ func (g *Group) mayServe(req *Request) bool {
 
 // serve runs a request, and then the blocked ones that it has woken.
 func (g *Group) serve(req *Request) {
-	internal := req.Flags()&command.Internal != 0 // Only such a request ends a lock.
 	g.run(req)
 	g.wake()
-	if internal && g.reign != nil {
+	if g.reign != nil && g.reign.runner.Unlocked() {
 		g.releaseHeld()
 	}
 }

@@ -27,13 +27,13 @@ func (g *Group) hold(req *Request, lock *command.Lock) {
 	}
 	req.noteHeld(true)
 	req.wasHeld = true
+	g.mayRelease = g.mayRelease || lock != nil && lock.Ended() // It is only in the committed view.
 	g.reign.held = append(g.reign.held, heldRequest{req, lock})
 }
 
 // releaseHeld puts the requests whose locks have ended ahead of all that wait, and ends those that are overdue.
 func (g *Group) releaseHeld() {
 	all, now := g.reign.takeHeld(), g.host.Now()
-	g.mayRelease = false
 	var released queue
 	for _, h := range all {
 		switch {
@@ -49,6 +49,7 @@ func (g *Group) releaseHeld() {
 	}
 	clear(all[len(g.reign.held):])
 	g.waiting.prepend(released)
+	g.mayRelease = false
 }
 
 // takeHeld empties the list, whose memory the result shares.
