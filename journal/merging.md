@@ -27,3 +27,10 @@ Groups grew with the number of cells. But cells that have lost nodes are kept, s
 The simulator's clusters have too few groups for the policy to act, so its operator orders the merges, and the controller carries them out.
 Two failures there were the simulator's own. Its first audit counted a key that the load writes straight to a group, and its client could not follow a table that named a retired group.
 Torture does not merge, because it keeps a probe in each group.
+
+In 1,600 random runs, 1,093 groups were retired with no violation. Another 800 runs, about half of them with journeys, retired 526.
+
+On real processes, on two cores, ten nodes shrank to five under 1,500 requests a second with `--journeys 0.2`. The merge waited 31 s for the report of a backup to lapse.
+Then 40 groups became 20 in 4 s, while three nodes were killed in turn. No request failed and the history was valid, but the last node did not start again ([B440](bugs/440-no-start-after-a-merge.md)).
+Two earlier tries met a disk whose syncs took 2 to 4 s, and finished no merge. The first failed half of its requests, with a valid history.
+After the fix, a merged cluster kept all 500 keys through a power cut, a wiped node, `tappet recover` from two nodes, and growth back to 40 groups.

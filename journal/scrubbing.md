@@ -54,3 +54,5 @@ It was not measured at the peak, or with large groups. There a digest should cos
 
 `TestRandomRunsWithScrubbing` compares replicas three times a second and rots files under running nodes, amid every other fault. Any alarm fails it, and so does a start that finds damage which was said to be replaced.
 `TestADivergedReplicaIsNamed` changes states behind the log's back. On real processes, one test harms every file of every node and then cuts the power, and another runs a build that applies one value wrongly.
+
+In 1,600 random runs, 38,422 damaged files were replaced, and no alarm was false. One run, seed 567 at `2b0620f3`, did not settle because a handoff barely gained on its writes. That was B400, and the seed passes there with that fix alone.
