@@ -63,6 +63,8 @@ type Group struct {
 	letters     map[subject]*Request // those that are unanswered
 	letterBytes int
 
+	mayRelease bool // Some held requests may wait only for a request or a lock that has ended.
+
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
@@ -150,10 +152,9 @@ func (g *Group) mayServe(req *Request) bool {
 
 // serve runs a request, and then the blocked ones that it has woken.
 func (g *Group) serve(req *Request) {
-	internal := req.Flags()&command.Internal != 0 // Only such a request ends a lock.
 	g.run(req)
 	g.wake()
-	if internal && g.reign != nil {
+	if g.reign != nil && g.reign.runner.Unlocked() {
 		g.releaseHeld()
 	}
 }
@@ -231,7 +232,9 @@ func (g *Group) HandOver(to placement.NodeID) {
 // Flush ends a turn: the writes submitted since the last one become one
 // entry, and the reads join one round of confirmation.
 func (g *Group) Flush() {
-	g.wake()
+	if g.wake(); g.mayRelease && g.reign != nil {
+		g.releaseHeld()
+	}
 	if g.waiting.head != nil || g.bounced.head != nil {
 		g.replica.Flush()
 		g.dispatchWaiting()
@@ -242,7 +245,7 @@ func (g *Group) Flush() {
 	if g.reign != nil {
 		g.answerConfirmed()
 		g.answerUnlogged()
-		if g.releaseParked() {
+		if g.releaseParked() || g.mayRelease {
 			g.Flush()
 		}
 	}

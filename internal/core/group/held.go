@@ -10,7 +10,10 @@ type heldRequest struct {
 	lock *command.Lock // It is nil if the request only follows another.
 }
 
-func (req *Request) followsHeld() bool { return req.store != nil && req.store.held }
+func (req *Request) followsHeld() bool {
+	s := req.store
+	return s != nil && (s.held || s.strayed != nil) && s.strayed != req
+}
 
 func (req *Request) noteHeld(held bool) {
 	if req.store != nil {
@@ -24,6 +27,7 @@ func (g *Group) hold(req *Request, lock *command.Lock) {
 	}
 	req.noteHeld(true)
 	req.wasHeld = true
+	g.mayRelease = g.mayRelease || lock != nil && lock.Ended() // It is only in the committed view.
 	g.reign.held = append(g.reign.held, heldRequest{req, lock})
 }
 
@@ -45,6 +49,7 @@ func (g *Group) releaseHeld() {
 	}
 	clear(all[len(g.reign.held):])
 	g.waiting.prepend(released)
+	g.mayRelease = false
 }
 
 // takeHeld empties the list, whose memory the result shares.

@@ -15,11 +15,15 @@ import (
 const (
 	dialTimeout = time.Second
 	redialPause = 100 * time.Millisecond
+	silenceMax  = 150 * time.Millisecond // After this, the other nodes are asked who leads, as the Go client does.
 	readBytes   = 128 << 10
 	callsAhead  = 4 // A call has left the cache by the time of its reply, so it is fetched this far ahead.
 )
 
-var errUnasked = errors.New("a reply came that no request had asked for")
+var (
+	errUnasked  = errors.New("a reply came that no request had asked for")
+	errReplaced = errors.New("the node fell silent, and others now lead its slots")
+)
 
 // A conn is one pipelined connection. It is opened again when it is next needed.
 type conn struct {
@@ -27,6 +31,8 @@ type conn struct {
 	waits    bool         // Its calls end only with the answer to the WAIT that follows them.
 	socket   *poll.Socket // It is nil while the connection is closed.
 	redialAt time.Time
+	busy     bool      // It is in the line's list.
+	heardAt  time.Time // It last had a reply, or was owed none.
 	tokens   tokens
 	loaded   *client.Script // Its source has been sent since the connection was opened.
 
@@ -67,6 +73,9 @@ func (c *conn) queue(call *client.Call) {
 		line.tryElsewhere(call, c.node)
 		return
 	}
+	if !c.busy {
+		c.busy, c.heardAt, line.busy = true, time.Now(), append(line.busy, c)
+	}
 	c.out, c.calls = c.appendCommand(c.out, &call.Command), append(c.calls, call)
 }
 
@@ -93,10 +102,17 @@ func (c *conn) unended() []*client.Call {
 }
 
 func (c *conn) receive(now time.Time) {
-	if len(c.unended()) == 0 {
+	owed := len(c.unended())
+	if owed == 0 {
 		return
 	}
 	err := c.read()
+	if len(c.unended()) != owed {
+		c.heardAt = now
+	}
+	if err == nil && now.Sub(c.heardAt) > silenceMax && c.node.line.hasBeenReplaced(c.node, now) {
+		err, c.redialAt = errReplaced, now.Add(dialTimeout)
+	}
 	if left := c.unended(); err == nil && len(left) > 0 && now.After(left[0].Deadline) {
 		err = context.DeadlineExceeded
 	}
@@ -109,13 +125,16 @@ func (c *conn) receive(now time.Time) {
 
 // read takes in the replies that the kernel has.
 func (c *conn) read() error {
-	c.in = slices.Grow(c.in, readBytes)
+	rest := c.node.line.in
 	c.socket.Allow(readBytes)
-	n, err := c.socket.Read(c.in[len(c.in):cap(c.in)])
+	n, err := c.socket.Read(rest)
 	if err == syscall.EAGAIN {
 		return nil
 	}
-	rest := c.in[:len(c.in)+n]
+	if rest = rest[:n]; len(c.in) > 0 {
+		c.in = append(c.in, rest...)
+		rest = c.in
+	}
 	for err == nil {
 		r, size := parseReply(rest)
 		if size == 0 {
