@@ -52,7 +52,7 @@ func (m *Member) Load() Load {
 	}
 	m.summing.Lock()
 	defer m.summing.Unlock()
-	m.leads = m.gossip.News().LeadsIn(m.leads)
+	m.leads = m.gossip.RecentNews().LeadsIn(m.leads)
 	load := noLoad
 	for _, l := range liveLeads(m.leads, v)[placement.Meta+1:] {
 		load = load.plus(l.Rate)

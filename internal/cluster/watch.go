@@ -15,9 +15,6 @@ import (
 // one. The pointer stays the same for as long as the content does.
 func (m *Member) View() *placement.View { return m.view.Load() }
 
-// newsPausePerNode spaces the looks at the news. Each takes work in proportion to the cluster, so a node's work stays the same at any size.
-const newsPausePerNode = 250 * time.Microsecond
-
 // watch tells the cluster what this node leads, and keeps the view fresh.
 func (m *Member) watch(ctx context.Context) error {
 	alarm, err := poll.New(0) // this is too frequent for one of Go's timers
@@ -30,16 +27,10 @@ func (m *Member) watch(ctx context.Context) error {
 	defer m.movers.ended.Wait()
 	watcher := view.NewWatcher(m.View())
 	var rates view.Rates
-	var heard *news.News
-	var newsDue time.Duration
 	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
 		status := m.store.Status()
 		replicas, now := status.Groups, time.Since(m.opened)
-		if now >= newsDue {
-			heard = m.gossip.News()
-			newsDue = now + time.Duration(len(heard.Map.Nodes))*newsPausePerNode
-		}
-		v, claims := watcher.Look(heard, replicas, now)
+		v, claims := watcher.Look(m.gossip.RecentNews(), replicas, now)
 		if last := m.view.Swap(v); last.Map != v.Map {
 			offer(m.newMap, struct{}{})
 		}

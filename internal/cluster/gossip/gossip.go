@@ -52,6 +52,10 @@ type Gossip struct {
 	dialing map[placement.NodeID]bool
 	changes uint64     // to the map and the reports, so far
 	news    *news.News // nil once out of date
+
+	recent   *news.News // See pace.go.
+	recentAt time.Time
+	lateness time.Duration // This is a moving average.
 }
 
 // New returns a Gossip that is silent until Run.
@@ -70,6 +74,10 @@ func New(config Config) *Gossip {
 func (g *Gossip) News() *news.News {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.latestNews()
+}
+
+func (g *Gossip) latestNews() *news.News {
 	if g.news == nil {
 		g.news = g.board.News(g.linked())
 	}
@@ -116,9 +124,9 @@ func (g *Gossip) Report(claims []news.Claim) {
 	if g.board.Said(linked, claims) {
 		return
 	}
-	nodes := rate.Limit(len(g.board.Map().Nodes))
-	g.share.SetLimit(clusterReportsPerSecond / nodes)
-	g.routine.SetLimit(routineReportsPerSecond / nodes)
+	shares := rate.Limit(len(g.board.Map().Nodes) * g.slowdown())
+	g.share.SetLimit(clusterReportsPerSecond / shares)
+	g.routine.SetLimit(routineReportsPerSecond / shares)
 	if g.share.Tokens() < 1 || !g.board.Urgent(linked, claims) && !g.routine.Allow() || !g.share.Allow() {
 		return
 	}

@@ -18,8 +18,8 @@ const (
 	// silenceMax is how long a link may carry nothing before it counts as broken.
 	silenceMax = 3500 * time.Millisecond
 	// A gap follows each message, so that a burst of news travels in batches. The more nodes there are, the more
-	// often there is news, and a message costs far more than a report in it. So the gap grows with the cluster.
-	gapMin, gapPerNode, gapMax = 20 * time.Millisecond, 250 * time.Microsecond, 250 * time.Millisecond
+	// often there is news, and a message costs far more than a report in it. So the gap is the pause of pace.go, but at least this.
+	gapMin = 20 * time.Millisecond
 )
 
 // A link is a connection with another node. Both ends behave alike.
@@ -143,7 +143,7 @@ func (g *Gossip) lacking(l *link, msg *message) (gap time.Duration) {
 			}
 		}
 	}
-	return min(max(time.Duration(len(g.board.Map().Nodes))*gapPerNode, gapMin), gapMax)
+	return min(max(g.pause(), gapMin), heartbeat)
 }
 
 func (g *Gossip) listen(l *link) error {

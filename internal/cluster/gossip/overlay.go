@@ -32,7 +32,7 @@ func (g *Gossip) Run(ctx context.Context) {
 	var m *placement.Map
 	var wanted []placement.NodeID
 	for {
-		heard := g.News()
+		heard := g.RecentNews()
 		if heard.Map != m {
 			m, wanted = heard.Map, neighbours(heard.Map, g.config.Self)
 		}
@@ -49,9 +49,11 @@ func (g *Gossip) Run(ctx context.Context) {
 				calls.Go(func() { g.call(ctx, addr, id) })
 			}
 		}
-		if !pause.Until(ctx, pause.Beat(mendEvery)) {
+		next := pause.Beat(mendEvery)
+		if !pause.Until(ctx, next) {
 			return
 		}
+		g.noteLateness(time.Since(next))
 	}
 }
 
