@@ -1,14 +1,15 @@
 // Package lean is a client for the load generator alone. It carries the booking load to Tappet, Redis
 // or Valkey at the least cost, so that a few cores can offer more than a cluster can take.
 //
-// It has no goroutines or locks, and allocates next to nothing. It follows redirections, but never
-// repeats a write that may have run. To see what a failure costs users, measure with a real client.
+// It has no goroutines or locks, and allocates next to nothing. It follows redirections, and leaves a silent node
+// that has been replaced. But it never repeats a write that may have run, so those fail where the Go client's would not.
 package lean
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -20,13 +21,17 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
-// retryEvery is how often calls that were turned away are sent again.
-const retryEvery = 10 * time.Millisecond
+const (
+	retryEvery = 10 * time.Millisecond // Calls that were turned away are sent again this often.
+	askEvery   = 50 * time.Millisecond // While a node is silent, another is asked this often who leads.
+)
 
 // Options say how a line talks to its cluster.
 type Options struct {
 	Addrs  []string
 	Access resp.Dialer
+	// Connections is how many there are to each node, and at least one.
+	Connections int
 	// Tokens puts a token on each write, as Tappet's own client does.
 	Tokens bool
 	// WaitFor is how many replicas Redis must say have a write before it counts as answered.
@@ -38,10 +43,13 @@ type Line struct {
 	options  Options
 	leaders  [placement.Slots]uint16 // as places in nodes
 	nodes    []*node
-	hasDelEx bool // the command with which Redis deletes on a condition
+	busy     []*conn // These have calls, or have just had.
+	in       []byte  // All connections read into this.
+	hasDelEx bool    // the command with which Redis deletes on a condition
 
 	turnedAway []*client.Call
 	retryAt    time.Time
+	askAt      time.Time
 }
 
 // Dial returns a line that is connected to every leader.
@@ -49,7 +57,7 @@ func Dial(ctx context.Context, options Options) (*Line, error) {
 	if options.Access.TLS != nil {
 		return nil, errors.New("the lean driver has no TLS: choose another")
 	}
-	l := &Line{options: options}
+	l := &Line{options: options, in: make([]byte, readBytes)}
 	var err error
 	for _, addr := range options.Addrs {
 		if err = l.discover(ctx, addr); err == nil {
@@ -57,7 +65,7 @@ func Dial(ctx context.Context, options Options) (*Line, error) {
 		}
 	}
 	for _, n := range l.nodes {
-		for _, c := range n.conns {
+		for _, c := range slices.Concat(n.conns, n.waiting) {
 			err = errors.Join(err, c.open())
 		}
 	}
@@ -95,6 +103,19 @@ func (l *Line) discover(ctx context.Context, addr string) error {
 	return err
 }
 
+// hasBeenReplaced asks another node who leads, unless it is too soon, and reports whether the silent one has lost all of its slots.
+func (l *Line) hasBeenReplaced(silent *node, now time.Time) bool {
+	silent.silentAt = now
+	other := l.nodes[rand.N(len(l.nodes))]
+	if now.Before(l.askAt) || now.Sub(other.silentAt) < askEvery {
+		return false
+	}
+	l.askAt = now.Add(askEvery)
+	ctx, cancel := context.WithDeadline(context.Background(), l.askAt)
+	defer cancel()
+	return l.discover(ctx, other.addr) == nil && !slices.Contains(l.leaders[:], l.placeOf(silent.addr))
+}
+
 // placeOf returns where in nodes an address is, and adds it if it is new.
 func (l *Line) placeOf(addr string) uint16 {
 	place := slices.IndexFunc(l.nodes, func(n *node) bool { return n.addr == addr })
@@ -122,18 +143,23 @@ func (l *Line) attempt(call *client.Call) {
 // Send sends all that is queued.
 func (l *Line) Send() {
 	for _, n := range l.nodes {
-		n.send()
+		n.queueGathered()
+	}
+	for _, c := range l.busy {
+		c.send()
 	}
 }
 
 // Receive ends the calls whose answers have come, and those whose time is up.
 func (l *Line) Receive() {
 	now := time.Now()
-	for _, n := range l.nodes {
-		for _, c := range n.conns {
-			c.receive(now)
-		}
+	for _, c := range l.busy {
+		c.receive(now)
 	}
+	l.busy = slices.DeleteFunc(l.busy, func(c *conn) bool {
+		c.busy = len(c.unended()) > 0
+		return !c.busy
+	})
 	if len(l.turnedAway) == 0 || now.Before(l.retryAt) {
 		return
 	}
@@ -185,7 +211,7 @@ func fail(call *client.Call, outcome client.Outcome, cause error) {
 // Close closes the connections, once every call has ended.
 func (l *Line) Close() {
 	for _, n := range l.nodes {
-		for _, c := range n.conns {
+		for _, c := range slices.Concat(n.conns, n.waiting) {
 			c.drop(net.ErrClosed)
 		}
 	}
