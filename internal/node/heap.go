@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // By default, Go lets the heap grow to twice what is live. Most of a node's heap is data that stays, so that would waste as much
@@ -37,6 +39,9 @@ func (h *headroom) percent(live, allocated uint64) int {
 	}
 	h.allocated, h.rate = allocated, (h.rate*(weight-1)+recent)/weight
 	forGarbage := min(h.rate*uint64(headroomTime/memoryInterval), headroomBytesMax)
+	if forGarbage < headroomBytesMin { // So little is mostly gossip's. A heap that is smaller still is collected in a few milliseconds.
+		forGarbage = 0
+	}
 	live = max(live, 4<<20) // Go takes no heap for smaller than this.
 	return int(100 * max(forGarbage, min(live, headroomBytesMin), live/headroomParts) / live)
 }
@@ -67,12 +72,20 @@ func paceCollector(ctx context.Context, work func() int64) {
 	}
 }
 
+// collectAfterStart frees the log that a start has read, which can be half as large as the data. The last collection
+// took it for live, and at a large node the next may be minutes away. This waits until the clients' backlog has gone.
+func collectAfterStart(ctx context.Context) {
+	if pause.For(ctx, 5*time.Second) {
+		runtime.GC()
+	}
+}
+
 // workOf counts the requests that the replicas have served, and the entries that they have applied.
-// It leaves out what no client asked for: the map, and the entry with which each term begins.
+// It leaves out what no client asked for: the map, and the entries that elections add to a group with no keys.
 func workOf(replicas []group.Status) (work int64) {
 	for _, r := range replicas {
 		if r.Group != placement.Meta {
-			work += int64(r.Ops) + max(int64(r.Applied)-int64(r.Term), 0)
+			work += int64(r.Ops + r.Applied*wire.Bit(r.Keys > 0))
 		}
 	}
 	return work

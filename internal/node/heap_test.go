@@ -19,6 +19,7 @@ func TestTheRoomForGarbageFollowsHowFastItIsMade(t *testing.T) {
 		least, most     int
 	}{
 		{"small and idle", 10 * mib, 0, time.Second, 100, 100},
+		{"small, among many nodes", 10 * mib, 3 * mib, 3 * time.Second, 100, 100},
 		{"large and idle", 8000 * mib, 0, time.Second, 12, 12},
 		{"a rush begins", 300 * mib, 25 * mib, 3 * time.Second, 90, 100},
 		{"it pauses", 300 * mib, 0, 3 * time.Second, 85, 100},
@@ -41,11 +42,10 @@ func TestOnlyWhatClientsAskForCountsAsWork(t *testing.T) {
 		replica group.Status
 		want    int64
 	}{
-		{"three elections", group.Status{Status: consensus.Status{Group: 1, Term: 4, Applied: 4}}, 0},
-		{"elections that nobody won", group.Status{Status: consensus.Status{Group: 1, Term: 9, Applied: 2}}, 0},
+		{"three elections", group.Status{Status: consensus.Status{Group: 1, Term: 4, Applied: 7}}, 0},
 		{"the map", group.Status{Status: consensus.Status{Group: placement.Meta, Term: 2, Applied: 9}, Counts: group.Counts{Ops: 50}}, 0},
 		{"a leader's reads", group.Status{Status: consensus.Status{Group: 1, Term: 2, Applied: 2}, Counts: group.Counts{Ops: 50}}, 50},
-		{"a follower's entries", group.Status{Status: consensus.Status{Group: 1, Term: 2, Applied: 9}}, 7},
+		{"a follower's entries", group.Status{Status: consensus.Status{Group: 1, Term: 2, Applied: 9}, Contents: group.Contents{Keys: 1}}, 9},
 	} {
 		if got := workOf([]group.Status{c.replica}); got != c.want {
 			t.Errorf("%s: the work is %d, want %d", c.what, got, c.want)
