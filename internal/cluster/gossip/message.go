@@ -43,15 +43,22 @@ func (s sealed) open() (*news.Report, error) {
 	return r, d.Err()
 }
 
+// partBytes is the size at which a message is cut, and goes on as another. Each end of each link has a buffer as large as the longest.
+const partBytes = 16 << 10
+
 // write uses the buffer, and returns it for the next.
-func (m *message) write(w io.Writer, buffer []byte) ([]byte, error) {
-	b := wire.AppendBytes(wire.AppendUints(append(buffer[:0], 0, 0, 0, 0), m.version), m.encodedMap)
-	for _, s := range m.reports {
-		b = wire.AppendBytes(wire.AppendUints(b, uint64(s.node), s.seq), s.body)
+func (m *message) write(w io.Writer, b []byte) ([]byte, error) {
+	for encodedMap, reports := m.encodedMap, m.reports; ; encodedMap = nil {
+		b = wire.AppendBytes(wire.AppendUints(append(b[:0], 0, 0, 0, 0), m.version), encodedMap)
+		for end := len(b) + partBytes; len(reports) > 0 && len(b) < end; reports = reports[1:] {
+			s := reports[0]
+			b = wire.AppendBytes(wire.AppendUints(b, uint64(s.node), s.seq), s.body)
+		}
+		binary.BigEndian.PutUint32(b, uint32(len(b)-4))
+		if _, err := w.Write(b); err != nil || len(reports) == 0 {
+			return wire.Reusable(b), err
+		}
 	}
-	binary.BigEndian.PutUint32(b, uint32(len(b)-4))
-	_, err := w.Write(b)
-	return wire.Reusable(b), err
 }
 
 // read replaces the message with the next. That lies in the buffer, which it returns for the one after.
