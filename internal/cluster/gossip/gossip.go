@@ -40,7 +40,8 @@ type Config struct {
 
 // Gossip is one node's part. Its methods may be called from any goroutine.
 type Gossip struct {
-	config Config
+	config   Config
+	decoding sync.Mutex // See receiveMap. It is taken before mu.
 
 	mu      sync.Mutex
 	board   *news.Board

@@ -157,18 +157,32 @@ func (g *Gossip) listen(l *link) error {
 		if err := g.receive(l, msg); err != nil {
 			return err
 		}
-		if len(msg.encodedMap) > 0 && msg.version > g.version() {
-			encoded := bytes.Clone(msg.encodedMap)
-			m, err := placement.Decode(encoded)
-			if err != nil {
-				return err
-			}
-			g.adopt(m, encoded)
+		if err := g.receiveMap(msg); err != nil {
+			return err
 		}
 		if len(msg.reports) == 0 { // The link is quiet, as in speak.
 			*msg, buffer = message{}, nil
 		}
 	}
+}
+
+// receiveMap adopts the message's map, if it has a newer one. That arrives over all links at about
+// the same time, and takes megabytes to decode in a large cluster. So the other links wait for the first.
+func (g *Gossip) receiveMap(msg *message) error {
+	if len(msg.encodedMap) == 0 {
+		return nil
+	}
+	g.decoding.Lock()
+	defer g.decoding.Unlock()
+	if msg.version <= g.version() {
+		return nil
+	}
+	encoded := bytes.Clone(msg.encodedMap)
+	m, err := placement.Decode(encoded)
+	if err == nil {
+		g.adopt(m, encoded)
+	}
+	return err
 }
 
 func (g *Gossip) receive(l *link, msg *message) (err error) {
