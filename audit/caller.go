@@ -154,6 +154,14 @@ func (c *cluster) insist(key string, args ...string) any {
 	return insistOn(func() *wire { return c.leader(key) }, args)
 }
 
+// insistIn does so in a database, for a command whose first argument is its key.
+func (c *cluster) insistIn(database int, args ...string) any {
+	if database == 0 {
+		return c.insist(args[1], args...)
+	}
+	return insistOn(func() *wire { return c.dialDatabase(c.forwarders[1], database) }, args)
+}
+
 func insistOn(dial func() *wire, args []string) (reply any) {
 	for range 20 {
 		w := dial()

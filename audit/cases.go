@@ -28,7 +28,7 @@ type trial struct {
 func allCases() []trial {
 	return slices.Concat(labCases(), volumeCases(), foundingCases(), copyCases(), pipelineCases(), goClientCases(),
 		slowCases(), hostileCases(), strangerCases(), memoryCases(), signalCases(), upkeepCases(), checkerCases(), limitCases(), sizeCases(), machineCases(),
-		featureCases(), changeCases(), toolCases())
+		featureCases(), changeCases(), journeyCases(), toolCases())
 }
 
 // A tally is what a case found out about one promise.
@@ -61,7 +61,7 @@ var firstComplaint = regexp.MustCompile(`(?m)(BROKEN|^panic|^fatal error): .{0,2
 func (t trial) apart(logPath string) string {
 	logs := must(os.Create(logPath))
 	defer logs.Close()
-	cmd := exec.Command(must(os.Executable()), "-case", t.name, "-binary", *program, "-older", *older, "-seed", fmt.Sprint(*seed),
+	cmd := exec.Command(must(os.Executable()), "-case", t.name, "-binary", *program, "-older", *older, "-newer", *newer, "-seed", fmt.Sprint(*seed),
 		"-nodes", fmt.Sprint(*many), fmt.Sprint("-systemd=", *systemd), "-image", *image)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "TMPDIR="+scratch), logs
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

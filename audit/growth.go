@@ -70,11 +70,26 @@ type status struct {
 		Name            string
 		ID, Cell, Leads int
 		Up              bool
+		Scrub           struct {
+			Passes, Found int
+			Damaged       []string
+		}
 	}
 	Groups []struct {
 		Members, Voters []int
-		Term, Live      int
+		Odd, Disputed   []int
+		ID, Term, Live  int
+		State           string
 	}
+}
+
+func (s status) merging() bool {
+	for _, g := range s.Groups {
+		if g.State == "merging" {
+			return true
+		}
+	}
+	return false
 }
 
 func (s status) id(n *node) int {

@@ -46,14 +46,6 @@ return replies`
 
 func (g *ledger) list() string { return g.tag + "ledger" }
 
-// ask is for when the load has stopped.
-func (g *ledger) ask(c *cluster, args ...string) any {
-	if g.database == 0 {
-		return c.insist(g.list(), args...)
-	}
-	return insistOn(func() *wire { return c.dialDatabase(c.forwarders[1], g.database) }, args)
-}
-
 func (g *ledger) draw(rng *rand.Rand, forms []string) (commands [][]string) {
 	for range 1 + rng.IntN(4) {
 		var args []string
@@ -133,7 +125,7 @@ func (g *ledger) judge(c *cluster, redis *wire) {
 			writes = append(writes, e.request)
 		}
 	}
-	place := places(serial, words(g.ask(c, "LRANGE", g.list(), "0", "-1")), writes)
+	place := places(serial, words(c.insistIn(g.database, "LRANGE", g.list(), "0", "-1")), writes)
 	turn := func(e entry) int64 {
 		if e.id != "" || e.ending != done {
 			return 2 * int64(place[e.id])
@@ -165,7 +157,7 @@ func (g *ledger) judge(c *cluster, redis *wire) {
 	}
 	for range 30 {
 		for _, args := range g.draw(random(rand.Uint64()), looks) {
-			got, want := g.ask(c, args...), redis.do(args...)
+			got, want := c.insistIn(g.database, args...), redis.do(args...)
 			likeRedis.expect(reflect.DeepEqual(got, want), "at the end %v is %v, and in Redis %v", args, got, want)
 		}
 	}

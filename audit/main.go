@@ -31,10 +31,11 @@ var (
 	atOnce  = flag.Int("at-once", 3, "how many cases run side by side; each needs about two cores")
 	oneCase = flag.String("case", "", "run the case of just this name, in this process")
 	program = flag.String("binary", "", "tappet binary to audit (default: built from the parent directory)")
-	// This and the next three each add a case that no other covers: an upgrade, a large cluster, and the manual's two ways to deploy. That
+	// This and the next four each add a case that no other covers: two upgrades, a large cluster, and the manual's two ways to deploy. That
 	// is all their gain, and it was not measured. They are off because they need another build, up to 40 GB, or root. Turn them on before
 	// a release. See journal/audit.md.
 	older   = flag.String("older", "", "an earlier tappet binary, to try an upgrade from")
+	newer   = flag.String("newer", "", "a tappet binary that also speaks the next format level, to try a rolling upgrade to")
 	many    = flag.Int("nodes", 0, "add the case of a cluster of this many nodes, up to 2,000")
 	systemd = flag.Bool("systemd", false, "add the case of machines that run systemd; needs root")
 	image   = flag.String("image", "", "add the case of machines that run this image, from 'docker save tappet'; needs root")
