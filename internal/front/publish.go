@@ -60,7 +60,7 @@ func (k *call) readyToPublish(keys int) int {
 	case keys > 0 || !plain || k.Database() != 0: // If it were relayed, it could wait for its other channels on the very connection that those need.
 		return keys
 	}
-	k.Slot = k.ChannelSlot()
+	k.Slot = k.ChannelSlot(&k.conn.loop.decodedArgs)
 	return 1
 }
 
@@ -90,6 +90,7 @@ func (k *call) sendMessages() (waits bool) {
 		}
 		wait.relay(batch)
 	}
+	l.finishAnnouncing()
 	if outbox != nil {
 		k.text = outbox.Append(k.text)
 	}
@@ -130,7 +131,7 @@ type relayedMessage struct {
 
 func (m relayedMessage) MindsOrder() bool { return true }
 
-func (m relayedMessage) Refuse(string) { m.Answered(nil) }
+func (m relayedMessage) Refuse(string) {}
 
 func (m relayedMessage) Answered(*group.Request) {
 	c := m.conn
@@ -148,6 +149,7 @@ func (m relayedMessage) Answered(*group.Request) {
 // relay trades with a cluster address's forwarder. A plain address's gets all the requests, as its store.
 func (l *loop) relay() {
 	if s := l.server; s.config.Relay != nil && !s.isPlain() {
+		noteSenders(l.relayed)
 		s.config.Relay.Forward(l.relayed)
 		clear(l.relayed)
 		l.relayed = l.relayed[:0]

@@ -2,7 +2,6 @@ package front
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -27,10 +26,13 @@ func (s *Server) Traffic() traffic.Recent { return s.loop.sampler.Recent() }
 // Label names the connection that sent the call, by its address, a space and its name. If a forwarder has sent
 // the call, it is what that said of its own client, which nothing proves.
 func (k *call) Label() string {
-	if c := k.conn; k.relayedFor == "" && c.ownLabel == "" {
+	if k.relayedFor != "" {
+		return k.relayedFor
+	}
+	if c := k.conn; c.ownLabel == "" {
 		c.ownLabel = c.socket.RemoteAddr().String() + " " + c.name[:min(len(c.name), labelBytesMax/2)]
 	}
-	return cmp.Or(k.relayedFor, k.conn.ownLabel)
+	return k.conn.ownLabel
 }
 
 // relayFor notes the label that came with a batch.
@@ -60,7 +62,7 @@ func (l *loop) sampleOf(k *call) traffic.Sample {
 	var names []string
 	var keys [][]byte
 	every, i := (k.Len()+sampledCommandsMax-1)/sampledCommandsMax, 0
-	for row, args := range k.Commands(&l.sampledArgs) {
+	for row, args := range k.Commands(&l.decodedArgs) {
 		if k.Took >= traffic.SlowMin && len(names) <= namesMax {
 			if name := nameOf(row, args); !slices.Contains(names, name) {
 				names = append(names, name)
@@ -75,7 +77,7 @@ func (l *loop) sampleOf(k *call) traffic.Sample {
 			s.Keys = append(s.Keys, traffic.Key{})
 		}
 	}
-	clear(l.sampledArgs[:cap(l.sampledArgs)])
+	clear(l.decodedArgs[:cap(l.decodedArgs)])
 	s.Name, s.Runs = nameBatch(names, k)
 	return s
 }
