@@ -54,6 +54,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [effects.md](effects.md) | the leader decides, and the log carries effects |
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
 | [hashed-pages.md](hashed-pages.md) | making a write cheap to apply, and a seat small |
+| [large-nodes.md](large-nodes.md) | 100M seats on three nodes |
 | [one-ordered-map.md](one-ordered-map.md) | how a collection is stored, and how a leader sees it |
 | [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [streams.md](streams.md) | how a stream and its groups are encoded |
@@ -74,6 +75,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [rebalancing.md](rebalancing.md) | splitting groups unasked, and sharing them among cells by bytes and load |
 | [handoffs.md](handoffs.md) | moving slots between groups, and founding groups in a serving cluster |
 | [gossip.md](gossip.md) | who is up, and who leads |
+| [thousand-by-default.md](thousand-by-default.md) | 1,000 nodes on one machine, with default settings |
 | [packets.md](packets.md) | a client's packets in a large cluster |
 | [scale.md](scale.md) | what limits a cluster of each size |
 | [giving-way.md](giving-way.md) | one measure for who should lead |

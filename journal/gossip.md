@@ -94,6 +94,6 @@ They had 28 cores to themselves, and two groups each. These are single runs, wit
 The last then idled at 1.9% of a core and 20 kB a second for each node. It served 5,000 requests a second for 10 s, with a valid history, no failure and a write p99 of 26 ms.
 When a node was killed, eight others had all named new leaders within 1.1 s.
 
-**Still open: the default pacing of the collector.** We did not trace it. By reading, `node/heap.go` counts garbage for each of its wake-ups, not for each second. A starved node would then overrate its garbage, and ask the kernel for that much memory ahead of time.
+**The default pacing of the collector was [traced later](thousand-by-default.md).** At the time we only guessed. By reading, `node/heap.go` counts garbage for each of its wake-ups, not for each second. A starved node would then overrate its garbage, and ask the kernel for that much memory ahead of time.
 
 Forming still saturates the machine at this size. The largest parts of its profile were gossip's links (26%), decoding and encoding the map (18%), and the collector (17%). Each node seems to decode the map several times as it is founded.
