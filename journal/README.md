@@ -67,6 +67,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [steady.md](steady.md) | a leader that sends and commits without the Raft library between ticks |
 | [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
+| [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 
 | Running a cluster | |

@@ -91,4 +91,3 @@ Looking at the stream's oldest entry only once for each 2 KiB took it there from
 
 - No effect removes a range, so trimming logs one removal for each entry.
 - Two `FEED`s that are decided before either is applied may both find room. The node is then full until one is deleted or lowered.
-- `tappet changes` does not list the feeds of databases 1 to 15. They can be read with `XREAD`.

@@ -14,7 +14,7 @@ The controller now adds up the groups' sizes itself, and a node may become as fu
 Their deadlines all count from when they were read, and each batch waits for the one before it.
 Beside twelve busy loops on three cores it failed in 3 runs of 14. The ten were refused as one batch, and went again as two of 5 MB, which took up to 0.8 s each and held the loop for up to 260 ms.
 Ten `SET`s of that size would have been read one by one, each with its own time, but a script's size shows only when it runs. Now scripts that were joined may write 2 MiB together, a refused batch is split in four,
-and each part that is answered renews the time of those behind it, if their client is still connected. That is a new exception to the promise of 1.8 s. It then passed 8 such runs of 8.
+and each part that is answered renews the time of those behind it, if their client is still connected. That is a new exception to the promise of 1.8 s. It then passed 8 such runs of 8. The exception was [later removed](../features.md).
 
 In the same run, `TestStrangersTakeNoMemoryLeadershipOrMetrics` saw three elections during its first flood, which looks like B31. That test is unchanged and unmarked.
 The full run now starts only four packages at a time, so that their floods starve each other less.
