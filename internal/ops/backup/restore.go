@@ -67,7 +67,7 @@ func (t *target) checkEmpty(ctx context.Context) error {
 		return err // this restore has begun, so the keys may be its own
 	}
 	if t.splitting {
-		return errors.New("the cluster is splitting; restore into it once 'tappet split' has returned")
+		return errors.New("the cluster is splitting or merging its groups; restore into it once 'tappet status' no longer says so")
 	}
 	check := func(ctx context.Context, group placement.GroupID) error {
 		keys, err := t.run(ctx, group, 0, opOf(command.Count))
