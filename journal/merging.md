@@ -34,3 +34,5 @@ On real processes, on two cores, ten nodes shrank to five under 1,500 requests a
 Then 40 groups became 20 in 4 s, while three nodes were killed in turn. No request failed and the history was valid, but the last node did not start again ([B440](bugs/440-no-start-after-a-merge.md)).
 Two earlier tries met a disk whose syncs took 2 to 4 s, and finished no merge. The first failed half of its requests, with a valid history.
 After the fix, a merged cluster kept all 500 keys through a power cut, a wiped node, `tappet recover` from two nodes, and growth back to 40 groups.
+
+[A later review](review-of-merging.md) ran merges beside scrubbing, backups and restores.
