@@ -1,3 +1,73 @@
 # Tests that fail by chance
 
 Twice in a row, one test of a full run failed on a fresh machine of 32 cores, though the same commit had passed here.
+The aim was a run that passes 99 times in 100, in 10 minutes. **Neither has been shown.** The first would take hundreds of full runs, and we had eight cores for under two hours.
+So we read the tests for races, and made rare failures likelier.
+
+## What we ran
+
+All of it ran on eight cores, mostly with 7 to 12 packages at once. That is several times as crowded as CI. The rows leave out `chaos`, and most leave out `memory`.
+
+| Conditions | Runs | What failed |
+|---|---|---|
+| Crowded | Most packages once, and all but three again after the changes | A proxy's refusal, and RQ's jobs. Nothing the second time |
+| Crowded, the tests of under 6 s | 1,764 | Nothing |
+| Crowded, the longer tests | About 125 | The booking packages, and B65's test |
+| The test's own process stopped for 1 s in every 6 | Most packages once | Two tests of the 5 s, and a flood of scripts |
+| The test and all its nodes stopped likewise | Each package once | Readiness among strangers, RQ's jobs, a flood of scripts, and a pipeline of large replies |
+| A third of all processes started up to 0.6 s late | 333 tests | Two floods of connections, a flood of scripts, B65's test, and a script that ran out of time |
+
+We had guessed that a frozen machine would cause elections everywhere. It does not, since timeouts count ticks.
+The fourth row was an accident: our first script to stop a tree of processes found none of the children.
+
+## Causes that were removed
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestAProxyIsNotPutBehindAnother` | The deadline cut the client's last greeting short, which hid why the others had failed | The client keeps the cause |
+| `TestTheBookingPackagesForNodeAndPython` | A proxy listens before it has met its cluster. The test killed the only node that it knew of | `StartProxy` waits for an answer |
+| `TestLibrariesWithNoClusterMode…` | RQ's worker is slower than the program that adds jobs, and had a minute for its whole backlog | The wait ends once no job has run for a minute. Every job must still run |
+| `TestStrangersTakeNoMemoryLeadershipOrMetrics` | After a freeze, a node rightly says for a moment that it is not ready | That is allowed within 2 s of a freeze of the test's own process. Elections still are not |
+| The tests of the 5 s in `slow` | A freeze counted against the nodes | `e2e.Stopwatch` leaves out any gap of 500 ms or more in the test's own running |
+
+The last two cannot tell a frozen machine from one that has starved only the test's process for half a second.
+
+We found these by reading, and never saw them fail.
+
+- `LeaderOf` gave up during an election, and `AskLeader` at a node that was not yet listening. Both now wait. A test in `disks` had its own copy of the first.
+- A test's directories could be deleted while its nodes still ran in them.
+- Two tests of `WATCH` began before the leaders had settled, and a hand-over ends a watch.
+- One test in `clients` connected to a node that it had only just started.
+- Chromium had 20 s for its first start on a new machine, and now has a minute.
+- Two packages put their busy loops on the same core, and a test that floods the disk ran beside those of the 5 s.
+
+## The order in CI
+
+`memory` wrote 13 GB, while other packages were timing failovers on the same disk. The tests that write 11 GB of that are now `filling`. CI has three stages.
+
+1. All that computes for minutes, the race detector, `memory` and `filling`. The tests of `disk` wait, since one of them fails if a write takes 200 ms.
+2. Most of the rest, six packages at a time and the longest first. The four stretches of torture begin at once, and no longer queue behind the other tests of `chaos`. They take 316 s, where the package took 409.
+3. `scripts`, `slow` and `strangers`, with the machine to themselves. They had most of the failures that came from crowding.
+
+The third stage costs about 150 s. We chose that over a likelier failure. By the times of the parts, a run should take about 13 minutes in place of 15.
+That is an estimate, and the quick tier was not timed.
+
+## What is left
+
+| Test | Measured | Limit |
+|---|---|---|
+| A power cut on slow disks | 1.9 to 3.2 s in 25 runs | 5 s |
+| A majority with two laggards | 2.4 to 3.7 s in 12 runs | 5 s |
+| The same with a restart (B65) | Under 5 s in 12 runs. In two crowded ones, 7.1 and 7.2 s, which we did not trace | Its mark excuses less than 7 s |
+| A flood of slow scripts | Leaders moved in three crowded runs of four, two of them with freezes | No election |
+| Logins, and a node's return, during a flood of connections | 5.7 and 6 s, once each when crowded | 3 and 5 s |
+| A script that publishes 4 MiB | It ran out of time once when crowded | 100 ms |
+| Torture's longest outage, and its wait for a whole cluster | 2.5 s and 47 s | 5 s and 60 s |
+| A node's memory | Up to 85% of the bound | The bound |
+
+We put the failures in this table down to crowding because they came only then. We changed none of these limits.
+A freeze of a second can still fail torture's limits on time, and any test that expects no `UNCERTAIN`.
+
+Twice, every sync on the machine took 2 to 4 s for over three minutes, and a few dozen runs failed. Those that we read had only timed out.
+The first stall began during a run of 1,000 nodes. In the second the device was idle, and the writers were queued in Linux's writeback throttle, with 7 GB of dirty pages.
+It ended soon after we stopped the load. CI now calls `sync` after its first stage, though we have not shown that this prevents it.
