@@ -5,6 +5,7 @@ A model that wrote none of the code made this review. It found no lost data, no 
 ## What was found
 
 A restore into a cluster that was merging said to wait for `tappet split`, which nobody had run. The message now names merging too.
+The review missed a false alarm of scrubbing, which the audit found ([B511](bugs/511-a-frame-without-its-padding.md)).
 
 ## What was run
 

@@ -80,3 +80,19 @@ func TestACondemnedSegmentIsDeletedOnceItIsReleased(t *testing.T) {
 		t.Error("it is still there")
 	}
 }
+
+// A full disk can cut a write short in its padding, and Open takes such a frame (B511).
+func TestAFrameThatLacksOnlyPaddingIsNotDamaged(t *testing.T) {
+	dir := t.TempDir()
+	l, _, err := open(t, dir)
+	if err = errors.Join(err, l.Append(1, data(1)[:dataBytes-100])); err != nil {
+		t.Fatal(err)
+	}
+	s, end := l.Segments()[0], int64(headerBytes+dataBytes-100)
+	if err := errors.Join(os.Truncate(s.Path, end), s.Reread(unpaced)); err != nil {
+		t.Errorf("a whole frame gives %v", err)
+	}
+	if err := errors.Join(os.Truncate(s.Path, end-1), s.Reread(unpaced)); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("a frame without its last byte gives %v", err)
+	}
+}

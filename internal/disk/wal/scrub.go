@@ -74,23 +74,25 @@ func (s Segment) Reread(pace Pace) error {
 		var dataLeft int
 		var sum, wanted, previous uint32
 		for at := int64(0); at < s.end; at += int64(len(block)) {
-			if _, err := io.ReadFull(r, block); err == io.EOF || err == io.ErrUnexpectedEOF {
-				return fmt.Errorf("%w: it ends at offset %d", wire.ErrDamaged, at)
-			} else if err != nil {
+			n, err := io.ReadFull(r, block)
+			if err != nil && err != io.EOF && err != io.ErrUnexpectedEOF {
 				return err
 			}
-			data := block
+			data := block[:n]
 			if dataLeft == 0 {
-				size, ok := extent(block, salt)
+				size, ok := extent(data, salt)
 				if !ok || at > 0 && le.Uint32(block[8:]) != previous {
 					return fmt.Errorf("%w: the frame at offset %d is gone", wire.ErrDamaged, at)
 				}
-				data, dataLeft = block[headerBytes:], size-headerBytes
+				data, dataLeft = data[headerBytes:], size-headerBytes
 				sum, wanted, previous = 0, le.Uint32(block[4:]), le.Uint32(block)
 			}
 			data = data[:min(len(data), dataLeft)]
 			if sum, dataLeft = wire.Checksum(sum, data), dataLeft-len(data); dataLeft == 0 && sum != wanted {
 				return fmt.Errorf("%w: wrong checksum before offset %d", wire.ErrDamaged, at+int64(len(block)))
+			}
+			if n < len(block) && dataLeft > 0 { // A start does without the last frame's padding.
+				return fmt.Errorf("%w: it ends at offset %d", wire.ErrDamaged, at+int64(n))
 			}
 		}
 		return nil
