@@ -336,7 +336,7 @@ func (c *conn) fail(why string) {
 
 func (c *conn) finish() {
 	if c.phase == serving {
-		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{}, c.loop.ticks
+		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{inAt: c.inAt}, c.loop.ticks
 		c.unsubscribeAll()
 		c.loop.enqueue(c)
 	}

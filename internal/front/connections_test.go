@@ -166,6 +166,17 @@ func TestSlowlog(t *testing.T) {
 	root.play("SLOWLOG RESET -> OK\nSLOWLOG LEN -> 0")
 }
 
+func TestAQuitWaitsFromItsArrivalAndNotFromTheServersStart(t *testing.T) {
+	r := newStaffedRig(t, Config{tick: 10 * time.Millisecond})
+	time.Sleep(200 * time.Millisecond)
+	start := time.Now()
+	r.dialWith(resp.Dialer{Username: "ann", Password: r.passwords["ann"]}).play("QUIT -> OK")
+	await(t, "the QUIT is counted", func() bool { return r.Usage().Commands["quit"].Calls == 1 })
+	if wait, most := r.Usage().Commands["quit"].Wait, time.Since(start); wait > most {
+		t.Errorf("it is said to have waited %v, on a connection that is %v old", wait, most)
+	}
+}
+
 func TestEachCommandIsCountedOnceForItsNameAndItsUser(t *testing.T) {
 	r := newStaffedRig(t, Config{tick: 10 * time.Millisecond})
 	u := r.dialWith(resp.Dialer{Username: "ann", Password: r.passwords["ann"]})
