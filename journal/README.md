@@ -64,6 +64,8 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [client.md](client.md) | the Go client |
 | [one-thread-figures.md](one-thread-figures.md) | figures from when a node had one thread |
 | [stalls.md](stalls.md) | tracing the stalls that set the capacity, and making less garbage |
+| [helpers.md](helpers.md) | helpers that keep their threads and their groups |
+| [failover-under-load.md](failover-under-load.md) | losing a node at 80% of capacity, and the slowest requests |
 | [steady.md](steady.md) | a leader that sends and commits without the Raft library between ticks |
 | [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
