@@ -211,7 +211,7 @@ func (a *attack) spoilInPlace(path string) {
 }
 
 // overreach sends what the manual says is too large to borrow, which must change nothing and leave nothing locked.
-func (a *attack) overreach([]*node) {
+func (a *attack) overreach(n []*node) {
 	large, write, read := string(make([]byte, 1<<20)), []string{"MSET", "{a}", "new"}, []string{"MGET", "{a}"}
 	for i := range 6 {
 		key := fmt.Sprint("{b}", i)
@@ -223,13 +223,13 @@ func (a *attack) overreach([]*node) {
 		a.insist("{b}", "RPUSH", "{b}list", large)
 	}
 	each(200, func(i int) { a.insistIn(0, "SET", fmt.Sprint("link", i), fmt.Sprint("link", i+1)) })
-	w := a.leader("{a}")
-	defer w.Close()
+	c := &caller{cluster: a.cluster, rng: a.rng, at: n[0], direct: true}
+	defer c.hangUp()
 	for _, args := range [][]string{write, read,
 		{"EVAL", "redis.call('SET', KEYS[1], 'new') return redis.pcall('LPOP', '{b}list')", "1", "{a}"},
 		{"EVAL", "redis.call('SET', KEYS[1], 'new') local key = 'link0' while key do key = redis.call('GETDEL', key) end", "1", "{a}"},
 	} {
-		reply := w.do(args...)
+		reply := c.send("", args).reply
 		commands.expect(fmt.Sprintf("%.4s", reply) == "ERR ", "%.90q gets %.200v", args[:2], reply)
 		for _, key := range []string{"{a}", "{b}0"} {
 			commands.expect(a.insist(key, "DEL", key) == int64(0), "%.90q wrote %s", args[:2], key)
