@@ -20,7 +20,7 @@ func journeyCases() []trial {
 		{"P117 journeys and transfers while the network fails, with leases", under((*attack).networkFaults, "--leases")},
 		{"P117 journeys and transfers while disks deceive", under((*attack).diskFaults)},
 		{"P117 journeys and transfers through splits", travelling(10, (*attack).splits)},
-		{"P121 requests that cannot span groups", quiet("case", 3, 10, (*attack).overreach)},
+		{"P121 requests that cannot span groups", overreach},
 		{"P123 groups merge while nodes fail", mergeAmidFaults},
 		{"P124 files rot on every node", travelling(10, (*attack).rot, "--log-bytes", "1MiB")},
 		{"P115 a partial backup after merges", quiet("case", 10, 46, (*attack).backUpPart)},
@@ -211,29 +211,31 @@ func (a *attack) spoilInPlace(path string) {
 }
 
 // overreach sends what the manual says is too large to borrow, which must change nothing and leave nothing locked.
-func (a *attack) overreach(n []*node) {
+func overreach() {
+	c := forwardedCluster(3, 10)
+	defer c.close()
 	large, write, read := string(make([]byte, 1<<20)), []string{"MSET", "{a}", "new"}, []string{"MGET", "{a}"}
 	for i := range 6 {
 		key := fmt.Sprint("{b}", i)
-		a.insist(key, "SET", key+"large", large)
+		c.insist(key, "SET", key+"large", large)
 		write, read = append(write, key, large), append(read, key+"large")
 	}
-	a.insist("{b}", append([]string{"RPUSH", "{b}list"}, slices.Repeat([]string{"x"}, 8000)...)...)
+	c.insist("{b}", append([]string{"RPUSH", "{b}list"}, slices.Repeat([]string{"x"}, 8000)...)...)
 	for range 4 {
-		a.insist("{b}", "RPUSH", "{b}list", large)
+		c.insist("{b}", "RPUSH", "{b}list", large)
 	}
-	each(200, func(i int) { a.insistIn(0, "SET", fmt.Sprint("link", i), fmt.Sprint("link", i+1)) })
-	c := &caller{cluster: a.cluster, rng: a.rng, at: n[0], direct: true}
-	defer c.hangUp()
+	each(200, func(i int) { c.insistIn(0, "SET", fmt.Sprint("link", i), fmt.Sprint("link", i+1)) })
+	direct := c.caller(2, random(0))
+	defer direct.hangUp()
 	for _, args := range [][]string{write, read,
 		{"EVAL", "redis.call('SET', KEYS[1], 'new') return redis.pcall('LPOP', '{b}list')", "1", "{a}"},
 		{"EVAL", "redis.call('SET', KEYS[1], 'new') local key = 'link0' while key do key = redis.call('GETDEL', key) end", "1", "{a}"},
 	} {
-		reply := c.send("", args).reply
+		reply := direct.send("", args).reply
 		commands.expect(fmt.Sprintf("%.4s", reply) == "ERR ", "%.90q gets %.200v", args[:2], reply)
 		for _, key := range []string{"{a}", "{b}0"} {
-			commands.expect(a.insist(key, "DEL", key) == int64(0), "%.90q wrote %s", args[:2], key)
+			commands.expect(c.insist(key, "DEL", key) == int64(0), "%.90q wrote %s", args[:2], key)
 		}
-		commands.expect(a.insist("{b}", "LLEN", "{b}list") == int64(8004) && a.insistIn(0, "GET", "link0") == "link1", "%.90q removed something", args[:2])
+		commands.expect(c.insist("{b}", "LLEN", "{b}list") == int64(8004) && c.insistIn(0, "GET", "link0") == "link1", "%.90q removed something", args[:2])
 	}
 }
