@@ -9,18 +9,17 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/lab/collections"
-	"github.com/harrowgate/tappet/internal/lab/journeys"
 )
 
 // Clients reach every machine, whatever has been cut: a deposed leader always has callers.
 type clients struct {
-	calls     int
-	sessions  uint64
-	pending   int
-	history   []history.Op
-	queues    map[int]*queueAudit
-	feeds     []*feedReader
-	traveller *journeys.Traveller // It is set in runs with journeys.
+	calls    int
+	sessions uint64
+	pending  int
+	history  []history.Op
+	queues   map[int]*queueAudit
+	feeds    []*feedReader
+	travel
 	load
 	clientClocks
 }

@@ -194,6 +194,7 @@ func (s *simulation) auditTurn(p *process) {
 		}
 	}
 	s.guardTurn(p)
+	s.noteDecided(p)
 	s.auditDeadlines(p)
 }
 
@@ -324,7 +325,7 @@ func (s *simulation) auditHealed() {
 func (s *simulation) auditHistory() {
 	s.lulled = true
 	s.within(time.Minute, 20*ms, func() bool { return s.pending == 0 })
-	result, err := check.Ops(context.Background(), s.history, check.Options{ClockRateError: s.drift})
+	result, err := check.Ops(context.Background(), s.tightened(), check.Options{ClockRateError: s.drift})
 	if err != nil || result.Verdict != check.Valid {
 		s.violated("the history is not valid: %v %v", result, err)
 	}

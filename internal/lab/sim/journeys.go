@@ -17,6 +17,12 @@ import (
 
 // Some runs make calls on several of the roaming slots at once. Those lie now in one group and now in three, so a loan meets every step of a handoff.
 
+// travel is zero in other runs.
+type travel struct {
+	traveller *journeys.Traveller
+	decidedAt map[int]int64 // This is when a leader first logged each call, by its number.
+}
+
 // A callMaker makes the call for an operation whose first key has the tag.
 type callMaker func(s *simulation, tag int, op history.Op) *call
 
@@ -30,7 +36,7 @@ func (s *simulation) startJourneys(gap time.Duration, makers ...callMaker) {
 	for _, tag := range roamingTags {
 		trains = append(trains, key(tag, ""))
 	}
-	s.traveller = new(journeys.NewRoute(trains...).Traveller())
+	s.travel = travel{new(journeys.NewRoute(trains...).Traveller()), map[int]int64{}}
 	hints := slices.Repeat(s.machines[:1], len(trains))
 	var next func()
 	next = func() {
@@ -84,6 +90,38 @@ func (s *simulation) auditJourneys() {
 			s.violated("a loan or an outcome was left in group %d", g)
 		}
 	}
+}
+
+func (s *simulation) noteDecided(p *process) {
+	if s.traveller == nil {
+		return
+	}
+	for _, a := range p.outstanding {
+		if _, _, logged := a.Logged(); logged && s.decidedAt[a.Client] == 0 {
+			s.decidedAt[a.Client] = int64(s.now)
+		}
+	}
+}
+
+// tightened returns the history for the checker. An outage makes dozens of journeys overlap on keys that are all linked, which can be too hard for it.
+// So here a write begins only when it was logged, and one that never was has failed. That is stricter: any order of these calls is an order of the real ones.
+func (s *simulation) tightened() []history.Op {
+	if s.traveller == nil {
+		return s.history
+	}
+	ops := slices.Clone(s.history)
+	for i := range ops {
+		switch op, at := &ops[i], s.decidedAt[ops[i].Client]; {
+		case at == 0 && op.Outcome == history.Unknown:
+			op.Outcome = history.Failed
+		case at > 0 && (at <= op.Return || !op.Answered()):
+			if op.TTL > 0 { // The earliest end of the hold stays where it was.
+				op.TTL = max(1, op.TTL-time.Duration(float64(at-op.Call)/(1-s.drift)))
+			}
+			op.Call = at
+		}
+	}
+	return ops
 }
 
 // keepCutting takes the steps by which package backup freezes all groups at one instant, and audits what they hold then.
