@@ -15,7 +15,7 @@ func (p *Plan) trainOf(place byte) string {
 	if p.Journeys == 0 {
 		return ""
 	}
-	return [...]string{"o", "r"}[place%2]
+	return [...]string{"a", "c"}[place%2] // These put the two half of all slots apart, and so in different groups.
 }
 
 func (p *Plan) isJourney(r *request) bool { return p.Journeys > 0 && r.seats > 1 }
