@@ -104,6 +104,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |
 | [checker-explanations.md](checker-explanations.md) | naming an anomaly only when the history shows it |
 | [checker-trust.md](checker-trust.md) | refusing input, and confirming "invalid" |
+| [journeys-tested.md](journeys-tested.md) | checking and measuring commands across groups |
 | [checker-shapes.md](checker-shapes.md) | repeated values, counts that go down, and deletes of several keys |
 | [checker-jepsen.md](checker-jepsen.md) | reading real Jepsen logs, and saying only what is true |
 | [checker-live.md](checker-live.md) | checking a stream in bounded memory |
