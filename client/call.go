@@ -42,7 +42,7 @@ type Call struct {
 	ctx        context.Context // only under Do, or for a batch that is blocked
 	request    request
 	slot       uint16
-	spans      bool // some of its keys are in other slots
+	spans      bool // some of its keys are in other slots, or its script may find such ones
 	deadline   time.Time
 	queuedAt   time.Time        // for its latest attempt
 	blockedAt  time.Time        // when its command began to wait, if it has
@@ -109,6 +109,7 @@ func (call *Call) prepare() (err error) {
 		return err
 	} else {
 		call.spans = call.Database == 0 && slices.ContainsFunc(call.Keys[1:], func(key string) bool { return placement.Slot([]byte(key)) != call.slot })
+		call.spans = call.spans || call.Kind == Eval && call.Database == 0 && !placement.HasTag([]byte(call.Keys[0]))
 		call.encode(&call.request)
 	}
 	if !call.request.fits(0, 0) {

@@ -153,7 +153,8 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	p := &c.loop.parsed
 	defer p.Clear()
 	parseErr := p.Parse(cmd.Row, args)
-	if c.awaitsTail = parseErr == nil && c.mayOvertake(p); c.awaitsTail {
+	roams := parseErr == nil && c.roams(p)
+	if c.awaitsTail = parseErr == nil && c.mayOvertake(p, roams); c.awaitsTail {
 		return false
 	}
 	weight := c.weigh(cmd, p, bytes)
@@ -166,6 +167,9 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	}
 	c.server.commands.Add(1)
 	c.latest = p.Row
+	if roams {
+		c.noteRoaming(p)
+	}
 	err := cmp.Or(c.permit(cmd, p, bytes), parseErr)
 	if err == nil {
 		err = c.run(cmd, p)
@@ -315,7 +319,7 @@ func (c *conn) enrol(k *call) {
 	if k.MayWait() {
 		c.beginWait(k)
 	}
-	switch inAll := k.Spans() && c.keepsPlace(k); {
+	switch inAll := (k.Spans() || c.spanned.isFull()) && c.keepsPlace(k); {
 	case c.server.isPlain() || k.version == resp.Exact || k.relayed: // A forwarder keeps the order.
 	case inAll:
 		c.pipeline.AddSpanning(&k.Request)

@@ -1,11 +1,16 @@
 package front
 
 import (
+	"bytes"
 	"iter"
+	"math"
+	"slices"
+	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/script"
 )
 
 // A request across slots reaches most of its keys by way of another group, so no group can keep its place in a pipeline.
@@ -16,6 +21,38 @@ type slotSet [(placement.AllSlots + 63) / 64]uint64
 
 func (s *slotSet) add(slot uint16)      { s[slot/64] |= 1 << (slot % 64) }
 func (s *slotSet) has(slot uint16) bool { return s != nil && s[slot/64]&(1<<(slot%64)) != 0 }
+
+func (s *slotSet) isFull() bool { return s != nil && *s == everySlot }
+
+var everySlot = slotSet(slices.Repeat([]uint64{math.MaxUint64}, len(slotSet{})))
+
+// roams reports whether a command runs a script that may turn out to use any slot, and so counts as spanning them all.
+// A script whose first key has a tag is taken to stay in the slots that it declares, as it must in Redis Cluster.
+func (c *conn) roams(p *command.Parsed) bool {
+	var s *script.Script
+	switch {
+	case c.inMulti() && isExec(p.Row):
+		return c.txn.roams
+	case p.Row.Flags&command.Scripted == 0 || p.Row.Name == "script" || c.database != 0 || c.unordered:
+	case len(p.Keys) == 0:
+		return true
+	case placement.HasTag(p.Keys[0]):
+	case strings.HasPrefix(p.Row.Name, "evalsha"):
+		s = c.loop.scripts.Get(bytes.ToLower(p.Args[1]))
+	default:
+		s, _ = c.loop.scripts.Load(p.Args[1], c.server.config.Log) // Taking the command gives the error.
+	}
+	return s != nil && !s.KeepsToItsKeys()
+}
+
+// noteRoaming is for such a command, when it is about to be taken.
+func (c *conn) noteRoaming(p *command.Parsed) {
+	if c.inMulti() && !isExec(p.Row) {
+		c.txn.roams = true
+	} else {
+		c.spanned = new(everySlot)
+	}
+}
 
 // keepsPlace reports whether a call that spans slots has to stay in order. If so, it notes the slots.
 func (c *conn) keepsPlace(k *call) bool {
@@ -32,12 +69,12 @@ func (c *conn) keepsPlace(k *call) bool {
 }
 
 // mayOvertake reports whether a command has a slot in common with a call that is unanswered, and one of the two spans slots.
-func (c *conn) mayOvertake(p *command.Parsed) bool {
+func (c *conn) mayOvertake(p *command.Parsed, roams bool) bool {
 	switch {
-	case c.head == nil, c.spanned == nil && !c.wouldSpan(p), c.inMulti() && !isExec(p.Row):
+	case c.head == nil, c.spanned == nil && !roams && !c.wouldSpan(p), c.inMulti() && !isExec(p.Row):
 		return false
-	case (p.Row.Flags|c.txn.flagsAt(p.Row))&command.Scripted != 0 && len(p.Keys) == 0 && (!c.inMulti() || c.txn.keys == 0):
-		return true // It may turn out to use any slot.
+	case roams:
+		return true
 	}
 	var own slotSet
 	for slot := range c.slotsOf(p) {

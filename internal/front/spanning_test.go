@@ -30,6 +30,10 @@ func TestARequestAcrossSlotsIsNeverAtTheStoreWithAnotherOnItsSlots(t *testing.T)
 		"MULTI, INCR a, INCR b, EXEC, GET b",
 		"GET b, MULTI, INCR a, INCR b, EXEC",
 		"MSET a 1 b 1, MULTI, INCR b, EXEC",
+		`EVAL "redis.call('incr',ARGV[1])" 1 a b, GET b`,
+		`EVAL "redis.call('incr',ARGV[1])" 0 a, GET b`,
+		`EVAL "redis.call('incr',ARGV[1])" 1 a b, GET b, EVAL "redis.call('incr',ARGV[1])" 1 a b`,
+		`MULTI, EVAL "redis.call('incr',ARGV[1])" 1 a b, EXEC, GET b`,
 		"GET a, MULTI, INCR a, ONCE b " + uuid.Must(uuid.NewV7()).String() + " EXEC",
 	} {
 		if together := mostTogether(t, pipeline); together != 1 {
@@ -37,6 +41,9 @@ func TestARequestAcrossSlotsIsNeverAtTheStoreWithAnotherOnItsSlots(t *testing.T)
 		}
 	}
 	await(t, "requests on different slots go together", func() bool { return mostTogether(t, "GET c, MSET a 1 b 1, MGET d e, GET c") == 4 })
+	for _, eval := range []string{`EVAL "redis.call('incr',KEYS[1])" 1 a`, `EVAL "redis.call('incr',ARGV[1])" 1 {t}a {t}b`} {
+		await(t, "a script that keeps to its slot goes with others", func() bool { return mostTogether(t, eval+", GET b, "+eval+", GET c") >= 3 })
+	}
 }
 
 func TestARequestAcrossSlotsThatIsTurnedAwayTakesTheRestOfItsPipelineWithIt(t *testing.T) {

@@ -19,6 +19,7 @@ type transaction struct {
 	keys, arguments int  // How many its commands have in all.
 	open            bool // MULTI has come.
 	doomed          bool // A command was refused, so EXEC will run none.
+	roams           bool // See conn.roams.
 
 	watching    bool    // WATCH was used, so the client cannot send the watches again.
 	failedWatch *uint16 // The slot of a WATCH that the store turned away, if any.

@@ -34,6 +34,8 @@ type Script struct {
 	log         *slog.Logger
 	lastTook    [2]atomic.Int64
 
+	keepsToItsKeys func() bool
+
 	compiling sync.Once
 	compiled  atomic.Bool // The rest is set before this, and never changes.
 	program   *sandbox.Program
@@ -45,6 +47,7 @@ type Script struct {
 func New(source []byte, log *slog.Logger) *Script {
 	sha := Sum(source)
 	s := &Script{sha: string(sha[:]), source: string(source), log: log}
+	s.keepsToItsKeys = sync.OnceValue(func() bool { return keepsToItsKeys(s.source) })
 	for range len(s.lastTook) {
 		s.note(10 * time.Millisecond) // It counts as slow until it has run, or a flood of different ones would never have to rest.
 	}

@@ -159,7 +159,7 @@ func New(c Config, now Time) *Engine {
 	e := &Engine{Config: c, now: now, nextTick: now.Monotonic}
 	e.policy = leading.New(host{e}, c.Self, len(c.Map.Groups))
 	e.makeRoomFor(len(c.Map.Groups))
-	e.writers = map[placement.GroupID]placement.NodeID{}
+	e.writers = map[placement.GroupID]writer{}
 	e.pacer = pace.New(host{e})
 	e.batch, e.synced, e.Stored = c.LastBatch+1, c.LastBatch, nil
 	for _, s := range c.Stored {

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -14,8 +16,17 @@ import (
 
 type post struct {
 	outbox  []posting
-	writers map[placement.GroupID]placement.NodeID // The node that each group's latest letter came from.
+	writers map[placement.GroupID]writer
 }
+
+// A writer is the node that a group's latest letter came from.
+type writer struct {
+	node     placement.NodeID
+	directAt time.Duration // When a letter last came straight from the group's leader.
+	cutOff   bool          // For cutOffAfter, they have come only by way of others.
+}
+
+const cutOffAfter = 200 * time.Millisecond
 
 type posting struct {
 	letter *command.Letter
@@ -34,7 +45,11 @@ func (e *Engine) flushPost() (delivered bool) {
 			e.touch(l.To).Receive(l)
 			delivered = true
 		} else {
-			e.sendLetter(e.guessLeader(l.To, e.outbox[i].again), e.Self, l.Append(nil))
+			leader, letter := e.guessLeader(l.To), l.Append(nil)
+			e.sendLetter(leader, e.Self, letter)
+			if e.outbox[i].again || e.writers[l.To].cutOff {
+				e.sendLetter(e.otherMember(l.To, leader), e.Self, letter)
+			}
 		}
 	}
 	clear(e.outbox)
@@ -52,19 +67,24 @@ func (e *Engine) answerForRetired(l *command.Letter) {
 	}
 }
 
-// guessLeader returns 0 if there is nobody to try. For a letter that has had no answer, it tries any member.
-func (e *Engine) guessLeader(id placement.GroupID, again bool) placement.NodeID {
+// guessLeader returns 0 if there is nobody to try.
+func (e *Engine) guessLeader(id placement.GroupID) placement.NodeID {
 	if g := e.Group(id); g != nil && g.Replica().Leader() != 0 {
 		return g.Replica().Leader()
 	}
-	planned := e.planned(id)
-	if again && len(planned.Members) > 0 {
-		return planned.Members[e.Random()%uint64(len(planned.Members))]
+	if w, known := e.writers[id]; known {
+		return w.node
 	}
-	if writer, known := e.writers[id]; known {
-		return writer
+	return e.planned(id).Leader
+}
+
+// otherMember picks one that may know the leader better, or reach it when this node cannot. It returns 0 if there is none.
+func (e *Engine) otherMember(id placement.GroupID, tried placement.NodeID) placement.NodeID {
+	others := slices.DeleteFunc(slices.Clone(e.planned(id).Members), func(n placement.NodeID) bool { return n == tried || n == e.Self })
+	if len(others) == 0 {
+		return 0
 	}
-	return planned.Leader
+	return others[e.Random()%uint64(len(others))]
 }
 
 func (e *Engine) sendLetter(to, writer placement.NodeID, letter []byte) {
@@ -79,14 +99,19 @@ func (e *Engine) receiveLetter(m *consensus.Message) error {
 	if err != nil {
 		return err
 	}
-	writer := placement.NodeID(m.Index)
-	e.writers[l.From] = writer
+	w := writer{node: placement.NodeID(m.Index), directAt: e.writers[l.From].directAt}
+	direct := w.node == m.From.Node()
+	if direct {
+		w.directAt = e.now.Monotonic
+	}
+	w.cutOff = e.now.Monotonic-w.directAt > cutOffAfter
+	e.writers[l.From] = w
 	switch g := e.Group(l.To); {
 	case g == nil:
 	case g.Reigns():
 		e.touch(l.To).Receive(l)
-	case writer == m.From.Node():
-		e.sendLetter(g.Replica().Leader(), writer, m.Body)
+	case direct:
+		e.sendLetter(g.Replica().Leader(), w.node, m.Body)
 	}
 	return nil
 }

@@ -41,6 +41,9 @@ func Tag(key []byte) []byte {
 	return key
 }
 
+// HasTag reports whether only part of the key is hashed.
+func HasTag(key []byte) bool { return len(Tag(key)) < len(key) }
+
 // Every key that matches a pattern with this beginning has the same tag.
 var literalTag = regexp.MustCompile(`^[^{*?[\\]*\{[^}*?[\\]+\}`)
 

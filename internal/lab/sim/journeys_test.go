@@ -5,6 +5,8 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func TestRandomRunsWithJourneys(t *testing.T) {
@@ -67,4 +69,33 @@ func (s *simulation) lends() bool {
 		}
 	}
 	return false
+}
+
+// Each leader has its majority, so neither gives way.
+func TestTwoLeadersThatCannotReachEachOtherStillLend(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(newDice(*first), settings{nodes: 5, groups: 4, logBytes: 1 << 20, hop: ms, sync: ms}, audience())
+	err := s.play(func() {
+		s.found(s.spreadGroups())
+		s.wait(3 * sec)
+		groupOf := func(key string) placement.GroupID { return s.plan.GroupOf(placement.Slot([]byte(key))) }
+		home, _ := s.leader(int(groupOf("b")))
+		lender, _ := s.leader(int(groupOf("c")))
+		if home == nil || lender == nil || home == lender {
+			s.violated("the script is stuck: the leaders are %v and %v", home, lender)
+		}
+		s.cut([]*machine{home}, []*machine{lender})
+		s.cut([]*machine{lender}, []*machine{home})
+		s.wait(2 * sec)
+		for _, batch := range []command.Batch{command.New("del", "b", "c"), command.New("mget", "b", "c")} {
+			req, p := &group.Request{Group: groupOf("b"), Batch: batch, Caller: answered(func() {})}, home.process
+			p.input(func() { p.engine.Submit(req) })
+			if s.wait(2 * sec); req.Outcome != group.Done {
+				s.violated("%q ended with outcome %d", req.Encoded(), req.Outcome)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -45,7 +45,7 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 		}
 	}
 	if len(lacks) > 0 {
-		m.Unproven = fmt.Sprintf("it lacks all keys of the %d groups that had stopped: %s", len(lacks), abridge(lacks))
+		m.Unproven = fmt.Sprintf("it lacks all keys of the %d groups that had stopped: %s; so it may have only part of a write across slots", len(lacks), abridge(lacks))
 	}
 	if err := Write(dir, m, func(w *Writer) error { c.writer = w; return c.copyWhole(ctx) }); err != nil {
 		return nil, err

@@ -145,6 +145,7 @@ func (p *Plan) Print(out io.Writer) {
 	}
 	if len(p.loss.Groups) > 0 {
 		fmt.Fprintln(out, "\nAny write that only the lost nodes had is lost, even if it was acknowledged. Its seat can then be sold again.")
+		fmt.Fprintln(out, "A write across groups may lose only its part in these, so check for journeys that are half sold.")
 	}
 	if len(p.refilled) > 0 {
 		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and lose every write since %s.\n",

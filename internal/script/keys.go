@@ -1,0 +1,52 @@
+package script
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+)
+
+// A connection must know whether a script may use undeclared keys before it has run, or even been compiled. So this file goes by the text.
+
+// plainBytesMax keeps that quick.
+const plainBytesMax = 8 << 10
+
+var (
+	// A plainCall has the name of a command, and what follows that if it is a variable or an item of KEYS.
+	plainCall  = regexp.MustCompile(`call\(\s*['"](\w+)['"]\s*(?:,\s*(KEYS\[\w+\]|\w+)\s*[,)])?`)
+	assignment = regexp.MustCompile(`(\w+)\s*=\s*(KEYS\[\w+\]\s*(?:;|--|$))?`)
+)
+
+// KeepsToItsKeys reports whether the script plainly uses no keys but those that it declares.
+func (s *Script) KeepsToItsKeys() bool { return s.keepsToItsKeys() }
+
+func keepsToItsKeys(source string) bool {
+	if len(source) > plainBytesMax {
+		return false
+	}
+	calls := plainCall.FindAllStringSubmatch(source, -1)
+	declared := namesOfKeys(source)
+	for _, call := range calls {
+		row, key := command.Lookup([]byte(call[1])), call[2]
+		if row == nil || row.FindKeys != nil || row.Keys.First != row.Keys.Last || row.Keys.First > 1 {
+			return false
+		}
+		if row.Keys.First == 1 && !strings.HasPrefix(key, "KEYS[") && !declared[key] {
+			return false
+		}
+	}
+	return len(calls) == strings.Count(source, ".call")+strings.Count(source, ".pcall")
+}
+
+// namesOfKeys returns the variables that are only ever given an item of KEYS.
+func namesOfKeys(source string) map[string]bool {
+	names := map[string]bool{}
+	for line := range strings.Lines(source) {
+		for _, m := range assignment.FindAllStringSubmatch(line, -1) {
+			soFar, seen := names[m[1]]
+			names[m[1]] = m[2] != "" && (soFar || !seen)
+		}
+	}
+	return names
+}
