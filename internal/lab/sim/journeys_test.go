@@ -77,6 +77,7 @@ func TestTwoLeadersThatCannotReachEachOtherStillLend(t *testing.T) {
 	s := newSimulation(newDice(*first), settings{nodes: 5, groups: 4, logBytes: 1 << 20, hop: ms, sync: ms}, audience())
 	err := s.play(func() {
 		s.found(s.spreadGroups())
+		s.roaming = roamingTags // The audit of the log then allows loans.
 		s.wait(3 * sec)
 		groupOf := func(key string) placement.GroupID { return s.plan.GroupOf(placement.Slot([]byte(key))) }
 		home, _ := s.leader(int(groupOf("b")))
