@@ -104,6 +104,7 @@ func (call *Call) prepare() (err error) {
 		if call.blocked() {
 			call.ctx = call.Batch.Interest
 		}
+		call.spans = call.Batch.Spans
 		encodeBatch(call.Batch, &call.request)
 	} else if call.slot, err = call.check(); err != nil {
 		return err

@@ -27,6 +27,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [retries.md](retries.md) | a retry applies once |
 | [requests.md](requests.md) | one shape of request, one owner of its order, and its limits |
 | [lending.md](lending.md) | commands across groups, by lending keys |
+| [lending-review.md](lending-review.md) | what a model's review of lending found, and what held |
 | [watch.md](watch.md) | a watch is a ticket that the client holds |
 | [booking.md](booking.md) | selling a seat once, though requests come late |
 | [expiry.md](expiry.md) | when a hold ends |

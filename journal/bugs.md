@@ -200,6 +200,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B351](bugs/351-an-import-after-an-outage.md) | After an outage, an import takes its own copies for conflicts |
 | [B360](bugs/360-a-partial-backup-said-saved.md) | A partial backup said "Saved", which is promised only of a whole one |
 | [B440](bugs/440-no-start-after-a-merge.md) | No node could start once a group had been retired |
+| [B470 to B479](lending-review.md) | Wrong answers and stalls where loans meet feeds, expiries, pipelines and waiters |
 | [B450](bugs/450-a-coloured-event.md) | The checker skipped a coloured event of a Jepsen log, and passed a stale read |
 
 ## Wrong answers and lost data

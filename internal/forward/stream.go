@@ -80,6 +80,7 @@ func (st *stream) sendNext() {
 	head := st.queue[0]
 	credentials, caller := senderOf(head.Request).Identity()
 	st.batch.Label = senderOf(head.Request).Label()
+	st.batch.Spans = head.Spans() && len(head.Scripts()) == 0 // Scripts have connections of their own.
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
 	st.server.send(credentials, &st.call)
 }

@@ -21,6 +21,7 @@ type Batch struct {
 	Mode     BatchMode
 	Commands []byte // They are in the encoding of package command.
 	Writes   bool
+	Spans    bool     // It may wait for other groups, and so is to hold up no batch that does not.
 	Token    [16]byte // If this is not zero, the forwarder's client chose it, and every attempt keeps it.
 
 	// Label names the forwarder's client, for SLOWLOG and `tappet top`.
