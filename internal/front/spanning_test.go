@@ -14,7 +14,7 @@ func mostTogether(t *testing.T, pipeline string) int {
 	r := newRig(t, Config{})
 	u := r.dial()
 	u.send(strings.ReplaceAll(pipeline, ", ", "\r\n") + "\r\n")
-	for range strings.Count(pipeline, ",") + 1 {
+	for range strings.Count(pipeline, ", ") + 1 {
 		u.reply()
 	}
 	r.mu.Lock()
