@@ -31,7 +31,7 @@ Times on real processes are from single runs, with three nodes, the proxy and th
 | B476 | Each Lend and Return woke every blocked client of its group. Beside 3,000 `BLPOP`s, an `MSET` took 32 ms at the median. | They wake only those of keys that change. It takes 2.7 ms. |
 | B477 | A read that came while a Return was being committed waited for the next tick. `MSET` and then `GET` took 7.3 ms at the median, and 23 at p99. | It runs again in the same turn. They take 4.3 and 13 ms. |
 | B478 | Two leaders with no link between them could not lend, though each had its majority. An open loan would have stayed locked for as long. | If a group's letters come only by way of others, a copy of each answer goes that way too. `sim.TestTwoLeadersThatCannotReachEachOtherStillLend` |
-| B479 | The proxy sent requests across slots on the link that it shares among its clients. While 3,000 clients contended for one key, a plain `INCR` of another key waited 0.9 s at the median, and 4 ms without the proxy. | They take the Go client's link for such calls. B479AFTER |
+| B479 | The proxy sent requests across slots on the link that it shares among its clients. While 3,000 clients contended for one key, a plain `INCR` of another key waited 0.9 s at the median, and 4 ms without the proxy. | They take the Go client's link for such calls. Both waits were then 10 ms. This has no test of its own. |
 
 ## What held
 
