@@ -16,6 +16,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [generations.md](generations.md) | a directory that was left on another machine |
 | [damage.md](damage.md) | what one flipped bit costs |
 | [merging.md](merging.md) | merging idle groups, and retiring the empty ones |
+| [review-of-merging.md](review-of-merging.md) | what a model's review of merging found |
 | [scrubbing.md](scrubbing.md) | rereading files, and comparing replicas |
 | [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
