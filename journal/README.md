@@ -16,6 +16,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [generations.md](generations.md) | a directory that was left on another machine |
 | [damage.md](damage.md) | what one flipped bit costs |
 | [merging.md](merging.md) | merging idle groups, and retiring the empty ones |
+| [review-of-merging.md](review-of-merging.md) | what a model's review of merging found |
 | [scrubbing.md](scrubbing.md) | rereading files, and comparing replicas |
 | [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
@@ -27,6 +28,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [retries.md](retries.md) | a retry applies once |
 | [requests.md](requests.md) | one shape of request, one owner of its order, and its limits |
 | [lending.md](lending.md) | commands across groups, by lending keys |
+| [lending-review.md](lending-review.md) | what a model's review of lending found, and what held |
 | [watch.md](watch.md) | a watch is a ticket that the client holds |
 | [booking.md](booking.md) | selling a seat once, though requests come late |
 | [expiry.md](expiry.md) | when a hold ends |
@@ -104,6 +106,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |
 | [checker-explanations.md](checker-explanations.md) | naming an anomaly only when the history shows it |
 | [checker-trust.md](checker-trust.md) | refusing input, and confirming "invalid" |
+| [journeys-tested.md](journeys-tested.md) | checking and measuring commands across groups |
 | [checker-shapes.md](checker-shapes.md) | repeated values, counts that go down, and deletes of several keys |
 | [checker-jepsen.md](checker-jepsen.md) | reading real Jepsen logs, and saying only what is true |
 | [checker-live.md](checker-live.md) | checking a stream in bounded memory |
