@@ -129,5 +129,6 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [audit-new-features.md](audit-new-features.md) | the audit of types, scripts, queues, the proxy and splits |
 | [findings-again.md](findings-again.md) | the faults of the last release, tried again as a user |
 | [audit-feeds-and-recovery.md](audit-feeds-and-recovery.md) | the audit of feeds, databases, channels, growth and recovery |
+| [audit-journeys.md](audit-journeys.md) | the audit of requests across groups, merges, scrubbing and upgrades |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |
