@@ -199,6 +199,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B350](bugs/350-a-subscriber-before-the-cluster.md) | A subscriber crashed a node that had no cluster yet |
 | [B351](bugs/351-an-import-after-an-outage.md) | After an outage, an import takes its own copies for conflicts |
 | [B360](bugs/360-a-partial-backup-said-saved.md) | A partial backup said "Saved", which is promised only of a whole one |
+| [B370](bugs/370-a-helper-that-two-waited-for.md) | A node could deadlock when it ran its groups side by side |
 | [B400](bugs/400-a-copy-that-barely-gained.md) | A handoff whose copy barely gained on the writes did not end |
 | [B410](bugs/410-replies-held-after-a-redirection.md) | After a redirection, a busy connection got no replies for 250 ms |
 | [B440](bugs/440-no-start-after-a-merge.md) | No node could start once a group had been retired |

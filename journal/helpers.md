@@ -25,7 +25,7 @@ The parts of the third row were not timed apart.
 ## A thread too many
 
 Most long turns were now ones in which a task overlapped the thread that applies followers' entries. That thread runs for about 4 ms in each tick, and we infer that the kernel often put it on a helper's core.
-The last helper is idle for half of its time, so it now applies those entries, one job at a time, between shifts. These runs are of 10 s at 2.8M, and each is written with its steal time in %.
+The last helper is idle for half of its time, so we had it apply those entries, one job at a time, between shifts. That could deadlock, and was undone ([B370](bugs/370-a-helper-that-two-waited-for.md)). These runs are of 10 s at 2.8M, and each is written with its steal time in %.
 
 | | Tasks of over 1.5 ms | Write p99, ms |
 |---|---|---|

@@ -27,14 +27,15 @@ The fourth row was an accident: our first script to stop a tree of processes fou
 | `TestAProxyIsNotPutBehindAnother` | The deadline cut the client's last greeting short, which hid why the others had failed | The client keeps the cause |
 | `TestTheBookingPackagesForNodeAndPython` | A proxy listens before it has met its cluster. The test killed the only node that it knew of | `StartProxy` waits for an answer |
 | `TestLibrariesWithNoClusterMode…` | RQ's worker is slower than the program that adds jobs, and had a minute for its whole backlog | The wait ends once no job has run for a minute. Every job must still run |
-| `TestStrangersTakeNoMemoryLeadershipOrMetrics` | After a freeze, a node rightly says for a moment that it is not ready | That is allowed within 2 s of a freeze of the test's own process. Elections still are not |
-| The tests of the 5 s in `slow` | A freeze counted against the nodes | `e2e.Stopwatch` leaves out any gap of 500 ms or more in the test's own running |
 
-The last two cannot tell a frozen machine from one that has starved only the test's process for half a second.
+The last run of torture also found a deadlock that was an hour old, [B370](bugs/370-a-helper-that-two-waited-for.md).
+
+We tried a stopwatch that left out freezes (`5b76b9d4`), for the tests of the 5 s and of readiness among strangers. An independent review by another model found it weaker,
+since it cannot tell a frozen machine from one that has starved only the test's process. We removed it, so a freeze can still fail those tests.
 
 We found these by reading, and never saw them fail.
 
-- `LeaderOf` gave up during an election, and `AskLeader` at a node that was not yet listening. Both now wait. A test in `disks` had its own copy of the first.
+- `LeaderOf` gave up during an election, and now waits. A test in `disks` had its own copy of it.
 - A test's directories could be deleted while its nodes still ran in them.
 - Two tests of `WATCH` began before the leaders had settled, and a hand-over ends a watch.
 - One test in `clients` connected to a node that it had only just started.

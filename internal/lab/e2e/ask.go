@@ -56,7 +56,12 @@ func LeaderOf(t testing.TB, c *lab.Cluster, key string) (leader *lab.Node) {
 
 func AskNode(t *testing.T, addr string, args ...string) (resp.Value, error) {
 	t.Helper()
-	conn, err := resp.Dialer{}.Dial(t.Context(), addr)
+	return askAs(t, resp.Dialer{}, addr, args)
+}
+
+func askAs(t *testing.T, as resp.Dialer, addr string, args []string) (resp.Value, error) {
+	t.Helper()
+	conn, err := as.Dial(t.Context(), addr)
 	NoError(t, err)
 	defer conn.Close()
 	return conn.Do(t.Context(), args...)
@@ -68,7 +73,7 @@ func AskLeader(t *testing.T, c *lab.Cluster, args ...string) (v resp.Value) {
 	Eventually(t, func() (err error) {
 		for _, n := range c.Nodes {
 			if n.Running() {
-				if v, err = ask(t.Context(), resp.Dialer(c.Login), n.Addr, args); err == nil {
+				if v, err = askAs(t, resp.Dialer(c.Login), n.Addr, args); err == nil {
 					break
 				}
 			}
@@ -86,17 +91,13 @@ func LoginOf(t *testing.T, set security.Set, name string) resp.Dialer {
 
 // Attempt makes a connection for one command.
 func Attempt(ctx context.Context, as resp.Dialer, addr string, args ...string) error {
-	_, err := ask(ctx, as, addr, args)
-	return err
-}
-
-func ask(ctx context.Context, as resp.Dialer, addr string, args []string) (resp.Value, error) {
 	conn, err := as.Dial(ctx, addr)
 	if err != nil {
-		return resp.Value{}, err
+		return err
 	}
 	defer conn.Close()
-	return conn.Do(ctx, args...)
+	_, err = conn.Do(ctx, args...)
+	return err
 }
 
 // Connect opens a bare connection that lasts no longer than the test.

@@ -29,6 +29,9 @@ func TestTheCrewRunsEachTaskOnceAndEachJobInOrder(t *testing.T) {
 				w.Lock()
 				defer w.Unlock()
 				locked++
+				if turn%3 == 0 { // B370
+					w.AwaitAside()
+				}
 			})
 			for i, n := range runs {
 				if tasks++; n != 1 {

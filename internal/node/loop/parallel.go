@@ -65,9 +65,7 @@ func (s *shift) try(i int) {
 
 func (l *Loop) startCrew() error {
 	l.aside.jobs = make(chan []func(), asideBatchesMax)
-	if l.config.Helpers == 0 {
-		l.crew.running.Go(l.aside.run)
-	}
+	l.crew.running.Go(l.aside.run)
 	for nth := 1; nth <= l.config.Helpers; nth++ {
 		bell, err := poll.NewBell()
 		if err != nil {
@@ -100,9 +98,7 @@ func (l *Loop) help(nth int, bell *poll.Bell) {
 				busyAt = time.Now()
 			}
 		}
-		if nth < l.config.Helpers || !l.aside.step() {
-			bell.Wait(busyAt)
-		}
+		bell.Wait(busyAt)
 	}
 }
 

@@ -91,7 +91,7 @@ func TestAClientIsServedThoughOnlyOthersReachTwoNodes(t *testing.T) {
 		})
 	}
 	write := func(ctx context.Context, key string) error { return cutOff.Set(ctx, key, "v", 0) }
-	writeEveryGroup(t, "with two nodes out of reach", map[string]writer{"ours": write}, e2e.StartStopwatch(t))
+	writeEveryGroup(t, "with two nodes out of reach", map[string]writer{"ours": write}, time.Now())
 }
 
 func TestAClientThatReachesOneNodeCountsRightThroughAFailover(t *testing.T) {
@@ -144,5 +144,5 @@ func TestStockClientsAreServedThoughTheirProxyCannotReachTwoNodes(t *testing.T) 
 		"rueidis": func(ctx context.Context, key string) error {
 			return r.Do(ctx, r.B().Set().Key(key).Value("v").Build()).Error()
 		},
-	}, e2e.StartStopwatch(t))
+	}, time.Now())
 }

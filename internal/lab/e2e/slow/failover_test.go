@@ -28,23 +28,16 @@ func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
 	for _, n := range c.Nodes {
 		e2e.NoError(t, n.Start())
 	}
-	clock := e2e.StartStopwatch(t)
+	start := time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
 	defer cancel()
 	var all sync.WaitGroup
 	for key := range 400 {
 		all.Go(func() { store.Incr(ctx, strconv.Itoa(key)) })
 	}
-	all.Wait()
-	requireServedInTime(t, clock.Elapsed())
-}
-
-func requireServedInTime(t *testing.T, took time.Duration) {
-	t.Helper()
-	if took > 5*time.Second {
-		t.Fatalf("every group had taken a write only after %v", took)
+	if all.Wait(); time.Since(start) > 5*time.Second {
+		t.Fatalf("every group had taken a write only after %v", time.Since(start))
 	}
-	t.Logf("every group had taken a write after %v", took)
 }
 
 // "The majority side serves again within 5 seconds." Two nodes miss some writes, and return just as two others fail.
@@ -103,8 +96,10 @@ func (l laggards) serveInTime(t *testing.T) {
 	}
 	e2e.NoError(t, c.Nodes[3].Start())
 	e2e.NoError(t, c.Nodes[4].Start())
-	clock := e2e.StartStopwatch(t)
-	for writeAll(3*time.Second, "sold") > 0 && clock.Elapsed() < time.Minute {
+	start := time.Now()
+	for writeAll(3*time.Second, "sold") > 0 && time.Since(start) < time.Minute {
 	}
-	requireServedInTime(t, clock.Elapsed())
+	if took := time.Since(start); took > 5*time.Second {
+		t.Fatalf("every group had taken a write only after %v", took)
+	}
 }

@@ -32,9 +32,9 @@ func TestClientsFindTheMajorityThroughTheSmallSide(t *testing.T) {
 	}})
 	small, large := zones[0], slices.Concat(zones[1], zones[2])
 	early := everyKindOfClient(t, small)
-	writeEveryGroup(t, "before the split", early, e2e.StartStopwatch(t))
+	writeEveryGroup(t, "before the split", early, time.Now())
 
-	sinceSplit := e2e.StartStopwatch(t)
+	splitAt := time.Now()
 	e2e.Cut(t, small, large)
 	e2e.Cut(t, large, small)
 	for _, n := range c.Nodes {
@@ -45,7 +45,7 @@ func TestClientsFindTheMajorityThroughTheSmallSide(t *testing.T) {
 			return nil
 		})
 	}
-	writeEveryGroup(t, "after the split", early, sinceSplit)
+	writeEveryGroup(t, "after the split", early, splitAt)
 
 	for _, n := range small {
 		e2e.Eventually(t, func() error {
@@ -58,7 +58,7 @@ func TestClientsFindTheMajorityThroughTheSmallSide(t *testing.T) {
 			return err
 		})
 	}
-	writeEveryGroup(t, "starting during the split", everyKindOfClient(t, small), e2e.StartStopwatch(t))
+	writeEveryGroup(t, "starting during the split", everyKindOfClient(t, small), time.Now())
 }
 
 // A writer sets a key through some client.
@@ -85,9 +85,9 @@ func everyKindOfClient(t *testing.T, seeds []*lab.Node) map[string]writer {
 }
 
 // writeEveryGroup requires that each writer, trying again after errors, has written to every group within 5 s.
-func writeEveryGroup(t *testing.T, when string, writers map[string]writer, clock *e2e.Stopwatch) {
+func writeEveryGroup(t *testing.T, when string, writers map[string]writer, since time.Time) {
 	const limit = 5 * time.Second
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithDeadline(t.Context(), since.Add(limit))
 	defer cancel()
 	var all sync.WaitGroup
 	for name, write := range writers {
@@ -102,7 +102,7 @@ func writeEveryGroup(t *testing.T, when string, writers map[string]writer, clock
 				})
 			}
 			err := groups.Wait()
-			if took := clock.Elapsed().Round(10 * time.Millisecond); err != nil || took > limit {
+			if took := time.Since(since).Round(10 * time.Millisecond); err != nil || took > limit {
 				t.Errorf("%s, %s was not served in time: %v after %v", when, name, err, took)
 			} else {
 				t.Logf("%s, %s took %v", when, name, took)

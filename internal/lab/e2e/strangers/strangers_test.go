@@ -58,7 +58,7 @@ func TestStrangersTakeNoMemoryLeadershipOrMetrics(t *testing.T) {
 	for _, secure := range []bool{true, false} {
 		t.Run(fmt.Sprint("secure=", secure), func(t *testing.T) {
 			c, withinBound := e2e.StartLimited(t, 8<<20, lab.Config{Nodes: 3, Groups: 30, Secure: secure})
-			n, clock := c.Nodes[0], e2e.StartStopwatch(t)
+			n := c.Nodes[0]
 			for _, flood := range hostile.Floods {
 				if !secure && flood.Port == hostile.ClientPort {
 					continue // where there are no users, nobody is a stranger
@@ -67,9 +67,10 @@ func TestStrangersTakeNoMemoryLeadershipOrMetrics(t *testing.T) {
 					terms := sumOfTerms(t, c)
 					defer startFlood(t, flood, n, secure)()
 					for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(100 * time.Millisecond) {
-						_, err := n.Fetch(t.Context(), "/metrics")
-						e2e.NoError(t, err)
-						requireReady(t, n, clock)
+						for _, path := range []string{"/metrics", "/readyz"} {
+							_, err := n.Fetch(t.Context(), path)
+							e2e.NoError(t, err)
+						}
 						e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer(c.Login), n.Addr, "PING"))
 					}
 					if elections := sumOfTerms(t, c) - terms; elections > 0 {
@@ -79,16 +80,6 @@ func TestStrangersTakeNoMemoryLeadershipOrMetrics(t *testing.T) {
 				withinBound(flood.Name)
 			}
 		})
-	}
-}
-
-// A node that was frozen rightly says that it is not ready, until it has heard from its peers again.
-func requireReady(t *testing.T, n *lab.Node, clock *e2e.Stopwatch) {
-	t.Helper()
-	const signalLagMax = 2 * time.Second
-	asked := time.Now()
-	if err := n.Ready(t.Context()); err != nil && !clock.FrozeSince(asked.Add(-signalLagMax)) {
-		t.Fatal(err)
 	}
 }
 
