@@ -40,6 +40,11 @@ Times on real processes are from single runs, with three nodes, the proxy and th
 - A script that takes an id from a counter and writes an undeclared key of that name got no error with 64 clients, at about 340 a second. Its p99 was 0.9 s if the counter was at the home, which does not lock it, and 0.26 s if it was borrowed.
 - These were only read, and nothing was found: leases, a new leader's early start, tokens and `FIRST`, handoffs, retired groups, the hush, salvage, `OOM`, flushes, publishing, roles and numbered databases.
 
+## Moves that block
+
+`BLMOVE` and `BRPOPLPUSH` wait only for their source, so they may now cross slots. One push would have made every waiter of the list borrow, so the rest of a line stays blocked while one does.
+Fifty workers moved each of 664 jobs exactly once through the proxy, while one node of three was paused and another then killed.
+
 ## What is left
 
 - Each run of a request charges its reply to the connection's 32 MiB again. By our reading, one with a reply of many MiB that has to run several times can get the error for too many large replies.

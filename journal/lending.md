@@ -57,6 +57,5 @@ We guessed that young requests were taking loans only to give them up, and serve
 
 - A new leader on slow disks does not start early if the end of its log changes the ledger.
 - `tappet recover` and `backup --partial` can keep half of a request whose other group was lost.
-- `BLMOVE` waits only for its source, so it could cross slots. It gets `CROSSSLOT` like the other commands that block.
 
 [A review](lending-review.md) found more.

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A command that blocks never waits by itself. It finds nothing, says what it wants, and replies with a null. In a
@@ -63,11 +65,17 @@ func (b *Batch) MayWait() bool {
 }
 
 // CheckSlots refuses a batch that would wait across slots, since no leader hears of changes in another group.
+// A move waits only for the first of its two keys.
 func (b *Batch) CheckSlots() error {
-	if b.MayBlock() && b.Spans() {
+	if b.MayBlock() && b.Spans() && (b.rows[0].Keys != twoKeys || !b.beginsInItsSlot()) {
 		return ErrCrossSlot
 	}
 	return nil
+}
+
+// beginsInItsSlot is for a command whose first argument is a key. A forwarded batch may name any slot.
+func (b *Batch) beginsInItsSlot() bool {
+	return placement.Slot(decodeArgs(new(wire.NewDecoder(b.args)), nil)[1]) == b.Slot
 }
 
 // CountKeys returns how many keys its commands name.

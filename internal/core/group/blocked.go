@@ -16,6 +16,7 @@ const lookEvery = 500 * time.Millisecond
 // block keeps a request that has just run, and found nothing.
 func (g *Group) block(req *Request) {
 	wants, patience := g.reign.runner.Wish()
+	g.endAttempt(req)
 	g.unanswered--
 	g.reign.blocked.keep(req, wants, g.host.Now(), patience)
 }
@@ -82,6 +83,9 @@ func (g *Group) rerun(w *waiter) bool {
 		g.answer(req, Busy)
 	} else {
 		g.run(req)
+	}
+	if a := req.attempt; a != nil && a.inNoQueue() { // Otherwise all of its line would borrow, for one item.
+		w.lines[0].stirred, a.wokenIn = false, w.lines[0]
 	}
 	blocked.dropRunning()
 	g.spend(max(req.Took, rerunTime))

@@ -44,6 +44,7 @@ type attempt struct {
 	peeks           int
 	bytes           int // This is its part of the reign's borrowedBytes.
 	resendAt, pause time.Duration
+	wokenIn         *line // The rest of this line stays blocked until the request has ended.
 }
 
 // inNoQueue reports whether only its reign's attempts have the request.
@@ -101,6 +102,22 @@ func (g *Group) advance(a *attempt, to stage) {
 func (g *Group) abandon(a *attempt) {
 	g.post(a.Borrowing.Abort()...)
 	g.advance(a, idle)
+}
+
+// endAttempt is for a request that is answered or blocked. Those that have let it go first may now go on.
+func (g *Group) endAttempt(req *Request) {
+	a := req.attempt
+	if a == nil {
+		return
+	}
+	g.abandon(a)
+	req.attempt, req.Borrowing = nil, nil
+	if req.store != nil && req.store.strayed == req {
+		req.store.strayed, g.mayRelease = nil, true
+	}
+	if a.wokenIn != nil && g.reign != nil {
+		g.reign.blocked.stir([]byte(a.wokenIn.Key))
+	}
 }
 
 func (g *Group) rest(a *attempt) {

@@ -115,3 +115,40 @@ func TestAReadThatComesWhileAReturnIsBeingCommittedWaitsForNoTick(t *testing.T) 
 		w.replied(read, want)
 	}
 }
+
+func TestAMoveThatBlocksAcrossGroupsHoldsNoLoanWhileItWaits(t *testing.T) {
+	w := newTrio(t)
+	first, second := w.send("blmove b c left right 0"), w.send("brpoplpush b d 1")
+	w.B.expect(len(w.carried) == 0, "it borrowed, though there was nothing to move")
+	w.play("rpush b one", "1")
+	w.replied(first, "'one'")
+	w.waiting(second)
+	w.play("llen b; llen c; llen d", "[0 1 0]")
+
+	w.keep(command.Granted)
+	w.play("rpush b two", "1", "lpop b", "'two'")
+	w.release()
+	w.waiting(second)
+	w.play("rpush d x", "1", "rpush b three", "1", "lrange d 0 -1", "['three' 'x']")
+	w.replied(second, "'three'")
+
+	third := w.send("blmove b c left right 0.5")
+	w.endsClean()
+	w.replied(third, "nil")
+}
+
+func TestMovesThatWaitForOneListDoNotAllBorrow(t *testing.T) {
+	w := newTrio(t)
+	w.play("set d text", "OK")
+	fails, first, second := w.send("brpoplpush b d 0"), w.send("brpoplpush b c 0"), w.send("brpoplpush b c 0")
+	var rest []*Request
+	for range 20 {
+		rest = append(rest, w.send("brpoplpush b c 0"))
+	}
+	w.play("lpush b one two", "2")
+	w.replied(fails, "WRONGTYPE…")
+	w.replied(first, "'one'")
+	w.replied(second, "'two'")
+	w.waiting(rest...)
+	w.B.expect(len(w.sent(command.Lend)) <= 6, "there were %d loans", len(w.sent(command.Lend)))
+}

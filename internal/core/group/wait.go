@@ -94,13 +94,7 @@ func (g *Group) end(req *Request, outcome Outcome, leader placement.NodeID) {
 // giveBack is for a request that has its outcome.
 func (g *Group) giveBack(req *Request) {
 	g.unanswered--
-	if req.attempt != nil {
-		g.abandon(req.attempt)
-		req.attempt, req.Borrowing = nil, nil
-		if req.store != nil && req.store.strayed == req {
-			req.store.strayed, g.mayRelease = nil, true
-		}
-	}
+	g.endAttempt(req)
 	if req.errand != nil {
 		g.endLetter(req)
 	} else {

@@ -29,7 +29,8 @@ func TestItLooksLikeOneStandaloneRedis(t *testing.T) {
 			}
 		}
 		s.expect("PING", "PONG", "SELECT 0", "OK", "CLUSTER SLOTS", "-ERR This instance has cluster support disabled",
-			"MSET a 1 b 2", "OK", "DEL a b", "2", "BLPOP a b 1", "-CROSSSLOT", "TAPPET overview", "-ERR")
+			"MSET a 1 b 2", "OK", "DEL a b", "2", "RPUSH a x", "1", "BRPOPLPUSH a b 1", "x", "DEL b", "1",
+			"BLPOP a b 1", "-CROSSSLOT", "TAPPET overview", "-ERR")
 		for i := range 100 {
 			key := fmt.Sprint(" k", i)
 			s.expect("GET"+key, "nil", "SET"+key+" x", "OK", "INCR"+key, "-ERR value is not", "MGET"+key+key, "[x x]", "DEL"+key, "1")
