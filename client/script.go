@@ -18,7 +18,7 @@ func NewScript(source string) *Script {
 }
 
 // Eval runs a script on at least one key. The arguments are as for [Client.Send].
-// The script takes effect once or not at all, however often it has to be sent. Undeclared keys outside the first one's slot make it slower.
+// The script takes effect once or not at all, however often it has to be sent. If its first key has a {tag}, it may use only the slots of its keys.
 //
 //	var take = client.NewScript(`return redis.call('zpopmin', KEYS[1], ARGV[1])`)
 //	best, err := c.Eval(ctx, take, []string{"{train:12}:free"}, 4)

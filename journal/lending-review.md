@@ -18,7 +18,9 @@ A connection must decide whether to hold commands back before the script has run
 - **Learn which scripts stray.** The first run is then still out of order or an error, and the proxy would have to be told.
 - **Go by the keys and the text,** which we chose. A script runs alone unless its first key has a tag, or each of its calls plainly names one of `KEYS`. All 11 families then matched.
 
-So a script with a tag that strays outside its declared slots still keeps no order there, and the manual says so. Redis Cluster refuses such a script. The test of the text is not a proof either: a script that assigns to `KEYS`, or shadows a key's variable with a parameter, passes it.
+That left two kinds of script out of order: one with a tag that strays outside its declared slots, and one that fools the test of the text, as by assigning to `KEYS`.
+So the leader now makes the same decision as the connection, and a script that did not have to run alone gets an error for a key outside its declared slots, as it does on Redis Cluster.
+A wrong guess then costs a clear error, and never the order.
 
 ## Stalls
 

@@ -27,22 +27,24 @@ func (s *slotSet) isFull() bool { return s != nil && *s == everySlot }
 var everySlot = slotSet(slices.Repeat([]uint64{math.MaxUint64}, len(slotSet{})))
 
 // roams reports whether a command runs a script that may turn out to use any slot, and so counts as spanning them all.
-// A script whose first key has a tag is taken to stay in the slots that it declares, as it must in Redis Cluster.
 func (c *conn) roams(p *command.Parsed) bool {
-	var s *script.Script
 	switch {
 	case c.inMulti() && isExec(p.Row):
 		return c.txn.roams
 	case p.Row.Flags&command.Scripted == 0 || p.Row.Name == "script" || c.database != 0 || c.unordered:
-	case len(p.Keys) == 0:
-		return true
-	case placement.HasTag(p.Keys[0]):
-	case strings.HasPrefix(p.Row.Name, "evalsha"):
-		s = c.loop.scripts.Get(bytes.ToLower(p.Args[1]))
-	default:
-		s, _ = c.loop.scripts.Load(p.Args[1], c.server.config.Log) // Taking the command gives the error.
+		return false
 	}
-	return s != nil && !s.KeepsToItsKeys()
+	keys := p.Keys
+	if string(p.Args[2]) == "0" {
+		keys = nil // The key after ONCE is not one of the script's.
+	}
+	return script.MayRoam(keys, func() *script.Script {
+		if strings.HasPrefix(p.Row.Name, "evalsha") {
+			return c.loop.scripts.Get(bytes.ToLower(p.Args[1]))
+		}
+		s, _ := c.loop.scripts.Load(p.Args[1], c.server.config.Log) // Taking the command gives the error.
+		return s
+	})
 }
 
 // noteRoaming is for such a command, when it is about to be taken.

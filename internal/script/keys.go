@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // A connection must know whether a script may use undeclared keys before it has run, or even been compiled. So this file goes by the text.
@@ -18,9 +19,17 @@ var (
 	assignment = regexp.MustCompile(`(\w+)\s*=\s*(KEYS\[\w+\]\s*(?:;|--|$))?`)
 )
 
-// KeepsToItsKeys reports whether the script plainly uses no keys but those that it declares.
-func (s *Script) KeepsToItsKeys() bool { return s.keepsToItsKeys() }
+// MayRoam reports whether a script with these keys may use slots that it has not declared. Such a one must run alone on its connection.
+// Any other gets an error if it tries, so a wrong guess from the text cannot put a pipeline out of order. It calls find only if it must.
+func MayRoam(keys [][]byte, find func() *Script) bool {
+	if len(keys) == 0 || placement.HasTag(keys[0]) {
+		return len(keys) == 0
+	}
+	s := find()
+	return s != nil && !s.keepsToItsKeys()
+}
 
+// keepsToItsKeys reports whether the script plainly uses no keys but those that it declares.
 func keepsToItsKeys(source string) bool {
 	if len(source) > plainBytesMax {
 		return false

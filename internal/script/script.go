@@ -89,6 +89,7 @@ func (s *Script) compile() error {
 
 // Run returns an error if the script raises one or passes a limit. An error that it merely returns is an ordinary reply.
 func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
+	e.Confined = !MayRoam(e.Keys, func() *Script { return s })
 	if err := s.Compile(); err != nil {
 		return 0, err
 	}

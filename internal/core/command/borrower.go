@@ -16,11 +16,12 @@ import (
 // Otherwise it ends as Lacking, and runs again once the Borrowing is Complete.
 type Borrowing struct {
 	terms
-	attempt Attempt
-	rounds  uint64
-	keys    []*wantedKey
-	byName  map[string]*wantedKey
-	moved   map[uint16]placement.GroupID // What lenders have said of slots that the home's table has wrong.
+	attempt  Attempt
+	rounds   uint64
+	keys     []*wantedKey
+	byName   map[string]*wantedKey
+	declared map[uint16]bool              // These are the slots of the keys that a batch with scripts names.
+	moved    map[uint16]placement.GroupID // What lenders have said of slots that the home's table has wrong.
 
 	parts      []*part
 	unanswered int // So many of the parts.
@@ -72,6 +73,12 @@ func NewBorrowing(batch *Batch, age Age) *Borrowing {
 	for row, args := range batch.Commands(new([][]byte)) {
 		b.watches = b.watches || row.Name == WatchTicket
 		b.want(row.AppendKeys(nil, args), batch.flags&Scripted != 0 || !slices.Contains(blind, row.Name))
+	}
+	if batch.flags&Scripted != 0 {
+		b.declared = map[uint16]bool{}
+		for _, k := range b.keys {
+			b.declared[k.slot] = true
+		}
 	}
 	return b
 }

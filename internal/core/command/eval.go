@@ -15,6 +15,8 @@ type Eval struct {
 	Keys, Args [][]byte
 	// ReadOnly makes every write fail. The script may set it, but must not clear it.
 	ReadOnly bool
+	// Confined keeps the script to the slots that its batch declares. A script sets it if its connection keeps order only on those.
+	Confined bool
 	// RESP3 says that the script wants its commands' replies in that version's shapes.
 	RESP3 bool
 
@@ -29,6 +31,7 @@ const (
 	errScriptArity     Failure = "ERR Wrong number of args calling command from script"
 	errScriptReadOnly  Failure = "ERR Write commands are not allowed from read-only scripts."
 	errScriptToken     Failure = "ERR a command in a script cannot have a token; send ONCE key token EVALSHA"
+	errScriptSlot      Failure = "ERR Script attempted to access keys that do not hash to the same slot; declare them in KEYS"
 )
 
 // Call runs a command for the script. It may change args. The reply, which may be an error, is valid until the next call.
@@ -49,6 +52,8 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 		}
 		c.Batch.Slot, c.Reply.Err = slot, NeedsSlot
 		return reply.Cursor{}, Failure(NeedsSlot.String())
+	case (spans || slot != c.Slot()) && e.Confined && !c.declaresSlotsOf(p.Keys):
+		e.reply.Fail(string(errScriptSlot))
 	default:
 		if spans || slot != c.Slot() {
 			c.noteStrays(p.Keys)

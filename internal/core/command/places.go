@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -84,4 +85,12 @@ func (c *Call) lack() {
 func (c *Call) outOfReach(key []byte) bool {
 	b := c.Batch.Borrowing
 	return !c.InSlot(key) && (b == nil || b.byName[string(key)] == nil)
+}
+
+// declaresSlotsOf reports whether each key shares its slot with one that the batch names.
+func (c *Call) declaresSlotsOf(keys [][]byte) bool {
+	b := c.Batch.Borrowing
+	return !slices.ContainsFunc(keys, func(key []byte) bool {
+		return !c.InSlot(key) && (b == nil || !b.declared[placement.Slot(key)])
+	})
 }

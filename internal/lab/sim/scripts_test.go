@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab/scripted"
 	"github.com/harrowgate/tappet/internal/script"
 )
@@ -55,13 +56,14 @@ func (s *simulation) scriptedCall(g int, op history.Op) *call {
 	return s.callScript(g, op, conditionalWrite, slices.Concat([]string{strconv.Itoa(len(op.Keys))}, op.Keys))
 }
 
-// undeclaredWrite declares only its first key. Its arguments begin with the number of keys, and then all of them.
+// undeclaredWrite declares only its first key's bare tag, which has the same slot and lets it roam.
+// Its arguments begin with the number of keys, and then all of them.
 var undeclaredWrite = script.New([]byte(`local n = tonumber(ARGV[1])
 local KEYS, ARGV = {unpack(ARGV, 2, n + 1)}, {unpack(ARGV, n + 2)}
 `+scripted.Source), slog.New(slog.DiscardHandler))
 
 func (s *simulation) undeclaredCall(g int, op history.Op) *call {
-	return s.callScript(g, op, undeclaredWrite, slices.Concat([]string{"1", op.Keys[0], strconv.Itoa(len(op.Keys))}, op.Keys))
+	return s.callScript(g, op, undeclaredWrite, slices.Concat([]string{"1", string(placement.Tag([]byte(op.Keys[0]))), strconv.Itoa(len(op.Keys))}, op.Keys))
 }
 
 func (s *simulation) callScript(g int, op history.Op, write *script.Script, keys []string) *call {
