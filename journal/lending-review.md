@@ -18,7 +18,9 @@ A connection must decide whether to hold commands back before the script has run
 - **Learn which scripts stray.** The first run is then still out of order or an error, and the proxy would have to be told.
 - **Go by the keys and the text,** which we chose. A script runs alone unless its first key has a tag, or each of its calls plainly names one of `KEYS`. All 11 families then matched.
 
-So a script with a tag that strays outside its declared slots still keeps no order there, and the manual says so. Redis Cluster refuses such a script. The test of the text is not a proof either: a script that assigns to `KEYS`, or shadows a key's variable with a parameter, passes it.
+That left two kinds of script out of order: one with a tag that strays outside its declared slots, and one that fools the test of the text, as by assigning to `KEYS`.
+So the leader now makes the same decision as the connection, and a script that did not have to run alone gets an error for a key outside its declared slots, as it does on Redis Cluster.
+A wrong guess then costs a clear error, and never the order.
 
 ## Stalls
 
@@ -39,6 +41,11 @@ Times on real processes are from single runs, with three nodes, the proxy and th
   About 85,000 replies matched Valkey's, for every type and for consumer groups. The only differences were refusals: of a wait in several slots, and of `SORT` with a pattern that has no tag.
 - A script that takes an id from a counter and writes an undeclared key of that name got no error with 64 clients, at about 340 a second. Its p99 was 0.9 s if the counter was at the home, which does not lock it, and 0.26 s if it was borrowed.
 - These were only read, and nothing was found: leases, a new leader's early start, tokens and `FIRST`, handoffs, retired groups, the hush, salvage, `OOM`, flushes, publishing, roles and numbered databases.
+
+## Moves that block
+
+`BLMOVE` and `BRPOPLPUSH` wait only for their source, so they may now cross slots. One push would have made every waiter of the list borrow, so the rest of a line stays blocked while one does.
+Fifty workers moved each of 664 jobs exactly once through the proxy, while one node of three was paused and another then killed.
 
 ## What is left
 
