@@ -53,13 +53,14 @@ func (b *bank) keys(name string, accounts []int) (all []string) {
 }
 
 func (b *bank) open(c *cluster) {
+	c.insistIn(b.database, "RPUSH", b.key(0, "siding"), "coach")
 	for account := range accountsInBank {
 		c.insistIn(b.database, "SET", b.key(account, "balance"), "0")
 		c.insistIn(b.database, "FEED", b.key(account, "feed"), "PREFIX", b.key(account, "balance"), "MAXBYTES", fmt.Sprint(4<<20))
 	}
 }
 
-// deal sends a read or a transfer, as a transaction or as a script, which may declare only its first key.
+// deal sends a read or a transfer, as a transaction or as a script, which may declare only its first key's bare tag.
 func (b *bank) deal(c *caller) {
 	d, id := &dealing{accounts: c.rng.Perm(accountsInBank)[:1+c.rng.IntN(3)]}, ""
 	if c.rng.IntN(2) == 0 {
@@ -77,7 +78,7 @@ func (b *bank) deal(c *caller) {
 		}
 		body = append(body, b.onLog(account, id), onBalance)
 	}
-	declared := b.keys("log", d.accounts[:pick(c.rng, 1, len(d.accounts))])
+	declared := pick(c.rng, b.keys("log", d.accounts), []string{fmt.Sprint(b.name, ":", d.accounts[0])})
 	script := slices.Concat([]string{"EVAL", runAll, fmt.Sprint(len(declared))}, declared, []string{string(must(json.Marshal(body)))})
 	commands := pick(c.rng, transaction(body, "EXEC"), [][]string{script})
 	if last := &commands[len(commands)-1]; id != "" {
@@ -101,11 +102,11 @@ func (b *bank) onLog(account int, id string) []string {
 	return []string{write, b.key(account, "log"), id}
 }
 
-// travel uses the commands that have several keys. It holds, sells, frees or reads a journey, or adds up the balances.
+// travel uses the commands that have several keys. It holds, sells, frees or reads a journey, moves the one coach between two lists, or adds up the balances.
 func (b *bank) travel(c *caller) {
 	id, trains := fmt.Sprint(b.ids.Add(1)), c.rng.Perm(2)
 	held, sold := b.keys("held", trains), b.keys("sold", trains)
-	switch c.rng.IntN(5) {
+	switch c.rng.IntN(6) {
 	case 0:
 		r := c.send(id, c.once(held[0], "MSETEX", "2", held[0], id, held[1], id, "NX", "PX", fmt.Sprint(journeyHold.Milliseconds())))
 		if r.reply == int64(1) {
@@ -120,6 +121,14 @@ func (b *bank) travel(c *caller) {
 	case 3:
 		if seats, ok := c.send("", []string{"MGET", sold[0], sold[1]}).reply.([]any); ok {
 			travelled.expect(seats[0] == seats[1], "%v are %v", sold, seats)
+		}
+	case 4:
+		sidings := b.keys("siding", trains)
+		if r := c.send(id, c.once(sidings[0], "BLMOVE", sidings[0], sidings[1], "LEFT", "RIGHT", "0.1")); r.ending == done {
+			spanned.expect(r.reply == nil || r.reply == "coach", "%+v", *r)
+		}
+		if r := c.send("", transaction([][]string{{"LRANGE", sidings[1], "0", "-1"}, {"LRANGE", sidings[0], "0", "-1"}}, "EXEC")...); r.ending == done {
+			spanned.expect(len(words(r.reply)) == 1, "%+v", *r)
 		}
 	default:
 		if r := c.send("", append([]string{"MGET"}, b.keys("balance", c.rng.Perm(accountsInBank))...)); r.ending == done {

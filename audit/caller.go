@@ -99,7 +99,7 @@ func (c *caller) exchange(commands [][]string) (reply any, ok bool) {
 		reply, err = c.wire.receive()
 	}
 	if atProxy {
-		mayWait := slices.Contains([]string{"BLPOP", "XREAD", "XREADGROUP", "SCAN"}, commands[0][0])
+		mayWait := slices.Contains([]string{"BLPOP", "BLMOVE", "XREAD", "XREADGROUP", "SCAN"}, commands[0][0])
 		took := time.Since(from)
 		redirected := strings.HasPrefix(fmt.Sprint(reply), "MOVED")
 		forwarded.expect(err == nil && !redirected && (mayWait || took < proxyLimit), "%v took %v: %v, %v", commands[0], took, reply, err)

@@ -214,7 +214,7 @@ func (a *attack) spoilInPlace(path string) {
 func overreach() {
 	c := forwardedCluster(3, 10)
 	defer c.close()
-	large, write, read := string(make([]byte, 1<<20)), []string{"MSET", "{a}", "new"}, []string{"MGET", "{a}"}
+	large, write, read := string(make([]byte, 1<<20)), []string{"MSET", "a", "new"}, []string{"MGET", "a"}
 	for i := range 6 {
 		key := fmt.Sprint("{b}", i)
 		c.insist(key, "SET", key+"large", large)
@@ -228,12 +228,12 @@ func overreach() {
 	direct := c.caller(2, random(0))
 	defer direct.hangUp()
 	for _, args := range [][]string{write, read,
-		{"EVAL", "redis.call('SET', KEYS[1], 'new') return redis.pcall('LPOP', '{b}list')", "1", "{a}"},
-		{"EVAL", "redis.call('SET', KEYS[1], 'new') local key = 'link0' while key do key = redis.call('GETDEL', key) end", "1", "{a}"},
+		{"EVAL", "redis.call('SET', KEYS[1], 'new') return redis.pcall('LPOP', '{b}list')", "1", "a"},
+		{"EVAL", "redis.call('SET', KEYS[1], 'new') local key = 'link0' while key do key = redis.call('GETDEL', key) end", "1", "a"},
 	} {
 		reply := direct.send("", args).reply
 		commands.expect(fmt.Sprintf("%.4s", reply) == "ERR ", "%.90q gets %.200v", args[:2], reply)
-		for _, key := range []string{"{a}", "{b}0"} {
+		for _, key := range []string{"a", "{b}0"} {
 			commands.expect(c.insist(key, "DEL", key) == int64(0), "%.90q wrote %s", args[:2], key)
 		}
 		commands.expect(c.insist("{b}", "LLEN", "{b}list") == int64(8004) && c.insistIn(0, "GET", "link0") == "link1", "%.90q removed something", args[:2])

@@ -4,7 +4,7 @@ A model that wrote none of the store made this audit, and all its verdicts are m
 The promises are numbered in [audit/promises.md](../audit/promises.md), where P117 to P125 are new.
 
 **No run lost data or gave a wrong answer.** The simulator found a false alarm of scrubbing, which is fixed (B511), and two stalls, which are open (B510 and B512).
-The audit missed the faults that [a close reading](lending-review.md) found at the same time, and a deadlock that torture found (B370), though the builds that it ran had them.
+The audit missed the last few faults that [a close reading](lending-review.md) found at the same time, and a deadlock that torture found (B370), though the builds that it ran had them.
 
 ## Method
 
@@ -33,6 +33,7 @@ The cases of merges, limits and feeds, the second auditor, the last four runs of
 | Banks while the network fails, with and without leases; while disks deceive; through splits | 87 faults | Held |
 | Banks through merges; with rotting files; through an upgrade, a roll back and an upgrade | 8 strikes; 329 files; 18 restarts | Held |
 | The limits; a partial backup after merges; an upgrade from `cd4e996`; feeds through splits | | Held |
+| On `f41d9df6`, with `BLMOVE` across groups added: banks while the network fails, and through merges; the limits | 121,874 checks | Held |
 | Torture with journeys: with scripts and watches; through the proxy at 3,000 a second; at 21,000 a second; with leases | 4,906,712 operations, 33 faults | Held |
 | Torture with journeys through the proxy, at 10,000 a second | 742,822 operations | Valid, but it failed, since only 25% of its requests were answered on three cores. On eight, the same seed had 99% answered |
 | The second auditor, with and without leases | 502,370 operations | Every answer was right, but both runs failed on limits of time, the 5 s among them. Clients and nodes shared two cores |
@@ -61,20 +62,21 @@ The missed limits of time are probably the machine's, but that was not shown.
 | Held | P1 to P6, P103, P106, P112, P115, P117, P120, P121, P124 |
 | Broken | P7, in one seed (B510), and in the starved runs above; P94, in one seed (B512); the proxy's 1.8 s, in a starved run |
 | Partly checked | P118: package booking only by torture. P119: not how soon a key is served. P123: not the thresholds, nor the 5 s during a merge. P125: only that it raises no false alarm |
-| Not checked | P122, the speeds of journeys, and what `recover` and `--partial` keep of a request across groups |
+| Not checked | P122, that a tagged script gets `ERR` outside its slots, the speeds of journeys, and what `recover` and `--partial` keep of a request across groups |
 
 The other promises were checked only as far as the usual loads and torture touch them. Their own cases were not run.
 
 ## The changes to tests since `35f38e82`
 
-The model read every change to an existing test or helper up to `bf2f6d45`. **No check of lost data or of a wrong answer was eased.**
+The model read every change to an existing test or helper up to `f41d9df6`. **No check of lost data or of a wrong answer was eased.**
 
 | Change | Verdict |
 |---|---|
-| `e2e.Stopwatch`, in the tests of the 5 s and of `/readyz` | **Weaker.** It leaves out every gap of 500 ms in the test's own process, with no cap, and cannot tell that from a frozen machine |
-| `e2e.AskLeader` and `e2e.LeaderOf` | **Weaker.** The first lets a running node refuse a connection. The second waits 30 s for a leader, where it failed at once |
+| `e2e.Stopwatch`, in the tests of the 5 s and of `/readyz` | **Weaker, and so taken out again.** It left out every gap of 500 ms in the test's own process, with no cap, and could not tell that from a frozen machine |
+| `e2e.AskLeader` and `e2e.LeaderOf` | **Weaker.** The first let a running node refuse a connection, and has been put back. The second still waits 30 s for a leader, where it failed at once |
 | The simulator excuses groups that may merge from its audit of service | **Weaker than it looks.** That lasts all their lives, so it never checks the 5 s of a group that merges. No older run has such groups |
 | The test of job queues waits for as long as jobs run; the browser has longer to start; tests that keep time have more of the machine | Weaker in time only, and in none that is promised |
+| The simulator's script with undeclared keys declares a bare tag | As strict. It has the same home, and one more undeclared key |
 | `guardBatch` | As strict. It credits a leader only with what a batch really has, once that is synced |
 | The relay of backups names their questions | As strict. Its traps still hold the real freezes, though none holds a question |
 | The simulator moves a journey's call up to when it was logged | As strict, since any order of those calls is an order of the real ones |
