@@ -46,7 +46,7 @@ We found these by reading, and never saw them fail.
 
 `memory` wrote 13 GB, while other packages were timing failovers on the same disk. The tests that write 11 GB of that are now `filling`. CI has three stages.
 
-1. All that computes for minutes, the race detector, `memory` and `filling`. The tests of `disk` wait, since one of them fails if a write takes 200 ms.
+1. All that computes for minutes, `memory` and `filling`, and then the race detector by itself. The tests of `disk` wait, since one of them fails if a write takes 200 ms.
 2. Most of the rest, six packages at a time and the longest first. The four stretches of torture begin at once, and no longer queue behind the other tests of `chaos`. They take 316 s, where the package took 409.
 3. `scripts`, `slow` and `strangers`, with the machine to themselves. They had most of the failures that came from crowding.
 
@@ -72,3 +72,12 @@ A freeze of a second can still fail torture's limits on time, and any test that 
 Twice, every sync on the machine took 2 to 4 s for over three minutes, and a few dozen runs failed. Those that we read had only timed out.
 The first stall began during a run of 1,000 nodes. In the second the device was idle, and the writers were queued in Linux's writeback throttle, with 7 GB of dirty pages.
 It ended soon after we stopped the load. CI now calls `sync` after its first stage, though we have not shown that this prevents it.
+
+## The first full run in the new order
+
+It took 11 minutes 40 s, and `TestStrangersTakeNoMemoryLeadershipOrMetrics` failed: its first flood seemed to have caused five elections.
+We founded 120 clusters with no flood at all, and in one the sum of terms still grew within 150 ms of the cluster being called steady.
+The wait went by a node's gossip, and the count by its replicas' status, which is refreshed every 50 ms. The count now takes the later term of the two.
+
+Under the race detector, `TestHeavyUsersShareOneWindowAndALightOnePasses` once ran out of its 30 s on eight crowded cores, and `TestClientThatDoesNotReadIsToldSo` once had its connection reset. We traced neither.
+The race detector now has the machine to itself, which costs over a minute.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -185,11 +186,19 @@ func measureBystander(b *testing.B, c *lab.Cluster, command client.Command, atta
 	b.ReportMetric(float64(e2e.MostResident(c)>>20), "MiB")
 }
 
+// sumOfTerms goes by both the first node's replicas and its gossip, because either can be some milliseconds behind the other.
 func sumOfTerms(b testing.TB, c *lab.Cluster) (sum uint64) {
+	operator := admin.Admin{Dialer: resp.Dialer(c.Login)}
 	var replicas []group.Status
-	e2e.NoError(b, admin.Admin{Dialer: resp.Dialer(c.Login)}.Call(b.Context(), c.Nodes[0].Addr, "replicas", nil, &replicas))
+	e2e.NoError(b, operator.Call(b.Context(), c.Nodes[0].Addr, "replicas", nil, &replicas))
+	overview, err := operator.Overview(b.Context(), c.Nodes[0].Addr)
+	e2e.NoError(b, err)
+	heard := map[placement.GroupID]uint64{}
+	for _, g := range overview.Groups {
+		heard[g.ID] = g.Term
+	}
 	for _, r := range replicas {
-		sum += r.Term
+		sum += max(r.Term, heard[r.Group])
 	}
 	return sum
 }
