@@ -70,6 +70,7 @@ Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) s
 | [failover-under-load.md](failover-under-load.md) | losing a node at 80% of capacity, and the slowest requests |
 | [steady.md](steady.md) | a leader that sends and commits without the Raft library between ticks |
 | [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
+| [other-libraries.md](other-libraries.md) | libraries that the choice of commands did not come from |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
 | [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |

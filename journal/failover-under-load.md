@@ -55,3 +55,17 @@ A child that shares the node's memory would skip that wait. We did not build it:
 With `--rate 6e5 --surge-rate 5e6 --duration 12s`, it answered 1.1M/53, 2.1M/22 and 2.7M/10 a second during the surge. The backlog had not drained when those runs ended, 4 s later.
 The runs with free syncs are of `850431fc`, with at most 0.1% steal time. A checked run at 2.5M was cut off by our time limit, and gave no verdict.
 The last that had one was before all this: its 2,630,773 sampled operations were valid.
+
+## After the deadlock was fixed
+
+The runs above are from before the fix of B370, which gave followers' entries their own goroutine again. So we timed `bb541e7c` by turns with `35f38e82`, on another machine of 32 cores.
+
+| 2.5M a second for 60 s | Write p50, ms | Write p99 | CPU an operation, µs | Steal time |
+|---|---|---|---|---|
+| `35f38e82` | 5.5, 4.9, 4.4 | 12.6, 11.5, 9.7 | 5.05, 4.80, 4.53 | 1.0%, 0.1%, 0 |
+| `bb541e7c` | 4.4, 4.1, 4.0 | 14.2, 9.7, 9.5 | 4.92, 4.65, 4.56 | 0.2%, 0.1%, 0 |
+
+The median wait is shorter, and the p99 is no different beyond the noise. Lending and scrubbing have cost the main job nothing that shows here.
+
+Each run of `bb541e7c` was followed by `tappet bench --journeys 0.2 --cores-per-node 4 --duration 10s --check-afterwards`. The write p99 was 8.2, 9.2 and 8.2 ms, and each history of 5.8M operations was valid.
+A journey's hold took 1.9 times as long as one on a single train at the median (5.0 ms against 2.6), and had a p99 of 10.0, 10.8 and 9.6 ms.
