@@ -82,3 +82,21 @@ The model read every change to an existing test or helper up to `f41d9df6`. **No
 | The simulator moves a journey's call up to when it was logged | As strict, since any order of those calls is an order of the real ones |
 | A machine has recovered without an idle disk, so brief holds go on; torture lets groups split; marks of B40, B126, B260 and B351 are gone | Stricter |
 | Expectations of `CROSSSLOT`; the new stages of `.ci/run` | As strict. The first follow the design, and every package still runs |
+
+## The repeat after the last fix
+
+The check ran again on `3892c4e4`, with seed 1799428005. Only documents, one test helper and the order of CI changed afterwards.
+All its parts ran at once on 32 cores, beside other tests, at a load average of up to 145.
+
+| Part | Result |
+|---|---|
+| 19 cases of the audit, with 7.4M operations | All held |
+| The second auditor, with and without leases | Both held |
+| Three runs of torture with journeys, with 5.2M operations | Every history was valid. **The run through the proxy failed,** because only 45% of its requests were answered |
+| 5,900 fresh seeds of the simulator | All passed |
+
+To learn whether the crowding was the cause, we ran the failed seed on 16 cores of its own. It answered 99.6% of its requests, and all but two without journeys.
+That does not undo the failure. Journeys through the proxy have now twice lost most of their throughput when short of CPU, and we have not traced why.
+Our guess is that a popular pair of seats saturates, and that its slow replies hold up the others on a shared connection.
+
+In that run the live checker also gave up on 15 windows of journeys' seats. The verdict came from checking the whole history afterwards.

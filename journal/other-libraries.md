@@ -16,3 +16,5 @@ We also wrote a short use of each of 18 Node libraries and adapters. All pass on
 Bull, BullMQ and rsmq build their keys' names inside scripts, and Bee-Queue blocks across slots. That is why scripts may now [borrow undeclared keys](lending.md), and why `BRPOPLPUSH` may cross slots.
 
 Of the 15 that we could give a cluster client, 14 passed at the cluster address. Bull's client sent `INFO` on a subscribed connection and was refused. We had no control for that run.
+
+On `3892c4e4`, which has both of those changes, all 18 passed on database 0, and all 15 at the cluster address. We do not know why Bull's client no longer failed there.

@@ -77,7 +77,7 @@ It ended soon after we stopped the load. CI now calls `sync` after its first sta
 
 It took 11 minutes 40 s, and `TestStrangersTakeNoMemoryLeadershipOrMetrics` failed: its first flood seemed to have caused five elections.
 We founded 120 clusters with no flood at all, and in one the sum of terms still grew within 150 ms of the cluster being called steady.
-The wait went by a node's gossip, and the count by its replicas' status, which is refreshed every 50 ms. The count now takes the later term of the two.
+The wait went by a node's gossip, and the count by its replicas' status, which is refreshed every 50 ms. The count now takes the later term of the two. After that, it grew in none of about 280 clusters.
 
 Under the race detector, `TestHeavyUsersShareOneWindowAndALightOnePasses` once ran out of its 30 s on eight crowded cores, and `TestClientThatDoesNotReadIsToldSo` once had its connection reset. We traced neither.
-The race detector now has the machine to itself, which costs over a minute.
+The race detector now has the machine to itself. The next full run passed, in 13 minutes 54 s.
