@@ -89,9 +89,15 @@ func (p *Process) bury(l *life, state *os.ProcessState) {
 // Kill ends the process as a crash would, and waits until it is gone.
 func (p *Process) Kill() { <-p.end(syscall.SIGKILL) }
 
+// Abort is like Kill, but a Go program first writes the stacks of its goroutines to its log. Those show why it hung, if it did.
+// It counts as a crash.
+func (p *Process) Abort() { p.ask(syscall.SIGQUIT) }
+
 // Stop asks the process to end, waits until it has, and kills it if that takes too long.
-func (p *Process) Stop() {
-	ended := p.end(syscall.SIGTERM)
+func (p *Process) Stop() { p.ask(syscall.SIGTERM) }
+
+func (p *Process) ask(signal os.Signal) {
+	ended := p.end(signal)
 	p.Resume()
 	select {
 	case <-ended:

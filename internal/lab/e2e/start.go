@@ -91,10 +91,21 @@ func StartCluster(t testing.TB, config lab.Config) *lab.Cluster {
 			for _, n := range c.Nodes {
 				t.Logf("the log of %s ends:\n%s", n.Name, n.LogTail(15))
 			}
+			keepLogs(t, c)
 		}
 		c.Close()
 	})
 	return c
+}
+
+// keepLogs ends the nodes, and saves their logs and stacks for `go test -artifacts`.
+func keepLogs(t testing.TB, c *lab.Cluster) {
+	c.Each((*lab.Node).Abort)
+	for _, n := range c.Nodes {
+		if log, err := os.ReadFile(n.Log); err == nil {
+			_ = os.WriteFile(filepath.Join(t.ArtifactDir(), filepath.Base(n.Log)), log, 0o644) // The test has failed already.
+		}
+	}
 }
 
 // StartSteadyCluster is for tests that no change of leader may disturb. A node that

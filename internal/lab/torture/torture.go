@@ -225,6 +225,9 @@ func (s *scene) attack(ctx context.Context, plan *Plan, report *Report) (err err
 	if err := s.cluster.Crashed(); err != nil && s.promises.recovers.Broken == 0 {
 		s.promises.recovers.broken("%v", err)
 	}
+	if s.promises.anyBroken() {
+		s.cluster.Each((*lab.Node).Abort)
+	}
 	return nil
 }
 
