@@ -205,6 +205,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B440](bugs/440-no-start-after-a-merge.md) | No node could start once a group had been retired |
 | [B470 to B479](lending-review.md) | Wrong answers and stalls where loans meet feeds, expiries, pipelines and waiters |
 | [B510 and B512](audit-journeys.md#the-seeds-that-failed) | A leader steps down though only it can win; a new group that loses half of its founders is never founded |
+| [B530 and B531](bugs/530-a-task-that-took-the-lock-twice.md) | A new leader could deadlock when it sent a snapshot in a full turn; a task read the sizes of other groups |
 | [B511](bugs/511-a-frame-without-its-padding.md) | Scrubbing called a sound log damaged |
 | [B450](bugs/450-a-coloured-event.md) | The checker skipped a coloured event of a Jepsen log, and passed a stale read |
 

@@ -53,9 +53,9 @@ func decodeHoldings(d *wire.Decoder) *holdings {
 	return h
 }
 
-// holdingsFor returns nil unless it is time to tell the peer again.
+// holdingsFor returns nil unless it is time to tell the peer again. A task may fill a frame, but must not look at other groups (B531).
 func (e *Engine) holdingsFor(p *peer) *holdings {
-	if e.MemoryBytesMax == 0 || e.ticks < p.tellAt {
+	if e.MemoryBytesMax == 0 || e.ticks < p.tellAt || e.sideBySide {
 		return nil
 	}
 	told := &holdings{limit: e.MemoryBytesMax, short: e.ShortOfMemory}

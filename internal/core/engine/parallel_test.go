@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -97,6 +98,26 @@ func TestGroupsThatRunSideBySideKeepEachSlotInOrder(t *testing.T) {
 		if s.leads(req.Slot) != (req.Outcome == group.Done) || req.Outcome == group.Done && req.Reply.First().Int != counts[req.Slot] {
 			t.Fatalf("increment %d of slot %d has outcome %v and reply %v", counts[req.Slot], req.Slot, req.Outcome, req.Reply.First())
 		}
+	}
+}
+
+// B531. Now and then a frame's header tells the sizes of groups, which other tasks may be changing.
+func TestATaskThatFillsAFrameLeavesOtherGroupsAlone(t *testing.T) {
+	s := newSender()
+	s.engine.MemoryBytesMax = 1 << 30
+	var requests []*group.Request
+	for _, r := range s.plan.Slots.Ranges() {
+		requests = append(requests, s.request(r.First, "set", "k", strings.Repeat("x", 4<<10)))
+	}
+	before, told := s.sentBytes, func(p *peer) bool { return p.tellAt > 0 }
+	if s.engine.Submit(requests...); s.sentBytes == before {
+		t.Fatal("no task filled a frame")
+	}
+	if slices.ContainsFunc(s.engine.neighbours, told) {
+		t.Error("a task told the sizes")
+	}
+	if s.turns(100); !slices.ContainsFunc(s.engine.neighbours, told) {
+		t.Error("the sizes were never told")
 	}
 }
 

@@ -148,7 +148,7 @@ func TestTransfersToOnePeerAreBoundedAndMayOutliveTheirGroup(t *testing.T) {
 		if !(host{e}).CanSendSnapshot(0, 2, false) {
 			t.Fatal("there is no room")
 		}
-		host{e}.SendSnapshot(install)
+		(&sharedHost{node: host{e}}).SendSnapshot(install)
 	}
 	if (host{e}).CanSendSnapshot(0, 2, false) {
 		t.Error("there is room for more")

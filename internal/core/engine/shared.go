@@ -148,9 +148,10 @@ func (s *sharedHost) CanSendSnapshot(id placement.GroupID, to placement.NodeID, 
 }
 
 func (s *sharedHost) SendSnapshot(install *consensus.Message) {
+	state := s.node.byGroup[install.Group].State() // This may call AwaitAside, which takes the lock too (B530).
 	s.lock()
 	defer s.unlock()
-	s.node.SendSnapshot(install)
+	s.node.transfer(install, state)
 }
 
 func (s *sharedHost) DiscardSnapshots(id placement.GroupID, index uint64) {

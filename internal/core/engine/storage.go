@@ -263,10 +263,10 @@ type transfer struct {
 	bytes int64
 }
 
-func (h host) SendSnapshot(install *consensus.Message) {
+func (h host) transfer(install *consensus.Message, state *kv.State) {
 	p, g := h.peer(install.To.Node()), h.byGroup[install.Group]
 	p.transfers = append(p.transfers, transfer{g.id, g.Bytes()})
-	h.World.Transfer(install, g.State().Freeze())
+	h.World.Transfer(install, state.Freeze())
 }
 
 // Transferred ends what World.Transfer began.

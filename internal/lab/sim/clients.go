@@ -154,7 +154,7 @@ func (a *attempt) arrive() {
 		a.submitted = p.clock.read(s.now).Monotonic
 		p.outstanding = append(p.outstanding, a)
 		s.expectWrite(&a.Request, a.call)
-		p.engine.Submit(&a.Request)
+		p.submit(&a.Request)
 	})
 }
 

@@ -28,6 +28,7 @@ type process struct {
 	disk   *disk.Disk
 	member
 	guarded
+	crew
 
 	inbox   []func()
 	jobs    []func()
@@ -85,6 +86,7 @@ func (p *process) run(inputs []func(), now engine.Time) {
 			return
 		}
 	}
+	p.submitGathered()
 	p.engine.Flush()
 	p.sim.auditTurn(p)
 	if due := p.engine.NextTick(); due != p.tickDue {
@@ -301,13 +303,3 @@ func (p *process) receive(install *consensus.Message, state *kv.State, done func
 		})
 	})
 }
-
-// Parallel runs the tasks one after another, last first.
-func (p *process) Parallel(n int, task func(int)) {
-	for i := range n {
-		task(n - 1 - i)
-	}
-}
-
-func (p *process) Lock()   {}
-func (p *process) Unlock() {}

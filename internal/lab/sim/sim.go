@@ -39,6 +39,8 @@ type settings struct {
 	scripted      bool          // a script hands out the maps, in place of the controller and gossip
 	drift         float64       // how far a monotonic clock's rate may be from 1
 	seed          uint64        // for a scenario; 0 leaves it to the flag -first
+
+	sideBySide bool // Nodes treat every turn that has a client's request as a full one.
 }
 
 type simulation struct {
