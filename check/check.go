@@ -1,7 +1,7 @@
 // Package check decides whether a history of a key-value store is linearizable: whether every
 // operation can be given one instant, between its call and its reply, at which it took effect.
 //
-// It needs nothing from the store, and trusts nothing, itself included. Valid is said only once a
+// It needs nothing from the store, and does not trust its own search. The verdict is Valid only once a
 // separate replayer has verified a full order. Invalid comes with a few operations that contradict
 // each other, and is said only once a separate search agrees. Everything else is Inconclusive.
 //

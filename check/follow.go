@@ -31,7 +31,7 @@ import (
 
 // Follow checks a stream of JSON Lines as it comes, and returns at its end or at the first fault.
 // It gets as far as the latest watermark, and the last should be history.End. If in is a file that
-// grows, it waits for that. Errors call the stream name, and mean that it is unusable.
+// grows, it waits for that. An error means that the stream is unusable, and refers to it by name.
 // If Follow returns before the end, it discards the rest, so that no writer has to wait.
 func Follow(ctx context.Context, name string, in io.Reader, options Options) (Result, error) {
 	return follow(ctx, name, in, options, pace{every: 200 * time.Millisecond, hindsight: time.Second, shortOps: 100_000})

@@ -9,7 +9,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// Initial is what each key holds before a history, with no expiry. The zero value is nothing.
+// Initial is what each key holds before a history, with no expiry. The zero value means that keys are absent.
 // Where keys start with different values that are known, record a set of each before all else.
 type Initial struct {
 	Value history.Value

@@ -15,7 +15,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// Format is how a file spells a history.
+// Format is the file format of a history. Detect finds it from the content.
 type Format string
 
 const (

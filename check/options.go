@@ -86,10 +86,10 @@ type Progress struct {
 	Stage       string // "reading" counts bytes; "checking" and "following" count operations
 	Done, Total int64
 
-	// While following, all that was answered before UpTo has an order, but for the windows given up.
+	// While following, all that was answered before UpTo has an order, except in the windows of time that the check gave up on.
 	UpTo    *int64
 	Lag     time.Duration // for which the oldest line that is still to be checked has waited
-	GivenUp int           // windows
+	GivenUp int           // how many such windows there are
 	GaveUp  []Unfinished  // some of those, since the last Progress
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 )
 
-// Verdict is the answer. Its zero value passes nothing.
+// Verdict is the answer of a check. Its zero value is Inconclusive, so one that was never set passes no history.
 type Verdict uint8
 
 const (

@@ -22,7 +22,7 @@ type Call struct {
 	Command
 
 	// Caller names who is asking, in a recorded history. Unless it is 0, one
-	// caller's calls to a node share a connection, but while that is held up.
+	// caller's calls to a node share a connection, except while that connection is held up.
 	Caller int
 
 	// Deadline is when to give up. If zero, Options.Timeout applies.

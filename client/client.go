@@ -58,7 +58,7 @@ type Options struct {
 	// Each is opened when first needed. The default is 1. While a node holds
 	// a request up, its other groups get a connection each, up to 64. Calls across slots have their own.
 	ConnsPerNode int
-	// ConnsApart is for Tappet's own forwarder. The calls of so many of those connections, the last, never share one with any other's.
+	// ConnsApart is for Tappet's own forwarder. It sets this many of those connections apart: their calls never share one with other calls.
 	ConnsApart int
 
 	// Timeout bounds a call that has no deadline of its own, not counting the timeout of a command that blocks. The default is 10 s.
@@ -80,7 +80,7 @@ type Options struct {
 	// for an application. A node's own forwarder sets it, so that no request goes in a circle. See journal/plain-address.md.
 	Direct bool
 
-	// PendingMax bounds the calls in progress; more are not done. The default is 1,048,576.
+	// PendingMax bounds the calls in progress; further ones end with ErrNotDone. The default is 1,048,576.
 	PendingMax int
 
 	// Recorder, if set, is given every call that is sent. Several clients may share one.
@@ -99,7 +99,7 @@ func (o *Options) setDefaults() {
 	}
 }
 
-// Causes of a call's error, other than what a node or the network said.
+// A call's error wraps one of these if the client itself ended the call.
 var (
 	ErrClosed     = errors.New("the client is closed")
 	ErrOverloaded = errors.New("too much load: slow down")
@@ -171,7 +171,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 }
 
 // Close ends every call in progress, as not done or unknown, and returns once they have ended.
-// Later calls are not done.
+// Later calls end with [ErrNotDone].
 func (c *Client) Close() {
 	c.closed.Store(true)
 	c.stop()

@@ -54,7 +54,7 @@ type Command struct {
 	Args   []string   // for Other: the command's name, and all of its arguments; for Eval: the script's ARGV
 	Queued [][]string // for Transaction: the same for each command
 	Script *Script    // for Eval
-	// Database is from 0 to 15. Only these three kinds can use any but 0.
+	// Database is from 0 to 15. It must be 0 unless the Kind is Other, Transaction or Eval.
 	Database uint8
 }
 
@@ -168,7 +168,7 @@ func (c *Command) encodeSet(r *request) {
 	}
 }
 
-// Outcome says whether a command took effect. The zero value claims nothing.
+// Outcome says whether a command took effect. The zero value is Unknown.
 type Outcome uint8
 
 // The three outcomes.
@@ -180,7 +180,7 @@ const (
 
 func (o Outcome) String() string { return [...]string{"unknown", "done", "not done"}[o] }
 
-// Every error of a call wraps exactly one of these, beside its cause.
+// Every error of a call wraps exactly one of these, as well as its cause.
 var (
 	ErrNotDone = errors.New("not done")
 	ErrUnknown = errors.New("outcome unknown")
@@ -201,7 +201,7 @@ type Result struct {
 	N        int64     // see Kind
 	Reply    Reply     // for Other, Transaction and Eval
 	Attempts int       // how often the command was sent
-	Sent     time.Time // when it first was
+	Sent     time.Time // when it was first sent
 }
 
 // read fills in the result from a reply that is not an error.

@@ -15,7 +15,8 @@ type Feed struct {
 	Database               uint8
 }
 
-// Feeds lists the feeds of every database, with any that exists throughout the call. It needs the cluster's own addresses, and not plain ones.
+// Feeds lists the feeds of every database, and misses none that exists throughout the call.
+// It needs the cluster's own addresses, and not plain ones.
 func (c *Client) Feeds(ctx context.Context) (all []Feed, _ error) {
 	for slot, more := int64(0), true; more; more = slot != 0 {
 		step := &resp.Batch{Slot: uint16(slot), Read: []string{"CLUSTER", "FEEDS", strconv.FormatInt(slot, 10)}}

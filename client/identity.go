@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	// ErrDenied marks a failure to log in that trying again will not mend.
+	// ErrDenied marks a failure to log in that trying again will not fix.
 	ErrDenied = errors.New("access denied")
 	// errNotNamed marks the refusal of a node whose cluster the client has not named.
 	errNotNamed  = errors.New("turned away")

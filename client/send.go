@@ -21,7 +21,7 @@ import (
 // A command that blocks, such as BLPOP, waits through failovers and holds up no other call. If ctx ends
 // first, the outcome is unknown, so give the command a timeout that is shorter than that of ctx.
 //
-// The error is the call's, or else a [CommandError]. For a command that begins otherwise, such as ZUNION, give [Client.Do] the kind [Other].
+// The error is the call's, or else a [CommandError]. For a command whose first argument is not a key, such as ZUNION, give [Client.Do] the kind [Other].
 func (c *Client) Send(ctx context.Context, name, key string, args ...any) (Reply, error) {
 	words, err := appendWords([]string{name, key}, args)
 	if err != nil {

@@ -60,7 +60,7 @@ func (r *request) setToken(id uuid.UUID) {
 	}
 }
 
-// ErrTooLarge is the cause of a call that no node would read.
+// ErrTooLarge is the cause of a call whose command is larger than a node accepts.
 var ErrTooLarge = errors.New("a command may have at most 131072 words and 8 MiB: send fewer keys at a time")
 
 // fits reports whether a node would read the request with so many more words and bytes.

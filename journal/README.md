@@ -4,6 +4,9 @@ One page for each key decision: the problem, what was tried and what it measured
 Failures and wrong guesses are kept. A page records its day; [docs/](../docs/) says what holds now.
 [bugs.md](bugs.md) lists the bugs, and [bugs/](bugs/) has a page for each numbered bug: how it showed, its cause, the fix, and what that cost.
 
+AI models wrote the code and these pages, and made every review and audit. An *independent* one had not written the code that it tested.
+The *second* or *outside auditor* is a test program that is kept outside this repository.
+
 | Being right | |
 |---|---|
 | [read-path.md](read-path.md) | reads confirmed by a majority, and leases as their rival |

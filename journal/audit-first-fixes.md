@@ -4,7 +4,7 @@ These are the runs from `8d8a9ea` to `47a440a`, as they were reported then. [aud
 
 ## The check of `47a440a`
 
-An auditor who wrote none of the fixes ran 22 jobs on `47a440a`, once each, with fresh seeds and six cores of a busy machine: 48,857,436 operations, and 27,652 faults,
+An AI model that wrote none of the fixes ran 22 jobs on `47a440a`, once each, with fresh seeds and six cores of a busy machine: 48,857,436 operations, and 27,652 faults,
 of which 26,802 are two cases' strangers and repeated requests. **None shows lost data or a wrong answer.** The names are those of [the earlier runs](#the-runs).
 
 | Run | Seed | Operations | Faults | Result |

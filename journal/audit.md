@@ -84,7 +84,7 @@ scenarios had made the record longer: the next run measured 8.4 to 9.6 GiB in us
 With the limit put back (`GOMEMLIMIT=8GiB`), the store of `27c2f22`, from before these changes, lost its links in the same way.
 It also failed the new scenarios of the small side, as it should.
 
-The next auditor agreed that the harness was at fault. In that run's logs, the three clusters lost their links within 0.3 s of each other. With 7.5 GiB
+The model that made the next audit agreed that the harness was at fault. In that run's logs, the three clusters lost their links within 0.3 s of each other. With 7.5 GiB
 of ballast in the harness and a limit of 7 GiB, every node of one cluster lost its majority 40 to 61 times in 45 s, though only one was being starved. A limit of 8 GiB,
 in other scenarios, cost 44% of the load. Removing the limit changed no fault, load or deadline, so the audit is as strict.
 

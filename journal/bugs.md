@@ -6,7 +6,7 @@ happens in one. A bug marked † is put back by `planted.TestPlantedBugsAreCaugh
 
 ## Still open
 
-The [README](../docs/known-issues.md) lists the open bugs. These are further details, and limits that have no number.
+[The manual](../docs/known-issues.md) lists the open bugs. These are further details, and limits that have no number.
 
 After a loss of power a node reads its whole directory before it serves. With the peak's data that is about 425 MiB, or 3.4 s at 125 MiB a second, so a much slower disk would miss the 5 s.
 So would that disk in the midst of a burst of writes, when the log can hold [twice the data](bugs/29-long-log.md).
@@ -192,6 +192,8 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B200 to B205](bugs/200-reading-splits-and-repairs.md) | Groups of two voters, an endless backup, a crash at every start and three more, from a close reading of splits and repairs |
 | [B181](bugs/181-a-cell-of-two.md) | A cell that had lost three nodes was given a group of two voters |
 | [B220 to B224](bugs/220-reading-the-queues.md) | Blocking pops that held up a shared connection, and four more, from a close reading of queues |
+| [B225](bugs/225-slow-scripts-on-a-starved-node.md) | A flood of slow scripts moved leaders on a node that was short of CPU |
+| [B226 and B227](bugs/226-two-faults-of-a-full-run.md) | A repair waited for room after an empty node had joined, and pipelined scripts ran out of the forwarder's time |
 | [B340 to B346](bugs/340-reading-feeds-and-databases.md) | Feeds that lost changes after a refused request, a transaction in the wrong database, a script that was never stopped, and four more, from a close reading of feeds and databases |
 | [B330 to B337](bugs/330-reading-recovery.md) | Newer keys under a backup, a last copy dropped, two owners and five more, from a close reading of `tappet recover` |
 | [B260](bugs/260-a-large-entry-wakes-a-crowd.md) | A large entry that wakes a crowd turns some of it away |

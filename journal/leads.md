@@ -49,7 +49,7 @@ What was seen once, and what became of it.
 - **A node that dies after old cells have begun to be mixed could cost a group its spread.** That is [B87](bugs/87-a-move-that-could-wait.md).
 - **An interrupted `tappet dev` would not resume.** That is [B102](bugs/102-an-interrupted-dev.md).
 - **`node remove` was refused three times just after a reboot, as it "would cost group 0 its majority".** No bug. Each would have left two of three nodes, one of which had started some 0.1 s before.
-  The refusal says that one of those two was not yet seen to be up, so it was right by what was known, and it changes nothing. With the tester's build it came again in one of four reboots, and ended 0.11 s after the start.
+  The refusal says that one of those two was not yet seen to be up, so it was right by what was known, and it changes nothing. With the model's build it came again in one of four reboots, and ended 0.11 s after the start.
   A node now tries a refused removal again for 3 s, and in the same four there was none.
 - **A single node exited at every start after its newest log file had been put back.** That is [B103](bugs/103-a-frame-put-back.md).
 - **`found` did not check that the reservation still stands.** That is [B105](bugs/105-a-paused-init.md).

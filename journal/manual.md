@@ -60,3 +60,27 @@ These details left too, and were true when they did:
 
 **The commands were tried** by a model, on a fresh clone: those of the README, and of the pages on feeds, publishing, importing, numbered databases, `top` and `recover`. That found [B360](bugs/360-a-partial-backup-said-saved.md).
 Valkey's suite was run once more, at `7da04aef` on one core, and 1,344 of its 1,412 tests passed, where 1,326 had before publishing.
+
+## A new user's trial, before release 1.0
+
+An AI model followed the manual on a fresh clone of `3c53905a`, on one core. It ran the README's commands but for `go test ./...`, and then those on setup, clients, modelling, journeys, feeds, backups, salvage and importing.
+Five processes on loopback stood in for five machines, with and without credentials. It also upgraded five nodes of `cd4e996` in place. It did not try Docker, systemd, the rolling restart, or any client but `redis-cli` and the Go client.
+
+No command gave a wrong answer. These things misled:
+
+| What happened | What changed |
+|---|---|
+| With credentials, the URL that `init` prints got a certificate error from `redis-cli`, and then `WRONGPASS`. | Setup says that the URL lacks the secret, and where the secret and `ca.crt` are. |
+| The same URL failed at a proxy on loopback, which speaks no TLS. | Clients says to use `redis://` there. |
+| Setup said to give every node `--plain`, and its own example did not. | The example does. |
+| The first example of a feed had `[MAXBYTES n]` in it, and got a syntax error. | It can be pasted now. |
+| A transaction through `redis-cli -c` got `EXEC without MULTI`, because only the `EXEC` follows the redirect. | Transactions says to use a plain address. |
+| HyperLogLogs and geo indexes were imported, though Tappet has no commands for them. | Importing says so. |
+| One page said that only a restore lowers the number of groups, and another that groups merge. | The first was out of date. |
+| The status page clipped its table of busiest groups in a window of 1,200 pixels. | The layout is fixed, and the picture is new. |
+
+**The third cut.** Plainer sentences and these fixes would have taken `docs/` well past its limit. So the exact thresholds of the cluster's policies went to [spec/thresholds.md](../spec/thresholds.md).
+`ARCHITECTURE.md` had grown to 18 kB, and still described a helper thread's job that the fix of B370 had taken away. It is one page again, and its sections on single features are in [spec/mechanisms.md](../spec/mechanisms.md).
+
+**Dead and repeated code.** `deadcode -test`, on all three modules, found only package `mutant`, which generated code calls. A search for repeated runs of six lines found mostly the setup of simulated scenarios among the 30 longest.
+We left those, since each scenario should be readable by itself.

@@ -101,7 +101,7 @@ Their hosts were crowded: the servers' steal time was up to 63%, and much of Red
 
 ## From 5 to 100 machines
 
-![CPU and write p99 from 5 to 100 servers](../docs/img/scaling.svg)
+![CPU and write p99 from 5 to 100 servers](img/scaling.svg)
 
 [scaling.md](../docs/scaling.md) has the machines, the commands and the misses.
 

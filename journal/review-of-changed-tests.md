@@ -101,7 +101,7 @@ The second and third were changed before they were first committed, so their ear
 - **Placement's `checkShape`** allows small cells and borrowed members only after a node is lost, as the design now does.
 - **The two replaced checks in `audit/`** require exact outcomes, and that of transactions has more cases.
 
-This reviewer changed one test itself, and so cannot vouch for it. `WAIT` now answers 1 on five nodes, since a node that had missed two removals could overstate.
+The reviewing model changed one test itself, and so cannot vouch for it. `WAIT` now answers 1 on five nodes, since a node that had missed two removals could overstate.
 Its test requires that, and 0 on a single node. The test of `MembersMin` went with that function.
 
 ## What followed

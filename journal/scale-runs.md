@@ -17,7 +17,7 @@ through faults. CPU for each request stays flat when machines and load grow toge
 
 ## On separate machines
 
-![CPU and write p99 from 5 to 100 servers](../docs/img/scaling.svg)
+![CPU and write p99 from 5 to 100 servers](img/scaling.svg)
 
 **The machines** were virtual, on shared hosts whose processors differ by up to a factor of two: servers of 4 cores, generators of 8.
 Their network is a tunnel that runs on the machines' own cores, so packets cost far more than on a real one: beside each server's 0.8 of

@@ -58,7 +58,7 @@ taskset -c 0-7 tappet torture --seed 15660 --duration 5m --seats 2000000 --rate 
 It drew power cuts, a whole restart and one `replace-node`. The slowest of 34,593 refusals by cut-off nodes took 2.2 s. Holds
 ended at most 18 ms late with no fault in force, and 4.7 s late during faults.
 
-After a change to which nodes the Go client asks for routes, another auditor made one run of three minutes, again with a random seed.
+After a change to which nodes the Go client asks for routes, another model made one run of three minutes, again with a random seed.
 After a second such change, so did a third:
 
 ```

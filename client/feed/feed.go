@@ -157,7 +157,7 @@ func (r *Reader) last(ctx context.Context) (id ID, _ error) {
 const entriesMax, largeEntriesMax = 1000, 7
 
 // Next returns the changes after the reader's position, and moves that past them. It never stops in the middle of a
-// command. If there are none it waits for about so long, and then makes sure that the feed is still there.
+// command. If there are none it blocks for about the time given as wait, and then makes sure that the feed is still there.
 func (r *Reader) Next(ctx context.Context, wait time.Duration) ([]Change, error) {
 	var changes []Change
 	for at := r.At; ; at = changes[len(changes)-1].ID {

@@ -137,7 +137,7 @@ so while it reaches nobody, only a vouch at every start of the process could sto
 **Cost.** After every reboot, a cluster of one node serves nothing until `tappet node vouch`, and says so. The same goes for one that has lost its witness otherwise, or that ended in the middle of `init`.
 A restart of the process needs nobody. `tappet dev` vouched for its own node, until [B111](111-dev-vouched.md). No format or protocol changes.
 
-**Review.** An independent tester kept this fix. On real processes it ran a single node through kills, reboots, rollbacks, cut logs, growth, shrinking and upgrades, under 28,000 increments. It found two things.
+**Review.** An independent AI model kept this fix. On real processes it ran a single node through kills, reboots, rollbacks, cut logs, growth, shrinking and upgrades, under 28,000 increments. It found two things.
 
 - *`tappet dev` vouched at once,* for any directory: [B101](101-dev-vouched-too-soon.md). That gave the only wrong answer. Since [B111](111-dev-vouched.md) it never vouches.
 - *The simulator excused too much.* Its judges gave an operator to any single node that said that it needed one, so a node that doubted its own witness passed 400 seeds of 400.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-**How it showed.** Found by an independent tester of the network code. A single node was killed, its newest log file was taken away, it started and served, and the file was put back.
+**How it showed.** Found by an independent AI model that tested the network code. A single node was killed, its newest log file was taken away, it started and served, and the file was put back.
 It then exited at every start: "synced data is missing before offset 0". Nothing was lost, but the advice was wrong, as only taking the file away again would have helped. A node of a larger cluster doubted all of its groups.
 
 **Cause.** The file held one frame, which had been synced but neither noted by the witness nor acknowledged. So the witness rightly vouched for the log without it, and the log went on in the next file.
@@ -11,6 +11,6 @@ With the file back, two frames followed the same one, and that was taken for a g
 **Still open.** `disk.TestAFrameThatWasNeverAcknowledgedMayBePutBack` is marked.
 
 **Tried and undone** (`f3420b1`). Replay left a frame out if the next file's first frame followed the same one, and had been written after a start that the witness vouched for.
-An independent tester of that fix made it drop an *acknowledged* frame instead, at the second start after the log had gone back to the older file. Three real nodes lost a confirmed write that way, 4 times in 4,
+An independent AI model that tested that fix made it drop an *acknowledged* frame instead, at the second start after the log had gone back to the older file. Three real nodes lost a confirmed write that way, 4 times in 4,
 though only with a hidden file, a raised `--log-bytes`, a lost disk and `vouch --force`. Its mend still left a case, by reading: nothing in two such frames says which is the later.
 A refusal to start is better than that. `TestAFrameThatIsPutBackSupersedesNoLaterOne` now starts twice, and guards against it.

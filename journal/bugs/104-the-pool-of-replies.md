@@ -2,7 +2,7 @@
 
 **Partly [open](../../docs/known-issues.md).**
 
-**How it showed.** Found by an independent tester of the network code. One user read wide `MGET`s slowly, from 16 to 30 addresses. Another, with one request in flight, got `TRYAGAIN` for every reply over 1 KiB (P62).
+**How it showed.** Found by an independent AI model that tested the network code. One user read wide `MGET`s slowly, from 16 to 30 addresses. Another, with one request in flight, got `TRYAGAIN` for every reply over 1 KiB (P62).
 
 **Cause.** Each new client may take half of what is left of the pool of replies, and nothing took it back. The other pools have a floor, or shed the largest holder. This one had neither.
 
@@ -14,5 +14,5 @@
 
 **Still open.** The reserve yields to about 256 addresses. And while such readers keep the pool full, a client's replies beyond 64 KiB at once are still refused.
 
-**Review.** At first, once half of the reserve was gone, the client that held the most lost its largest connections. An independent tester of the fix found that this closed honest ones, which read at full speed:
+**Review.** At first, once half of the reserve was gone, the client that held the most lost its largest connections. An independent AI model that tested the fix found that this closed honest ones, which read at full speed:
 7 to 13 in 5 s among 300, and 344 among 1,000, each leaving a write in doubt. A burst fills the pool for some milliseconds, before any of it is written. So that part is undone.

@@ -2,7 +2,7 @@
 
 **Mended for `SCAN`, and open for commands that have keys.**
 
-**How it showed.** Found by an independent tester of the network code, and traced by another. Four connections looped `SCAN`s that were padded to 8 MB. At round trips of 20 ms, another client's 600 writers of 16 KiB
+**How it showed.** Found by an independent AI model that tested the network code, and traced by another. Four connections looped `SCAN`s that were padded to 8 MB. At round trips of 20 ms, another client's 600 writers of 16 KiB
 then waited a median of 8.5 s, and up to 15.7 s, against 0.09 s without them (P62). No write failed.
 
 **Cause.** A command weighs its bytes in the window for large ones, and one of 8 MB fills that alone. Until it is answered, others pass only one in 25 ms. A `SCAN` holds its weight while it asks each group in turn.
@@ -19,5 +19,5 @@ then waited a median of 8.5 s, and up to 15.7 s, against 0.09 s without them (P6
 **An attempt** let no command weigh more than half of the window. The median only went from 3.8 s to 3.5 s, and from 2.2 s to 1.4 s with the writers spread over 19 groups, in one run each.
 It was not kept: it lets more bytes onto the links, and two groups or two clients would fill the window as before.
 
-**Review.** An independent tester found the limit exact, and 4,927 pipelined replies right. It found the new test as strict as the one that it replaced, and asked for two things that the tests now have:
+**Review.** An independent AI model found the limit exact, and 4,927 pipelined replies right. It found the new test as strict as the one that it replaced, and asked for two things that the tests now have:
 a `SCAN` just over the limit, and that a refusal does not count as a quick write. A reader's `MGET`s of 8 MB raised others' median wait from 0.65 s to about 1.1.

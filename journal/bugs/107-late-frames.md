@@ -24,4 +24,4 @@ made it worse: 89 sets of 100 failed. Seed 8500027823 is another run by now, so 
 
 **Cost.** After a connection ends, its link is not timed until a frame of the next has been acknowledged. An even overload of very thin links cost an election with 1 seed of 100, and with none before. Nothing was run on real processes.
 
-**Review.** An independent tester ran 40 jumps of the round trip on real processes, half of them without the fix, and saw no difference beyond noise.
+**Review.** An independent AI model ran 40 jumps of the round trip on real processes, half of them without the fix, and saw no difference beyond noise.

@@ -12,4 +12,4 @@ The three seeds pass at `ed50dd1` with this fix alone. 7200013960 passes with [B
 
 **Cost.** A slow disk may be given one snapshot more than once, as before B84.
 
-**Review.** An independent tester ran 52 rounds on real processes, with stuck and failing renames, and kills. Twenty saved one name twice, and no snapshot was lost. It found that the changed test no longer told lineages apart, and mended that.
+**Review.** An independent AI model ran 52 rounds on real processes, with stuck and failing renames, and kills. Twenty saved one name twice, and no snapshot was lost. It found that the changed test no longer told lineages apart, and mended that.

@@ -15,4 +15,4 @@
 **Cost.** A new leader that has held requests through a long election says that it commits only once it has answered them. Over 2,000 seeds, leaders said that they cannot commit 1.3% more often.
 Gossip carries the word, so 87 of those seeds became other runs.
 
-**Review.** An independent tester found no new false alarm at round trips of up to 400 ms, syncs of up to 500 ms, or with deep pipelines and large values.
+**Review.** An independent AI model found no new false alarm at round trips of up to 400 ms, syncs of up to 500 ms, or with deep pipelines and large values.

@@ -1,6 +1,6 @@
 # B111: `tappet dev` vouched for an old copy of its directory
 
-**How it showed.** Found by an independent tester of [B2](02-old-founder.md)'s last fix, and left open by [B101](101-dev-vouched-too-soon.md). Copy the directory of `dev --nodes 1` or `--nodes 2`, sell a seat,
+**How it showed.** Found by an independent AI model that tested [B2](02-old-founder.md)'s last fix, and left open by [B101](101-dev-vouched-too-soon.md). Copy the directory of `dev --nodes 1` or `--nodes 2`, sell a seat,
 reboot, and run dev on the copy. After 3 s it served, and the sold seat was read as free.
 
 **Cause.** So few nodes wait for an operator, since nothing that they have can show a rollback. dev gave that word for its user, and knew no more than they did.
@@ -17,4 +17,4 @@ Three or five nodes resume unaided after Ctrl-C, `kill -9` and a reboot, as befo
 **What is assumed.** Three nodes or more ask for no word, since they check each other. If all of dev's directory goes back across a reboot, every disk deceives at once,
 which [assumption 1](../../docs/guarantees.md#what-is-assumed) excludes, for dev as for any cluster. Its help says so.
 
-**Review.** An independent tester ran `dev` on one, two, three and five nodes, with old copies, reboots and the printed commands, and got no stale read.
+**Review.** An independent AI model ran `dev` on one, two, three and five nodes, with old copies, reboots and the printed commands, and got no stale read.

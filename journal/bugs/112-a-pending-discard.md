@@ -12,4 +12,4 @@ The next start would find it missing, and copy the group from the others, if the
 
 **Cost.** One more event for each discard. With one history nothing is refused, and seeds are the same runs as before.
 
-**Review.** An independent tester moved groups on and off a node 18 times, with kills and slow renames, and lost nothing. The refusal never came about, and a forced vouch was not tried.
+**Review.** An independent AI model moved groups on and off a node 18 times, with kills and slow renames, and lost nothing. The refusal never came about, and a forced vouch was not tried.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-**How it showed.** Found by an independent tester of the core. Over wide links whose delay each way varied from 20 to 100 ms, a node needed 80 to 85 s to catch up on 30 groups of 7 MB. At a steady 100 ms it needed 19.
+**How it showed.** Found by an independent AI model that tested the core. Over wide links whose delay each way varied from 20 to 100 ms, a node needed 80 to 85 s to catch up on 30 groups of 7 MB. At a steady 100 ms it needed 19.
 Six groups of 4 MB that had no majority without it served after 9 to 12 s, against 5.3. No answer was wrong.
 
 **Cause.** The sender takes any round trip that is 25 ms above the quickest of the last minute for a queue of its own making. With more jitter than that, it keeps only a chunk or two in flight.

@@ -2,11 +2,11 @@
 
 **Partly [open](../../docs/known-issues.md).**
 
-**How it showed.** Found by an independent tester of the core. Each of 60 groups had one hold and no other writes, while five nodes were replaced by five new ones, with no fault. Seven holds ended over 1 s late, the worst by 3 s. None ended early.
+**How it showed.** Found by an independent AI model that tested the core. Each of 60 groups had one hold and no other writes, while five nodes were replaced by five new ones, with no fault. Seven holds ended over 1 s late, the worst by 3 s. None ended early.
 
 **Cause.** A new leader carries on from the last stamp in the log, and a group with no writes is stamped only every 500 ms. So a hand-over of a few milliseconds lost up to 500 ms, and the losses added up.
 
-**Fix** (`Group.HandOver`). A leader with holds and nothing in flight stamps the time first, if round trips are under 20 ms and syncs under 10. In the tester's script no hold is now over 0.5 s late.
+**Fix** (`Group.HandOver`). A leader with holds and nothing in flight stamps the time first, if round trips are under 20 ms and syncs under 10. In the reproducing script no hold is now over 0.5 s late.
 
 **Test.** `sim.TestHandOversDoNotLengthenAHold`.
 
@@ -26,5 +26,5 @@
 
 In the last row the slowest hand-over took 2.9 s instead of 1.5. A hold that ends late is the lesser harm.
 
-**Review.** An independent tester ran 56 rounds of hand-overs through kills, pauses and slow disks. None of 2,161 holds ended early, and sick leaders gave way as soon as before.
+**Review.** An independent AI model ran 56 rounds of hand-overs through kills, pauses and slow disks. None of 2,161 holds ended early, and sick leaders gave way as soon as before.
 It found one more cost: a leader that is told to stop just as its inbound links fail is replaced by an election, in 0.9 s, where its hand-over took 0.05.

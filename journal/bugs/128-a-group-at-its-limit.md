@@ -1,6 +1,6 @@
 # B128: a follower does not catch up in a group that is written at its limit
 
-**How it showed.** Found by a developer, in a control for [B121](121-jitter-and-snapshots.md), on real processes with wide links and steady round trips of 200 ms. One group was written at 1.5 MB/s. A returning node had its snapshot after 6 s, and was still not ready after 170.
+**How it showed.** Found by an AI model, in a control for [B121](121-jitter-and-snapshots.md), on real processes with wide links and steady round trips of 200 ms. One group was written at 1.5 MB/s. A returning node had its snapshot after 6 s, and was still not ready after 170.
 At 0.9 MB/s it was ready after 17 s. The group served throughout, with one voter fewer to spare.
 
 **Cause.** A leader has about 256 KiB of a group's entries in flight to each follower (`inflightBytesMax`). That bounds the group's writes too, so at the limit one that is behind gains nothing on the others.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-**How it showed.** Found by an independent tester of [B129](129-a-spare-file-that-is-gone.md)'s fix. Three nodes waited for a missing log file. A later one was moved away while they ran, and then both were put back.
+**How it showed.** Found by an independent AI model that tested [B129](129-a-spare-file-that-is-gone.md)'s fix. Three nodes waited for a missing log file. A later one was moved away while they ran, and then both were put back.
 The group stayed stopped. Nothing was lost: with the later file taken away again, all its keys were served.
 
 **Cause.** The file splits [the hollow](73-a-lost-group-fills-disks.md) in two. A bridge spans only the first gap, so the second has the node doubt the group that was just mended.

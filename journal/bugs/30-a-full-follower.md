@@ -31,7 +31,7 @@ Now a voter in doubt is sent its snapshot at once, as one is that a stopped grou
 **Still open.** A snapshot that a group needs, or that a voter in doubt does, is sent whatever the node's memory, and any other until the node is near its bound. With a limit of 8 MiB, a node that came back to one group of 650 MiB held 675 of its 536.
 With equal limits of 768 MiB and one group, after 58% of its values had been deleted, a follower that caught up held 3,123 MiB of its 2,816. `sim.TestNoSnapshotTakesANodePastItsBound` is marked.
 
-**Tried and undone: refusing what does not fit.** Independent testers broke both attempts, on real processes. Neither lost or changed data.
+**Tried and undone: refusing what does not fit.** Independent AI models broke both attempts, on real processes. Neither lost or changed data.
 
 | Attempt | What it gained | What it broke |
 |---|---|---|
@@ -41,7 +41,7 @@ With equal limits of 768 MiB and one group, after 58% of its values had been del
 A third rule was to hand, but each had made the next bug, and a group that stops with a majority up is worse than a bound that is passed. Where a node's data cannot fit at all, the two promises conflict:
 a voter must hold a group to acknowledge its writes. A true mend needs a replica that can drop its old copy from memory before it takes the new one.
 
-The rest was found by a developer, while measuring the first attempt. Entries ask for no room, and a leader keeps up to a quarter of a group's size of them. A node with a limit of 8 MiB and 250 MiB of small values, caught up to 330 that way, and held 645 MiB.
+The rest was found by an AI model, while measuring the first attempt. Entries ask for no room, and a leader keeps up to a quarter of a group's size of them. A node with a limit of 8 MiB and 250 MiB of small values, caught up to 330 that way, and held 645 MiB.
 `sim.TestNoBacklogOfEntriesTakesANodePastItsBound` is marked. To drop entries at the bound would also drop the deletes that mend it, so that was not done.
 And a start reads all the log that the last limit allowed: with 190 MiB of data, a node whose limit had just been lowered from 2 GiB to 8 MiB peaked at 637, and at 449 with 195 MiB if it had been 8 all along.
 
@@ -54,4 +54,4 @@ and the controller treats that node as it does one that is down (`sim.TestMovesT
 A sound voter that is kept behind was serving 0.6 s after either other voter was killed. The share for unseen groups can refuse a write that would have fitted, but only with a node down, uneven data, and a group of which no member is heard; group 0 is never refused.
 A fourth review read the new field, and found nothing: a node that is unknown or down is ignored, and a claim counts only while its leader is up.
 
-An independent tester found the undoing exact. With a voter in doubt and two of three nodes up, `58d8208` failed 22 of 80 reads, and this build none, at a peak of 779 MiB of 536.
+An independent AI model found the undoing exact. With a voter in doubt and two of three nodes up, `58d8208` failed 22 of 80 reads, and this build none, at a peak of 779 MiB of 536.

@@ -45,7 +45,7 @@ One node had a core and some busy loops, and its two peers shared another. These
 | 5 and 3 | the drip | 7 in 20 s | 0 in 40 s |
 | 3 and 2 | connections to all ports, from thousands of addresses | 5 in 25 s | 0 in 25 s |
 
-**That made a worse bug.** Found by an independent tester of the fix. A port has one queue in the kernel and one loop that accepts, so trusted addresses waited behind the surcharge too. Pressed, a core accepted 156 a second,
+**That made a worse bug.** Found by an independent AI model that tested the fix. A port has one queue in the kernel and one loop that accepts, so trusted addresses waited behind the surcharge too. Pressed, a core accepted 156 a second,
 and an address is barred only from 32 a second. Twelve addresses at 28 filled the queues of the client and peer ports: every login timed out, where all took 0.06 s before, and a peer that restarted needed 7.7 s instead of 0.2.
 Nor did it end after 5 s, since a starved node stays pressed even when it leads nothing. A hand-over costs far less, so all of it was undone.
 

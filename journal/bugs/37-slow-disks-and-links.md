@@ -78,7 +78,7 @@ The judge of the 5 s excuses nothing for slowness that it did not before, and is
 
 ## Both at once, traced
 
-Found by a developer, from every vote after a power cut with steady syncs of 500 ms and round trips of 400. In 73 seeds of 100, some group needed a second election.
+Found by an AI model, from every vote after a power cut with steady syncs of 500 ms and round trips of 400. In 73 seeds of 100, some group needed a second election.
 
 **Cause.** All replicas stand within 160 ms of the start, and all but the first withdraw. One that has withdrawn waits by the latest round trip, but none is known for the first 400 ms or more.
 So it tried again at once, took the answers to its first attempt for new ones, and split the vote. **Fix:** while no trip has been timed, it waits for up to 600 ms (`sim.TestTheFirstVoteAfterAPowerCutIsNotSplit`).

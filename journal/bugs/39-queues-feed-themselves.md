@@ -139,7 +139,7 @@ An even overload of thin links cost an election with none of 79 seeds, and with 
 
 ## The waves, traced
 
-Found by a developer, from each link's state every 100 ms and every vote, in the slow seeds. The waves had two causes, and one of them was no election at all.
+Found by an AI model, from each link's state every 100 ms and every vote, in the slow seeds. The waves had two causes, and one of them was no election at all.
 
 | Cause | Mend | Test in `link`, which fails without it |
 |---|---|---|
@@ -186,7 +186,7 @@ So 12 kB/s leaves nothing for elections. 18 kB/s could do, if replicas said less
 
 ## The last mends, on real processes
 
-An independent tester ran `81ddb2f` beside `58d8208`. The outside auditor's four runs and its 19 `line` faults passed, once each. So did the modes of the script for links, but for `backlog` once in two, by the script's own known fault.
+An independent AI model ran `81ddb2f` beside `58d8208`. The outside auditor's four runs and its 19 `line` faults passed, once each. So did the modes of the script for links, but for `backlog` once in two, by the script's own known fault.
 The simulator's gain did not show: over 12 splits of far links each, the median stop was 2.9 s against 3.0, and the worst 4.6 s against 4.2. One more split took 5.015 s, on shared cores. It found the changed tests as strict as before.
 
 Two cases missed the 5 s on both builds, once each, and were not traced. At round trips of 300 ms, two nodes died 400 ms after a congested leader had resigned (5.1 to 6.0 s).

@@ -78,14 +78,14 @@ At 300 ms that vary by half, 8 seeds of 30 took 5.0 to 5.6 s, and none did befor
 
 ## The election after a write is thrown away
 
-Found by a developer, while tracing B39. At round trips of 300 ms it ran over links that were still being padded, so each step took twice as long. The leader that had resigned had the only idle links, and the longest log,
+Found by an AI model, while tracing B39. At round trips of 300 ms it ran over links that were still being padded, so each step took twice as long. The leader that had resigned had the only idle links, and the longest log,
 and was held back for just 0.5 s. So now and then it won, and sent its entry anew, and the group had not served after 14 s.
 
 - Padding on a link ends when a group asks there for its leader (`link.TestPaddingEndsWhenAGroupHasNoLeader`).
 - A leader that resigns waits three round trips more: for the others to miss it, for their pre-vote, and for their vote (`sim.TestALeaderThatResignsOnFarLinksIsNotElectedAgain`).
 
-The stop is now 5.7 s, and 6.0 s at worst in 30 seeds; it was 6.4 and 14 s. An independent tester of this fix found that where that leader was the only one that could win, the wait took a bare majority from 3.5 s to 5.4.
-A second tester found the same in a partial split, where the others are up but do not reach each other (10 of 19 runs over 5 s; none of 14 with the mend).
+The stop is now 5.7 s, and 6.0 s at worst in 30 seeds; it was 6.4 and 14 s. An independent AI model that tested this fix found that where that leader was the only one that could win, the wait took a bare majority from 3.5 s to 5.4.
+A second model found the same in a partial split, where the others are up but do not reach each other (10 of 19 runs over 5 s; none of 14 with the mend).
 The wait is now skipped once no other voter could commit without it (`consensus.TestALeaderThatHasResignedWaitsLongerOnlyIfTheOthersAreAMajority`).
 A group that stays without a leader cuts other groups' padding short, so a full link may be compared with links that are less so.
 
@@ -98,7 +98,7 @@ Growing fourfold, 900 KiB takes five bursts, or six to seven where trips vary by
 
 ## Opening sooner, tried
 
-A developer traced the bursts on wide links, at round trips of 300 ms that vary by half. They mostly do grow fourfold, and two things were mended.
+An AI model traced the bursts on wide links, at round trips of 300 ms that vary by half. They mostly do grow fourfold, and two things were mended.
 
 - **A baseline that is low by chance** (230 ms, where a burst lands with its slowest frame after 350) made a burst seem to have queued, and the window then grew by less than twice a trip.
   Bursts are now timed against the baseline's recent peak, once the link has shown over 12 KiB (`link.TestBurstsGrowThoughTheBaselineIsLowByChance`).
@@ -132,7 +132,7 @@ The group's longest stop in the simulator: median, worst, and how many seeds mis
 Neither the simulator nor the fault injector has TCP's own slow start. By its usual rules, an idle connection starts again from 14 kB and doubles, so 1 MiB needs seven round trips under any design,
 and whatever is put into the socket ahead of that holds up the heartbeats. That was not measured, but it is one more reason not to remember. **So a window still needs five round trips for 1 MiB, and the bug stays open.**
 
-A third tester saw 0 of 14 partial splits over 5 s, and tightened that test. The second also saw stops longer than those above, which it did not trace: 8.7 s, 11.1 s with jitter at 380 ms,
+A third model saw 0 of 14 partial splits over 5 s, and tightened that test. The second also saw stops longer than those above, which it did not trace: 8.7 s, 11.1 s with jitter at 380 ms,
 and over 15 s when links shrank in the middle of a write. Builds without the last mends showed those more often.
 
 ## A shorter election after a resignation

@@ -46,15 +46,15 @@ A cell that no client reaches has nobody to hand over to, so only the signal cou
 The audit's Go client cannot reach a node that other clients do, and its calls for that node's groups fail for as long as that lasts (P7, P45). A client that may write can delete every key, so it seemed that nothing was gained by doubting it.
 In `41a8027` the Go client told other nodes when a leader had answered nothing for 2 s. They passed that on, and the leader handed its groups over. The audit's case then held, in 3.8 to 4.0 s.
 
-An independent tester of that fix found three new bugs on real processes, none of them a wrong answer:
+An independent AI model that tested that fix found three new bugs on real processes, none of them a wrong answer:
 
-| | With the fix | Before it | With the tester's mend |
+| | With the fix | Before it | With the model's mend |
 |---|---|---|---|
 | Writers that between them miss three of five nodes: changes of leader in 67 s, for 20 groups (P35) | 114 to 548 | 0 | 38 to 61 |
 | Clients that only fill their own uplink, or lose half their packets: changes of leader (P35) | 31 to 154 | 0 | 8 to 22 |
 | A slow leader, while one client is firewalled from its cell: time to give way (P34) | 12.6 to over 30 s | 0.8 to 2.3 s | 1.9 s, and once 25 s |
 
-With the mend, clients that miss different nodes starved again, and one that reached a single node waited 6 s. The tester would have kept it even so, as calls that fail for good are worse than changes of leader.
+With the mend, clients that miss different nodes starved again, and one that reached a single node waited 6 s. The model would have kept it even so, as calls that fail for good are worse than changes of leader.
 We undid it. The old bug harms only the client whose network is broken, and the new ones let any such client, or a hostile writer, move everybody's leaders.
 Where two clients reach no node in common, no choice of leader serves both. Only forwarding would, and that is a feature which was never built.
 
@@ -64,6 +64,6 @@ A real node would have to do it for every idle leader, and a client that scans e
 Two other ways were not built. To forward requests would not help those two, which send none to forward. A probe by the peers would find a wrong address but no firewall, and would shun a sound node behind NAT.
 
 
-**What was kept.** An independent tester of the undoing found one part that stands alone. Appeals are paced for each node, or a second one that is out of reach waits for the first.
+**What was kept.** An independent AI model that tested the undoing found one part that stands alone. Appeals are paced for each node, or a second one that is out of reach waits for the first.
 A lone Go client that missed three of five nodes had waited over 5 s in 6 runs of 6, and now took 3.1 to 3.4 s (`client.TestAnAppealForOneLeaderDelaysNoneForAnother`).
 `slow.TestAClientIsServedThoughOnlyOthersReachTwoNodes` is marked.

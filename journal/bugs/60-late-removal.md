@@ -1,6 +1,6 @@
 # B60: a late copy of `node remove` removed a later node of that name
 
-Found by a developer, by reading.
+Found by an AI model, by reading.
 
 **How it showed.** In going through the `TAPPET` verbs after B8 and B11. A node was removed, and its machine joined again under its
 name. A copy of the request then removed the new node, and would do the same in another cluster at that address.

@@ -1,6 +1,6 @@
 # B72: a crowd that waited with large commands took the whole of every turn
 
-Found by a developer, following a lead.
+Found by an AI model, following a lead.
 
 **How it showed.** It had been a lead. A limit of 20,000 open files allows under 14,000 connections, so it was tried on a loop with connections that have no sockets.
 With 40,000 of them shut out of the large window, each part of a turn spent 6 ms on them. A part is 1.5 ms at most, so all other clients together had one go in it.

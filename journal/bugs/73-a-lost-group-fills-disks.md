@@ -1,6 +1,6 @@
 # B73: while one group was lost on three nodes, their disks filled
 
-Found by a developer, following a lead.
+Found by an AI model, following a lead.
 
 **How it showed.** Three nodes started without a file. The groups that were whole went on, but those nodes released no log: in the simulator, 48 KB became 577 KB.
 Once their disks were full, every group of the cell stopped. Nothing was lost.

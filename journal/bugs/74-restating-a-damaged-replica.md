@@ -1,6 +1,6 @@
 # B74: a replica that had lost records was restated in one record
 
-Found by a developer, by reading.
+Found by an AI model, by reading.
 
 **How it showed.** Found by reading, beside [B28](28-restating.md), and shown in a unit test: 32 MiB of log since the snapshot became one record of 32 MiB. That log can be as long as `--memory-bytes`,
 and a record is copied four more times on its way to the disk. An independent review put back an old copy of a single node, taken amid writes to one group of 250 MiB, with a limit of 320 MiB.

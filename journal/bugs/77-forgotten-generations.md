@@ -1,6 +1,6 @@
 # B77: a replica that was let in again after 256 others had left could lose a write
 
-Found by a developer, following a lead.
+Found by an AI model, following a lead.
 
 **How it showed.** By reading: the model keeps every record of a generation, and the code kept 256. A script then lost a committed entry.
 A node runs on a second machine, and leaves the group while it is down, so both directories keep their replica. Another 256 replicas are rebooted and leave.

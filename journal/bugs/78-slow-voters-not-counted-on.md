@@ -1,6 +1,6 @@
 # B78: on evenly slow disks, leaders did not count on sound voters
 
-Found by a developer, following a lead.
+Found by an AI model, following a lead.
 
 **How it showed.** With syncs of 300 ms and a steady load, five nodes were never all ready at once in 40 s, though every group served. A rolling restart would have waited on that.
 In the simulator, with 60 groups, all leaders counted on all voters 65% of the time at syncs of about 200 ms, and 8% at 300. At 400, some group was called stopped three quarters of the time.

@@ -1,6 +1,6 @@
 # B79: the checker was inconclusive on a count that only rises
 
-Found by a developer, following a lead.
+Found by an AI model, following a lead.
 
 **How it showed.** 200 clients added 1 to 4 to one key, and 5% timed out. With 100,000 operations of a correct store there was no verdict in two minutes, nor with 20 clients.
 The checker promises to finish on 200 clients and one key. Beside it we found that a store which loses increments got no verdict either, even if all added 1.

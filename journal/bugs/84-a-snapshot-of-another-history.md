@@ -12,4 +12,4 @@ Until it is installed, no other state is written under that name, and the group 
 
 **Cost.** A snapshot waits for one more turn of the loop. A copy that arrived while the first was being saved was refused, which was [B108](108-a-copy-was-refused.md).
 
-**Review.** An independent tester kept this fix. It ran 57 rounds of snapshots under slow and failing disks, on real processes, and got no wrong answer.
+**Review.** An independent AI model kept this fix. It ran 57 rounds of snapshots under slow and failing disks, on real processes, and got no wrong answer.

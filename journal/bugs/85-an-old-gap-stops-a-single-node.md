@@ -11,5 +11,5 @@ so it waited. At its next start, as after putting that end back, it exited, and 
 
 **Cost.** None. The node's log may still name the deleted file while it waits for the vouch.
 
-**Review.** An independent tester kept this fix. It ran a single node through kills, reboots, rollbacks, cut logs, growth, shrinking and upgrades, under 28,000 increments, and got no wrong answer.
+**Review.** An independent AI model kept this fix. It ran a single node through kills, reboots, rollbacks, cut logs, growth, shrinking and upgrades, under 28,000 increments, and got no wrong answer.
 But what sets this bug off never arose on real processes, so only the test above shows the fix.

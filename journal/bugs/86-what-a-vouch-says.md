@@ -12,5 +12,5 @@ The first then fails in just the two cases above, and the second fails too.
 
 **Cost.** None.
 
-**Review.** An independent tester kept this fix. It vouched for a single node after reboots, rollbacks and cut logs, under 28,000 increments, and got no wrong answer.
+**Review.** An independent AI model kept this fix. It vouched for a single node after reboots, rollbacks and cut logs, under 28,000 increments, and got no wrong answer.
 It never reached the reply that says that groups are saving snapshots.

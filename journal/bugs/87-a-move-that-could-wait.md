@@ -9,7 +9,7 @@ was sent to nodes of which one zone had three, until that node was back.
 
 **Test.** `controller.TestMixingCostsNoGroupItsSpreadWhileANodeIsDown`.
 
-**Review.** An independent tester of the fix found that it also kept three nodes, one of them dead, from growing onto two more in one zone, and so left them one failure from stopping.
+**Review.** An independent AI model that tested the fix found that it also kept three nodes, one of them dead, from growing onto two more in one zone, and so left them one failure from stopping.
 A move that adds members is no longer held back (`placement.TestAGroupWithADeadMemberGrowsOntoAnyZone`).
 
 **Cost.** Such a group stays where it is, and counts as unsettled, until the dead node is back, removed or replaced.

@@ -1,6 +1,6 @@
 # B91: no signal said that a leaving node waited for a vouch
 
-**How it showed.** Found by an independent tester of the operator's tools. One of two nodes rebooted while it was being removed. Groups stopped until it was vouched for, but only its log said so.
+**How it showed.** Found by an independent AI model that tested the operator's tools. One of two nodes rebooted while it was being removed. Groups stopped until it was vouched for, but only its log said so.
 
 **Cause.** `status` and `/readyz` told what a replica waits for only if the map wanted it to stay. One that is leaving votes until the move is over.
 
@@ -8,4 +8,4 @@
 
 **Test.** `tools.TestALeavingNodeSaysThatItWaits`. **Cost.** None.
 
-**Review.** An independent tester saw the wait in `status` and `/readyz`.
+**Review.** An independent AI model saw the wait in `status` and `/readyz`.

@@ -1,6 +1,6 @@
 # B92: a backup gave up at the second restart of a node
 
-**How it showed.** Found by an independent tester of the operator's tools. A group of 60 MB was copied over 20 Mbit/s. Its sender was restarted, and 24 s later the next one. The backup failed at once, and said so.
+**How it showed.** Found by an independent AI model that tested the operator's tools. A group of 60 MB was copied over 20 Mbit/s. Its sender was restarted, and 24 s later the next one. The backup failed at once, and said so.
 
 **Cause.** A group's 20 s of patience ran from its first failure, also while the next copy was going well.
 
@@ -10,4 +10,4 @@
 
 **Cost.** If every attempt hangs until its own timeout, the command now makes about ten before it gives up. About as many restarts within one group's copy still end it.
 
-**Review.** An independent tester ran the original case, which passes. With every node silent, a backup was still trying after 130 s, where it used to fail after 35.
+**Review.** An independent AI model ran the original case, which passes. With every node silent, a backup was still trying after 130 s, where it used to fail after 35.

@@ -10,4 +10,4 @@
 
 **Cost.** A given limit holds some 400,000 fewer keys. Under 160 MiB only half is set aside, and the limit may be passed. For a file, `--memory` is still only what is planned for: 1.5M keys took 413 MiB of a planned 200.
 
-**Review.** An independent tester ran six streams, which all kept to their limits.
+**Review.** An independent AI model ran six streams, which all kept to their limits.

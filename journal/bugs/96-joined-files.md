@@ -1,6 +1,6 @@
 # B96: the checker blamed a correct store for two recorders' joined files
 
-**How it showed.** Found by an independent tester of the operator's tools. One recorder finished, and one died with a write in flight. As two files the history was rightly inconclusive. Through `cat` it was *invalid*.
+**How it showed.** Found by an independent AI model that tested the operator's tools. One recorder finished, and one died with a write in flight. As two files the history was rightly inconclusive. Through `cat` it was *invalid*.
 
 **Cause.** [B19](19-correct-store-blamed.md)'s fix takes a file's greatest watermark as its word on how complete it is. It never looked whether the file's own lines belied that, as `--follow` does.
 
@@ -10,9 +10,9 @@
 
 **Cost.** A history with a true fault, whose lines were shuffled among its watermarks, now exits 2 and not 1. Delete its watermarks.
 
-The tester also saw that two Jepsen numbers which round to one double are taken as equal. So they are in Clojure, which wrote them; that is left.
+The model also saw that two Jepsen numbers which round to one double are taken as equal. So they are in Clojure, which wrote them; that is left.
 
-**Review.** An independent tester got the right exit status for 40 generated files. If the dead recorder's file comes first, and the other began after its last watermark, the joined file is just what one sound recorder could have written, and is still *invalid*.
+**Review.** An independent AI model got the right exit status for 40 generated files. If the dead recorder's file comes first, and the other began after its last watermark, the joined file is just what one sound recorder could have written, and is still *invalid*.
 `check.TestJoinedFilesOfRecordersThatRanInTurnBlameNobody` shows that.
 
 ## A worse bug beside it
