@@ -105,19 +105,27 @@ func TestGroupsThatRunSideBySideKeepEachSlotInOrder(t *testing.T) {
 func TestATaskThatFillsAFrameLeavesOtherGroupsAlone(t *testing.T) {
 	s := newSender()
 	s.engine.MemoryBytesMax = 1 << 30
-	var requests []*group.Request
-	for _, r := range s.plan.Slots.Ranges() {
-		requests = append(requests, s.request(r.First, "set", "k", strings.Repeat("x", 4<<10)))
+	filled, told := 0, func(p *peer) bool { return p.tellAt > 0 }
+	for range 20 { // The links' windows take some turns to open.
+		var requests []*group.Request
+		for _, r := range s.plan.Slots.Ranges() {
+			requests = append(requests, s.request(r.First, "set", "k", strings.Repeat("x", 4<<10)))
+		}
+		for _, p := range s.engine.neighbours {
+			p.tellAt = 0
+		}
+		before := s.sentBytes
+		if s.engine.Submit(requests...); slices.ContainsFunc(s.engine.neighbours, told) {
+			t.Fatal("a task told the sizes")
+		}
+		filled += s.sentBytes - before
+		s.turns(20)
 	}
-	before, told := s.sentBytes, func(p *peer) bool { return p.tellAt > 0 }
-	if s.engine.Submit(requests...); s.sentBytes == before {
-		t.Fatal("no task filled a frame")
+	if s.turns(400); !slices.ContainsFunc(s.engine.neighbours, told) {
+		t.Error("no later frame told the sizes")
 	}
-	if slices.ContainsFunc(s.engine.neighbours, told) {
-		t.Error("a task told the sizes")
-	}
-	if s.turns(100); !slices.ContainsFunc(s.engine.neighbours, told) {
-		t.Error("the sizes were never told")
+	if filled == 0 {
+		t.Error("no task filled a frame")
 	}
 }
 
