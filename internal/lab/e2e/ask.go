@@ -56,24 +56,20 @@ func LeaderOf(t testing.TB, c *lab.Cluster, key string) (leader *lab.Node) {
 
 func AskNode(t *testing.T, addr string, args ...string) (resp.Value, error) {
 	t.Helper()
-	return askAs(t, resp.Dialer{}, addr, args)
-}
-
-func askAs(t *testing.T, as resp.Dialer, addr string, args []string) (resp.Value, error) {
-	t.Helper()
-	conn, err := as.Dial(t.Context(), addr)
+	conn, err := resp.Dialer{}.Dial(t.Context(), addr)
 	NoError(t, err)
 	defer conn.Close()
 	return conn.Do(t.Context(), args...)
 }
 
 // AskLeader tries the nodes in turn, and returns the answer of the one that leads the key's group.
+// A node that has just been started may not listen yet.
 func AskLeader(t *testing.T, c *lab.Cluster, args ...string) (v resp.Value) {
 	t.Helper()
 	Eventually(t, func() (err error) {
 		for _, n := range c.Nodes {
 			if n.Running() {
-				if v, err = askAs(t, resp.Dialer(c.Login), n.Addr, args); err == nil {
+				if v, err = ask(t.Context(), resp.Dialer(c.Login), n.Addr, args); err == nil {
 					break
 				}
 			}
@@ -91,13 +87,17 @@ func LoginOf(t *testing.T, set security.Set, name string) resp.Dialer {
 
 // Attempt makes a connection for one command.
 func Attempt(ctx context.Context, as resp.Dialer, addr string, args ...string) error {
+	_, err := ask(ctx, as, addr, args)
+	return err
+}
+
+func ask(ctx context.Context, as resp.Dialer, addr string, args []string) (resp.Value, error) {
 	conn, err := as.Dial(ctx, addr)
 	if err != nil {
-		return err
+		return resp.Value{}, err
 	}
 	defer conn.Close()
-	_, err = conn.Do(ctx, args...)
-	return err
+	return conn.Do(ctx, args...)
 }
 
 // Connect opens a bare connection that lasts no longer than the test.
