@@ -11,7 +11,7 @@ trap 'rm -rf "$stage"' EXIT
 for target in {linux,darwin}-{amd64,arm64}; do
   dir=$stage/$name-$target
   CGO_ENABLED=0 GOOS=${target%-*} GOARCH=${target#*-} go build -buildvcs=true -trimpath -o "$dir/tappet" ./cmd/tappet
-  cp -R LICENSE README.md CHANGELOG.md docs deploy "$dir"
+  cp -R LICENSE README.md CHANGELOG.md docs spec deploy "$dir"
   tar -czf "$out/$name-$target.tar.gz" -C "$stage" "$name-$target"
 done
 cd "$out"
