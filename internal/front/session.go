@@ -123,13 +123,22 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 		return append(b, ok...)
 	case sub == "greeting":
 		return c.appendGreeting(b)
+	case sub == "no-touch" && len(args) == 3: // Nothing is evicted, so no use of a key is noted either way.
+		return appendResult(b, checkSwitch(args[2]))
 	case sub == "tracking":
 		return appendResult(b, track(args[2:]))
 	case sub == "caching":
 		c.caching = true
 		return appendResult(b, errCaching)
 	}
-	return appendUnknownSubcommand(b, args, "GETNAME, GREETING, ID, INFO, KILL, LIST, SETINFO, SETNAME and TICKET")
+	return appendUnknownSubcommand(b, args, "GETNAME, GREETING, ID, INFO, KILL, LIST, NO-TOUCH, SETINFO, SETNAME and TICKET")
+}
+
+func checkSwitch(arg []byte) error {
+	if !bytes.EqualFold(arg, []byte("on")) && !bytes.EqualFold(arg, []byte("off")) {
+		return command.ErrSyntax
+	}
+	return nil
 }
 
 // admitFirst lets a marked attempt in once: on one connection, and there only if its token is the newest.

@@ -13,6 +13,9 @@ import (
 // config is CONFIG GET. It describes the node in the words of the settings that libraries and tools ask Redis about.
 func config(c *conn, args [][]byte, b []byte) []byte {
 	var w command.Word
+	if len(args) > 2 && string(w.Of(args[1])) == "set" && string(w.Of(args[2])) == "notify-keyspace-events" {
+		return resp.AppendError(b, "ERR Tappet has no keyspace notifications; use FEED, which records every change and expiry in a stream")
+	}
 	if len(args) < 3 || string(w.Of(args[1])) != "get" {
 		return appendUnknownSubcommand(b, args, "GET")
 	}

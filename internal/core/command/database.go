@@ -62,10 +62,13 @@ func selectDatabase(c *Call, args [][]byte) error {
 	return nil
 }
 
+// useNumbered is the advice for libraries that expect all keys to be in one place.
+const useNumbered = "use a database from 1 to 15 through the proxy or a plain address, as with a URL that ends in /1"
+
 func inDatabase(run function) function {
 	return func(c *Call, args [][]byte) error {
 		if c.Batch.Database() == 0 {
-			return failuref("ERR in database 0, '%s' covers many groups, so it must be sent by itself", args[0])
+			return failuref("ERR in database 0, '%s' covers many groups, so it must be sent by itself; or %s", args[0], useNumbered)
 		}
 		return run(c, args)
 	}

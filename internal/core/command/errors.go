@@ -14,7 +14,7 @@ const (
 	ErrSyntax     Failure = "ERR syntax error"
 	ErrNotInteger Failure = "ERR value is not an integer or out of range"
 	ErrWrongType  Failure = "WRONGTYPE Operation against a key holding the wrong kind of value"
-	ErrCrossSlot  Failure = "CROSSSLOT Keys in request don't hash to the same slot"
+	ErrCrossSlot  Failure = "CROSSSLOT Keys in request don't hash to the same slot; to wait for several, give them one {tag}, or " + useNumbered
 
 	errKeyCount      Failure = "ERR invalid numkeys value or out of range"
 	errKeySize       Failure = "ERR a key may be at most 4 KiB"

@@ -16,6 +16,9 @@ var missing = []struct{ names, advice string }{
 		"Tappet has no geo commands"},
 	{"move swapdb", "each database is in a group of its own, so read the keys from one and write them to the other"},
 	{"dump restore migrate", "copy data with 'tappet import', or with 'tappet backup' and 'tappet restore'"},
+	{"save bgsave lastsave bgrewriteaof", "every answered write is already on disk; 'tappet backup' makes a copy"},
+	{"acl", "users have roles, which 'tappet credentials' manages"},
+	{"monitor", "'tappet top' shows the busiest keys and clients"},
 }
 
 // ErrUnknown returns the error for a name that no command has.
