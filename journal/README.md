@@ -74,6 +74,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [steady.md](steady.md) | a leader that sends and commits without the Raft library between ticks |
 | [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
 | [other-libraries.md](other-libraries.md) | libraries that the choice of commands did not come from |
+| [outside-suites.md](outside-suites.md) | what Valkey's tests and real libraries still fail |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
 | [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |

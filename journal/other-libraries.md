@@ -9,7 +9,7 @@ The build had commands across groups, but a script could not yet use undeclared 
 | watermill-redisstream 1.4.5 | 42 | 42 | |
 | bsm/redislock 0.10 | 23 | 23 | |
 | ulule/limiter 3.11 | 3 | 3 | |
-| gocraft/work 0.5.1 | 54 | 59 | One script ran out of its 100 ms. We did not trace the four tests of its reaper |
+| gocraft/work 0.5.1 | 54 | 59 | One script ran out of its 100 ms. We read the four others that failed in a later run: two read on one connection without awaiting their writes on another, and two gave several writes only 10 ms |
 | throttled 2.15 | 0 | 1 | It wants `TIME` to the microsecond, and a key to expire with no delay |
 
 We also wrote a short use of each of 18 Node libraries and adapters. All pass on Valkey, and 14 passed on database 0.
