@@ -46,7 +46,7 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp", "script/rewrite", "traffic"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
+	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
 	{"fifo", "format", "glob", "prefetch", "release", "typed"},
 }
 

@@ -372,18 +372,18 @@ func TestStopsAskingNodesThatLeadNothing(t *testing.T) {
 
 // A node on the small side of a split may name only nodes on its side.
 func TestOneAnswerDoesNotHideTheNodesThatServe(t *testing.T) {
-	f := startFake(t, 2, inTurn("+OK"))
-	f.leader.Store(1)
-	c, err := Dial(t.Context(), Options{Addrs: f.addrs[:1]})
-	if err != nil {
-		t.Fatal(err)
+	c := &Client{options: Options{Addrs: []string{"seed:7001"}}}
+	c.routes.init(c)
+	hear := func(from *node, leader string) {
+		everything := reply{items: []reply{{number: 0}, {number: 16383}, {items: []reply{{text: leader}, {number: 7001}}}}}
+		if err := c.routes.learn(from, time.Now(), &reply{items: []reply{everything}}); err != nil {
+			t.Fatal(err)
+		}
 	}
-	serving := c.routes.leader(0)
-	everything := reply{items: []reply{{number: 0}, {number: 16383}, {items: []reply{{text: "minority"}, {number: 7001}}}}}
-	if err := c.routes.learn(serving, time.Now(), &reply{items: []reply{everything}}); err != nil {
-		t.Fatal(err)
-	}
-	if c.Close(); c.routes.leader(0) != serving || !slices.Contains(c.routes.nodes, serving) {
+	hear(c.routes.nodes[0], "serving")
+	serving := c.routes.byAddr["serving:7001"]
+	hear(serving, "minority")
+	if c.routes.leader(0) != serving || !slices.Contains(c.routes.nodes, serving) {
 		t.Fatal("the node that serves lost its slots, or would never be asked again")
 	}
 	if !slices.Contains(c.routes.nodes, c.routes.byAddr["minority:7001"]) {

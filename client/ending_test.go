@@ -100,8 +100,8 @@ func TestCloseWithALongSession(t *testing.T) {
 
 // A node has stopped reading, so a write to its socket is stuck.
 func TestCloseEndsAStuckConnection(t *testing.T) {
-	stuck := make(chan struct{})
-	f := startFake(t, 1, func(int, string) string { close(stuck); <-t.Context().Done(); return hangUp })
+	stuck := make(chan struct{}, 1) // On a slow machine, the client gives one connection up and gets stuck on the next.
+	f := startFake(t, 1, func(int, string) string { signal(stuck); <-t.Context().Done(); return hangUp })
 	var open atomic.Int64
 	c := f.dial(t, Options{Dial: func(_ context.Context, addr string) (net.Conn, error) {
 		conn, err := net.Dial("tcp", addr)

@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
 )
 
 // fakeCluster is nodes that answer as a script says. One of them leads every slot, unless view says otherwise.
@@ -40,11 +41,7 @@ const (
 func startFake(t testing.TB, nodes int, script func(node int, command string) string) *fakeCluster {
 	f := &fakeCluster{script: script}
 	for range nodes {
-		port, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { port.Close() })
+		port := tcptest.Listen(t)
 		f.ports, f.addrs = append(f.ports, port), append(f.addrs, port.Addr().String())
 	}
 	for node, port := range f.ports {

@@ -23,7 +23,8 @@ const (
 	sampleSeeds    = 5
 	samplePatience = 250 * time.Millisecond
 	// seedPatience is how long a client that names no cluster waits for its other seeds, once one has answered.
-	seedPatience = time.Second
+	// It is counted in ticks, so that a pause of this process is not held against them.
+	seedPatience, seedPatienceTicks = time.Second, 10
 )
 
 var (
@@ -115,17 +116,19 @@ func (c *Client) greetSeeds(ctx context.Context) (heard greetings) {
 		}()
 	}
 
-	var impatient <-chan time.Time
-	for range seeds {
+	var tick <-chan time.Time
+	for owed, ticks := len(seeds), 0; owed > 0 && ticks < seedPatienceTicks; {
 		select {
-		case <-impatient:
-			return heard
+		case <-tick:
+			ticks++
 		case err := <-failures:
+			owed--
 			heard.addFailure(err)
 			greetAll()
 		case mark := <-marks:
+			owed--
 			if heard.admitted++; heard.admitted == 1 {
-				heard.mark, impatient = mark, time.After(seedPatience)
+				heard.mark, tick = mark, time.Tick(seedPatience/seedPatienceTicks)
 			}
 			heard.proven, heard.ambiguous = mark == named, mark != heard.mark
 			if heard.proven || heard.ambiguous || heard.admitted == sampleSeeds && sampling.Err() == nil {

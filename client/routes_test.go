@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -38,14 +39,16 @@ func TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale(t *testing.T) {
 }
 
 func TestSlotsThatAreBeingDividedAreFollowedOneByOne(t *testing.T) {
-	r := &routes{}
-	r.init(&Client{options: Options{Addrs: []string{"giver:1", "taker:1"}}})
-	giver, taker := r.nodes[0], r.nodes[1]
-	r.assign(giver, 0, 99, time.Now())
-	r.moved(giver, 99, "99 taker:1")
-	r.moved(taker, 0, "0 giver:1")
-	r.moved(giver, 99, "99 taker:1")
-	if r.leader(99) != taker || r.leader(1) != giver {
-		t.Errorf("slot 99 goes to %s, and slot 1 to %s", r.leader(99).addr, r.leader(1).addr)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		r := &routes{}
+		r.init(&Client{options: Options{Addrs: []string{"giver:1", "taker:1"}}})
+		giver, taker := r.nodes[0], r.nodes[1]
+		r.assign(giver, 0, 99, time.Now())
+		r.moved(giver, 99, "99 taker:1")
+		r.moved(taker, 0, "0 giver:1")
+		r.moved(giver, 99, "99 taker:1")
+		if r.leader(99) != taker || r.leader(1) != giver {
+			t.Errorf("slot 99 goes to %s, and slot 1 to %s", r.leader(99).addr, r.leader(1).addr)
+		}
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const shortTick = 20 * time.Millisecond
@@ -96,8 +97,29 @@ func TestMalformedInputEndsTheConnectionAfterWhatItIsOwed(t *testing.T) {
 	}
 }
 
+// tickUntilRefusing keeps time while a client leaves replies unread. Once the server refuses its commands, all the time that
+// the client then has passes at once, and the clock stops. So the outcome does not depend on how fast the machine discards them.
+func (r *rig) tickUntilRefusing(every time.Duration) {
+	l := r.loop
+	for pause.For(r.t.Context(), every) {
+		l.soon(func() {
+			for c := range l.conns {
+				if c.refusing || len(c.socket.Unsent()) == 0 {
+					continue
+				}
+				if l.tick(); c.refusing {
+					for range patienceTicks {
+						l.tick()
+					}
+				}
+			}
+		})
+	}
+}
+
 func TestClientThatDoesNotReadIsToldSo(t *testing.T) {
-	r := newRig(t, Config{tick: 5 * shortTick})
+	r := newRig(t, Config{tick: time.Hour})
+	go r.tickUntilRefusing(5 * shortTick)
 	u := r.dial()
 	const sent = 20_000 + aheadBytesMax/4000
 	u.send(encode("SET", "k", bigValue[:4000]))

@@ -38,6 +38,8 @@ type rig struct {
 	intercept func(*group.Request) bool // true if it will answer the request itself
 	held      []*group.Request          // for the first turn after the intercept has gone
 	turnMax   int                       // the most requests in one turn
+
+	runsNothing bool // Each reply is OK. To run a request costs the rig more than it costs the server.
 }
 
 const groups = 6
@@ -134,7 +136,11 @@ func (r *rig) submit(requests []*group.Request) {
 }
 
 func (r *rig) execute(req *group.Request) {
-	commandtest.RunWith(&r.runner, r.states[req.Group], &req.Batch, r.wall, &req.Reply)
+	if r.runsNothing {
+		req.Reply.OK()
+	} else {
+		commandtest.RunWith(&r.runner, r.states[req.Group], &req.Batch, r.wall, &req.Reply)
+	}
 	req.Answer(group.Done, 0)
 }
 

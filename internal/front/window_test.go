@@ -35,6 +35,7 @@ func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
 			if inFlight := seen() * weight; inFlight > 2*windowBytes+hogs*weight {
 				t.Errorf("%d bytes are in flight", inFlight)
 			}
+			r.runsNothing = true
 			release()
 			await(t, "the rest follow", func() bool { return r.Stats().Commands == uint64(hogs*(each+1)+1) })
 		})

@@ -19,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
 	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
@@ -72,10 +73,7 @@ func (c *cluster) path(kind string, id placement.NodeID) string {
 }
 
 func (c *cluster) start(id placement.NodeID, found bool) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		c.Fatal(err)
-	}
+	l := tcptest.Listen(c)
 	c.addrs.Store(id, l.Addr().String())
 	poller, err := poll.New(loop.TurnPace)
 	if err != nil {
@@ -209,6 +207,7 @@ func TestTheLogIsKeptWhileAFileIsMissing(t *testing.T) {
 		}
 	}
 	hit, hidden := []placement.NodeID{1, 2, 3}, map[string]string{}
+	c.write(0, 200) // After a slow start, there are snapshots before anything is written.
 	for _, id := range hit {
 		for len(files(id, "1-*.snapshot")) == 0 {
 			c.write(0, 200)
