@@ -34,8 +34,12 @@ type load struct {
 
 	at                      time.Time // the interval began
 	backlog, unmet, replies int
-	excess                  int // the part of the backlog that came of callers steadily outrunning the node
+	excess                  int  // the part of the backlog that came of callers steadily outrunning the node
+	electing                bool // a reply in this interval told of an election
 }
+
+// noteElection has this interval end with no excess, as a long silence does.
+func (l *load) noteElection() { l.electing = true }
 
 // judge finds a link overloaded if its queue is long, holds much excess, and is still growing.
 func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unmet int) {
@@ -62,7 +66,9 @@ func (l *load) judge(now time.Time, waited time.Duration, backlog, replies, unme
 		unmet = max(unmet, l.unmet) // callers who wait for their answers set no new records
 	}
 	growth := min(backlog-l.backlog, unmet-l.unmet)
-	if working && growth > 0 && growth < max(l.replies, l.answers(loadInterval))*excessFactor {
+	if l.electing {
+		l.excess, l.electing = 0, false
+	} else if working && growth > 0 && growth < max(l.replies, l.answers(loadInterval))*excessFactor {
 		l.excess += growth
 	} else if met := l.unmet - unmet; met > 0 {
 		l.excess = max(0, l.excess-met) // or, on a long link, each short silence would add to the last

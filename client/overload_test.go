@@ -425,3 +425,18 @@ func TestRepliesThatTellOfAnElectionAreNoOverload(t *testing.T) {
 		t.Errorf("%d calls were refused", n)
 	}
 }
+
+// One interval's growth alone can be more than a second's work (B580).
+func TestAnElectionIsNoOverloadHoweverFarCallersOutrunIt(t *testing.T) {
+	for times := 2; times < 2*excessFactor; times++ {
+		var l load
+		for ms := 10; ms < 5000; ms += 10 {
+			backlog := ms * (times - 1)
+			l.noteElection()
+			l.judge(time.UnixMilli(int64(ms)), time.Duration(ms-ms/times)*time.Millisecond, backlog, 10, backlog)
+		}
+		if !l.until.IsZero() {
+			t.Errorf("callers at %d times the pace of the replies were limited", times)
+		}
+	}
+}
