@@ -74,6 +74,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [steady.md](steady.md) | a leader that sends and commits without the Raft library between ticks |
 | [capacity.md](capacity.md) | offering 3M requests a second, and every run beside Redis |
 | [other-libraries.md](other-libraries.md) | libraries that the choice of commands did not come from |
+| [outside-suites.md](outside-suites.md) | what Valkey's tests and real libraries still fail |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
 | [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
@@ -119,6 +120,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side without starving those that keep time |
 | [steady-tests.md](steady-tests.md) | why tests failed by chance, and the order in which CI runs them |
+| [steady-tests-packages.md](steady-tests-packages.md) | chance failures in the tests of single packages, and which tests draw their seeds anew |
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | whether the tests that were replaced are as strict, as a model judged it |
 | [review-of-the-steady-leader.md](review-of-the-steady-leader.md) | what a model tried against the steady leader and reused memory, and what it found |
