@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"strings"
 )
 
 // A Kind is the type of a reply, named by its first byte on the wire.
@@ -89,14 +90,11 @@ func (r *Reader) read(depth int) (Value, error) {
 }
 
 func (r *Reader) readBulk(size, skip int) (Value, error) {
-	var b []byte
-	var err error
-	if size+2 <= r.in.Size() {
-		b, err = r.in.Peek(size + 2)
-		r.in.Discard(len(b))
-	} else if b, err = io.ReadAll(io.LimitReader(r.in, int64(size+2))); err == nil && len(b) < size+2 {
-		err = io.ErrUnexpectedEOF
+	if size+2 > r.in.Size() {
+		return r.readLongBulk(size, skip)
 	}
+	b, err := r.in.Peek(size + 2)
+	r.in.Discard(len(b))
 	if err != nil {
 		return Value{}, err
 	}
@@ -104,4 +102,26 @@ func (r *Reader) readBulk(size, skip int) (Value, error) {
 		return Value{}, errReply
 	}
 	return Value{Kind: Bulk, Text: string(b[skip:size])}, nil
+}
+
+// readLongBulk claims only a megabyte on the sender's word. Beyond that, its memory grows with what arrives.
+func (r *Reader) readLongBulk(size, skip int) (Value, error) {
+	var all strings.Builder
+	all.Grow(min(size+2, 1<<20))
+	for all.Len() < size+2 {
+		b, err := r.in.Peek(min(size+2-all.Len(), r.in.Size()))
+		if err == io.EOF {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return Value{}, err
+		}
+		all.Write(b)
+		r.in.Discard(len(b))
+	}
+	text, ended := strings.CutSuffix(all.String(), "\r\n")
+	if !ended {
+		return Value{}, errReply
+	}
+	return Value{Kind: Bulk, Text: text[skip:]}, nil
 }
