@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,8 @@ It fails if some group has stopped. With --partial it saves the others, says whi
 then exits with status 3.`,
 		Args: needs(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			// All the data passes through a heap of a few megabytes, which Go would collect hundreds of times a second. Nothing touches these pages.
+			defer runtime.KeepAlive(make([]byte, 64<<20))
 			take := backup.Take
 			if partial {
 				take = backup.TakePartial
