@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,10 +23,12 @@ import (
 
 var (
 	nodes   = flag.Int("nodes", 3, "nodes of the benchmarks' cluster, each with four groups")
+	cores   = flag.Int("cores-per-node", 0, "keep each node to so many cores of its own, and the clients to the rest")
 	trains  = flag.Int("trains", 300, "trains of 1,000 seats, each with a feed")
 	readers = flag.Int("readers", 10_000, "blocked readers, spread evenly over the trains")
 	rate    = flag.Int("rate", 200, "changes a second")
 	reads   = flag.Float64("reads", 0, "reads of a seat for each change")
+	garbage = flag.Int("gogc", 100, "the clients' room for garbage, as in $GOGC, which the nodes would inherit")
 	unfed   = flag.Bool("unfed", false, "declare no feeds, for comparison")
 )
 
@@ -34,7 +37,14 @@ const trainSeats = 1000
 func feedOf(train int) string { return fmt.Sprintf("{%d}:feed", train) }
 
 func startTrains(b *testing.B) (*lab.Cluster, *client.Client) {
-	c := e2e.StartSteadyCluster(b, lab.Config{Nodes: *nodes, Groups: 4 * *nodes})
+	debug.SetGCPercent(*garbage)
+	config := lab.Config{Nodes: *nodes, Groups: 4 * *nodes}
+	if *cores != 0 {
+		var err error
+		config.Machines, err = lab.Divide(*nodes, *cores)
+		e2e.NoError(b, err)
+	}
+	c := e2e.StartSteadyCluster(b, config)
 	store := e2e.DialStore(b, c, client.Options{ConnsPerNode: 4})
 	for train := 0; train < *trains && !*unfed; train++ {
 		send(b, store, "FEED", feedOf(train), "PREFIX", fmt.Sprintf("{%d}:", train), "MAXBYTES", 512<<10)
