@@ -164,6 +164,25 @@ func TestRepliesRoundTrip(t *testing.T) {
 }
 
 // A reply that was cut short must never pass for a whole one.
+func TestALongStringIsReadWholeOrNotAtAll(t *testing.T) {
+	for _, size := range []int{16<<10 - 2, 16<<10 - 1, 16 << 10, 32<<10 - 1, 3 << 20} {
+		text := strings.Repeat("seat\r\n7", size)[:size]
+		sent := string(AppendBulk(nil, []byte(text)))
+		r := NewReader(strings.NewReader(sent + "=" + sent[1:] + "+OK\r\n"))
+		for _, want := range []string{text, text[len("txt:"):], "OK"} {
+			if v, err := r.Read(); err != nil || v.Text != want {
+				t.Fatalf("read %d bytes in place of %d: %v", len(v.Text), len(want), err)
+			}
+		}
+		short := sent[:len(sent)-1]
+		for _, damaged := range []string{short, short + "x"} {
+			if _, err := NewReader(strings.NewReader(damaged)).Read(); err == nil {
+				t.Errorf("read %d bytes that lack their ending", size)
+			}
+		}
+	}
+}
+
 func FuzzReader(f *testing.F) {
 	f.Add([]byte("*3\r\n$1\r\na\r\n%1\r\n:1\r\n_\r\n=5\r\ntxt:a\r\n"))
 	f.Fuzz(func(t *testing.T, in []byte) {
