@@ -47,6 +47,7 @@ if [ "$2" = proxy ]; then
   value=$(printf %064d 0)
   through_proxy "set key:__rand_int__ $value" "$REQUESTS" 200 16
   through_proxy "get key:__rand_int__" "$REQUESTS" 200 16
+  through_proxy "get key:__rand_int__" "$REQUESTS" 200 64
   through_proxy "get key:__rand_int__" $((REQUESTS / 8)) 500 1
   through_proxy "publish channel $value" "$REQUESTS" 16 100
 else
