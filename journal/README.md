@@ -86,6 +86,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [handoffs.md](handoffs.md) | moving slots between groups, and founding groups in a serving cluster |
 | [gossip.md](gossip.md) | who is up, and who leads |
 | [thousand-by-default.md](thousand-by-default.md) | 1,000 nodes on one machine, with default settings |
+| [thousand-machines.md](thousand-machines.md) | 1,000 machines could not be had; 1,000 nodes on 100, through faults |
 | [packets.md](packets.md) | a client's packets in a large cluster |
 | [scale.md](scale.md) | what limits a cluster of each size |
 | [giving-way.md](giving-way.md) | one measure for who should lead |

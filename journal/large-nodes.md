@@ -58,3 +58,19 @@ One group was given 20M seats, on three cores. It divided itself into four, of 2
 
 A slot of 111 MB was moved by `tappet split` while it took 5,000 checked requests a second (`tappet bench --one-group --seats 1000000`). The slowest request of the whole run took 26, **133** and 43 ms
 on a disk that other work shared, and 26, 55, 24 and 41 ms with the directories in memory. The slow run had three seconds in a row with waits over 100 ms, so it was more than one pause. We did not trace it.
+
+## The peak on a quiet machine
+
+Both suspects for the 21 ms were innocent. We ran the peak six times on a machine of the same size that had nothing else to do, with all three directories on its disk, at `737b90fd`:
+
+```sh
+tappet bench --nodes 3 --groups 20 --cores-per-node 8 --driver lean --tokens --seats 100000000 --sample 0.01 --serve-flag=--memory-bytes=14000000000
+```
+
+| By turns | Write p99, ms | Worst second's p99, ms |
+|---|---|---|
+| With the live checker | 3.8, 4.3, 4.3 | 9.1, 8.8, 5.0 |
+| With `--check-afterwards` | 3.8, 3.7, 3.9 | 8.7, 11.7, 4.5 |
+
+A node took at most 15,402 MB, which is 154 bytes a seat. Steal time was 0.1%, and every history was valid. So we put the earlier figure down to shared cores and a low priority.
+The restart and the rebuild were not measured again.
