@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -206,17 +205,18 @@ func (t task) kill(f filter) (killed int64, err error) {
 func (s *Server) visit(f filter, do func(*conn)) error {
 	more := true
 	lister.run(func() {
-		var next func() (*conn, bool)
+		var left []*conn // See poll.keepThread for why this is not an iterator.
 		some := func() {
-			if next == nil {
-				next, _ = iter.Pull(maps.Keys(s.loop.conns)) // It runs to its end, unless the process is stopping.
+			if left == nil {
+				left = slices.Collect(maps.Keys(s.loop.conns))
 			}
-			for i := 0; i < visitsMax && more; i++ {
-				var c *conn
-				if c, more = next(); more && c.phase == serving && f.passes(c) {
+			n := min(len(left), visitsMax)
+			for _, c := range left[:n] {
+				if c.phase == serving && f.passes(c) {
 					do(c)
 				}
 			}
+			left, more = left[n:], n < len(left)
 		}
 		for s.loop.await(some) && more {
 		}

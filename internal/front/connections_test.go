@@ -3,6 +3,7 @@ package front
 import (
 	"fmt"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -82,6 +83,31 @@ func TestClientListTakesManyTurns(t *testing.T) {
 		t.Errorf("%d lines for %d connections", got, count)
 	}
 	u.play(fmt.Sprint("CLIENT KILL TYPE normal -> ", count-1))
+}
+
+// B620. A poller ties its loop to a thread once that is busy, and Go ends a process that then resumes an earlier coroutine.
+func TestAVisitOutlastsTheLoopsBecomingBusy(t *testing.T) {
+	r := newRig(t, Config{})
+	const count = 3*visitsMax + 1
+	for range count {
+		r.dial().play("PING -> PONG")
+	}
+	visited := 0
+	var stayBusy func()
+	stayBusy = func() {
+		runtime.LockOSThread() // The rig's poller undoes this before each turn.
+		if visited < count {
+			r.loop.soon(stayBusy)
+		}
+	}
+	must(t, r.visit(nil, func(*conn) {
+		if visited++; visited == 1 {
+			r.loop.soon(stayBusy)
+		}
+	}))
+	if visited != count {
+		t.Errorf("%d visits to %d connections", visited, count)
+	}
 }
 
 func TestClientKill(t *testing.T) {

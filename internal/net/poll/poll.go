@@ -113,6 +113,7 @@ func (p *Poller) Wait(timeout time.Duration) {
 
 // keepThread ties a busy loop to its thread. The kernel places threads by their recent load, so it would
 // take each new one for nearly idle, and crowd others onto its core. A loop that parks is cheaper to wake untied.
+// So a loop must keep no coroutine, such as that of iter.Pull, from one turn to the next: Go would end the process (B620).
 func keepThread(busy bool) {
 	if runtime.UnlockOSThread(); busy {
 		runtime.LockOSThread()
