@@ -28,7 +28,7 @@ type trial struct {
 func allCases() []trial {
 	return slices.Concat(labCases(), volumeCases(), foundingCases(), copyCases(), pipelineCases(), goClientCases(),
 		slowCases(), hostileCases(), strangerCases(), memoryCases(), signalCases(), upkeepCases(), checkerCases(), limitCases(), sizeCases(), machineCases(),
-		featureCases(), changeCases(), journeyCases(), toolCases())
+		featureCases(), changeCases(), journeyCases(), toolCases(), orderCases(), operatorCases())
 }
 
 // A tally is what a case found out about one promise.

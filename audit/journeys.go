@@ -23,6 +23,7 @@ func journeyCases() []trial {
 		{"P121 requests that cannot span groups", overreach},
 		{"P123 groups merge while nodes fail", mergeAmidFaults},
 		{"P124 files rot on every node", travelling(10, (*attack).rot, "--log-bytes", "1MiB")},
+		{"P111 a cell is lost while keys are lent", recoverLoans},
 		{"P115 a partial backup after merges", quiet("case", 10, 46, (*attack).backUpPart)},
 	}
 	if *newer != "" {
@@ -237,5 +238,55 @@ func overreach() {
 			commands.expect(c.insist(key, "DEL", key) == int64(0), "%.90q wrote %s", args[:2], key)
 		}
 		commands.expect(c.insist("{b}", "LLEN", "{b}list") == int64(8004) && c.insistIn(0, "GET", "link0") == "link1", "%.90q removed something", args[:2])
+	}
+}
+
+// recoverLoans loses three nodes of one cell in the midst of transfers with another cell. The last transfers may be left half done,
+// but earlier ones must be whole, none may run twice, and no key may stay lent.
+func recoverLoans() {
+	c, rng := forwardedCluster(10, 20), random(0)
+	defer c.close()
+	defer c.requireNoCrash()
+	v := &variety{attack: &attack{cluster: c, load: newLoad(c), rng: rng, doing: *oneCase}}
+	banks := make([]*bank, 8)
+	for i := range banks {
+		banks[i] = &bank{name: fmt.Sprint("bank", i)}
+		banks[i].open(c)
+		for range 4 {
+			v.repeat(2, 10*time.Millisecond, banks[i].deal)
+		}
+	}
+	time.Sleep(5 * time.Second)
+	replicated := now()
+	time.Sleep(5 * time.Second) // Readiness may be that old.
+	c.settle(v.doing)
+	s := v.status()
+	voters := pick(rng, s.Groups[1:]...).Voters
+	lost := slices.DeleteFunc(slices.Clone(c.nodes()), func(n *node) bool { return !slices.Contains(voters[:3], s.id(n)) })
+	survivors := slices.DeleteFunc(slices.Clone(c.nodes()), func(n *node) bool { return !slices.Contains(voters[3:], s.id(n)) })
+	c.net.split(lost, survivors) // so that the other cell knows of loans that the survivors do not
+	time.Sleep(300 * time.Millisecond)
+	kill(lost...)
+	for _, n := range lost {
+		c.forget(n)
+	}
+	c.net.reset()
+	c.net.heal()
+	time.Sleep(6 * time.Second)
+	out, status := c.try("recover", "--accept-loss", survivors[0].addr)
+	recovered.faults.Add(3)
+	recovered.expect(status == 0, "%s", out)
+	c.settle(v.doing)
+	resumed := now()
+	time.Sleep(5 * time.Second)
+	v.load.stop()
+	for _, b := range banks {
+		final := b.stored(c)
+		for account, log := range final {
+			recovered.expect(len(slices.Compact(slices.Sorted(slices.Values(log)))) == len(log), "a transfer is twice in %s", b.key(account, "log"))
+			c.insistIn(0, "DEL", b.key(account, "log"), b.key(account, "balance"))
+		}
+		b.dealings = slices.DeleteFunc(b.dealings, func(d *dealing) bool { return d.to > replicated && d.from < resumed })
+		b.requireWhole(recovered, final, now())
 	}
 }
