@@ -57,10 +57,14 @@ type Pacer struct {
 // A lane keeps the requests of one connection in order.
 type lane struct {
 	session   uint64
-	waiting   []*group.Request
-	since     []time.Duration // When each of those came.
-	spent     time.Duration   // By its requests, since the lane was made.
+	waiting   []waiter
+	spent     time.Duration // By its requests, since the lane was made.
 	slowUntil time.Duration
+}
+
+type waiter struct {
+	request *group.Request
+	since   time.Duration
 }
 
 // New returns a Pacer with nothing waiting.
@@ -97,7 +101,7 @@ func (p *Pacer) Idle() bool { return !p.backlog && p.spent < TurnTime && p.now >
 func (p *Pacer) Submit(req *group.Request) {
 	if !p.Idle() || p.bySession[req.Session] != nil {
 		l := p.laneOf(req)
-		l.waiting, l.since, p.backlog = append(l.waiting, req), append(l.since, p.now), true
+		l.waiting, p.backlog = append(l.waiting, waiter{req, p.now}), true
 		return
 	}
 	p.host.Run(req)
@@ -162,12 +166,11 @@ func (p *Pacer) dueOf(l *lane) time.Duration {
 }
 
 func (p *Pacer) serve(l *lane) {
-	for len(l.waiting) > 0 && p.now-l.since[0] > group.WaitedMax {
+	for len(l.waiting) > 0 && p.now-l.waiting[0].since > group.WaitedMax {
 		p.host.Refuse(l.pop())
 	}
 	for len(l.waiting) > 0 && p.spent < TurnTime && p.dueOf(l) <= p.now {
-		group.WarmToRun(l.waiting, 0) // They have left the cache while they waited, so a backlog would slow its own draining.
-		l.waiting[0].Waited = p.now - l.since[0]
+		l.waiting[0].request.Waited = p.now - l.waiting[0].since
 		req := l.pop()
 		p.host.Run(req)
 		p.count(req)
@@ -195,8 +198,8 @@ func (p *Pacer) laneOf(req *group.Request) *lane {
 
 func (l *lane) pop() *group.Request {
 	first := l.waiting[0]
-	l.waiting[0], l.waiting, l.since = nil, l.waiting[1:], l.since[1:]
-	return first
+	l.waiting[0], l.waiting = waiter{}, l.waiting[1:]
+	return first.request
 }
 
 func (l *lane) charge(req *group.Request, now time.Duration) {
@@ -214,7 +217,7 @@ func (l *lane) expected() time.Duration {
 	if len(l.waiting) == 0 {
 		return 0
 	}
-	return usualTime(l.waiting[0])
+	return usualTime(l.waiting[0].request)
 }
 
 // usualTime is how long a request's scripts have lately taken, for any connection.
