@@ -63,15 +63,21 @@ func AskNode(t *testing.T, addr string, args ...string) (resp.Value, error) {
 }
 
 // AskLeader tries the nodes in turn, and returns the answer of the one that leads the key's group.
-// A node that has just been started may not listen yet.
+// A node that has just been started may not listen yet, so it waits for that.
 func AskLeader(t *testing.T, c *lab.Cluster, args ...string) (v resp.Value) {
 	t.Helper()
 	Eventually(t, func() (err error) {
 		for _, n := range c.Nodes {
-			if n.Running() {
-				if v, err = ask(t.Context(), resp.Dialer(c.Login), n.Addr, args); err == nil {
-					break
-				}
+			if !n.Running() {
+				continue
+			}
+			conn, dialErr := resp.Dialer(c.Login).Dial(t.Context(), n.Addr)
+			if dialErr != nil {
+				return dialErr
+			}
+			v, err = conn.Do(t.Context(), args...)
+			if conn.Close(); err == nil {
+				break
 			}
 		}
 		return err
@@ -87,17 +93,13 @@ func LoginOf(t *testing.T, set security.Set, name string) resp.Dialer {
 
 // Attempt makes a connection for one command.
 func Attempt(ctx context.Context, as resp.Dialer, addr string, args ...string) error {
-	_, err := ask(ctx, as, addr, args)
-	return err
-}
-
-func ask(ctx context.Context, as resp.Dialer, addr string, args []string) (resp.Value, error) {
 	conn, err := as.Dial(ctx, addr)
 	if err != nil {
-		return resp.Value{}, err
+		return err
 	}
 	defer conn.Close()
-	return conn.Do(ctx, args...)
+	_, err = conn.Do(ctx, args...)
+	return err
 }
 
 // Connect opens a bare connection that lasts no longer than the test.
