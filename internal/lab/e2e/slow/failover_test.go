@@ -35,9 +35,17 @@ func TestSlowDisksServeInTimeAfterAPowerCut(t *testing.T) {
 	for key := range 400 {
 		all.Go(func() { store.Incr(ctx, strconv.Itoa(key)) })
 	}
-	if all.Wait(); time.Since(start) > 5*time.Second {
-		t.Fatalf("every group had taken a write only after %v", time.Since(start))
+	all.Wait()
+	servedInTime(t, start)
+}
+
+func servedInTime(t *testing.T, since time.Time) {
+	t.Helper()
+	took := time.Since(since)
+	if took > 5*time.Second {
+		t.Fatalf("every group had taken a write only after %v", took)
 	}
+	t.Logf("every group had taken a write after %v", took)
 }
 
 // "The majority side serves again within 5 seconds." Two nodes miss some writes, and return just as two others fail.
@@ -99,7 +107,5 @@ func (l laggards) serveInTime(t *testing.T) {
 	start := time.Now()
 	for writeAll(3*time.Second, "sold") > 0 && time.Since(start) < time.Minute {
 	}
-	if took := time.Since(start); took > 5*time.Second {
-		t.Fatalf("every group had taken a write only after %v", took)
-	}
+	servedInTime(t, start)
 }

@@ -55,7 +55,9 @@ func TestFourAddressesKeepClientsOut(t *testing.T) {
 				time.Sleep(230 * time.Millisecond)
 			}
 			all.Wait()
-			if slices.Sort(waits); waits[len(waits)*3/4] > 3*time.Second {
+			slices.Sort(waits)
+			t.Logf("three logins in four took at most %v", waits[len(waits)*3/4])
+			if waits[len(waits)*3/4] > 3*time.Second {
 				t.Errorf("logins from another address, which give up after 8 s, took %v", waits)
 			}
 		})
@@ -74,7 +76,9 @@ func TestEightAddressesKeepAMajorityApart(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			err := c.Nodes[1].Await(ctx, c.Nodes[1].Ready)
-			if took := time.Since(start); took > 5*time.Second {
+			took := time.Since(start)
+			t.Logf("the wait for two nodes to serve took %v", took)
+			if took > 5*time.Second {
 				t.Errorf("two nodes of three did not serve for %v: %v", took.Round(time.Second), err)
 			}
 		})
