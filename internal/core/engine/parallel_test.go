@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -97,6 +98,34 @@ func TestGroupsThatRunSideBySideKeepEachSlotInOrder(t *testing.T) {
 		if s.leads(req.Slot) != (req.Outcome == group.Done) || req.Outcome == group.Done && req.Reply.First().Int != counts[req.Slot] {
 			t.Fatalf("increment %d of slot %d has outcome %v and reply %v", counts[req.Slot], req.Slot, req.Outcome, req.Reply.First())
 		}
+	}
+}
+
+// B531. Now and then a frame's header tells the sizes of groups, which other tasks may be changing.
+func TestATaskThatFillsAFrameLeavesOtherGroupsAlone(t *testing.T) {
+	s := newSender()
+	s.engine.MemoryBytesMax = 1 << 30
+	filled, told := 0, func(p *peer) bool { return p.tellAt > 0 }
+	for range 20 { // The links' windows take some turns to open.
+		var requests []*group.Request
+		for _, r := range s.plan.Slots.Ranges() {
+			requests = append(requests, s.request(r.First, "set", "k", strings.Repeat("x", 4<<10)))
+		}
+		for _, p := range s.engine.neighbours {
+			p.tellAt = 0
+		}
+		before := s.sentBytes
+		if s.engine.Submit(requests...); slices.ContainsFunc(s.engine.neighbours, told) {
+			t.Fatal("a task told the sizes")
+		}
+		filled += s.sentBytes - before
+		s.turns(20)
+	}
+	if s.turns(400); !slices.ContainsFunc(s.engine.neighbours, told) {
+		t.Error("no later frame told the sizes")
+	}
+	if filled == 0 {
+		t.Error("no task filled a frame")
 	}
 }
 
