@@ -2,6 +2,7 @@ package loop
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -9,17 +10,22 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-const statusAgeMax = time.Second
+const (
+	statusAgeMax = time.Second
+	// After a pause of the whole process, a reader may wake before the loop does. It gives the loop this long for a turn.
+	wakeTime = 100 * time.Millisecond
+)
 
 type datedStatus struct {
 	*engine.Status
 	plan       *placement.Map // that the engine went by
 	at         time.Time
 	newLeaders int
+	awaitWake  sync.Once
 }
 
 func (l *Loop) describe() {
-	l.status.Store(&datedStatus{l.engine.Status(), l.engine.Map, time.Now(), l.engine.NewLeaders()})
+	l.status.Store(&datedStatus{Status: l.engine.Status(), plan: l.engine.Map, at: time.Now(), newLeaders: l.engine.NewLeaders()})
 }
 
 // describeIfDue does not sit on a change of leader: clients that have lost the old one are asking.
@@ -40,6 +46,10 @@ func (l *Loop) Status() *engine.Status {
 	last := l.status.Load()
 	if time.Since(last.at) < statusAgeMax {
 		return last.Status
+	}
+	last.awaitWake.Do(func() { time.Sleep(wakeTime) })
+	if next := l.status.Load(); time.Since(next.at) < statusAgeMax {
+		return next.Status
 	}
 	stuck := *last.Status
 	stuck.Groups = slices.Clone(stuck.Groups)
