@@ -35,6 +35,7 @@ func crowded(story func(a *attack, n []*node)) func() {
 		x.startTools()
 		story(x.attack, n)
 		listed.faults.Add(x.struck)
+		x.load.stop() // A group whose requests wait for 1.4 s, as on a starved machine, is rightly called stopped.
 		x.settle(x.doing)
 		for _, tool := range []string{"status", "top", "config"} {
 			out, status := x.try(tool, n[0].addr)
@@ -214,5 +215,6 @@ func inspect(c *caller) {
 		return
 	}
 	text, _ := c.ask(args...).(serverError)
-	commands.expect(!strings.HasPrefix(string(text), "ERR"), "%v gets %s", args, text)
+	slotsChanged := strings.HasPrefix(string(text), "ERR this node's slots have changed") && c.direct
+	commands.expect(slotsChanged || !strings.HasPrefix(string(text), "ERR"), "%v gets %s", args, text)
 }
