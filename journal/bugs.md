@@ -208,6 +208,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B470 to B479](lending-review.md) | Wrong answers and stalls where loans meet feeds, expiries, pipelines and waiters |
 | [B510 and B512](audit-journeys.md#the-seeds-that-failed) | A leader steps down though only it can win; a new group that loses half of its founders is never founded |
 | [B530 and B531](bugs/530-a-task-that-took-the-lock-twice.md) | A new leader could deadlock when it sent a snapshot in a full turn; a task read the sizes of other groups |
+| [B560](bugs/560-a-group-without-a-leader-took-no-room.md) | A group that was between leaders seemed empty, so a repair could overfill a node |
 | [B511](bugs/511-a-frame-without-its-padding.md) | Scrubbing called a sound log damaged |
 | [B580 and B581](steady-tests-packages.md#two-faults-of-the-go-client) | The Go client took an election for overload; after a pause, it could choose between two clusters |
 | [B450](bugs/450-a-coloured-event.md) | The checker skipped a coloured event of a Jepsen log, and passed a stale read |

@@ -73,6 +73,10 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 		}
 	}
 	for g, l := range w.heard {
+		// Between two leaders there is no claim, or only a dead node's old one. The group takes up its room all the same (B560).
+		if v.Peer(l.Node).Down && g < len(last.Bytes) {
+			l.Bytes = max(l.Bytes, last.Bytes[g])
+		}
 		v.Bytes = append(v.Bytes, l.Bytes)
 		if l.Node != 0 {
 			v.Leaders[g] = l.Node

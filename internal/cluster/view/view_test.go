@@ -56,3 +56,32 @@ func TestALaterLookLeavesEarlierViewsAsTheyWere(t *testing.T) {
 		}
 	}
 }
+
+// The controller would otherwise find room on nodes that have none (B560).
+func TestAGroupKeepsItsSizeBetweenLeaders(t *testing.T) {
+	m, err := placement.Found("c", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	type reports = map[placement.NodeID]*news.Report
+	claim := func(term uint64, bytes int64) *news.Report {
+		return &news.Report{Leads: []news.Claim{{Group: 1, Term: term, Sighting: placement.Sighting{Bytes: bytes}}}}
+	}
+	watcher := NewWatcher(placement.NewView(m, 1))
+	for _, step := range []struct {
+		when  string
+		heard reports
+		want  int64
+	}{
+		{"only a dead leader has been heard", reports{3: claim(1, 100)}, 100},
+		{"a live one has followed it", reports{3: claim(1, 100), 2: claim(2, 900)}, 900},
+		{"that one has handed over", reports{3: claim(1, 100)}, 900},
+		{"nobody claims the group", reports{}, 900},
+		{"the next leader has deleted keys", reports{1: claim(3, 50)}, 50},
+	} {
+		v, _ := watcher.Look(&news.News{Map: m, Reports: step.heard, Up: map[placement.NodeID]bool{1: true, 2: true}}, nil, 0)
+		if v.Bytes[1] != step.want {
+			t.Errorf("when %s, the group has %d bytes, and not %d", step.when, v.Bytes[1], step.want)
+		}
+	}
+}
