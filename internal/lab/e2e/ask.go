@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 // IncrementOnce sends one write with the given token to whichever node takes it.
 func IncrementOnce(ctx context.Context, c *lab.Cluster, token string) (err error) {
-	for _, n := range c.Nodes {
+	for _, n := range slices.Repeat(c.Nodes, 2) { // The leader may hand over to a node that has just answered MOVED.
 		conn, dialErr := resp.Dialer(c.Login).Dial(ctx, n.Addr)
 		if dialErr != nil {
 			continue

@@ -56,6 +56,7 @@ func TestStatusShowsASmallLoad(t *testing.T) {
 func TestAStoppedCellIsShownAsItIs(t *testing.T) {
 	t.Parallel()
 	c := startWatched(t, 10)
+	e2e.AwaitPreferredLeaders(t, c.Cluster) // Beside stopped groups, status cannot wait out a hand-over in the other cell.
 	s := e2e.AwaitStatus(t, c.Nodes[0], e2e.SettledOn(10))
 	cellOf := map[string]int{}
 	for _, n := range s.Nodes {
