@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"fmt"
 	"os"
 	"regexp"
@@ -19,6 +20,7 @@ func operatorCases() []trial {
 			}
 		})},
 		{"P126 operators look at a crowd through splits", crowded((*attack).splits)},
+		{"P127 an application tries an admin's commands", quiet("tls", 3, 3, (*attack).overstep)},
 	}
 }
 
@@ -217,4 +219,23 @@ func inspect(c *caller) {
 	text, _ := c.ask(args...).(serverError)
 	slotsChanged := strings.HasPrefix(string(text), "ERR this node's slots have changed") && c.direct
 	commands.expect(slotsChanged || !strings.HasPrefix(string(text), "ERR"), "%v gets %s", args, text)
+}
+
+// overstep has an admin leave a name and a slow request, which the user app may neither see nor remove.
+func (a *attack) overstep([]*node) {
+	app := a.leader("k")
+	defer app.Close()
+	admin := newWire(must(tls.Dial("tcp", app.RemoteAddr().String(), a.tls)))
+	defer admin.Close()
+	admin.do("AUTH", "admin", a.naming(a.secret("admin", "password")))
+	admin.do("CLIENT", "SETNAME", "private")
+	admin.do("EVAL", "while true do end", "1", "k", "private")
+	for _, args := range [][]string{{"CLIENT", "KILL", "USER", "admin"}, {"SLOWLOG", "RESET"}} {
+		reply := app.do(args...)
+		guarded.expect(strings.HasPrefix(fmt.Sprint(reply), "NOPERM"), "%v gets %v", args, reply)
+	}
+	for _, args := range [][]string{{"CLIENT", "LIST"}, {"CLIENT", "LIST", "USER", "admin"}, {"SLOWLOG", "GET"}} {
+		toApp, toAdmin := fmt.Sprint(app.do(args...)), fmt.Sprint(admin.do(args...))
+		guarded.expect(!strings.Contains(toApp, "private") && strings.Contains(toAdmin, "private"), "%v shows %q, and to an admin %q", args, toApp, toAdmin)
+	}
 }
