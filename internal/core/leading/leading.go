@@ -216,7 +216,9 @@ func (p *Policy) resigns(r Replica, outdone bool) bool {
 	if r.Stalled() && p.hasRival(r.Config(), p.waited(r), p.awaited()...) {
 		return true
 	}
-	if r.Stalled() && p.outcarried(r) {
+	// Each group that goes leaves more of a thin link to the others, which could then crawl for seconds and never quite stall.
+	crawls := r.Wait() >= stuck && p.welcomeAt-p.Now > probationTime
+	if (r.Stalled() || crawls) && p.outcarried(r) {
 		return true
 	}
 	if !outdone {

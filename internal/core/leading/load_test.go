@@ -33,3 +33,28 @@ func TestAWindowThatIsStillOpeningIsNotOutcarried(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHasGivenWayLetsNoGroupCrawlOverItsThinLinks(t *testing.T) {
+	for name, tc := range map[string]struct {
+		rest      time.Duration
+		peersRate int
+		resigns   bool
+	}{
+		"it rests":                 {rest: restTime, peersRate: 1 << 20, resigns: true},
+		"it is only on probation":  {peersRate: 1 << 20},
+		"all links are as its own": {rest: restTime, peersRate: 10 << 10},
+	} {
+		c := newCell()
+		for _, n := range all {
+			c.policies[n].host = carrier{c, tc.peersRate, true}
+		}
+		c.policies[1].host = carrier{c, 10 << 10, true}
+		c.backlog, c.wait = [6]int{2: 1000, 1000, 1000, 1000}, time.Millisecond
+		c.run(time.Second)
+		c.policies[1].rest(tc.rest)
+		c.wait = 600 * time.Millisecond
+		if c.run(100 * time.Millisecond); c.resigned != tc.resigns {
+			t.Errorf("%s: it resigned: %v", name, c.resigned)
+		}
+	}
+}

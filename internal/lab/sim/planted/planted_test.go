@@ -346,7 +346,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/snapshot.go", "m.Kind != Install ||", "BUG && m.Term < r.term || m.Kind != Install ||",
 		"ASnapshotOutlastsASuspectInACrashLoop/suspect", "no write was acknowledged"},
 	{"a leader that resigns for the jam of its own snapshots",
-		"core/leading/leading.go", "if r.Stalled() && p.outcarried(r)", "if r.Stalled() && (BUG || p.outcarried(r))",
+		"core/leading/leading.go", "crawls) && p.outcarried(r)", "crawls) && (BUG || p.outcarried(r))",
 		"ASnapshotOutlastsTheJamThatItMakes", "does not serve"},
 	{"loyalty to stragglers",
 		"core/consensus/election.go", "return m.leads() && m.Term", "return !BUG && m.leads() && m.Term",
