@@ -256,7 +256,7 @@ func (s *simulation) auditDeadlines(p *process) {
 	for _, a := range p.outstanding {
 		due := a.submitted + group.Deadline + grace
 		if a.blocks > 0 { // It has one deadline before it blocks, and another from when it is woken, which a pause puts off.
-			due = max(due+a.blocks, p.clock.read(s.now).Monotonic-(s.now-p.runningSince)+grace) + group.Deadline
+			due = max(due+a.blocks, p.resumedAt+grace) + group.Deadline
 		}
 		if !a.answered && s.now > p.runningSince+grace && p.clock.read(s.now).Monotonic > due {
 			s.violated("a request outlived its deadline: %v on %v", a.call, p)

@@ -38,6 +38,7 @@ type process struct {
 	paused       func()        // if set, the rest of the turn in which it was stopped
 	backlog      []func()      // frames in its sockets meanwhile
 	runningSince time.Duration // it was started or resumed
+	resumedAt    time.Duration // by its own clock; 0 if it never was
 	draining     bool
 	outstanding  []*attempt
 	applied      []consensus.Position // by group, as last audited
@@ -113,7 +114,7 @@ func (m *machine) resume() {
 	if p := m.process; p != nil && p.paused != nil {
 		m.mark("resumed")
 		rest := p.paused
-		p.paused, p.runningSince = nil, m.sim.now
+		p.paused, p.runningSince, p.resumedAt = nil, m.sim.now, m.clock.read(m.sim.now).Monotonic
 		rest()
 		p.wake()
 		// Its clients' requests may be read before its peers' news.
