@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -58,7 +57,7 @@ func (l *loop) broadcast(t *topic, messages ...resp.Message) {
 			}
 			byVersion[version] = &parcel{text: bytes.Clone(text)}
 		}
-		if len(s.later) > 0 || k != nil && (k.unshown.More() || k.Flags()&(command.Publishes|command.Scripted) != 0) {
+		if len(s.later) > 0 || k != nil && (k.unshown.More() || k.mayPublish()) {
 			c.queueParcel(&s.later, byVersion[version])
 		} else {
 			c.queueParcel(&s.parcels, byVersion[version])

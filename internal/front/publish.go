@@ -64,6 +64,9 @@ func (k *call) readyToPublish(keys int) int {
 	return 1
 }
 
+// mayPublish does not go by the flags of the request, which the store may be changing (B621).
+func (k *call) mayPublish() bool { return k.Audience != nil }
+
 // sendMessages is for a call that is done. Those for the channels of other slots go to their leaders before the client
 // has its reply, and so ahead of its next ones. It reports whether the reply has to wait for that here.
 func (k *call) sendMessages() (waits bool) {
