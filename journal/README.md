@@ -20,6 +20,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [damage.md](damage.md) | what one flipped bit costs |
 | [merging.md](merging.md) | merging idle groups, and retiring the empty ones |
 | [review-of-merging.md](review-of-merging.md) | what a model's review of merging found |
+| [review-of-threads.md](review-of-threads.md) | what a model's review of threads, locks and reused memory found |
 | [scrubbing.md](scrubbing.md) | rereading files, and comparing replicas |
 | [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
