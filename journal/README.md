@@ -20,6 +20,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [damage.md](damage.md) | what one flipped bit costs |
 | [merging.md](merging.md) | merging idle groups, and retiring the empty ones |
 | [review-of-merging.md](review-of-merging.md) | what a model's review of merging found |
+| [review-of-threads.md](review-of-threads.md) | what a model's review of threads, locks and reused memory found |
 | [scrubbing.md](scrubbing.md) | rereading files, and comparing replicas |
 | [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
@@ -86,6 +87,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [handoffs.md](handoffs.md) | moving slots between groups, and founding groups in a serving cluster |
 | [gossip.md](gossip.md) | who is up, and who leads |
 | [thousand-by-default.md](thousand-by-default.md) | 1,000 nodes on one machine, with default settings |
+| [thousand-machines.md](thousand-machines.md) | 1,000 machines could not be had; 1,000 nodes on 100, through faults |
 | [packets.md](packets.md) | a client's packets in a large cluster |
 | [scale.md](scale.md) | what limits a cluster of each size |
 | [giving-way.md](giving-way.md) | one measure for who should lead |
