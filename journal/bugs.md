@@ -208,6 +208,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B470 to B479](lending-review.md) | Wrong answers and stalls where loans meet feeds, expiries, pipelines and waiters |
 | [B510 and B512](audit-journeys.md#the-seeds-that-failed) | A leader steps down though only it can win; a new group that loses half of its founders is never founded |
 | [B530 and B531](bugs/530-a-task-that-took-the-lock-twice.md) | A new leader could deadlock when it sent a snapshot in a full turn; a task read the sizes of other groups |
+| [B540](bugs/540-a-group-that-crawled.md) | The last groups of a leader with a thin uplink crawled for seconds before it gave them up |
 | [B560](bugs/560-a-group-without-a-leader-took-no-room.md) | A group that was between leaders seemed empty, so a repair could overfill a node |
 | [B620](bugs/620-a-list-of-clients-ended-the-node.md) | `CLIENT LIST` or `CLIENT KILL` could end a node or a proxy that had 128 connections |
 | [B621](review-of-threads.md) | A broadcast read the flags of a request while the store changed them |
