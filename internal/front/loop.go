@@ -51,7 +51,7 @@ type loop struct {
 	batch           []*group.Request
 	written         int // connections, in this turn
 	ticks           int
-	warnedAt        int
+	warned          []string // These reasons have been logged in this tick.
 	stopping, ended bool
 	stopped         chan struct{} // closed once it has no connections left
 	users           *security.Users
@@ -91,7 +91,7 @@ type inbox struct {
 
 func newLoop(s *Server) *loop {
 	return &loop{
-		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), warnedAt: -1, stopped: make(chan struct{}), meter: newMeter(),
+		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
 		hub: newAudience(), audiences: map[Credentials]*audience{},
 	}
@@ -175,6 +175,7 @@ func (l *loop) openInbox() {
 
 func (l *loop) tick() {
 	l.ticks++
+	l.warned = nil
 	l.spare.shrink()
 	l.readClock()
 	l.recent.trim(l.now)
@@ -223,11 +224,12 @@ func (l *loop) shed() {
 	}
 }
 
-// warn logs at most one dropped client a tick, or a flood would fill the disk.
+// warn logs one dropped client a tick for each of a few reasons. So a flood cannot fill the disk, and a common reason hides no rare one.
 func (l *loop) warn(c *conn, why string) {
+	const reasonsMax = 4
 	total := l.server.dropped.Add(1)
-	if l.warnedAt != l.ticks {
-		l.warnedAt = l.ticks
+	if len(l.warned) < reasonsMax && !slices.Contains(l.warned, why) {
+		l.warned = append(l.warned, why)
 		l.server.config.Log.Warn("dropping a client", "client", c.socket.RemoteAddr(), "why", why, "dropped", total)
 	}
 }
