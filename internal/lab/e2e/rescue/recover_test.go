@@ -177,6 +177,7 @@ func TestThreeNodesOfOneCellAreLost(t *testing.T) {
 			if e2e.ReadEverywhere(t, c, patience, "later") > 0 {
 				t.Fatal("some reads were not served after a restart")
 			}
+			e2e.AwaitStatus(t, others[0], func(*admin.Status) bool { return true }) // The reads did not need it to have started.
 			run(t, c, "backup", url, filepath.Join(t.TempDir(), "backup"))
 		})
 	}
