@@ -15,12 +15,14 @@ type Survivor struct {
 	Backup kv.BackupID `json:"backup,omitempty"`
 	// HandedInLog is like Handed, but for the entries that are not applied, and may not be committed.
 	HandedInLog uint64 `json:"handed_in_log,omitempty"`
+	// NewestTenure is that of the state.
+	NewestTenure uint64 `json:"newest_tenure,omitempty"`
 }
 
 // Survivor describes the group on this node.
 func (g *Group) Survivor() Survivor {
 	g.Measure()
-	return Survivor{g.Status(), g.replica.Survivor(), g.State().Restoration().Backup, kv.HandedIn(g.unapplied())}
+	return Survivor{g.Status(), g.replica.Survivor(), g.State().Restoration().Backup, kv.HandedIn(g.unapplied()), g.State().NewestTenure()}
 }
 
 // Whole returns the state, and the entries of the log that it lacks, committed or not.

@@ -73,8 +73,17 @@ func HandedIn(entries [][]byte) (version uint64) {
 	return version
 }
 
-// CloseFor closes an empty state to clients until the backup has been restored into it (F6).
+// NewestTenure is like Handed, but also counts a Give, which hides the Take of the same slots.
+func (s *State) NewestTenure() (version uint64) {
+	for tx := range s.Used() {
+		version = max(version, tx.Tenure().Version)
+	}
+	return version
+}
+
+// CloseFor empties the state, and closes it to clients until the backup has been restored into it (F6).
 func (s *State) CloseFor(backup BackupID) {
+	*s = State{}
 	s.force(Effect{Kind: Restore, Value: Restoration{Backup: backup, Closed: true}.append(nil)})
 }
 

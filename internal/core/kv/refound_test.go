@@ -62,3 +62,19 @@ func TestATakeOrADropShowsInEntriesBeforeTheyAreApplied(t *testing.T) {
 		}
 	}
 }
+
+func TestAGiveDoesNotHideThatTheSlotsWereTaken(t *testing.T) {
+	s := New()
+	s.force(Effect{Kind: Describe, Slot: 7, N: uint64(Ownership), Value: Tenure{Stage: Given, Version: 20}.encode()})
+	if got := s.NewestTenure(); got != 20 {
+		t.Errorf("the newest tenure is %d", got)
+	}
+}
+
+func TestNoOldKeyIsMixedIntoABackup(t *testing.T) {
+	s := New()
+	s.force(Effect{Kind: Put, Slot: 7, Key: []byte("seat"), Value: []byte("held")})
+	if s.CloseFor(1); s.Keys() != 0 || !s.Restoration().Closed {
+		t.Errorf("the state has %d keys, and %+v", s.Keys(), s.Restoration())
+	}
+}

@@ -96,7 +96,7 @@ func (m *Map) SamePlaces(other *Map) bool {
 	}
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {
 		sameFounding := (a.Founding == nil) == (b.Founding == nil) && a.SeeksVoters() == b.SeeksVoters()
-		sameLife := sameFounding && a.State == b.State && a.Gave == b.Gave
+		sameLife := sameFounding && a.State == b.State && a.Gave == b.Gave && a.Took == b.Took
 		return sameLife && a.Leader == b.Leader && a.Epoch == b.Epoch && a.Cell == b.Cell && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
 	})
 }

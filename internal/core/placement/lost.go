@@ -48,6 +48,7 @@ func (m *Map) Abandon(loss Loss, v *View) error {
 			return fmt.Errorf("only %d nodes that are up could take group %d; start more with --join and empty directories", up, id)
 		}
 		g.Former = g.Holders()
+		g.Gave = 0 // The log on which it goes on may lack that Drop, and it would then never be retired.
 		l.set(id, members)
 	}
 	m.appointLeaders()

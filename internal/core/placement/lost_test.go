@@ -31,3 +31,21 @@ func TestALostNodePassesNothingOnToItsNamesake(t *testing.T) {
 		t.Errorf("a node of that name would replace %+v", bearer)
 	}
 }
+
+func TestAnEmptiedGroupIsRetiredThoughItsLastDropWasLost(t *testing.T) {
+	w := newWorld(t, 5, 21)
+	for w.m.DataGroups() > 20 || len(w.m.Handoffs) > 0 {
+		w.round()
+	}
+	emptied := GroupID(slices.IndexFunc(w.m.Groups, func(g Group) bool { return g.State == Merging }))
+	w.m = w.m.Next()
+	if err := w.m.Abandon(Loss{Groups: []GroupID{emptied}}, NewView(w.m, 0)); err != nil {
+		t.Fatal(err)
+	}
+	v, seen := w.look()
+	seen[emptied].Handed = 0
+	next := w.m.Next()
+	if next.Rebalance(v, seen, true, func(Strain) bool { return true }); next.Lives(emptied) {
+		t.Error("the group waits to report a Drop that no log has")
+	}
+}

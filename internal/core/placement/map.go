@@ -108,6 +108,8 @@ type Group struct {
 	State    GroupState `json:"state,omitempty"`
 	// Gave is the version of the last handoff that a merging group has finished.
 	Gave uint64 `json:"gave,omitempty"`
+	// Took is the version of the last finished handoff to the group. A log that does not show it lacks whole slots.
+	Took uint64 `json:"took,omitempty"`
 }
 
 // Has reports whether the group should have a replica on the node.

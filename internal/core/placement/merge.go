@@ -32,6 +32,11 @@ const (
 // Lives reports whether the map has a group, and has not retired it.
 func (m *Map) Lives(id GroupID) bool { return int(id) < len(m.Groups) && m.Groups[id].State != Retired }
 
+// Emptied reports whether a group has given all its slots away for good.
+func (m *Map) Emptied(id GroupID) bool {
+	return m.Groups[id].State != InUse && !slices.ContainsFunc(m.Slots.ranges, func(r SlotRange) bool { return r.Group == id })
+}
+
 // LiveDataGroups counts the data groups that have replicas, which a merging one still does.
 func (m *Map) LiveDataGroups() (n int) {
 	for _, g := range m.Groups[Meta+1:] {

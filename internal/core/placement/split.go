@@ -122,7 +122,7 @@ func (m *Map) FinishHandoffs(seen []Sighting) {
 	m.Handoffs = slices.DeleteFunc(m.Handoffs, func(h Handoff) bool {
 		over := h.Started() && seen[h.Group].Handed >= h.Version
 		if over {
-			m.Slots = m.Slots.After(h)
+			m.Slots, m.Groups[h.To].Took = m.Slots.After(h), h.Version
 		}
 		if giver := &m.Groups[h.Group]; over && giver.State == Merging {
 			giver.Gave = h.Version

@@ -66,7 +66,7 @@ type refounding struct {
 	// Map and Slots say which slots the group has.
 	Map   []byte               `json:"map"`
 	Slots *placement.SlotTable `json:"slots"`
-	// Stranded are the groups that have neither a survivor nor a backup. None of their keys may be dropped.
+	// Stranded are the groups that need a backup, and have none. None of their keys may be dropped.
 	Stranded []placement.GroupID `json:"stranded,omitempty"`
 	// Backup is set if the group is to wait for one.
 	Backup kv.BackupID `json:"backup,omitempty"`
@@ -84,16 +84,16 @@ func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ err
 		return false, errors.New("the order lacks a table of slots, or enough voters")
 	}
 	prepare := func(state *kv.State) error {
+		if order.Backup != 0 {
+			state.CloseFor(order.Backup)
+		}
 		if order.Group != placement.Meta {
 			if keys := state.KeysOf(order.Stranded, order.Slots); keys > 0 {
-				return fmt.Errorf("the log of group %d missed a split, and has the last copy of %d keys of groups that have no survivor; "+
+				return fmt.Errorf("the log of group %d missed a split or a merge, and has the last copy of %d keys of other groups; "+
 					"give a backup with --backup, which 'tappet salvage' can make from this node's directory while it is stopped", order.Group, keys)
 			}
 			state.FitTo(order.Group, order.Slots, m)
 			command.BeginEras(state, time.Now().UnixMilli())
-		}
-		if order.Backup != 0 {
-			state.CloseFor(order.Backup)
 		}
 		return nil
 	}

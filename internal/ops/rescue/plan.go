@@ -24,7 +24,7 @@ type Plan struct {
 
 	loss     placement.Loss
 	refilled []placement.GroupID // from the backup; an earlier run may have founded them
-	stranded []placement.GroupID // which have neither a survivor nor a backup
+	stranded []placement.GroupID // which need a backup, and have none
 	waiting  int                 // groups that do not commit, although a majority of their replicas answers
 }
 
@@ -68,7 +68,7 @@ func (p *Plan) judge(g placement.GroupID) error {
 		p.refilled = append(p.refilled, g)
 	}
 	missed, hasMajority := consensus.Missed(s.survivors(g))
-	needsBackup := !source.Replica.HasLog() && g != placement.Meta && planned.Founding == nil
+	needsBackup := s.needsBackup(g)
 	switch {
 	case s.commits(g):
 		return nil
@@ -123,7 +123,24 @@ func (p *Plan) errStranded() error {
 	if len(p.stranded) == 0 {
 		return nil
 	}
-	return fmt.Errorf("no node that is up has any data of groups %s; give a backup with --backup, or bring back one of their nodes before it is given up", list(p.stranded))
+	var blank, behind []placement.GroupID
+	for _, g := range p.stranded {
+		if p.survey.source(g).Replica.HasLog() {
+			behind = append(behind, g)
+		} else {
+			blank = append(blank, g)
+		}
+	}
+	var lacks []string
+	var advice string
+	if len(blank) > 0 {
+		lacks = append(lacks, "any data of groups "+list(blank))
+	}
+	if len(behind) > 0 {
+		lacks = append(lacks, "the slots that were last handed to groups "+list(behind))
+		advice = ". 'tappet salvage --accept-loss' can make a backup of what the survivors do have, while they are stopped"
+	}
+	return fmt.Errorf("no node that is up has %s; give a backup with --backup, or bring back one of their nodes before it is given up%s", strings.Join(lacks, ", or "), advice)
 }
 
 // Print says what would be done, and what may be lost.
@@ -135,7 +152,10 @@ func (p *Plan) Print(out io.Writer) {
 		case g == placement.Meta:
 			fmt.Fprintln(out, "Group 0 gets the newest map that any node has.")
 		case len(slots) == 0:
-			fmt.Fprintf(out, "Group %d has no slots yet.\n", g)
+			fmt.Fprintf(out, "Group %d has no slots.\n", g)
+		case source.Replica.HasLog() && s.needsBackup(g):
+			fmt.Fprintf(out, "Group %d (slots %s) discards the log of %s, which lacks the slots that the group was last handed.\n",
+				g, slots, s.newest.Node(source.Replica.ID.Node()).Name)
 		case source.Replica.HasLog():
 			fmt.Fprintf(out, "Group %d (slots %s) goes on from the log of %s, which has %d keys and ends at entry %d.\n",
 				g, slots, s.newest.Node(source.Replica.ID.Node()).Name, source.Keys, source.Replica.End.Index)

@@ -57,12 +57,12 @@ func (p *Plan) refound(ctx context.Context) error {
 			if _, hasMajority := consensus.Missed(s.survivors(g)); hasMajority { // another run has got here first
 				return nil
 			}
-			if s.source(g).Replica.HasLog() != p.survey.source(g).Replica.HasLog() {
+			if s.source(g).Replica.HasLog() != p.survey.source(g).Replica.HasLog() || s.needsBackup(g) != p.survey.needsBackup(g) {
 				return fmt.Errorf("the survivors of group %d have changed", g)
 			}
 			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), s.heard.Groups[g].Term), Map: encoded, Slots: slots, Stranded: p.stranded}
 			order.Addressee = cluster.Addressee{Cluster: s.newest.Cluster, Node: order.Source.Node()}
-			if !s.source(g).Replica.HasLog() && slices.Contains(p.refilled, g) {
+			if s.needsBackup(g) && slices.Contains(p.refilled, g) {
 				order.Backup = p.backup.ID()
 			}
 			return patient.Call(ctx, s.addrOf(order.Node), "refound", order, nil)

@@ -137,6 +137,15 @@ func (s *survey) source(g placement.GroupID) (source group.Survivor) {
 	return source
 }
 
+// needsBackup reports whether a group may have slots that its newest log, if it has one, knows nothing of (F6).
+func (s *survey) needsBackup(g placement.GroupID) bool {
+	planned, source := s.newest.Groups[g], s.source(g)
+	if g == placement.Meta || planned.Founding != nil || s.newest.Emptied(g) {
+		return false
+	}
+	return !source.Replica.HasLog() || max(source.Handed, source.NewestTenure, source.HandedInLog) < planned.Took
+}
+
 func (s *survey) commits(g placement.GroupID) bool {
 	return slices.ContainsFunc(s.replicas[g], func(r group.Survivor) bool { return r.Serving && r.Margin.Commits })
 }

@@ -1,0 +1,41 @@
+package rescue
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+func TestWhichGroupsNeedABackupAfterAMerge(t *testing.T) {
+	const taker, giver, version = 1, 2, 9
+	table := placement.EvenSlots(2)
+	m := &placement.Map{
+		Slots: table, Groups: []placement.Group{giver: {State: placement.Merging}},
+		Handoffs: []placement.Handoff{{SlotRange: table.RangeOf(placement.Slots - 1), To: taker, Version: version}},
+	}
+	m.FinishHandoffs([]placement.Sighting{giver: {Handed: version}})
+
+	alone := consensus.Survivor{ID: 1, End: consensus.Position{Term: 1, Index: 5}, Config: membership.Config{Voters: []membership.ID{1, 2, 3}}}
+	for name, tc := range map[string]struct {
+		group    placement.GroupID
+		survivor group.Survivor
+		stranded bool
+	}{
+		"a taker with no survivor":           {taker, group.Survivor{}, true},
+		"a taker whose log lacks the Take":   {taker, group.Survivor{Replica: alone, NewestTenure: version - 1}, true},
+		"a taker that has yet to apply it":   {taker, group.Survivor{Replica: alone, HandedInLog: version}, false},
+		"a taker that is giving those slots": {taker, group.Survivor{Replica: alone, NewestTenure: version + 1}, false},
+		"an emptied giver with no survivor":  {giver, group.Survivor{}, false},
+		"an emptied giver with an old log":   {giver, group.Survivor{Replica: alone}, false},
+	} {
+		p := &Plan{survey: &survey{newest: m, replicas: map[placement.GroupID][]group.Survivor{tc.group: {tc.survivor}}}}
+		err := p.judge(tc.group)
+		if err != nil || slices.Contains(p.stranded, tc.group) != tc.stranded || slices.Contains(p.loss.Groups, tc.group) == tc.stranded {
+			t.Errorf("%s: groups %v wait for a backup, and %v are founded again: %v", name, p.stranded, p.loss.Groups, err)
+		}
+	}
+}
