@@ -21,6 +21,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [merging.md](merging.md) | merging idle groups, and retiring the empty ones |
 | [review-of-merging.md](review-of-merging.md) | what a model's review of merging found |
 | [review-of-threads.md](review-of-threads.md) | what a model's review of threads, locks and reused memory found |
+| [review-of-the-client-and-merges.md](review-of-the-client-and-merges.md) | what a model's review of the Go client, and of merges beside recovery, found |
 | [scrubbing.md](scrubbing.md) | rereading files, and comparing replicas |
 | [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
