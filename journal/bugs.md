@@ -216,6 +216,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B641](review-of-the-client-and-merges.md) | It left an emptied merging group closed for good, which made salvage fail |
 | [B642](review-of-the-client-and-merges.md) | A merging group that it had founded again was never retired |
 | [B511](bugs/511-a-frame-without-its-padding.md) | Scrubbing called a sound log damaged |
+| [B570 and B571](steady-tests-floods.md) | A pause of a second made the cluster unready for a moment; one reason for dropping clients hid others in the log |
 | [B580 and B581](steady-tests-packages.md#two-faults-of-the-go-client) | The Go client took an election for overload; after a pause, it could choose between two clusters |
 | [B450](bugs/450-a-coloured-event.md) | The checker skipped a coloured event of a Jepsen log, and passed a stale read |
 

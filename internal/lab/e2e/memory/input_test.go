@@ -42,6 +42,13 @@ func atOneLeader(t *testing.T, c *lab.Cluster, steps func(*lab.Node) error) *lab
 // askAndStall asks for 20 GB, and reads one byte, to see that it is not sent elsewhere.
 func askAndStall(t *testing.T, n *lab.Node) error {
 	conn, first := e2e.Connect(t, n.Addr), make([]byte, 1)
+	t.Cleanup(func() {
+		if t.Failed() {
+			conn.SetDeadline(time.Now().Add(2 * time.Second))
+			rest, err := io.ReadAll(io.LimitReader(conn, 100<<20))
+			t.Logf("the unread connection from %v had %d bytes, which end with %q: %v", conn.LocalAddr(), len(rest), rest[max(0, len(rest)-200):], err)
+		}
+	})
 	go io.WriteString(conn, strings.Repeat("GET big\r\n", 20_000))
 	if _, err := conn.Read(first); err != nil || first[0] == '$' {
 		return err
