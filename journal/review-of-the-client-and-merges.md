@@ -21,6 +21,7 @@ A group whose newest log lacks it counts as having no survivor: it needs a backu
 | Fill the whole group from a backup | This was chosen. The group loses its writes since the backup, as the plan says. An operator who prefers the survivor's keys can salvage them, and give that backup. |
 
 `rescue.TestWhichGroupsNeedABackupAfterAMerge` has the cases, and also that of B641.
+The first fix left out the moment between a Take and the map's record of it. That is now covered too, by a test with no real processes.
 
 ## B641: an emptied group with no survivor stayed closed for good
 
@@ -65,7 +66,6 @@ These were only read.
 
 - A stale node deletes a retired group's replica as soon as it hears of that, even if the taker has since lost every current replica. Those keys then come only from a backup.
   Salvaging the node's directory before it starts keeps them, and the manual now says so.
-- Between a Take and the map's record of it, a survivor that lacks the Take still goes on with what it has staged, which may be only part of the slots.
 - A forwarder reads four replies to blocked calls at a time. A node that is paused in the middle of four holds up the rest, until its groups have other leaders. That costs only time.
 
 Also, a plan counts only the keys that a survivor has applied, so just after a restart it can say that a whole log "has 0 keys".

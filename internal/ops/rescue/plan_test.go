@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/membership"
@@ -36,6 +37,35 @@ func TestWhichGroupsNeedABackupAfterAMerge(t *testing.T) {
 		err := p.judge(tc.group)
 		if err != nil || slices.Contains(p.stranded, tc.group) != tc.stranded || slices.Contains(p.loss.Groups, tc.group) == tc.stranded {
 			t.Errorf("%s: groups %v wait for a backup, and %v are founded again: %v", name, p.stranded, p.loss.Groups, err)
+		}
+	}
+}
+
+func TestATakerNeedsABackupIfItLacksATakeThatTheMapHasYetToRecord(t *testing.T) {
+	const giver, taker, version = 1, 2, 9
+	table := placement.EvenSlots(2)
+	h := placement.Handoff{SlotRange: table.RangeOf(0), To: taker, Version: version}
+	log := consensus.Survivor{ID: 1, End: consensus.Position{Term: 1, Index: 5}}
+	behind, logged, applied := group.Survivor{Replica: log}, group.Survivor{Replica: log, HandedInLog: version}, group.Survivor{Replica: log}
+	applied.Handed = version
+	for name, tc := range map[string]struct {
+		heard        *placement.SlotTable
+		giver, taker group.Survivor
+		want         bool
+	}{
+		"nobody knows of a Take":        {table, behind, behind, false},
+		"gossip does":                   {table.After(h), behind, behind, true},
+		"the giver has logged its Drop": {table, logged, behind, true},
+		"the giver has applied it":      {table, applied, behind, true},
+		"the taker has the Take":        {table, applied, logged, false},
+	} {
+		s := &survey{
+			heard:    &cluster.Overview{Slots: tc.heard},
+			newest:   &placement.Map{Slots: table, Groups: make([]placement.Group, 3), Handoffs: []placement.Handoff{h}},
+			replicas: map[placement.GroupID][]group.Survivor{giver: {tc.giver}, taker: {tc.taker}},
+		}
+		if got := s.needsBackup(taker); got != tc.want {
+			t.Errorf("%s: needsBackup is %v", name, got)
 		}
 	}
 }

@@ -143,7 +143,19 @@ func (s *survey) needsBackup(g placement.GroupID) bool {
 	if g == placement.Meta || planned.Founding != nil || s.newest.Emptied(g) {
 		return false
 	}
-	return !source.Replica.HasLog() || max(source.Handed, source.NewestTenure, source.HandedInLog) < planned.Took
+	took := planned.Took
+	for _, h := range s.newest.Handoffs {
+		if h.To == g && (s.sawTake(h) || s.source(h.Group).HandedInLog >= h.Version) { // A Drop is proposed only after the Take.
+			took = max(took, h.Version)
+		}
+	}
+	return !source.Replica.HasLog() || max(source.Handed, source.NewestTenure, source.HandedInLog) < took
+}
+
+// sawTake reports whether gossip, or what any replica has applied, shows a Take that the map has yet to record.
+func (s *survey) sawTake(h placement.Handoff) bool {
+	past := func(r group.Survivor) bool { return r.Handed >= h.Version }
+	return s.heard.Slots.GroupOf(h.First) == h.To || slices.ContainsFunc(slices.Concat(s.replicas[h.Group], s.replicas[h.To]), past)
 }
 
 func (s *survey) commits(g placement.GroupID) bool {
@@ -154,11 +166,9 @@ func (s *survey) commits(g placement.GroupID) bool {
 func (s *survey) slots(lost []placement.GroupID) (*placement.SlotTable, error) {
 	table := s.newest.Slots
 	for _, h := range s.newest.Handoffs {
-		taken, undecided := s.heard.Slots.GroupOf(h.First) == h.To, placement.Meta
+		taken, undecided := s.sawTake(h), placement.Meta
 		for _, r := range slices.Concat(s.replicas[h.Group], s.replicas[h.To]) {
 			switch {
-			case r.Handed >= h.Version:
-				taken = true
 			case r.HandedInLog < h.Version:
 			case !slices.Contains(lost, r.Group):
 				undecided = r.Group
