@@ -1,7 +1,7 @@
 # Chance failures in the tests of floods, slow links and memory
 
 This continues [steady-tests.md](steady-tests.md) for five packages in `internal/lab/e2e`: `scripts`, `slow`, `strangers`, `memory` and `filling`.
-The aim was that together they fail in fewer than one run of 100. **That has not been shown,** since we made too few runs, and one failure is still unexplained.
+The aim was that together they fail in fewer than one run of 100. **That has not been shown,** since we made too few runs.
 
 ## What we ran
 
@@ -13,7 +13,7 @@ We had five cores for 100 minutes, with `GOMAXPROCS=32`, and mostly three packag
 | `scripts` | 9 | 0 | 14 | 0 |
 | `slow` | 19 | 0 | 13 | 0 |
 | `strangers` | 9 | 0 | 4 before the fix of B570, and 14 after | 4 before, and none after |
-| `memory` | 5 | 0 | 3 | 1 |
+| `memory` | 5 | 0 | 3 | 1, by B571 |
 | `filling` | 3 | 1, by our own setup | 3 | 0 |
 
 With its data in `/dev/shm`, a node rightly distrusts its witness there. So a single node waits for an operator after a restart, and that failed `filling` once.
@@ -26,20 +26,19 @@ A node takes its loop for stuck if the loop's status is a second old. After a pa
 The first reader of an old status now gives the loop 100 ms. A loop that is really stuck is reported that much later.
 We rejected trusting the old status for that time, because a leader that was deposed during its pause would say that it commits.
 
-## B571, and a failure that is not explained
+## B571: one reason for dropping clients hid another
 
-`TestBadInputHarmsNobodyElse` asks for 20 GB, reads one byte, and waits for the node to log that the replies were not read. Twice in its first 15 runs, once with freezes, that line never came.
-Both logs had one line about a client that was too slow to finish its command, and the node was not hung.
+`TestBadInputHarmsNobodyElse` asks for 20 GB, reads one byte, and waits for the node to log that the replies were not read. Twice in its first 15 runs, that line never came.
+The node logged only one dropped client a second, and the test also leaves two commands half sent. If all three connections timed out in the same second, the line could be lost.
+The log now has a line each second for each of up to four reasons.
 
-The node logged one dropped client a second, and the test also leaves two commands half sent. So we guessed that all three had timed out in the same second.
-The log now has a line each second for each of up to four reasons (B571). That is worth having, but **we could not confirm the guess:**
+| How the test ran | Without the fix | With it |
+|---|---|---|
+| Alone, or after one other test | None of over 400 failed | None of about 250 failed |
+| After the package's three tests of tokens, which also precede it in CI | **12 of 56 failed,** and in each the node had counted the drop | None of 63 failed. In 20, both lines came in the same second |
 
-- About 700 more runs passed, 400 of them without the fix. In those whose logs we compared, the unread connection was dropped one to three seconds after the others, because the kernel takes a few more bytes soon after it has filled.
-- In 577 stalled connections that we watched in a node, and 600 between plain sockets, the kernel always did so.
-- In one failed run, the port of the client that was called too slow fits the unread connection better than the others. Then the node had nothing left to send it, and its replies must have been small.
-  In 380 tries that read the first six replies, all were whole values.
-
-When the test fails, it now reads that connection and logs how much was in it, and how it ended.
+The first row made us doubt the cause, and we looked in vain for short or lost replies. When the test runs alone, the unread connection is dropped one to three seconds after the others,
+because the kernel takes a few more bytes soon after it has filled. We do not know how the earlier tests change that. **Repeat a test together with those that run before it.**
 
 ## The margins
 
