@@ -1,5 +1,3 @@
-// Package chaos runs real processes through faults, under load.
-// Go runs packages in the order of their names. On two cores this one must not be last, or it starves the simulator, which is next.
 package chaos
 
 import (

@@ -15,70 +15,24 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/torture"
 )
 
-// planOf strikes with each of the faults once, under a load that two cores can carry.
-func planOf(t *testing.T, faults ...string) torture.Plan {
-	named, err := torture.Named(faults...)
-	e2e.NoError(t, err)
-	plan := torture.Plan{Seed: 1, Faults: named, Load: torture.DefaultLoad(), Progress: t.Logf}
-	plan.Cluster.Binary, plan.Load.Seats, plan.Load.Rate = e2e.Binary, 10_000, 3000
-	return plan
-}
-
-func survive(t *testing.T, plan torture.Plan) {
-	t.Helper()
-	report, err := torture.Run(t.Context(), plan)
-	e2e.NoError(t, err)
-	if t.Logf("\n%v", report); !report.Passed {
-		t.FailNow()
-	}
-}
-
-// inBothReadModes runs a case with reads confirmed by a majority, and with leases.
-func inBothReadModes(t *testing.T, plan torture.Plan) {
-	t.Run("confirmed", func(t *testing.T) { survive(t, plan) })
-	plan.Cluster.Flags = []string{"--leases"}
-	t.Run("leased", func(t *testing.T) { survive(t, plan) })
-}
-
 func TestADeposedLeaderPaused3Seconds(t *testing.T) {
 	t.Parallel()
-	inBothReadModes(t, planOf(t, "deposed-leader"))
+	InBothReadModes(t, PlanOf(t, "deposed-leader"))
 }
 
 func Test500MillisecondsOfDrift(t *testing.T) {
 	t.Parallel()
-	inBothReadModes(t, planOf(t, "drifting-leader"))
+	InBothReadModes(t, PlanOf(t, "drifting-leader"))
 }
 
 func Test5PercentTimeoutsWithRetries(t *testing.T) {
 	t.Parallel()
-	survive(t, planOf(t, "timeouts"))
-}
-
-func TestAForwardedLoadWithNoTokens(t *testing.T) {
-	t.Parallel()
-	plan := planOf(t, "kill", "deposed-leader", "isolate", "clock-step", "whole-restart")
-	plan.Forwarded = true
-	survive(t, plan)
+	Survive(t, PlanOf(t, "timeouts"))
 }
 
 func TestLateDeliveries(t *testing.T) {
 	t.Parallel()
-	survive(t, planOf(t, "late-delivery"))
-}
-
-func TestBookingsByWatchAndTransaction(t *testing.T) {
-	t.Parallel()
-	plan := planOf(t, "deposed-leader", "timeouts", "late-delivery")
-	plan.Watching = 0.5
-	inBothReadModes(t, plan)
-}
-
-func TestBookingsByScript(t *testing.T) {
-	t.Parallel()
-	plan := planOf(t, "deposed-leader", "timeouts", "late-delivery")
-	plan.Load.Scripts = 0.5
-	inBothReadModes(t, plan)
+	Survive(t, PlanOf(t, "late-delivery"))
 }
 
 // The old Confirm kept the hold's value. Owners are patient here, so that only a request that
@@ -97,30 +51,30 @@ func TestTheAuditCatchesASaleThatIsTheSameValueAsItsHold(t *testing.T) {
 
 func Test200ClientsOnOneKey(t *testing.T) {
 	t.Parallel()
-	plan := planOf(t, "timeouts", "kill")
+	plan := PlanOf(t, "timeouts", "kill")
 	plan.Cluster.Groups, plan.Load.Seats, plan.Load.Clients, plan.Load.Rate = 10, 1, 200, 5000
 	plan.Load.Hold = 50 * time.Millisecond
-	survive(t, plan)
+	Survive(t, plan)
 }
 
 func TestAMinorityCrash(t *testing.T) {
 	t.Parallel()
-	survive(t, planOf(t, "minority-crash"))
+	Survive(t, PlanOf(t, "minority-crash"))
 }
 
 func TestAWholeRestart(t *testing.T) {
 	t.Parallel()
-	survive(t, planOf(t, "whole-restart", "power-cut"))
+	Survive(t, PlanOf(t, "whole-restart", "power-cut"))
 }
 
 func TestAHungDiskBesideALaggingNode(t *testing.T) {
 	t.Parallel()
-	survive(t, planOf(t, "hung-and-lagging"))
+	Survive(t, PlanOf(t, "hung-and-lagging"))
 }
 
 func TestASplit(t *testing.T) {
 	t.Parallel()
-	survive(t, planOf(t, "split"))
+	Survive(t, PlanOf(t, "split"))
 }
 
 // One cluster would need eleven minutes for every fault, so by default four share the episodes. Give 1 before
@@ -131,14 +85,14 @@ var clusters = flag.Int("clusters", 4, "how many clusters share the episodes of 
 func TestAShareOfTorture(t *testing.T) {
 	planAll := func(t *testing.T) torture.Plan {
 		t.Parallel()
-		plan := planOf(t)
+		plan := PlanOf(t)
 		plan.Faults, plan.Overlap, plan.Cluster.Flags = torture.Faults, true, []string{"--log-bytes", "4000000"}
 		return plan
 	}
 	if os.Getenv("CI") == "" {
 		plan := planAll(t)
 		plan.Duration = 15 * time.Second
-		survive(t, plan)
+		Survive(t, plan)
 		return
 	}
 	// A node remembers its faults, so each cluster first plays again the last episodes of the one before it.
@@ -148,7 +102,7 @@ func TestAShareOfTorture(t *testing.T) {
 		t.Run(fmt.Sprint("from episode ", i*stride+1), func(t *testing.T) {
 			plan := planAll(t)
 			plan.SkipEpisodes, plan.EpisodesMax = i*stride, stride+repeated
-			survive(t, plan)
+			Survive(t, plan)
 		})
 	}
 }
@@ -162,11 +116,4 @@ func TestTheDemoEndsWithAVerdictAndAPage(t *testing.T) {
 	if err != nil || !strings.Contains(string(out), "The history is valid") || !strings.Contains(string(page), "deposed-leader") {
 		t.Fatalf("%v, with a page of %d bytes:\n%s", err, len(page), out)
 	}
-}
-
-func TestASplitBesideCrashesAndLostReplies(t *testing.T) {
-	t.Parallel()
-	plan := planOf(t, "more-groups", "timeouts")
-	plan.Watching = 0.3
-	inBothReadModes(t, plan)
 }
