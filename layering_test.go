@@ -24,6 +24,7 @@ const (
 
 // layers lists every package, without "internal/". One imports only from the rows below its own.
 var layers = [][]string{
+	{"lab/e2e/chaos"},
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/seat-map", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
 	{"lab/torture"},
 	{"lab/bench"},
