@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,22 +32,55 @@ func TestSameRepliesAsRedis(t *testing.T)  { compareFamilies(t, redis8Server, re
 func compareFamilies(t *testing.T, server string, families map[string]string) {
 	t.Parallel()
 	theirs := e2e.StartRedisAs(t, server)
-	leader := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1, Plain: true}), "{t}")
-	ours := []string{leader.Addr, leader.Addr, leader.Plain}
+	ours := startSite(t, lab.Config{Nodes: 3, Groups: 1, Plain: true})
 	for _, name := range slices.Sorted(maps.Keys(families)) {
 		t.Run(name, func(t *testing.T) {
 			for seed := range *seeds {
-				compareScript(t, ours[seed%3], theirs, seed, drawScript(seed, families[name]))
+				compareScript(t, ours, theirs, seed, drawScript(seed, families[name]))
 			}
 		})
 	}
 }
 
-func compareScript(t *testing.T, ours, theirs string, seed uint64, script [][]string) {
-	got, want := converse(t, ours, seed, script), converse(t, theirs, seed, script)
+// A site is a cluster of one group, and the node that led it when we last looked.
+type site struct {
+	*lab.Cluster
+	leader *lab.Node
+	plain  bool
+}
+
+func startSite(t *testing.T, config lab.Config) *site {
+	c := e2e.StartSteadyCluster(t, config)
+	return &site{c, e2e.LeaderOf(t, c, "{t}"), config.Plain}
+}
+
+func (s *site) addrFor(seed uint64) string {
+	if s.plain && seed%3 == 2 {
+		return s.leader.Plain
+	}
+	return s.leader.Addr
+}
+
+// followLeader reports whether there is a new one. A leader that is short of CPU hands its group over.
+func (s *site) followLeader(t *testing.T) bool {
+	former := s.leader
+	s.leader = e2e.LeaderOf(t, s.Cluster, "{t}")
+	return s.leader != former
+}
+
+var leaderLost = regexp.MustCompile(`^(MOVED|CLUSTERDOWN|TRYAGAIN|UNCERTAIN|NOTDONE) `)
+
+// compareScript begins again only if the first difference is an error from a node that has stopped leading.
+func compareScript(t *testing.T, ours *site, theirs string, seed uint64, script [][]string) {
+	got, want := converse(t, ours.addrFor(seed), seed, script), converse(t, theirs, seed, script)
 	var queued [][]string
 	for i, command := range script {
 		if !sameReply(command, queued, got[i], want[i]) {
+			if got[i].kind == '-' && leaderLost.MatchString(got[i].text) && ours.followLeader(t) {
+				t.Logf("seed %d: %s leads now, after %v", seed, ours.leader.Name, got[i])
+				compareScript(t, ours, theirs, seed, script)
+				return
+			}
 			t.Fatalf("seed %d: %q got\n%v, and not\n%v, after\n%s", seed, command, got[i], want[i], lines(script[:i]))
 		}
 		if want[i].text == "QUEUED" {

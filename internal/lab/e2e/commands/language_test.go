@@ -14,7 +14,7 @@ import (
 func TestLuasConstructsMeanTheSameAsInValkey(t *testing.T) {
 	t.Parallel()
 	theirs := e2e.StartRedisAs(t, valkeyServer)
-	ours := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1}).Nodes[0].Addr
+	ours := startSite(t, lab.Config{Nodes: 1, Groups: 1})
 	for seed := range *seeds {
 		random := rand.New(rand.NewPCG(seed, 2))
 		var evals [][]string

@@ -17,7 +17,7 @@ import (
 func TestLuaGivesTheSameRepliesAsInValkey(t *testing.T) {
 	t.Parallel()
 	theirs := e2e.StartRedisAs(t, valkeyServer)
-	ours := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1}), "{t}").Addr
+	ours := startSite(t, lab.Config{Nodes: 3, Groups: 1})
 
 	t.Run("awkward expressions", func(t *testing.T) {
 		expressions, err := os.ReadFile("testdata/expressions.txt")
