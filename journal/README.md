@@ -123,6 +123,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side without starving those that keep time |
 | [steady-tests.md](steady-tests.md) | why tests failed by chance, and the order in which CI runs them |
+| [steady-tests-clients.md](steady-tests-clients.md) | chance failures in the tests of clients, queues and commands, and a hang in ioredis |
 | [steady-tests-packages.md](steady-tests-packages.md) | chance failures in the tests of single packages, and which tests draw their seeds anew |
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | whether the tests that were replaced are as strict, as a model judged it |
