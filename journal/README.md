@@ -79,6 +79,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [outside-suites.md](outside-suites.md) | what Valkey's tests and real libraries still fail |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
 | [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
+| [release-figures.md](release-figures.md) | the figures in the manual, checked runs at 2.5M, quicker backups, and a tuning of scripts that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 
 | Running a cluster | |

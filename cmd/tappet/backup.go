@@ -25,7 +25,7 @@ It fails if some group has stopped. With --partial it saves the others, says whi
 then exits with status 3.`,
 		Args: needs(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			// All the data passes through a heap of a few megabytes, which Go would collect hundreds of times a second. Nothing touches these pages.
+			// All the data passes through a heap of a few megabytes, which Go would collect all the time. Nothing touches these pages.
 			defer runtime.KeepAlive(make([]byte, 64<<20))
 			take := backup.Take
 			if partial {
