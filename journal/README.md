@@ -79,6 +79,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [outside-suites.md](outside-suites.md) | what Valkey's tests and real libraries still fail |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
 | [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
+| [release-figures.md](release-figures.md) | the figures in the manual, checked runs at 2.5M, quicker backups, and a tuning of scripts that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 
 | Running a cluster | |
@@ -123,6 +124,9 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side without starving those that keep time |
 | [steady-tests.md](steady-tests.md) | why tests failed by chance, and the order in which CI runs them |
+| [steady-tests-clients.md](steady-tests-clients.md) | chance failures in the tests of clients, queues and commands, and a hang in ioredis |
+| [steady-tests-operations.md](steady-tests-operations.md) | chance failures in the tests of founding, disks, splits, backups and repairs |
+| [steady-tests-floods.md](steady-tests-floods.md) | chance failures and margins in the tests of floods, slow links and memory |
 | [steady-tests-packages.md](steady-tests-packages.md) | chance failures in the tests of single packages, and which tests draw their seeds anew |
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | whether the tests that were replaced are as strict, as a model judged it |
