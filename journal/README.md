@@ -143,5 +143,6 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [findings-again.md](findings-again.md) | the faults of the last release, tried again as a user |
 | [audit-feeds-and-recovery.md](audit-feeds-and-recovery.md) | the audit of feeds, databases, channels, growth and recovery |
 | [audit-journeys.md](audit-journeys.md) | the audit of requests across groups, merges, scrubbing and upgrades |
+| [audit-release.md](audit-release.md) | the audit of release 1.0: pipelines across groups, operators' commands, the manual and changed tests |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |
