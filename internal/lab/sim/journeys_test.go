@@ -100,3 +100,38 @@ func TestTwoLeadersThatCannotReachEachOtherStillLend(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The borrower answers its client before the lender has the effects.
+func TestAReadWaitsForTheReturnOfALentKey(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(newDice(*first), settings{nodes: 5, groups: 4, logBytes: 1 << 20, hop: ms, sync: 10 * ms}, audience())
+	err := s.play(func() {
+		s.found(s.spreadGroups())
+		s.roaming = roamingTags // The audit of the log then allows loans.
+		s.wait(3 * sec)
+		submit := func(key string, batch command.Batch) *group.Request {
+			req := &group.Request{Group: s.plan.GroupOf(placement.Slot([]byte(key))), Batch: batch, Caller: answered(func() {})}
+			leader, _ := s.leader(int(req.Group))
+			leader.process.input(func() { leader.process.engine.Submit(req) })
+			return req
+		}
+		lent := key(roamingTags[0], "note")
+		submit(lent, command.New("set", lent, "old"))
+		s.wait(100 * ms)
+		write := submit("c", command.New("del", "c", lent))
+		s.within(sec, ms, func() bool { _, _, logged := write.Logged(); return logged })
+		s.withheld = append(s.withheld, kind(consensus.Post))
+		if s.wait(100 * ms); write.Outcome != group.Done || write.Reply.First().Int != 1 || !s.lends() {
+			s.violated("the script is stuck: the write has outcome %d", write.Outcome)
+		}
+		read := submit(lent, command.New("exists", lent))
+		s.wait(100 * ms)
+		s.release()
+		if s.wait(sec); read.Outcome != group.Done || read.Reply.First().Int != 0 {
+			s.violated("a read after the write was answered with %v", read.Reply.First())
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
