@@ -124,6 +124,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side without starving those that keep time |
 | [steady-tests.md](steady-tests.md) | why tests failed by chance, and the order in which CI runs them |
+| [steady-tests-torture.md](steady-tests-torture.md) | how near torture comes to each of its limits |
 | [steady-tests-clients.md](steady-tests-clients.md) | chance failures in the tests of clients, queues and commands, and a hang in ioredis |
 | [steady-tests-operations.md](steady-tests-operations.md) | chance failures in the tests of founding, disks, splits, backups and repairs |
 | [steady-tests-floods.md](steady-tests-floods.md) | chance failures and margins in the tests of floods, slow links and memory |
