@@ -4,7 +4,8 @@ A model that wrote none of the store made this check, and all its verdicts are m
 The promises are numbered in [audit/promises.md](../audit/promises.md), where P126 to P130 are new.
 
 **No run lost data or gave a wrong answer.** It found two ways in which requests across groups lose most of their throughput. Both are still there, and are among [the known issues](../docs/known-issues.md#limits-of-the-design), with no marked test.
-It missed B640, in which `tappet recover` lost keys. [A close reading](review-of-the-client-and-merges.md) found that at the same time. No case here recovers from a survivor that has missed a handoff.
+One seed of the simulator in 103,020 missed the 5 s (B630).
+The audit missed B640, in which `tappet recover` lost keys. [A close reading](review-of-the-client-and-merges.md) found that at the same time. No case here recovers from a survivor that has missed a handoff.
 
 ## The new cases
 
@@ -39,10 +40,17 @@ Real nodes had four cores, shared with other work, on a machine whose load avera
 | The second auditor, with and without leases | `8f1196c1` | 1,860,872 operations | Held. go-redis reordered 2 of 8,562 pipelines at cluster addresses, which the manual warns of |
 | Torture with journeys, at 28,000 a second, and with leases | `8f1196c1` | 3,312,687 operations, 16 faults | Held |
 | Torture with journeys through the proxy | `8f1196c1` | 653,024 operations | Valid, but **it failed,** since only 36% of its requests were answered |
-@LAST@
-@SEEDS@
+| All new cases but that of tagged scripts, once more | `4d26f9f8` | 165 faults | Held |
+| The simulator's plain seeds, from 9630000000 | 58,000 on `16272a55`, and the rest on `f7fd81b8` and `d47b9d23` | 93,000 | One failed |
+| Its seeds with journeys, merges, scrubbing, undeclared keys or groups side by side, from 9640000000 | the same three | 10,020 | One failed |
 
-The seed that failed is 9640023013 of the runs with journeys, on `d47b9d23`: "a healed cluster did not settle in 1m0s". It is a false alarm.
+## The seeds that failed
+
+**Seed 9630075500 misses the 5 s. That is B630, which is open,** and `3892c4e4` has it too. Four of a group's five nodes are up, and two of those have rebooted, so an election needs all four votes. Leases are on, and clocks drift by up to 25%.
+The first election takes 2 s, and a snapshot almost 1 s. The leader then hands over to a node that stands without its last entry, and so refuses it its vote.
+Nobody is elected in the next 2 s, and we have not traced why. The seed now has a marked test.
+
+Seed 9640023013 of the runs with journeys said "a healed cluster did not settle in 1m0s" on `d47b9d23`. That is a false alarm.
 The simulator was copying a slot of 1 MB in parts of 2 KiB, where a real node uses 256 KiB. It sent 813 parts in that minute at a steady pace, the backlog was shrinking, and clients were served throughout.
 
 ## Journeys on a shared connection
@@ -79,8 +87,8 @@ A leader that has held any request for 1.4 s calls its group stopped, which make
 
 | Result | Promises |
 |---|---|
-| Held | P1 to P7, P10, P11, P97, P98, P103, P106, P115, P117, P120, P124, P126 |
-| Broken | The 1.8 s of P93, and P38 by the audit's limit of 40 s, both only in starved runs. P55, since a group that takes writes can be called stopped |
+| Held | P1 to P6, P10, P11, P97, P98, P103, P106, P115, P117, P120, P124, P126 |
+| Broken | P7, in one seed (B630). The 1.8 s of P93, and P38 by the audit's limit of 40 s, both only in starved runs. P55, since a group that takes writes can be called stopped |
 | Partly checked | P73: only the upgrade. P111: see B640 above. P122: the order, but not the number of commits. P123: not the thresholds. P127: not the profiles |
 | Not checked | P128 to P130, and the figures of speed |
 
@@ -96,12 +104,12 @@ The model read every change to the manual, the README and the changelog since `3
 
 ## The changes to tests since `f41d9df6`
 
-The model read every change to an existing test or helper up to `@UPTO@`. **No check of lost data or of a wrong answer was eased,** and no test got a new mark.
+The model read every change to an existing test or helper up to `7bad9cd5`. **No check of lost data or of a wrong answer was eased,** and no existing test got a mark.
 
 | Change | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
 | `e2e.AskLeader` bears a refused connection | Yes. A node that has just started need not listen yet | **It was weaker,** since it passed over that node. It now waits for it (`01964955`) |
-| The comparisons with Valkey begin a script again at a new leader | Yes. A leader that is short of CPU may hand over | @COMPARE@ |
+| The comparisons with Valkey begin a script again at a new leader | Yes. A leader that is short of CPU may hand over | On every reply, yes. **It is weaker on elections,** since it bears any number of changes of leader |
 | BullMQ's test turns off ioredis's ready check | It rested on a fault of ioredis, which its author also showed on Valkey | The assertions are the same, but **it no longer covers the default settings** |
 | `sumOfTerms` takes the later of two views | Yes. A stale first count made the founding look like elections | Yes. The first count gains only terms that had already begun, and the second can only rise |
 | `3892c4e4`: the audit's scripts declare a bare tag, and `BLMOVE` may wait at the proxy | Yes, once tagged scripts could no longer leave their slots | Yes, and it adds a check. The refusal of tagged scripts now has a case |
@@ -113,4 +121,5 @@ The model read every change to an existing test or helper up to `@UPTO@`. **No c
 | Three tests of `client` lose a live client, a real clock and a double close | Yes. They raced | Yes |
 | Two tests wait, one for preferred leaders before its faults, and one for a node to start before its last backup; `IncrementOnce` follows `MOVED` round twice | Yes. They assumed what is not promised | Yes |
 | Four tests move to `chaos/loads`; rigs hold their ports; failures keep stacks; times are logged; a planted bug follows its line | No | Yes, and CI still runs them all |
+| The planted read of a lent key must fail a new, directed scenario | Yes. The random one met it only by luck | Yes. The random one is unchanged, though it no longer meets that bug |
 | The simulator notices a lock that is taken twice | It missed B530 | Stricter |

@@ -212,6 +212,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B560](bugs/560-a-group-without-a-leader-took-no-room.md) | A group that was between leaders seemed empty, so a repair could overfill a node |
 | [B620](bugs/620-a-list-of-clients-ended-the-node.md) | `CLIENT LIST` or `CLIENT KILL` could end a node or a proxy that had 128 connections |
 | [B621](review-of-threads.md) | A broadcast read the flags of a request while the store changed them |
+| [B630](audit-release.md#the-seeds-that-failed) | A hand-over fails while an election needs every vote, and the group misses the 5 s |
 | [B640](review-of-the-client-and-merges.md) | `tappet recover` served slots empty if the survivor had missed their handoff, though a backup had their keys |
 | [B641](review-of-the-client-and-merges.md) | It left an emptied merging group closed for good, which made salvage fail |
 | [B642](review-of-the-client-and-merges.md) | A merging group that it had founded again was never retired |
