@@ -45,13 +45,14 @@ func compareFamilies(t *testing.T, server string, families map[string]string) {
 // A site is a cluster of one group, and the node that led it when we last looked.
 type site struct {
 	*lab.Cluster
-	leader *lab.Node
-	plain  bool
+	leader  *lab.Node
+	plain   bool
+	changes int // of leader
 }
 
 func startSite(t *testing.T, config lab.Config) *site {
 	c := e2e.StartSteadyCluster(t, config)
-	return &site{c, e2e.LeaderOf(t, c, "{t}"), config.Plain}
+	return &site{Cluster: c, leader: e2e.LeaderOf(t, c, "{t}"), plain: config.Plain}
 }
 
 func (s *site) addrFor(seed uint64) string {
@@ -62,10 +63,12 @@ func (s *site) addrFor(seed uint64) string {
 }
 
 // followLeader reports whether there is a new one. A leader that is short of CPU hands its group over.
+// That is rare, so a third change is put down to the commands.
 func (s *site) followLeader(t *testing.T) bool {
 	former := s.leader
 	s.leader = e2e.LeaderOf(t, s.Cluster, "{t}")
-	return s.leader != former
+	s.changes++
+	return s.leader != former && s.changes <= 2
 }
 
 var leaderLost = regexp.MustCompile(`^(MOVED|CLUSTERDOWN|TRYAGAIN|UNCERTAIN|NOTDONE) `)
