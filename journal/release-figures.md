@@ -117,3 +117,12 @@ That load waits for its replies. In pipelines of 64 it carried 726, 665 and 532 
   But with `-cores-per-node 4 -gogc 1000`, which keeps it apart and makes its collections rare, that was 453/0.2, 57/0.5 and 126/0.2. The median only fell from 15 or 16 ms to 11 to 13.
   In a profile of one node, the clients' loop took the most time, mostly in system calls.
 - `-bench Wave -rate 1000 -cores-per-node 5` had a worst second of 22.8/0.1, 31.0/0.2 and 31.1/0.1, and reported all 300,000 expiries within 4.5 s. The earlier 42 to 64 ms were from three shared cores, and no code changed.
+
+## Is the release slower than the build before it?
+
+No difference shows. `3c53905a` once had 14.2, 9.7 and 9.5 ms at 2.5M, so we ran it by turns with the release on one more machine (`lean --duration 60s --rates 2.5e6`).
+
+| Build | Write p99 in ms / steal time in % | CPU an operation, µs |
+|---|---|---|
+| `3c53905a` | 16.8/3.1, 14.7/0.6, 10.3/0.1 | 5.3, 5.3, 4.8 |
+| `b96e0245` | 22.5/2.9, 9.7/0.1, 12.9/0.2 | 5.3, 4.7, 5.1 |
