@@ -104,12 +104,12 @@ The model read every change to the manual, the README and the changelog since `3
 
 ## The changes to tests since `f41d9df6`
 
-The model read every change to an existing test or helper up to `7bad9cd5`. **No check of lost data or of a wrong answer was eased,** and no existing test got a mark.
+The model read every change to an existing test or helper up to `2f3efff8`. **No check of lost data or of a wrong answer was eased,** and no existing test got a mark.
 
 | Change | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
 | `e2e.AskLeader` bears a refused connection | Yes. A node that has just started need not listen yet | **It was weaker,** since it passed over that node. It now waits for it (`01964955`) |
-| The comparisons with Valkey begin a script again at a new leader | Yes. A leader that is short of CPU may hand over | On every reply, yes. **It is weaker on elections,** since it bears any number of changes of leader |
+| The comparisons with Valkey begin a script again at a new leader | Yes. A leader that is short of CPU may hand over | On every reply, yes. **It is weaker on elections.** It bore any number of changes of leader, and now bears two |
 | BullMQ's test turns off ioredis's ready check | It rested on a fault of ioredis, which its author also showed on Valkey | The assertions are the same, but **it no longer covers the default settings** |
 | `sumOfTerms` takes the later of two views | Yes. A stale first count made the founding look like elections | Yes. The first count gains only terms that had already begun, and the second can only rise |
 | `3892c4e4`: the audit's scripts declare a bare tag, and `BLMOVE` may wait at the proxy | Yes, once tagged scripts could no longer leave their slots | Yes, and it adds a check. The refusal of tagged scripts now has a case |
