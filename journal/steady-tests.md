@@ -81,3 +81,18 @@ The wait went by a node's gossip, and the count by its replicas' status, which i
 
 Under the race detector, `TestHeavyUsersShareOneWindowAndALightOnePasses` once ran out of its 30 s on eight crowded cores, and `TestClientThatDoesNotReadIsToldSo` once had its connection reset. We traced neither.
 The race detector now has the machine to itself. The next full run passed, in 13 minutes 54 s.
+
+## A third failure, and a wider search
+
+The next run on a fresh machine failed too, because a node hung ([B530](bugs/530-a-task-that-took-the-lock-twice.md)). So we gave 24 cores to repeating the tests for about 95 minutes.
+There is a page each for [torture](steady-tests-torture.md), [clients](steady-tests-clients.md), [operations](steady-tests-operations.md), [floods](steady-tests-floods.md) and [single packages](steady-tests-packages.md).
+That found six more bugs in the product, and about a dozen tests that assumed too much. One failure showed only after the earlier tests of its package, so repeat whole packages.
+It is still not shown that 99 runs in 100 pass. The full run after those fixes passed in 14 minutes 18 s, where the target is 10.
+
+## Two cores
+
+We ran every package on two cores, two packages at a time, though not in one run. Two did not fit Go's default of ten minutes, and the rest passed. The models skip themselves there.
+
+- `chaos` is now two packages, which take 309 and 237 s.
+- The simulator's tests need about 15 minutes of CPU time, and share the cores with the planted bugs. They use the simulator's unexported parts, so they cannot simply be divided.
+  We would not play fewer seeds, so the README's command now has `-timeout 30m`.
