@@ -96,3 +96,9 @@ We ran every package on two cores, two packages at a time, though not in one run
 - `chaos` is now two packages, which take 309 and 237 s.
 - The simulator's tests need about 15 minutes of CPU time, and share the cores with the planted bugs. They use the simulator's unexported parts, so they cannot simply be divided.
   We would not play fewer seeds, so the README's command now has `-timeout 30m`.
+
+## The quick tier
+
+`go test -short ./...` took 3 minutes 6 s on 32 cores, where the target is 5. But it runs 32 packages at once, and **two tests failed.** A flood of endless scripts moved a leader,
+and three logins in four took up to 3.2 s during a flood, against a limit of 3. Both are in the table above, and CI runs them alone for that reason.
+We changed neither test. The README's command now has `-p=2`, so that a large machine is no more crowded than two cores are.
