@@ -102,3 +102,11 @@ We ran every package on two cores, two packages at a time, though not in one run
 `go test -short ./...` took 3 minutes 6 s on 32 cores, where the target is 5. But it runs 32 packages at once, and **two tests failed.** A flood of endless scripts moved a leader,
 and three logins in four took up to 3.2 s during a flood, against a limit of 3. Both are in the table above, and CI runs them alone for that reason.
 We changed neither test. The README's command now has `-p=2`, so that a large machine is no more crowded than two cores are.
+
+## A cluster that was called steady too soon
+
+The next full run failed in `TestStrangersTakeNoMemoryLeadershipOrMetrics`. Its first `/readyz` got 503 before the flood had made a connection.
+The tests' wait for a steady cluster ended once each group had its preferred leader, though the newest of those might not commit yet. So the 503 was true.
+We founded 260 clusters, 16 at a time and with no flood, and asked each at once. Twenty were unready. The wait now also requires every group to commit, and then none of 260 was.
+
+With `-timeout 30m`, the simulator's tests passed on two cores in 15 minutes.

@@ -155,6 +155,9 @@ func ledAsPreferred(ctx context.Context, c *lab.Cluster) error {
 		if len(g.Lacks) > 0 {
 			return fmt.Errorf("the leader of group %d does not count on nodes %v yet", g.ID, g.Lacks)
 		}
+		if !g.Commits {
+			return fmt.Errorf("group %d does not commit yet", g.ID)
+		}
 	}
 	return nil
 }
