@@ -18,8 +18,11 @@ type Level uint8
 // so it cannot be mistaken for any of those.
 const First Level = 10
 
+// Second is the level after it. Each form that it adds is described where it is written.
+const Second Level = 11
+
 // Spoken is the levels that this build can read and write.
-var Spoken = Range{First, First}
+var Spoken = Range{First, Second}
 
 // A Range is the levels from Oldest to Newest, both included.
 type Range struct {

@@ -62,7 +62,7 @@ func TestARollingUpgradeAndARollBackFailNoRequest(t *testing.T) {
 	intact := e2e.PlantKeys(t, c)
 
 	report := e2e.WhileSelling(t, c, func() {
-		says("already at format level 10", finish...)
+		says("already at format level 11", finish...)
 		roll(next, c.Nodes[:3]...)
 		says("An upgrade is under way", "status", finish[2])
 		e2e.Refuses(t, c, c.Nodes[4].Name+" runs ", finish...)
@@ -98,7 +98,7 @@ func TestARollingUpgradeAndARollBackFailNoRequest(t *testing.T) {
 	back.Stop()
 	e2e.Refuses(t, c, "needs another version of Tappet", back.Argv[1:]...)
 	start(next, back)
-	says("already at format level 11", finish...)
+	says("already at format level 12", finish...)
 	intact()
 }
 
