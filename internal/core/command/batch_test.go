@@ -37,10 +37,10 @@ func TestATransactionWithATokenRunsOnce(t *testing.T) {
 	expect(t, s, cmd("get", "big"), "'1'")
 }
 
-// A record can refer only to a value that its key had before the batch, and not to one that the batch wrote.
+// A record can refer only to a value that its key had before the batch, and not to one that the batch wrote. This batch removes nothing.
 func TestAReplyThatIsTooLargeToRememberIsSentOnce(t *testing.T) {
 	s, value := withLargeValue(), strings.Repeat("w", kv.RecordBytesMax)
-	b := once(tokenAt(today, 1), transaction(cmd("set", "big", value, "xx"), cmd("getdel", "big"), cmd("incr", "big")))
+	b := once(tokenAt(today, 1), transaction(cmd("set", "big", value, "xx"), cmd("getset", "big", "0"), cmd("incr", "big")))
 	expect(t, s, b, "[OK '"+value+"' 1]")
 	s = reload(t, s)
 	expect(t, s, b, ReplyForgotten)

@@ -17,7 +17,7 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 	made, fingerprint := b.Token.UnixMilli(), b.fingerprint()
 	switch first, found := d.Recall(b.Token); {
 	case found:
-		r.repeat(first, fingerprint)
+		r.repeat(withPieces(d, b.Token, first), fingerprint)
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
 		r.Err = TokenTooOld
 	case made-kv.RetryWindowMillis > agreed:
@@ -27,13 +27,22 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 		whole.RESP3 = r.RESP3
 		x.run(whole)
 		if whole.Err == OK && (d.Changes() || len(whole.Messages) > 0 || b.needsRecord(whole)) {
-			record := kv.Record{Token: b.Token, Slot: b.Slot, Expiry: recordExpiry(d, made-agreed), Key: x.call.original.key}
-			record.Reply = x.encodeRecord(fingerprint, whole)
-			d.Remember(record)
+			x.remember(d, agreed, fingerprint, whole, d.Removes)
 		}
 		r.Err, r.Messages = whole.Err, whole.Messages
 		r.Append(&whole.Values)
 		whole.Reset()
+	}
+}
+
+// remember makes the running batch's retry record. removes reports whether the batch has removed data.
+func (x *Runner) remember(d *kv.Draft, agreed int64, f fingerprint, r *Reply, removes func() bool) {
+	b := x.call.Batch
+	record := kv.Record{Token: b.Token, Slot: b.Slot, Expiry: recordExpiry(d, b.Token.UnixMilli()-agreed), Key: x.call.original.key}
+	record.Reply = x.encodeRecord(f, r)
+	d.Remember(record)
+	if len(record.Reply.Small) == len(f) && removes() {
+		rememberInPieces(d, record, r)
 	}
 }
 

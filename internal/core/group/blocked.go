@@ -10,7 +10,7 @@ import (
 // A request that is blocked has done nothing, and has been promised nothing. When it is woken it is served like one
 // that has just arrived, so every rule about answers holds for it, and even a null is confirmed. It lasts only as long as the reign.
 
-// lookEvery is how often a blocked request is checked for having been abandoned. It is also checked before it runs.
+// lookEvery is how often a blocked request is checked for having been abandoned, or served through another copy. It is also checked before it runs.
 const lookEvery = 500 * time.Millisecond
 
 // block keeps a request that has just run, and found nothing.
@@ -60,7 +60,7 @@ func (g *Group) wakeDue() {
 		switch next := g.reign.blocked.nextDue(now); {
 		case next == nil:
 			return
-		case now < next.until && !next.request.abandoned():
+		case now < next.until && !next.request.abandoned() && !g.hasRun(next.request):
 			g.reign.blocked.postpone(next, now)
 		default:
 			g.reign.blocked.stirLines(next.lines) // It may be due because a key has expired, which those behind it need not know.
@@ -69,6 +69,17 @@ func (g *Group) wakeDue() {
 			}
 		}
 	}
+}
+
+// hasRun reports whether another copy of a blocked request has been served, so that only its reply is left to fetch.
+func (g *Group) hasRun(req *Request) bool {
+	if !req.HasToken() || req.First {
+		return false
+	}
+	draft := g.reign.overlay.Draft(g.logTime())
+	defer draft.Discard()
+	_, found := draft.Recall(req.Token)
+	return found
 }
 
 // rerun serves a blocked request if it can, and reports whether another may follow in this turn.

@@ -75,6 +75,8 @@ type Group struct {
 
 // A reign is what lasts from a leader's first decision or commit until it is deposed.
 type reign struct {
+	keepsEntryOpen bool // See runApart.
+
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
 	appliedAt   time.Duration // its latest entry

@@ -46,6 +46,15 @@ func (g *Group) decide(req *Request) {
 		g.answer(req, TooLarge)
 		return
 	}
+	if req.Reply.Withheld && req.Writes() && draft.Changes() { // The reply may be the only copy of what it removes.
+		draft.Discard()
+		g.answer(req, Busy)
+		return
+	}
+	if g.passesWaiters(req, draft) {
+		draft.Discard()
+		draft = g.runApart(req)
+	}
 	if req.attempt != nil {
 		g.conclude(req, draft)
 	} else if req.errand != nil {
@@ -117,7 +126,7 @@ func (g *Group) proposeTime() {
 }
 
 func (g *Group) propose() {
-	if g.reign != nil && g.reign.overlay.Open() > 0 {
+	if g.reign != nil && g.reign.overlay.Open() > 0 && !g.reign.keepsEntryOpen {
 		g.replica.Propose(g.reign.overlay.Seal())
 	}
 }

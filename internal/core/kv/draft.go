@@ -101,6 +101,16 @@ func (d *Draft) Changed() iter.Seq[Change] {
 // Changes reports whether the draft changes anything but the time.
 func (d *Draft) Changes() bool { return len(d.effects) > 0 || d.Records() }
 
+// Removes reports whether it removes a key or an element. A collection that loses most of its elements is created anew.
+func (d *Draft) Removes() bool {
+	for e := range Effects(d.effects) {
+		if e.Kind == Remove || e.Kind == RemoveElement || e.Kind == Create || e.Kind == Flush {
+			return true
+		}
+	}
+	return false
+}
+
 // Adds reports whether it stores a value.
 func (d *Draft) Adds() bool { return d.adds }
 

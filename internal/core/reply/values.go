@@ -13,6 +13,8 @@ const (
 	FreeBytes = 1 << 10
 	// itemBytes is what an item costs besides its string. It is about what the protocol adds.
 	itemBytes = 16
+	// A long reply is written a piece at a time. So beyond this many items, each costs only the head with which it is stored.
+	dearItemsMax = 1 << 16
 	// headBytesMin is an item's kind, and a short length.
 	headBytesMin = 2
 )
@@ -23,7 +25,7 @@ type Budget interface{ Spend(bytes int) bool }
 // Values is a reply that is being built or read. The zero value is empty.
 type Values struct {
 	// Budget, if set, must agree before a large reply takes in an item. If it does not, that item and all later
-	// ones are Withheld. This changes nothing else, so a write takes effect just the same.
+	// ones are Withheld. That does not stop a command, but its leader then undoes it.
 	Budget   Budget
 	Withheld bool
 
@@ -61,8 +63,8 @@ func (v *Values) admit(bytes int) bool {
 	if v.Withheld || v.TooLarge() {
 		return false
 	}
-	free := v.Budget == nil || v.cost()+itemBytes <= FreeBytes
-	if !free && !v.pay(itemBytes+bytes) {
+	free := v.Budget == nil || v.Cost()+itemBytes <= FreeBytes
+	if !free && !v.pay(costOfItems(v.items+1)-costOfItems(v.items)+bytes) {
 		v.Withheld = true
 		return false
 	}
@@ -72,7 +74,7 @@ func (v *Values) admit(bytes int) bool {
 
 // pay spends for many small items at once, because threads share the Budget.
 func (v *Values) pay(bytes int) bool {
-	switch ahead := v.cost() / 8; {
+	switch ahead := v.Cost() / 8; {
 	case bytes <= v.credit:
 		v.credit -= bytes
 	case ahead > bytes && v.Budget.Spend(ahead):
@@ -83,11 +85,14 @@ func (v *Values) pay(bytes int) bool {
 	return true
 }
 
-func (v *Values) cost() int { return v.strings + v.items*itemBytes }
+// Cost returns about what a Budget is charged for the reply.
+func (v *Values) Cost() int { return v.strings + costOfItems(v.items) }
+
+func costOfItems(n int) int { return n*headBytesMin + min(n, dearItemsMax)*(itemBytes-headBytesMin) }
 
 // Prepay asks the Budget at once for all the items of another reply. If it agrees, it is not asked again.
 func (v *Values) Prepay(other *Values) bool {
-	if v.Budget != nil && other.cost() > FreeBytes && !v.Budget.Spend(other.cost()) {
+	if v.Budget != nil && other.Cost() > FreeBytes && !v.Budget.Spend(other.Cost()) {
 		return false
 	}
 	v.Budget = nil
@@ -144,7 +149,7 @@ func (v *Values) Cut(to Mark) {
 
 // Reset empties the reply. It keeps its Budget, and only as much memory as a reply may take without asking that.
 func (v *Values) Reset() {
-	swollen := v.cost() > FreeBytes || v.HeldBytes() > 2*FreeBytes
+	swollen := v.Cost() > FreeBytes || v.HeldBytes() > 2*FreeBytes
 	v.Cut(Mark{})
 	if v.credit = 0; swollen {
 		v.data, v.shared = nil, nil

@@ -1,0 +1,75 @@
+package group
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// A forwarder joins a pipeline's requests into one batch, and no client may notice that. But a blocked request is served before
+// any later command. So if such a batch turns out to change a key that is waited for, it is undone, and its requests run again one by one.
+// All their effects, those of the requests that they wake, and the batch's one retry record go into the same entry.
+
+// The first run has shown that the batch is within its limits, and has paid for its reply. The second sees other data, and so could
+// cost more. If it takes this much longer, or a request cannot run, then that request and the rest are refused.
+const apartTimeMax = 100 * time.Millisecond
+
+const errNotApart = "NOTDONE this part of the pipeline could not run after the blocked clients that it woke; nothing was done"
+
+// passesWaiters reports whether a request that has run in the draft must run apart instead.
+func (g *Group) passesWaiters(req *Request, draft *kv.Draft) bool {
+	if !req.Joined || g.reign.blocked.len() == 0 || !req.HasToken() || req.Watches() || req.attempt != nil {
+		return false
+	}
+	for change := range draft.Changed() {
+		if change.All || len(g.reign.blocked.byKey[string(change.Key)]) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// runApart admits each request of a joined batch, and returns a draft that has only the batch's retry record.
+func (g *Group) runApart(req *Request) *kv.Draft {
+	reign, all, clocks := g.reign, &req.Reply, g.clocksFor(req)
+	budget, paid, tookMax := all.Budget, all.Cost(), 2*req.Took+apartTimeMax
+	all.Budget, reign.keepsEntryOpen = nil, true
+	defer func() { all.Budget, reign.keepsEntryOpen = budget, false }()
+	all.Reset()
+	all.Array(req.Len())
+
+	refusing, removed := false, false
+	for part := range req.Requests() {
+		own := command.Reply{RESP3: all.RESP3}
+		draft := reign.overlay.Draft(g.logTime())
+		if refusing = refusing || req.Took > tookMax; !refusing {
+			reign.runner.Run(draft, part, clocks, &own)
+			req.Took += reign.runner.Took()
+			refusing = own.Err != command.OK || own.First().Kind != reply.Array || all.StringBytes()+own.StringBytes() > reply.BytesMax-req.Len()*len(errNotApart)
+		}
+		if owed := all.Cost() + own.Cost() - paid; owed > reply.FreeBytes && !refusing && budget != nil {
+			refusing, paid = !budget.Spend(owed), paid+owed
+		}
+		if refusing {
+			draft.Discard()
+			for range part.Len() {
+				all.Fail(errNotApart)
+			}
+			continue
+		}
+		items := own.Cursor()
+		for items.Next(); items.More(); { // The first is their array.
+			all.Add(items.Next())
+		}
+		all.Messages, removed = append(all.Messages, own.Messages...), removed || draft.Removes()
+		draft.Admit()
+		if g.noteChanges(req, draft); draft.Changes() {
+			g.wake()
+		}
+	}
+	draft := reign.overlay.Draft(g.logTime())
+	reign.runner.RememberJoined(draft, &req.Batch, clocks, all, removed)
+	return draft
+}
