@@ -37,10 +37,15 @@ const (
 )
 
 // A Reader reads replies, in either version.
-type Reader struct{ in *bufio.Reader }
+type Reader struct {
+	// StringBytesMax, if it is set, cuts longer strings to that length, however long they are.
+	StringBytesMax int
+
+	in *bufio.Reader
+}
 
 // NewReader returns a Reader that buffers r.
-func NewReader(r io.Reader) *Reader { return &Reader{bufio.NewReaderSize(r, 16<<10)} }
+func NewReader(r io.Reader) *Reader { return &Reader{in: bufio.NewReaderSize(r, 16<<10)} }
 
 // Read returns the next reply. An error reply is a Value, not an error.
 func (r *Reader) Read() (Value, error) { return r.read(0) }
@@ -67,6 +72,8 @@ func (r *Reader) read(depth int) (Value, error) {
 		return Value{Kind: Int, Int: n}, nil
 	case ok && n == -1 && (kind == Bulk || kind == Array):
 		return Value{Kind: Null}, nil
+	case ok && kind == Bulk && r.StringBytesMax > 0 && n > int64(r.StringBytesMax):
+		return r.readCutBulk(n)
 	case !ok || n < 0 || n > replyBulkBytesMax:
 		return Value{}, errReply
 	case kind == Bulk:
@@ -102,6 +109,18 @@ func (r *Reader) readBulk(size, skip int) (Value, error) {
 		return Value{}, errReply
 	}
 	return Value{Kind: Bulk, Text: string(b[skip:size])}, nil
+}
+
+func (r *Reader) readCutBulk(size int64) (Value, error) {
+	kept := make([]byte, r.StringBytesMax)
+	if _, err := io.ReadFull(r.in, kept); err != nil {
+		return Value{}, err
+	}
+	if _, err := r.in.Discard(int(size) - len(kept)); err != nil {
+		return Value{}, err
+	}
+	_, err := r.readBulk(0, 0)
+	return Value{Kind: Bulk, Text: string(kept)}, err
 }
 
 // readLongBulk claims only a megabyte on the sender's word. Beyond that, its memory grows with what arrives.

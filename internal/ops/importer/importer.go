@@ -6,7 +6,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +32,8 @@ const (
 )
 
 var errResharded = errors.New("the source's slots have moved, so keys could be missed; import again once it is steady")
+
+var errEvicted = errors.New("the source has evicted keys meanwhile, so some may not have been copied; nothing was deleted from the target, and --prune would now delete the copies of evicted keys; raise the source's maxmemory first")
 
 // An Import says what to copy, and how.
 type Import struct {
@@ -65,6 +66,7 @@ type run struct {
 	Import
 	features features
 	window   *semaphore.Weighted
+	room     *room
 	limiter  *rate.Limiter
 	ledger   ledger
 	telling  sync.Mutex
@@ -78,17 +80,21 @@ func (im Import) Run(ctx context.Context) (Result, error) {
 	if im.KeysPerSecond > 0 {
 		r.limiter = rate.NewLimiter(rate.Limit(im.KeysPerSecond), 1+im.KeysPerSecond/100)
 	}
-	before, err := r.survey(ctx)
+	first, err := r.survey(ctx)
+	before := first
 	if err == nil && im.Prune && !slices.ContainsFunc(before.shards, func(s shard) bool { return r.wants(s.database) }) {
 		err = errors.New("the source has no keys, so --prune would only empty the target; check the source's URL")
 	}
 	if err == nil && !im.DryRun {
-		if err = r.pass(ctx, "copied", before, job.create); err == nil {
-			before, err = r.survey(ctx)
+		if err = r.pass(ctx, "copied", first, job.create); err == nil {
+			before, err = r.awaitReplication(ctx, first)
 		}
 	}
 	if err == nil {
-		err = r.pass(ctx, "checked", before, job.settle)
+		err = r.pass(ctx, "checked", before, job.check)
+	}
+	if err == nil { // Only the sweep deletes, and it must not take a key that was evicted or moved for one that was deleted.
+		_, err = r.surveySince(ctx, first, before)
 	}
 	if err == nil {
 		err = r.sweep(ctx, before)
@@ -96,17 +102,39 @@ func (im Import) Run(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	after, err := r.survey(ctx)
-	if err == nil && !slices.Equal(after.slots, before.slots) {
-		err = errResharded
-	}
+	after, err := r.surveySince(ctx, first, before)
 	return Result{r.equal.Load(), r.leftOut.Load(), r.written.Load(), r.others.Load(), r.notes(before, after)}, err
 }
 
 func (r *run) survey(ctx context.Context) (survey, error) {
 	v, err := r.Source.survey(ctx)
 	r.features = features{streamCounters: v.version >= 7, fieldsExpire: v.fieldsExpire}
+	r.room = newRoom(v.spareBytes)
 	return v, err
+}
+
+// surveySince fails if the source has evicted keys since the import began, or has moved slots since the check did.
+func (r *run) surveySince(ctx context.Context, first, beforeCheck survey) (survey, error) {
+	v, err := r.survey(ctx)
+	switch {
+	case err != nil:
+	case !slices.Equal(v.slots, beforeCheck.slots):
+		err = errResharded
+	case v.evictions != first.evictions:
+		err = errEvicted
+	}
+	return v, err
+}
+
+// awaitReplication surveys the source until it has heard from its master, if it has one. A replica takes a minute
+// to notice that its link has gone silent, while even an idle master sends it something every 10 s.
+func (r *run) awaitReplication(ctx context.Context, first survey) (survey, error) {
+	for deadline := time.Now().Add(sourcePatience); time.Now().Before(deadline); pause.For(ctx, 250*time.Millisecond) {
+		if v, err := r.survey(ctx); err != nil || v.replicaOffset == "" || v.replicaOffset != first.replicaOffset {
+			return v, err
+		}
+	}
+	return survey{}, errStaleReplica
 }
 
 func (r *run) wants(database int) bool {
@@ -119,6 +147,9 @@ func (r *run) notes(before, after survey) (notes []string) {
 	}
 	if i := slices.IndexFunc(after.shards, func(s shard) bool { return !r.wants(s.database) }); i >= 0 {
 		notes = append(notes, fmt.Sprintf("The source's URL names one database, so others, such as %d, are left out.", after.shards[i].database))
+	}
+	if after.replicaOffset != "" {
+		notes = append(notes, "The source is a replica. The keys were compared with it, and not with its master.")
 	}
 	if n := r.outlasting.Load(); n > 0 {
 		notes = append(notes, fmt.Sprintf("%d keys have equal values but expire later in the target, as they do after an outage. --replace gives them the source's expiry.", n))
@@ -224,14 +255,22 @@ func (r *run) each(ctx context.Context, keys iter.Seq2[string, error], do func(c
 	return all.Wait()
 }
 
-// settle verifies a key, and counts the outcome.
-func (j job) settle() error {
+// check is the second pass. It leaves a key that the source no longer has to the sweep.
+func (j job) check() error {
+	return j.settle(func() error {
+		j.ledger.unvisit(j.to.number, j.key)
+		return nil
+	})
+}
+
+// settle verifies a key, and counts the outcome. It calls ifAbsent if the source lacks the key.
+func (j job) settle(ifAbsent func() error) error {
 	if !j.ledger.visit(j.to.number, j.key) {
 		return nil
 	}
 	original, err := j.verify()
-	if err == errRestless && !j.DryRun {
-		err = cmp.Or(j.withdraw(), err)
+	if err == nil && !original.exists() {
+		err = ifAbsent()
 	}
 	if why, refused := err.(refusal); refused {
 		j.leaveOut(int(j.to.number), j.key, string(why))
@@ -272,7 +311,10 @@ func (r *run) sweep(ctx context.Context, v survey) error {
 				}
 			}
 		}
-		err := r.each(ctx, unmet, func(ctx context.Context, key string) error { return job{r, ctx, from, to, key}.settle() })
+		err := r.each(ctx, unmet, func(ctx context.Context, key string) error {
+			j := job{r, ctx, from, to, key}
+			return j.settle(j.remove)
+		})
 		if from.close(); err != nil {
 			return err
 		}

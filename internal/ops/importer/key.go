@@ -40,6 +40,8 @@ func (j job) reading(from store, kind string) reading {
 	r := reading{ctx: j.ctx, from: from, key: j.key, kind: kind, features: j.features}
 	if _, isTarget := from.(database); isTarget {
 		r.features.fieldsExpire = false
+	} else {
+		r.room = j.room
 	}
 	if kind == "none" {
 		r.kind = ""
@@ -63,6 +65,9 @@ func (j job) copy(g guard) (bool, error) {
 		return err
 	}
 	err := r.read()
+	if err == nil && r.pages > 1 {
+		err = j.checkWhole(&r, &d)
+	}
 	written := false
 	if err == nil && r.exists() {
 		written, err = d.publish(&r, g)
@@ -75,6 +80,20 @@ func (j job) copy(g guard) (bool, error) {
 		return false, nil
 	}
 	return written, err
+}
+
+// checkWhole reads a key again that took several pages. If it changed between them, the draft is a mix that the source never had.
+func (j job) checkWhole(first *reading, d *draft) error {
+	again := j.reading(j.from, first.kind)
+	again.build = func(string, ...string) error { return d.keepAlive() }
+	if err := again.read(); err != nil {
+		return err
+	}
+	if again.digest != first.digest {
+		return errChanged
+	}
+	first.summary = again.summary
+	return nil
 }
 
 func (j job) checkAbsent() error {
@@ -96,19 +115,19 @@ func (j job) create() error {
 
 // compare reads the key from both sides, and reports whether they agree.
 func (j job) compare() (original, copied reading, equal bool, err error) {
-	if original, err = j.read(j.from, ""); err == nil {
+	if original, err = j.read(j.from, ""); err == nil && original.exists() {
 		copied, err = j.read(j.to, original.kind)
 	}
 	return original, copied, err == nil && copied.isCopyOf(original.summary), err
 }
 
-// verify is the second pass. Where the two sides differ, it writes again, but only over what this import has written itself.
+// verify writes the key again where the two sides differ, but only over what this import has written itself. It deletes nothing.
 func (j job) verify() (original reading, _ error) {
 	g := guard{replaces: true}
 	for range 2 * triesMax {
 		original, copied, equal, err := j.compare()
 		switch {
-		case err != nil || equal:
+		case err != nil || equal || !original.exists():
 			return original, err
 		case !j.Replace && copied.outlasts(original.summary) && !j.ledger.explains(j.to.number, j.key, copied.summary):
 			// An outage does that to a copy. So does a client that extends a hold, which must not be cut short.
@@ -123,10 +142,10 @@ func (j job) verify() (original reading, _ error) {
 				return original, err
 			}
 			continue
-		case !j.Replace && !j.ledger.explains(j.to.number, j.key, copied.summary) && (original.exists() || !j.Prune):
+		case !j.Replace && !j.ledger.explains(j.to.number, j.key, copied.summary):
 			return original, j.conflictUnlessExpired(original)
 		}
-		if err := j.mend(original, g); err != nil && !errors.Is(err, errUncertain) {
+		if _, err := j.copy(g); err != nil && !errors.Is(err, errUncertain) {
 			return original, err
 		}
 		g.ticket = ""
@@ -136,7 +155,7 @@ func (j job) verify() (original reading, _ error) {
 
 // conflictUnlessExpired allows for a key that has expired between the reads of the two sides.
 func (j job) conflictUnlessExpired(original reading) error {
-	if !original.exists() || original.latest != 0 && original.earliest <= nowMillis() {
+	if original.latest != 0 && original.earliest <= nowMillis() {
 		return nil
 	}
 	return errConflict
@@ -150,27 +169,33 @@ func (j job) watch() (ticket string, _ error) {
 	return replies[0].Text, nil
 }
 
-// withdraw removes this import's copy of a collection that never held still. It was read in pages, so it may be a mix that the source never had.
-func (j job) withdraw() error {
-	ticket, err := j.watch()
-	if err != nil {
-		return err
+// remove is for a key that the source lacks. Without Prune, it deletes only what this import has written itself.
+func (j job) remove() error {
+	for range triesMax {
+		g, mayDelete, err := j.guardRemoval()
+		if err != nil || !mayDelete {
+			return err
+		}
+		if _, ran, err := g.do(j.ctx, j.to, j.key, words{"DEL", j.key}); ran || err != nil && !errors.Is(err, errUncertain) {
+			return err
+		}
 	}
-	copied, err := j.read(j.to, "")
-	if err != nil || !copied.exists() || copied.kind == "string" || !j.ledger.explains(j.to.number, j.key, copied.summary) {
-		return err
-	}
-	return j.mend(reading{}, guard{replaces: true, ticket: ticket})
+	return errRestless
 }
 
-func (j job) mend(original reading, g guard) (err error) {
-	if original.exists() {
-		_, err = j.copy(g)
-		return err
+func (j job) guardRemoval() (g guard, mayDelete bool, err error) {
+	if j.Prune {
+		return g, true, nil
 	}
-	_, ran, err := g.do(j.ctx, j.to, j.key, words{"DEL", j.key})
-	if ran {
-		j.ledger.note(j.to.number, j.key, summary{})
+	if g.ticket, err = j.watch(); err != nil {
+		return g, false, err
 	}
-	return err
+	copied, err := j.read(j.to, "")
+	if err != nil || !copied.exists() {
+		return g, false, err
+	}
+	if mayDelete = j.ledger.explains(j.to.number, j.key, copied.summary); !mayDelete {
+		j.others.Add(1)
+	}
+	return g, mayDelete, nil
 }

@@ -48,6 +48,10 @@ func (l *ledger) visit(db placement.Database, key string) bool {
 	return !l.edit(db, key, func(e *entry) { e.visited = true }).visited
 }
 
+func (l *ledger) unvisit(db placement.Database, key string) {
+	l.edit(db, key, func(e *entry) { e.visited = false })
+}
+
 // explains reports whether what the target has is this import's doing, so that nobody else's write would be lost with it.
 func (l *ledger) explains(db placement.Database, key string, found summary) bool {
 	written := l.get(db, key).written

@@ -118,11 +118,14 @@ type reading struct {
 	key      string
 	kind     string // This is the type that it is expected to have, if any, and afterwards the one that it had.
 	features features
+	room     *room // Only the source has one.
 	// build, if it is set, is given the commands that would make the key, each without the key.
 	build func(name string, args ...string) error
 
 	summary
 	pageSize      int
+	pageWeight    int64
+	pages         int // So many have been read, each at an instant of its own.
 	isHyperLogLog bool
 }
 
@@ -142,7 +145,12 @@ func (r *reading) read() (err error) {
 		}
 		r.kind = replies[0].Text
 	}
-	r.pageSize = 4 * pageSizeMin
+	if r.pageWeight, err = r.weigh(); err != nil {
+		return err
+	}
+	if r.pageSize = 4 * pageSizeMin; r.pageWeight > pageBytes {
+		r.pageSize = 1
+	}
 	switch r.kind {
 	case "none":
 		return nil
@@ -168,7 +176,7 @@ func (r *reading) read() (err error) {
 // page asks for a part of the key, and notes its expiry as of then. It sizes the next page by this one's bytes.
 func (r *reading) page(commandFor func(size int) words) (resp.Value, error) {
 	sent := nowMillis()
-	replies, err := ask(r.ctx, r.from, r.key, commandFor(r.pageSize), words{"PTTL", r.key})
+	replies, err := r.room.ask(r.ctx, r.pageWeight, r.from, r.key, commandFor(r.pageSize), words{"PTTL", r.key})
 	if _, refused := err.(refusal); refused && r.pageSize > 1 { // The reply may have been too large.
 		r.pageSize = 1
 		return r.page(commandFor)
@@ -184,6 +192,7 @@ func (r *reading) page(commandFor func(size int) words) (resp.Value, error) {
 	default:
 		r.earliest, r.latest = sent+ttl, nowMillis()+ttl+1
 	}
+	r.pages++
 	r.pageSize = max(1, min(4*r.pageSize, pageSizeMax, r.pageSize*pageBytes/(1+bytesOf(replies[0]))))
 	return replies[0], nil
 }

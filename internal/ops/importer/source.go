@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -16,12 +17,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // sourcePatience is how long the source may keep silent.
 const sourcePatience = 30 * time.Second
+
+var errStaleReplica = errors.New("the source is a replica that does not hear from its master, so its keys may be old; mend that link, or import from the master")
 
 // A Source says how to reach a Redis or a Valkey, or any node of a cluster of them.
 type Source struct {
@@ -72,12 +76,15 @@ type slotRange struct {
 
 // A survey is what the source says of itself at one moment.
 type survey struct {
-	shards       []shard
-	slots        []slotRange // Only a cluster has any.
-	changes      string      // This differs after a write.
-	version      int         // This is the oldest master's major version.
-	hasFunctions bool
-	fieldsExpire bool // The fields of a hash may have expiries.
+	shards        []shard
+	slots         []slotRange // Only a cluster has any.
+	changes       string      // This differs after a write.
+	version       int         // This is the oldest master's major version.
+	hasFunctions  bool
+	fieldsExpire  bool // The fields of a hash may have expiries.
+	evictions     int64
+	spareBytes    int64  // This is the least that any master has left of its maxmemory.
+	replicaOffset string // Only a replica has one. It moves whenever the replica hears from its master.
 }
 
 func (s Source) survey(ctx context.Context) (v survey, _ error) {
@@ -86,6 +93,7 @@ func (s Source) survey(ctx context.Context) (v survey, _ error) {
 		return v, err
 	}
 	defer first.close()
+	v.spareBytes = math.MaxInt64
 	masters := map[string]bool{}
 	replies, err := first.do(ctx, "", words{"CLUSTER", "SLOTS"}, words{"INFO", "cluster"})
 	if err != nil {
@@ -130,17 +138,32 @@ func (v *survey) addMaster(ctx context.Context, s Source, addr string) error {
 	}
 	v.hasFunctions = v.hasFunctions || len(replies[1].Items) > 0
 	v.fieldsExpire = v.fieldsExpire || !strings.Contains(replies[2].Text, "unknown command")
+	fields := map[string]string{}
 	for line := range strings.FieldsSeq(info.Text) {
+		name, value, _ := strings.Cut(line, ":")
+		fields[name] = value
 		found, version := shard{addr: addr}, 0
 		if _, err := fmt.Sscanf(line, "db%d:keys=%d", &found.database, &found.keys); err == nil {
 			v.shards = append(v.shards, found)
 		} else if _, err := fmt.Sscanf(line, "redis_version:%d", &version); err == nil {
 			v.version = min(cmp.Or(v.version, version), version)
-		} else if strings.HasPrefix(line, "rdb_changes_since_last_save:") || strings.HasPrefix(line, "rdb_last_save_time:") {
-			v.changes += line
-		} else if line == "loading:1" {
-			return fmt.Errorf("the source at %s is still loading its data", addr)
 		}
+	}
+	number := func(name string) int64 {
+		n, _ := strconv.ParseInt(fields[name], 10, 64) // One that is absent counts as 0.
+		return n
+	}
+	v.changes += fmt.Sprintln(fields["rdb_changes_since_last_save"], fields["rdb_last_save_time"])
+	v.evictions += number("evicted_keys")
+	v.replicaOffset += fields["slave_repl_offset"]
+	if limit := number("maxmemory"); limit > 0 {
+		v.spareBytes = min(v.spareBytes, limit-number("used_memory"))
+	}
+	switch {
+	case fields["loading"] == "1":
+		return fmt.Errorf("the source at %s is still loading its data", addr)
+	case fields["master_link_status"] == "down":
+		return errStaleReplica
 	}
 	return nil
 }
@@ -175,6 +198,7 @@ func (s Source) open(ctx context.Context, at shard) (*pipe, error) {
 		conn.Close()
 		return nil, fmt.Errorf("the source at %s: %w", at.addr, err)
 	}
+	conn.Replies.StringBytesMax = command.ValueBytesMax + 1 // That is enough to refuse its key.
 	broken, breakOff := context.WithCancelCause(ctx)
 	context.AfterFunc(broken, func() { conn.Close() })
 	p := &pipe{make(chan *question, workers), broken, func() { breakOff(net.ErrClosed) }}
@@ -250,7 +274,10 @@ type router struct {
 
 func (r *router) do(ctx context.Context, key string, commands ...words) ([]resp.Value, error) {
 	p, err := r.pipeFor(key)
-	if said, _ := errors.AsType[resp.ServerError](err); strings.HasPrefix(string(said), "ERR") && r.database != 0 { // It has no such database, which answers TYPE.
+	// The source may have no such database, or have no keys in it and forbid SELECT. Either answers TYPE.
+	said, _ := errors.AsType[resp.ServerError](err)
+	isEmpty := !slices.ContainsFunc(r.survey.shards, func(s shard) bool { return s.database == r.database })
+	if r.database != 0 && isEmpty && (strings.HasPrefix(string(said), "ERR") || strings.HasPrefix(string(said), "NOPERM")) {
 		return []resp.Value{{Kind: resp.Status, Text: "none"}}, nil
 	}
 	if err != nil {

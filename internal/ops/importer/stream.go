@@ -91,13 +91,20 @@ func (r *reading) readGroups() (pending []delivery, _ error) {
 		if read := fieldOf(g, "entries-read"); read.Kind == resp.Int && r.features.streamCounters {
 			create = append(create, "ENTRIESREAD", fmt.Sprint(read.Int))
 		}
-		if err := cmp.Or(checkName(name), r.add("XGROUP CREATE", create...), r.readConsumers(name)); err != nil {
+		if err := cmp.Or(checkName(name), r.add("XGROUP CREATE", create...)); err != nil {
+			return nil, err
+		}
+		hasNameless, err := r.readConsumers(name)
+		if err != nil {
 			return nil, err
 		}
 		if fieldOf(g, "pending").Int == 0 {
 			continue
 		}
-		err := r.walk(func(from, size string) words { return words{"XPENDING", r.key, name, from, "+", size} }, func(id entryID, v resp.Value) error {
+		err = r.walk(func(from, size string) words { return words{"XPENDING", r.key, name, from, "+", size} }, func(id entryID, v resp.Value) error {
+			if item(v, 1).Text == "" && !hasNameless {
+				return refusal("XNACK has left one of its entries pending with no consumer, which Tappet's cannot be; claim that entry first")
+			}
 			pending = append(pending, delivery{id, name, item(v, 1).Text, nowMillis() - item(v, 2).Int, item(v, 3).Int})
 			return nil
 		})
@@ -116,15 +123,17 @@ func checkName(name string) error {
 	return nil
 }
 
-func (r *reading) readConsumers(group string) error {
+// readConsumers reports whether one of them has the empty name.
+func (r *reading) readConsumers(group string) (hasNameless bool, _ error) {
 	consumers, err := r.page(func(int) words { return words{"XINFO", "CONSUMERS", r.key, group} })
 	for _, c := range consumers.Items {
 		name := fieldOf(c, "name").Text
+		hasNameless = hasNameless || name == ""
 		if err := cmp.Or(checkName(name), r.add("XGROUP CREATECONSUMER", group, name)); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return err
+	return hasNameless, err
 }
 
 // walk pages through a list whose items begin with their ids.

@@ -33,6 +33,7 @@ type draft struct {
 	piece           []words // These are yet to be sent.
 	elements, bytes int
 	begun           bool // The target may have some of it.
+	flushedAt       time.Time
 }
 
 // draftName returns a new name in the key's slot.
@@ -69,11 +70,24 @@ func (d *draft) add(name string, args ...string) error {
 	return nil
 }
 
+// flush fails with errChanged if the earlier pieces have expired, as they do if the import is paused for long.
 func (d *draft) flush() error {
-	d.begun = true
-	_, err := ask(d.ctx, d.to, d.key, append(d.piece, words{"PEXPIRE", d.name, fmt.Sprint(draftLife.Milliseconds())})...)
+	hadBegun := d.begun
+	d.begun, d.flushedAt = true, time.Now()
+	replies, err := ask(d.ctx, d.to, d.key, slices.Concat([]words{{"EXISTS", d.name}}, d.piece, []words{{"PEXPIRE", d.name, fmt.Sprint(draftLife.Milliseconds())}})...)
 	d.piece, d.elements, d.bytes = d.piece[:0], 0, 0
+	if err == nil && hadBegun && replies[0].Int == 0 {
+		return errChanged
+	}
 	return err
+}
+
+// keepAlive keeps the draft from expiring while nothing is added to it.
+func (d *draft) keepAlive() error {
+	if d.begun && time.Since(d.flushedAt) > draftLife/2 {
+		return d.flush()
+	}
+	return nil
 }
 
 // discard removes what has been sent, even if the import has been interrupted.
@@ -102,7 +116,7 @@ func (g guard) do(ctx context.Context, to database, key string, commands ...word
 
 // publish gives the key its new value and expiry at one instant, and reports whether the guard has let it.
 func (d *draft) publish(r *reading, g guard) (bool, error) {
-	if r.kind == "stream" { // If one of its commands fails, the rename must not run.
+	if r.kind == "stream" || d.begun { // If a stream's command fails, or the draft has expired, the rename must not run.
 		if err := d.flush(); err != nil {
 			return false, err
 		}

@@ -1,0 +1,134 @@
+package imports
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+// stepping returns an address for the source, and calls before ahead of each command, one at a time. The first pass is 1.
+func stepping(t *testing.T, addr string, before func(pass int, args []string)) string {
+	var mu sync.Mutex
+	var pass int
+	return e2e.RelayTo(t, addr, func(args []string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if args[0] == "SCAN" {
+			pass++
+		}
+		before(pass, args)
+	})
+}
+
+// B796.
+func TestAnImportDoesNotMakeItsSourceEvict(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey, "--maxmemory", "190mb", "--maxmemory-policy", "volatile-lru")
+	source := connect(t, resp.Dialer{}, addr)
+	c, _ := startTarget(t, lab.Config{Nodes: 1})
+	source.do("EVAL", "for i = 1, 256 * 32 do redis.call('rpush', i % 256, string.rep('x', 20000)) end", "0")
+	source.run("SET hold ann EX 5400")
+	mustImport(t, c, addr, "257 keys can be copied", "--dry-run")
+	if source.do("EXISTS", "hold").Int != 1 {
+		t.Error("the source has evicted its hold")
+	}
+}
+
+// B796.
+func TestTheCopyOfAnEvictedKeyStays(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey, "--maxmemory-policy", "volatile-lru")
+	source := connect(t, resp.Dialer{}, addr)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	source.run("SET hold ann EX 5400\nSET sale bob")
+	_, err := imports(t, c, stepping(t, addr, func(pass int, args []string) {
+		if pass == 2 && args[0] == "SCAN" {
+			source.run("CONFIG SET maxmemory 1\nPING\nCONFIG SET maxmemory 0")
+		}
+	}))
+	if target.do("GET", "hold").Text != "ann" {
+		t.Error("the hold is on neither side")
+	}
+	e2e.FailWith(t, err, "has evicted keys")
+}
+
+// B797.
+func TestOnlyPruneDeletesTheTargetsOwnKey(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	source.run("SET seat held")
+	target.run("SET seat sold")
+	mustImport(t, c, stepping(t, addr, func(pass int, args []string) {
+		if pass == 2 && args[0] == "TYPE" {
+			source.run("DEL seat")
+		}
+	}), "also has 1 keys", "--replace")
+	if target.do("GET", "seat").Text != "sold" {
+		t.Error("the sale has gone")
+	}
+}
+
+// B802.
+func TestAReplicaIsASourceOnlyWhileItHearsFromItsMaster(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "1")
+	master := connect(t, resp.Dialer{}, addr)
+	master.run("SET seat held")
+	host, port, _ := net.SplitHostPort(addr)
+	addr = e2e.StartRedisAs(t, valkey)
+	replica := connect(t, resp.Dialer{}, addr)
+	replica.do("REPLICAOF", host, port)
+	awaitLink := func(status string) {
+		e2e.Eventually(t, func() error {
+			if !strings.Contains(replica.do("INFO").Text, "master_link_status:"+status) {
+				return fmt.Errorf("the link is not %s", status)
+			}
+			return nil
+		})
+	}
+	c, _ := startTarget(t, lab.Config{Nodes: 1})
+	awaitLink("up")
+	mustImport(t, c, addr, "1 keys are verified")
+	master.run("CONFIG SET requirepass rotated\nCLIENT KILL TYPE replica\nSET seat sold")
+	awaitLink("down")
+	_, err := imports(t, c, addr)
+	e2e.FailWith(t, err, "does not hear from its master")
+}
+
+// B807.
+func TestTheFirstPassShowsNoListWithHoles(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	source.do("EVAL", "for i = 1, 300 do redis.call('rpush', 'queue', i) end", "0")
+	mustImport(t, c, stepping(t, addr, func(pass int, args []string) {
+		if pass == 1 && args[0] == "LRANGE" {
+			source.run("LPOP queue")
+		} else if pass == 2 && args[0] == "SCAN" && target.do("EXISTS", "queue").Int != 0 {
+			t.Error("clients can see a list that the source never had")
+		}
+	}), "1 keys are verified")
+	wantSame(t, source.dump(), target.dump())
+}
+
+// B813.
+func TestAHugeElementCostsOnlyItsKey(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, _ := startTarget(t, lab.Config{Nodes: 1})
+	source.do("HSET", "reports", "yearly", strings.Repeat("x", 65<<20))
+	source.run("SET seat sold")
+	if out, err := imports(t, c, addr); err == nil || !strings.Contains(out, `"reports": it has a value`) || !strings.Contains(out, "1 keys are verified") {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}

@@ -1,0 +1,66 @@
+package importer
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+const (
+	roomBytesMax = 4 << 20
+	// weighedElementsMax is the longest collection that the source is asked to weigh, since it goes through every element.
+	weighedElementsMax = 2000
+	// A page of a key that is larger, or was not weighed, counts as one element of the largest size.
+	pageWeightMax = command.ValueBytesMax
+)
+
+// A room bounds the replies that the source has been asked for. They count towards its maxmemory, so too many would make it evict keys.
+type room struct {
+	bytes int64
+	taken *semaphore.Weighted
+}
+
+// newRoom takes a small part of the memory that the source can spare.
+func newRoom(spareBytes int64) *room {
+	bytes := min(max(spareBytes/8, 16<<10), roomBytesMax)
+	return &room{bytes, semaphore.NewWeighted(bytes)}
+}
+
+// ask waits until replies of the given weight fit. A nil room has no limit.
+func (r *room) ask(ctx context.Context, weight int64, s store, key string, commands ...words) ([]resp.Value, error) {
+	if r != nil {
+		weight = min(weight, r.bytes)
+		if err := r.taken.Acquire(ctx, weight); err != nil {
+			return nil, err
+		}
+		defer r.taken.Release(weight)
+	}
+	return ask(ctx, s, key, commands...)
+}
+
+var lengthCommands = map[string]string{"string": "STRLEN", "hash": "HLEN", "set": "SCARD", "zset": "ZCARD", "list": "LLEN", "stream": "XLEN"}
+
+// weigh returns about how many bytes a page of the key can have.
+func (r *reading) weigh() (int64, error) {
+	length, known := lengthCommands[r.kind]
+	if !known || r.room == nil {
+		return 0, nil
+	}
+	replies, err := ask(r.ctx, r.from, r.key, words{length, r.key})
+	if err == nil && r.kind != "string" {
+		if replies[0].Int > weighedElementsMax {
+			return pageWeightMax, nil
+		}
+		replies, err = ask(r.ctx, r.from, r.key, words{"MEMORY", "USAGE", r.key, "SAMPLES", "0"})
+	}
+	if _, refused := err.(refusal); refused { // Some hosted servers lack MEMORY.
+		return pageWeightMax, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	return min(replies[0].Int, pageWeightMax), nil
+}
