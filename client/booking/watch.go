@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -34,6 +35,7 @@ const watchWait = 5 * time.Second
 // failovers. If it has fallen too far behind, it yields the whole train again. It stops after an error, and can then be called anew.
 //
 // All watchers of a tag share one feed, such as "{train:12}:feed", which the first of them declares. That needs a user who may write.
+// It is an error if that key is some other stream, or a feed that leaves out some of the train.
 func (d Desk) Watch(ctx context.Context, train Train) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		w, err := newWatcher(d.store, train)
@@ -91,19 +93,44 @@ func (w *watcher) next(ctx context.Context) (update Update, _ error) {
 	if errors.Is(err, feed.ErrGap) {
 		return w.whole(ctx)
 	}
+	expired := map[client.Value]bool{}
 	for _, change := range changes {
-		i, ours := w.index[change.Key]
-		if !ours {
-			continue
+		if i, ours := w.index[change.Key]; ours {
+			w.set(&update, i, change.Value, change.Op)
 		}
-		was := w.seat(i / w.legs).Seat
-		w.values[i] = change.Value
-		if now := w.seat(i / w.legs); now.Seat != was {
-			now.Was, now.Expired = was, change.Op == feed.Expired
-			update.Seats = append(update.Seats, now)
+		if change.Op == feed.Expired && SeatOf(change.Old).State == Held {
+			expired[change.Old] = true
+		}
+	}
+	// A hold ends on a whole train at one instant. But if thousands of keys end together, the feed may tell of its seats far apart.
+	for i := 0; i < len(w.values) && len(expired) > 0; i++ {
+		if expired[w.values[i]] {
+			w.set(&update, i, client.Value{}, feed.Expired)
 		}
 	}
 	return update, err
+}
+
+// set changes the copy of one key, and adds its seat to the update if that has changed.
+func (w *watcher) set(update *Update, i int, value client.Value, op feed.Op) {
+	was := w.seat(i / w.legs).Seat
+	w.values[i] = value
+	if now := w.seat(i / w.legs); now.Seat != was {
+		now.Was, now.Expired = was, op == feed.Expired
+		update.Seats = append(update.Seats, now)
+	}
+}
+
+// checkFeed makes sure that the stream will tell of every key.
+func (w *watcher) checkFeed(ctx context.Context) error {
+	prefix, err := w.reader.Prefix(ctx)
+	if err == nil && !slices.ContainsFunc(w.keys, func(key string) bool { return !strings.HasPrefix(key, prefix) }) {
+		return nil
+	}
+	if err := w.reader.Declare(ctx, w.prefix); err != nil { // This succeeds only if the feed is then the right one.
+		return fmt.Errorf("%s:feed must be a feed of the whole train: %w", w.prefix, err)
+	}
+	return nil
 }
 
 func (w *watcher) whole(ctx context.Context) (update Update, err error) {
@@ -112,6 +139,9 @@ func (w *watcher) whole(ctx context.Context) (update Update, err error) {
 		if err = w.reader.Declare(ctx, w.prefix); err == nil {
 			w.values, err = w.reader.Copy(ctx, w.keys...)
 		}
+	}
+	if err == nil {
+		err = w.checkFeed(ctx)
 	}
 	if err != nil {
 		return update, err

@@ -82,10 +82,13 @@ type Reader struct {
 
 	store  Store
 	stream string
+	count  int // So many entries are asked for at a time.
 }
 
 // NewReader returns a reader whose position has yet to be set, by [Reader.Copy] or [Reader.Rewind] or by hand.
-func NewReader(store Store, stream string) *Reader { return &Reader{store: store, stream: stream} }
+func NewReader(store Store, stream string) *Reader {
+	return &Reader{store: store, stream: stream, count: entriesMax}
+}
 
 func (r *Reader) send(ctx context.Context, args ...string) (client.Reply, error) {
 	result := r.store.Do(ctx, client.Command{Kind: client.Other, Database: r.Database, Keys: []string{r.stream}, Args: args})
@@ -103,6 +106,12 @@ func absentOr(err error) error {
 func (r *Reader) Declare(ctx context.Context, prefix string) error {
 	_, err := r.send(ctx, "FEED", r.stream, "PREFIX", prefix)
 	return err
+}
+
+// Prefix returns what the keys begin with whose changes the feed has.
+func (r *Reader) Prefix(ctx context.Context) (string, error) {
+	info, err := r.send(ctx, "XINFO", "FEED", r.stream)
+	return info.Map()["prefix"], err
 }
 
 // Copy returns what some keys hold, and sets the position to the same instant. A key that the copy lacks may still be reported as Expired.
@@ -156,6 +165,18 @@ func (r *Reader) last(ctx context.Context) (id ID, _ error) {
 // An entry may have 2 MiB, and a reply 16 MiB.
 const entriesMax, largeEntriesMax = 1000, 7
 
+// readBytes is the size of reply that a reader aims at.
+const readBytes = 4 << 20
+
+// fitCount sizes the next read by the entries of this one.
+func (r *Reader) fitCount(changes []Change) {
+	bytes := 1
+	for _, c := range changes {
+		bytes += len(c.Key) + len(c.Value.Data) + len(c.Old.Data)
+	}
+	r.count = max(largeEntriesMax, min(entriesMax, 4*r.count, readBytes/(1+bytes/max(1, len(changes)))))
+}
+
 // Next returns the changes after the reader's position, and moves that past them. It never stops in the middle of a
 // command. If there are none it blocks for about the time given as wait, and then makes sure that the feed is still there.
 func (r *Reader) Next(ctx context.Context, wait time.Duration) ([]Change, error) {
@@ -182,16 +203,17 @@ func (r *Reader) Next(ctx context.Context, wait time.Duration) ([]Change, error)
 
 // readAfter returns the entries that follow a position with no gap, and an error if it stops at one.
 func (r *Reader) readAfter(ctx context.Context, at ID, wait time.Duration) (changes []Change, _ error) {
-	read := func(count int) (client.Reply, error) {
-		args := []string{"XREAD", "COUNT", strconv.Itoa(count)}
+	read := func() (client.Reply, error) {
+		args := []string{"XREAD", "COUNT", strconv.Itoa(r.count)}
 		if wait > 0 {
 			args = append(args, "BLOCK", strconv.FormatInt(max(wait.Milliseconds(), 1), 10))
 		}
 		return r.send(ctx, append(args, "STREAMS", r.stream, at.String())...)
 	}
-	reply, err := read(entriesMax)
+	reply, err := read()
 	if errors.As(err, new(client.CommandError)) {
-		reply, err = read(largeEntriesMax)
+		r.count = largeEntriesMax
+		reply, err = read()
 	}
 	if err != nil {
 		return nil, err
@@ -213,6 +235,7 @@ func (r *Reader) readAfter(ctx context.Context, at ID, wait time.Duration) (chan
 		}
 		changes, at = append(changes, change), change.ID
 	}
+	r.fitCount(changes)
 	return changes, nil
 }
 

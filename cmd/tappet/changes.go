@@ -16,7 +16,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "changes --cursor FILE URL [ADDRESS...]",
 		Short: "Follow every feed of a cluster, as lines of JSON",
-		Long: `Prints each change of every feed in database 0, in order, and keeps its place in FILE. If FILE does
+		Long: `Prints each change of every feed, in order, and keeps its place in FILE. If FILE does
 not exist, it starts from the oldest entries. It waits through failovers, and runs until interrupted.
 
 After a crash it may repeat lines, so drop those whose id you have seen. Append the output to a file:
@@ -37,11 +37,12 @@ it was read, or was deleted, or has been restored from a backup.`,
 			if follower.Sync, err = changes.PrepareOutput(os.Stdout); err != nil {
 				return err
 			}
-			follower.Store, err = client.Dial(cmd.Context(), client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password})
+			store, err := client.Dial(cmd.Context(), client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password})
 			if err != nil {
 				return err
 			}
-			defer follower.Store.Close()
+			defer store.Close()
+			follower.Store = store
 			follower.Warn = func(err error) { fmt.Fprintf(cmd.ErrOrStderr(), "trying again: %v\n", err) }
 			return follower.Run(cmd.Context())
 		},

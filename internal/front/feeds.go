@@ -7,11 +7,14 @@ import (
 )
 
 // listFeeds is `CLUSTER FEEDS slot`, which takes one step through the cluster's feeds. It replies with the
-// next slot, or 0, and with the stream, prefix, last id and database of each feed before that. A plain address does not run it.
+// next slot, or 0, and with the stream, prefix, last id and database of each feed before that.
 func listFeeds(t task, args [][]byte) ([]byte, error) {
 	space, slot, err := t.keysFrom(args[2])
 	if err != nil {
 		return nil, err
+	}
+	if t.isPlain() {
+		return t.relay(slot, args)
 	}
 	reply, _, err := space.(localKeys).askRun(command.ListFeeds, slot, placement.Slots-1)
 	if err != nil {

@@ -91,7 +91,7 @@ func (c *conn) runPlain(cmd *row) bool {
 	case cmd.Name == "ping":
 		why = c.server.config.Plain.Trouble()
 	case cmd.Name == "cluster|scan" || cmd.Name == "cluster|countkeys": // The Go client sends these, and so does a proxy on a detour.
-	case strings.HasSuffix(cmd.Name, "keysinslot") || cmd.Name == "cluster|topics":
+	case strings.HasSuffix(cmd.Name, "keysinslot") || cmd.Name == "cluster|topics" || cmd.Name == "cluster|feeds":
 	case strings.HasPrefix(cmd.Name, "cluster"):
 		why = resp.NoClusterSupport
 	case cmd.Name == "tappet":

@@ -64,7 +64,7 @@ func declareFeed(c *Call, args [][]byte) error {
 		return nil
 	}
 	if at < 0 {
-		declared.Era = c.eraAfter(declared.Era)
+		declared.Era = c.eraAfter(declared.Era, 1000) // Feeds that are declared together count up from the time.
 	}
 	if growth != 0 {
 		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era})
@@ -108,7 +108,17 @@ func overlapTooMuch(feeds []kv.Feed) bool {
 }
 
 // eraAfter returns the first part of a new run of ids. It is a time, so that not even a restored cluster uses one again.
-func (c *Call) eraAfter(last uint64) uint64 { return max(uint64(c.UnixMilli()), last+1) }
+//
+// If a wrong clock has put the last era ahead, every cluster that is restored from one backup would choose the same next one.
+// So unless it is ahead by less than slackMillis, the step is a hash of the time, which differs between them.
+func (c *Call) eraAfter(last, slackMillis uint64) uint64 {
+	const stepMax, scatter = 1 << 28, 0x9e3779b1
+	now := uint64(c.UnixMilli())
+	if last < now+slackMillis {
+		return max(now, last+1)
+	}
+	return last + 1 + now*scatter%stepMax
+}
 
 // mayWriteFeeds has the commands that may change a feed's stream. None of them touches its entries.
 var mayWriteFeeds = []string{"feed", "del", "unlink", "delex", "xgroup", "xreadgroup", "xack", "xclaim", "xautoclaim"}
@@ -170,7 +180,7 @@ func BeginEras(s *kv.State, unixMilli int64) {
 
 func (c *Call) beginEra() {
 	declared := c.Declarations()
-	declared.Era = c.eraAfter(declared.Era)
+	declared.Era = c.eraAfter(declared.Era, 0)
 	c.Declare(declared)
 	c.Reporting(func() {
 		for _, f := range declared.Feeds {

@@ -234,7 +234,9 @@ func TestNoPositionSurvivesARecovery(t *testing.T) {
 	f := newFollower(t)
 	f.sees(line("set {t}a 1"), "set a value 1 .")
 	BeginEras(f.State, 5000)
-	if f.sees(line("del {t}a"), "restored ., del a old 1 ."); f.id != "7001-1" {
+	f.sees(line("del {t}a"), "restored ., del a old 1 .")
+	var era, n int
+	if _, err := fmt.Sscanf(f.id, "%d-%d", &era, &n); err != nil || era <= 7000 || n != 1 {
 		t.Errorf("the last id is %s", f.id)
 	}
 }

@@ -8,6 +8,7 @@ func init() {
 		subcommand{"STREAM key [FULL [COUNT count]]", -3, describeStream},
 		subcommand{"GROUPS key", 3, describeGroups},
 		subcommand{"CONSUMERS key group", 4, describeConsumers},
+		subcommand{"FEED key", 3, describeFeed},
 	))
 }
 
@@ -23,6 +24,17 @@ func (c *Call) showIfKnown(n int64, known bool) {
 	} else {
 		c.Reply.Null()
 	}
+}
+
+func describeFeed(c *Call, args [][]byte) error {
+	declared := c.Declarations()
+	at := declared.Find(args[2])
+	if at < 0 {
+		return errNoSuchKey
+	}
+	c.Reply.Map(1)
+	c.field("prefix").Reply.Bulk(declared.Feeds[at].Prefix)
+	return nil
 }
 
 func describeStream(c *Call, args [][]byte) error {

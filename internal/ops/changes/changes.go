@@ -24,15 +24,22 @@ import (
 
 const (
 	feedsAtOnce = 32
+	rewindsMax  = 10
 	restMin     = 100 * time.Millisecond
 	// It rests for so many times as long as it takes to list the feeds, since that is work for their leaders.
 	restPerListing = 4
 	restMax        = time.Second
 )
 
+// A Store has feeds, as the cluster of a [client.Client] does.
+type Store interface {
+	feed.Store
+	Feeds(context.Context) ([]client.Feed, error)
+}
+
 // A Follower writes the changes of every feed as lines of JSON.
 type Follower struct {
-	Store *client.Client
+	Store Store
 	Out   io.Writer
 	// Sync makes what has been written to Out durable.
 	Sync func() error
@@ -46,7 +53,13 @@ type Follower struct {
 	mu        sync.Mutex
 	positions map[source]feed.ID
 	begun     bool // The feeds that existed at the first start have their positions.
-	moved     bool // The positions differ from the file's.
+	moves     int  // This counts the changes to the two above.
+	// broken is the first failure to write. The output may then end in half a line, so nothing more is written.
+	broken error
+
+	saving  sync.Mutex
+	saved   int   // The file has so many of the moves.
+	unsaved error // This is the first failure to save. A sync that has failed may seem to succeed if it is repeated.
 }
 
 // A fatal error is one that trying again would not mend.
@@ -63,9 +76,7 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 		start := time.Now()
 		feeds, err := f.Store.Feeds(ctx)
 		rest := min(max(restMin, restPerListing*time.Since(start)), restMax)
-		if err == nil {
-			err = f.catchUp(ctx, feeds)
-		}
+		err = f.catchUp(ctx, feeds, err)
 		if err := f.save(); err != nil {
 			return err
 		}
@@ -83,7 +94,8 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 }
 
 // catchUp reads each feed up to the id with which it was listed. One that fails does not hold up the others.
-func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed) error {
+// If listing has an error, some feeds may be missing from the list.
+func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed, listing error) error {
 	known := maps.Clone(f.positions)
 	errs := make([]error, len(feeds))
 	var readers errgroup.Group
@@ -99,11 +111,14 @@ func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed) error {
 		}
 	}
 	_ = readers.Wait() // Their errors are in errs.
+	if errs = append(errs, listing); listing != nil {
+		clear(known)
+	}
 	for _, stream := range slices.SortedFunc(maps.Keys(known), source.compare) {
 		err := f.passGap(stream, known[stream], fmt.Errorf("%w: the feed has been deleted", feed.ErrGap))
 		if errs = append(errs, err); err == nil {
 			delete(f.positions, stream)
-			f.moved = true
+			f.moves++
 		}
 	}
 	if i := slices.IndexFunc(errs, func(err error) bool { return errors.As(err, new(fatal)) }); i >= 0 {
@@ -112,7 +127,8 @@ func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed) error {
 	if err := cmp.Or(errs...); err != nil || f.begun {
 		return err
 	}
-	f.begun, f.moved = true, true
+	f.begun = true
+	f.moves++
 	return nil
 }
 
@@ -125,7 +141,7 @@ func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, i
 	if err == nil && !isKnown {
 		err = f.begin(ctx, r, stream)
 	}
-	for err == nil && r.At != last {
+	for err == nil && r.At != last && (isKnown || r.At.N < last.N) {
 		var changes []feed.Change
 		changes, err = r.Next(ctx, 0)
 		if errors.Is(err, feed.ErrGap) {
@@ -141,16 +157,33 @@ func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, i
 	return err
 }
 
-// begin finds the start of a feed that the cursor lacks. Only the first run may begin in the middle of one.
+// begin reads the start of a feed that the cursor lacks. Only the first run may begin in the middle of one.
+// The cursor gets the feed before the output does. Otherwise a crash would leave lines after which no gap is looked for.
 func (f *Follower) begin(ctx context.Context, r *feed.Reader, stream source) error {
-	whole, err := r.Rewind(ctx)
-	if err == nil && !whole && f.begun {
-		err = f.passGap(stream, feed.ID{Era: r.At.Era}, fmt.Errorf("%w: a new feed was trimmed or restored before it was read", feed.ErrGap))
+	for tries := 1; ; tries++ {
+		whole, err := r.Rewind(ctx)
+		if err == nil && !whole && f.begun {
+			err = f.passGap(stream, feed.ID{Era: r.At.Era}, fmt.Errorf("%w: a new feed was trimmed or restored before it was read", feed.ErrGap))
+		}
+		if err != nil {
+			return err
+		}
+		start := r.At
+		changes, err := r.Next(ctx, 0)
+		if errors.Is(err, feed.ErrGap) && !f.begun && tries < rewindsMax { // Its oldest entries have gone meanwhile.
+			continue
+		}
+		if err := f.write(stream, start, nil); err != nil {
+			return err
+		}
+		if len(changes) == 0 {
+			return err
+		}
+		if err := f.save(); err != nil {
+			return err
+		}
+		return f.write(stream, r.At, linesOf(stream, changes))
 	}
-	if err != nil {
-		return err
-	}
-	return f.write(stream, r.At, nil)
 }
 
 // resume goes on after a gap, if it may.
@@ -180,25 +213,41 @@ func (f *Follower) write(stream source, to feed.ID, lines []byte) error {
 	defer f.mu.Unlock()
 	err := f.emit(lines)
 	if err == nil {
-		f.positions[stream], f.moved = to, true
+		f.positions[stream] = to
+		f.moves++
 	}
 	return err
 }
 
 func (f *Follower) emit(lines []byte) error {
-	if _, err := f.Out.Write(lines); err != nil {
-		return fatal{err}
+	if f.broken == nil {
+		if _, err := f.Out.Write(lines); err != nil {
+			f.broken = fatal{err}
+		}
 	}
-	return nil
+	return f.broken
 }
 
+// save returns once the file has every move that was made before the call. Callers that wait together share one write.
 func (f *Follower) save() error {
-	if !f.moved {
-		return nil
+	f.mu.Lock()
+	wanted := f.moves
+	f.mu.Unlock()
+	f.saving.Lock()
+	defer f.saving.Unlock()
+	if f.saved >= wanted || f.unsaved != nil {
+		return f.unsaved
 	}
-	if err := f.Sync(); err != nil {
-		return err
+	f.mu.Lock()
+	positions := maps.Clone(f.positions)
+	f.saved = f.moves
+	f.mu.Unlock()
+	err := f.Sync()
+	if err == nil {
+		err = writeCursor(f.Cursor, positions, f.begun)
 	}
-	f.moved = false
-	return writeCursor(f.Cursor, f.positions, f.begun)
+	if err != nil {
+		f.unsaved = fatal{err}
+	}
+	return f.unsaved
 }
