@@ -11,6 +11,7 @@
 
 import { randomBytes, randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
 
 /** A seat is held or sold already. */
 export class Taken extends Error {}
@@ -38,6 +39,9 @@ function check(claim, stage) {
 }
 
 const saleOf = ({ seats, value }) => ({ seats, value: value.replace("held:", "sold:") });
+// The id is enough to tell a booking. A buyer's name may come back changed, as it does if it has half of a surrogate pair.
+const withoutBuyer = (value) => value.split(":", 2).join(":");
+const misfit = (reply) => new Unknown(`the client's reply does not fit the command: ${inspect(reply)}`);
 const setAll = ({ seats, value }) => ["MSETEX", seats.length, ...seats.flatMap((seat) => [seat, value])];
 const deleteAll = ({ seats, value }) => ["MDELIFEQ", seats.length, ...seats, value];
 
@@ -57,7 +61,7 @@ export class Desk {
   /** Takes all of the seats for a time, or none and throws Taken. They may be on several trains. */
   async hold(buyer, millis, seats) {
     const hold = check({ seats: structuredClone(seats), value: `held:${randomBytes(16).toString("hex")}:${buyer}`, millis }, "held");
-    if (!(await this.#ask(...setAll(hold), "NX", "PX", millis, "ONCE", newToken()))) throw new Taken("a seat is taken");
+    if (!(await this.#write(...setAll(hold), "NX", "PX", millis, "ONCE", newToken()))) throw new Taken("a seat is taken");
     return hold;
   }
 
@@ -80,14 +84,23 @@ export class Desk {
 
   /** Ends a sale. Nothing else frees a seat that is sold. */
   async refund(sale) {
-    await this.#ask(...deleteAll(check(sale, "sold")));
+    await this.#write(...deleteAll(check(sale, "sold")));
   }
 
   // If the hold is gone, no confirmation that is on its way can succeed. So what the seat says then is final.
   async #change(hold, ...write) {
-    if (await this.#ask(...write)) return;
-    if ((await this.#ask("GET", hold.seats[0])) === saleOf(hold).value) throw new Sold("the hold has become a sale");
+    if (await this.#write(...write)) return;
+    const seat = await this.#ask("GET", hold.seats[0]);
+    if (seat !== null && typeof seat !== "string" && !Buffer.isBuffer(seat)) throw misfit(seat);
+    if (withoutBuyer(String(seat)) === withoutBuyer(saleOf(hold).value)) throw new Sold("the hold has become a sale");
     throw new Ended("the booking has ended");
+  }
+
+  // This reports whether the write's condition held. A client may be set to give numbers as text.
+  async #write(...words) {
+    const reply = await this.#ask(...words);
+    if (![0, 1, "0", "1"].includes(reply)) throw misfit(reply);
+    return Number(reply) === 1;
   }
 
   // A repeat is harmless: a hold keeps its token, and every other write has a condition that only its booking meets.

@@ -29,7 +29,8 @@ function newTrain() {
 }
 
 const ioredis = new Redis(url), nodeRedis = await createClient({ url }).connect();
-for (const [name, client] of Object.entries({ ioredis, "node-redis": nodeRedis, "lost replies": forgetful(ioredis) })) {
+const stringNumbers = new Redis(url, { stringNumbers: true });
+for (const [name, client] of Object.entries({ ioredis, stringNumbers, "node-redis": nodeRedis, "lost replies": forgetful(ioredis) })) {
   const desk = new Desk(client);
 
   await test(`${name}: a booking only moves forward`, async () => {
@@ -73,6 +74,12 @@ for (const [name, client] of Object.entries({ ioredis, "node-redis": nodeRedis, 
     await assert.rejects(desk.confirm(hold), Ended);
   });
 
+  await test(`${name}: a name that is cut inside an emoji does not hide a sale`, async () => {
+    const hold = await desk.hold("ann \ud83d", long, newTrain()(1));
+    assert.deepEqual(await desk.confirm(hold), await desk.confirm(hold));
+    await assert.rejects(desk.release(hold), Sold);
+  });
+
   await test(`${name}: a rush sells each seat once`, async () => {
     const seats = newTrain(), buy = async (buyer) => desk.confirm(await desk.hold(buyer, long, seats(buyer % 10, (buyer % 10) + 1)));
     const outcomes = await Promise.allSettled([...Array(50).keys()].map(buy));
@@ -93,5 +100,10 @@ await test("wrong use gets an error at once", async () => {
   assert.throws(() => new Desk(new Redis({ keyPrefix: "shop:", lazyConnect: true })), TypeError);
 });
 
+await test("a reply that does not fit is no success", async () => {
+  for (const reply of ["QUEUED", undefined, [1]]) await assert.rejects(new Desk({ call: async () => reply }).hold("ann", long, ["a"]), Unknown);
+});
+
 ioredis.disconnect();
+stringNumbers.disconnect();
 nodeRedis.destroy();

@@ -11,6 +11,7 @@ Holds and sales are named tuples, so they can wait as JSON in a session: Hold(*j
 can edit one can name any booking. Every call but hold may be repeated, from any process. The seats' values are those of the Go package.
 """
 
+import inspect
 import re
 import secrets
 import time
@@ -56,12 +57,14 @@ class Desk:
     """A desk keeps no state, and is as safe for threads as its client."""
 
     def __init__(self, client: redis.Redis):
+        if inspect.iscoroutinefunction(client.execute_command):
+            raise TypeError("give the desk a redis.Redis, and not a client for asyncio")
         self._client = client
 
     def hold(self, buyer: str, millis: int, seats: Sequence[str]) -> Hold:
         """Takes all of the seats for a time, or none and raises Taken. They may be on several trains."""
         hold = _check(Hold(seats[:], f"held:{secrets.token_hex(16)}:{buyer}", millis), "held")
-        if not self._ask(*_set_all(hold), "NX", "PX", millis, "ONCE", _new_token()):
+        if not self._write(*_set_all(hold), "NX", "PX", millis, "ONCE", _new_token()):
             raise Taken("a seat is taken")
         return hold
 
@@ -84,16 +87,28 @@ class Desk:
 
     def refund(self, sale: Sale) -> None:
         """Ends a sale. Nothing else frees a seat that is sold."""
-        self._ask(*_delete_all(_check(sale, "sold")))
+        self._write(*_delete_all(_check(sale, "sold")))
 
     def _change(self, hold, *write):
         """If the hold is gone, no confirmation that is on its way can succeed. So what the seat says then is final."""
-        if self._ask(*write):
+        if self._write(*write):
             return
-        sold = _sale_of(hold).value
-        if self._ask("GET", hold.seats[0]) in (sold, self._client.get_encoder().encode(sold)):
+        seat = self._ask("GET", hold.seats[0])
+        if isinstance(seat, bytes):
+            seat = seat.decode(errors="replace")
+        if seat is not None and not isinstance(seat, str):
+            raise _misfit(seat)
+        # The id is enough to tell a booking. A buyer's name may come back changed, if the client's encoding lacks its letters.
+        if seat and seat.split(":")[:2] == _sale_of(hold).value.split(":")[:2]:
             raise Sold("the hold has become a sale")
         raise Ended("the booking has ended")
+
+    def _write(self, *words):
+        """Reports whether the write's condition held."""
+        reply = self._ask(*words)
+        if reply not in (0, 1):
+            raise _misfit(reply)
+        return reply == 1
 
     def _ask(self, *words):
         """A repeat is harmless: a hold keeps its token, and every other write has a condition that only its booking meets."""
@@ -105,6 +120,10 @@ class Desk:
                 if not _may_pass(error) or time.monotonic() > deadline:
                     raise Unknown(f"no answer about the booking: {error}") from error
             time.sleep(0.05)
+
+
+def _misfit(reply):
+    return Unknown(f"the client's reply does not fit the command: {reply!r}")
 
 
 def _may_pass(error):

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import redis
+import redis.asyncio
 
 from tappet_booking import Desk, Ended, Hold, Sold, Taken, Unknown
 
@@ -91,6 +92,10 @@ class Booking(unittest.TestCase):
             sold = sum(buyers.map(buy, range(50)), [])
         self.assertGreaterEqual(len(sold), 8)
         self.assertEqual(len(set(sold)), len(sold))
+
+    def test_a_client_that_sends_nothing_sells_nothing(self):
+        self.assertRaises(TypeError, Desk, redis.asyncio.Redis.from_url(URL))
+        self.assertRaises(Unknown, Desk(redis.Redis.from_url(URL).pipeline()).hold, "ann", LONG, self.seats(1))
 
     def test_wrong_use_gets_an_error_at_once(self):
         for millis, party in (0, self.seats(1)), (1.5, self.seats(1)), (LONG, []), (LONG, self.seats(1, 1)), (LONG, "a"):

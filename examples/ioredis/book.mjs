@@ -30,7 +30,7 @@ const incr = (key) => once((token) => store.call("ONCE", key, token, "INCR", key
 // This may be repeated: if the hold is gone, it looks whether an earlier call made the sale.
 async function confirm(seat, booking) {
   if (await set(seat, `sold:${booking}`, "IFEQ", `held:${booking}`)) return true;
-  return (await store.get(seat)) === `sold:${booking}`;
+  return (await store.getBuffer(seat))?.equals(Buffer.from(`sold:${booking}`)) ?? false; // Not every string survives UTF-8.
 }
 
 async function book(name) {

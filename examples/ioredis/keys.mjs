@@ -6,6 +6,7 @@ import { Command } from "ioredis";
 // Each of these takes a command's arguments, and returns the positions of its keys.
 const keyPositions = {
   delifeq: () => [0],
+  feed: (args) => [0, /^prefix$/i.test(args[1]) ? 2 : 4].filter((i) => i < args.length),
   mdelifeq: (args) => [...args.keys()].slice(1, -1),
   once: () => [0],
   watchsince: (args) => [...args.keys()].slice(1),

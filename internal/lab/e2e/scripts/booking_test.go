@@ -148,5 +148,11 @@ func TestTheManualsExamplesOfModelling(t *testing.T) {
 	expect("EVAL claim 1 basket:bob 1:1A 1 500", "1")
 	time.Sleep(1100 * time.Millisecond)
 	expect("EVAL claim 1 basket:bob 1:1B 1 500", "1")
+	// B806. A place that has lapsed cannot be kept, and steps that are late or repeated free no other place.
+	expect("EVAL keep 1 basket:bob 1:1A", "0")
+	expect("EVAL keep 1 basket:ann 12:4A:k3", "1")
+	expect("EVAL claim 1 basket:ann 12:4A:k3 2 0", "1")
+	expect("ZREM basket:ann 31:9C:w2", "0")
+	expect("EVAL claim 1 basket:ann 12:4B:p7 2 660000", "0")
 	expect("EVAL visit 3 {sale}:line {sale}:polls {sale}:count dee 1 0", "0")
 }
