@@ -96,6 +96,9 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 		return Result{}, &lineError{in.names[0], 1, errEmpty}
 	}
 	parts, err := c.spool.provenances(in.names)
+	if err == nil {
+		err = refuseCopies(in.names, parts)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -121,9 +124,18 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 		return result, nil
 	}
 	if result.Unfinished = c.describe(ctx, unsettled); len(unsettled) == 0 {
-		result.Verdict = Valid
+		c.conclude(&result)
 	}
 	return result, nil
+}
+
+// conclude is for a history all of whose operations have an order. That makes it valid only if it is whole.
+func (c *checker) conclude(r *Result) {
+	if c.cut == nil {
+		r.Verdict, r.ValidUpTo = Valid, nil
+	} else {
+		r.Unfinished = []Unfinished{{Reason: whyUnended}}
+	}
 }
 
 func (c *checker) read(ctx context.Context, in *input) error {

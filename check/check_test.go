@@ -79,7 +79,7 @@ func TestAFileWhoseRecorderDiedIsBlamedOnlyForWhatIsBeforeItsWatermark(t *testin
 		{[]string{set + unwritten + `{"recorder":"r","watermark":13}`}, "invalid"},
 		{[]string{set + died + unwritten + endMark}, "invalid"},
 		{[]string{set + stale + unwritten + died}, "invalid: stale read"},
-		{[]string{set + died, unwritten + endMark}, "no word that it is complete"},
+		{[]string{set + died, `{"recorder":"r","watermark":0}` + "\n" + unwritten + endMark}, "no word that it is complete"}, // They ran side by side.
 	} {
 		var paths []string
 		for _, text := range c.files {

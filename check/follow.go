@@ -120,7 +120,7 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 	case err != nil:
 		f.result.Unfinished = append(f.result.Unfinished, Unfinished{Reason: err.Error()})
 	case len(f.result.Unfinished) == 0:
-		f.result.Verdict, f.result.ValidUpTo = Valid, nil
+		c.conclude(&f.result)
 	}
 	return f.result, nil
 }

@@ -326,7 +326,7 @@ func TestAFileIsFollowedAsItGrows(t *testing.T) {
 		{0, read + endMark, "all 2 operations"},
 		{0, strings.Replace(read, `"a"`, "null", 1) + `{"recorder":"r","watermark":5}` + "\n", "invalid"},
 		{0, read, "stopped growing"},
-		{time.Hour, "", "all 1 operation"}, // it is of a recorder that writes no end
+		{time.Hour, "", "no word that it is complete"}, // its recorder has long been dead
 	} {
 		path := writeFile(t, t.TempDir(), "h", set)
 		synctest.Test(t, func(t *testing.T) {

@@ -1,8 +1,10 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 
 	"github.com/harrowgate/tappet/history"
@@ -27,17 +29,36 @@ type provenance struct {
 	recorder      string   // whom the watermarks name, if anyone
 	first, latest sighting // the first watermark and the greatest
 	call          sighting // the earliest call
+	opening, sum  uint64   // a hash of the first operation, and the sum of those of all
 }
 
 func provenanceOf(entry history.Entry) provenance {
 	switch {
 	case entry.Op != nil:
-		return provenance{call: sighting{entry.Op.Call, entry.Line}}
+		hash := hashOf(entry.Op)
+		return provenance{call: sighting{entry.Op.Call, entry.Line}, opening: hash, sum: hash}
 	case entry.Fault != nil:
 		return provenance{}
 	}
 	mark := sighting{entry.Watermark, entry.Line}
 	return provenance{recorder: entry.Recorder, first: mark, latest: mark}
+}
+
+var hashSeed = maphash.MakeSeed()
+
+func hashOf(op *history.Op) uint64 {
+	var h maphash.Hash
+	h.SetSeed(hashSeed)
+	maphash.WriteComparable(&h, [...]int64{op.Call, op.Return, int64(op.Client), int64(op.Kind), int64(op.Outcome), op.By})
+	for _, words := range [...][]string{op.Keys, op.Values} {
+		for _, word := range words {
+			h.WriteString(word)
+		}
+	}
+	for _, v := range op.Saw {
+		h.WriteString(v.Text)
+	}
+	return h.Sum64()
 }
 
 // add takes in the lines that come next. It fails if one recorder cannot have written both runs.
@@ -46,6 +67,7 @@ func (p *provenance) add(file string, next provenance) error {
 		if p.marked() && next.call.time < p.latest.time {
 			return &lineError{file, next.call.line, errBelied}
 		}
+		p.opening, p.sum = cmp.Or(p.opening, next.opening), p.sum+next.sum
 		if p.call.line == 0 || next.call.time < p.call.time {
 			p.call = next.call
 		}
@@ -64,11 +86,30 @@ func (p *provenance) add(file string, next provenance) error {
 
 func (p provenance) marked() bool { return p.first.line != 0 }
 
+// refuseCopies fails if two files have the same operations, or are by one recorder and begin alike. Those would count twice.
+func refuseCopies(names []string, parts []provenance) error {
+	for i, p := range parts {
+		isCopy := func(q provenance) bool {
+			return p.call.line != 0 && p.recorder == q.recorder && p.opening == q.opening && (p.sum == q.sum || p.recorder != "")
+		}
+		if j := slices.IndexFunc(parts[:i], isCopy); j >= 0 {
+			return &lineError{names[i], p.call.line, fmt.Errorf("this file repeats the operations of %s; give only one of them", names[j])}
+		}
+	}
+	return nil
+}
+
+// isContinuedBy reports whether the recorder went on in the next part, as it does when its file is rotated.
+func (p provenance) isContinuedBy(next provenance) bool {
+	end := p.latest.time
+	return p.recorder != "" && next.recorder == p.recorder && next.first.time >= end && next.latest.time > end && (next.call.line == 0 || next.call.time >= end)
+}
+
 // completeUntil returns the time up to which every part is complete. A part with no watermark is taken to be whole.
 func completeUntil(parts []provenance) int64 {
 	var least int64 = history.End
 	for _, p := range parts {
-		if p.marked() {
+		if p.marked() && !slices.ContainsFunc(parts, p.isContinuedBy) {
 			least = min(least, p.latest.time)
 		}
 	}

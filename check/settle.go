@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	whyMixed = "a key is both incremented and appended to; give each kind of write its own keys"
-	whyCut   = `the history stops with no word that it is complete, and what was in flight may explain its last answers; if it is whole, end it with a "watermark" of 9223372036854775807`
+	whyMixed   = "a key is both incremented and appended to; give each kind of write its own keys"
+	whyCut     = "the history stops with no word that it is complete, and what was in flight may explain its last answers" + howToEnd
+	whyUnended = "the history stops with no word that it is complete; what it has is in order, but the rest was not checked" + howToEnd
+	howToEnd   = `; if it is whole, end it with a "watermark" of 9223372036854775807`
 )
 
 // settle marks a group as valid, or returns the proof that it is not, or neither.

@@ -52,7 +52,7 @@ func TestALineThatCouldBeMisreadIsRefused(t *testing.T) {
 		{"an operation in a watermark", then(`"watermark":9,"op":"get","outcome":"ok","saw":["zz"]`), "means nothing for a watermark"},
 
 		{"fields of one's own, and nulls", setB(`"x_node":{"id":[1]},"if":null,"by":null`), "valid"},
-		{"a watermark", set + `{"watermark":2}`, "valid"},
+		{"a watermark", set + `{"watermark":2}` + "\n" + `{"watermark":9223372036854775807}`, "valid"},
 		{"a byte order mark", "\ufeff" + set, "valid"},
 		{"an escape", then(`"op":"get","outcome":"ok","saw":["\u0061"]`), "valid"},
 		{"a count that wraps round", strings.Replace(then(`"op":"incr","outcome":"ok","saw":["-9223372036854775808"]`), `"a"`, `"9223372036854775807"`, 1), "invalid"},

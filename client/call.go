@@ -228,8 +228,8 @@ func (c *Client) send(call *Call, now time.Time) {
 func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
-		if recorder != nil && call.raw == nil && call.Batch == nil && call.Kind < TimeToLive { // The format has no place for the other kinds.
-			call.recorded = recorder.Begin(call.question())
+		if recorder != nil {
+			call.record(recorder)
 		}
 	}
 	if call.writes() && !call.maybe && !call.hasOwnToken() {

@@ -83,7 +83,8 @@ type Options struct {
 	// PendingMax bounds the calls in progress; further ones end with ErrNotDone. The default is 1,048,576.
 	PendingMax int
 
-	// Recorder, if set, is given every call that is sent. Several clients may share one.
+	// Recorder, if set, is given every Get, Set, Del, Incr and Expire that is sent. Several clients may share one.
+	// A history has no place for Other, Transaction and Eval, which may write. After one of those, it is incomplete, and the Recorder says so.
 	// That lets the checker judge the run; there is no gain to measure. It is off because the history
 	// grows with every call. Set it in tests and rehearsals. See journal/checker-live.md.
 	Recorder *history.Recorder

@@ -108,7 +108,7 @@ func TestWhatIsSent(t *testing.T) {
 		"MDELIFEQ 2 {t}1 {t}2 a":         {Kind: Del, Keys: party, If: IfEquals, Expect: "a"},
 		"INCRBY k 1":                     {Kind: Incr, Keys: write.Keys},
 		"PEXPIRE k 9223372036855":        {Kind: Expire, Keys: write.Keys, TTL: math.MaxInt64},
-		"PERSIST k":                      {Kind: Expire, Keys: write.Keys},
+		fmt.Sprintf("BATCH k %d \x02\x07PERSIST\x01k\x02\x06EXISTS\x01k", resp.AsTransaction): {Kind: Expire, Keys: write.Keys},
 	} {
 		f := startFake(t, 1, inTurn("-ERR x"))
 		f.dial(t, Options{}).Do(t.Context(), command)

@@ -3,10 +3,10 @@ package client
 import (
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // Kind says what a command does.
@@ -50,7 +50,6 @@ type Command struct {
 	By      int64         // for Incr; 0 means 1
 
 	// These are for Other, Transaction and Eval. Keys must then begin with the first key that the words name, and a Session orders by them.
-	// Options.Recorder leaves these kinds out, so they must not write the keys of a history that is to be checked.
 	Args   []string   // for Other: the command's name, and all of its arguments; for Eval: the script's ARGV
 	Queued [][]string // for Transaction: the same for each command
 	Script *Script    // for Eval
@@ -59,6 +58,8 @@ type Command struct {
 }
 
 func (c *Command) writes() bool { return c.Kind != Get && c.Kind != TimeToLive }
+
+func (c *Command) persists() bool { return c.Kind == Expire && c.TTL == 0 }
 
 // ttlMillis rounds a positive TTL up, by a way that cannot overflow.
 func (c *Command) ttlMillis() int64 { return (c.TTL - 1).Milliseconds() + 1 }
@@ -133,8 +134,9 @@ func (c *Command) encode(r *request) {
 	case c.Kind == Incr:
 		r.word("INCRBY", c.Keys[0])
 		r.number(c.increment())
-	case c.Kind == Expire && c.TTL == 0:
-		r.word("PERSIST", c.Keys[0])
+	case c.persists(): // PERSIST answers 0 both for a key that is absent and for one that is permanent already.
+		both := Command{Kind: Transaction, Keys: c.Keys, Queued: [][]string{{"PERSIST", c.Keys[0]}, {"EXISTS", c.Keys[0]}}}
+		both.encodeSpelledOut(r)
 	case c.Kind == Expire:
 		r.word("PEXPIRE", c.Keys[0])
 		r.number(c.ttlMillis())
@@ -217,11 +219,13 @@ func (r *Result) read(c *Command, from *reply) error {
 		}
 	case c.Kind == Set && (from.kind == '+' || from.null):
 		r.Refused = from.null
+	case c.persists() && len(from.items) == 2:
+		r.N, r.Refused = from.items[0].number, from.items[1].number == 0
 	case c.Kind != Get && from.kind == ':':
 		r.N = from.number
-		r.Refused = r.N == 0 && (c.If != Always || c.Kind == Expire && c.TTL > 0)
+		r.Refused = r.N == 0 && (c.If != Always || c.Kind == Expire)
 	default:
-		return errors.New("the reply " + strconv.QuoteRune(rune(from.kind)) + " does not fit the command")
+		return fmt.Errorf("the reply %q %w", from.kind, resp.ErrMisfit)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"strconv"
 
 	"github.com/harrowgate/tappet/history"
@@ -17,6 +18,17 @@ var (
 	recordedOutcomes = [...]history.Outcome{Unknown: history.Unknown, Done: history.OK, NotDone: history.Failed}
 )
 
+// record is for a call that is about to be sent. Reads that a history has no place for can explain no other call.
+func (call *Call) record(recorder *history.Recorder) {
+	switch {
+	case call.raw != nil || call.Batch != nil || call.Kind == TimeToLive:
+	case call.spelledOut():
+		recorder.LeaveOut(fmt.Errorf("a script, a transaction or a command by Send, on %q, cannot be recorded; if it writes no key of the history, send it by a client with no Recorder", call.Keys[0]))
+	default:
+		call.recorded = recorder.Begin(call.question())
+	}
+}
+
 // question returns a call as a history has it before its answer.
 func (call *Call) question() history.Op {
 	op := history.Op{Client: call.Caller, Kind: recordedKinds[call.Kind], Keys: call.Keys, If: recordedConditions[call.If]}
@@ -30,9 +42,7 @@ func (call *Call) question() history.Op {
 	case Incr:
 		op.By = call.increment()
 	case Expire:
-		if op.TTL = call.TTL; op.TTL > 0 {
-			op.If = history.IfPresent
-		}
+		op.TTL, op.If = call.TTL, history.IfPresent
 	}
 	return op
 }

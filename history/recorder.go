@@ -18,11 +18,12 @@ func now() int64 { return int64(time.Since(epoch)) }
 
 // A Recorder makes a history of calls from any number of goroutines. Its zero value keeps it in memory.
 type Recorder struct {
-	mu   sync.Mutex
-	open map[*Op]bool
-	ops  []Op
-	out  *Writer // instead of ops
-	err  error
+	mu        sync.Mutex
+	open      map[*Op]bool
+	ops       []Op
+	out       *Writer // instead of ops
+	err       error
+	leftOutAt *int64 // when the first call was left out
 }
 
 // NewRecorder writes to out, with the watermarks that let a check follow it, until it is closed.
@@ -47,8 +48,25 @@ func (r *Recorder) watermark() (more bool) {
 	for op := range r.open {
 		oldest = min(oldest, op.Call)
 	}
-	r.out.Watermark(oldest)
+	r.out.Watermark(r.completeUntil(oldest))
 	return true
+}
+
+func (r *Recorder) completeUntil(latest int64) int64 {
+	if r.leftOutAt != nil {
+		return min(latest, *r.leftOutAt)
+	}
+	return latest
+}
+
+// LeaveOut says that a call is about to be sent which may write, and cannot be recorded. Ops and Close then return why.
+// No later watermark passes this moment, so a check of the file neither passes it nor blames the store for that write.
+func (r *Recorder) LeaveOut(why error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.leftOutAt == nil {
+		r.leftOutAt, r.err = new(now()), fmt.Errorf("the history is incomplete: %w", why)
+	}
 }
 
 // Begin records that op is about to be sent. Call end once, with op's Outcome and what it saw filled in.
@@ -134,6 +152,6 @@ func (r *Recorder) Close() error {
 	for op := range r.open {
 		out.Write(op)
 	}
-	out.Watermark(End)
+	out.Watermark(r.completeUntil(End))
 	return errors.Join(r.err, out.Close())
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/net/tcp"
@@ -28,6 +30,9 @@ type Conn struct {
 // Closing begins the error that a node sends, after the replies that it owes, to a client that has kept it waiting.
 const Closing = "ERR closing a connection"
 
+// ErrMisfit ends the error for a reply of the wrong type or length.
+var ErrMisfit = errors.New("does not fit the command")
+
 // A ServerError is an error reply.
 type ServerError string
 
@@ -41,12 +46,23 @@ func (d Dialer) Dial(ctx context.Context, addr string) (*Conn, error) {
 	}
 	c := &Conn{socket, NewReader(socket)}
 	if d.Password != "" {
-		if _, err := c.Do(ctx, "AUTH", cmp.Or(d.Username, "default"), d.Password); err != nil {
+		if err := c.logIn(ctx, cmp.Or(d.Username, DefaultUser), d.Password); err != nil {
 			c.Close()
 			return nil, fmt.Errorf("%s: %w", addr, err)
 		}
 	}
 	return c, nil
+}
+
+// DefaultUser is who a client is if it gives only a password.
+const DefaultUser = "default"
+
+func (c *Conn) logIn(ctx context.Context, user, password string) error {
+	said, err := c.Do(ctx, "AUTH", user, password)
+	if user == DefaultUser && strings.HasPrefix(said.Text, "ERR wrong number of arguments") { // Redis 5 has no users.
+		_, err = c.Do(ctx, "AUTH", password)
+	}
+	return err
 }
 
 func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {

@@ -1,0 +1,61 @@
+package check_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/check"
+)
+
+const (
+	firstPart = `{"recorder":"r","watermark":0}
+{"client":1,"op":"set","keys":["k"],"values":["a"],"call":1,"return":2,"outcome":"ok"}
+{"recorder":"r","watermark":3}
+`
+	stalePart = `{"client":1,"op":"get","keys":["k"],"saw":[null],"call":4,"return":5,"outcome":"ok"}
+`
+	lastMark = `{"recorder":"r","watermark":9223372036854775807}
+`
+)
+
+func checkParts(t *testing.T, parts ...string) (check.Result, error) {
+	var paths []string
+	for i, text := range parts {
+		paths = append(paths, filepath.Join(t.TempDir(), fmt.Sprint(i)))
+		if err := os.WriteFile(paths[i], []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return check.Files(t.Context(), paths, check.Options{})
+}
+
+// B833.
+func TestAHistoryThatIsCutOffNeverPasses(t *testing.T) {
+	if r, err := checkParts(t, firstPart); err != nil || r.Verdict != check.Inconclusive {
+		t.Errorf("as a file: %v, %v", r, err)
+	}
+	if r, err := check.Follow(t.Context(), "-", strings.NewReader(firstPart), check.Options{}); err != nil || r.Verdict != check.Inconclusive {
+		t.Errorf("as a stream: %v, %v", r, err)
+	}
+}
+
+// B838.
+func TestACopyOfAFileIsRefused(t *testing.T) {
+	for _, parts := range [][]string{{firstPart + lastMark, firstPart + lastMark}, {firstPart + stalePart + lastMark, firstPart}, {stalePart, stalePart}} {
+		if r, err := checkParts(t, parts...); err == nil || !strings.Contains(err.Error(), "repeats the operations") {
+			t.Errorf("%v, %v", r, err)
+		}
+	}
+}
+
+// B839.
+func TestRotatedFilesAreOneHistory(t *testing.T) {
+	for rest, want := range map[string]check.Verdict{lastMark: check.Valid, stalePart + lastMark: check.Invalid, stalePart: check.Inconclusive} {
+		if r, err := checkParts(t, rest, firstPart); err != nil || r.Verdict != want {
+			t.Errorf("want %v, got %v, %v", want, r, err)
+		}
+	}
+}
