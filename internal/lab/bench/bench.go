@@ -47,6 +47,9 @@ type Options struct {
 	Progress io.Writer
 }
 
+// A Misuse is an error for options that do not suit the target or the kind of measurement. Nothing was measured.
+type Misuse struct{ error }
+
 // Validate returns what is wrong with the options, if anything.
 func (o *Options) Validate() error {
 	if o.Connections < 1 || o.Processes < 1 || o.Processes > o.Connections {
@@ -65,6 +68,8 @@ func (j *Job) checkFiles() error {
 	switch err := history.CheckNew(j.History); {
 	case err != nil || j.Page == "":
 		return err
+	case !j.Check:
+		return errors.New("the page shows the checker's verdict, so it cannot go with --check=false")
 	case filepath.Clean(j.Page) == filepath.Clean(j.History):
 		return errors.New("the history and the page need a file each")
 	}
@@ -90,7 +95,7 @@ func run(ctx context.Context, target *Target, options Options, prepare preparer)
 		return nil, err
 	}
 	if !options.Event.suits(target) {
-		return nil, fmt.Errorf("the event %q needs a cluster that bench starts itself", options.Event)
+		return nil, Misuse{fmt.Errorf("the event %q needs a cluster that bench starts itself", options.Event)}
 	}
 	plan := &options.Plan
 	options.Addrs = target.Addrs
@@ -142,9 +147,7 @@ func run(ctx context.Context, target *Target, options Options, prepare preparer)
 	for _, part := range results {
 		result.Merge(part)
 	}
-	if result.Report.Answered() == 0 {
-		result.Problems = append(result.Problems, "no request was answered")
-	}
+	result.Problems = append(result.Problems, result.Report.Problems(plan)...)
 	if err := target.crashed(); err != nil {
 		result.Problems = append(result.Problems, err.Error())
 	}

@@ -94,5 +94,8 @@ func (v *void) answer(out []byte, args [][]byte) []byte {
 		}
 		return out
 	}
+	if slices.ContainsFunc(args, func(word []byte) bool { return string(word) == "SET" }) { // It may be inside ONCE.
+		return append(out, "+OK\r\n"...)
+	}
 	return resp.AppendInt(out, 1)
 }

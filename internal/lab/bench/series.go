@@ -37,7 +37,13 @@ type Series struct {
 // Run measures each of the rates. Given none, it searches for the capacity, beginning at the plan's rate.
 func (s *Series) Run(ctx context.Context, rates []float64) error {
 	if s.Options.Processes > 1 || s.Options.History != "" || !s.Options.StartAt.IsZero() {
-		return errors.New("several rates are measured by one process, with no history and no set start")
+		return Misuse{errors.New("several rates are measured by one process, with no history and no set start")}
+	}
+	plan := s.Options.Plan
+	for _, plan.Rate = range rates {
+		if err := plan.Validate(); err != nil {
+			return Misuse{err}
+		}
 	}
 	fmt.Fprintf(s.Out, lineFormat, "rate", "w p50", "w p99", "p99.9", "worst s", "r p99", "µs/op", "late", "steal", "failed")
 	var err error

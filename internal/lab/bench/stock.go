@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"math/bits"
 	"net"
 	"slices"
@@ -32,6 +33,9 @@ type stock struct {
 
 // dialStock connects rueidis to anything that speaks Redis, clustered or not.
 func dialStock(job Job, dial Dial, access resp.Dialer, dialect dialect) (Store, error) {
+	if access.Username == resp.DefaultUser { // Redis 5 has no users.
+		access.Username = ""
+	}
 	c, err := rueidis.NewClient(rueidis.ClientOption{
 		InitAddress: job.Addrs, Username: access.Username, Password: access.Password, TLSConfig: access.TLS,
 		DisableCache:      true,
@@ -86,19 +90,28 @@ func (s stock) Go(call *client.Call) {
 	}()
 }
 
+func misfit(reply rueidis.RedisMessage) error {
+	return fmt.Errorf("the reply %.100s %w", reply.String(), resp.ErrMisfit)
+}
+
 func (s stock) read(ctx context.Context, call *client.Call) (err error) {
-	values := make([]rueidis.RedisMessage, 1)
+	var reply rueidis.RedisMessage
+	var values []rueidis.RedisMessage
 	if len(call.Keys) == 1 {
-		values[0], err = s.Do(ctx, s.B().Get().Key(call.Keys[0]).Build()).ToMessage()
-	} else {
-		values, err = s.Do(ctx, s.B().Mget().Key(call.Keys...).Build()).ToArray()
+		reply, err = s.Do(ctx, s.B().Get().Key(call.Keys[0]).Build()).ToMessage()
+		values = []rueidis.RedisMessage{reply}
+	} else if reply, err = s.Do(ctx, s.B().Mget().Key(call.Keys...).Build()).ToMessage(); reply.IsArray() {
+		values, err = reply.ToArray()
 	}
 	if err != nil && !rueidis.IsRedisNil(err) {
 		return err
 	}
+	if len(values) != len(call.Keys) || slices.ContainsFunc(values, func(v rueidis.RedisMessage) bool { return !v.IsString() && !v.IsNil() }) {
+		return misfit(reply)
+	}
 	for _, value := range values {
 		text, absent := value.ToString()
-		call.Saw = append(call.Saw, client.Value{Data: text, Found: err == nil && absent == nil})
+		call.Saw = append(call.Saw, client.Value{Data: text, Found: absent == nil})
 	}
 	return nil
 }
@@ -120,6 +133,8 @@ func (s stock) write(ctx context.Context, call *client.Call) error {
 	if err == nil && reply.IsInt64() {
 		call.Reply.Int, _ = reply.AsInt64()
 		call.Refused = call.Reply.Int == 0
+	} else if text, _ := reply.ToString(); err == nil && text != "OK" {
+		return misfit(reply)
 	}
 	return err
 }

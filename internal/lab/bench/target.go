@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -57,12 +58,6 @@ const (
 // Driver returns the way to connect to a cluster with a job's driver.
 func Driver(access resp.Dialer) Connect {
 	return func(ctx context.Context, job Job, dial Dial) (Store, error) {
-		if job.Plan.Scripts > 0 && job.Driver != OwnDriver && job.Driver != LeanDriver {
-			return nil, fmt.Errorf("--scripts is for the drivers %s and %s; the driver %s sends scripts by itself", OwnDriver, LeanDriver, RedisDriver)
-		}
-		if job.Plan.Journeys > 0 && job.Driver != OwnDriver && job.Driver != PlainDriver {
-			return nil, fmt.Errorf("--journeys is for the drivers %s and %s", OwnDriver, PlainDriver)
-		}
 		switch job.Driver {
 		case OwnDriver:
 			return client.Dial(ctx, client.Options{
@@ -78,8 +73,27 @@ func Driver(access resp.Dialer) Connect {
 		case RedisDriver:
 			return dialStock(job, dial, access, redisDialect)
 		}
-		return nil, fmt.Errorf("there is no driver %q: choose %s, %s, %s, %s or %s", job.Driver, OwnDriver, StockDriver, PlainDriver, RedisDriver, LeanDriver)
+		return nil, errNoDriver(job.Driver)
 	}
+}
+
+var drivers = []string{OwnDriver, StockDriver, PlainDriver, RedisDriver, LeanDriver}
+
+func errNoDriver(name string) error {
+	return fmt.Errorf("there is no driver %q: choose one of %s", name, strings.Join(drivers, ", "))
+}
+
+// ValidateDriver returns why Driver cannot carry the job, if it cannot.
+func (j *Job) ValidateDriver() error {
+	switch {
+	case !slices.Contains(drivers, j.Driver):
+		return errNoDriver(j.Driver)
+	case j.Plan.Scripts > 0 && j.Driver != OwnDriver && j.Driver != LeanDriver:
+		return fmt.Errorf("--scripts is for the drivers %s and %s; the driver %s sends scripts by itself", OwnDriver, LeanDriver, RedisDriver)
+	case j.Plan.Journeys > 0 && j.Driver != OwnDriver && j.Driver != PlainDriver:
+		return fmt.Errorf("--journeys is for the drivers %s and %s", OwnDriver, PlainDriver)
+	}
+	return nil
 }
 
 // Local is a cluster on this machine, metered from outside its processes.

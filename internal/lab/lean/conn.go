@@ -3,11 +3,13 @@ package lean
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/prefetch"
 )
@@ -163,6 +165,11 @@ func (c *conn) take(r reply) error {
 	case r.kind == '-':
 		c.answered++
 		c.node.line.refused(call, string(r.text))
+	case !r.fits(call):
+		err := fmt.Errorf("the reply %q %w", r.kind, resp.ErrMisfit)
+		c.calls = slices.Delete(c.calls, c.answered, c.answered+1)
+		fail(call, client.Unknown, err)
+		return err
 	default:
 		c.answered++
 		r.fill(call)

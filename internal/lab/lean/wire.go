@@ -95,6 +95,17 @@ func parseReply(in []byte) (r reply, size int) {
 	return r, size + len(r.text) + lineEnd
 }
 
+// fits reports whether a reply that is no error has a type that its command can give.
+func (r reply) fits(call *client.Call) bool {
+	switch call.Kind {
+	case client.Get:
+		return r.kind == '$'
+	case client.Set:
+		return r.null || r.kind == '+' && string(r.text) == "OK"
+	}
+	return r.kind == ':'
+}
+
 // fill puts a reply that is no error into its call.
 func (r reply) fill(call *client.Call) {
 	if call.Kind == client.Get {

@@ -80,6 +80,8 @@ func (p *Plan) Validate() error {
 		return errors.New("there must be at least one on-sale, one seat and one client")
 	case !(p.Rate >= 0 && p.HotRate >= 0 && p.SurgeRate >= 0 && p.Rate+p.HotRate > 0):
 		return errors.New("the rate must be above 0")
+	case max(p.Rate, p.HotRate, p.SurgeRate) > 1e8:
+		return errors.New("a rate may be at most 100 million a second")
 	case p.Duration <= 0 || p.Timeout <= 0 || p.Hold < time.Millisecond || p.Warmup < 0 || p.MoveEvery < 0:
 		return errors.New("the duration, the timeout and the length of a hold must be above 0, and no time below it")
 	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies) || !share(p.Scripts) || !share(p.Journeys):

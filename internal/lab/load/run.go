@@ -62,6 +62,7 @@ type Run struct {
 
 	retried    atomic.Int64
 	firstError atomic.Pointer[error]
+	misfit     atomic.Pointer[error] // for a reply of the wrong type or length
 }
 
 // Prepare draws up the schedule, and books every seat under keys that no earlier run has used.

@@ -9,9 +9,31 @@ import (
 	"github.com/harrowgate/tappet/client"
 )
 
+// A Transactor watches some keys, reads them, and runs as a transaction the commands that decide returns, if there are any.
+// Its errors are those of [client.Client.Transact].
+type Transactor func(ctx context.Context, keys []string, decide func([]client.Value) [][]string) error
+
+// TransactBy returns the Go client's Transactor.
+func TransactBy(store *client.Client) Transactor {
+	return func(ctx context.Context, keys []string, decide func([]client.Value) [][]string) error {
+		watch, err := store.Watch(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		saw, err := store.GetAll(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		if commands := decide(saw); commands != nil {
+			_, err = store.Transact(ctx, watch, commands...)
+		}
+		return err
+	}
+}
+
 // GoWatching is a Store's Go for a write that has a condition, but it sends no condition. It watches the keys, reads them,
 // tests them itself, and writes in a transaction. So the audit and the history's checker judge WATCH as they do a condition.
-func GoWatching(store *client.Client, call *client.Call) {
+func GoWatching(store Transactor, call *client.Call) {
 	go func() {
 		ctx, cancel := context.WithDeadline(context.Background(), call.Deadline)
 		defer cancel()
@@ -23,22 +45,18 @@ func GoWatching(store *client.Client, call *client.Call) {
 	}()
 }
 
-func tryWatching(ctx context.Context, store *client.Client, write client.Command) client.Result {
-	watch, err := store.Watch(ctx, write.Keys...)
+func tryWatching(ctx context.Context, transact Transactor, write client.Command) client.Result {
+	var refused bool
+	err := transact(ctx, write.Keys, func(saw []client.Value) [][]string {
+		if refused = slices.ContainsFunc(saw, func(v client.Value) bool { return !meets(v, &write) }); refused {
+			return nil
+		}
+		return spell(&write)
+	})
 	if err != nil {
 		return failure(err)
 	}
-	saw, err := store.GetAll(ctx, write.Keys...)
-	if err != nil {
-		return failure(err)
-	}
-	if slices.ContainsFunc(saw, func(v client.Value) bool { return !meets(v, &write) }) {
-		return client.Result{Outcome: client.Done, Refused: true}
-	}
-	if _, err := store.Transact(ctx, watch, spell(&write)...); err != nil {
-		return failure(err)
-	}
-	return client.Result{Outcome: client.Done}
+	return client.Result{Outcome: client.Done, Refused: refused}
 }
 
 // spell returns a command with no condition for each key of a Set or a Del.

@@ -45,6 +45,7 @@ type router struct {
 	lossy, late detour
 	inForce     atomic.Pointer[detour]
 	watching    float64      // see Plan.Watching
+	watched     atomic.Int64 // transactions that took effect
 	arrivedLate atomic.Int64 // writes that a node then answered without error
 }
 
@@ -90,17 +91,22 @@ func (r *router) close() {
 }
 
 func (r *router) Go(call *client.Call) {
-	start := (*client.Client).Go
-	if call.If != client.Always && rand.Float64() < r.watching {
-		start = load.GoWatching
-	}
+	store, transactor := load.Store(r.sound), load.TransactBy(r.sound)
 	if d := r.inForce.Load(); d != nil && d.takes(call) {
-		start(d.Client, d.divert(call))
+		store, transactor, call = d.Client, load.TransactBy(d.Client), d.divert(call)
 	} else if r.forwarded != nil {
-		r.forwarded.Go(call)
-	} else {
-		start(r.sound, call)
+		store, transactor = r.forwarded.pick()
 	}
+	if call.If == client.Always || rand.Float64() >= r.watching {
+		store.Go(call)
+		return
+	}
+	load.GoWatching(transactor, &client.Call{Command: call.Command, Deadline: call.Deadline, Finished: func(watched *client.Call) {
+		if call.Result = watched.Result; call.Outcome == client.Done && !call.Refused {
+			r.watched.Add(1)
+		}
+		call.Finished(call)
+	}})
 }
 
 func (d *detour) takes(call *client.Call) bool {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
+	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
@@ -19,6 +19,7 @@ type forwarders struct {
 	proxy  *lab.Proxy
 	nodes  []*lab.Node
 	stores []bench.Store // The first is the proxy's, and then each node has one.
+	pools  []*watchPool  // There is one beside each store.
 }
 
 func (f *forwarders) start(ctx context.Context, c *lab.Cluster) (err error) {
@@ -38,23 +39,24 @@ func (f *forwarders) start(ctx context.Context, c *lab.Cluster) (err error) {
 func (f *forwarders) connect(ctx context.Context, as resp.Dialer, addr string) error {
 	store, err := bench.Driver(as)(ctx, bench.Job{Driver: bench.PlainDriver, Addrs: []string{addr}, Connections: 2}, tcp.Dial)
 	if err == nil {
-		f.stores = append(f.stores, store)
+		f.stores, f.pools = append(f.stores, store), append(f.pools, newWatchPool(as, addr))
 	}
 	return err
 }
 
-// Go passes over nodes that are down, as a load balancer would.
-func (f *forwarders) Go(call *client.Call) {
+// pick passes over nodes that are down, as a load balancer would.
+func (f *forwarders) pick() (load.Store, load.Transactor) {
+	at := 0
 	if i := rand.N(len(f.nodes)); rand.Float64() < plainShare && f.nodes[i].Running() {
-		f.stores[1+i].Go(call)
-	} else {
-		f.stores[0].Go(call)
+		at = 1 + i
 	}
+	return f.stores[at], f.pools[at].transact
 }
 
 func (f *forwarders) close() {
-	for _, store := range f.stores {
+	for i, store := range f.stores {
 		store.Close()
+		f.pools[i].close()
 	}
 	if f.proxy != nil {
 		f.proxy.Kill()

@@ -15,7 +15,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/spf13/pflag"
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
@@ -23,6 +26,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/typed"
 )
 
 const (
@@ -115,7 +119,7 @@ func Run(ctx context.Context, plan Plan) (report *Report, err error) {
 	}
 
 	s := &scene{groups: findGroups(plan.Cluster.Groups), layers: map[int]layer{}}
-	if slices.Contains(plan.Cluster.Flags, "--leases") {
+	if plan.hasLeases() {
 		s.lease = time.Duration(math.Ceil(float64(leaseMax) / (1 - clockDrift)))
 	}
 	err = s.attack(ctx, &plan, report)
@@ -131,6 +135,17 @@ func Run(ctx context.Context, plan Plan) (report *Report, err error) {
 		return nil, fmt.Errorf("%w; the nodes' logs are in %s", err, report.Dir)
 	}
 	return report, nil
+}
+
+// hasLeases reads the nodes' flags as they do, and the environment that they inherit. They will refuse what is wrong in either.
+func (p *Plan) hasLeases() bool {
+	flags := pflag.NewFlagSet("serve", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	text := flags.String("leases", os.Getenv("TAPPET_LEASES"), "")
+	flags.Lookup("leases").NoOptDefVal = "true"
+	_ = flags.Parse(p.Cluster.Flags)
+	leases, _ := strconv.ParseBool(typed.Trim(*text))
+	return leases
 }
 
 func (p *Plan) settle() error {
@@ -150,6 +165,10 @@ func (p *Plan) settle() error {
 	switch {
 	case p.Cluster.Nodes < 5 || p.Cluster.Groups < 1:
 		return errors.New("faults take out two nodes at once, so there must be at least 5, and a group")
+	case p.Cluster.Groups > placement.GroupsMax:
+		return fmt.Errorf("there may be at most %d groups", placement.GroupsMax)
+	case !(p.Watching >= 0 && p.Watching <= 1):
+		return errors.New("the share of writes that watch must be from 0 to 1")
 	case p.Duration < 0 || p.Duration == 0 && len(p.Faults) == 0:
 		return errors.New("there is nothing to do: give a duration or a fault")
 	}
@@ -237,6 +256,12 @@ func (s *scene) weigh(ctx context.Context, report *Report) error {
 	report.Load = s.run.Report()
 	answered, failed := report.Load.Answered(), report.Load.Failed()
 	p.weighEffort(report, answered, failed)
+	for _, problem := range report.Load.Problems(&plan.Load) {
+		p.thorough.broken("%s", problem)
+	}
+	if plan.Watching > 0 {
+		p.thorough.check(s.router.watched.Load() > 0, "no write that watched its keys took effect")
+	}
 	p.weighStrikes(report)
 	for _, g := range s.groups {
 		g.signals.weigh(g.tag, p)

@@ -25,6 +25,14 @@ func TestBookingsByWatchAndTransaction(t *testing.T) {
 	chaos.InBothReadModes(t, plan)
 }
 
+// B836. Torture fails a run in which no transaction has taken effect.
+func TestBookingsByWatchThroughForwarders(t *testing.T) {
+	t.Parallel()
+	plan := chaos.PlanOf(t, "kill")
+	plan.Forwarded, plan.Watching = true, 0.5
+	chaos.Survive(t, plan)
+}
+
 func TestBookingsByScript(t *testing.T) {
 	t.Parallel()
 	plan := chaos.PlanOf(t, "deposed-leader", "timeouts", "late-delivery")

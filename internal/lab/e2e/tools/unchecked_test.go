@@ -1,0 +1,36 @@
+package tools
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+// B835.
+func TestBenchFailsARunInWhichNothingWasWritten(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedis(t)
+	_, err := e2e.AskNode(t, addr, "ACL", "SETUSER", "default", "-@scripting")
+	e2e.NoError(t, err)
+	if r, _, status := runBench(t, addr); status != 1 || !strings.Contains(strings.Join(r.Problems, "\n"), "refunds was answered") {
+		t.Errorf("exit status %d\n%v", status, &r)
+	}
+}
+
+// B843.
+func TestBadFlagsAreNotTakenForAFaultOfTheStore(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedis(t)
+	for _, args := range []string{
+		"bench --driver tapet " + addr, "bench --scripts 0.5 " + addr, "bench --event kill " + addr, "bench --capacity --processes 2 " + addr,
+		"bench --seats 64 --rate inf " + addr, "torture --groups 20000", "torture --watching 7",
+	} {
+		cmd := exec.CommandContext(t.Context(), e2e.Binary, strings.Fields(args)...)
+		cmd.Dir = t.TempDir()
+		if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 2 || strings.Contains(string(out), "panic") {
+			t.Fatalf("%s: %v\n%.300s", args, cmd.ProcessState, out)
+		}
+	}
+}
