@@ -87,7 +87,7 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 	defer c.spool.close()
 	if ctx.Err() != nil {
 		return Result{Unfinished: []Unfinished{{Reason: whyEnded(ctx) + " while the history was being read"}}}, nil
-	} else if errors.Is(err, errSpool) || errors.Is(err, errJepsenSize) {
+	} else if errors.Is(err, errSpool) || errors.Is(err, errKeys) || errors.Is(err, errJepsenSize) {
 		return Result{Unfinished: []Unfinished{{Reason: err.Error()}}}, nil
 	} else if err != nil {
 		return Result{}, err
@@ -146,7 +146,7 @@ func (c *checker) read(ctx context.Context, in *input) error {
 		}
 	}
 	for {
-		c.spool = &spool{encoder: c.encoder, bytesMax: c.MemoryBytesMax / 8}
+		c.spool = &spool{encoder: c.encoder, bytesMax: c.MemoryBytesMax / 8, keysBytesMax: max(c.MemoryBytesMax, keysBytesMin)}
 		err := forEachChunk(ctx, in, &c.done, func(ch chunk) error { return c.spool.add(in.names[ch.part], ch) })
 		if !errors.Is(err, errAppends) {
 			c.Initial = cmp.Or(c.Initial, in.initial)

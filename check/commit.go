@@ -20,7 +20,7 @@ const (
 // A write is sure if it overlaps no later write, or if its key was seen after both had
 // returned. An unanswered write, an expiry and a starting value are sure once the key is seen.
 func (s *windowSolver) sureSteps() int {
-	if s.result.Ops <= s.shortOps {
+	if !s.long {
 		return 0
 	}
 	for i := range s.scratch {

@@ -55,7 +55,7 @@ type pace struct {
 	every time.Duration
 	// hindsight is how long it takes to learn which unanswered writes took effect.
 	hindsight time.Duration
-	// shortOps is how long a stream gets before anything is committed. Till then it is as good as a file.
+	// shortOps is how long a stream gets before anything is committed, unless its values are large. Till then it is as good as a file.
 	shortOps int
 	appends  bool // are expected, however late
 }
@@ -68,6 +68,7 @@ type follower struct {
 
 	provenance provenance // of the lines that have been absorbed
 	end        error      // what ended them, if anything has
+	long       bool       // see batch
 
 	live    []liveKey // by key
 	names   []string
@@ -183,7 +184,7 @@ func (f *follower) run(ctx context.Context) error {
 
 func (f *follower) absorb(b batch) {
 	f.stream.room.Release(b.bytes)
-	f.provenance, f.end = b.provenance, b.err
+	f.provenance, f.end, f.long = b.provenance, b.err, b.long
 	f.result.Ops, f.result.Answered = f.result.Ops+b.ops, f.result.Answered+b.answered
 	if f.verbatim && !b.verbatim {
 		f.digest()

@@ -59,15 +59,23 @@ func appendToMemo(memo []byte, op *history.Op, name string, number uint32) []byt
 
 // partOf returns what op did to some of its keys.
 func partOf(op *history.Op, takes func(key string) bool) history.Op {
+	places := make([]int, 0, 8)
+	for i, key := range op.Keys {
+		if takes(key) {
+			places = append(places, i)
+		}
+	}
+	return partAt(op, places)
+}
+
+func partAt(op *history.Op, places []int) history.Op {
 	part := history.Op{
 		Client: op.Client, Kind: op.Kind, KeepTTL: op.KeepTTL, TTL: op.TTL, Apart: op.Apart,
 		Call: op.Call, Return: op.Return, Outcome: op.Outcome, Line: op.Line,
 	}
-	for i, key := range op.Keys {
-		if takes(key) {
-			part.Keys = append(part.Keys, key)
-			addStep(&part, op.Step(i))
-		}
+	for _, i := range places {
+		part.Keys = append(part.Keys, op.Keys[i])
+		addStep(&part, op.Step(i))
 	}
 	return part
 }

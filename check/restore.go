@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/history"
 )
 
@@ -55,13 +56,17 @@ func (c *checker) restore(ctx context.Context, in *input, all []*Quote) {
 // isPartOf reports whether a record says of each of its keys just what op does. Its line is not
 // enough to go by: several operations may share one, and a file may have changed since it was read.
 func (e encoder) isPartOf(record, op *history.Op) bool {
-	spell := func(e encoder, op *history.Op, name string) string {
-		part := partOf(op, func(key string) bool { return key == name })
+	ofRecord, ofOp := explain.Places(record), explain.Places(op)
+	spell := func(e encoder, op *history.Op, places []int) string {
+		part := partAt(op, places)
 		return string(e.appendRecord(nil, &part, 0, make([]uint32, len(part.Keys))))
 	}
-	return !slices.ContainsFunc(record.Keys, func(name string) bool {
-		return spell(encoder{verbatim: true}, record, name) != spell(e, op, name)
-	})
+	for name, places := range ofRecord {
+		if spell(encoder{verbatim: true}, record, places) != spell(e, op, ofOp[name]) {
+			return false
+		}
+	}
+	return true
 }
 
 // widen shrinks a stream's core again, with its operations as they will be quoted. A key may remember

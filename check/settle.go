@@ -35,6 +35,11 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 		problem.Add(i, g.records.Op(i), true)
 	}
 	answer := problem.Solve(ctx, limits)
+	if answer.Outcome == search.OutOfEffort || answer.Outcome == search.OutOfMemory {
+		if bySums, found := c.orderBySums(ctx, g.records, limits); found {
+			answer = bySums
+		}
+	}
 	if answer.Outcome == search.Ordered {
 		start := c.recorded(c.Initial.Value) // which is absent if keys may start with anything
 		initial := func(key string) replay.Key { return replay.Key{Value: cmp.Or(start, answer.Chosen[key])} }

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,14 +20,23 @@ import (
 
 var errSpool = errors.New("the temporary file failed (TMPDIR says where it goes)")
 
+var errKeys = errors.New("the history has too many keys for the memory limit; allow about 300 bytes for each")
+
+// spooledKeyBytes is what a key takes besides its name, in the tables and as a group.
+const spooledKeyBytes = 240
+
+// keysBytesMin is allowed under any limit, since the process takes as much with no keys at all.
+const keysBytesMin = 16 << 20
+
 // errAppends asks for a history to be read again, with its values kept whole.
 var errAppends = errors.New("the history has an append")
 
 // A spool holds a history as records, in memory up to a limit and in a temporary file beyond it.
 type spool struct {
 	encoder
-	bytesMax int64 // kept in memory, and loaded in one batch
-	keys     keyTable
+	bytesMax     int64 // kept in memory, and loaded in one batch
+	keysBytesMax int64 // Keys never go to the file.
+	keys         keyTable
 
 	mu            sync.Mutex
 	pages         []page
@@ -121,6 +131,10 @@ func (s *spool) add(file string, c chunk) error {
 		w.data = binary.AppendUvarint(binary.AppendUvarint(w.data, uint64(w.keys[first])), uint64(len(w.record)))
 		w.data = append(w.data, w.record...)
 		w.tallies = append(w.tallies, tally{1, len(op.Keys), len(w.record)})
+	}
+
+	if s.keys.bytes.Load() > s.keysBytesMax {
+		return errKeys
 	}
 
 	s.mu.Lock()
@@ -271,6 +285,7 @@ type keyTable struct {
 	mu    sync.Mutex
 	names []string
 	texts arena
+	bytes atomic.Int64
 }
 
 var keySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
@@ -289,6 +304,7 @@ func (t *keyTable) number(name string) uint32 {
 		number, t.names = uint32(len(t.names)), append(t.names, t.texts.add(bytesOf(name)))
 		t.mu.Unlock()
 		shard.numbers[hash] = number
+		t.bytes.Add(spooledKeyBytes + int64(len(name)))
 	}
 	return number
 }

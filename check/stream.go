@@ -70,6 +70,7 @@ type batch struct {
 	provenance    provenance // of all lines so far
 	names         []string   // of all keys so far
 	verbatim      bool
+	long          bool // The stream is no longer short enough to be kept whole.
 	bytes         int64
 	ready         time.Time // when it could have been read, had the check never been busy
 	err           error
@@ -149,6 +150,7 @@ type streamParser struct {
 	numbers []uint32
 	scratch []byte
 	texts   arena
+	bytes   int64 // of all its operations
 
 	latest  int64         // time on a line
 	epoch   time.Time     // when the recorder's clock showed 0, at the latest
@@ -204,9 +206,9 @@ func (p *streamParser) add(ctx context.Context, op *history.Op) error {
 		return errLateAppend
 	}
 	// A stream that is no longer short, and has had no append, is taken to have none.
-	if p.ops.Add(1) == int64(p.shortOps)+1 && !p.appends {
+	if isLong := p.ops.Add(1) > int64(p.shortOps) || p.bytes > p.MemoryBytesMax/16; isLong && !p.batch.long {
 		p.send(ctx)
-		p.verbatim = false
+		p.batch.long, p.verbatim = true, p.appends
 	}
 	p.batch.ops++
 	if op.Answered() {
@@ -222,13 +224,14 @@ func (p *streamParser) add(ctx context.Context, op *history.Op) error {
 	p.scratch = p.appendPending(p.scratch[:0], op, p.numbers)
 	o := pendingOp{text: p.texts.add(p.scratch), key: p.numbers[0], answered: op.Answered()}
 	o.from, o.to = p.span(op)
+	p.bytes += o.bytes()
 	p.batch.pending, p.batch.bytes = append(p.batch.pending, o), p.batch.bytes+o.bytes()
 	return nil
 }
 
 func (p *streamParser) send(ctx context.Context) {
 	b := p.batch
-	p.batch, b.pending = batch{watermark: b.watermark, provenance: b.provenance, pending: b.pending[:0]}, slices.Clone(b.pending)
+	p.batch, b.pending = batch{long: b.long, watermark: b.watermark, provenance: b.provenance, pending: b.pending[:0]}, slices.Clone(b.pending)
 	p.pendingBytes.Add(b.bytes)
 	b.names, b.verbatim, b.bytes = p.keys.names, p.verbatim, min(b.bytes, queuedBytesMax)
 

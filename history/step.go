@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 )
 
@@ -96,10 +95,10 @@ func (op *Op) appendSteps(b []byte) []byte {
 	return append(b, ']')
 }
 
-func (op *Op) validateStep(i int) error {
-	step, key := op.Steps[i], op.Keys[i]
+// validateStep is also given the place of the first step on the same key.
+func (op *Op) validateStep(i, first int) error {
+	step := op.Steps[i]
 	allowed, isStep := stepFieldsOf[step.Kind]
-	first := slices.Index(op.Keys, key)
 	switch {
 	case !isStep:
 		return errStepKind

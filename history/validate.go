@@ -29,8 +29,13 @@ func (op *Op) Validate() error {
 	if err := cmp.Or(only(op.given(), fieldsOf[op.Kind], op.Kind.String()), op.validateRequest()); err != nil {
 		return err
 	}
+	firsts := map[string]int{}
 	for i := range op.Steps {
-		if err := op.validateStep(i); err != nil {
+		first, seen := firsts[op.Keys[i]]
+		if !seen {
+			first, firsts[op.Keys[i]] = i, i
+		}
+		if err := op.validateStep(i, first); err != nil {
 			return fmt.Errorf("step %d: %w", i+1, err)
 		}
 	}

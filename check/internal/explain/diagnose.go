@@ -91,12 +91,20 @@ func (d *Diagnosis) gather() {
 	}
 	for i := range d.History.Len() {
 		op := d.History.Op(i)
+		writes := op.Writes()
+		var places map[string][]int
 		for at, name := range op.Keys {
-			k, suspect := keys[name], !op.Writes() && slices.Contains(suspects, i)
-			if k == nil || !op.Writes() && !suspect && (op.Call < since || !needed(name)) || slices.Index(op.Keys, name) < at {
+			k := keys[name]
+			if k == nil || !writes && !slices.Contains(suspects, i) && (op.Call < since || !needed(name)) {
 				continue
 			}
-			t := touchOf(op, k)
+			if places == nil {
+				places = Places(op)
+			}
+			if places[name][0] < at {
+				continue
+			}
+			t := touchOf(op, k, places[name], writes)
 			t.op = ref(i)
 			t.from, t.to = d.Span(op)
 			k.touches, k.kinds[t.kind] = append(k.touches, t), true

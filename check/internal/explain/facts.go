@@ -62,15 +62,23 @@ type key struct {
 	initial  *history.Value
 }
 
-// touchOf joins the steps that op takes on k.
-func touchOf(op *history.Op, k *key) *touch {
-	first := slices.Index(op.Keys, k.name)
+// Places returns where in op.Keys each key is.
+func Places(op *history.Op) map[string][]int {
+	places := make(map[string][]int, len(op.Keys))
+	for i, key := range op.Keys {
+		places[key] = append(places[key], i)
+	}
+	return places
+}
+
+// touchOf joins the steps that op takes on k, which are at the given places.
+func touchOf(op *history.Op, k *key, places []int, writes bool) *touch {
 	t := &touch{key: k, kind: history.Get, ok: op.Outcome == history.OK}
-	t.found, t.shows = Found(op, first)
+	t.found, t.shows = Found(op, places[0])
 	t.left, t.leaves = t.found, t.shows
-	for i := first; i < len(op.Keys) && op.Writes(); i++ {
+	for _, i := range places {
 		switch step := op.Step(i); {
-		case op.Keys[i] != k.name || step.Kind == history.Get:
+		case !writes || step.Kind == history.Get:
 		case step.Kind == history.Expire:
 			t.kind = step.Kind
 		case step.Kind == history.Incr:

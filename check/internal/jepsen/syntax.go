@@ -1,7 +1,6 @@
 package jepsen
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"regexp"
@@ -16,7 +15,8 @@ var (
 	jsonEvent = regexp.MustCompile(`^\s*(\[\s*\{\s*"|\{\s*"(process|type|f|value|key|index|time|node|error)")`)
 	anyEvent  = regexp.MustCompile(`:(invoke|nemesis|process)\b`)
 
-	ednSpace = regexp.MustCompile(`^(?:[\s,]|;.*)*`)
+	ednSpace    = regexp.MustCompile(`^(?:[\s,]|;.*)*`)
+	hiddenEvent = regexp.MustCompile(`;.*:type[ \t,]*:(invoke|ok|fail|info)\b`)
 	// A log can begin with a bracket too, as in "[main] INFO".
 	ednStart = regexp.MustCompile(`^(?:[{#]|[\[(](?:[\s,]|;.*)*(?:[{#\])]|$))`)
 	ednTag   = regexp.MustCompile(`^(?:#[A-Za-z][\w./-]*\s*)?`)
@@ -41,8 +41,12 @@ func skipSpace(text string) string { return text[len(ednSpace.FindString(text)):
 
 func (p *parser) parseEDN(text string) error {
 	p.line = 1
-	moveTo := func(rest string) {
-		rest = skipSpace(rest)
+	moveTo := func(rest string) { // It stops at a comment that hides an event.
+		if hidden := hiddenEvent.FindStringIndex(ednSpace.FindString(rest)); hidden != nil {
+			rest = rest[hidden[0]:]
+		} else {
+			rest = skipSpace(rest)
+		}
 		p.line += strings.Count(text[:len(text)-len(rest)], "\n")
 		text = rest
 	}
@@ -50,30 +54,25 @@ func (p *parser) parseEDN(text string) error {
 	end := map[byte]string{'[': "]", '(': ")"}[text[0]]
 	moveTo(text[len(end):])
 
-	// The decoder reads through this buffer, so what is left in it tells where an event ended.
-	buffer := bufio.NewReader(nil)
 	for text != "" && (end == "" || !strings.HasPrefix(text, end)) {
-		if strings.HasPrefix(text[len(ednTag.FindString(text)):], "#_") {
+		untagged := text[len(ednTag.FindString(text)):]
+		if strings.HasPrefix(untagged, "#_") {
 			return errors.New("#_ discards this event, which may yet have happened; remove the one or the other")
+		} else if text[0] == ';' {
+			return errors.New("this event is commented out, but may yet have happened; remove the semicolon or the line")
 		}
-		rest := strings.NewReader(text[len(ednTag.FindString(text)):])
-		buffer.Reset(rest)
-		var raw edn.RawMessage
-		err := edn.NewDecoder(buffer).Decode(&raw)
-		left := rest.Len() + buffer.Buffered()
-		if err != nil && left == 0 {
+		form, rest, whole := cutForm(untagged)
+		if !whole {
 			return errors.New("the file is cut off")
-		} else if err != nil {
-			return err
 		}
-		e, err := ednEvent(text[len(ednTag.FindString(text)) : len(text)-left])
+		e, err := ednEvent(form)
 		if err != nil {
 			return err
 		}
 		if err := p.add(e); err != nil {
 			return err
 		}
-		moveTo(text[len(text)-left:])
+		moveTo(rest)
 	}
 	if !strings.HasPrefix(text, end) {
 		return fmt.Errorf("the file is cut off: expected %q", end)
@@ -91,7 +90,10 @@ func ednEvent(text string) (event, error) {
 	}
 	words, err := ednWords(text[1 : len(text)-1])
 	if err != nil {
-		return nil, err
+		var usable bool
+		if words, usable = looseFields(text[1 : len(text)-1]); !usable {
+			return nil, err
+		}
 	}
 	e := event{}
 	for ; len(words) > 0; words = words[2:] {

@@ -14,6 +14,7 @@
 //	search.go        backtracking, and if that gets nowhere:
 //	frugal.go        for several keys, runs that take few of the unanswered writes
 //	sweep.go         for a few values that repeat, every state at once; prices.go steers it
+//	sums.go          a search of its own, for a counter whose additions do not say what they made
 package search
 
 import (
