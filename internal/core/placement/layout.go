@@ -50,23 +50,11 @@ func (l *layout) suggest(g GroupID) []NodeID {
 	// cost is what it takes to seat a node beside those already chosen.
 	var members []NodeID
 	cost := func(id NodeID) []int {
-		down, held := l.v.downs(id), 2*l.held[id]
-		if slices.Contains(now, id) {
-			// A member that is down keeps its place until it is removed or taken for dead, unless it has yet to take that place.
-			// One that holds just one more than another is not worth a move.
-			// After a loss it must hold half as many again, or evening out could copy as much as the repair does.
-			if l.m.Groups[g].Cell != 0 {
-				held = held * 2 / 3
-			}
-			held -= 3
-			if !l.m.Groups[g].awaits(id) {
-				down = 0
-			}
-			if g == Meta {
-				held = -1
-			}
+		down := l.v.downs(id)
+		if slices.Contains(now, id) && !l.m.Groups[g].awaits(id) {
+			down = 0 // A member that is down keeps its place until it is removed or taken for dead, unless it has yet to take that place.
 		}
-		return []int{down, l.m.inZone(members, id), held}
+		return []int{down, l.m.inZone(members, id), l.burden(g, id)}
 	}
 	for len(members) < min(Replicas, len(cell)) {
 		members = append(members, slices.MinFunc(without(cell, members...), func(a, b NodeID) int {
@@ -78,6 +66,21 @@ func (l *layout) suggest(g GroupID) []NodeID {
 	}
 	slices.Sort(members)
 	return members
+}
+
+// burden ranks nodes for a seat in the group by the replicas that they hold. A member's own seat must not count against it,
+// or two nodes would take the seat by turns for ever. One that holds just one more than another is not worth a move.
+func (l *layout) burden(g GroupID, id NodeID) int {
+	switch group, halves := &l.m.Groups[g], 2*l.held[id]; {
+	case !group.Has(id):
+		return halves
+	case g == Meta:
+		return -1
+	case group.Cell != 0: // After a loss it must hold half as many again, or evening out could copy as much as the repair does.
+		return halves*2/3 - 3
+	default:
+		return halves - 3
+	}
 }
 
 // set changes the group's members in the map.
@@ -96,10 +99,13 @@ func (l *layout) count(g GroupID, change int) {
 	}
 }
 
+// finishRoundsMax keeps a flaw in the suggestions from stopping the controller. It would only spoil a forecast.
+const finishRoundsMax = 100
+
 // finish takes every suggestion at once, until there are none.
 func (m *Map) finish(v *View) {
 	l := newLayout(m, v)
-	for changed := true; changed; {
+	for round, changed := 0, true; changed && round < finishRoundsMax; round++ {
 		changed = false
 		for g := range GroupID(len(m.Groups)) {
 			if members := l.suggest(g); !slices.Equal(members, m.Groups[g].Members) {

@@ -94,6 +94,8 @@ func (m *Map) Retire(name string, v *View, word func(GroupID) (commits bool, lac
 		commits, lacks := word(GroupID(g))
 		able := without(members, lacks...)
 		switch {
+		case group.SeeksVoters():
+			// It has neither voters nor data yet, so it has no majority to lose.
 		case v.Peer(id).Down && (!group.Has(id) || group.Moving() && commits):
 			// The group does without the node already, and StartMoves sends it nowhere that lacks a majority.
 		case group.Has(id) && !v.MajorityUp(now):

@@ -36,6 +36,7 @@ const (
 // A seating chooses the members of one group from all of the cluster.
 type seating struct {
 	*layout
+	id      GroupID
 	group   *Group
 	bytes   int64
 	home    []NodeID // its cell
@@ -47,7 +48,7 @@ type seating struct {
 // substitute returns the group's members, given the best that its own cell can offer.
 func (l *layout) substitute(g GroupID, offered []NodeID) []NodeID {
 	group := &l.m.Groups[g]
-	s := seating{layout: l, group: group, bytes: l.v.bytesOf(g), home: l.cell[g], holders: group.Holders(), perZone: l.perZone(group)}
+	s := seating{layout: l, id: g, group: group, bytes: l.v.bytesOf(g), home: l.cell[g], holders: group.Holders(), perZone: l.perZone(group)}
 	// Those that have a replica come next, so nothing is copied without need.
 	for _, id := range slices.Concat(offered, group.Members, group.Former) {
 		if len(s.seated) < Replicas && !slices.Contains(s.seated, id) && l.m.Node(id).wanted() && s.objection(id) == noObjection {
@@ -77,7 +78,7 @@ func (l *layout) deadCandidates(g *Group) (dead []NodeID) {
 func (s *seating) best(candidates []NodeID) (best NodeID) {
 	var least [5]int
 	for _, id := range without(candidates, s.seated...) {
-		cost := [...]int{int(s.objection(id)), outside(s.holders, id), outside(s.home, id), s.crowding(id), s.held[id]}
+		cost := [...]int{int(s.objection(id)), outside(s.holders, id), outside(s.home, id), s.crowding(id), s.burden(s.id, id)}
 		if best == 0 || slices.Compare(cost[:], least[:]) < 0 {
 			best, least = id, cost
 		}
