@@ -1,33 +1,31 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // wallClocks are what the leader last went by. They are its own business: the log has only what it made of them.
 type wallClocks struct {
 	command.Clocks
-	readAt  time.Duration
-	checked int64
+	readAt time.Duration
 }
 
 // clocksFor returns an agreed time that suits the request's token, if any clock that may be right does.
 func (g *Group) clocksFor(req *Request) command.Clocks {
 	c, now := &g.reign.clocks, g.host.Now()
 	if c.readAt != now || c.Wall == 0 {
-		*c = wallClocks{Clocks: command.Clocks{Wall: g.host.Health(g.host.Self()).Wall}, readAt: now}
+		*c = wallClocks{Clocks: command.Clocks{Wall: cmp.Or(g.AgreedWall(), g.ownWall())}, readAt: now}
 	}
 	if req.HasToken() && (c.Agreed == 0 || !req.Timely(c.Agreed)) {
 		clocks := g.credibleClocks()
 		c.Agreed = clocks[max(0, slices.IndexFunc(clocks, req.Timely))]
-	}
-	if req.Flags()&(command.Scripted|command.Dated) != 0 {
-		return command.Clocks{Wall: g.checkedWall(c), Agreed: c.Agreed}
 	}
 	return c.Clocks
 }
@@ -35,20 +33,45 @@ func (g *Group) clocksFor(req *Request) command.Clocks {
 // wallSlackMillis is how far from the others' a leader's clock may seem to be, and still be believed. Theirs are known only roughly.
 const wallSlackMillis = 250
 
-// checkedWall keeps a new leader whose clock is wrong from refilling a rate limiter that goes by TIME,
-// or from putting a stream's ids in the future.
-func (g *Group) checkedWall(c *wallClocks) int64 {
-	if c.checked == 0 {
-		clocks := g.credibleClocks()
-		c.checked = min(max(c.Wall, clocks[0]), clocks[len(clocks)-1])
-		if c.checked == 0 || max(c.Wall-c.checked, c.checked-c.Wall) <= wallSlackMillis {
-			c.checked = c.Wall
-		}
+func (g *Group) ownWall() int64 { return g.host.Health(g.host.Self()).Wall }
+
+// AgreedWall is the time by which all commands run. It is the middle one of the voters' clocks, so a minority of wrong ones
+// cannot move it. This node's own stands in for that if it is near, since it runs more evenly. It is 0 if too few are known.
+func (g *Group) AgreedWall() int64 {
+	var room [placement.Replicas]int64
+	clocks := g.heardClocks(room[:0])
+	if len(clocks) == 0 {
+		return 0
 	}
-	return c.checked
+	middle, own := clocks[(len(clocks)-1)/2], g.ownWall()
+	if max(own-middle, middle-own) <= wallSlackMillis {
+		return own
+	}
+	return middle
 }
 
-// credibleClocks returns the voters' wall clocks that may be right, in order. There is one at least; 0 is not known.
+// heardClocks returns, in order, the voters' clocks that no majority outvotes, or none until a majority has been heard.
+// The clock of a voter that has stopped runs on from its last word, so of an odd number only one is left once all have spoken.
+func (g *Group) heardClocks(clocks []int64) []int64 {
+	voters := g.replica.Config().Voters
+	for _, id := range voters {
+		if wall := g.host.Health(id.Node()).Wall; wall > 0 {
+			clocks = append(clocks, wall)
+		}
+	}
+	out := len(clocks) - membership.Majority(len(voters))
+	if out < 0 {
+		return nil
+	}
+	slices.Sort(clocks)
+	return clocks[out : len(clocks)-out]
+}
+
+// TokenClocks returns the times by which a forwarder might date its tokens, earliest first.
+func (g *Group) TokenClocks() []int64 { return g.heardClocks(nil) }
+
+// credibleClocks returns the clocks by which a token is let in, in order. There is one at least; 0 is not known.
+// Only voters that are in touch count here, since a silent one's clock may have been set right meanwhile.
 //
 // A clock is out if a majority of all the voters read later than it, or a majority earlier. So with all in touch, only the
 // middle is left; and while wrong clocks are a minority, a right one is left, whoever is down. Safety needs none of this.
@@ -70,15 +93,6 @@ func (g *Group) credibleClocks() []int64 {
 	}
 	slices.Sort(clocks)
 	return clocks[out : len(clocks)-out]
-}
-
-// AgreedWall returns the middle one of the known clocks that may be right, or 0. A leader accepts a token of that time.
-func (g *Group) AgreedWall() int64 {
-	clocks := slices.DeleteFunc(g.credibleClocks(), func(clock int64) bool { return clock == 0 })
-	if len(clocks) == 0 {
-		return 0
-	}
-	return clocks[len(clocks)/2]
 }
 
 const (
