@@ -36,6 +36,7 @@ type Logins struct {
 	options func() client.Options
 	clients sync.Map // It maps front.Credentials to *client.Client.
 	dialing singleflight.Group
+	clock   clock
 
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -119,7 +120,9 @@ func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = l.learnRole(who, c)
+	if who != (front.Credentials{}) { // Otherwise the cluster has no users.
+		err = l.greet(who, c)
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -132,11 +135,11 @@ func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
 	return c, nil
 }
 
-// watch keeps a user's role up to date, and closes its client once the cluster denies it access.
+// watch keeps the time and a user's role up to date, and closes its client once the cluster denies it access.
 func (l *Logins) watch(who front.Credentials, c *client.Client) {
 	defer c.Close()
 	for pause.For(l.ctx, recheckEvery) {
-		if errors.Is(l.learnRole(who, c), client.ErrDenied) {
+		if errors.Is(l.greet(who, c), client.ErrDenied) {
 			l.setRole(who, security.Nobody)
 			l.clients.Delete(who)
 			return
@@ -144,14 +147,12 @@ func (l *Logins) watch(who front.Credentials, c *client.Client) {
 	}
 }
 
-func (l *Logins) learnRole(who front.Credentials, c *client.Client) error {
-	if who == (front.Credentials{}) {
-		return nil // The cluster has no users.
-	}
+// greet learns the cluster's time, and the user's role.
+func (l *Logins) greet(who front.Credentials, c *client.Client) error {
 	ctx, cancel := context.WithTimeout(l.ctx, patience)
 	defer cancel()
-	greeting, err := c.Greeting(ctx)
-	if err != nil {
+	greeting, err := l.clock.ask(ctx, c)
+	if err != nil || who == (front.Credentials{}) {
 		return err
 	}
 	role, err := security.ParseRole(greeting.Role)

@@ -24,14 +24,14 @@ type Proxy struct {
 // Serve finds the cluster, and then serves a TCP listener until ctx ends.
 func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
-	hasUsers, err := p.meetCluster(ctx)
+	logins := NewLogins(func() client.Options { return p.Cluster })
+	hasUsers, err := p.meetCluster(ctx, &logins.clock)
 	if err != nil {
 		return err
 	}
 	id, _ := clusterid.Split(p.Cluster.Password)
-	logins := NewLogins(func() client.Options { return p.Cluster })
 	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }}
-	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log}
+	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, AgreedTime: logins.clock.now}
 	if hasUsers {
 		config.Users, plain.LearnLogin = logins.users.Load, loginLearner(logins)
 	}
@@ -44,7 +44,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 // meetCluster has p.Cluster name the cluster that it leads to now, so that no later client can end up at another.
-func (p *Proxy) meetCluster(ctx context.Context) (hasUsers bool, _ error) {
+func (p *Proxy) meetCluster(ctx context.Context, clock *clock) (hasUsers bool, _ error) {
 	p.Cluster.NoProxy = true
 	c, err := client.Dial(ctx, p.Cluster)
 	if err != nil {
@@ -53,7 +53,7 @@ func (p *Proxy) meetCluster(ctx context.Context) (hasUsers bool, _ error) {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	greeting, err := c.Greeting(ctx)
+	greeting, err := clock.ask(ctx, c)
 	p.Cluster.Addrs, p.Cluster.Password = c.Addrs(), clusterid.Password(greeting.Cluster, "")
 	return greeting.Role != "", err
 }

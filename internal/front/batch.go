@@ -71,7 +71,7 @@ func (c *conn) appendGreeting(b []byte) []byte {
 	if !c.clusterChecked {
 		return resp.AppendError(b, errNoCluster)
 	}
-	g := resp.Greeting{Cluster: s.clusterID(), Plain: s.config.PlainAddr, UnixMilli: s.config.AgreedTime().UnixMilli()}
+	g := resp.Greeting{Cluster: s.clusterID(), Plain: s.config.PlainAddr, UnixMilli: s.config.TokenTime().UnixMilli()}
 	if s.config.Users != nil {
 		g.Role = c.role.String()
 	}

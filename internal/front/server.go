@@ -46,8 +46,10 @@ type Config struct {
 	DataBytes func() int64
 	// Conditions returns at once what each group's leader says of it, by GroupID. It is called only after Attach.
 	Conditions func() []group.Condition
-	// AgreedTime returns the time by most of the node's peers. The default is this machine's.
+	// AgreedTime returns the cluster's time. The default is this machine's.
 	AgreedTime func() time.Time
+	// TokenTime returns the time by which forwarders should date their tokens. The default is AgreedTime.
+	TokenTime func() time.Time
 	// PlainAddr is where clients reach the node's plain address, if it has one.
 	PlainAddr string
 	// Plain is set if this server is itself a plain address.
@@ -113,6 +115,9 @@ func New(config Config) *Server {
 	config.ConnectionsMax = connectionsMax(config.ConnectionsMax)
 	if config.AgreedTime == nil {
 		config.AgreedTime = time.Now
+	}
+	if config.TokenTime == nil {
+		config.TokenTime = config.AgreedTime
 	}
 	if config.Lobby == nil {
 		config.Lobby = lobby.New(config.Log)
