@@ -2,7 +2,7 @@
 local go, box = ...
 local call, take, put, putSpecial = go.call, go.take, go.put, go.putSpecial
 local error, next, rawget, select, tonumber, tostring, type, xpcall = error, next, rawget, select, tonumber, tostring, type, xpcall
-local globals = box.globals
+local globals, guard = box.globals, box.guard
 
 -- A script sees each of these types of RESP as a table with one field.
 local fields = {["+"] = "ok", ["-"] = "err", [","] = "double", ["("] = "big_number"}
@@ -118,6 +118,7 @@ local function entries(t, withValues)
   for key, value in next, t do
     count, list[#list + 1] = count + 1, key
     if withValues then list[#list + 1] = value end
+    if count % 256 == 0 then guard() end
   end
   return list, count
 end
@@ -148,7 +149,10 @@ local function write(t, depth)
   end
 
   local length = 0
-  while rawget(t, length + 1) ~= nil do length = length + 1 end
+  while rawget(t, length + 1) ~= nil do
+    length = length + 1
+    if length % 256 == 0 then guard() end
+  end
   putSpecial("*", length)
   for i = 1, length do write(rawget(t, i), depth + 1) end
 end

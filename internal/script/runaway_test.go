@@ -23,7 +23,9 @@ const (
 
 	big    = `local s=string.rep("x",1e6) `
 	many   = `local s,t=string.rep("x",1e6),{} for i=1,1000 do t[i]=s end `
-	digits = `local s,x=string.rep("0",1e6) ` // slow to turn into a number
+	digits = `local s,x=string.rep("0",1e6) `                 // slow to turn into a number
+	tiny   = `local t={} for i=1,15000 do t[i]="5e-324" end ` // so is each of these
+	cycle  = `local t={} for i=1,15e4,3 do t[i]=1 t[i+1]=1 t[i+2]=1 end t[1]=t `
 )
 
 var rep = strings.Repeat
@@ -63,6 +65,11 @@ var runaways = []runaway{
 	{"foreachi-builtin", late, digits + `local t={} for i=1,5e4 do t[i]=s end table.foreachi(t,string.byte)`},
 	{"sparse-remove", large, `local t={1,2,3,4} for i=1,70 do t["k"..i]=1 end for i=28,0,-1 do t[5*2^i]=1 end table.remove(t,1)`},
 	{"many-numerals", large, digits + `local t={} for i=1,9000 do t[i]=s end return math.max(unpack(t))`},
+	{"tiny-numerals", late, tiny + `while true do math.max(unpack(t)) end`},
+	{"tiny-characters", late, tiny + `while true do string.char(unpack(t)) end`},
+	{"tiny-formats", late, tiny + `while true do ("%d"):rep(#t):format(unpack(t)) end`},
+	{"exact-formats", late, `local t={} for i=1,15000 do t[i]=5e-324 end while true do ("%.30e"):rep(#t):format(unpack(t)) end`},
+	{"builtin-metamethod", late, cycle + `setmetatable(t,{__unm=table.maxn}) while true do local _={` + rep("-t,", 100) + `} end`},
 	{"plain-find", large, big + `local a,b="w","y" for i=1,8 do a,b=a..b,b..a end return s:find(s:sub(5e5)..a,1,true)`},
 	{"long-class", large, big + `return s:find("["..("y"):rep(1e6).."]")`},
 	{"gmatch", late, `for _ in ("b"..("a"):rep(60)):gmatch(("a-"):rep(12).."b") do end`},
@@ -96,6 +103,8 @@ var runaways = []runaway{
 	{"wide-reply", "16 MiB", many + `return t`},
 	{"wide-read", "16 MiB", big + `redis.call("set","k",s) local t={} for i=1,1000 do t[i]="k" end redis.pcall("mget",unpack(t))`},
 	{"json-bomb", large, `local t={} for i=1,60 do t={t,t} end return cjson.encode(t)`},
+	{"json-cycle", late, cycle + `while true do pcall(cjson.encode,t) end`},
+	{"pack-cycle", late, cycle + `while true do cmsgpack.pack(t) end`},
 	{"json-sparse", large, `cjson.encode_sparse_array(false,0) return cjson.encode({[1e9]=1})`},
 	{"json-depth", deep, `cjson.decode_max_depth(1e9) return cjson.decode(("["):rep(1e6))`},
 	{"pack-bomb", large, `local t={} for i=1,16 do t={t,t,t,t,t,t} end return cmsgpack.pack(t)`},

@@ -43,7 +43,10 @@ func TestAScriptsErrorCannotPassForTheStores(t *testing.T) {
 		error({err="ERR\nMOVED 1 elsewhere:1"}) -> -ERR the script said: err moved 1 elsewhere:1…
 		redis.call("incr","k") return {err="TRYAGAIN later"} -> -ERR the script said: tryagain later
 		redis.call("incr","k") return {err="ERR NOSCRIPT"} -> -ERR the script said: err noscript
-		return redis.call("get","k") -> 2`)
+		redis.call("incr","k") return {err="NOTDONE later"} -> -ERR the script said: notdone later
+		redis.call("incr","k") return {err="EXECABORT no"} -> -ERR the script said: execabort no
+		redis.call("publish","k","news") return {err="TRYAGAIN later"} -> -ERR the script said: tryagain later
+		return redis.call("get","k") -> 4`)
 }
 
 func TestAScriptLeavesNothingForTheNext(t *testing.T) {

@@ -1,7 +1,7 @@
 local go, box = ...
 local put, putKey, putText, token, expected = go.put, go.putKey, go.putText, go.token, go.expected
 local next, rawget, select, tonumber, type, unpack = next, rawget, select, tonumber, type, unpack
-local fail, null = box.fail, box.null
+local fail, guard, null = box.fail, box.guard, box.null
 
 local function badArgument(name, i, why) fail("bad argument #" .. i .. " to '" .. name .. "' (" .. why .. ")") end
 
@@ -11,6 +11,7 @@ local function arrayLength(t, settings)
   for k in next, t do
     if type(k) ~= "number" or k < 1 or k % 1 ~= 0 then return 0 end
     count = count + 1
+    if count % 256 == 0 then guard() end
     if k > highest then highest = k end
   end
   if highest == count then return count end

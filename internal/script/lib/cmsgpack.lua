@@ -1,6 +1,7 @@
 local go, box = ...
 local put, putArray, putMap, take, offset = go.put, go.putArray, go.putMap, go.take, go.offset
 local next, select, type, unpack = next, select, type, unpack
+local guard = box.guard
 local cmsgpack = {_NAME = "cmsgpack", _VERSION = "lua-cmsgpack 0.4.0"}
 
 local depthMax = 16 -- A table that lies deeper is written as nil, which also ends a cycle.
@@ -10,6 +11,7 @@ local function measure(t)
   local count, highest = 0, 0
   for k in next, t do
     count = count + 1
+    if count % 256 == 0 then guard() end
     if type(k) ~= "number" or k < 1 or k % 1 ~= 0 then highest = 1 / 0 elseif k > highest then highest = k end
   end
   return count, count == highest

@@ -69,10 +69,11 @@ func (r *rewriter) operand() (call bool) {
 	case t == `"`, t == "...", t == "nil", t == "true", t == "false", startsNumber(t):
 		r.skip(1)
 	default:
-		call = r.suffixed(false)
+		call, _ = r.suffixed(false)
 	}
-	if r.accept("^") {
+	if operator := r.pos; r.accept("^") {
 		r.operand()
+		r.power(first, operator)
 		r.since += 2 + mathCost // A chain of powers runs only after its last token.
 		call = false
 	}
@@ -82,7 +83,9 @@ func (r *rewriter) operand() (call bool) {
 	return call
 }
 
-func (r *rewriter) suffixed(beginsStatement bool) (call bool) {
+// suffixed also returns the token at which the last suffix begins, or the first token if there is none.
+func (r *rewriter) suffixed(beginsStatement bool) (call bool, suffix int) {
+	suffix = r.pos
 	if call = r.command(beginsStatement); !call {
 		if r.accept("(") {
 			r.expr(0)
@@ -90,7 +93,7 @@ func (r *rewriter) suffixed(beginsStatement bool) (call bool) {
 		r.skip(1) // a name, or ")"
 	}
 	for {
-		t := r.peek()
+		t, at := r.peek(), r.pos
 		switch t {
 		case ".", ":":
 			r.skip(2)
@@ -104,8 +107,9 @@ func (r *rewriter) suffixed(beginsStatement bool) (call bool) {
 		case `"`:
 			r.skip(1)
 		default:
-			return call
+			return call, suffix
 		}
+		suffix = at
 		if call = t == "(" || t == "{" || t == `"`; call {
 			r.calls++
 		}

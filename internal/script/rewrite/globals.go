@@ -15,7 +15,9 @@ const Call, Reply, Check = Guard + "_call", Guard + "_reply", Guard + "_check"
 // A Script is one that has been rewritten.
 type Script struct {
 	Source string
-	names  map[string]bool // It is false for a name that is assigned to, in any scope.
+	// ChangesLists is false if the script is sure to leave KEYS and ARGV as they are.
+	ChangesLists bool
+	names        map[string]bool // It is false for a name that is assigned to, in any scope.
 }
 
 // OnlyReads reports whether the script uses a name, but never assigns to it. If that is a global's, a local copy would do as well.
@@ -35,8 +37,12 @@ func (r *rewriter) noteNames() {
 // target reads what may turn out to be the left side of an assignment.
 func (r *rewriter) target() {
 	first := r.pos
-	if r.suffixed(true); r.pos == first+1 {
-		r.names[r.tokens[first].text] = false
+	name := r.peek()
+	r.changesLists = r.changesLists || isList(name)
+	if _, suffix := r.suffixed(true); r.pos == first+1 {
+		r.names[name] = false
+	} else {
+		r.checkField(first, suffix)
 	}
 }
 
@@ -45,7 +51,7 @@ func (r *rewriter) command(beginsStatement bool) bool {
 	if r.peek() != "redis" {
 		return false
 	}
-	start := r.tokens[r.pos:min(r.pos+4, len(r.tokens))]
+	first, start := r.pos, r.tokens[r.pos:min(r.pos+4, len(r.tokens))]
 	oneLine := !strings.ContainsAny(r.source[start[0].start:start[len(start)-1].end], "\r\n") // Lua refuses a "(" that begins a line.
 	if !r.redisIsGlobal || !oneLine || !slices.EqualFunc(start, []string{"redis", ".", "call", "("}, func(t token, text string) bool { return t.text == text }) {
 		return false
@@ -59,7 +65,7 @@ func (r *rewriter) command(beginsStatement bool) bool {
 		outer = Check
 	}
 	for i, text := range []string{outer, "(", Call} { // These take the places of the first three tokens.
-		r.edits = append(r.edits, edit{start[i].start, len(start[i].text), text})
+		r.replace(first+i, text)
 	}
 	r.edits = append(r.edits, edit{at: r.tokens[r.pos-1].end, text: ")"})
 	r.since, r.calls = 0, r.calls+1

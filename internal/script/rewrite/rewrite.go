@@ -7,6 +7,7 @@ package rewrite
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 )
@@ -25,6 +26,7 @@ const (
 type edit struct {
 	at, cut int
 	text    string
+	rank    int // Of the texts that are added at one place, the lowest comes first.
 }
 
 // A rewriter follows Lua's grammar just closely enough to know where a poll may go.
@@ -39,25 +41,30 @@ type rewriter struct {
 
 	names         map[string]bool // See Script.
 	redisIsGlobal bool
+	changesLists  bool // See Script.
 }
 
 // AddPolls returns src with polls, and with the same line numbers. The rewriter checks neither syntax nor depth, so
-// it first calls validate, which must compile src. By then it has refused what would be too slow to compile.
-func AddPolls(src string, validate func() error) (Script, error) {
+// it first calls validate, which must compile its argument. By then it has refused what would be too slow to compile.
+func AddPolls(src string, validate func(src string) error) (Script, error) {
+	src = raiseBrackets(src)
 	tokens, err := scan(src)
 	if err != nil {
 		return Script{}, err
 	}
-	if err := validate(); err != nil {
+	if err := validate(src); err != nil {
 		return Script{}, err
 	}
 	r := rewriter{source: src, tokens: tokens}
 	r.noteNames()
+	r.changesLists = r.passesListsOn()
 	r.block()
 	if r.pos != len(tokens)-1 {
 		return Script{}, errors.New("unsupported syntax")
 	}
-	slices.SortStableFunc(r.edits, func(a, b edit) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.cut, b.cut)) })
+	slices.SortStableFunc(r.edits, func(a, b edit) int {
+		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.cut, b.cut), cmp.Compare(a.rank, b.rank))
+	})
 	var out strings.Builder
 	done := 0
 	for _, in := range r.edits {
@@ -65,7 +72,7 @@ func AddPolls(src string, validate func() error) (Script, error) {
 		out.WriteString(in.text)
 		done = in.at + in.cut
 	}
-	return Script{out.String() + src[done:], r.names}, nil
+	return Script{out.String() + src[done:], r.changesLists, r.names}, nil
 }
 
 func (r *rewriter) peek() string { return r.tokens[r.pos].text }
@@ -88,10 +95,20 @@ func (r *rewriter) poll() {
 
 // wrap passes the tokens from first to the last one read through the guard.
 func (r *rewriter) wrap(first int) {
-	r.edits = append(r.edits,
-		edit{at: r.tokens[first].start, text: " " + Guard + "("},
-		edit{at: r.tokens[r.pos-1].end, text: ")"})
+	r.surround(first, " "+Guard+"(", ")")
 	r.since = 0
+}
+
+// surround adds text around the tokens from first to the last one read, and around all that has been added to them.
+func (r *rewriter) surround(first int, before, after string) {
+	r.edits = append(r.edits,
+		edit{at: r.tokens[first].start, text: before, rank: math.MaxInt - len(r.edits)},
+		edit{at: r.tokens[r.pos-1].end, text: after})
+}
+
+func (r *rewriter) replace(token int, text string) {
+	t := r.tokens[token]
+	r.edits = append(r.edits, edit{at: t.start, cut: t.end - t.start, text: text})
 }
 
 // maybe reads code that might not run, so that its polls are not relied on.
@@ -136,12 +153,19 @@ func (r *rewriter) statement() {
 		}
 		r.skip(1) // end
 	case "for":
-		for !r.accept("=") && !r.accept("in") {
+		for r.peek() != "=" && r.peek() != "in" {
 			r.skip(1)
+		}
+		if r.accept("=") {
+			r.bounds()
+		} else {
+			r.skip(1)
+			r.list()
 		}
 		r.loop()
 	case "while":
 		r.skip(1)
+		r.expr(0)
 		r.loop()
 	case "repeat":
 		r.skip(1)
@@ -182,7 +206,6 @@ func (r *rewriter) statement() {
 }
 
 func (r *rewriter) loop() {
-	r.list()
 	r.skip(1) // do
 	r.maybe(func() { r.poll(); r.block() })
 	r.skip(1) // end

@@ -38,7 +38,7 @@ func FuzzAddPolls(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, source string) {
 		var plain *lua.Prototype
-		rewritten, err := AddPolls(source, func() (err error) {
+		rewritten, err := AddPolls(source, func(source string) (err error) {
 			plain, err = lua.Compile("=s", source)
 			return err
 		})
@@ -83,6 +83,8 @@ func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
 	const confine = `local program, guard = ...
 		local function call(...) guard.poll() return {select("#", ...), ...} end
 		return setfenv(program, {redis={call=call}, ` + Call + `=call, ` + Reply + `=function(v) return v end, ` + Check + `=function() end, ` +
+		Helpers + `={power=function(a, b) return a^b end, number=function(v) return v end,
+			into=function(t, k) guard.key=k return t end, key=function() return guard.key end}, ` +
 		Guard + `=guard.poll, type=type, select=select, pcall=pcall, setmetatable=setmetatable})()`
 	natives := must(state.NewTable())
 	if err := errors.Join(state.SetFunctions(natives, map[string]lua.NativeFunc{"poll": guard}), state.SetContext(ctx)); err != nil {

@@ -41,6 +41,24 @@ func scan(src string) ([]token, error) {
 	return append(tokens, token{"", len(src), len(src)}), nil
 }
 
+// raiseBrackets turns [[...]] into [=[...]=] or its like if it has "[[" inside, which Redis allows and Lunar does not.
+func raiseBrackets(src string) string {
+	var out strings.Builder
+	for len(src) > 0 {
+		n, _ := next(src)
+		dashes, rest, opens := strings.Cut(src[:n], "[[")
+		inside, closes := strings.CutSuffix(rest, "]]")
+		if opens && closes && (dashes == "" || dashes == "--") && strings.Contains(inside, "[[") {
+			level := strings.Repeat("=", 1+strings.Count(inside, "="))
+			out.WriteString(dashes + "[" + level + "[" + inside + "]" + level + "]")
+		} else {
+			out.WriteString(src[:n])
+		}
+		src = src[n:]
+	}
+	return out.String()
+}
+
 // next measures the first token of s. Spaces and comments have no text.
 func next(s string) (n int, text string) {
 	switch c := s[0]; {

@@ -22,9 +22,13 @@ const programName = "user_script"
 
 // A Program is a user's source, compiled with polls. Sandboxes may share it.
 type Program struct {
-	prototype *lua.Prototype
-	bytes     int
+	prototype    *lua.Prototype
+	bytes        int
+	changesLists bool // See rewrite.Script.
 }
+
+// HeldBytes returns the memory that the program takes. That can be anything up to 70 times its source.
+func (p *Program) HeldBytes() int { return p.bytes }
 
 // Compile takes about 50 µs for each KiB of ordinary source, and 0.1 s at worst.
 func Compile(source string) (_ *Program, err error) {
@@ -36,14 +40,16 @@ func Compile(source string) (_ *Program, err error) {
 			err = fmt.Errorf("unsupported syntax: %v", fault)
 		}
 	}()
-	polled, err := rewrite.AddPolls(source, func() error {
+	polled, err := rewrite.AddPolls(source, func(source string) error {
 		_, err := lua.Compile("@"+programName, source)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	chunk := enclose(polled, polled.OnlyReads)
+	chunk := enclose(polled, func(global string) bool {
+		return polled.OnlyReads(global) && !(polled.ChangesLists && (global == "KEYS" || global == "ARGV"))
+	})
 	prototype, err := lua.Compile("@"+programName, chunk)
 	if err != nil { // The copies may have taken it past Lua's limits on locals and upvalues.
 		prototype, err = lua.Compile("@"+programName, enclose(polled, func(string) bool { return false }))
@@ -51,7 +57,16 @@ func Compile(source string) (_ *Program, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Program{prototype, len(chunk)}, nil
+	return &Program{prototype, len(chunk) + weigh(prototype), polled.ChangesLists}, nil
+}
+
+// weigh returns what compiled code adds to an empty heap, and a quarter more because Go rounds up what it allocates.
+func weigh(code *lua.Prototype) int {
+	state := must(lua.New(lua.Options{}))
+	defer state.Close()
+	empty := must(state.HeapBytes())
+	must(state.LoadPrototype(code))
+	return int(must(state.HeapBytes())-empty) * 5 / 4
 }
 
 // These globals are used most. A program keeps a local copy of each that it only reads, which is several times quicker.
@@ -59,7 +74,7 @@ var constantGlobals = strings.Fields("KEYS ARGV redis cjson string table math to
 
 // enclose returns a chunk that takes what the rewritten script calls, and returns the script as a function. All that it adds is on the first and last lines.
 func enclose(script rewrite.Script, copies func(global string) bool) string {
-	head := "local " + strings.Join([]string{rewrite.Guard, rewrite.Call, rewrite.Reply, rewrite.Check}, ",") + "=... "
+	head := "local " + strings.Join([]string{rewrite.Guard, rewrite.Call, rewrite.Reply, rewrite.Check, rewrite.Helpers}, ",") + "=... "
 	for _, name := range constantGlobals {
 		if copies(name) {
 			head += "local " + name + "=" + name + " "

@@ -16,9 +16,14 @@ const (
 	patternBytesMax = 4 << 10
 	// No list in the heap has more elements than this, but a table with holes can claim to.
 	shiftMax = HeapBytesMax / 16
+	// Lunar's collector reads a metatable's whole __mode once for each of its tables, and nothing can interrupt it.
+	modeBytesMax = 16
+	// One call of Lunar's string.format may have so many values. It can take 50 µs to read or to print one.
+	formattedMax = 32
 )
 
 var (
+	errMode    = errors.New("ERR the script set a __mode that is too large, as the limit is 16 bytes, and changed nothing")
 	errPattern = errors.New("ERR the script used a pattern that is too large, as the limit is 4 KiB, and changed nothing")
 	errShift   = errors.New("ERR the script shifted a table that is too large, and changed nothing")
 )
@@ -26,7 +31,7 @@ var (
 // These serve guards.lua. They leave arguments of the wrong type for Lunar to refuse.
 func (s *Sandbox) guardNatives() Natives {
 	return Natives{
-		"guard": guard, "checkRep": checkRep, "checkFormat": checkFormat, "checkNumerals": checkNumerals,
+		"guard": guard, "checkRep": checkRep, "checkFormat": checkFormat, "char": char,
 		"checkEstimate": checkEstimate, "checkPattern": s.checkPattern, "checkShift": checkShift, "measure": measure,
 	}
 }
@@ -98,27 +103,56 @@ func checkShift(f lua.Frame) lua.Outcome {
 	return stopIf(f, ok && !(length-at <= shiftMax && at <= math.MaxInt32), errShift)
 }
 
-func checkNumerals(f lua.Frame) lua.Outcome {
+func checkMode(f lua.Frame) lua.Outcome {
+	mode, _ := f.String(0)
+	return stopIf(f, len(mode) > modeBytesMax, errMode)
+}
+
+// checkNumerals is for a function that parses any number of strings as numbers.
+func checkNumerals(f lua.Frame) {
 	bytes := 0
 	for i := range f.ArgumentCount() {
 		s, _ := f.String(i)
 		bytes += len(s)
 	}
-	return stopIf(f, bytes > StringBytesMax, ErrString)
+	if bytes > StringBytesMax {
+		Stop(f, ErrString)
+	}
 }
 
+// char is string.char. Lunar's would parse any number of slow numerals without a poll.
+func char(f lua.Frame) lua.Outcome {
+	checkNumerals(f)
+	text := make([]byte, f.ArgumentCount())
+	CheckLength(f, len(text))
+	for i := range text {
+		code := Truncate(Number(f, "char", i))
+		if text[i] = byte(code); int64(text[i]) != code {
+			FailArgument(f, "char", i, "invalid value")
+		}
+	}
+	return f.ReturnString(string(text))
+}
+
+// checkFormat returns whether Lunar can take all the values at once. It cannot if they are many, or if one may be an infinity.
 func checkFormat(f lua.Frame) lua.Outcome {
 	const padding, longestNumber = 99, 410 // That is "%99.99f" of -1e308.
 	format, _ := f.CoerceString(0)
-	bytes, growth := len(format), 1
+	bytes, growth, atOnce := len(format), 1, f.ArgumentCount() <= formattedMax
 	if strings.Contains(format, "q") {
 		growth = len(`\000`)
 	}
 	for i := 1; i < f.ArgumentCount(); i++ {
 		s, _ := f.String(i)
 		bytes += max(growth*len(s)+padding, longestNumber)
+		word := strings.TrimLeft(s[:min(len(s), padding)], " +-")
+		word = word[:min(len(word), len("inf"))]
+		atOnce = atOnce && !strings.EqualFold(word, "inf") && !strings.EqualFold(word, "nan")
 	}
-	return stopIf(f, bytes > estimateBytesMax, ErrString)
+	if bytes > estimateBytesMax {
+		Stop(f, ErrString)
+	}
+	return f.ReturnBool(atOnce || f.Kind(0) != lua.StringKind)
 }
 
 // measure takes a length so far, a separator and some elements, and returns an estimate of the length with those joined on.

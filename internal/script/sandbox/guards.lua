@@ -1,21 +1,41 @@
--- This replaces the standard functions that can do unbounded work in one call.
+-- This replaces the standard functions that can do unbounded work in one call, or that refuse nil for an optional argument.
 local go, box = ...
 local guard, measure, checkEstimate, checkPattern = go.guard, go.measure, go.checkEstimate, go.checkPattern
-local checkRep, checkFormat, checkNumerals, checkShift = go.checkRep, go.checkFormat, go.checkNumerals, go.checkShift
-local estimateMax = box.estimateMax
+local checkRep, checkFormat, checkShift = go.checkRep, go.checkFormat, go.checkShift
+local estimateMax, number = box.estimateMax, box.helpers.number
 local error, type, tonumber, select, unpack = error, type, tonumber, select, unpack
-local rep, format, gsub, char = string.rep, string.format, string.gsub, string.char
+local rep, format, gsub, sub, byte = string.rep, string.format, string.gsub, string.sub, string.byte
 local find, match, gmatch = string.find, string.match, string.gmatch
 local concat, sort, insert, remove = table.concat, table.sort, table.insert, table.remove
-local foreach, foreachi = table.foreach, table.foreachi
-local max, min, modf = math.max, math.min, math.modf
+local foreach, foreachi, maxn = table.foreach, table.foreachi, table.maxn
+local modf = math.modf
 
 box.guard = guard
 
 function string.rep(...) return rep(checkRep(...)) end
-function string.format(...) return guard(format(checkFormat(...))) end
-function string.find(...) return find(checkPattern(...)) end
-function string.match(...) return match(checkPattern(...)) end
+
+local function formatEach(template, ...)
+  local values, used = {...}, 0
+  return (gsub(template, "(%%[-+ #%d.]*(.?))", function(directive, verb)
+    if directive == "%%" then return guard("%") end
+    used = used + 1
+    return guard(format(directive, (verb == "s" or verb == "q") and values[used] or number(values[used])))
+  end))
+end
+
+function string.format(...)
+  if checkFormat(...) then return guard(format(...)) end
+  return guard(formatEach(...))
+end
+
+function string.sub(s, first, last) return sub(s, first, last == nil and -1 or last) end
+function string.byte(s, first, last)
+  if first == nil then first = 1 end
+  return byte(s, first, last == nil and first or last)
+end
+
+function string.find(s, pattern, first, plain) return find(checkPattern(s, pattern, first == nil and 1 or first, plain)) end
+function string.match(s, pattern, first) return match(checkPattern(s, pattern, first == nil and 1 or first)) end
 function string.gmatch(...)
   local s, pattern = ...
   local nextMatch = gmatch(checkPattern(...))
@@ -26,10 +46,7 @@ function string.gmatch(...)
 end
 string.gfind = string.gmatch
 
--- These parse any number of strings as numbers.
-function math.max(...) return max(checkNumerals(...)) end
-function math.min(...) return min(checkNumerals(...)) end
-function string.char(...) return char(checkNumerals(...)) end
+string.char = go.char
 
 local function index(given, default)
   local i = given and tonumber(given)
@@ -68,7 +85,8 @@ local function estimate(template, matches, matched)
   return matches * (#template + 8 * captures) + captures * matched
 end
 
-function string.gsub(s, pattern, replacement, ...)
+function string.gsub(s, pattern, replacement, most)
+  if most == nil then most = 2^31 - 1 end
   if type(s) == "number" then s = s .. "" end
   local kind = type(replacement)
   if kind == "function" or kind == "table" then
@@ -76,11 +94,11 @@ function string.gsub(s, pattern, replacement, ...)
   elseif (kind == "string" or kind == "number") and type(s) == "string" then
     replacement = replacement .. ""
     if estimate(replacement, #s + 1, #s) > estimateMax then
-      local rest, matches = gsub(checkPattern(s, pattern, "", ...))
+      local rest, matches = gsub(checkPattern(s, pattern, "", most))
       checkEstimate(estimate(replacement, matches, #s - #rest))
     end
   end
-  return guard(gsub(checkPattern(s, pattern, replacement, ...)))
+  return guard(gsub(checkPattern(s, pattern, replacement, most)))
 end
 
 -- These loop in Go, and poll only if the function that they call does. Lunar's own functions never do.
@@ -93,6 +111,8 @@ local function less(a, b) guard() return a < b end
 function table.sort(t, by) return sort(t, by == nil and less or polling(by)) end
 function table.foreach(t, f) return foreach(t, polling(f)) end
 function table.foreachi(t, f) return foreachi(t, polling(f)) end
+
+function table.maxn(...) return guard(maxn(...)) end
 
 function table.insert(t, ...)
   if select("#", ...) > 1 and type(t) == "table" then checkShift(#t, ...) end

@@ -1,13 +1,10 @@
 package sandbox
 
-import (
-	"time"
-
-	lua "github.com/mmcdole/lunar"
-)
+import lua "github.com/mmcdole/lunar"
 
 // A list is a global table that holds some strings for the length of one run.
 // To make a new one each time was most of a short script's garbage, so it is emptied and used again.
+// A script that might change it gets a copy, since a table keeps traces of all that it has held.
 type list struct {
 	table  *lua.Table
 	filled int
@@ -38,20 +35,13 @@ func (s *Sandbox) fill(l *list, words [][]byte) error {
 	return nil
 }
 
-// mayBeSwollen is for a script that might have filled a list and emptied it again, which leaves it its room. That takes some time.
-func (s *Sandbox) mayBeSwollen(took time.Duration) bool {
-	return took > time.Millisecond && must(s.state.HeapBytes()) > HeapBytesMax/8
-}
-
-// empty reports whether the list is now as good as new. It is not if the script has given it a field or a metatable.
-func (s *Sandbox) empty(l *list) bool {
-	last := max(l.filled, l.table.RawLen())
-	if l.filled = 0; last > listedMax {
+// empty reports whether the list can be used again.
+func (l *list) empty() bool {
+	if l.filled > listedMax {
 		return false
 	}
-	for i := last; i > 0; i-- {
-		check(l.table.RawSetInt(i, lua.Nil()))
+	for ; l.filled > 0; l.filled-- {
+		check(l.table.RawSetInt(l.filled, lua.Nil()))
 	}
-	_, _, hasMore, err := l.table.Next(lua.Nil())
-	return err == nil && !hasMore && must(s.state.Metatable(l.table.Value())) == nil
+	return true
 }

@@ -60,15 +60,23 @@ func where(f lua.Frame) string {
 
 // Number returns argument i of a function, which must be a number or spell one.
 func Number(f lua.Frame, function string, i int) float64 {
-	if n, ok := f.Number(i); ok {
-		return n
-	}
-	Poll(f) // The caller may have thousands of long numerals to parse.
-	n, ok := f.CoerceNumber(i)
+	n, ok := toNumber(f, i)
 	if !ok {
 		failType(f, function, i, lua.NumberKind)
 	}
 	return n
+}
+
+func toNumber(f lua.Frame, i int) (float64, bool) {
+	s, isString := f.String(i)
+	if !isString {
+		return f.Number(i)
+	}
+	Poll(f) // The caller may have thousands of slow numerals to parse.
+	if n, ok := f.CoerceNumber(i); ok {
+		return n, true
+	}
+	return ParseNumber(strings.Trim(s, " \t\n\v\f\r"))
 }
 
 // Int is like Number, but drops the fraction and keeps to 32 bits. An absent argument gives the fallback.
@@ -97,11 +105,14 @@ func String(f lua.Frame, function string, i int) string {
 }
 
 func failType(f lua.Frame, function string, i int, want lua.Kind) {
-	got := "no value"
-	if i < f.ArgumentCount() {
-		got = f.Kind(i).String()
+	FailArgument(f, function, i, fmt.Sprintf("%s expected, got %s", want, kindOf(f, i)))
+}
+
+func kindOf(f lua.Frame, i int) string {
+	if i >= f.ArgumentCount() {
+		return "no value"
 	}
-	FailArgument(f, function, i, fmt.Sprintf("%s expected, got %s", want, got))
+	return f.Kind(i).String()
 }
 
 // ParseNumber reads what C's strtod does, which includes infinities and hexadecimal fractions.

@@ -32,8 +32,8 @@ const (
 	callDepthMax = 6000
 	// The stack must have room for all the arguments that a command may have.
 	stackValuesMax = 160 << 10
-	// Programs count against the heap once they have run, so a sandbox is replaced after this much source.
-	loadedBytesMax = 512 << 10
+	// Programs count against the heap once they have run, so a sandbox is replaced once they take this much.
+	loadedBytesMax = 2 << 20
 	// The run that wears a sandbox out is charged this for making the next, or a transaction of thousands could stall the loop.
 	replacementTime = 500 * time.Microsecond
 )
@@ -48,10 +48,12 @@ var (
 var (
 	//go:embed guards.lua
 	guardsSource string
+	//go:embed numbers.lua
+	numbersSource string
 	//go:embed seal.lua
 	sealSource string
 
-	guards, seal = NewLibrary(guardsSource), NewLibrary(sealSource)
+	guards, numbers, seal = NewLibrary(guardsSource), NewLibrary(numbersSource), NewLibrary(sealSource)
 )
 
 // A Sandbox runs one program at a time.
@@ -62,7 +64,7 @@ type Sandbox struct {
 	watch *watchdog
 
 	keys, args list
-	soiled     bool // A script has left something in one of those.
+	soiled     bool // One of those cannot be used again.
 
 	loaded      map[*Program]lua.Value
 	loadedBytes int
@@ -82,9 +84,10 @@ func New() *Sandbox {
 	}))
 	ctx, stop := context.WithCancelCause(context.Background())
 	s := &Sandbox{state: state, ctx: ctx, watch: newWatchdog(stop), loaded: map[*Program]lua.Value{}}
-	s.box = must(state.NewTableFrom(map[string]any{"null": must(state.NewUserData(nil)).Value(), "estimateMax": estimateBytesMax}))
+	s.box = must(state.NewTableFrom(map[string]any{"null": must(state.NewUserData(nil)).Value(), "estimateMax": estimateBytesMax, "helpers": map[string]any{}}))
 	check(state.SetContext(context.WithValue(ctx, watchdogKey{}, s.watch)))
 	s.keys, s.args = s.newList("KEYS"), s.newList("ARGV")
+	s.Install(numbers, numberNatives)
 	s.Install(guards, s.guardNatives())
 	s.Install(seal, s.standardNatives())
 	return s
@@ -109,11 +112,13 @@ func (s *Sandbox) Run(driver lua.Value, p *Program, keys, args [][]byte, allowed
 	s.random = generator(rand.Uint64())
 	s.watch.start(allowed)
 	main, err := s.load(p)
-	if err = cmp.Or(err, s.fill(&s.keys, keys), s.fill(&s.args, args)); err == nil {
+	if err = cmp.Or(err, s.fill(&s.keys, keys), s.fill(&s.args, args)); err == nil && p.changesLists {
+		err = s.state.CallDiscard(s.box.RawGetString("withCopiedLists"), driver, main)
+	} else if err == nil {
 		err = s.state.CallDiscard(driver, main)
 	}
 	took = allowed - s.watch.settle()
-	s.soiled = err != nil || !s.empty(&s.keys) || !s.empty(&s.args) || s.mayBeSwollen(took)
+	s.soiled = err != nil || !s.keys.empty() || !s.args.empty()
 
 	if failure, ok := errors.AsType[*lua.Error](err); ok && failure.Category() == lua.LimitError {
 		s.watch.stop(ErrMemory)

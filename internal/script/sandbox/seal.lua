@@ -1,8 +1,8 @@
 -- This builds the globals that scripts see. Every table that they share is an empty proxy that refuses writes.
 local go, box = ...
-local error, type, tostring, tonumber, pcall = error, type, tostring, tonumber, pcall
+local error, type, tostring, pcall, unpack = error, type, tostring, pcall, unpack
 local rawget, rawset, setmetatable, setfenv, insert = rawget, rawset, setmetatable, setfenv, table.insert
-local where, strtod = go.where, go.strtod
+local where, checkMode = go.where, go.checkMode
 local globals, sealed = {}, {}
 
 function box.fail(why) error(where() .. why, 0) end
@@ -17,12 +17,29 @@ end
 blank = seal({})
 
 -- These change a table without asking its metatable.
-function globals.rawset(t, ...) if sealed[t] then refuse() end return rawset(t, ...) end
-function globals.setmetatable(t, ...) if sealed[t] then refuse() end return setmetatable(t, ...) end
+function globals.rawset(t, ...)
+  local key, value = ...
+  if sealed[t] then refuse() elseif key == "__mode" then checkMode(value) end
+  return rawset(t, ...)
+end
+function globals.setmetatable(t, ...)
+  if sealed[t] then refuse() elseif type((...)) == "table" then checkMode(rawget(..., "__mode")) end
+  return setmetatable(t, ...)
+end
 function table.insert(t, ...) if sealed[t] then refuse() end return insert(t, ...) end
 
--- Lunar does not read "inf", which is how Redis spells an infinite score.
-function globals.tonumber(v, base) return tonumber(v, base) or not base and strtod(v) or nil end
+-- A table may get its __mode when it is a metatable already. So in a script that has any, t[k] = v is rewritten as into(t, k)[key()] = v.
+local nextKey
+function box.helpers.into(t, key)
+  nextKey = key
+  if key ~= "__mode" then return t end
+  return setmetatable({}, {__newindex = function(_, _, value) t[key] = checkMode(value) end})
+end
+function box.helpers.key()
+  local key = nextKey
+  nextKey = nil
+  return key
+end
 
 -- In Redis, pcall gives the text of a command's error, and not the table that carries it.
 local function unwrap(ok, ...)
@@ -32,7 +49,7 @@ end
 function globals.pcall(...) return unwrap(pcall(...)) end
 
 string.dump, math.random, math.randomseed = nil, go.random, go.randomseed
-for name in ("_VERSION assert error getmetatable ipairs next pairs rawequal rawget select tostring type unpack xpcall"):gmatch("%S+") do
+for name in ("_VERSION assert error getmetatable ipairs next pairs rawequal rawget select tonumber tostring type unpack xpcall"):gmatch("%S+") do
   globals[name] = _G[name]
 end
 for name in ("coroutine math string table"):gmatch("%S+") do
@@ -50,4 +67,10 @@ end})
 -- A library that lets a script change a setting keeps it only while box.run stays the same. The driver raises it.
 box.globals, box.seal, box.where, box.run = globals, seal, where, 0
 
-function box.load(chunk) return setfenv(chunk, globals._G)(box.guard, box.call, box.reply, box.check) end
+function box.load(chunk) return setfenv(chunk, globals._G)(box.guard, box.call, box.reply, box.check, box.helpers) end
+
+function box.withCopiedLists(driver, program)
+  globals.KEYS, globals.ARGV = {unpack(box.KEYS)}, {unpack(box.ARGV)}
+  driver(program)
+  globals.KEYS, globals.ARGV = box.KEYS, box.ARGV
+end

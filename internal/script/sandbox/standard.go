@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"math"
-	"strings"
 
 	lua "github.com/mmcdole/lunar"
 )
@@ -12,19 +11,10 @@ func (s *Sandbox) standardNatives() Natives {
 	return Natives{
 		"random":     s.random.draw,
 		"randomseed": s.random.seed,
-		"strtod":     strtod,
+		"checkMode":  checkMode,
 		"clock":      func(f lua.Frame) lua.Outcome { return f.ReturnNumber((s.watch.clock() - s.watch.startedAt).Seconds()) },
 		"where":      func(f lua.Frame) lua.Outcome { return f.ReturnString(where(f)) },
 	}
-}
-
-func strtod(f lua.Frame) lua.Outcome {
-	if s, ok := f.String(0); ok {
-		if n, ok := ParseNumber(strings.Trim(s, " \t\n\v\f\r")); ok {
-			return f.ReturnNumber(n)
-		}
-	}
-	return f.ReturnNil()
 }
 
 // A generator is POSIX's rand48, so that a script which sets the seed draws what it would in Redis.

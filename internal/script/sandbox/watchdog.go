@@ -34,6 +34,7 @@ type watchdog struct {
 
 	mu                        sync.Mutex // While searching is set, the timer shares these.
 	searching                 bool
+	overran                   bool // A stretch has been too long. In case that was work and no stall, each is now one poll.
 	left, startedAt, lookedAt time.Duration
 }
 
@@ -47,7 +48,7 @@ func newWatchdog(stop context.CancelCauseFunc) *watchdog {
 func (w *watchdog) start(allowed time.Duration) {
 	now := w.clock()
 	w.left, w.startedAt, w.lookedAt = allowed, now, now
-	w.unread, w.hasLongString = stretchPolls-1, false
+	w.unread, w.hasLongString, w.overran = stretchPolls-1, false, false
 }
 
 func (w *watchdog) poll() {
@@ -60,7 +61,7 @@ func (w *watchdog) read() {
 	if w.settle() <= 0 {
 		w.stop(ErrTime)
 	}
-	if !w.hasLongString {
+	if !w.hasLongString && !w.overran {
 		w.unread = stretchPolls - 1
 	}
 }
@@ -85,6 +86,7 @@ func (w *watchdog) charge() (left time.Duration) {
 	if w.hasLongString && !w.searching {
 		most = longStretchMax
 	}
+	w.overran = w.overran || now-w.lookedAt > most
 	w.left -= min(now-w.lookedAt, most)
 	w.lookedAt = now
 	return w.left

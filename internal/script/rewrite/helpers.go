@@ -1,0 +1,50 @@
+package rewrite
+
+import "slices"
+
+// Helpers is the name of a table with the functions that take the place of those operations which Lunar gets wrong.
+const Helpers = Guard + "_helpers"
+
+// power turns a^b, which has just been read, into a call. Lunar's own powers are less exact than Redis's.
+func (r *rewriter) power(first, operator int) {
+	r.surround(first, " "+Helpers+".power(", ")")
+	r.replace(operator, ",")
+}
+
+// bounds reads those of a numeric for, any of which may be a string such as "inf".
+func (r *rewriter) bounds() {
+	for more := true; more; more = r.accept(",") {
+		first := r.pos
+		r.expr(0)
+		if text := r.tokens[first].text; r.pos == first+1 && startsNumber(text) || r.pos == first+2 && text == "#" {
+			continue
+		}
+		r.surround(first, " "+Helpers+".number(", ")")
+	}
+}
+
+// checkField is for the target of an assignment that has just been read, and whose last suffix begins at the given token.
+// If that could be the __mode of a metatable, t[k] becomes into(t,k)[key()], which checks the value first.
+func (r *rewriter) checkField(first, suffix int) {
+	last := r.pos - 1
+	rest := ")[" + Helpers + ".key()]"
+	switch {
+	case !r.mayReach("setmetatable"):
+		return
+	case r.tokens[suffix].text == "." && r.tokens[last].text == "__mode":
+		rest = `"__mode"` + rest
+	case r.tokens[suffix].text != "[":
+		return
+	}
+	r.surround(first, " "+Helpers+".into(", "")
+	r.replace(suffix, ",")
+	r.replace(last, rest)
+}
+
+// mayReach reports whether the script could get at a global.
+func (r *rewriter) mayReach(global string) bool {
+	return slices.ContainsFunc([]string{global, "_G"}, func(name string) bool {
+		_, used := r.names[name]
+		return used
+	})
+}

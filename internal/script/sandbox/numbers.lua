@@ -1,0 +1,39 @@
+-- This makes numbers behave as in Redis. Lunar does not read "inf", which is how an infinite score is spelt, and its powers are less exact.
+local go, box = ...
+local strtod, tryPower = go.strtod, go.tryPower
+local getmetatable, rawget, tonumber, type = getmetatable, rawget, tonumber, type
+
+local function number(v) return type(v) == "string" and strtod(v) or v end
+box.helpers.number = number
+function box.helpers.power(base, exponent) return tryPower(base, exponent) or base ^ exponent end
+
+function _G.tonumber(v, base) return tonumber(v, base) or (not base or tonumber(base) == 10) and strtod(v) or nil end
+
+math.pow, math.exp, math.log, math.log10, math.max, math.min = go.pow, go.exp, go.log, go.log10, go.max, go.min
+for name in ("abs acos asin atan atan2 ceil cos cosh deg floor fmod frexp ldexp mod modf rad sin sinh sqrt tan tanh"):gmatch("%S+") do
+  local lunars, numbers = math[name], go.numbers
+  local takesTwo = name == "atan2" or name == "fmod" or name == "mod" or name == "ldexp"
+  math[name] = function(...)
+    if not takesTwo and type((...)) == "number" then return lunars(...) end
+    return lunars(numbers(name, takesTwo and 2 or 1, ...))
+  end
+end
+
+-- Lunar turns to these when an operand is a string, and it cannot read one of the two as a number.
+for event, operate in next, {
+  __add = function(a, b) return a + b end,
+  __sub = function(a, b) return a - b end,
+  __mul = function(a, b) return a * b end,
+  __div = function(a, b) return a / b end,
+  __mod = function(a, b) return a % b end,
+  __unm = function(a) return -a end,
+  __pow = tryPower,
+} do
+  getmetatable("")[event] = function(a, b)
+    local x, y = number(a), number(b)
+    if type(x) == "number" and type(y) == "number" then return operate(x, y) end
+    local others = type(b) == "table" and getmetatable(b)
+    if type(others) == "table" and rawget(others, event) then return rawget(others, event)(a, b) end
+    box.fail("attempt to perform arithmetic on a " .. (type(x) == "number" and type(y) or type(x)) .. " value")
+  end
+end

@@ -1,0 +1,40 @@
+package script
+
+import (
+	"strings"
+	"testing"
+)
+
+// The collector reads a metatable's whole __mode once for each of its tables, and cannot be interrupted.
+func TestNoMetatableGetsALongMode(t *testing.T) {
+	const head = `local long, name, m, x = ("x"):rep(1000), "__" .. "mode", {} local t = setmetatable({}, m) `
+	st := newStore()
+	for _, source := range []string{
+		head + `m.__mode = long`,
+		head + `m[name] = long`,
+		head + `m["\95_mode"] = long`,
+		head + `x, getmetatable(t)[name], t[1] = unpack({1, long, 2})`,
+		head + `;(m).__mode = long`,
+		head + `rawset(m, name, long)`,
+		head + `pcall(function() m[name] = long end)`,
+		head + `m[name] = (function() t[long] = 1 return long end)()`,
+		head + `setmetatable({}, {__newindex = m})[name] = long`,
+		head + `setmetatable({}, {__mode = long})`,
+		head + `setmetatable({}, cjson.decode('{"__mode":"' .. long .. '"}'))`,
+		`local m = {} _G["set" .. "metatable"]({}, m) m.__mode = ("x"):rep(1000)`,
+	} {
+		if got := st.eval(source); !strings.Contains(got, "__mode that is too large") {
+			t.Errorf("%s gave %s", strings.TrimPrefix(source, head), got)
+		}
+	}
+}
+
+func TestAScriptWithMetatablesAssignsAsAnyOther(t *testing.T) {
+	newStore().play(t, `
+		local m = {} local t = setmetatable({}, m) m.__mode = "kv" m["__index"] = {a = 1} return {m.__mode, t.a} -> *2 kv 1
+		local t, i = setmetatable({1, 2}, {}), 1 t[i], t[i + 1], i = t[i + 1], t[i], 5 return {t[1], t[2], i} -> *3 2 1 5
+		local t = setmetatable({{}}, {}) t[#t][("a b"):match("(.) (.)")] = 1 return t[1].a -> 1
+		local t = setmetatable({}, {__newindex = function(t, k, v) rawset(t, k, v + 1) end}) t["a" .. 1] = 1 return t.a1 -> 2
+		local t = setmetatable({}, {}) t[t.none] = 1 -> -ERR user_script:1: table index is nil…
+		_G["x"] = 1 -> -ERR user_script:1: Attempt to modify a readonly table…`)
+}
