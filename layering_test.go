@@ -45,7 +45,7 @@ var layers = [][]string{
 	{"script/sandbox", "core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
-	{"front/resp", "script/rewrite", "traffic"},
+	{"front/resp", "script/rewrite", "script/libm", "traffic"},
 	{"core/reply"},
 	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
 	{"fifo", "format", "glob", "prefetch", "release", "typed"},

@@ -24,12 +24,14 @@ type audience struct {
 	// patterns goes by the text before a pattern's first wildcard, so that a message is tried only against those that it may fit.
 	patterns      map[string]map[*topic]struct{}
 	prefixLengths [glob.PatternBytesMax + 1]int // How many keys of patterns have each length.
+	removals      int                           // See shrunk.
 }
 
 type topic struct {
 	resp.Topic
 	subscribers int                // This counts each client of a forwarder, and counts a change before it is confirmed.
 	conns       map[*conn]struct{} // These get its messages now.
+	departures  int                // See shrunk.
 }
 
 // A Listener subscribes at the leaders for one audience. See client.Listener.
@@ -81,7 +83,8 @@ func (a *audience) seat(c *conn, name resp.Topic, subscribed bool) {
 	case subscribed:
 		t.conns[c] = struct{}{}
 	default:
-		if delete(t.conns, c); t.subscribers == 0 && len(t.conns) == 0 {
+		delete(t.conns, c)
+		if t.conns = shrunk(t.conns, &t.departures); t.subscribers == 0 && len(t.conns) == 0 {
 			a.remove(t)
 		}
 	}
@@ -90,7 +93,8 @@ func (a *audience) seat(c *conn, name resp.Topic, subscribed bool) {
 func (a *audience) remove(t *topic) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if delete(a.topics, t.Topic); t.Kind != resp.Pattern {
+	delete(a.topics, t.Topic)
+	if a.topics = shrunk(a.topics, &a.removals); t.Kind != resp.Pattern {
 		return
 	}
 	prefix := literalPrefix(t.Name)

@@ -29,6 +29,8 @@ func (c *conn) checkCluster(cmd *row, args [][]byte) error {
 	switch id := c.server.clusterID(); {
 	case id == "" && needsName && cmd.slow != nil && !cmd.ofProcess:
 		return errors.New(errNoCluster) // it would run off the loop, and the node could have a cluster by then
+	case id == "" && cmd.subscribes != nil:
+		return errors.New(errNoCluster) // a subscriber may never send another command to check
 	case id == "":
 		return nil
 	case c.cluster == id || c.cluster == "" && !clusterid.MustBeNamed(id):

@@ -22,7 +22,16 @@ var pubsubHelp = []string{
 	"CHANNELS [<pattern>]", "NUMPAT", "NUMSUB [<channel> ...]", "SHARDCHANNELS [<pattern>]", "SHARDNUMSUB [<shardchannel> ...]", "HELP",
 }
 
-const errTopicsTooMany resp.ServerError = "ERR over 4 MiB of channels match; give a narrower pattern"
+const (
+	errTopicsTooMany resp.ServerError = "ERR over 4 MiB of channels match; give a narrower pattern"
+	errTopicsTooSlow resp.ServerError = "ERR this pattern takes too long to compare with all the channels; give a simpler one"
+	errBusySearching resp.ServerError = "TRYAGAIN too many clients are listing the channels"
+)
+
+// topicComparisonsMax bounds one search to about a quarter of a second.
+const topicComparisonsMax = 64 << 20
+
+var topicSearcher = make(core, 1)
 
 func pubsub(t task, args [][]byte) ([]byte, error) {
 	verb, operands, kind := strings.ToLower(string(args[1])), args[2:], resp.Channel
@@ -96,10 +105,7 @@ func (t task) findTopics(q topicQuery) (topicCounts, error) {
 		t.loop.mu.Lock()
 		audiences := slices.Collect(maps.Values(t.loop.audiences))
 		t.loop.mu.Unlock()
-		for _, a := range audiences {
-			t.search(a, q, 0, placement.Slots-1, found)
-		}
-		return found, found.check()
+		return found, found.search(q, 0, placement.Slots-1, audiences...)
 	}
 	first, last := placement.PatternSlots([]byte(q.text))
 	if q.exact {
@@ -115,17 +121,34 @@ func (t task) findTopics(q topicQuery) (topicCounts, error) {
 	return found, nil
 }
 
-// search adds an audience's topics that belong to a range of slots. Patterns belong to all.
-func (t task) search(a *audience, q topicQuery, first, last uint16, found topicCounts) {
-	candidates := a.snapshot(q)
-	t.matching.Lock()
-	defer t.matching.Unlock()
-	for name, n := range candidates {
-		slot := placement.Slot([]byte(name))
-		if (q.kind == resp.Pattern || first <= slot && slot <= last) && (q.exact || glob.Match([]byte(q.text), []byte(name))) {
-			found[name] += n
+// search adds the audiences' topics that belong to a range of slots. Patterns belong to all.
+func (found topicCounts) search(q topicQuery, first, last uint16, audiences ...*audience) (err error) {
+	if q.exact {
+		return found.match(q, first, last, audiences)
+	}
+	if !topicSearcher.run(func() { err = found.match(q, first, last, audiences) }) {
+		return errBusySearching
+	}
+	return err
+}
+
+func (found topicCounts) match(q topicQuery, first, last uint16, audiences []*audience) error {
+	work := 0
+	for _, a := range audiences {
+		for name, n := range a.snapshot(q) {
+			slot := placement.Slot([]byte(name))
+			fits, compared := q.kind == resp.Pattern || first <= slot && slot <= last, 0
+			if fits && !q.exact {
+				fits, compared = glob.Compare([]byte(q.text), []byte(name))
+			}
+			if work += compared; work > topicComparisonsMax {
+				return errTopicsTooSlow
+			} else if fits {
+				found[name] += n
+			}
 		}
 	}
+	return found.check()
 }
 
 // snapshot leaves the matching to its caller, since the loop may be waiting for the lock.
@@ -165,8 +188,7 @@ func (t task) askHub(slot uint16, q topicQuery, found topicCounts) (last uint16,
 		return 0, err
 	}
 	last = local.view.Slots.RangeOf(slot).Last
-	t.search(t.loop.hub, q, slot, last, found)
-	return last, found.check()
+	return last, found.search(q, slot, last, t.loop.hub)
 }
 
 // hubTopics is `CLUSTER TOPICS slot kind exact text`, which is askHub for a plain address. The names and their counts follow the last slot.

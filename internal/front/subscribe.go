@@ -31,6 +31,7 @@ type subscriber struct {
 	login    security.Login // The audience is this user's.
 	listens  bool           // It is a forwarder, which has sent LISTEN.
 	topics   map[resp.Topic]int
+	ended    int // See shrunk.
 	counts   [resp.TopicKinds]int
 	bytes    int
 	backlog
@@ -240,6 +241,7 @@ func (s *subscriber) set(t resp.Topic, n int, changed map[resp.Topic]int) {
 	s.bytes += more * (subscriptionBytes + len(t.Name))
 	if s.topics[t] = n; n == 0 {
 		delete(s.topics, t)
+		s.topics = shrunk(s.topics, &s.ended)
 	}
 	changed[t] = s.audience.count(t, n-before)
 }

@@ -1,31 +1,51 @@
 // Package glob matches the patterns of KEYS, SCAN and their kin.
 package glob
 
-// PatternBytesMax bounds a match, whose cost is at worst the pattern's length times the key's.
+// PatternBytesMax bounds a pattern.
 const PatternBytesMax = 256
 
 // Match reports whether key fits a Redis pattern, of *, ?, [a-c], [^x] and
 // backslash escapes. It works on bytes, and gives / no meaning, unlike path.Match.
 func Match(pattern, key []byte) bool {
+	fits, _ := Compare(pattern, key)
+	return fits
+}
+
+// Compare is Match, and also returns its work as a number of comparisons of one byte. That is linear in the two lengths.
+func Compare(pattern, key []byte) (fits bool, compared int) {
+	enough := linearCost(pattern, key)
+	if fits, compared = backtrack(pattern, key, enough); compared <= enough {
+		return fits, compared
+	}
+	return matchLinearly(pattern, key), compared + enough
+}
+
+// backtrack is quick for ordinary patterns. It gives up after so many comparisons.
+func backtrack(pattern, key []byte, comparedMax int) (fits bool, compared int) {
 	var afterStar, retry []byte // where to go on, should the last star have to take another byte
 	starred := false
-	for len(key) > 0 {
+	for len(key) > 0 && compared <= comparedMax {
 		if len(pattern) > 0 && pattern[0] == '*' {
-			pattern = pattern[1:]
+			if pattern, compared = pattern[1:], compared+1; len(pattern) == 0 {
+				return true, compared
+			}
 			afterStar, retry, starred = pattern, key, true
-		} else if rest, ok := matchByte(pattern, key[0]); ok {
+			continue
+		}
+		rest, ok := matchByte(pattern, key[0])
+		if compared += max(1, len(pattern)-len(rest)); ok {
 			pattern, key = rest, key[1:]
 		} else if starred {
 			retry = retry[1:]
 			pattern, key = afterStar, retry
 		} else {
-			return false
+			return false, compared
 		}
 	}
 	for len(pattern) > 0 && pattern[0] == '*' {
 		pattern = pattern[1:]
 	}
-	return len(pattern) == 0
+	return len(pattern) == 0, compared
 }
 
 // matchByte tries the pattern's first element.

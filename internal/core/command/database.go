@@ -7,7 +7,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/glob"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -90,7 +89,7 @@ func (c *Call) findKeys(found [][]byte, position uint32, o scanOptions) (_ [][]b
 		return nil, 0
 	}
 	next = c.Scan(position, o.count, func(key []byte, t kv.Type) {
-		if c.spend(keepSteps, len(o.pattern)*len(key)) && glob.Match(o.pattern, key) && (o.typeName == nil || strings.EqualFold(string(o.typeName), t.String())) {
+		if c.spend(keepSteps, len(key)) && c.matches(o.pattern, key) && (o.typeName == nil || strings.EqualFold(string(o.typeName), t.String())) {
 			found = append(found, key)
 		}
 	})

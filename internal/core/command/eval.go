@@ -3,7 +3,10 @@ package command
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -109,17 +112,18 @@ func (e *Eval) Return(it reply.Item) error {
 	return nil
 }
 
-// Clients act on these codes by themselves, and some of them look past a leading "ERR".
+// Clients act on these codes by themselves, and some of them look past a leading "ERR", or only at how a word begins.
 var (
+	refusalCodes   = strings.Join(slices.Sorted(maps.Keys(reply.Refusals)), "|")
 	connectionCode = regexp.MustCompile(`^(ERR )?(MOVED|ASK|REDIRECT|NOAUTH|closing a connection)\b`)
-	resendCode     = regexp.MustCompile(`^(ERR )?(TRYAGAIN|CLUSTERDOWN|LOADING|MASTERDOWN|READONLY|NOREPLICAS|UNCERTAIN|OOM|max number of clients)|NOSCRIPT`)
+	resendCode     = regexp.MustCompile(`^(ERR )?(` + refusalCodes + `|EXECABORT|MASTERDOWN|READONLY|NOREPLICAS|UNCERTAIN|OOM|max number of clients)|NOSCRIPT`)
 )
 
 // defuse rewords a script's error if it would pass for one of the store's. No script may send a client to another address,
 // or end its connection. Nor may it have a client resend a request that may have changed something, or
 // whose reply a token would repeat for ever.
 func (c *Call) defuse(text []byte) []byte {
-	final := c.Written() > 0 || c.Batch.Transaction || c.Batch.HasToken()
+	final := c.Written() > 0 || len(c.outbox.messages) > 0 || c.Batch.Transaction || c.Batch.HasToken()
 	if !connectionCode.Match(text) && !(final && resendCode.Match(text)) {
 		return text
 	}

@@ -16,8 +16,8 @@ const floatBytesMax = 5<<10 - 1
 func overflows(n, amount int64) bool { return n+amount < n != (amount < 0) }
 
 // parseFloat reads a decimal number as C does. One that is too large or too small is well formed, but not in range.
-func parseFloat(text []byte) (x float64, wellFormed, inRange bool) {
-	if len(text) > floatBytesMax || bytes.ContainsAny(text, "_xX") {
+func (c *Call) parseFloat(text []byte) (x float64, wellFormed, inRange bool) {
+	if len(text) > floatBytesMax || bytes.ContainsAny(text, "_xX") || !c.spend(parsingSteps(text), 0) {
 		return 0, false, false
 	}
 	x, err := strconv.ParseFloat(string(text), 64)
@@ -27,6 +27,21 @@ func parseFloat(text []byte) (x float64, wellFormed, inRange bool) {
 	return x, true, err == nil && (x != 0 || !hasDigitsAboveZero(text))
 }
 
+// parsingSteps allows for the numerals that strconv may have to read by long arithmetic, whose cost
+// grows with their digits and their exponent. It takes 25 µs to read 5e-324.
+func parsingSteps(text []byte) int {
+	const exactDigits, exactExponent, exponentMax = 19, 22, 330
+	digits, exponent := len(text), 0
+	if at := bytes.IndexAny(text, "eE"); at >= 0 {
+		n, _ := strconv.ParseInt(string(text[at+1:]), 10, 16)
+		digits, exponent = at, int(max(n, -n))
+	}
+	if digits <= exactDigits+len("-.") && exponent <= exactExponent {
+		return 0
+	}
+	return len(text) + min(digits+exponent, exponentMax)*(2+digits/256)
+}
+
 func hasDigitsAboveZero(number []byte) bool {
 	rest := bytes.TrimLeft(number, "+-0.")
 	return len(rest) > 0 && '1' <= rest[0] && rest[0] <= '9'
@@ -34,7 +49,7 @@ func hasDigitsAboveZero(number []byte) bool {
 
 // float parses a score or a weight, which may be infinite.
 func (c *Call) float(arg []byte, err Failure) float64 {
-	x, _, inRange := parseFloat(arg)
+	x, _, inRange := c.parseFloat(arg)
 	c.require(inRange, err)
 	return x
 }
@@ -49,7 +64,7 @@ const (
 
 // decimal parses an operand of those two commands.
 func (c *Call) decimal(text []byte, err Failure) *big.Float {
-	if _, wellFormed, _ := parseFloat(text); wellFormed {
+	if _, wellFormed, _ := c.parseFloat(text); wellFormed {
 		text = bytes.TrimSuffix(bytes.ToLower(text), []byte("inity")) // Package big knows only "inf".
 		x, _, parseErr := big.ParseFloat(string(text), 10, decimalBits, big.ToNearestEven)
 		if parseErr == nil && magnitude(x) <= decimalExponentMax {

@@ -79,6 +79,13 @@ func (c *Call) parseScan(kind kv.Type, o options) scanOptions {
 	return scan
 }
 
+// matches reports whether a name fits a pattern, and counts the work of finding out.
+func (c *Call) matches(pattern, name []byte) bool {
+	const comparisonsPerStep = 8
+	fits, compared := glob.Compare(pattern, name)
+	return c.spend(compared/comparisonsPerStep, 0) && fits
+}
+
 // scan returns what it finds from a cursor on, and the next cursor, which is 0 at the end.
 func (d dictionary) scan(cursor uint32, o scanOptions) (found [][]byte, next uint32) {
 	rest := span{d.rank(binary.BigEndian.AppendUint32(d.c.name[:0], cursor)), d.elements()}
@@ -93,7 +100,7 @@ func (d dictionary) scan(cursor uint32, o scanOptions) (found [][]byte, next uin
 		}
 		cursor, membersLeft, bytesLeft = hash, membersLeft-1, bytesLeft-len(member)-len(value)
 		switch {
-		case !d.c.spend(lookupSteps, 4*len(o.pattern)*len(member)) || !glob.Match(o.pattern, member):
+		case !d.c.spend(lookupSteps, 0) || !d.c.matches(o.pattern, member):
 		case !o.withValues:
 			found = append(found, member)
 		case d.kind == kv.SortedSet:

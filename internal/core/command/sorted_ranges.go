@@ -56,7 +56,7 @@ func (c *Call) parseBound(by measure, arg []byte, upper bool) bound {
 	case by == byRank:
 		return bound{index: c.integer(arg)}
 	case by == byScore:
-		score, wellFormed, _ := parseFloat(orZero(text, len(text) > 0))
+		score, wellFormed, _ := c.parseFloat(orZero(text, len(text) > 0))
 		c.require(wellFormed, "ERR min or max is not a float")
 		return bound{score: score, after: upper != exclusive}
 	case exclusive || bytes.HasPrefix(arg, []byte("[")):

@@ -1,0 +1,51 @@
+package front
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+func TestNobodySubscribesBeforeTheFounding(t *testing.T) {
+	u := newLoneRig(t, Config{}).dial()
+	for _, command := range []string{"LISTEN 0 sales 1", "SUBSCRIBE sales", "PSUBSCRIBE *", "SSUBSCRIBE sales"} {
+		u.play(command + " -> CLUSTERDOWN…")
+	}
+}
+
+func liveBytes() int {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestEndedSubscriptionsKeepNoMemory(t *testing.T) {
+	a, subscribers, before := newAudience(), make([]subscriber, 20), 0
+	for i := range subscribers {
+		s := &subscribers[i]
+		s.audience, s.topics = a, map[resp.Topic]int{}
+		s.set(resp.Topic{Name: "kept"}, 1, map[resp.Topic]int{})
+		for _, n := range []int{1, 0} {
+			for channel := range 10_000 {
+				s.set(resp.Topic{Name: fmt.Sprint(channel)}, n, map[resp.Topic]int{})
+			}
+		}
+		if i == 0 {
+			before = liveBytes()
+		}
+	}
+	if grown := liveBytes() - before; grown > 4<<20 {
+		t.Errorf("the subscribers keep %d MiB", grown>>20)
+	}
+	runtime.KeepAlive(subscribers)
+}
+
+func TestScansAndSearchesOfChannelsDoNotWaitForEachOther(t *testing.T) {
+	r := newRig(t, Config{})
+	r.matching.Lock()
+	defer r.matching.Unlock()
+	r.dial().play(fmt.Sprintf("CLUSTER TOPICS %d 0 false * -> […", slotLedHere(r.view)))
+}
