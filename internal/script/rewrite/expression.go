@@ -57,10 +57,24 @@ func (r *rewriter) concat(first int) {
 	}
 }
 
+func isUnary(text string) bool { return text == "not" || text == "-" || text == "#" }
+
 func (r *rewriter) operand() (call bool) {
-	for r.accept("not") || r.accept("-") || r.accept("#") {
+	for isUnary(r.peek()) {
+		r.skip(1)
 	}
 	first := r.pos
+	if call = r.primary(); r.peek() == "^" {
+		r.power(first)
+		call = false
+	}
+	if r.since >= operandGap {
+		r.wrap(first)
+	}
+	return call
+}
+
+func (r *rewriter) primary() (call bool) {
 	switch t := r.peek(); {
 	case t == "function":
 		r.function()
@@ -70,15 +84,6 @@ func (r *rewriter) operand() (call bool) {
 		r.skip(1)
 	default:
 		call, _ = r.suffixed(false)
-	}
-	if operator := r.pos; r.accept("^") {
-		r.operand()
-		r.power(first, operator)
-		r.since += 2 + mathCost // A chain of powers runs only after its last token.
-		call = false
-	}
-	if r.since >= operandGap {
-		r.wrap(first)
 	}
 	return call
 }

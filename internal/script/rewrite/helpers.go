@@ -5,10 +5,21 @@ import "slices"
 // Helpers is the name of a table with the functions that take the place of those operations which Lunar gets wrong.
 const Helpers = Guard + "_helpers"
 
-// power turns a^b, which has just been read, into a call. Lunar's own powers are less exact than Redis's.
-func (r *rewriter) power(first, operator int) {
-	r.surround(first, " "+Helpers+".power(", ")")
-	r.replace(operator, ",")
+// power reads the exponents of an operand, and turns a^b^c into power(a,b,c,nil). Lunar's own powers are less exact than Redis's.
+// The nil keeps a call in the last place to one value.
+func (r *rewriter) power(first int) {
+	for r.peek() == "^" {
+		r.replace(r.pos, ",")
+		if r.skip(1); isUnary(r.peek()) {
+			r.operand()
+		} else {
+			exponent := r.pos
+			if r.primary(); r.since >= operandGap {
+				r.wrap(exponent)
+			}
+		}
+	}
+	r.surround(first, " "+Helpers+".power(", ",nil)")
 }
 
 // bounds reads those of a numeric for, any of which may be a string such as "inf".

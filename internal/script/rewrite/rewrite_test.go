@@ -82,8 +82,9 @@ func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
 	state := must(lua.New(lua.Options{Libraries: lua.LibrarySet{lua.BaseLibrary}, MaxFrames: 200}))
 	const confine = `local program, guard = ...
 		local function call(...) guard.poll() return {select("#", ...), ...} end
+		local function power(a, b, ...) if select("#", ...) > 1 then b = power(b, ...) end return a^b end
 		return setfenv(program, {redis={call=call}, ` + Call + `=call, ` + Reply + `=function(v) return v end, ` + Check + `=function() end, ` +
-		Helpers + `={power=function(a, b) return a^b end, number=function(v) return v end,
+		Helpers + `={power=power, number=function(v) return v end,
 			into=function(t, k) guard.key=k return t end, key=function() return guard.key end}, ` +
 		Guard + `=guard.poll, type=type, select=select, pcall=pcall, setmetatable=setmetatable})()`
 	natives := must(state.NewTable())

@@ -1,11 +1,17 @@
 -- This makes numbers behave as in Redis. Lunar does not read "inf", which is how an infinite score is spelt, and its powers are less exact.
 local go, box = ...
 local strtod, tryPower = go.strtod, go.tryPower
-local getmetatable, rawget, tonumber, type = getmetatable, rawget, tonumber, type
+local getmetatable, rawget, select, tonumber, type = getmetatable, rawget, select, tonumber, type
 
 local function number(v) return type(v) == "string" and strtod(v) or v end
 box.helpers.number = number
-function box.helpers.power(base, exponent) return tryPower(base, exponent) or base ^ exponent end
+
+-- The rewriter passes a whole chain of powers, and then nil.
+local function power(base, exponent, ...)
+  if select("#", ...) > 1 then exponent = power(exponent, ...) end
+  return tryPower(base, exponent) or base ^ exponent
+end
+box.helpers.power = power
 
 function _G.tonumber(v, base) return tonumber(v, base) or (not base or tonumber(base) == 10) and strtod(v) or nil end
 
