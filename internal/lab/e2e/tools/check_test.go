@@ -32,7 +32,8 @@ func TestCheckSaysItsVerdictInItsExitStatus(t *testing.T) {
 		{write + `{"watermark":3}` + "\n" + stale[:30], "--follow", "", 2},
 		{write + stale + `{"watermark":9223372036854775807}`, "--follow", "invalid", 1},
 		{write + stale, "--follow", "inconclusive", 3}, // a delete may have been in flight
-		{write, "--follow", "valid", 0},
+		{write, "--follow", "inconclusive", 3},         // its writer may have crashed
+		{write + `{"watermark":9223372036854775807}`, "--follow", "valid", 0},
 		{write, "--memory=10", "inconclusive", 3},
 	} {
 		page := filepath.Join(t.TempDir(), "page.html")
