@@ -21,10 +21,11 @@ import (
 // taker's leader on a connection of their own, so they never hold up Raft's messages.
 
 const (
-	stepTimeout  = 5 * time.Second
-	stepPause    = 50 * time.Millisecond // This follows a step or a copy that has failed.
-	noRoomPause  = time.Second
-	stepBytesMax = 16 << 20
+	stepTimeout    = 5 * time.Second
+	stepPause      = 50 * time.Millisecond // This follows a step or a copy that has failed.
+	noRoomPause    = time.Second
+	stepBytesMax   = 16 << 20
+	smallStepBytes = 16 << 10
 )
 
 // movers are the handoffs that this node is working on.
@@ -73,14 +74,24 @@ func (m *Member) move(ctx context.Context, h placement.Handoff) {
 type stepAnswer struct {
 	Verdict command.Verdict  `json:"verdict,omitempty"`
 	Leader  placement.NodeID `json:"leader,omitempty"` // Without a verdict, this node may be the one to ask.
+	Silent  bool             `json:"silent,omitempty"` // The node for which the step was meant has not answered.
 }
 
-// A courier is the host of one mover.
+// A sentStep is a step on its way to the taker.
+type sentStep struct {
+	command.Step
+	// For asks the receiver to pass the step on to that node. A release that does not know it answers as any follower would.
+	For placement.NodeID `json:"for,omitempty"`
+}
+
+// A courier is the host of one mover, or passes on the steps of another node's.
 type courier struct {
 	*Member
-	ctx  context.Context
-	conn net.Conn         // It leads to the node that last answered for the taker.
-	hint placement.NodeID // That node has named this one as the leader.
+	ctx      context.Context
+	conn     net.Conn
+	connTo   placement.NodeID
+	hint     placement.NodeID // The node that last answered has named this one as the leader.
+	silences int              // Each step that gets no answer sends the following ones by the next way.
 }
 
 func (c *courier) Random() uint64 { return rand.Uint64() }
@@ -99,8 +110,18 @@ func (c *courier) AskGiver(step command.Step) handoff.Answer {
 }
 
 func (c *courier) AskTaker(step command.Step) command.Verdict {
-	answer, err := c.exchange(step)
-	if err == nil && answer.Verdict != 0 {
+	v := c.View()
+	leader := cmp.Or(c.hint, v.Leaders[step.To])
+	ways := waysTo(v, step.To, leader)
+	sent, first := sentStep{Step: step}, ways[c.silences%len(ways)]
+	if first != leader {
+		sent.For = leader
+	}
+	answer := c.exchange(first, sent)
+	if answer.Silent {
+		c.silences++
+	}
+	if answer.Verdict != 0 {
 		if answer.Verdict == command.Agreed {
 			c.movers.noRoom.Delete(step.Group)
 		}
@@ -114,32 +135,55 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 	return 0
 }
 
-func (c *courier) exchange(step command.Step) (answer stepAnswer, err error) {
-	v := c.View()
-	to := cmp.Or(c.hint, v.Leaders[step.To])
-	if to == v.Self {
-		return c.takeStep(c.ctx, step), nil
-	}
-	ctx, cancel := c.whileLeaderStays(step.To)
-	defer cancel()
-	if c.conn == nil {
-		c.conn, _, err = c.dial(ctx, v.Peer(to).Peer, hello{Purpose: forHandoff, To: to})
-		if err != nil {
-			return answer, err
+// waysTo returns the nodes to which a step for a group's leader can be handed: that leader, and then the group's other nodes.
+func waysTo(v *placement.View, g placement.GroupID, leader placement.NodeID) []placement.NodeID {
+	ways := []placement.NodeID{leader}
+	for _, id := range v.Map.Groups[g].Holders() {
+		if leader != v.Self && id != leader && id != v.Self && !v.Peer(id).Down {
+			ways = append(ways, id)
 		}
+	}
+	return ways
+}
+
+func (c *courier) exchange(to placement.NodeID, step sentStep) (answer stepAnswer) {
+	v := c.View()
+	if to == v.Self {
+		return c.takeStep(c.ctx, step.Step)
+	}
+	if v.Map.Node(to) == nil || int(step.To) >= len(v.Leaders) {
+		return stepAnswer{Silent: true}
+	}
+	ctx, cancel := c.whileLeaderStays(step.To, step.patience())
+	defer cancel()
+	if c.conn == nil || c.connTo != to {
+		c.hangUp()
+		conn, _, err := c.dial(ctx, v.Peer(to).Peer, hello{Purpose: forHandoff, To: to})
+		if err != nil {
+			return stepAnswer{Silent: true}
+		}
+		c.conn, c.connTo = conn, to
 	}
 	conn := c.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if err := gossip.WriteFrame(conn, step); err != nil {
-		return answer, err
+	if gossip.WriteFrame(conn, step) != nil || gossip.ReadFrame(conn, &answer, helloBytesMax) != nil {
+		c.hangUp()
+		return stepAnswer{Silent: true}
 	}
-	err = gossip.ReadFrame(conn, &answer, helloBytesMax)
-	return answer, err
+	return answer
+}
+
+// patience is short for a step that takes no time to send. Clients wait for those, and another way may have to be tried within 5 s.
+func (s *sentStep) patience() time.Duration {
+	if len(s.Data) <= smallStepBytes {
+		return stepTimeout / 2
+	}
+	return stepTimeout
 }
 
 // whileLeaderStays limits the wait for a step. Clients may be waiting too, so it ends as soon as the group has another leader.
-func (c *courier) whileLeaderStays(g placement.GroupID) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(c.ctx, stepTimeout)
+func (c *courier) whileLeaderStays(g placement.GroupID, patience time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
 	leader := c.View().Leaders[g]
 	go func() {
 		defer cancel()
@@ -160,10 +204,15 @@ func (c *courier) hangUp() {
 func (m *Member) serveSteps(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	onward := &courier{Member: m, ctx: ctx}
+	defer onward.hangUp()
 	for {
-		var step command.Step
+		var step sentStep
 		_ = conn.SetDeadline(time.Now().Add(2 * stepTimeout)) // If the connection is broken, the read says so.
-		if gossip.ReadFrame(conn, &step, stepBytesMax) != nil || gossip.WriteFrame(conn, m.takeStep(ctx, step)) != nil {
+		if gossip.ReadFrame(conn, &step, stepBytesMax) != nil {
+			return
+		}
+		if gossip.WriteFrame(conn, onward.exchange(cmp.Or(step.For, m.View().Self), sentStep{Step: step.Step})) != nil {
 			return
 		}
 	}
@@ -175,5 +224,5 @@ func (m *Member) takeStep(ctx context.Context, step command.Step) stepAnswer {
 	if m.View().Map.Version < step.Version || m.submit(ctx, req) != nil {
 		return stepAnswer{}
 	}
-	return stepAnswer{handoff.AnswerTo(req).Verdict, req.Leader}
+	return stepAnswer{Verdict: handoff.AnswerTo(req).Verdict, Leader: req.Leader}
 }
