@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const (
@@ -36,4 +37,11 @@ func TestARequestsAgeGoesByTheAgreedTime(t *testing.T) {
 	r.walls, r.now = [5]int64{0, rightWall + 5000, rightWall, rightWall}, r.now+1
 	got := r.clocksFor(&Request{Batch: commandtest.Batch("mset", "a", 1, "b", 2)}).Wall
 	r.expect(got == rightWall, "it is dated %d ms ahead", got-rightWall)
+}
+
+func TestANodeThatNeverHeardAVoterIsNotMisledByOneSlowClock(t *testing.T) {
+	known.Bug(t, 892, "a script saw the wrong clock")
+	r := newRig(t, false)
+	r.walls, r.now = [5]int64{0, rightWall, rightWall - hourMillis, 0}, r.now+1
+	r.expect(string(r.eval(0).Reply.First().Bytes) != "32400", "a script saw the wrong clock")
 }
