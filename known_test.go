@@ -17,7 +17,7 @@ func TestTheKnownIssuesAreTheBugsThatAreMarked(t *testing.T) {
 			marked["B"+string(match[1])] = true
 		}
 	})
-	page, err := os.ReadFile("docs/known-issues.md")
+	page, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,6 +27,6 @@ func TestTheKnownIssuesAreTheBugsThatAreMarked(t *testing.T) {
 		}
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("tests are marked for %v, but docs/known-issues.md lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("tests are marked for %v, but the README lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }

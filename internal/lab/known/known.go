@@ -1,5 +1,5 @@
 // Package known marks tests that are expected to fail, because they show a bug that is still open.
-// docs/known-issues.md lists those bugs. With KNOWN_BUGS=fail in the environment the marks do nothing.
+// The README lists those bugs. With KNOWN_BUGS=fail in the environment the marks do nothing.
 package known
 
 import (
@@ -23,7 +23,7 @@ func Bug(t *testing.T, number int, symptom string) {
 	t.Helper()
 	if os.Getenv(variable) != "fail" {
 		expect(t, number, symptom)
-		t.Fatalf("B%d no longer shows: take the mark off this test, and the bug out of docs/known-issues.md", number)
+		t.Fatalf("B%d no longer shows: take the mark off this test, and the bug out of the README's known issues", number)
 	}
 }
 

@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+"""On a full node, a transaction or a script succeeds, but its message is dropped with no error.
+
+The cluster is at its memory limit, where deletes and publishing go on. Through the proxy, workers drain a queue, each with MULTI, LPOP, PUBLISH, EXEC. The channel is in
+another group, so the proxy passes each message on as a write of its own, with a token. Other clients publish on a channel of that group too, so its retry records pass
+their share, and it answers OOM. The proxy ignores that error. Every EXEC succeeds, and the subscriber stays connected and gets nothing.
+
+This breaks a promise: a message reaches every confirmed subscription "as long as no node fails and the channel's leader stays the same" (docs/publishing.md).
+To refuse the transaction would be correct. In the control the cluster is not filled.
+"""
+from queues_kit import *
+
+nodes = settled(cluster(3, memory="32MiB"))
+addr = proxy(nodes)
+c = Conn(addr)
+channel = next(f"done{i}" for i in range(100) if leader(nodes, f"done{i}") is not leader(nodes, "jobs"))
+c.do("RPUSH", "jobs", *range(1000))
+refused = 0
+for i in range(0 if CONTROL else 5000):
+    refused = 0 if c.do("SET", f"filler{i}", "x" * 50000) == "OK" else refused + 1
+    time.sleep(0.005 * bool(refused))
+    if refused == 200:
+        break
+before, got = leaders(settled(nodes)), subscriber(addr, channel)
+
+
+def chatter():
+    other, end = Conn(addr), time.time() + 10
+    while time.time() < end and not isinstance(other.do("PUBLISH", f"{{{channel}}}:progress", "x"), Error):
+        pass
+
+
+for t in [background(chatter) for _ in range(16)]:
+    t.join()
+print("a lone PUBLISH gets:", repr(c.do("PUBLISH", channel, "lone")))
+sent = [str(i) for i in range(100) if isinstance(reply := c.pipeline(["MULTI"], ["LPOP", "jobs"], ["PUBLISH", channel, i], ["EXEC"])[-1], list)
+        and not isinstance(reply[1], Error)]
+until(lambda: set(sent) <= set(got), 3)
+if leaders(nodes) != before or None in got:
+    give_up("a leader changed, or the subscriber was closed")
+lost = set(sent) - set(got)
+finish([f"{len(lost)} of the {len(sent)} messages of successful transactions never arrived"] * bool(lost), f"all {len(sent)} messages arrived")
