@@ -7,6 +7,7 @@ import (
 	"time"
 
 	typed "github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // The client does not know which commands block. It sends each on a shared connection, where none may wait, and one
@@ -21,9 +22,8 @@ func (c *Client) resume(call *Call, pending *reply) {
 		call.request.replaceCommands(next.Commands)
 	}
 	if call.Batch != nil {
-		call.ctx = call.Batch.Interest
-	}
-	if call.Batch != nil || call.Deadline.IsZero() {
+		call.ctx, call.deadline = call.Batch.Interest, now.Add(next.Left+call.Batch.Patience)
+	} else if call.Deadline.IsZero() {
 		call.deadline = now.Add(next.Left + c.options.Timeout)
 	}
 	call.maybe = call.maybe && call.hasOwnToken()
@@ -37,6 +37,20 @@ func (c *Client) resume(call *Call, pending *reply) {
 }
 
 func (call *Call) blocked() bool { return !call.blockedAt.IsZero() }
+
+// hasFirstChance lets a batch's prompt first attempt end, whatever its Interest says. A client that has only stopped sending still reads the reply.
+func (call *Call) hasFirstChance(now time.Time) bool {
+	return call.Batch != nil && call.Batch.Interest != nil && !call.blocked() && call.setbacks == 0 && now.Sub(call.queuedAt) < stallAfter
+}
+
+// settleIfRecalled turns a recalled wait whose last try is in doubt into an attempt that cannot wait. That has
+// the try's token, so it gets what the try took, or else a Pending after which the try can take nothing.
+func (call *Call) settleIfRecalled(now time.Time) {
+	if call.maybe && call.writes() && !call.hasOwnToken() && call.ctx != nil && context.Cause(call.ctx) == resp.ErrRecalled {
+		call.ctx, call.blockedAt, call.deadline = nil, time.Time{}, now.Add(call.Batch.Patience)
+		call.request.dropElapsed()
+	}
+}
 
 // readingMax is how many replies to a forwarder's tries may be read, or wait for room, at one time. One write can wake thousands.
 const readingMax = 4

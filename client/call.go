@@ -39,7 +39,7 @@ type Call struct {
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
-	ctx        context.Context // only under Do, or for a batch that is blocked
+	ctx        context.Context // only under Do, or for a batch that may wait
 	request    request
 	slot       uint16
 	spans      bool // some of its keys are in other slots, or its script may find such ones
@@ -80,7 +80,7 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 }
 
 func (call *Call) reset(now time.Time, timeout time.Duration) {
-	call.Result = Result{Saw: call.Saw[:0]}
+	call.Result, call.queuedAt = Result{Saw: call.Saw[:0]}, now
 	call.setbacks, call.maybe, call.cause, call.blockedAt, call.spans = 0, false, nil, time.Time{}, false
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(timeout)
@@ -100,10 +100,7 @@ func (c *Client) reserve(places int) bool {
 // prepare finds the call's slot, and encodes it.
 func (call *Call) prepare() (err error) {
 	if call.Batch != nil {
-		call.slot, call.blockedAt, call.ctx = placement.Home(call.Batch.Slot), call.Batch.BlockedAt, nil
-		if call.blocked() {
-			call.ctx = call.Batch.Interest
-		}
+		call.slot, call.blockedAt, call.ctx = placement.Home(call.Batch.Slot), call.Batch.BlockedAt, call.Batch.Interest
 		call.spans = call.Batch.Spans
 		encodeBatch(call.Batch, &call.request)
 	} else if call.slot, err = call.check(); err != nil {
@@ -146,7 +143,7 @@ func (c *Client) over(call *Call, now time.Time) error {
 		return context.DeadlineExceeded
 	case c.closed.Load():
 		return ErrClosed
-	case call.ctx != nil:
+	case call.ctx != nil && !call.hasFirstChance(now):
 		return call.ctx.Err()
 	}
 	return nil
@@ -196,6 +193,7 @@ func (c *Client) start(call *Call, now time.Time) {
 
 // dispatch queues a call again, or ends it.
 func (c *Client) dispatch(call *Call, now time.Time) {
+	call.settleIfRecalled(now)
 	if err := c.over(call, now); err != nil {
 		c.fail(call, err)
 		return

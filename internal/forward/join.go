@@ -69,7 +69,7 @@ func (st *stream) marks(req *group.Request) bool {
 func (st *stream) packBlocking() {
 	head, b := &st.queue[0], &st.batch
 	how := head.Blocking
-	b.Relayed = how.InTries
+	b.Relayed, b.Patience = how.InTries, head.patience
 	if head.MayWait() {
 		b.Interest = senderOf(head.Request).Context()
 	}
@@ -114,5 +114,5 @@ func (st *stream) joinable() int {
 func mayJoin(head, req *group.Request) bool {
 	first, _ := senderOf(head).Identity()
 	own, _ := senderOf(req).Identity()
-	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && !req.Watches() && !req.MayBlock() && !req.Spans()
+	return own == first && req.Reply.RESP3 == head.Reply.RESP3 && req.Token == [16]byte{} && req.Flags()&command.Watches == 0 && !req.MayBlock() && !req.Spans()
 }

@@ -14,7 +14,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -108,9 +107,9 @@ func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request))
 	}
 	clear(returned)
 
-	deadline, trouble := time.Now().Add(patience), s.trouble()
+	trouble := s.trouble()
 	for _, req := range requests {
-		if trouble != "" {
+		if trouble != "" && !senderOf(req).WaitsOutTrouble() {
 			senderOf(req).Refuse(trouble)
 			s.ended = append(s.ended, req)
 			continue
@@ -121,7 +120,8 @@ func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request))
 			st = s.open(id)
 			ready = append(ready, st)
 		}
-		st.queue = append(st.queue, queued{req, deadline})
+		deadline, patience := senderOf(req).Deadline()
+		st.queue = append(st.queue, queued{req, deadline, patience})
 	}
 	if len(s.ended) > 0 {
 		deliver(s.ended)

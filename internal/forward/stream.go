@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// patience leaves time to notice a deadline and to write the error, within the promised 1.8 s.
-	patience = group.Deadline - 100*time.Millisecond
+	// patience is for the forwarder's own questions. A client's request brings its deadline with it.
+	patience = front.UsualPatience
 
 	keptBytesMax = 1 << 10 // A stream that has held more is not used again.
 )
@@ -50,6 +50,7 @@ func (s *Server) streamOf(req *group.Request) streamID {
 type queued struct {
 	*group.Request
 	deadline time.Time
+	patience time.Duration
 }
 
 func senderOf(req *group.Request) front.Sender { return req.Caller.(front.Sender) }

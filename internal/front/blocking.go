@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // While a command may be blocked, its connection runs nothing else. It goes on reading, to notice if the client leaves.
@@ -14,7 +15,7 @@ const wantBytes = 256
 // beginWait is for a call that may block.
 func (c *conn) beginWait(k *call) {
 	k.alone = true
-	k.Interest, c.abandonWait = context.WithCancel(context.Background())
+	k.Interest, c.cutWait = context.WithCancelCause(context.Background())
 	c.server.blocked.Add(1)
 
 	bytes := k.CountKeys() * wantBytes
@@ -24,22 +25,47 @@ func (c *conn) beginWait(k *call) {
 
 func (k *call) Context() context.Context { return k.Interest.(context.Context) }
 
-func (c *conn) waits() bool { return c.abandonWait != nil }
+func (c *conn) waits() bool { return c.cutWait != nil }
 
-// checkWait abandons the wait if the client has left, or the connection is to be closed.
+// checkWait abandons the wait if the client has left. If the connection is to be closed, the client is still owed what the wait has taken.
 func (c *conn) checkWait() {
-	if c.waits() && (c.ended || c.phase != serving) {
-		c.abandonWait()
+	switch {
+	case !c.waits():
+	case c.ended || c.phase == closed:
+		c.cutWait(nil)
+	case c.phase != serving:
+		c.cutWait(resp.ErrRecalled)
+	}
+}
+
+// troubledTicksMax lets waits outlast a short stall.
+const troubledTicksMax = 3
+
+// checkTrouble ends the waits at a plain address that has been unable to serve for some time, so that their clients go elsewhere.
+func (l *loop) checkTrouble() {
+	if !l.server.isPlain() || l.server.config.Plain.Trouble() == "" {
+		l.troubledTicks = 0
+	} else if l.troubledTicks++; l.troubledTicks > troubledTicksMax {
+		for c := range l.conns {
+			if c.waits() {
+				c.cutWait(resp.ErrRecalled)
+			}
+		}
 	}
 }
 
 // endWait is for the answer to such a call. If the wait was cut short, the commands that follow it never run.
 func (c *conn) endWait(k *call) {
 	if k.Interest.Err() != nil && k.Outcome != group.Done {
+		if c.server.isPlain() && (c.ended || c.phase != serving || k.WaitsOutTrouble()) {
+			k.text = k.text[:0] // Redis sends no reply either. Workers reconnect after that, but exit after an error.
+		}
 		c.finish()
 	}
-	c.abandonWait()
-	c.abandonWait = nil
+	c.cutWait(nil)
+	c.cutWait = nil
 	c.server.blocked.Add(-1)
-	c.inAt = c.loop.now // It was not the node that kept those commands waiting.
+	if k.Outcome == group.Done { // It was not the node that kept those commands waiting.
+		c.inAt, c.pipelineAt = c.loop.now, min(c.loop.now, c.pipelineAt+k.Timeout())
+	}
 }

@@ -30,10 +30,13 @@ type call struct {
 	command   uint16 // the Number of its row, if it is to be counted
 	text      []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
+	due, patience time.Duration // See setDeadline.
+
 	credentials *Credentials // as they were when the command came
 	relayedFor  string       // see Label
 
 	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
+	follows  bool // it came together with the command before it, whose reply may have left by now
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
 	sent     int  // bytes of commands that came while it was the oldest, itself included
 
@@ -47,7 +50,7 @@ type call struct {
 func (c *conn) newCall() *call {
 	k := c.loop.spare.get()
 	k.conn, k.version, k.credentials, k.arrived = c, c.version, c.credentials, c.inAt
-	k.Reply.RESP3 = c.version == resp.V3
+	k.Reply.RESP3, k.follows = c.version == resp.V3, c.follows
 	return k
 }
 
@@ -95,6 +98,11 @@ func (k *call) Answered(*group.Request) {
 	}
 }
 
+// succeeded reports whether the call had to be waited for, and was not refused.
+func (k *call) succeeded() bool {
+	return (k.Outcome == group.Done || k.alone || k.Flags()&command.Scripted != 0) && !bytes.HasPrefix(k.text, []byte("-"))
+}
+
 // appendReply stops once b is long enough for one write, and leaves the rest in k.unshown for the next call.
 func (k *call) appendReply(b []byte) []byte {
 	switch {
@@ -132,7 +140,7 @@ func (k *call) appendError(b []byte, why string) []byte {
 		return k.appendAbort(b, why)
 	}
 	mayBeCut := k.sent >= segmentBytesMin || k.conn.midInput()
-	if alone := k.opens && k.next == nil && !mayBeCut; resent && !alone && (k.relayed || k.conn.server.isPlain()) {
+	if alone := k.opens && !k.follows && k.next == nil && !mayBeCut; resent && !alone && (k.relayed || k.conn.server.isPlain()) {
 		why = "NOTDONE" + why[len(code):] // No bar holds back the rest of its pipeline, so no client may resend it by itself.
 	} else if resent && k.opens && (k.passable || mayBeCut) {
 		if why == errThinLinks { // the guarantees promise this text, so only the space moves

@@ -149,6 +149,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	if c.waitsForLogin(cmd, args) {
 		return false
 	}
+	c.noteSpelling(cmd, args[0])
 	cmd = cmd.forRole(c.role)
 	p := &c.loop.parsed
 	defer p.Clear()
@@ -160,10 +161,11 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	weight := c.weigh(cmd, p, bytes)
 	large := c.loop.isLarge(weight)
 	if large {
-		if c.group = c.groupOf(p); !c.mayAddLarge(0) {
-			c.shutOut = weight
-			return false
-		}
+		c.group = c.groupOf(p)
+	}
+	if c.hasNoPlace = large && !c.mayAddLarge(0); c.hasNoPlace && !c.isOverdue() {
+		c.shutOut = weight
+		return false
 	}
 	c.server.commands.Add(1)
 	c.latest = p.Row
@@ -246,7 +248,7 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 		if spans {
 			k.Span()
 		}
-		if err := cmp.Or(c.loop.add(&k.Batch, p.Row, p.Args), k.CheckSlots()); err != nil {
+		if err := cmp.Or(c.loop.add(&k.Batch, p.Row, p.Args), k.CheckSlots(), k.checkScript()); err != nil {
 			k.release()
 			return err
 		}
@@ -303,6 +305,11 @@ func (c *conn) dispatch(k *call, keys int) {
 	}
 	if member == nil && !c.clusterChecked {
 		k.TurnAway(group.Unavailable)
+		return
+	}
+	if l.server.isPlain() && !k.setDeadline() {
+		k.Refuse(errOverdue)
+		k.Deliver()
 		return
 	}
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.

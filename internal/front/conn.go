@@ -2,6 +2,7 @@ package front
 
 import (
 	"container/list"
+	"context"
 	"io"
 	"time"
 
@@ -52,7 +53,9 @@ type conn struct {
 	input
 	head, tail *call // taken and not yet replied to, oldest first
 
-	abandonWait func() // It is set while the tail may be blocked.
+	cutWait  context.CancelCauseFunc // It is set while the tail may be blocked.
+	servedAt time.Duration           // When a command last succeeded, or the client last made room for replies.
+	spelling spelling
 
 	pipeline          group.Pipeline
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
@@ -62,6 +65,7 @@ type conn struct {
 	group  placement.GroupID // of its latest large command
 	line   *line             // in which it waits with that, or nil
 	inLine *list.Element
+	expiry *time.Timer // At a plain address, it ends the wait in line.
 
 	profile
 	session uint64
@@ -92,7 +96,7 @@ func (c *conn) start() {
 	l := c.loop
 	l.readClock()
 	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
-	c.inAt, c.readableAt, c.openedAt = l.now, l.now, l.now
+	c.inAt, c.readableAt, c.pipelineAt, c.openedAt = l.now, l.now, l.now, l.now
 	l.open(c)
 	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
 	c.checkLogin()
@@ -132,6 +136,9 @@ func (c *conn) ready(is poll.Readiness) {
 func (c *conn) expectInput() {
 	if !c.readable {
 		c.loop.readClock()
+		if !c.midInput() {
+			c.pipelineAt = c.loop.now
+		}
 		c.readable, c.readableAt = true, c.loop.now
 	}
 }
@@ -167,7 +174,7 @@ func (c *conn) drain() error {
 	c.writable = false
 	sent, err := c.socket.Drain()
 	if sent > 0 {
-		c.movedAt = c.loop.ticks
+		c.movedAt, c.servedAt = c.loop.ticks, c.loop.now
 	}
 	return err
 }
@@ -266,6 +273,9 @@ func (c *conn) reply() error {
 		k.warmNext()
 		out = k.appendReply(out)
 		if !k.unshown.More() {
+			if k.succeeded() {
+				c.servedAt = l.now
+			}
 			l.observe(k)
 			l.inspect(k)
 			c.pop().release()
@@ -336,7 +346,7 @@ func (c *conn) fail(why string) {
 
 func (c *conn) finish() {
 	if c.phase == serving {
-		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{inAt: c.inAt}, c.loop.ticks
+		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{inAt: c.inAt, pipelineAt: c.pipelineAt}, c.loop.ticks
 		c.unsubscribeAll()
 		c.loop.enqueue(c)
 	}

@@ -189,10 +189,10 @@ func clientKill(t task, args [][]byte) ([]byte, error) {
 	return resp.AppendInt(nil, killed), err
 }
 
-// kill closes connections at once, so their commands that have begun may still take effect. Only its own gets its reply first.
+// kill closes connections at once, so their commands that have begun may still take effect. Only its own, and one that is blocked, get their replies first.
 func (t task) kill(f filter) (killed int64, err error) {
 	err = t.visit(f, func(c *conn) {
-		if killed++; c.session == t.session {
+		if killed++; c.session == t.session || c.waits() && t.isPlain() {
 			c.finish()
 		} else {
 			c.close()

@@ -15,6 +15,10 @@ type input struct {
 	parser           resp.Parser
 	in               []byte
 	inAt, readableAt time.Duration // When that was seen to have arrived, and when what is in the socket was.
+	pipelineAt       time.Duration // When input began to arrive, after the last pause between two commands.
+	follows          bool          // The next command came together with the one before it.
+	dropped          bool          // The next command is being skipped, and is owed errNoRoom.
+	hasNoPlace       bool          // The latest command was overdue, and was taken although its window is full.
 
 	ahead      [][]byte // It follows in. See readsAhead.
 	aheadBytes int
@@ -125,6 +129,7 @@ func (c *conn) takeCommands(in []byte, until time.Duration) (rest []byte) {
 			break
 		}
 		rest = rest[used:]
+		c.follows = len(rest) > 0
 		if c.head != nil {
 			c.head.sent += used
 		}
@@ -138,6 +143,10 @@ func (c *conn) takeCommand(in []byte) int {
 	if c.runsAlone() { // Not even the error for a command that is too large, which the parser reports only once, may follow it.
 		c.paused = true
 		return 0
+	}
+	if c.dropped {
+		c.dropped = false
+		c.reject(nil, errNoRoom)
 	}
 	args, used, err := c.parser.Next(in, c.loop.args)
 	c.loop.args = args

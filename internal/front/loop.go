@@ -51,6 +51,7 @@ type loop struct {
 	batch           []*group.Request
 	written         int // connections, in this turn
 	ticks           int
+	troubledTicks   int      // See checkTrouble.
 	warned          []string // These reasons have been logged in this tick.
 	stopping, ended bool
 	stopped         chan struct{} // closed once it has no connections left
@@ -180,6 +181,7 @@ func (l *loop) tick() {
 	l.readClock()
 	l.recent.trim(l.now)
 	l.measure()
+	l.checkTrouble()
 	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
 	before := l.users
 	if users := l.server.config.Users; users != nil {
@@ -218,6 +220,9 @@ func (l *loop) shed() {
 			if seen++; seen == shedSampleMax {
 				break
 			}
+		}
+		if largest.unburden() {
+			continue
 		}
 		l.warn(largest, "clients' buffers are full, and this one held the most")
 		largest.close()

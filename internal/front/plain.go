@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -43,6 +44,10 @@ type Sender interface {
 	MindsOrder() bool
 	// Context is for a request that MayWait, and ends if its client leaves.
 	Context() context.Context
+	// Deadline returns when to give the request up. If it blocks, that is its patience after its timeout.
+	Deadline() (_ time.Time, patience time.Duration)
+	// WaitsOutTrouble reports whether the client is better served by a long wait than by an error.
+	WaitsOutTrouble() bool
 	// Refuse ends the request with an error of the store. It must then be delivered, like any other.
 	Refuse(why string)
 }

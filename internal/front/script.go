@@ -37,6 +37,15 @@ func (l *loop) add(b *command.Batch, row *command.Row, args [][]byte) (err error
 	return err
 }
 
+// checkScript refuses a lone EVALSHA whose text a plain address lacks, so that the client sends it. The leader may have the script,
+// but only its text shows what it must keep order with. One that has a token goes on, since it may have run already.
+func (k *call) checkScript() error {
+	if k.conn.server.isPlain() && strings.HasPrefix(k.conn.latest.Name, "evalsha") && len(k.Scripts()) == 0 && !k.HasToken() {
+		return command.Failure(command.NoSuchScript.String())
+	}
+	return nil
+}
+
 // manageScripts does the part of SCRIPT that needs the cache. The command itself then only gives the reply.
 func (l *loop) manageScripts(b *command.Batch, args [][]byte) error {
 	verb, _ := command.ScriptVerb(args)

@@ -106,9 +106,24 @@ func (c *conn) block() {
 		c.leaveLine()
 		c.line, c.inLine = right, right.conns.PushBack(c)
 	}
+	if c.server.isPlain() {
+		c.wakeIn(c.timeToBegin())
+	}
+}
+
+// wakeIn gives a connection that is in line a go after so long, in which to refuse its command.
+func (c *conn) wakeIn(wait time.Duration) {
+	if l := c.loop; c.expiry == nil {
+		c.expiry = time.AfterFunc(wait, func() { l.soon(func() { l.enqueue(c) }) })
+	} else {
+		c.expiry.Reset(wait)
+	}
 }
 
 func (c *conn) leaveLine() {
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
 	if c.line != nil {
 		c.line.conns.Remove(c.inLine)
 		c.line, c.inLine = nil, nil

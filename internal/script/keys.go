@@ -26,7 +26,7 @@ func MayRoam(keys [][]byte, find func() *Script) bool {
 		return len(keys) == 0
 	}
 	s := find()
-	return s != nil && !s.keepsToItsKeys()
+	return s == nil || !s.keepsToItsKeys() // A leader may have a script that a forwarder lacks.
 }
 
 // keepsToItsKeys reports whether the script plainly uses no keys but those that it declares.

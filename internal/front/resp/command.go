@@ -131,6 +131,23 @@ func (p *Parser) parseArguments(in []byte, args [][]byte) (_ [][]byte, length in
 	return args, p.scanned, nil
 }
 
+// Drop gives up the command at the start of in, if at least bytesMin of it are there, and returns how many bytes that uses up.
+// It leaves the command's last byte, so there is always a further call of Next, which skips the rest.
+func (p *Parser) Drop(in []byte, bytesMin int) (used int) {
+	_, length, err := ParseCommand(in, nil)
+	if length > 0 {
+		in = in[:length-1]
+	}
+	var cut Parser
+	if _, _, _ = cut.Next(in, nil); err != nil || p.discarding || !cut.Partial() || len(in) < bytesMin {
+		return 0
+	}
+	*p = cut
+	used = p.startDiscarding()
+	more, _ := p.discard(in[used:]) // These bytes have just been parsed.
+	return used + more
+}
+
 func (p *Parser) startDiscarding() (used int) {
 	p.discarding = true
 	return p.scanned

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
@@ -9,6 +10,9 @@ import (
 
 // TryMax is the longest that a Batch stays blocked. It leaves most of a token's life for learning what a lost try did.
 const TryMax = 10 * time.Second
+
+// ErrRecalled is the cause with which a Batch's Interest ends if its client is still there, and must be given whatever the wait has taken.
+var ErrRecalled = errors.New("the wait was recalled")
 
 // A Batch is commands for one slot, as a forwarder sends them to their leader:
 //
@@ -32,6 +36,8 @@ type Batch struct {
 
 	// Interest ends when the client of a command that blocks has left.
 	Interest context.Context
+	// Patience is how long to go on asking for the outcome of a wait, once that has timed out or been recalled.
+	Patience time.Duration
 	// Relayed says that the forwarder's client waits in tries by itself, so a reply.Pending is for that client.
 	// If this is such a try, BlockedAt is when the wait began.
 	Relayed   bool

@@ -1,0 +1,77 @@
+package forward
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestWhatWaitedBehindACommandThatRanOutOfTimeIsNotBegun(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string { return silence })
+	r.send("MSET a 1 b 1", "MSET a 2 b 2", "MGET a b").expect("UNCERTAIN", "NOTDONE", "NOTDONE")
+}
+
+func TestOnlyAClientThatTimesAWholePipelineHasALongOneCutShort(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string {
+		time.Sleep(50 * time.Millisecond)
+		return "+OK\r\n"
+	})
+	const length = 40
+	for library, last := range map[string]string{"go-redis(,go1.26)": "NOTDONE", "redis-py": "OK"} {
+		u := r.send(append([]string{"CLIENT SETINFO lib-name " + library}, slices.Repeat([]string{"MSET a 1 b 1"}, length)...)...)
+		u.expect(append(make([]string, length), last)...)
+	}
+}
+
+func TestALargeWriteThatIsShutOutRunsOutOfTime(t *testing.T) {
+	t.Parallel()
+	var late atomic.Bool
+	r := newRig(t, func(a attempt) string {
+		if late.Load() {
+			return "+late\r\n"
+		}
+		return silence
+	})
+	var users []user
+	for range 12 {
+		users = append(users, r.send("SET k "+strings.Repeat("v", 1<<20)))
+	}
+	defer time.AfterFunc(3*time.Second, func() { late.Store(true) }).Stop()
+	for _, u := range users {
+		if v, err := u.Replies.Read(); err != nil || v.Text == "late" {
+			t.Fatalf("a write got %q, %v", v.Text, err)
+		}
+	}
+}
+
+// Each client sends before those that are to be answered sooner, and the stall ends once the given one has had its error.
+func TestEachClientIsGivenAsLongAsSuitsIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ patient, hasty []string }{
+		"Celery":   {[]string{"SELECT 1", "LPUSH q job"}, []string{"PING", "INCR n"}},
+		"BullMQ":   {[]string{"client setinfo lib-name ioredis", "eval return 1 {q}"}, []string{"PING", "INCR n"}},
+		"Sidekiq":  {[]string{"SELECT 1", "brpop q 0.001"}, []string{"PING", "INCR n"}},
+		"a pop":    {[]string{"PING", "BLPOP q 30"}, []string{"PING", "INCR n"}},
+		"redis-rb": {[]string{"PING", "INCR n"}, []string{"SELECT 1", "incr n"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			arrived, over := make(chan struct{}, 100), make(chan struct{})
+			r := newRig(t, func(attempt) string {
+				arrived <- struct{}{}
+				<-over
+				return "+done\r\n"
+			})
+			patient := r.send(c.patient...)
+			<-arrived
+			time.Sleep(30 * time.Millisecond)
+			r.send(c.hasty...).expect("", "UNCERTAIN")
+			close(over)
+			patient.expect("", "done")
+		})
+	}
+}

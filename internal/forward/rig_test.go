@@ -1,0 +1,148 @@
+package forward
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
+)
+
+// A rig is a forwarder in front of one leader, whose answers to batches come from the test.
+type rig struct {
+	t       *testing.T
+	addr    string
+	stop    func() // It only begins the stop.
+	trouble atomic.Value
+}
+
+// An attempt is a batch as the leader gets it.
+type attempt struct {
+	token, commands string
+	first, waits    bool
+}
+
+// silence is the answer of a leader that says no more on that connection.
+const silence = ""
+
+var clusterID = strings.Repeat("a", 26)
+
+func newRig(t *testing.T, answer func(attempt) string) *rig {
+	leader, port := startLeader(t, answer), tcptest.Listen(t)
+	ctx, stop := context.WithCancel(t.Context())
+	r := &rig{t: t, addr: port.Addr().String(), stop: stop}
+	r.trouble.Store("")
+	plain := &front.Plain{Cluster: func() string { return "test" }, Trouble: func() string { return r.trouble.Load().(string) }}
+	s, err := New(front.Config{Plain: plain, Log: slog.New(slog.DiscardHandler)}, NewLogins(func() client.Options {
+		return client.Options{Addrs: []string{leader.Addr().String()}}
+	}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { s.Serve(ctx, port) })
+	t.Cleanup(serving.Wait)
+	return r
+}
+
+func startLeader(t *testing.T, answer func(attempt) string) net.Listener {
+	leader := tcptest.Listen(t)
+	go func() {
+		for conn, err := leader.Accept(); err == nil; conn, err = leader.Accept() {
+			go lead(conn, answer)
+		}
+	}()
+	return leader
+}
+
+func lead(conn net.Conn, answer func(attempt) string) {
+	defer conn.Close()
+	for commands := resp.NewReader(conn); ; {
+		command, err := commands.Read()
+		if err != nil {
+			return
+		}
+		var words []string
+		for _, item := range command.Items {
+			words = append(words, item.Text)
+		}
+		switch strings.Join(words[:min(2, len(words))], " ") {
+		case "CLUSTER SLOTS":
+			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:%d\r\n", conn.LocalAddr().(*net.TCPAddr).Port)
+		case "CLUSTER MYID":
+			fmt.Fprintf(conn, "$40\r\n%08x%s\r\n", 1, clusterid.Mark(clusterID))
+		case "CLIENT GREETING":
+			conn.Write(resp.Greeting{Cluster: clusterID, Role: "admin", UnixMilli: time.Now().UnixMilli()}.Append(nil))
+		case "AUTH app", "CLUSTER NODES", "CLIENT TICKET", "CLIENT UNORDERED", "PING":
+			io.WriteString(conn, "$1\r\nx\r\n")
+		default:
+			text := answer(attemptOf(words))
+			if text == silence {
+				io.Copy(io.Discard, conn)
+				return
+			}
+			io.WriteString(conn, text)
+		}
+	}
+}
+
+func attemptOf(words []string) (a attempt) {
+	if a.first = words[0] == "FIRST"; a.first {
+		words = words[2:]
+	}
+	if words[0] == "ONCE" {
+		a.token, words = words[2], words[3:]
+	}
+	a.commands, a.waits = words[3], len(words) > 4
+	return a
+}
+
+// A user is a client's connection to the forwarder.
+type user struct {
+	*resp.Conn
+	t *testing.T
+}
+
+// send makes a connection, and writes the commands in one piece.
+func (r *rig) send(commands ...string) user {
+	r.t.Helper()
+	conn, err := resp.Dialer{}.Dial(r.t.Context(), r.addr)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	var out []byte
+	for _, command := range commands {
+		out = resp.AppendCommand(out, strings.Fields(command)...)
+	}
+	conn.Write(out)
+	return user{conn, r.t}
+}
+
+// expect reads a reply for each of the beginnings. The end of the connection reads as EOF.
+func (u user) expect(beginnings ...string) {
+	u.t.Helper()
+	for i, want := range beginnings {
+		v, err := u.Replies.Read()
+		if err != nil {
+			v.Text = err.Error()
+		}
+		if !strings.HasPrefix(v.Text, want) {
+			u.t.Fatalf("reply %d is %.100q, want %q", i+1, v.Text, want)
+		}
+	}
+}
+
+func bulk(text string) string { return string(resp.AppendBulk(nil, text)) }

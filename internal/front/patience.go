@@ -1,0 +1,117 @@
+package front
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// This file says by when a plain address answers each command. No one limit suits all clients: some send a write again if
+// its reply is late, and others never time out but take any error as fatal. See journal/forwarder-patience.md.
+
+const (
+	// UsualPatience leaves time to notice a deadline and to write the error, within the promised 1.8 s.
+	UsualPatience = group.Deadline - 100*time.Millisecond
+	// shortPatience is for redis-rb, which resends after 1 s.
+	shortPatience = 850 * time.Millisecond
+	// longPatience is for job queues. It ends while a token can still be sent again.
+	longPatience = 25 * time.Second
+
+	// timeLeftMin is the least time with which a command is begun. With less, it would probably end as UNCERTAIN.
+	timeLeftMin = 100 * time.Millisecond
+
+	errOverdue = "TRYAGAIN this command has waited too long behind others; nothing was done"
+)
+
+// A spelling tells apart the libraries that do not give their names.
+type spelling uint8
+
+const (
+	upperCase spelling = iota + 1 // This is redis-py's, and that of most others.
+	lowerCase                     // Old releases of go-redis and ioredis use it even to set up a connection.
+	rubyCase                      // redis-rb sets up a connection in upper case, and goes on in lower case.
+)
+
+// noteSpelling goes by the connection's commands, up to the first that uses data.
+func (c *conn) noteSpelling(cmd *row, name []byte) {
+	usesData, lower := cmd.Flags&(command.Read|command.Write) != 0, name[0] >= 'a'
+	switch {
+	case c.spelling != 0:
+	case usesData && lower:
+		c.spelling = rubyCase
+	case usesData:
+		c.spelling = upperCase
+	case lower && (cmd.Name == "select" || cmd.Name == "info"):
+		c.spelling = lowerCase
+	}
+}
+
+// patience returns how long a batch may take, not counting the timeout of a command that blocks.
+func (c *conn) patience(b *command.Batch) time.Duration {
+	switch {
+	case c.unordered: // Tappet's own client retries by itself.
+		return UsualPatience
+	case c.database != 0 && (b.MayBlock() || c.neverTimesOut()):
+		return longPatience
+	case c.uses("ioredis") && (b.MayBlock() || b.Flags()&command.Scripted != 0): // This is BullMQ with a tag for its prefix.
+		return longPatience
+	case c.library == "" && c.spelling == rubyCase && c.version == resp.V2 && !b.MayBlock():
+		return shortPatience
+	}
+	return UsualPatience
+}
+
+func (c *conn) uses(library string) bool { return strings.HasPrefix(c.library, library) }
+
+// neverTimesOut reports whether the client's library waits for a reply without end, by default.
+func (c *conn) neverTimesOut() bool {
+	if c.uses("redis-py") {
+		major, _, _ := strings.Cut(c.libraryVersion, ".")
+		release, err := strconv.Atoi(major)
+		return err == nil && release < 8
+	}
+	return c.uses("ioredis") || c.library == "" && c.spelling == upperCase
+}
+
+// waitingSince returns when the time of the connection's next command began, wherever that has waited since.
+// go-redis has one timeout for a whole pipeline. Other libraries have one for each reply, so their pipelines may last while commands succeed.
+func (c *conn) waitingSince() time.Duration {
+	if c.uses("go-redis") {
+		return c.pipelineAt
+	}
+	return max(c.inAt, c.servedAt)
+}
+
+// timeToBegin returns how much longer the connection's next command may wait to be taken.
+func (c *conn) timeToBegin() time.Duration {
+	return c.waitingSince() + c.patience(new(command.Batch)) - timeLeftMin - c.loop.now
+}
+
+// isOverdue reports whether the connection's next command is only to be refused, and so needs no room.
+func (c *conn) isOverdue() bool { return c.server.isPlain() && c.timeToBegin() <= 0 }
+
+// setDeadline is for a call that is about to go to a plain address's forwarder. It reports whether there is time to begin it.
+func (k *call) setDeadline() bool {
+	c := k.conn
+	k.patience = c.patience(&k.Batch)
+	k.due = c.waitingSince() + k.patience
+	if !k.Blocking.InTries {
+		k.due += k.Timeout()
+	}
+	return k.due-timeLeftMin > c.loop.now && !c.hasNoPlace
+}
+
+// Deadline is part of Sender. What a cluster address relays has the usual time from now.
+func (k *call) Deadline() (_ time.Time, patience time.Duration) {
+	if k.patience == 0 {
+		return time.Now().Add(UsualPatience), UsualPatience
+	}
+	return k.conn.server.started.Add(k.due), k.patience
+}
+
+// WaitsOutTrouble is part of Sender.
+func (k *call) WaitsOutTrouble() bool { return k.patience == longPatience }
