@@ -17,18 +17,19 @@ import (
 type call struct {
 	row [1]*command.Row // The Request's batch keeps its row here, in a cache line that the store reads anyway.
 	group.Request
-	conn      *conn
-	next      *call
-	version   resp.Version  // as it was when the command came
-	arrived   time.Duration // by the loop's clock
-	done      bool
-	large     bool // which window it is in
-	alone     bool // the connection runs nothing else meanwhile
-	relayed   bool // a cluster address has given it to its forwarder
-	unordered bool // as its connection was when it left for a forwarder
-	watch     watchRole
-	command   uint16 // the Number of its row, if it is to be counted
-	text      []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
+	conn        *conn
+	next        *call
+	version     resp.Version  // as it was when the command came
+	arrived     time.Duration // by the loop's clock
+	done        bool
+	large       bool // which window it is in
+	alone       bool // the connection runs nothing else meanwhile
+	relayed     bool // a cluster address has given it to its forwarder
+	unordered   bool // as its connection was when it left for a forwarder
+	usesScripts bool // see scriptsInUse
+	watch       watchRole
+	command     uint16 // the Number of its row, if it is to be counted
+	text        []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
 	due, patience time.Duration // See setDeadline.
 
@@ -69,6 +70,7 @@ func (k *call) Answered(*group.Request) {
 	}
 	c := k.conn
 	k.countWeight(-1)
+	c.loop.scriptsInUse.drop(k)
 	if k.Interest != nil {
 		c.endWait(k)
 	}
@@ -135,8 +137,9 @@ const segmentBytesMin = 400
 // whole batch if the first reply is one of these codes and a space. To other clients the code means the same.
 func (k *call) appendError(b []byte, why string) []byte {
 	code, _, _ := strings.Cut(why, " ")
-	resent := code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
-	if k.watch == spendsTickets && (resent || code == "MOVED") {
+	refusal := reply.Refusals[code]
+	resent := code != "NOTDONE" && (refusal == reply.Busy || refusal == reply.Unavailable)
+	if k.watch == spendsTickets && (resent || refusal == reply.Moved) {
 		return k.appendAbort(b, why)
 	}
 	mayBeCut := k.sent >= segmentBytesMin || k.conn.midInput()

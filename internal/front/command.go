@@ -3,11 +3,11 @@ package front
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -281,7 +281,8 @@ func (c *conn) submit(k *call, keys int) {
 	case needsPreparing(&k.Batch, keys):
 		c.prepare(k, keys)
 	case k.Stateless():
-		c.say(appendStateless(c.loop.out[:0], &k.Batch, k.version))
+		text, _ := c.server.appendStateless(c.loop.out[:0], &k.Batch, k.version, nil) // It is no larger than the commands.
+		c.say(text)
 		k.release()
 	default:
 		c.push(k)
@@ -300,10 +301,11 @@ func (c *conn) dispatch(k *call, keys int) {
 		k.Group = member.view().Slots.GroupOf(k.Slot)
 	}
 	c.enrol(k)
+	l.scriptsInUse.hold(k)
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
-	if member == nil && !c.clusterChecked {
+	if !c.clusterChecked { // The command came before the node had a cluster, though it may have one by now.
 		k.TurnAway(group.Unavailable)
 		return
 	}
@@ -336,20 +338,21 @@ func (c *conn) enrol(k *call) {
 }
 
 // appendStateless runs a batch with no store, and appends its reply. If a script needs one after all, it sets the batch's Slot and returns nil.
-func appendStateless(out []byte, b *command.Batch, version resp.Version) []byte {
+func (s *Server) appendStateless(out []byte, b *command.Batch, version resp.Version, budget reply.Budget) (_ []byte, hadRoom bool) {
 	var runner command.Runner
 	r := command.Reply{RESP3: version == resp.V3}
-	runner.RunStateless(b, time.Now().UnixMilli(), &r)
-	if r.Err == command.NeedsSlot {
-		return nil
+	r.Budget = budget
+	runner.RunStateless(b, s.config.AgreedTime().UnixMilli(), &r)
+	if r.Err == command.NeedsSlot || r.Withheld {
+		return nil, !r.Withheld
 	}
 	if r.Err != command.OK {
-		return resp.AppendError(out, r.Err.String())
+		return resp.AppendError(out, r.Err.String()), true
 	}
 	for items := r.Cursor(); items.More(); {
 		out = version.AppendItem(out, items.Next())
 	}
-	return out
+	return out, true
 }
 
 // slotLedHere finds a place for a batch that names no key. If this node leads nothing, the client is sent to one that does.

@@ -112,6 +112,8 @@ func (c *conn) checkLogin() {
 	}
 	if c.role = users().RoleOf(c.login); c.role == security.Nobody || !c.mayKeepTopics(users()) {
 		c.fail(errNoAuth)
+	} else if c.waits() && roleFor(c.tail.Flags()) > c.role {
+		c.finish() // That ends the wait.
 	}
 }
 
@@ -236,7 +238,7 @@ func (c *conn) settle() {
 func (c *conn) countBuffers() {
 	bytes := cap(c.in) + c.aheadBytes + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
 	if c.txn != nil {
-		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.SourceBytes())
+		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.Scripts()...)
 	}
 	if c.subscriber != nil {
 		bytes += c.subscriber.heldBytes()
@@ -318,7 +320,8 @@ func (c *conn) checkProgress() {
 	if len(c.socket.Unsent()) > 0 { // the kernel tells of room only once it has much, which a slow reader takes long to make
 		c.writable = true
 	}
-	if c.writable || c.canReply() {
+	mayHaveGrown := c.txn != nil && len(c.txn.Scripts()) > 0 // Another connection may have had those compiled.
+	if c.writable || c.canReply() || mayHaveGrown {
 		c.loop.enqueue(c)
 	}
 	if c.loop.ticks-c.movedAt <= patienceTicks {

@@ -57,6 +57,7 @@ type loop struct {
 	stopped         chan struct{} // closed once it has no connections left
 	users           *security.Users
 	scripts         script.Cache
+	scriptsInUse    scriptsInUse
 
 	hub         *audience
 	audiences   map[Credentials]*audience // It changes only under mu, since PUBSUB reads it.

@@ -51,6 +51,7 @@ func (l *loop) manageScripts(b *command.Batch, args [][]byte) error {
 	verb, _ := command.ScriptVerb(args)
 	switch verb {
 	case "load":
+		b.CountLoaded(args[2])
 		return l.attachBySource(b, &args[2])
 	case "exists", "show":
 		return l.attachBySHA(b, args[2:])
@@ -94,7 +95,7 @@ type core chan struct{}
 // coreWaitMax bounds the wait for a core, and so the number of calls that closed connections can leave waiting.
 const coreWaitMax = time.Second
 
-var compiler, longCompiler, interpreter = make(core, 1), make(core, 1), make(core, 1)
+var compiler, longCompiler, interpreter, describer = make(core, 1), make(core, 1), make(core, 1), make(core, 1)
 
 // compilerFor keeps short scripts from waiting behind a flood of long ones, each of which can take a tenth of a second.
 func compilerFor(b *command.Batch) core {
@@ -121,7 +122,7 @@ func isUncompiled(s command.Script) bool { return !s.Compiled() }
 
 // needsPreparing reports whether a batch that names so many keys has work to do that would hold up the loop.
 func needsPreparing(b *command.Batch, keys int) bool {
-	return b.Flags()&command.Scripted != 0 && (keys == 0 || slices.ContainsFunc(b.Scripts(), isUncompiled))
+	return b.Flags()&command.Scripted != 0 && (keys == 0 || b.Stateless() || slices.ContainsFunc(b.Scripts(), isUncompiled))
 }
 
 // prepare compiles a call's scripts on a goroutine, while the connection runs nothing else. Scripts that declare no keys run
@@ -129,24 +130,25 @@ func needsPreparing(b *command.Batch, keys int) bool {
 func (c *conn) prepare(k *call, keys int) {
 	k.alone, k.bytes = true, k.SourceBytes()
 	c.push(k)
-	batch, version := k.Batch, k.version
+	batch, version, mayCompile := k.Batch, k.version, !c.loop.scriptsInUse.isFull()
 	go func() {
-		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || compilerFor(&batch).run(func() {
+		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || mayCompile && compilerFor(&batch).run(func() {
 			for _, s := range batch.Scripts() {
 				_ = s.Compile() // Running the script gives the error.
 			}
 		})
 		var text []byte
-		run := func() { text = appendStateless(nil, &batch, version) }
+		hadRoom := true
+		run := func() { text, hadRoom = c.server.appendStateless(nil, &batch, version, k) }
 		switch {
 		case ready && batch.Stateless():
-			run()
+			ready = describer.run(run)
 		case ready && keys == 0 && batch.OnlyScriptsUseData():
 			ready = interpreter.run(run)
 			keys = 1
 		}
 		c.loop.post(func(in *inbox) {
-			in.prepared = append(in.prepared, preparation{k, ready, text, batch.Slot, keys})
+			in.prepared = append(in.prepared, preparation{k, ready && hadRoom, text, batch.Slot, keys})
 		})
 	}()
 }
@@ -154,7 +156,7 @@ func (c *conn) prepare(k *call, keys int) {
 // A preparation is what prepare leaves for the loop.
 type preparation struct {
 	call  *call
-	ready bool   // It got the cores that it needed.
+	ready bool   // It got the cores and the memory that it needed.
 	text  []byte // This is the whole reply, if the store has no part in it.
 	slot  uint16
 	keys  int
@@ -163,9 +165,16 @@ type preparation struct {
 func (p preparation) finish() {
 	k, c := p.call, p.call.conn
 	k.alone, k.Slot, k.text = false, p.slot, p.text
+	for _, s := range k.Scripts() {
+		c.loop.scripts.Reweigh(s)
+	}
+	unused := max(0, k.replyBytes-len(k.text))
+	k.replyBytes -= unused
+	c.holdReplies(-unused)
 	if p.text != nil || c.phase == closed {
-		k.bytes += len(k.text)
-		c.hold(calls, len(k.text))
+		uncounted := len(k.text) - k.replyBytes
+		k.bytes += uncounted
+		c.hold(calls, uncounted)
 		k.Answered(nil)
 		return
 	}

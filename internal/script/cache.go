@@ -4,10 +4,11 @@ import (
 	"container/list"
 	"log/slog"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
-// CacheBytesMax is room for 16,000 short scripts, or 100 of the largest that job queues use.
+// CacheBytesMax is room for 10,000 short scripts, or 100 of the largest that job queues use.
 const CacheBytesMax = 32 << 20
 
 // A Cache keeps the scripts that were used most recently. Clients send a script again if it has gone.
@@ -16,6 +17,11 @@ type Cache struct {
 	scripts map[string]*list.Element
 	byUse   list.List // The most recently used is at the front.
 	bytes   int
+}
+
+type cached struct {
+	*Script
+	bytes int // As the cache last counted them.
 }
 
 // Get returns the named script, or nil if there is none or it is known not to compile.
@@ -47,18 +53,29 @@ func (c *Cache) use(sha []byte) *Script {
 		return nil
 	}
 	c.byUse.MoveToFront(e)
-	return e.Value.(*Script)
+	return e.Value.(*cached).Script
 }
 
 func (c *Cache) add(s *Script) {
 	if c.scripts == nil {
 		c.scripts = map[string]*list.Element{}
 	}
-	c.scripts[s.sha] = c.byUse.PushFront(s)
-	c.bytes += HeldBytes(len(s.source))
+	c.scripts[s.sha] = c.byUse.PushFront(&cached{Script: s})
+	c.Reweigh(s)
+}
+
+// Reweigh must be called for a script once it has been compiled.
+func (c *Cache) Reweigh(s command.Script) {
+	e := c.scripts[s.SHA()]
+	if e == nil {
+		return
+	}
+	entry := e.Value.(*cached)
+	bytes := HeldBytes(entry.Script)
+	c.bytes, entry.bytes = c.bytes+bytes-entry.bytes, bytes
 	for c.bytes > CacheBytesMax {
-		oldest := c.byUse.Remove(c.byUse.Back()).(*Script)
+		oldest := c.byUse.Remove(c.byUse.Back()).(*cached)
 		delete(c.scripts, oldest.sha)
-		c.bytes -= HeldBytes(len(oldest.source))
+		c.bytes -= oldest.bytes
 	}
 }

@@ -134,5 +134,18 @@ func (s *Script) readFlags() (body string, err error) {
 	return s.source[len(line):], nil
 }
 
-// HeldBytes estimates the memory that a script takes. Compiled code is a few times the size of its source.
-func HeldBytes(sourceBytes int) int { return 1<<10 + 8*sourceBytes }
+// HeldBytes estimates the memory that some scripts take. That grows when they are compiled.
+func HeldBytes(scripts ...command.Script) (bytes int) {
+	for _, s := range scripts {
+		bytes += 512 + len(s.Source())
+		if lua, ok := s.(*Script); ok && lua.Compiled() && lua.program != nil {
+			bytes += lua.program.HeldBytes()
+		} else {
+			bytes += messageBytesMax + usualGrowth*len(s.Source())
+		}
+	}
+	return bytes
+}
+
+// usualGrowth is how many times larger than its source an ordinary script's code is.
+const usualGrowth = 7

@@ -41,10 +41,11 @@ type Batch struct {
 	Letter    *Letter
 	firstRun  time.Duration // This is a log time. It is set only if the batch may wait for several loans.
 
-	scripts []Script
-	flags   Flags // Those of all the rows together.
-	blocks  bool  // One of the commands asks to block.
-	rows    []*Row
+	scripts     []Script
+	loadedBytes int   // See CountLoaded.
+	flags       Flags // Those of all the rows together.
+	blocks      bool  // One of the commands asks to block.
+	rows        []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
 	args []byte
@@ -184,7 +185,7 @@ func (b *Batch) Rows() []*Row { return b.rows }
 func (b *Batch) Len() int { return len(b.rows) }
 
 // Bytes returns their size.
-func (b *Batch) Bytes() int { return len(b.args) + len(b.rows)*pointerBytes }
+func (b *Batch) Bytes() int { return len(b.args) + b.loadedBytes + len(b.rows)*pointerBytes }
 
 // HeldBytes returns the size of its buffers.
 func (b *Batch) HeldBytes() int { return cap(b.args) + (cap(b.rows)+2*cap(b.scripts))*pointerBytes }
@@ -197,8 +198,17 @@ func (b *Batch) Warm() { prefetch.Start(b.args[:0:min(len(b.args)+1, cap(b.args)
 // NewIn returns an empty batch that keeps its first row and its arguments in the given room, for as long as they fit.
 func NewIn(row *[1]*Row, args []byte) Batch { return Batch{rows: row[:0], args: args[:0]} }
 
+// CountLoaded adds the source of a SCRIPT LOAD to the batch's Bytes. The batch has only its SHA, but a forwarder sends the source each time.
+func (b *Batch) CountLoaded(source []byte) { b.loadedBytes += len(source) }
+
+// DropScripts is for a batch that will not run again.
+func (b *Batch) DropScripts() {
+	clear(b.scripts)
+	b.scripts = b.scripts[:0]
+}
+
 // Emptied returns an empty batch that reuses the buffers of this one.
 func (b *Batch) Emptied() Batch {
-	clear(b.scripts)
-	return Batch{rows: b.rows[:0], args: b.args[:0], scripts: b.scripts[:0]}
+	b.DropScripts()
+	return Batch{rows: b.rows[:0], args: b.args[:0], scripts: b.scripts}
 }
