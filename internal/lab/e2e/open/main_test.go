@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -33,11 +34,23 @@ func begin(t *testing.T) {
 	t.Parallel()
 }
 
-func play(t *testing.T, name string) {
-	root, err := filepath.Abs("../../../..")
+const project = "../../../.."
+
+// oldBuild builds an earlier commit, and returns the setting by which a script finds it.
+func oldBuild(t *testing.T, commit string) string {
+	dir := t.TempDir()
+	build := exec.CommandContext(t.Context(), "sh", "-c", `git -C "$0" archive "$1" | tar -x -C "$2" && go build -C "$2" -o tappet ./cmd/tappet`, project, commit, dir)
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Skipf("this clone cannot build %s (%v):\n%s", commit, err, out)
+	}
+	return "OLD=" + filepath.Join(dir, "tappet")
+}
+
+func play(t *testing.T, name string, env ...string) {
+	root, err := filepath.Abs(project)
 	e2e.NoError(t, err)
 	script := exec.CommandContext(t.Context(), "/usr/bin/python3", "-B", filepath.Join("testdata", name+".py"))
-	script.Env = append(os.Environ(), "TAPPET="+e2e.Binary, "PROJECT="+root)
+	script.Env = slices.Concat(os.Environ(), env, []string{"TAPPET=" + e2e.Binary, "PROJECT=" + root})
 	out, err := script.CombinedOutput()
 	exit, _ := errors.AsType[*exec.ExitError](err)
 	switch {
