@@ -65,7 +65,7 @@ func TestAScriptThatFailsLeavesItsTransactionStanding(t *testing.T) {
 		MULTI -> OK
 		SCRIPT LOAD $SOURCE -> QUEUED
 		EVALSHA $SHA 1 k -> QUEUED
-		EVAL "while true do redis.call('set','k',('x'):rep(1e6)) end" 0 -> QUEUED
+		EVAL "redis.call('set','k',('x'):rep(1e6)) error('no')" 0 -> QUEUED
 		INCR k -> QUEUED
 		EXEC -> ["$SHA" 1 ERR …
 		GET k -> "2"`))

@@ -21,8 +21,8 @@ type transaction struct {
 	doomed          bool // A command was refused, so EXEC will run none.
 	roams           bool // See conn.roams.
 
-	watching    bool    // WATCH was used, so the client cannot send the watches again.
-	failedWatch *uint16 // The slot of a WATCH that the store turned away, if any.
+	watching    bool     // WATCH was used, so the client cannot send the watches again.
+	failedWatch *slotSet // The slots of the WATCHes that the store turned away, if any.
 }
 
 // A transaction runs in one piece on the leader's loop and goes into one log entry, as a single command does.

@@ -80,7 +80,12 @@ const (
 func (k *call) keepTicket() {
 	t, ticket := k.conn.txn, k.Reply.First()
 	if k.Outcome != group.Done || ticket.Kind != reply.Bulk {
-		t.failedWatch = new(k.Slot)
+		if t.failedWatch == nil {
+			t.failedWatch = new(slotSet)
+		}
+		for slot := range k.Slots() {
+			t.failedWatch.add(slot)
+		}
 		return
 	}
 	for _, args := range k.Commands(new([][]byte)) {
@@ -96,7 +101,7 @@ func (k *call) keepTicket() {
 const errWatchFailed = "the WATCH before it was turned away"
 
 func (t *transaction) watchFailed() bool {
-	return t.failedWatch != nil && (t.keys == 0 || t.Spans() || t.Slot == *t.failedWatch)
+	return t.failedWatch != nil && (t.keys == 0 || t.Spans() || t.failedWatch.has(t.Slot))
 }
 
 // appendAbort answers a watched EXEC that has not run. Its own error could have the client send the transaction again, with no WATCH.

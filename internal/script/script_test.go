@@ -110,7 +110,7 @@ func TestTheScriptsOfATransactionShareOneLimitOnTime(t *testing.T) {
 	}
 	b.Add(command.Lookup([]byte("append")), bytes.Fields([]byte("append k 0")))
 	commandtest.Run(st.state, b, 1, new(command.Reply))
-	st.play(t, `return redis.call("get","k") -> 10`)
+	st.play(t, `return redis.call("get","k") -> nil`)
 }
 
 func TestAScriptTakesAsManyArgumentsAsACommandMayHave(t *testing.T) {

@@ -156,8 +156,11 @@ func (c *Call) timeUntil(expiry int64) time.Duration {
 	return time.Duration(min(expiry-c.logTime.Milliseconds(), reply.Forever.Milliseconds())) * time.Millisecond
 }
 
-// pin gives a read that is about to block the arguments for its later runs.
+// pin gives a read that is about to block the arguments for its later runs. A run that has met a lock may have seen old values.
 func (c *Call) pin(args [][]byte) {
+	if c.halt != OK {
+		return
+	}
 	var pinned Batch
 	pinned.Add(c.Batch.rows[0], args)
 	c.Batch.args = pinned.args

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -28,8 +29,7 @@ type Borrowing struct {
 	asked      LetterKind
 	refusal    *Letter // It settles the batch, so no keys are needed.
 
-	completeAt time.Duration  // The log time of its first run with all the keys that it has asked for.
-	given      map[int64]bool // See Call.gives.
+	completeAt time.Duration // The log time of its first run with all the keys that it has asked for.
 }
 
 type wantedKey struct {
@@ -41,7 +41,7 @@ type wantedKey struct {
 	// The lender has said these.
 	mark   uint64
 	feeds  int
-	expiry int64
+	expiry borrowedExpiry
 }
 
 // A part is the keys that one other group is asked for in one round.
@@ -51,7 +51,11 @@ type part struct {
 	keys   []*wantedKey
 	answer *Letter
 	showing
-	effects []byte
+	askedAt, heardAt time.Duration // These are the home's log times.
+
+	carrier    *part // Its Return ends this part's loan too. It is the part itself, or an earlier one of the same group.
+	effects    []byte
+	savepoints int // See kv.Origin. This is for the last of the effects that a feed reports.
 }
 
 func (p *part) wrote(l *Letter) bool {
@@ -70,9 +74,10 @@ func NewBorrowing(batch *Batch, age Age) *Borrowing {
 	if batch.Writes() {
 		b.reserved = int64(min(batch.Bytes(), lentBytesMax))
 	}
+	findsKeys := batch.flags&Scripted != 0 || slices.ContainsFunc(batch.rows, followsPatterns)
 	for row, args := range batch.Commands(new([][]byte)) {
 		b.watches = b.watches || row.Name == WatchTicket
-		b.want(row.AppendKeys(nil, args), batch.flags&Scripted != 0 || !slices.Contains(blind, row.Name))
+		b.want(row.AppendKeys(nil, args), findsKeys || !slices.Contains(blind, row.Name))
 	}
 	if batch.flags&Scripted != 0 {
 		b.declared = map[uint16]bool{}
@@ -136,6 +141,7 @@ func (b *Borrowing) shareOut(keys []*wantedKey, table *placement.SlotTable, home
 		}
 		if k.part == nil {
 			k.part = &part{group: group, round: b.rounds}
+			k.part.carrier = k.part
 			b.parts, byGroup[group], b.unanswered = append(b.parts, k.part), k.part, b.unanswered+1
 		}
 		k.part.keys = append(k.part.keys, k)
@@ -162,12 +168,13 @@ func (b *Borrowing) Complete() bool { return b.unanswered == 0 }
 func (b *Borrowing) MayWaitFor(lock *Lock) bool { return b.asked != Lend || lock.Admits(b.age) }
 
 // Ask returns a Peek or a Lend for each group that has yet to answer.
-func (b *Borrowing) Ask(kind LetterKind) (letters []*Letter) {
+func (b *Borrowing) Ask(kind LetterKind, logTime time.Duration) (letters []*Letter) {
 	b.asked = kind
 	for _, p := range b.parts {
 		if p.answer != nil {
 			continue
 		}
+		p.askedAt = cmp.Or(p.askedAt, logTime)
 		body := b.terms.append(nil)
 		for _, k := range p.keys {
 			body = wire.AppendUints(wire.AppendBytes(body, k.name), wire.Bit(k.whole && p.version == 0))
@@ -193,7 +200,7 @@ func (b *Borrowing) Recheck(attempt Attempt) {
 }
 
 // Hear takes in a lender's answer, and reports false if the attempt has failed.
-func (b *Borrowing) Hear(answer *Letter) bool {
+func (b *Borrowing) Hear(answer *Letter, logTime time.Duration) bool {
 	i := slices.IndexFunc(b.parts, func(p *part) bool { return p.wrote(answer) })
 	if i < 0 || b.parts[i].answer != nil {
 		return true
@@ -215,7 +222,7 @@ func (b *Borrowing) Hear(answer *Letter) bool {
 		return !rechecks
 	}
 	was := p.version
-	p.answer, p.showing, b.unanswered = answer, decodeShowing(&d), b.unanswered-1
+	p.answer, p.showing, p.heardAt, b.unanswered = answer, decodeShowing(&d), logTime, b.unanswered-1
 	if rechecks {
 		return p.version == was
 	}
@@ -265,6 +272,7 @@ func (c *Call) refusedAbroad(cond condition) bool {
 // runAcross is runCommands for a batch that has a Borrowing.
 func (x *Runner) runAcross(r *Reply) {
 	c, b, start := &x.call, x.call.Batch.Borrowing, x.call.Savepoint()
+	b.clearReturns()
 	if b.Refused() && len(b.refusal.Body) > 0 {
 		r.Fail(string(b.refusal.Body))
 		return
@@ -274,7 +282,7 @@ func (x *Runner) runAcross(r *Reply) {
 	}
 	borrows := !b.Local() && b.Complete() && !b.Refused()
 	if borrows {
-		b.completeAt, b.given = cmp.Or(b.completeAt, c.logTime), nil
+		b.completeAt = cmp.Or(b.completeAt, c.logTime)
 		c.draft.Borrow(func(tx kv.Tx) { c.copyIn(b, tx) })
 	}
 	x.runCommands(r)
@@ -293,50 +301,64 @@ func (c *Call) copyIn(b *Borrowing, tx kv.Tx) {
 		decodeShowing(&d)
 		c.upkeep += len(p.keys)*readKeySteps + len(p.answer.Body)/bytesPerStep
 		for _, k := range p.keys {
-			k.mark, k.feeds, k.expiry = d.Uint(), int(d.Uint()), kv.Never
+			k.mark, k.feeds, k.expiry = d.Uint(), int(d.Uint()), borrowedExpiry{}
 			kind := d.Uint()
 			if kind == 0 {
 				continue
 			}
-			if k.expiry = c.expiryOf(life(d.Uint())); kv.Type(kind-1) == kv.String {
-				tx.Put(k.name, d.Bytes(), k.expiry)
+			if k.expiry.life = life(d.Uint()); kv.Type(kind-1) == kv.String {
+				tx.Put(k.name, d.Bytes(), kv.Never)
 				continue
 			}
-			tx.Create(k.name, kv.Type(kind-1), k.expiry)
+			tx.Create(k.name, kv.Type(kind-1), kv.Never)
 			for range d.Count() {
 				tx.Elements(k.name).Put(d.Bytes(), d.Bytes())
 				c.upkeep += readKeySteps
 			}
 		}
+		c.timeCopies(p, tx, &d)
 	}
 }
 
-// gives returns an expiry that comes from a Unix time or from another key. If a borrowed copy happens to have
-// the same one, that must not pass for unchanged: the copy's is later than its lender's, by the time that it took to arrive.
-func (c *Call) gives(expiry int64) int64 {
-	if b := c.Batch.Borrowing; b != nil {
-		if b.given == nil {
-			b.given = map[int64]bool{}
+// joinReturns has each group's first part carry the effects of all its parts, so that the group applies them in order and in one step.
+func (b *Borrowing) joinReturns() {
+	first := map[placement.GroupID]*part{}
+	for _, p := range b.parts {
+		p.carrier = cmp.Or(first[p.group], p)
+		if first[p.group] = p.carrier; p.carrier != p {
+			p.carrier.effects = appendReturned(p.carrier.effects, kv.Effect{Kind: alsoEnds, N: p.round, Value: wire.AppendUints(nil, uint64(p.answer.Stamp))})
 		}
-		b.given[expiry] = true
 	}
-	return expiry
+}
+
+// clearReturns forgets what an earlier run of the batch has left.
+func (b *Borrowing) clearReturns() {
+	for _, p := range b.parts {
+		p.carrier, p.effects, p.savepoints = p, nil, 0
+	}
 }
 
 // shareOutEffects moves the effects on borrowed keys from the draft to their parts. If the lenders cannot take them, it fails the batch.
 func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
+	if c.level >= format.Second && b.rounds > 0 {
+		b.joinReturns()
+	}
 	weight, full := 0, false
 	for _, e := range c.draft.TakeBorrowed() {
 		k := b.byName[string(e.Key)]
-		if expiry := c.draft.ExpiryOf(e); expiry == k.expiry && !b.given[expiry] {
+		if expiry := c.draft.ExpiryOf(e.Effect); k.expiry.isStill(expiry) {
 			e.N = uint64(asItWas)
 		} else {
 			e.N = uint64(c.lifeOf(expiry))
 		}
 		size := len(e.Key) + len(e.Name) + len(e.Value)
 		weight += lentItemBytes + size + k.feeds*(feedEntryBytes+size)
-		full = full || k.part.full && (e.Kind == kv.Put || e.Kind == kv.Create || e.Kind == kv.PutElement)
-		k.part.effects = appendReturned(k.part.effects, e)
+		full = full || k.part.full && e.Adds
+		p := k.part.carrier
+		if c.level >= format.Second && k.feeds > 0 && p.savepoints != e.Savepoints {
+			p.effects, p.savepoints = appendReturned(p.effects, kv.Effect{Kind: nextCommand}), e.Savepoints
+		}
+		p.effects = appendReturned(p.effects, e.Effect)
 	}
 	switch {
 	case weight > lentBytesMax:
@@ -347,9 +369,7 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 	default:
 		return true
 	}
-	for _, p := range b.parts {
-		p.effects = nil
-	}
+	b.clearReturns()
 	return false
 }
 
@@ -368,6 +388,9 @@ func (b *Borrowing) Conclude(d *kv.Draft) *Outcome {
 	o := &Outcome{Attempt: b.attempt}
 	var value []byte
 	for _, p := range b.parts {
+		if p.carrier != p {
+			continue
+		}
 		l := b.letterTo(p, Return, p.effects)
 		l.Stamp = p.answer.Stamp
 		o.Returns, value = append(o.Returns, l), wire.AppendBytes(wire.AppendUints(value, uint64(l.To), p.round, uint64(l.Stamp)), l.Body)

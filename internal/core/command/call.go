@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A Call is all that a running command may use. Its Tx shows the batch's slot, either as it is committed
@@ -33,6 +34,7 @@ type Call struct {
 	halt   Error // If this is not OK, the batch cannot run yet.
 	met    *Lock // This goes with Locked.
 	strays [][]byte
+	giving int64 // See gives.
 
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State
@@ -44,6 +46,7 @@ type lending struct {
 	loans    loans
 	peeked   watchedKeys // These are apart from those of WATCH, which a flood of reads would otherwise crowd out.
 	peekedAt time.Duration
+	level    format.Level // The cluster's, which says what letters may hold.
 }
 
 // An original is a large string that a batch found before it had changed anything. A retry record can refer to it by its key.
@@ -57,7 +60,7 @@ type original struct {
 func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	caller, callerFailure, savepoint, mark := c.Reply, c.failure, c.Savepoint(), out.Mark()
 	published := len(c.outbox.messages)
-	c.Reply, c.failure = out, c.passed
+	c.Reply, c.failure, c.giving = out, c.passed, 0
 	c.fail(row.Run(c, args))
 	if edits := c.EditsSince(savepoint); len(edits) > 0 {
 		c.guardFeeds(row, edits)

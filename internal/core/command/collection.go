@@ -96,15 +96,23 @@ func (x collection) drop(name []byte) {
 // That lets a command remove any number, if it keeps few. It is not for small ones, since a copy logs the values too.
 func rebuildIsBetter(removed, kept int) bool { return kept == 0 || removed > max(kept, 4096) }
 
-// rebuild empties the collection, and hands add the elements that were in the given spans. The key keeps its expiry.
-func (x collection) rebuild(add func(name, value []byte), kept ...span) {
-	var elements [][2][]byte
-	for _, s := range kept {
-		x.c.spend(s.len()*keepSteps, 0)
+// collect returns the name and the value of each element in the spans.
+func (x collection) collect(spans ...span) (elements [][2][]byte) {
+	for _, s := range spans {
 		for name, value := range x.walk(s, kv.Ascending) {
 			elements = append(elements, [2][]byte{name, value})
+			if len(elements)*changeSteps > stepsMax { // They could never be stored again.
+				x.c.spend(stepsMax, 0)
+			}
 		}
 	}
+	return elements
+}
+
+// rebuild empties the collection, and hands add the elements that were in the given spans. The key keeps its expiry.
+func (x collection) rebuild(add func(name, value []byte), kept ...span) {
+	elements := x.collect(kept...)
+	x.c.spend(len(elements)*keepSteps, 0)
 	_, expiry, _ := x.c.Get(x.key)
 	x.c.Delete(x.key)
 	x.c.WithoutGrowth(func() {

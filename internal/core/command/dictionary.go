@@ -50,7 +50,7 @@ func (d dictionary) has(member []byte) bool {
 	return present
 }
 
-// store writes nothing if the member has the value already.
+// store gives a member a value.
 func (d dictionary) store(member, value []byte) (added bool) {
 	old, present := d.lookup(member)
 	d.replace(member, old, present, value)
@@ -63,6 +63,9 @@ func (d dictionary) insert(member, value []byte) { d.replace(member, nil, false,
 // replace is store for a caller that has just looked the member up.
 func (d dictionary) replace(member, old []byte, present bool, value []byte) {
 	if present && string(old) == string(value) {
+		if d.kind == kv.Hash { // As in Redis, this is a write to a hash, which breaks a watch, and is none to a set.
+			d.c.WithoutGrowth(func() { d.put(d.nameOf(member), value) })
+		}
 		return
 	}
 	d.put(d.nameOf(member), value)

@@ -50,7 +50,7 @@ func declareFeed(c *Call, args [][]byte) error {
 		f.BytesMax = cmp.Or(f.BytesMax, feeds[at].BytesMax)
 		growth, feeds[at] = f.BytesMax-feeds[at].BytesMax, f
 	} else {
-		if !c.drained(c.runTo(int64(c.Slot()))) { // The home of an open loan has left no room for this feed's entries.
+		if !c.drained(placement.SlotRange{First: c.Slot(), Last: c.Slot()}) { // The home of an open loan has left no room for this feed's entries.
 			return nil
 		}
 		c.require(!c.has(f.Stream), "BUSYKEY a feed needs a stream of its own, and this key exists")

@@ -70,6 +70,9 @@ func (c *Call) report(f kv.Feed, edits []kv.Edit) {
 		return
 	}
 	c.watched.forget(c.Slot(), f.Stream) // After a letter, nothing else would.
+	if !c.hasStream(f) {
+		c.replaceLostStreams()
+	}
 	c.Reporting(func() {
 		w := c.openFeed(f)
 		before := w.bytes
@@ -81,6 +84,21 @@ func (c *Call) report(f kv.Feed, edits []kv.Edit) {
 		}
 		w.trim(w.bytes - before)
 	})
+}
+
+func (c *Call) hasStream(f kv.Feed) bool {
+	v, _, _ := c.Get(f.Stream)
+	return v.Type == kv.Stream
+}
+
+// replaceLostStreams is for a slot of which only a part has been recovered or restored. The new era tells its readers so.
+func (c *Call) replaceLostStreams() {
+	for _, f := range c.Declarations().Feeds {
+		if !c.hasStream(f) {
+			c.Reporting(func() { c.Tx.Create(f.Stream, kv.Stream, kv.Never) }) // Unlike setHeader, this does not stop at a limit.
+		}
+	}
+	c.beginEra()
 }
 
 func appendFields(fields [][]byte, e kv.Edit, last bool) [][]byte {

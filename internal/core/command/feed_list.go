@@ -17,12 +17,12 @@ func init() {
 const listedFeedsMax = 128
 
 func listFeeds(c *Call, args [][]byte) error {
-	last := c.integer(args[1])
-	if c.failed() || !c.requireRun(int64(last)) {
-		return nil
+	run, err := c.parseRun(args[1])
+	if err != nil || !c.requireRun(run) {
+		return err
 	}
 	own := c.Tx
-	slots, count, next := slotsWithFeeds(own, uint16(last))
+	slots, count, next := slotsWithFeeds(own, run.Last)
 	c.Reply.Array(1 + 4*count)
 	c.Reply.Int(int64(next))
 	for _, c.Tx = range slots {

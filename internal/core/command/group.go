@@ -49,42 +49,51 @@ func (c *Call) countGroup() int {
 	return c.state.Count()
 }
 
-func countSlots(c *Call, args [][]byte) error { return c.tallySlots(args[1], func(kv.Tx) {}) }
-func flushSlots(c *Call, args [][]byte) error {
-	if last, _ := wire.ParseInt(args[1]); !c.drained(c.runTo(last)) {
-		return nil
+func countSlots(c *Call, args [][]byte) error {
+	run, err := c.parseRun(args[1])
+	if err == nil {
+		c.tallySlots(run, func(kv.Tx) {})
 	}
-	return c.tallySlots(args[1], kv.Tx.Flush)
+	return err
 }
 
-func (c *Call) runTo(last int64) placement.SlotRange {
-	return placement.SlotRange{First: c.Slot(), Last: uint16(min(last, kv.Slots))}
+func flushSlots(c *Call, args [][]byte) error {
+	run, err := c.parseRun(args[1])
+	if err == nil && c.drained(run) {
+		c.tallySlots(run, kv.Tx.Flush)
+	}
+	return err
+}
+
+const errRun Failure = "ERR a run of slots must end at a slot, and not before it begins"
+
+func (c *Call) parseRun(lastSlot []byte) (placement.SlotRange, error) {
+	last, ok := wire.ParseInt(lastSlot)
+	if !ok || last < int64(c.Slot()) || last >= kv.Slots {
+		return placement.SlotRange{}, errRun
+	}
+	return placement.SlotRange{First: c.Slot(), Last: uint16(last)}, nil
 }
 
 // tallySlots counts the keys of each slot in a run, and then visits it.
-func (c *Call) tallySlots(lastSlot []byte, visit func(kv.Tx)) error {
-	last, ok := wire.ParseInt(lastSlot)
-	if !ok {
-		return ErrNotInteger
-	}
-	if !c.requireRun(last) {
-		return nil
+func (c *Call) tallySlots(run placement.SlotRange, visit func(kv.Tx)) {
+	if !c.requireRun(run) {
+		return
 	}
 	keys := 0
-	for slot := range c.Through(uint16(last)) {
+	for slot := range c.Through(run.Last) {
 		keys += slot.Count()
 		visit(slot)
 	}
 	c.Reply.Int(int64(keys))
-	return nil
 }
 
 // requireRun fails the batch unless the group serves the whole run, which may come from an old table of slots.
 // No table has unmoved slots in one range with slots that were taken, so such slots are another group's.
-func (c *Call) requireRun(last int64) bool {
-	c.awaitEarlierLoans(c.runTo(last))
+func (c *Call) requireRun(run placement.SlotRange) bool {
+	c.awaitEarlierLoans(run)
 	stage := c.Tenure().Stage
-	for slot := c.Slot(); int64(slot) <= min(last, kv.Slots-1); slot++ {
+	for slot := run.First; slot <= run.Last; slot++ {
 		if tx := c.In(slot); !tx.Serves() || tx.Tenure().Stage != stage {
 			c.Reply.Err = RunDivided
 			return false
@@ -94,18 +103,21 @@ func (c *Call) requireRun(last int64) bool {
 }
 
 func scanSlots(c *Call, args [][]byte) error {
-	last, lastOK := wire.ParseInt(args[1])
+	run, err := c.parseRun(args[1])
+	if err != nil {
+		return err
+	}
 	position, positionOK := wire.ParseInt(args[2])
 	count, countOK := wire.ParseInt(args[3])
-	if !lastOK || !positionOK || !countOK {
+	if !positionOK || !countOK {
 		return ErrNotInteger
 	}
-	if !c.requireRun(last) {
+	if !c.requireRun(run) {
 		return nil
 	}
 	var keys [][]byte
 	var types []kv.Type
-	slot, next := c.ScanOnward(uint16(last), uint32(position), int(count), func(key []byte, t kv.Type) {
+	slot, next := c.ScanOnward(run.Last, uint32(position), int(count), func(key []byte, t kv.Type) {
 		keys, types = append(keys, key), append(types, t)
 	})
 	c.Reply.Array(2 + 2*len(keys))

@@ -69,18 +69,28 @@ func copyKey(c *Call, args [][]byte) error {
 
 // duplicate gives a key the value and the expiry of another, and reports whether that was there.
 func (c *Call) duplicate(from, to []byte) bool {
-	v, expiry, present := c.Get(from)
-	switch {
-	case present && v.Type == kv.String:
-		c.Put(to, v.Bytes(), c.gives(expiry))
-	case present:
-		c.Create(to, v.Type, c.gives(expiry))
-		source, target := c.collection(from, v.Type), c.collection(to, v.Type)
-		for name, value := range source.walk(span{0, source.elements()}, kv.Ascending) {
-			target.put(name, value)
-		}
+	store, present := c.contentsOf(from)
+	if present {
+		store(to)
 	}
 	return present
+}
+
+// contentsOf returns a function that gives a key the value and the expiry which this one has now.
+func (c *Call) contentsOf(from []byte) (store func(to []byte), present bool) {
+	v, expiry, present := c.Get(from)
+	if v.Type == kv.String {
+		return func(to []byte) { c.Put(to, v.Bytes(), c.passesOn(from, expiry)) }, present
+	}
+	source := c.collection(from, v.Type)
+	elements := source.collect(span{0, source.elements()})
+	return func(to []byte) {
+		c.Create(to, v.Type, c.passesOn(from, expiry))
+		target := c.collection(to, v.Type)
+		for _, e := range elements {
+			target.put(e[0], e[1])
+		}
+	}, present
 }
 
 func del(c *Call, args [][]byte) error {

@@ -2,12 +2,12 @@ package command
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/dchest/siphash"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -42,30 +42,6 @@ func decodeTerms(d *wire.Decoder) terms {
 	return terms{Age(d.Uint()), d.Bool(), d.Bool(), int64(d.Uint()), condition{test(d.Uint()), d.Bytes()}}
 }
 
-// A life is how an expiry travels between groups, whose log times are unrelated.
-type life uint64
-
-const (
-	endless  life = iota
-	asItWas       // The key keeps the expiry that it had when it was lent.
-	shortest      // The rest are this, and a number of milliseconds.
-)
-
-func (c *Call) lifeOf(expiry int64) life {
-	if expiry == kv.Never {
-		return endless
-	}
-	return shortest + life(max(0, expiry-kv.MillisUp(c.logTime)))
-}
-
-// expiryOf returns one that is yet to come.
-func (c *Call) expiryOf(l life) int64 {
-	if l < shortest {
-		return kv.Never
-	}
-	return max(expiryAfter(kv.MillisUp(c.logTime), int64(l-shortest)), c.logTime.Milliseconds()+1)
-}
-
 // lend answers a Peek or a Lend. If the attempt has its loan already, it shows the keys again.
 func lend(c *Call, _ [][]byte) error {
 	letter, d := c.Batch.Letter, wire.NewDecoder(c.Batch.Letter.Body)
@@ -88,6 +64,8 @@ func lend(c *Call, _ [][]byte) error {
 		c.Reply.Letter = letter.Answer(Refused, []byte(errLendsTooMuch))
 	case letter.Kind == Peek:
 		c.Reply.Letter = letter.Answer(Shown, body)
+	case made == nil && !c.reapOwed(l.keys):
+		c.Reply.Letter = letter.Answer(Declined, nil)
 	default:
 		if made == nil {
 			c.lock(l)
@@ -166,6 +144,7 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 
 // A showing begins the body of a Shown or a Granted. For each key there follow its mark, the number of its
 // feeds, and 0 if it is absent. Otherwise there follow its type + 1, its life, and its string or its counted elements.
+// From format.Second on, the body ends with the Unix millisecond from which the lives count.
 type showing struct {
 	version uint64 // After a Peek, this stays the same for as long as none of the keys changes.
 	full    bool
@@ -194,6 +173,9 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 			break
 		}
 	}
+	if c.level >= format.Second {
+		body = binary.AppendUvarint(body, uint64(kv.MillisUp(c.logTime)-c.wallToLog))
+	}
 	c.upkeep += s.weight / bytesPerStep
 	s.full = t.reserved > 0 && c.hasRoom != nil && !c.hasRoom(c.loans.reserved+t.reserved)
 	return append(wire.AppendUints(nil, s.version, wire.Bit(s.full), uint64(s.weight)), body...), s.weight <= lentBytesMax
@@ -220,6 +202,23 @@ func (s *showing) appendContent(body []byte, tx kv.Tx, key []byte, whole bool) [
 	return body
 }
 
+// reapOwed reports the expiries that the keys owe to their feeds, which would otherwise fall to the Return, and be weighed by nobody.
+// If they are too many for one entry, it does some and returns false, so the home's next attempt gets further.
+func (c *Call) reapOwed(keys []lentKey) (all bool) {
+	weight := 0
+	for _, k := range keys {
+		if weight > lentBytesMax || c.allSteps() > stepsMax {
+			return false
+		}
+		tx, before := c.In(k.slot), c.Savepoint()
+		tx.ReapOwed(k.key)
+		for _, e := range c.EditsSince(before) {
+			weight += tx.Declarations().Covering(e.Key) * (feedEntryBytes + len(e.Key) + len(e.Old.Bytes))
+		}
+	}
+	return true
+}
+
 // lock makes a loan. No limit can undo a letter's command, so the index stays true to the overlay.
 func (c *Call) lock(l *loan) {
 	for _, k := range l.keys {
@@ -229,90 +228,4 @@ func (c *Call) lock(l *loan) {
 	}
 	c.draft.Cross(l.item())
 	c.loans.add(l)
-}
-
-// takeBack answers a Return or an Aborted. It is never refused, and does nothing unless it matches the loan.
-func takeBack(c *Call, _ [][]byte) error {
-	letter := c.Batch.Letter
-	if letter.Kind == Return {
-		c.Reply.Letter = letter.Answer(Returned, nil)
-	}
-	l := c.loans.open[letter.Attempt]
-	if l == nil || letter.Kind == Return && letter.Stamp != l.stamp {
-		return nil
-	}
-	retimed := map[string]bool{}
-	c.WithoutGrowth(func() {
-		for d := wire.NewDecoder(letter.Body); d.More(); c.upkeep += changeSteps {
-			c.replay(decodeReturned(&d), retimed)
-		}
-	})
-	c.forgetWritten()
-	for _, k := range l.keys {
-		if tx := c.In(k.slot); k.expiry != kv.Never && !retimed[string(k.key)] && tx.Serves() {
-			tx.Reinstate(k.key, k.expiry)
-		}
-	}
-	c.draft.Strike(l.attempt.nameOf(loanItem))
-	c.loans.end(l, c.logTime)
-	return nil
-}
-
-// The body of a Return is a series of effects, each with a life as its N.
-func appendReturned(b []byte, e kv.Effect) []byte {
-	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(wire.AppendUints(b, uint64(e.Kind), e.N), e.Key), e.Name), e.Value)
-}
-
-func decodeReturned(d *wire.Decoder) kv.Effect {
-	return kv.Effect{Kind: kv.Kind(d.Uint()), N: d.Uint(), Key: d.Bytes(), Name: d.Bytes(), Value: d.Bytes()}
-}
-
-// replay makes one of the home's writes again, and notes whether that has given the key another expiry.
-func (c *Call) replay(e kv.Effect, retimed map[string]bool) {
-	tx, expiry := c.In(placement.Slot(e.Key)), c.expiryOf(life(e.N))
-	if !tx.Serves() || (e.Kind == kv.PutElement || e.Kind == kv.RemoveElement) && !isCollection(tx, e.Key) {
-		return // The group has been rebuilt from an old state, and the slot has moved since.
-	}
-	if e.Kind.HasLife() {
-		retimed[string(e.Key)] = life(e.N) != asItWas
-	}
-	switch e.Kind {
-	case kv.Put:
-		tx.Put(e.Key, e.Value, expiry)
-	case kv.Create:
-		tx.Create(e.Key, kv.Type(e.Value[0]), expiry)
-	case kv.Renew:
-		tx.Expire(e.Key, expiry)
-	case kv.Remove:
-		tx.Delete(e.Key)
-	case kv.PutElement:
-		tx.Elements(e.Key).Put(e.Name, e.Value)
-	case kv.RemoveElement:
-		tx.Elements(e.Key).Remove(e.Name)
-	}
-}
-
-func isCollection(tx kv.Tx, key []byte) bool {
-	v, _, _ := tx.Get(key)
-	return v.Type.IsCollection()
-}
-
-// Settle ends the loans in a copy of a group's state, as its homes would. The outcomes are those in the copies of all the groups.
-func Settle(s *kv.State, group placement.GroupID, outcomes []*Outcome) {
-	var x Runner
-	x.Inherit(s)
-	for _, l := range x.call.loans.all {
-		letter := &Letter{Kind: Aborted, Attempt: l.attempt}
-		for _, o := range outcomes {
-			matches := func(r *Letter) bool { return r.Attempt == l.attempt && r.To == group && r.Stamp == l.stamp }
-			if i := slices.IndexFunc(o.Returns, matches); i >= 0 {
-				letter = o.Returns[i]
-			}
-		}
-		overlay := kv.NewOverlay(s)
-		draft := overlay.Draft(s.Now())
-		x.Run(draft, new(letter.Batch()), Clocks{}, new(Reply))
-		draft.Admit()
-		s.Apply(overlay.Seal())
-	}
 }

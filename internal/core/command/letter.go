@@ -12,6 +12,8 @@ import (
 //	letter.go    what the groups' leaders say to each other
 //	borrower.go  the home's side: what to ask for, and what to give back
 //	lender.go    the other side
+//	returns.go   how the lender takes its keys back
+//	lives.go     how expiries travel
 //	loans.go     which keys are lent, and who must wait for them
 //	places.go    how a running command finds each key
 

@@ -300,7 +300,11 @@ func lrem(c *Call, args [][]byte) error {
 func ltrim(c *Call, args [][]byte) error {
 	first, last := c.integer(args[2]), c.integer(args[3])
 	l := c.list(args[1])
-	l.trim(indexed(first, last, l.elements()))
+	kept := indexed(first, last, l.elements())
+	if _, expiry, present := c.Get(l.key); present && kept.len() == l.elements() {
+		c.Expire(l.key, expiry) // As in Redis, a trim that removes nothing still breaks a watch.
+	}
+	l.trim(kept)
 	c.Reply.OK()
 	return nil
 }

@@ -14,17 +14,39 @@ import (
 func (c *Call) Get(key []byte) (v kv.Value, expiry int64, present bool) { return c.at(key).Get(key) }
 func (c *Call) SizeOf(key []byte) (size int, present bool)              { return c.at(key).SizeOf(key) }
 func (c *Call) Elements(key []byte) kv.Elements                         { return c.at(key).Elements(key) }
-func (c *Call) Put(key, value []byte, expiry int64)                     { c.at(key).Put(key, value, expiry) }
-func (c *Call) Create(key []byte, t kv.Type, expiry int64)              { c.at(key).Create(key, t, expiry) }
-func (c *Call) Expire(key []byte, expiry int64)                         { c.at(key).Expire(key, expiry) }
-func (c *Call) Delete(key []byte) bool                                  { return c.at(key).Delete(key) }
+func (c *Call) Put(key, value []byte, expiry int64)                     { c.timed(key, expiry).Put(key, value, expiry) }
+func (c *Call) Create(key []byte, t kv.Type, expiry int64) {
+	c.timed(key, expiry).Create(key, t, expiry)
+}
+func (c *Call) Expire(key []byte, expiry int64) { c.timed(key, expiry).Expire(key, expiry) }
+func (c *Call) Delete(key []byte) bool          { return c.at(key).Delete(key) }
 
 // Rename must copy the value if the keys may be in different slots.
 func (c *Call) Rename(from, to []byte) bool {
 	if tx := c.at(from); string(from) == string(to) || tx.Slot() == c.at(to).Slot() && tx.Slot() != kv.Borrowed {
 		return tx.Rename(from, to)
 	}
-	return c.duplicate(from, to) && c.Delete(from)
+	store, present := c.contentsOf(from)
+	if !present {
+		return false
+	}
+	c.Delete(from) // A feed hears of this key first, as it does within a slot.
+	if placement.Slot(from) == placement.Slot(to) && len(to) <= len(from) {
+		c.WithoutGrowth(func() { store(to) })
+	} else {
+		store(to)
+	}
+	return true
+}
+
+// borrowed returns nil unless the batch has the key from another group.
+func (c *Call) borrowed(key []byte) *wantedKey {
+	if b := c.Batch.Borrowing; b != nil {
+		if k := b.byName[string(key)]; k != nil && k.part != nil {
+			return k
+		}
+	}
+	return nil
 }
 
 // at returns the view that has a key.
@@ -62,8 +84,8 @@ func (c *Call) find(key []byte) kv.Tx {
 // straysMax bounds the keys that one run of a script finds.
 const straysMax = 1 << 10
 
-// noteStrays is for the keys of a script's command. If one is out of reach, the script will be undone.
-// But it first carries on as if the key were absent, so that one round can borrow most of what it needs.
+// noteStrays is for the keys that a script or a pattern of SORT comes to. If one is out of reach, the batch will be undone.
+// But the script or the sort first carries on as if the key were absent, so that one round can borrow most of what it needs.
 func (c *Call) noteStrays(keys [][]byte) {
 	for _, key := range keys {
 		if len(c.strays) < straysMax && c.outOfReach(key) {

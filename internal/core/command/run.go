@@ -5,6 +5,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -25,6 +26,9 @@ type Runner struct {
 func (x *Runner) Lead(leadership uint64) {
 	x.call.watched, x.call.peeked = watchedKeys{leadership: leadership}, watchedKeys{leadership: leadership}
 }
+
+// WriteAt gives the runner its cluster's format level.
+func (x *Runner) WriteAt(level format.Level) { x.call.level = level }
 
 // Clocks are wall clocks as the leader knows them, in Unix milliseconds. They are never logged.
 type Clocks struct {
@@ -117,6 +121,9 @@ func (x *Runner) runCommands(r *Reply) {
 	for row, args := range c.Batch.afterWatches(&x.args) {
 		if x.spendOnKeys(row, args) {
 			c.Run(row, args, r)
+		}
+		if len(c.strays) > 0 {
+			c.lack()
 		}
 		if left, inStep = left-1, inStep-1; c.Batch.Joined && row.Name == Together {
 			inStep, _ = wire.ParseInt(args[1])

@@ -42,6 +42,7 @@ func init() {
 
 const (
 	errTooManyScripts Failure = "ERR one request may name at most 256 different scripts, with 1 MiB of source"
+	errScriptsTime    Failure = "ERR the transaction's scripts ran out of time, which is 100 ms for them all; nothing was done"
 	errKeysNegative   Failure = "ERR Number of keys can't be negative"
 	errKeysMissing    Failure = "ERR Number of keys can't be greater than number of args"
 )
@@ -104,14 +105,13 @@ func eval(c *Call, args [][]byte) error {
 	before := c.work
 	took, err := script.Run(e, c.Batch.ScriptTime-c.scriptTime)
 	took = max(took, c.took()-before.took()) // The interpreter takes a long command for a stall, and leaves most of it out.
-	passed := c.PassedLimit() != nil || c.Reply.TooLarge() || c.scriptTime+took >= c.Batch.ScriptTime
-	c.work = before // The time covers its commands' steps. So a limit that it has passed does not fail its neighbours.
+	passed := c.sharedLimitPassed(took)
+	c.work = before // The time covers its commands' steps.
 	c.scriptTime += took
-	if len(c.strays) > 0 {
-		c.lack()
-	}
-	if err != nil && c.Batch.Joined && passed { // Its neighbours may have used up what it lacked.
-		c.passed = errTooMuchWork
+	if err != nil && passed != nil && c.Batch.Transaction { // Its neighbours may have used up what it lacked.
+		if c.passed = passed; c.Batch.Joined {
+			c.passed = errTooMuchWork
+		}
 	}
 	if c.Batch.Joined && c.Written() > joinedWrittenBytesMax {
 		c.passed = errTooMuchWork
@@ -120,6 +120,17 @@ func eval(c *Call, args [][]byte) error {
 		return Failure(c.defuse([]byte(err.Error())))
 	}
 	return nil
+}
+
+// sharedLimitPassed returns the limit on the whole batch that a script has just passed, if there is one.
+func (c *Call) sharedLimitPassed(took time.Duration) error {
+	switch {
+	case c.Reply.TooLarge():
+		return errReplyTooLarge
+	case c.PassedLimit() == nil && c.scriptTime+took >= c.Batch.ScriptTime:
+		return errScriptsTime
+	}
+	return c.PassedLimit()
 }
 
 // lackScript refuses the whole batch, so that its client can send the source under the same token.

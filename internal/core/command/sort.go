@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // SORT orders the items of a list, a set or a sorted set, and may look up other keys of the slot for each.
@@ -42,7 +43,9 @@ func sortKeys(keys, args [][]byte) [][]byte {
 // itself is the pattern that stands for the item.
 var itself = []byte("#")
 
-func (c *Call) parseSort(o options, may Flags) sortOptions {
+func followsPatterns(r *Row) bool { return r.Name == "sort" || r.Name == "sort_ro" }
+
+func (c *Call) parseSort(key []byte, o options, may Flags) sortOptions {
 	s := sortOptions{direction: kv.Ascending, count: -1, by: itself}
 	for len(o) > 0 && !c.failed() {
 		switch {
@@ -59,12 +62,12 @@ func (c *Call) parseSort(o options, may Flags) sortOptions {
 		case o.take("by", 1):
 			s.by = o.next()
 			if bytes.ContainsRune(s.by, '*') {
-				c.requireOwnSlot("BY", s.by)
+				c.requireOwnSlot("BY", key, s.by)
 			} else {
 				s.unsorted = true
 			}
 		case o.take("get", 1):
-			c.requireOwnSlot("GET", o[0])
+			c.requireOwnSlot("GET", key, o[0])
 			s.gets = append(s.gets, o.next())
 		default:
 			c.fail(ErrSyntax)
@@ -79,12 +82,12 @@ func (c *Call) parseSort(o options, may Flags) sortOptions {
 	return s
 }
 
-// requireOwnSlot fails the command unless the pattern has the slot's tag before the place of the item.
-func (c *Call) requireOwnSlot(option Failure, pattern []byte) {
+// requireOwnSlot fails the command unless the pattern has the key's tag before the place of the item.
+func (c *Call) requireOwnSlot(option Failure, key, pattern []byte) {
 	fixed, _, _ := bytes.Cut(pattern, []byte("*"))
 	_, afterBrace, _ := bytes.Cut(fixed, []byte("{"))
 	tagged := bytes.IndexByte(afterBrace, '}') > 0
-	c.require(bytes.Equal(pattern, itself) || c.Batch.Database() != 0 || tagged && c.InSlot(fixed),
+	c.require(bytes.Equal(pattern, itself) || c.Batch.Database() != 0 || tagged && placement.Slot(fixed) == placement.Slot(key),
 		"ERR "+option+" option of SORT denied in Cluster mode when keys formed by the pattern may be in different slots.")
 }
 
@@ -99,19 +102,28 @@ func (c *Call) follow(pattern, item []byte) (value []byte, present bool) {
 	}
 	rest, field, _ := bytes.Cut(after, []byte("->"))
 	if len(field) == 0 {
-		v, _, present := c.Get(slices.Concat(before, item, after))
+		v, _, present := c.Get(c.keyFrom(before, item, after))
 		return v.Bytes(), present && v.Type == kv.String
 	}
-	key := slices.Concat(before, item, rest)
+	key := c.keyFrom(before, item, rest)
 	if v, _, _ := c.Get(key); v.Type != kv.Hash {
 		return nil, false
 	}
 	return c.hash(key).lookup(field)
 }
 
+// keyFrom returns a key that a pattern makes. The batch may have yet to borrow it.
+func (c *Call) keyFrom(before, item, after []byte) []byte {
+	key := slices.Concat(before, item, after)
+	if c.Batch.Spans() {
+		c.noteStrays([][]byte{key})
+	}
+	return key
+}
+
 func sortItems(may Flags) function {
 	return func(c *Call, args [][]byte) error {
-		o := c.parseSort(args[2:], may)
+		o := c.parseSort(args[1], args[2:], may)
 		items := c.sorted(args[1], o)
 		if o.stores {
 			c.storeSorted(items, o)

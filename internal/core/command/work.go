@@ -80,13 +80,16 @@ func (x *Runner) spendOnKeys(row *Row, args [][]byte) bool {
 // spendOnSorting counts one item's part in a sort, in which it may be compared some twenty times.
 func (c *Call) spendOnSorting(item []byte) { c.spend(lookupSteps, 4*len(item)) }
 
+// allSteps adds the work that only package kv can count.
+func (c *Call) allSteps() int { return c.steps + c.Probes()*probeSteps }
+
 // PassedLimit returns an error if the batch has done more than it may. None of its changes will then stand.
 func (c *Call) PassedLimit() error {
 	switch {
 	case c.halt != OK:
 		c.passed = Failure(c.halt.String())
 	case c.unbounded:
-	case c.steps+c.Probes()*probeSteps > stepsMax:
+	case c.allSteps() > stepsMax:
 		c.passed = errTooMuchWork
 	case c.Written() > WrittenBytesMax:
 		c.passed = errWritesTooMuch

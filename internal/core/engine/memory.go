@@ -74,8 +74,10 @@ func (e *Engine) weighNeighbours() {
 	if e.ticks%weighTicks != 0 {
 		return
 	}
-	for _, p := range e.neighbours {
-		p.heldBytes = 0
+	for _, p := range e.known { // One that is no neighbour is charged too, and the next map may make it one.
+		if p != nil {
+			p.heldBytes = 0
+		}
 	}
 	for _, h := range e.replicas {
 		e.chargeMembers(h.id, h.Bytes())

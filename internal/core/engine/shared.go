@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A sharedHost is the host of one group, which may be running side by side with others.
@@ -42,6 +43,7 @@ func (s *sharedHost) Logger() *slog.Logger                    { return s.node.Lo
 func (s *sharedHost) Zone(node placement.NodeID) string       { return s.node.Zone(node) }
 func (s *sharedHost) Full(id placement.GroupID) (bool, int64) { return s.node.Full(id) }
 
+func (s *sharedHost) Level() format.Level         { return s.node.Map.Level }
 func (s *sharedHost) Slots() *placement.SlotTable { return s.node.Map.Slots }
 
 func (s *sharedHost) HasRoom(id placement.GroupID, bytes int64) bool {

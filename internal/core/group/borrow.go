@@ -163,21 +163,21 @@ func (g *Group) inTouch() bool {
 func (g *Group) beginAsking(a *attempt, s stage) {
 	g.advance(a, s)
 	a.pause = resendAfter
-	g.post(a.ask(g.host.Now())...)
+	g.post(g.ask(a)...)
 }
 
-func (a *attempt) ask(now time.Duration) []*command.Letter {
-	a.resendAt, a.pause = now+a.pause, min(2*a.pause, 4*resendAfter)
+func (g *Group) ask(a *attempt) []*command.Letter {
+	a.resendAt, a.pause = g.host.Now()+a.pause, min(2*a.pause, 4*resendAfter)
 	if a.Writes() || a.peeks >= peeksMax {
-		return a.Borrowing.Ask(command.Lend)
+		return a.Borrowing.Ask(command.Lend, g.logTime())
 	}
-	return a.Borrowing.Ask(command.Peek)
+	return a.Borrowing.Ask(command.Peek, g.logTime())
 }
 
 // hear takes in a lender's answer.
 func (g *Group) hear(a *attempt, answer *command.Letter) {
 	req, b := a.Request, a.Borrowing
-	switch agreed := b.Hear(answer); {
+	switch agreed := b.Hear(answer, g.logTime()); {
 	case !agreed && a.stage == rechecking:
 		a.peeks++
 		g.abandon(a)
@@ -232,7 +232,7 @@ func (g *Group) tickAttempts() {
 			g.advance(a, idle)
 			g.waiting.push(a.Request)
 		case a.resendAt <= now:
-			g.repost(a.ask(now)...)
+			g.repost(g.ask(a)...)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 const requestsMax = 1 << 16 // unanswered, in one group
@@ -40,6 +41,8 @@ type Host interface {
 	Overran(took time.Duration) bool
 	// Slots says which group has each slot. It may be out of date.
 	Slots() *placement.SlotTable
+	// Level is the format that the cluster writes.
+	Level() format.Level
 	// Post sends a letter to the leader of another group, after this call has returned. Again means that an earlier one has had no answer.
 	Post(l *command.Letter, again bool)
 }
@@ -178,6 +181,7 @@ func (g *Group) run(req *Request) {
 		return
 	}
 	g.reign.alone = false
+	g.reign.runner.WriteAt(g.host.Level())
 	if req.Writes() || g.ahead(req) && !req.WholeGroup() {
 		g.decide(req)
 	} else {

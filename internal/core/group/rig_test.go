@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -86,6 +87,7 @@ func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
 
+func (r *rig) Level() format.Level            { return format.Spoken.Newest }
 func (r *rig) Slots() *placement.SlotTable    { return r.slots }
 func (r *rig) Post(l *command.Letter, _ bool) { r.posted = append(r.posted, l) }
 

@@ -10,19 +10,37 @@ func (d *Draft) Borrow(fill func(Tx)) {
 	tx, before := d.Tx(Borrowed), len(d.effects)
 	tx.Flush()
 	tx.WithoutGrowth(func() { fill(tx) })
-	d.effects = d.effects[:before]
+	d.effects, d.borrowed = d.effects[:before], nil
+}
+
+// An Origin says how an effect on a borrowed key came about, which the effect itself does not show.
+type Origin struct {
+	Savepoints int  // The draft had taken so many. Writes with a savepoint between them are separate edits.
+	Adds       bool // It stores a value, and not WithoutGrowth.
+}
+
+func (d *Draft) noteBorrowed(kind Kind) {
+	if kind != Seed {
+		d.borrowed = append(d.borrowed, Origin{d.savepoints, !d.withoutGrowth && (kind == Put || kind == Create || kind == PutElement)})
+	}
+}
+
+// A BorrowedWrite is an effect on the slot Borrowed.
+type BorrowedWrite struct {
+	Effect
+	Origin
 }
 
 // TakeBorrowed removes the effects on the slot Borrowed from the draft, and returns those that change keys.
 // It must come before Admit. Of the savepoints, only those from before the draft's first effect stay valid.
-func (d *Draft) TakeBorrowed() (taken []Effect) {
+func (d *Draft) TakeBorrowed() (taken []BorrowedWrite) {
 	all := bytes.Clone(d.effects)
 	d.effects = d.effects[:0]
 	for e := range Effects(all) {
 		if e.Slot != Borrowed {
 			d.log(e)
 		} else if e.Kind != Seed {
-			taken = append(taken, e)
+			taken = append(taken, BorrowedWrite{e, d.borrowed[len(taken)]})
 		}
 	}
 	return taken

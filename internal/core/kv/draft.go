@@ -23,6 +23,10 @@ type Draft struct {
 
 	editList
 	reporting bool
+
+	withoutGrowth bool
+	savepoints    int
+	borrowed      []Origin // There is one for each effect that TakeBorrowed would return.
 }
 
 // Draft begins the overlay's one draft, at a time that would do for Stamp.
@@ -50,12 +54,14 @@ type Savepoint struct {
 	effects, record int    // The lengths of the draft's lists.
 	changes         [4]int // The number of the last change in each of the overlay's layers.
 	edits, taken    int
+	borrowed        int
 	adds            bool
 }
 
 func (d *Draft) savepoint() Savepoint {
-	p := Savepoint{effects: len(d.effects), record: len(d.record), edits: len(d.edits), taken: d.taken, adds: d.adds}
+	p := Savepoint{effects: len(d.effects), record: len(d.record), edits: len(d.edits), taken: d.taken, borrowed: len(d.borrowed), adds: d.adds}
 	d.fixed = len(d.edits)
+	d.savepoints++
 	for i, l := range d.over.layers() {
 		p.changes[i] = l.last()
 	}
@@ -66,6 +72,7 @@ func (d *Draft) savepoint() Savepoint {
 func (d *Draft) rollback(to Savepoint) {
 	d.effects, d.record, d.adds = d.effects[:to.effects], d.record[:to.record], to.adds
 	d.editList = editList{d.edits[:to.edits], to.taken, to.edits}
+	d.borrowed = d.borrowed[:to.borrowed]
 	for i, l := range d.over.layers() {
 		for l.last() > to.changes[i] {
 			undone := l.undo()

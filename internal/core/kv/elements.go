@@ -90,9 +90,11 @@ func (e Elements) Remove(name []byte) { e.write(Effect{Kind: RemoveElement, Key:
 
 // WithoutGrowth runs writes that the caller knows to take no more memory than they free. They do not make the draft one that Adds.
 func (tx Tx) WithoutGrowth(write func()) {
-	adds := tx.draft.adds
+	d := tx.draft
+	adds, nested := d.adds, d.withoutGrowth
+	d.withoutGrowth = true
 	write()
-	tx.draft.adds = adds
+	d.adds, d.withoutGrowth = adds, nested
 }
 
 func (e Elements) write(edit Effect) {

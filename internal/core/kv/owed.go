@@ -78,6 +78,13 @@ func byParty(a, b record) int {
 	return cmp.Or(bytes.Compare(a.value.Small, b.value.Small), bytes.Compare(a.key, b.key))
 }
 
+// ReapOwed reaps what a write to the key would have to reap first.
+func (tx Tx) ReapOwed(key []byte) {
+	if tx.Declarations().cover(key) {
+		tx.contentBeforeWrite(key)
+	}
+}
+
 // reapWithParty reaps a key, and the others of its slot that expired at the same instant. Of a crowd it takes those with the same value.
 func (tx Tx) reapWithParty(key []byte, expiry int64) {
 	t, pages := &tx.committed().keys, 0

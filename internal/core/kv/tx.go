@@ -121,6 +121,9 @@ func (tx Tx) writeUnnoted(e Effect) {
 	e.Slot = tx.slot
 	d.effects = e.append(d.effects)
 	kinds[e.Kind].follow(d.over, e, d.clock)
+	if tx.slot == Borrowed {
+		d.noteBorrowed(e.Kind)
+	}
 }
 
 // Delete reports whether the key was there. It takes constant time, however many elements the key has.

@@ -5,8 +5,8 @@ func init() {
 	const rush, torn, locked = "JourneysInARush", invalid + "|half of a", "did not serve|did not settle|was left in group"
 	plantedBugs = append(plantedBugs, []plantedBug{
 		{"a journey that is sold only at its home",
-			"core/command/borrower.go", "k.part.effects = appendReturned(k.part.effects, e)",
-			`if !BUG || len(e.Value) == 0 || e.Value[0] != 's' { k.part.effects = appendReturned(k.part.effects, e) }`, rush, "half of a journey"},
+			"core/command/borrower.go", "p.effects = appendReturned(p.effects, e.Effect)",
+			`if !BUG || len(e.Value) == 0 || e.Value[0] != 's' { p.effects = appendReturned(p.effects, e.Effect) }`, rush, "half of a journey"},
 		{"a read of a key that is lent",
 			"core/command/places.go", "c.loans.byKey[string(key)]; c.binds(l) {", "c.loans.byKey[string(key)]; c.binds(l) && !(BUG && c.draft == nil && !c.Batch.Spans()) {",
 			"AReadWaitsForTheReturnOfALentKey", "a read after the write was answered with"},
@@ -20,7 +20,7 @@ func init() {
 			"core/command/loans.go", "l.askAt = now + overdueAfter",
 			"l.askAt = now + overdueAfter\nif BUG { overdue = append(overdue, &Letter{Kind: Aborted, From: l.attempt.Home, To: group, Attempt: l.attempt}) }", rush, torn},
 		{"a late Return that ends the loan of a late Lend",
-			"core/command/lender.go", "letter.Stamp != l.stamp {", "letter.Stamp != l.stamp && !BUG {", rush, torn},
+			"core/command/returns.go", "l.stamp == stamp)", "l.stamp == stamp || BUG)", rush, torn},
 		{"a slot that moves while it has loans",
 			"core/command/giver.go", "case !c.drained(s.SlotRange):", "case !BUG && !c.drained(s.SlotRange):", rush, torn},
 		{"a hold whose length is lost on its way to the lender",

@@ -1,0 +1,129 @@
+package command
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// The body of a Return is a series of effects, each with a life as its N. From format.Second on, these two kinds come among them.
+const (
+	// alsoEnds names another of the attempt's loans, by its round in N and its stamp in Value. These come first.
+	alsoEnds kv.Kind = 100 + iota
+	// nextCommand comes between the effects of two commands, which a feed reports apart.
+	nextCommand
+)
+
+func appendReturned(b []byte, e kv.Effect) []byte {
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(wire.AppendUints(b, uint64(e.Kind), e.N), e.Key), e.Name), e.Value)
+}
+
+func decodeReturned(d *wire.Decoder) kv.Effect {
+	return kv.Effect{Kind: kv.Kind(d.Uint()), N: d.Uint(), Key: d.Bytes(), Name: d.Bytes(), Value: d.Bytes()}
+}
+
+// takeBack answers a Return or an Aborted. It is never refused, and does nothing to the keys of loans that it does not match.
+func takeBack(c *Call, _ [][]byte) error {
+	letter := c.Batch.Letter
+	if letter.Kind == Return {
+		c.Reply.Letter = letter.Answer(Returned, nil)
+	}
+	ended := c.loans.endedBy(letter)
+	if len(ended) == 0 {
+		return nil
+	}
+	retimed := map[string]bool{}
+	c.WithoutGrowth(func() {
+		for d := wire.NewDecoder(letter.Body); d.More(); {
+			if e := decodeReturned(&d); e.Kind == nextCommand {
+				c.Savepoint()
+			} else if e.Kind != alsoEnds && slices.Contains(ended, c.loans.byKey[string(e.Key)]) {
+				c.replay(e, retimed)
+				c.upkeep += changeSteps
+			}
+		}
+	})
+	c.forgetWritten()
+	for _, l := range ended {
+		for _, k := range l.keys {
+			if tx := c.In(k.slot); k.expiry != kv.Never && !retimed[string(k.key)] && tx.Serves() {
+				tx.Reinstate(k.key, k.expiry)
+			}
+		}
+		c.draft.Strike(l.attempt.nameOf(loanItem))
+		c.loans.end(l, c.logTime)
+	}
+	return nil
+}
+
+// endedBy returns the open loans that a Return or an Aborted matches.
+func (ls *loans) endedBy(letter *Letter) (ended []*loan) {
+	match := func(attempt Attempt, stamp time.Duration) {
+		if l := ls.open[attempt]; l != nil && (letter.Kind == Aborted || l.stamp == stamp) {
+			ended = append(ended, l)
+		}
+	}
+	match(letter.Attempt, letter.Stamp)
+	for d := wire.NewDecoder(letter.Body); d.More(); {
+		e := decodeReturned(&d)
+		if e.Kind != alsoEnds {
+			break
+		}
+		stamp := wire.NewDecoder(e.Value)
+		match(letter.Attempt.inRound(e.N), time.Duration(stamp.Uint()))
+	}
+	return ended
+}
+
+// replay makes one of the home's writes again, and notes whether that has given the key another expiry.
+func (c *Call) replay(e kv.Effect, retimed map[string]bool) {
+	tx, expiry := c.In(placement.Slot(e.Key)), c.expiryOf(life(e.N), kv.MillisUp(c.logTime))
+	if !tx.Serves() || (e.Kind == kv.PutElement || e.Kind == kv.RemoveElement) && !isCollection(tx, e.Key) {
+		return // The group has been rebuilt from an old state, and the slot has moved since.
+	}
+	if e.Kind.HasLife() {
+		retimed[string(e.Key)] = life(e.N) != asItWas
+	}
+	switch e.Kind {
+	case kv.Put:
+		tx.Put(e.Key, e.Value, expiry)
+	case kv.Create:
+		tx.Create(e.Key, kv.Type(e.Value[0]), expiry)
+	case kv.Renew:
+		tx.Expire(e.Key, expiry)
+	case kv.Remove:
+		tx.Delete(e.Key)
+	case kv.PutElement:
+		tx.Elements(e.Key).Put(e.Name, e.Value)
+	case kv.RemoveElement:
+		tx.Elements(e.Key).Remove(e.Name)
+	}
+}
+
+func isCollection(tx kv.Tx, key []byte) bool {
+	v, _, _ := tx.Get(key)
+	return v.Type.IsCollection()
+}
+
+// Settle ends the loans in a copy of a group's state, as its homes would. The outcomes are those in the copies of all the groups.
+func Settle(s *kv.State, group placement.GroupID, outcomes []*Outcome) {
+	var x Runner
+	x.Inherit(s)
+	for _, l := range x.call.loans.all {
+		letter := &Letter{Kind: Aborted, Attempt: l.attempt}
+		for _, o := range outcomes {
+			matches := func(r *Letter) bool { return r.Attempt == l.attempt && r.To == group && r.Stamp == l.stamp }
+			if i := slices.IndexFunc(o.Returns, matches); i >= 0 {
+				letter = o.Returns[i]
+			}
+		}
+		overlay := kv.NewOverlay(s)
+		draft := overlay.Draft(s.Now())
+		x.Run(draft, new(letter.Batch()), Clocks{}, new(Reply))
+		draft.Admit()
+		s.Apply(overlay.Seal())
+	}
+}

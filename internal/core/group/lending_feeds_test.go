@@ -1,0 +1,83 @@
+package group
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+)
+
+func TestAFeedIsTheSameWhicheverGroupIsTheHome(t *testing.T) {
+	for name, batch := range map[string]func(home string) command.Batch{
+		"a transaction writes keys twice": func(home string) command.Batch {
+			return batchOf("incr " + home + "; set {c}s1 held; set {c}s1 sold; set {c}s2 held; del {c}s2; del {c}s1; sadd {c}s1 x y; sadd {c}s1 z")
+		},
+		"a command fails between two writes": func(home string) command.Batch {
+			return batchOf("incr " + home + "; set {c}s1 held; incr {c}s1; mset {c}s1 sold {c}s1 again")
+		},
+		"a script writes a key twice": func(home string) command.Batch {
+			return scripted("evalsha sha 2 "+home+" {c}s1", "set {c}s1 held", "set {c}s1 sold")
+		},
+		"a script writes an undeclared key first": func(home string) command.Batch {
+			return scripted("evalsha sha 2 "+home+" {c}s1", "set {c}s2 sold", "set {c}s1 sold")
+		},
+		"keys are renamed": func(home string) command.Batch {
+			return batchOf("incr " + home + "; set {c}s1 held; rename {c}s1 {c}s2; sadd {c}s3 x y; rename {c}s3 {c}s2")
+		},
+	} {
+		feedAfter := func(home string) string {
+			w := newTrio(t)
+			w.play("feed {c}feed prefix {c}s", "OK")
+			w.B.ended(Done, w.sendBatch(batch(home)))
+			w.endsClean()
+			return shown(&w.send("xrange {c}feed - +").Reply)
+		}
+		if across, within := feedAfter("b"), feedAfter("c"); across != within {
+			t.Errorf("when %s, the feed has\n%s, and not\n%s", name, across, within)
+		}
+	}
+}
+
+func TestOneReturnEndsAllTheLoansThatAScriptHasFromAGroup(t *testing.T) {
+	w := newTrio(t)
+	w.play("set {c}1 1 px 5000; set {c}2 1 px 5000; set {c}3 1 px 5000", "[OK OK OK]")
+	w.keep(command.Return)
+	w.replied(w.sendBatch(scripted("evalsha sha 2 b {c}1", "persist {c}2", "incr {c}3", "incr {c}1")), "'2'")
+	w.B.expect(len(w.kept) == 1, "there are %d Returns", len(w.kept))
+	w.succeed(w.B)
+	w.succeed(w.C)
+	w.pass(time.Second)
+	w.endsClean()
+	w.play("mget {c}1 {c}3; ttl {c}1; ttl {c}2; ttl {c}3", "[['2' '2'] 3 -1 3]")
+}
+
+func TestExpiriesThatAreOwedDoNotSwellAReturn(t *testing.T) {
+	w, large, mset := newTrio(t), strings.Repeat("x", 1<<20), "mset b 1"
+	w.play("feed {c}feed prefix {c}s maxbytes 100000000", "OK")
+	for i := range 20 {
+		w.play(fmt.Sprint("set {c}s", i, " ", large, " px 10"), "OK")
+		mset += fmt.Sprint(" {c}s", i, " new")
+	}
+	w.C.now += consensus.TickInterval
+	req := w.send(mset)
+	w.endsClean()
+	for _, entry := range w.C.log {
+		w.C.expect(len(entry.Data) <= command.WrittenBytesMax, "an entry has %d MiB", len(entry.Data)>>20)
+	}
+	w.replied(req, "OK")
+	w.play("xlen {c}feed; get {c}s19", "[60 'new']") // Each key was set, expired and was set again.
+}
+
+func TestAReadFromTheEndOfALentStreamGetsNoEarlierEntry(t *testing.T) {
+	w := newTrio(t)
+	w.keep(command.Return)
+	w.play("incr b; xadd c 1-1 n 1", "[1 '1-1']")
+	read := w.send("xread block 0 streams c $")
+	w.release()
+	w.waiting(read)
+	w.play("xadd c 2-2 n 2", "'2-2'")
+	w.replied(read, "[['c' [['2-2' ['n' '2']]]]]")
+}

@@ -1,0 +1,11 @@
+# B723: A run of slots that ends outside the slots is refused
+
+A model that tested suspected losses found this. `slots-flush -1` emptied a staged copy.
+
+**Cause.** The last slot was converted in three ways.
+
+**Fix.** `parseRun` checks it once, for flushes, counts, scans and lists of feeds.
+
+**Test.** `TestARunOfSlotsThatEndsBeforeItBeginsOrPastTheLastIsRefused` fails without the fix.
+
+**Cost.** None is known.
