@@ -90,11 +90,7 @@ func (g *Group) rerun(w *waiter) bool {
 	}
 	g.revive(w)
 	blocked.running = w
-	if req.abandoned() {
-		g.answer(req, Busy)
-	} else {
-		g.run(req)
-	}
+	g.run(req)
 	if a := req.attempt; a != nil && a.inNoQueue() { // Otherwise all of its line would borrow, for one item.
 		w.lines[0].stirred, a.wokenIn = false, w.lines[0]
 	}
@@ -109,7 +105,7 @@ const rerunTime = 2 * time.Microsecond
 // revive makes a blocked request like one that has just been submitted.
 func (g *Group) revive(w *waiter) {
 	req, now := w.request, g.host.Now()
-	req.Blocking.Woken, req.Blocking.Elapsed = true, now-w.since
+	req.Blocking.Woken, req.Blocking.Elapsed, req.blockedSince = true, now-w.since, w.since
 	req.deadline, req.Waited = now+Deadline, 0
 	g.unanswered++
 }

@@ -169,6 +169,13 @@ func (g *Group) run(req *Request) {
 		g.giveBack(req)
 		return
 	}
+	if (req.Blocking.Woken || req.attempt != nil) && req.abandoned() { // It must not pop for a client that has gone.
+		g.answer(req, Busy)
+		return
+	}
+	if req.Blocking.Woken { // It may have waited for a loan since.
+		req.Blocking.Elapsed = g.host.Now() - req.blockedSince
+	}
 	if req.followsHeld() {
 		g.hold(req, nil)
 		return

@@ -47,6 +47,8 @@ type Request struct {
 	offset int           // how long the open entry was then
 	logged bool          // it has effects
 
+	blockedSince time.Duration // It is set once the request has been Woken.
+
 	wasHeld bool     // See held.go.
 	attempt *attempt // It is set if the request spans slots.
 	errand  *errand  // It is set if the request is a letter, which has no Caller.
