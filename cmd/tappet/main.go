@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -42,7 +45,23 @@ func main() {
 	exit := exitError{1, err}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintln(os.Stderr, "tappet:", exit.err)
+		fmt.Fprintln(os.Stderr, "tappet:", hidePasswords(exit.Error(), os.Args[1:]))
 	}
 	os.Exit(exit.status)
+}
+
+// userinfo finds what comes before the host of a URL, even of one that is mistyped.
+var userinfo = regexp.MustCompile(`:/*(.+@)`)
+
+// hidePasswords is for an error that may quote the arguments, as those of the flags' parser do.
+func hidePasswords(message string, args []string) string {
+	for _, arg := range args {
+		for _, part := range append([]string{arg}, strings.Split(arg, ",")...) {
+			if found := userinfo.FindStringSubmatch(part); found != nil {
+				quoted := strconv.Quote(found[1])
+				message = strings.NewReplacer(found[1], "***@", quoted[1:len(quoted)-1], "***@").Replace(message)
+			}
+		}
+	}
+	return message
 }

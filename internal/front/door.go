@@ -117,6 +117,11 @@ func (c *conn) awaitLogin() (replies []byte) {
 				return append(replies, ok...)
 			default:
 				if credentials, unknown := c.server.unknownLogin(cmd, args); unknown {
+					// The question can take seconds, and only a write shows that the stranger's time is up, or that the lobby has closed.
+					if c.send(replies) != nil {
+						return resp.AppendError(replies, errNoAuth)
+					}
+					replies = nil
 					c.loginUnchecked = c.server.config.Plain.LearnLogin(credentials)
 				}
 				replies = cmd.local(c, args, replies)

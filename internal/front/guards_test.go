@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/script"
 )
 
 func TestAScriptFromBeforeTheFoundingDoesNotRunAfterIt(t *testing.T) {
@@ -82,5 +83,18 @@ func TestAnAnsweredCallLetsGoOfItsScript(t *testing.T) {
 	loader.play("SCRIPT FLUSH -> OK")
 	if grown := liveBytes() - before; grown > 16<<20 {
 		t.Errorf("the calls keep %d MiB", grown>>20)
+	}
+}
+
+func TestTheCacheKeepsToItsSizeWhateverTheScriptsCompileTo(t *testing.T) {
+	names := strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ", ""), ",")
+	nested := strings.Repeat("function _()", 90) + "_={" + names + "}" + strings.Repeat("end ", 90)
+	u, before := newRig(t, Config{}).dial(), liveBytes()
+	for i := range 7 {
+		u.send(encode("SCRIPT", "LOAD", fmt.Sprint("local ", names, "=", i, " ", strings.Repeat(nested, 80))))
+		u.expect(`"…`)
+	}
+	if grown := liveBytes() - before; grown > script.CacheBytesMax {
+		t.Errorf("it holds %d MiB", grown>>20)
 	}
 }

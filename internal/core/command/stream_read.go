@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
 // These commands read what is new in streams, or block until something is.
@@ -50,6 +51,36 @@ type readOptions struct {
 	timeout         time.Duration
 	grouped, noAck  bool
 	group, consumer []byte
+	takenBytes      int // See takes.
+}
+
+// takes counts an entry, and reports whether the reply has room for it. A reader that gives no COUNT gets what fits,
+// and goes on from the last id. Otherwise a long backlog would shut it out for good.
+func (r *readOptions) takes(fields []byte) bool {
+	const idBytesMax = len("18446744073709551615-18446744073709551615")
+	isFirst := r.takenBytes == 0
+	if isFirst {
+		for _, key := range r.keys {
+			r.takenBytes += len(key)
+		}
+	}
+	r.takenBytes += idBytesMax + len(fields)
+	return isFirst || r.count < math.MaxInt || r.takenBytes <= reply.BytesMax
+}
+
+// fitting returns the first of some entries, as many as the reader takes.
+func (s stream) fitting(entries span, r *readOptions) span {
+	if r.count < math.MaxInt || entries.len() == 0 {
+		return entries.part(0, r.count, kv.Ascending)
+	}
+	n := 0
+	for _, fields := range s.walk(entries, kv.Ascending) {
+		if !r.takes(fields) {
+			break
+		}
+		n++
+	}
+	return entries.part(0, n, kv.Ascending)
 }
 
 // parseRead also takes the word that the command has for new entries, which is ">" if it reads for a group.
@@ -119,7 +150,7 @@ func xread(c *Call, args [][]byte) error {
 		if c.offers(key, kv.Stream) {
 			s := c.stream(key)
 			position = c.readingPosition(r.ids[i], s.census)
-			if entries := s.after(allEntries, position).part(0, r.count, kv.Ascending); entries.len() > 0 {
+			if entries := s.fitting(s.after(allEntries, position), &r); entries.len() > 0 {
 				found = append(found, finding{key, func() { s.show(entries, kv.Ascending) }})
 			}
 		} else {
@@ -171,9 +202,9 @@ func xreadgroup(c *Call, args [][]byte) error {
 		position := c.consumerPosition(r.ids[i])
 		isNew := position == lastPossibleID
 		if isNew {
-			ids = g.deliverNew(r)
+			ids = g.deliverNew(&r)
 		} else {
-			ids = g.deliverAgain(r, position)
+			ids = g.deliverAgain(&r, position)
 		}
 		g.see(r.consumer, isNew && ids != nil && !r.noAck)
 		if ids != nil || !isNew {
@@ -203,13 +234,13 @@ func (c *Call) consumerPosition(arg []byte) entryID {
 }
 
 // deliverNew gives a consumer entries that the group has yet to read.
-func (g consumerGroup) deliverNew(r readOptions) (ids []entryID) {
-	fresh := g.after(allEntries, g.last).part(0, r.count, kv.Ascending)
+func (g consumerGroup) deliverNew(r *readOptions) (ids []entryID) {
+	fresh := g.fitting(g.after(allEntries, g.last).part(0, deliveriesMax, kv.Ascending), r)
 	if fresh.len() == 0 {
 		return nil
 	}
 	n, p := g.census(), g.progress
-	for name := range g.walk(fresh.part(0, deliveriesMax, kv.Ascending), kv.Ascending) {
+	for name := range g.walk(fresh, kv.Ascending) {
 		id := idAtEnd(name)
 		ids, p = append(ids, id), n.advance(p, id)
 		if !r.noAck {
@@ -224,11 +255,14 @@ func (g consumerGroup) deliverNew(r readOptions) (ids []entryID) {
 const deliveriesMax = 4096
 
 // deliverAgain gives a consumer its own pending entries.
-func (g consumerGroup) deliverAgain(r readOptions, position entryID) (ids []entryID) {
+func (g consumerGroup) deliverAgain(r *readOptions, position entryID) (ids []entryID) {
 	for name := range g.walk(g.after(g.ownedBy(r.consumer), position).part(0, r.count, kv.Ascending), kv.Ascending) {
 		id := idAtEnd(name)
-		ids = append(ids, id)
-		if _, present := g.entry(id); present {
+		fields, present := g.entry(id)
+		if !r.takes(fields) {
+			break
+		}
+		if ids = append(ids, id); present {
 			d, _ := g.delivery(id)
 			g.deliver(id, delivery{g.c.UnixMilli(), d.count + 1, r.consumer})
 		}

@@ -119,7 +119,7 @@ func (s stream) trim(t trimming) int {
 	if n == 0 {
 		return 0
 	}
-	return s.removing(func(*streamHeader) { s.dropOldest(n, candidates, t.policy) })
+	return s.removing(func(*streamHeader) { s.dropOldest(n, candidates, t) })
 }
 
 // wholeBlocks returns how many of the n oldest entries are in blocks that end among them. A short stream is one block.
@@ -130,13 +130,21 @@ func (s stream) wholeBlocks(n, length int) int {
 	return max(0, n-(n+int(s.header().removed%blockEntries))%blockEntries)
 }
 
-func (s stream) dropOldest(n int, candidates span, p referencePolicy) {
-	if p <= keepReferences {
+func (s stream) dropOldest(n int, candidates span, t trimming) {
+	if t.policy <= keepReferences {
 		s.dropSpans(candidates.part(0, n, kv.Ascending))
 		return
 	}
+	if t.policy == onlyAcknowledged {
+		for g := range s.groups() {
+			candidates.to = max(candidates.from, min(candidates.to, s.after(allEntries, g.last).from))
+		}
+	}
 	for name := range s.walk(candidates, kv.Ascending) {
-		if s.release(idAtEnd(name), p) {
+		if t.roughly && s.c.steps+s.c.Probes()*probeSteps > stepsMax/2 { // The rest is for the commands that follow.
+			return
+		}
+		if s.release(idAtEnd(name), t.policy) {
 			s.drop(name)
 			n--
 		}

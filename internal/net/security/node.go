@@ -8,6 +8,7 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -39,15 +40,17 @@ const (
 	expiryNotice = 30 * 24 * time.Hour
 )
 
-// Node is a node's credentials, as its directory last held them whole.
+// Node is a node's credentials, as its directory last held them whole. The users are read apart from the
+// certificates, so that damage to one never holds up a change to the other.
 type Node struct {
-	dir     string
-	current atomic.Pointer[loaded]
+	dir       string
+	current   atomic.Pointer[loaded]
+	users     atomic.Pointer[Users]
+	usersText []byte // Only reload uses it.
 }
 
 type loaded struct {
 	files                         [][]byte
-	users                         *Users
 	expires                       time.Time
 	forClients, forPeers, toPeers *tls.Config
 }
@@ -70,7 +73,8 @@ func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
 		changed, err := n.reload()
 		if changed {
 			log.Info("reloaded the credentials", "expires", n.Expires())
-		} else if err != nil && err.Error() != complaint {
+		}
+		if err != nil && err.Error() != complaint {
 			log.Error("cannot reload the credentials; keeping those in use", "dir", n.dir, "reason", err)
 		}
 		complaint = fmt.Sprint(err)
@@ -82,7 +86,30 @@ func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
 }
 
 func (n *Node) reload() (changed bool, err error) {
-	files, err := readFiles(n.dir, authorityFile, identityFile, usersFile)
+	newUsers, usersErr := n.reloadUsers()
+	newCertificates, err := n.reloadCertificates()
+	return newUsers || newCertificates, cmp.Or(err, usersErr)
+}
+
+func (n *Node) reloadUsers() (changed bool, err error) {
+	files, err := readFiles(n.dir, usersFile)
+	if err != nil || n.Users() != nil && bytes.Equal(files[0], n.usersText) {
+		return false, err
+	}
+	users := new(Users)
+	if err := users.UnmarshalText(files[0]); err != nil {
+		return false, fmt.Errorf("%s: %w", usersFile, err)
+	}
+	if len(users.byName) == 0 { // as it is halfway through a copy
+		return false, fmt.Errorf("%s: there are none", usersFile)
+	}
+	n.usersText = files[0]
+	n.users.Store(users)
+	return true, nil
+}
+
+func (n *Node) reloadCertificates() (changed bool, err error) {
+	files, err := readFiles(n.dir, authorityFile, identityFile)
 	if err != nil {
 		return false, err
 	}
@@ -117,13 +144,6 @@ func load(files [][]byte) (*loaded, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", identityFile, err)
 	}
-	users := new(Users)
-	if err := users.UnmarshalText(files[2]); err != nil {
-		return nil, fmt.Errorf("%s: %w", usersFile, err)
-	}
-	if len(users.byName) == 0 { // as it is halfway through a copy
-		return nil, fmt.Errorf("%s: there are none", usersFile)
-	}
 
 	forClients := configForClients(identity)
 	toPeers := forClients.Clone()
@@ -137,7 +157,7 @@ func load(files [][]byte) (*loaded, error) {
 	}
 	forPeers := toPeers.Clone()
 	forPeers.ClientCAs, forPeers.ClientAuth = authority, tls.RequireAnyClientCert
-	return &loaded{files, users, identity.Leaf.NotAfter, forClients, forPeers, toPeers}, nil
+	return &loaded{files, identity.Leaf.NotAfter, forClients, forPeers, toPeers}, nil
 }
 
 // believedTime is the wall clock's, unless that is outside the dates of the node's own certificate.
@@ -183,8 +203,8 @@ func verify(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) 
 	return requirePeerName(chain[0])
 }
 
-// Users returns the users now. The pointer changes when the files do.
-func (n *Node) Users() *Users { return n.current.Load().users }
+// Users returns the users now. The pointer changes when their file does.
+func (n *Node) Users() *Users { return n.users.Load() }
 
 // Expires returns the end of the certificate in use.
 func (n *Node) Expires() time.Time { return n.current.Load().expires }

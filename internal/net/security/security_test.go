@@ -203,7 +203,7 @@ func TestUsers(t *testing.T) {
 				t.Errorf("%s is %s, not %s", login.name, got, want)
 			}
 		}
-		if strings.Contains(string(n.current.Load().files[2]), c.Password) {
+		if strings.Contains(string(n.usersText), c.Password) {
 			t.Error("nodes hold a password")
 		}
 	}

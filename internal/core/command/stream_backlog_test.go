@@ -1,0 +1,62 @@
+package command_test
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// succeeding returns a function that runs commands on one store, and gives the first integer of each reply.
+func succeeding(t *testing.T) func(name string, args ...any) int64 {
+	state := kv.New()
+	return func(name string, args ...any) int64 {
+		t.Helper()
+		var r command.Reply
+		commandtest.Run(state, commandtest.Batch(name, args...), 1e12, &r)
+		for items := r.Cursor(); items.More(); {
+			switch it := items.Next(); it.Kind {
+			case reply.Error:
+				t.Fatalf("%s: %s", name, it.Bytes)
+			case reply.Int:
+				return it.Int
+			}
+		}
+		return 0
+	}
+}
+
+func TestAReaderWithNoCountGetsWhatFits(t *testing.T) {
+	do := succeeding(t)
+	for range 20 {
+		do("xadd", "k", "*", "result", make([]byte, 1e6))
+	}
+	do("xread", "streams", "k", 0)
+	do("xgroup", "create", "k", "g", 0)
+	for _, want := range []int64{16, 20} {
+		do("xreadgroup", "group", "g", "ann", "streams", "k", ">")
+		if got := do("xpending", "k", "g"); got != want {
+			t.Errorf("%d have been delivered, want %d", got, want)
+		}
+	}
+	do("xreadgroup", "group", "g", "ann", "streams", "k", 0)
+}
+
+func TestRoughTrimmingStaysWithinTheLimitOnWork(t *testing.T) {
+	do := succeeding(t)
+	do("xgroup", "create", "k", "g", 0, "mkstream")
+	for i := range 50_000 {
+		do("xadd", "k", "*", "job", i)
+	}
+	for range 13 {
+		if got := do("xtrim", "k", "maxlen", "~", 1000, "acked"); got != 0 {
+			t.Fatalf("%d entries went before they were acknowledged", got)
+		}
+		do("xreadgroup", "group", "g", "ann", "streams", "k", ">")
+	}
+	if got := do("xtrim", "k", "maxlen", "~", 1000, "delref"); got < 1000 {
+		t.Errorf("only %d entries went", got)
+	}
+}
