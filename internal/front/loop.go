@@ -59,6 +59,8 @@ type loop struct {
 	scripts         script.Cache
 	scriptsInUse    scriptsInUse
 
+	knowsCluster bool // See checkEarlySubscribers.
+
 	hub         *audience
 	audiences   map[Credentials]*audience // It changes only under mu, since PUBSUB reads it.
 	recent      recentMessages
@@ -147,6 +149,7 @@ func (l *loop) openInbox() {
 	l.inbox = inbox{stopping: in.stopping}
 	l.mu.Unlock()
 
+	l.checkEarlySubscribers()
 	for _, k := range in.finished {
 		k.finishTask()
 	}

@@ -29,8 +29,6 @@ func (c *conn) checkCluster(cmd *row, args [][]byte) error {
 	switch id := c.server.clusterID(); {
 	case id == "" && needsName && cmd.slow != nil && !cmd.ofProcess:
 		return errors.New(errNoCluster) // it would run off the loop, and the node could have a cluster by then
-	case id == "" && cmd.subscribes != nil:
-		return errors.New(errNoCluster) // a subscriber may never send another command to check
 	case id == "":
 		return nil
 	case c.cluster == id || c.cluster == "" && !clusterid.MustBeNamed(id):
@@ -44,6 +42,23 @@ func (c *conn) checkCluster(cmd *row, args [][]byte) error {
 		return errors.New(errUnnamed)
 	}
 	return nil
+}
+
+// checkEarlySubscribers is for those that came before the node had a cluster, as they may never send another command.
+// It must run between the opening of the inbox and the passing on of any message that was in it.
+func (l *loop) checkEarlySubscribers() {
+	if l.knowsCluster || l.server.clusterID() == "" {
+		return
+	}
+	l.knowsCluster = true
+	for c := range l.conns {
+		if !c.isSubscribed() {
+			continue
+		}
+		if err := c.checkCluster(commands["subscribe"], nil); err != nil {
+			c.fail(err.Error())
+		}
+	}
 }
 
 func (s *Server) needsName(cmd *row, args [][]byte) bool {

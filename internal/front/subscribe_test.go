@@ -5,14 +5,22 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
-func TestNobodySubscribesBeforeTheFounding(t *testing.T) {
-	u := newLoneRig(t, Config{}).dial()
-	for _, command := range []string{"LISTEN 0 sales 1", "SUBSCRIBE sales", "PSUBSCRIBE *", "SSUBSCRIBE sales"} {
-		u.play(command + " -> CLUSTERDOWN…")
+func TestASubscriberFromBeforeTheFoundingIsCheckedAfterIt(t *testing.T) {
+	r, id := newLoneRig(t, Config{}), clusterid.New()
+	ours, stray, unnamed := r.dial(), r.dial(), r.dial()
+	ours.play(naming(id, "AUTH OURS -> OK"))
+	stray.play(naming(id, "AUTH THEIRS -> OK"))
+	for _, u := range []user{ours, stray, unnamed} {
+		u.play(`LISTEN 0 sales 1 -> ""`)
 	}
+	r.foundAs(id)
+	stray.expect(errOtherCluster, "EOF")
+	unnamed.expect(errUnnamed, "EOF")
+	ours.play(`PING -> ["pong" ""]`)
 }
 
 func liveBytes() int {

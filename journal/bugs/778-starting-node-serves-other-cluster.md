@@ -4,8 +4,10 @@
 
 **Cause.** `checkCluster` passes a command while the node has no cluster. `dispatch` then refused it only if the node still had none, and subscriptions were never checked again.
 
-**Fix.** `dispatch` turns away every call of a connection whose cluster has not been checked, and the commands that subscribe get `CLUSTERDOWN` until the node has a cluster.
+**Fix.** `dispatch` turns away every call of a connection whose cluster has not been checked. When the node first has a cluster, it checks every subscriber before it passes on a message.
 
-**Test.** `front.TestAScriptFromBeforeTheFoundingDoesNotRunAfterIt` and `TestNobodySubscribesBeforeTheFounding`.
+We first answered `CLUSTERDOWN` to early subscribers. That broke the test of B350, which requires that the cluster's own may come early.
 
-**Cost.** A subscriber must try again if its node is still starting.
+**Test.** `front.TestAScriptFromBeforeTheFoundingDoesNotRunAfterIt` and `TestASubscriberFromBeforeTheFoundingIsCheckedAfterIt`.
+
+**Cost.** None.

@@ -82,7 +82,10 @@ func (h host) DiscardSnapshots(group placement.GroupID, index uint64) {
 }
 
 // LogBytesMin is one replica's part of what all of them keep in memory, however many they are.
-func (h host) LogBytesMin() int64 { return h.Config.LogBytesMin / int64(max(64, len(h.replicas))) }
+func (h host) LogBytesMin() int64 {
+	const inMemoryMax = 64 << 20 // The bound on the process allows for this much, however long the log on disk may be.
+	return min(h.Config.LogBytesMin, inMemoryMax) / int64(max(64, len(h.replicas)))
+}
 
 // ReserveLog serves the groups in order. Were they to share alike, none might get enough.
 func (h host) ReserveLog(bytes int64) bool {
