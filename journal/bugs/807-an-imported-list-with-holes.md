@@ -4,7 +4,7 @@
 
 **Cause.** A key was read in pages, and renamed into place with no check. Only the second pass withdrew a mix.
 
-**Fix.** A key that took several pages is read again, and appears only if both digests agree. So `withdraw` has gone, which could also leave no key where `--replace` had overwritten one. A draft that has expired, because the import was paused for five minutes, is now noticed too; that case has no test.
+**Fix.** A key that took several pages is read again, and appears only if both digests agree. So `withdraw` has gone, which could also leave no key where `--replace` had overwritten one.
 
 **Test.** `imports.TestTheFirstPassShowsNoListWithHoles`.
 

@@ -75,6 +75,8 @@ func (j job) copy(g guard) (bool, error) {
 	if written {
 		j.ledger.note(j.to.number, j.key, r.summary)
 		j.written.Add(1)
+	} else if !g.replaces && (err == errPresent || err == nil && r.exists()) {
+		j.ledger.notePresent(j.to.number, j.key)
 	}
 	if err == errChanged || err == errPresent {
 		return false, nil

@@ -16,8 +16,9 @@ type ledger struct {
 type keyHash [2]uint64
 
 type entry struct {
-	written summary // This is what the import last wrote, if anything.
-	visited bool    // The second pass has come to it.
+	written    summary // This is what the import last wrote, if anything.
+	wasPresent bool    // The first pass found that the target had the key.
+	visited    bool    // The second pass has come to it.
 }
 
 var secondSeed = maphash.MakeSeed()
@@ -43,6 +44,10 @@ func (l *ledger) note(db placement.Database, key string, written summary) {
 	l.edit(db, key, func(e *entry) { e.written = written })
 }
 
+func (l *ledger) notePresent(db placement.Database, key string) {
+	l.edit(db, key, func(e *entry) { e.wasPresent = true })
+}
+
 // visit reports whether this is the first time, since SCAN may give a key twice.
 func (l *ledger) visit(db placement.Database, key string) bool {
 	return !l.edit(db, key, func(e *entry) { e.visited = true }).visited
@@ -54,7 +59,11 @@ func (l *ledger) unvisit(db placement.Database, key string) {
 
 // explains reports whether what the target has is this import's doing, so that nobody else's write would be lost with it.
 func (l *ledger) explains(db placement.Database, key string, found summary) bool {
-	written := l.get(db, key).written
+	e := l.get(db, key)
+	if e.wasPresent {
+		return false
+	}
+	written := e.written
 	hasExpired := written.latest != 0 && written.earliest <= nowMillis()
 	return found.isCopyOf(written) || !found.exists() && hasExpired
 }

@@ -132,3 +132,37 @@ func TestAHugeElementCostsOnlyItsKey(t *testing.T) {
 		t.Errorf("%v:\n%s", err, out)
 	}
 }
+
+// B858.
+func TestADraftThatHasExpiredIsBegunAgain(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	source.do("EVAL", "for i = 1, 3000 do redis.call('rpush', 'orders', i) end", "0")
+	mustImport(t, c, stepping(t, addr, func(pass int, args []string) {
+		if pass == 1 && args[0] == "LRANGE" {
+			for _, draft := range target.do("KEYS", "tappet-import:*").Items {
+				target.do("DEL", draft.Text)
+			}
+		}
+	}), "1 keys are verified")
+	wantSame(t, source.dump(), target.dump())
+}
+
+// B859.
+func TestARefundDuringASecondImportStands(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	connect(t, resp.Dialer{}, addr).run("SET seat sold")
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	target.run("SET seat sold")
+	out, err := imports(t, c, stepping(t, addr, func(pass int, args []string) {
+		if pass == 2 && args[0] == "SCAN" {
+			target.run("DEL seat")
+		}
+	}))
+	if err == nil || !strings.Contains(out, `"seat": the target`) || target.do("EXISTS", "seat").Int != 0 {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}
