@@ -26,7 +26,7 @@ const (
 type Listener struct {
 	ctx     context.Context
 	connect func() (*Client, error)
-	deliver func([]resp.Message) (taken <-chan struct{})
+	to      resp.Recipient
 
 	mu       sync.Mutex
 	running  bool
@@ -56,10 +56,9 @@ type setWaiter struct {
 }
 
 // NewListener returns one that works until ctx ends. It calls connect for a client, and again whenever that has been closed.
-// It passes messages to deliver, which must not block, and reads no more from their node until they have been taken.
-func NewListener(ctx context.Context, connect func() (*Client, error), deliver func([]resp.Message) (taken <-chan struct{})) *Listener {
+func NewListener(ctx context.Context, connect func() (*Client, error), to resp.Recipient) *Listener {
 	return &Listener{
-		ctx: ctx, connect: connect, deliver: deliver, topics: map[resp.Topic]int{}, bySlot: map[uint16]map[resp.Topic]struct{}{},
+		ctx: ctx, connect: connect, to: to, topics: map[resp.Topic]int{}, bySlot: map[uint16]map[resp.Topic]struct{}{},
 		patterns: map[resp.Topic]struct{}{}, taps: map[*node]*tap{}, probing: map[uint16]bool{},
 	}
 }
@@ -192,17 +191,23 @@ func (l *Listener) probed(c *Client, group uint16, call *Call) {
 		return
 	}
 	p := l.tapAt(call.answeredBy)
-	l.adopt(p, call.slot)
+	broken := map[resp.Topic]struct{}{}
+	anyBroken := l.adopt(p, call.slot, broken)
 	for slot := group; slot < placement.Slots && c.routes.group(slot) == group; slot++ {
-		l.adopt(p, slot)
+		anyBroken = l.adopt(p, slot, broken) || anyBroken
+	}
+	if anyBroken {
+		maps.Copy(broken, l.patterns)
+		l.to.Interrupt(slices.Collect(maps.Keys(broken)))
 	}
 }
 
-// adopt makes a tap the source of a slot that lacks a sound one.
-func (l *Listener) adopt(p *tap, slot uint16) {
+// adopt makes a tap the source of a slot that lacks a sound one. If it replaces a lost connection to the
+// same leader, nothing repeats what was published in between. It then says so, and adds the slot's topics to broken.
+func (l *Listener) adopt(p *tap, slot uint16, broken map[resp.Topic]struct{}) (wasBroken bool) {
 	old := l.sources[slot]
 	if old.tap == p || old.sound(slot) {
-		return
+		return false
 	}
 	for t := range l.bySlot[slot] {
 		if p.set(t, l.topics[t]); old.tap != nil {
@@ -214,8 +219,11 @@ func (l *Listener) adopt(p *tap, slot uint16) {
 			p.missed = new(resp.SlotSet)
 		}
 		p.missed.Add(slot)
+	} else if wasBroken = old.tap != nil; wasBroken {
+		maps.Copy(broken, l.bySlot[slot])
 	}
 	l.sources[slot] = source{p, p.advance(), old.latest, old.latest}
+	return wasBroken
 }
 
 // accepts reports whether a message is to be passed on. Of those that are repeated, it takes only the reigns
@@ -264,7 +272,7 @@ func (l *Listener) pass(p *tap, messages []resp.Message) {
 		l.mu.Unlock()
 		return
 	}
-	taken := l.deliver(messages)
+	taken := l.to.Deliver(messages)
 	l.mu.Unlock()
 	select {
 	case <-taken:

@@ -143,7 +143,7 @@ func (p *tap) nextRound(busyAt *time.Time) (commands []byte, r round) {
 	for topics := slices.Collect(maps.Keys(changes)); len(topics) > 0 || r.commands == 0; r.commands++ {
 		words, n := []string{resp.Listen}, min(len(topics), listenTopicsMax)
 		for _, t := range topics[:n] {
-			words = append(words, strconv.Itoa(int(t.Kind)), t.Name, strconv.Itoa(changes[t]))
+			words = append(words, strconv.Itoa(int(t.Kind)), t.Name, strconv.Itoa(min(changes[t], resp.SubscribersMax)))
 		}
 		commands, topics = resp.AppendCommand(commands, words...), topics[n:]
 	}

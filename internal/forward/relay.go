@@ -29,6 +29,6 @@ func (s *Server) Forward(requests []*group.Request) {
 }
 
 // Listen is part of front.Relay. The listener lasts until the logins are closed.
-func (s *Server) Listen(who front.Credentials, deliver func([]resp.Message) <-chan struct{}) front.Listener {
-	return client.NewListener(s.logins.ctx, func() (*client.Client, error) { return s.logins.await(who, time.Now().Add(patience)) }, deliver)
+func (s *Server) Listen(who front.Credentials, to resp.Recipient) front.Listener {
+	return client.NewListener(s.logins.ctx, func() (*client.Client, error) { return s.logins.await(who, time.Now().Add(patience)) }, to)
 }

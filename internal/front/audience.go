@@ -23,6 +23,7 @@ type audience struct {
 	topics map[resp.Topic]*topic
 	// patterns goes by the text before a pattern's first wildcard, so that a message is tried only against those that it may fit.
 	patterns      map[string]map[*topic]struct{}
+	patternBytes  map[string]int                // This is the length of each of those sets, after the prefix.
 	prefixLengths [glob.PatternBytesMax + 1]int // How many keys of patterns have each length.
 	removals      int                           // See shrunk.
 }
@@ -40,7 +41,23 @@ type Listener interface {
 }
 
 func newAudience() *audience {
-	return &audience{topics: map[resp.Topic]*topic{}, patterns: map[string]map[*topic]struct{}{}}
+	return &audience{topics: map[resp.Topic]*topic{}, patterns: map[string]map[*topic]struct{}{}, patternBytes: map[string]int{}}
+}
+
+// alikeBytesMax bounds one user's patterns with one prefix, since matching them counts against the publisher's limit on work.
+const alikeBytesMax = command.ComparedMax / 64
+
+func (a *audience) hasRoomFor(topics []resp.Topic) bool {
+	more := map[string]int{}
+	for _, t := range topics {
+		if t.Kind == resp.Pattern && a.topics[t] == nil {
+			prefix := literalPrefix(t.Name)
+			if more[prefix] += len(t.Name) - len(prefix); a.patternBytes[prefix]+more[prefix] > alikeBytesMax {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func literalPrefix(pattern string) string {
@@ -73,6 +90,7 @@ func (a *audience) add(t *topic) {
 		a.prefixLengths[len(prefix)]++
 	}
 	a.patterns[prefix][t] = struct{}{}
+	a.patternBytes[prefix] += len(t.Name) - len(prefix)
 }
 
 // seat starts or stops the sending of a topic's messages to a connection that has been counted in or out.
@@ -98,13 +116,18 @@ func (a *audience) remove(t *topic) {
 		return
 	}
 	prefix := literalPrefix(t.Name)
+	a.patternBytes[prefix] -= len(t.Name) - len(prefix)
 	if delete(a.patterns[prefix], t); len(a.patterns[prefix]) == 0 {
 		delete(a.patterns, prefix)
+		delete(a.patternBytes, prefix)
 		a.prefixLengths[len(prefix)]--
 	}
 }
 
-// match visits the topics that a message reaches. It returns the most bytes that it can have compared, and stops beyond the limit.
+// tryCost is what it takes to come to a pattern, as so many bytes compared.
+const tryCost = 32
+
+// match visits the topics that a message reaches. It returns how many bytes it has compared, and stops beyond the limit.
 func (a *audience) match(m command.Message, comparedMax int, visit func(*topic)) (compared int) {
 	own := resp.Topic{Kind: resp.Channel, Name: string(m.Channel)}
 	if m.Sharded {
@@ -121,11 +144,11 @@ func (a *audience) match(m command.Message, comparedMax int, visit func(*topic))
 			continue
 		}
 		for t := range a.patterns[own.Name[:n]] {
-			pattern, channel := t.Name[n:], m.Channel[n:]
-			if compared += (len(pattern) + 1) * (len(channel) + 1); compared > comparedMax {
+			fits, cost := glob.Compare([]byte(t.Name[n:]), m.Channel[n:])
+			if compared += tryCost + cost; compared > comparedMax {
 				return compared
 			}
-			if glob.Match([]byte(pattern), channel) {
+			if fits {
 				visit(t)
 			}
 		}

@@ -173,11 +173,32 @@ type delivery struct {
 	taken    chan struct{}
 }
 
-// receive may be called from any goroutine.
-func (l *loop) receive(a *audience, messages []resp.Message) (taken <-chan struct{}) {
-	d := &delivery{a, messages, make(chan struct{})}
+// A recipient is an audience as its Listener sees it.
+type recipient struct {
+	loop     *loop
+	audience *audience
+}
+
+func (r recipient) Deliver(messages []resp.Message) (taken <-chan struct{}) {
+	l, d := r.loop, &delivery{r.audience, messages, make(chan struct{})}
 	l.soon(func() { l.deliveries = append(l.deliveries, d) })
 	return d.taken
+}
+
+// Interrupt closes the confirmed subscribers of some topics, since that is how a client of Redis learns that it has missed messages.
+func (r recipient) Interrupt(topics []resp.Topic) {
+	r.loop.soon(func() {
+		for _, name := range topics {
+			if t := r.audience.topics[name]; t != nil {
+				for c := range t.conns {
+					if c.phase == serving {
+						r.loop.warn(c, "it has subscribed, and the connection that brings its messages from their leader was lost")
+						c.close()
+					}
+				}
+			}
+		}
+	})
 }
 
 // deliver passes on what the Listeners have brought, for at most a turn's time.

@@ -14,7 +14,7 @@ type Relay interface {
 	// Forward sends requests to their leaders, and answers earlier ones. A cluster address calls it in every turn.
 	Forward([]*group.Request)
 	// Listen returns a Listener that works under the given login.
-	Listen(who Credentials, deliver func([]resp.Message) (taken <-chan struct{})) Listener
+	Listen(who Credentials, to resp.Recipient) Listener
 }
 
 // A route is a way by which a connection's messages reach their leaders. Each keeps its own order.

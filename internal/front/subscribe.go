@@ -3,7 +3,6 @@ package front
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +21,7 @@ const (
 
 	errSubscriptions command.Failure = "ERR one connection may have about 80,000 subscriptions; use a pattern, or more connections"
 	errPatternSize   command.Failure = "ERR a pattern may be at most 256 bytes"
+	errPatternsAlike command.Failure = "ERR too many patterns begin with the same text, and a message is tried against them all; put what tells them apart before the first wildcard"
 	errListenMixed   command.Failure = "ERR LISTEN is for Tappet's forwarders, and needs a connection of its own"
 )
 
@@ -117,6 +117,9 @@ func (c *conn) subscribe(verb string, kind resp.TopicKind, names [][]byte) error
 			return errSubscriptions
 		}
 	}
+	if adds && !s.audience.hasRoomFor(topics) {
+		return errPatternsAlike
+	}
 	if len(names) == 0 {
 		topics = slices.DeleteFunc(slices.Collect(maps.Keys(s.topics)), func(t resp.Topic) bool { return t.Kind != kind })
 	}
@@ -163,7 +166,7 @@ func (c *conn) listen(args [][]byte) error {
 	for words := range slices.Chunk(args[1:], 3) {
 		kind, isKind := resp.ParseInt(words[0])
 		n, isCount := resp.ParseInt(words[len(words)-1])
-		if len(words) < 3 || !isKind || !isCount || uint64(kind) >= uint64(resp.TopicKinds) || uint64(n) > math.MaxInt32 {
+		if len(words) < 3 || !isKind || !isCount || uint64(kind) >= uint64(resp.TopicKinds) || uint64(n) > resp.SubscribersMax {
 			return command.ErrSyntax
 		}
 		t := resp.Topic{Kind: resp.TopicKind(kind), Name: string(words[1])}
@@ -171,6 +174,9 @@ func (c *conn) listen(args [][]byte) error {
 			return err
 		}
 		counts[t] = int(n)
+	}
+	if to != c.loop.hub && !to.hasRoomFor(slices.Collect(maps.Keys(counts))) {
+		return errPatternsAlike
 	}
 	changed := map[resp.Topic]int{}
 	for t, n := range counts {
@@ -210,7 +216,7 @@ func (l *loop) audienceOf(who *Credentials) *audience {
 	a := l.audiences[*who]
 	if a == nil {
 		a = newAudience()
-		a.listener = l.server.config.Relay.Listen(*who, func(messages []resp.Message) <-chan struct{} { return l.receive(a, messages) })
+		a.listener = l.server.config.Relay.Listen(*who, recipient{l, a})
 		l.mu.Lock()
 		l.audiences[*who] = a
 		l.mu.Unlock()

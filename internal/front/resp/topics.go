@@ -3,6 +3,7 @@ package resp
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -36,6 +37,14 @@ type Message struct {
 	// Only forwarders get these.
 	Reign    Reign
 	Replayed bool
+}
+
+// A Recipient takes what a forwarder hears from the leaders. Its methods are called from any goroutine, and must not block.
+type Recipient interface {
+	// Deliver is given one leader's messages. No more are read from it until these have been taken.
+	Deliver([]Message) (taken <-chan struct{})
+	// Interrupt says that messages of these topics may have been missed.
+	Interrupt([]Topic)
 }
 
 // A Reign names one leader's time with a slot.
@@ -78,6 +87,9 @@ func (v Version) AppendPush(b []byte, n int) []byte {
 // The first says how many subscribers each topic now has, and zero unsubscribes. The node then sends the messages that it publishes.
 // The second has it repeat its recent messages for a SlotSet, just before the reply. That is a string with the node's Claim.
 const Listen = "listen"
+
+// SubscribersMax is the most that LISTEN may give for one topic.
+const SubscribersMax = math.MaxInt32
 
 // A SlotSet has a bit for each slot.
 type SlotSet [placement.Slots / 8]byte

@@ -1,0 +1,65 @@
+package publishing
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+// B799.
+func TestALargeCountOfSubscribersHarmsNoOtherSubscription(t *testing.T) {
+	t.Parallel()
+	addr := startSite(t, lab.Config{}).proxy.Addr
+	sub := connect(t, addr).send("SUBSCRIBE {a}sales").expect("subscribe {a}sales 1")
+	connect(t, addr).send("LISTEN 0 {a}other 2147483647").read()
+	connect(t, addr).send("SUBSCRIBE {a}other").expect("subscribe {a}other 1")
+	connect(t, addr).send("PUBLISH {a}sales sold").expect("1")
+	sub.expect("message {a}sales sold")
+}
+
+// B799.
+func TestASubscriberIsClosedIfItsLeaderHangsUpOnItsForwarder(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{})
+	subs := []session{
+		connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1"),
+		connect(t, s.proxy.Addr).send("PSUBSCRIBE s*").expect("psubscribe s* 1"),
+	}
+	if killed := connect(t, s.Nodes[0].Addr).send("CLIENT KILL TYPE pubsub").read(); killed.Int == 0 {
+		t.Fatal(show(killed))
+	}
+	for _, sub := range subs {
+		e2e.NoError(t, sub.SetReadDeadline(time.Now().Add(patience)))
+		if _, err := sub.Replies.Read(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("it may have missed messages, and is still connected: %v", err)
+		}
+	}
+	again := connect(t, s.proxy.Addr).send("PSUBSCRIBE s*").expect("psubscribe s* 1")
+	connect(t, s.proxy.Addr).send("PUBLISH sales sold").read()
+	again.expect("pmessage s* sales sold")
+}
+
+// B814.
+func TestOneUsersPatternsStopNobodysPublishing(t *testing.T) {
+	t.Parallel()
+	addr := startSite(t, lab.Config{}).proxy.Addr
+	greedy := connect(t, addr)
+	for i := range 5 {
+		words := []string{"PSUBSCRIBE"}
+		for j := range 1000 {
+			words = append(words, fmt.Sprintf("*%d:%0250d", i, j))
+		}
+		_, err := greedy.Write(resp.AppendCommand(nil, words...))
+		e2e.NoError(t, err)
+		for n := 0; n < 1000 && greedy.read().Kind != resp.Error; n++ {
+		}
+	}
+	connect(t, addr).send("PUBLISH " + strings.Repeat("c", 100) + " sold").expect("0")
+}

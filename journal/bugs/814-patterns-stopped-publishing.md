@@ -1,0 +1,11 @@
+# B814: one subscriber's patterns made everybody's publishing fail
+
+**How it showed.** Found by a model that tested publishing. With 5,000 long patterns that began with `*`, every sale that published got "too many elements".
+
+**Cause.** Each message was charged the worst case of every pattern, against its publisher's limit on work.
+
+**Fix.** It is charged what was really compared. One user's patterns with the same prefix may take 512 KiB at an address, beyond which `PSUBSCRIBE` is refused. That many already failed every channel of 64 bytes. Patterns that are made to be costly, at many addresses at once or against very long channels, can still pass the limit.
+
+**Test.** `publishing.TestOneUsersPatternsStopNobodysPublishing`.
+
+**Cost.** The new limit on patterns.
