@@ -87,10 +87,19 @@ type reading struct {
 	broken   bool  // some of the rest is not at a fork
 	bridged  bool  // some of it may be a hollow
 
+	segment uint64                       // that is being read
+	basedIn map[placement.GroupID]uint64 // the segment that last stated each replica in full
+
 	groups  []placement.GroupID // that the node should have
 	frames  int                 // so far
 	wholeAt int                 // how many came before the latest fork that found all those groups whole
 }
+
+func newReading(groups []placement.GroupID) *reading {
+	return &reading{replicas: consensus.Replay{}, basedIn: map[placement.GroupID]uint64{}, groups: groups}
+}
+
+func (r *reading) Segment(number uint64) { r.segment = number }
 
 func (r *reading) Gap(damage error) { r.damage, r.gap = damage, true }
 
@@ -120,11 +129,25 @@ func (r *reading) Frame(frame wal.Mark, data []byte) error {
 	r.next, r.next.bridge = h, nil
 	r.next.advance(previous, d.Rest())
 	for d.More() {
-		if err := r.replicas.Add(frame.Batch, d.Bytes()); err != nil {
+		if err := r.add(frame.Batch, d.Bytes()); err != nil {
 			return fmt.Errorf("%w: %w", wire.ErrDamaged, err)
 		}
 	}
 	return d.Err()
+}
+
+func (r *reading) add(batch uint64, record []byte) error {
+	g := consensus.GroupOf(record)
+	var base uint64
+	before := r.replicas[g]
+	if before != nil {
+		base = before.LastBase()
+	}
+	err := r.replicas.Add(batch, record)
+	if after := r.replicas[g]; after != nil && (after != before || after.LastBase() != base) {
+		r.basedIn[g] = r.segment
+	}
+	return err
 }
 
 func (r *reading) lacks(g placement.GroupID) bool {

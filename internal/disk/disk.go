@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -136,7 +137,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		return nil, nil, err
 	}
 
-	read := &reading{replicas: consensus.Replay{}, groups: c.Groups}
+	read := newReading(c.Groups)
 	begin := func(segment uint64) error {
 		who.Newest = segment
 		return d.writeJSON(identityFile, who)
@@ -156,9 +157,16 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		return nil, nil, err
 	}
 	stays := d.stayHere()
-	copies := d.copies(stays, read.replicas)
+	copies := d.copies(stays, read)
 	if c.Sole && len(copies) > 0 {
 		return nil, nil, d.errSoleCopy()
+	}
+	replicas := read.replicas.Replicas()
+	loadStates := sync.OnceValues(func() ([]*group.Stored, error) { return d.loadStates(replicas) })
+	if c.Sole { // It must find a damaged snapshot before it writes anything.
+		if _, err := loadStates(); err != nil {
+			return nil, nil, err
+		}
 	}
 	if err := d.settle(standing, read.end); err != nil {
 		return nil, nil, err
@@ -168,6 +176,9 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		if err := d.writeJSON(identityFile, who); err != nil {
 			return nil, nil, err
 		}
+	}
+	if len(stays) > 0 {
+		d.log.AppendFrom(stays[len(stays)-1].Segment)
 	}
 	if err := d.judge(standing, witnessed, read); err != nil {
 		return nil, nil, err
@@ -179,8 +190,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		}
 	}
 	d.doubtCopies(copies)
-	replicas := read.replicas.Replicas()
-	groups, err := d.loadStates(replicas)
+	groups, err := loadStates()
 	d.incomplete = read.damage != nil || len(groups) < len(replicas) || slices.ContainsFunc(replicas, (*consensus.Stored).Interrupted)
 	if d.incomplete && !c.Sole { // which would take the hollow for a missing file, and wait for it
 		d.log.Keep()

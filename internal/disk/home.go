@@ -52,10 +52,22 @@ func lastingParent(store string) string {
 	return dir
 }
 
-// A stay says that the log was written in a home, from the given batch until the next stay.
+// A stay says that the log was written in a home, from the given segment until the next stay.
 type stay struct {
 	Home
+	Segment uint64 `json:"segment,omitempty"`
+	// From is the stay's first batch, which is all that earlier releases noted. It is the lesser guide, since batches begin again when a log is lost.
 	From uint64 `json:"from"`
+}
+
+func (s stay) goesByBatch() bool { return s.Segment == 0 && s.From != 0 }
+
+// beganBy reports whether the stay had begun when a batch was written to a segment.
+func (s stay) beganBy(segment, batch uint64) bool {
+	if s.goesByBatch() {
+		return s.From <= batch
+	}
+	return s.Segment <= segment
 }
 
 // staysMax is how many are remembered. A replica from before those is taken for a copy.
@@ -65,26 +77,32 @@ const staysMax = 8
 // A directory that has none, as an earlier release wrote it, is at home where it first starts.
 func (d *Disk) stayHere() []stay {
 	stays := slices.Clone(d.who.Stays)
-	switch last := len(stays) - 1; {
-	case d.home == Home{}:
-	case last < 0:
-		stays = []stay{{Home: d.home}}
-	case stays[last].same(d.home):
-		stays[last].Home = d.home
-	default:
-		stays = append(stays, stay{d.home, d.LastBatch() + 1})
+	if d.home == (Home{}) {
+		return stays
+	}
+	if len(stays) == 0 {
+		return []stay{{Home: d.home}}
+	}
+	last := stays[len(stays)-1]
+	for i := range stays {
+		if last.same(d.home) && stays[i].same(last.Home) { // It may have been renamed.
+			stays[i].Home = d.home
+		}
+	}
+	if !last.same(d.home) || last.goesByBatch() {
+		stays = append(stays, stay{d.home, d.log.NextSegment(), d.LastBatch() + 1})
 	}
 	return stays[max(0, len(stays)-staysMax):]
 }
 
 // copies returns the replicas that were written in another home than the present one.
-func (d *Disk) copies(stays []stay, replicas consensus.Replay) []*consensus.Stored {
+func (d *Disk) copies(stays []stay, read *reading) []*consensus.Stored {
 	if d.home == (Home{}) {
 		return nil
 	}
-	return slices.DeleteFunc(replicas.Replicas(), func(s *consensus.Stored) bool {
+	return slices.DeleteFunc(read.replicas.Replicas(), func(s *consensus.Stored) bool {
 		for _, stay := range slices.Backward(stays) {
-			if stay.From <= s.LastBase() {
+			if stay.beganBy(read.basedIn[s.Group], s.LastBase()) {
 				return stay.same(d.home)
 			}
 		}

@@ -38,7 +38,7 @@ func Read(dir string, witnessDirs []string) (*Stopped, error) {
 	if err != nil {
 		return nil, err
 	}
-	read := &reading{replicas: consensus.Replay{}}
+	read := newReading(nil)
 	log, err := wal.Open(wal.Config{FS: d.FS, Dir: dir, ID: who.ID, BlockBytes: wal.BlockBytes, Newest: who.Newest}, read)
 	if err != nil {
 		return nil, err

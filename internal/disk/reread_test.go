@@ -46,3 +46,17 @@ func TestEveryFileThatAStartNeedsIsRereadAndCanBeReplaced(t *testing.T) {
 		t.Errorf("it rewrote %v, and asked for %+v", rewritten, asked)
 	}
 }
+
+func TestTheBlocksOfADamagedSnapshotAreNotKeptForTheNext(t *testing.T) {
+	r := newRig(t)
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	replicas := make([]group.Status, 1)
+	replicas[0].Group, replicas[0].Snapshot = 1, 2
+	files := d.Files(new(rewrites), replicas)
+	files[len(files)-1].Replace()
+	r.must(errors.Join(store(d, 1, 3), d.DiscardSnapshots(1, 3)))
+	if _, err := os.Stat(r.path(spareName)); err == nil {
+		t.Error("the next snapshot would be written over it")
+	}
+}

@@ -61,7 +61,11 @@ func (d *Disk) Files(e Engine, replicas []group.Status) (files []File) {
 			name := fmt.Sprintf(snapshotName, id, index)
 			files = append(files, File{Path: filepath.Join(d.Dir, name), Reread: d.rereader(name), Replace: func() bool {
 				e.RewriteSnapshot(id, index)
-				return d.snapshots.has(id, index)
+				inUse := d.snapshots.has(id, index)
+				if inUse {
+					d.snapshots.damaged.Store(true)
+				}
+				return inUse
 			}})
 		}
 	}

@@ -30,6 +30,8 @@ const (
 // snapshots knows the files of each group. To list the directory for each discard would take a round of many groups too long.
 type snapshots struct {
 	saves atomic.Uint64
+	// damaged means that one has gone bad since the start. Its blocks may stay bad, and the file system may hand them out again.
+	damaged atomic.Bool
 
 	mutex   sync.Mutex
 	indexes map[placement.GroupID][]uint64
@@ -73,7 +75,7 @@ func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.Writ
 	}
 	reused := err == nil
 	defer d.snapshots.note(name)
-	return wal.WriteOver(d.FS, temporary, filepath.Join(d.Dir, name), func(w io.Writer) error {
+	err = wal.WriteOver(d.FS, temporary, filepath.Join(d.Dir, name), func(w io.Writer) error {
 		if reused { // if a crash brought its old name back, it would be discarded a second time
 			if err := wal.SyncDir(d.FS, d.Dir); err != nil {
 				return err
@@ -81,6 +83,10 @@ func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.Writ
 		}
 		return wire.WriteChecked(w, name, state)
 	})
+	if err == nil && d.snapshots.damaged.Load() { // What it replaces is about to be given up.
+		err = d.rereader(name)(func(int) error { return nil })
+	}
+	return err
 }
 
 // DiscardSnapshots does away with a group's snapshots from before the index.
@@ -95,7 +101,7 @@ func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) (err erro
 }
 
 func (d *Disk) discard(path string) error {
-	if d.incomplete { // the file may have a bad sector
+	if d.incomplete || d.snapshots.damaged.Load() { // the file may have a bad sector
 		return d.FS.Remove(path)
 	}
 	return d.FS.Rename(path, filepath.Join(d.Dir, spareName))

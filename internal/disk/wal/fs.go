@@ -122,13 +122,16 @@ func SyncDir(fs FS, dir string) error { return unlessShort(fs.SyncDir(dir)) }
 
 // unlessShort spares what passes: some file systems allocate only at a sync, and a directory must be opened for one.
 func unlessShort(err error) error {
-	var errno syscall.Errno
-	errors.As(err, &errno)
-	switch errno {
-	case syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE:
+	if IsShortage(err) {
 		return err
 	}
 	return syncError(err)
+}
+
+// IsShortage reports whether an error is for want of something that may become free, so that it is worth waiting.
+func IsShortage(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EMFILE || errno == syscall.ENFILE
 }
 
 func syncError(err error) error {

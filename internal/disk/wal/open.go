@@ -12,6 +12,8 @@ import (
 
 // A Reader is told what a log holds, in order.
 type Reader interface {
+	// Segment says which file the frames that follow are in.
+	Segment(number uint64)
 	// Frame's data is valid only during the call.
 	Frame(Mark, []byte) error
 	// Gap says that frames are damaged or missing here. After the last frame, it says that some may be.
@@ -121,6 +123,7 @@ func (r *replay) load(file *io.SectionReader) error {
 
 // scan replays the segment that has been loaded.
 func (r *replay) scan(number uint64) error {
+	r.reader.Segment(number)
 	salt, end := salt(r.ID, number), 0
 	for at := 0; at < len(r.contents); {
 		f, ok := decodeFrame(r.contents[at:], salt)
@@ -129,7 +132,7 @@ func (r *replay) scan(number uint64) error {
 			continue
 		}
 		if chained := r.first == 0 || f.previous == r.last.Sum; at != end || !chained {
-			r.reader.Gap(r.damage(number, fmt.Sprint("synced data is missing before offset ", at)))
+			r.reader.Gap(r.gapBefore(number, at))
 		} else if f.Batch <= r.last.Batch {
 			return fmt.Errorf("%w: batch %d is out of order", wire.ErrDamaged, f.Batch)
 		}
@@ -150,6 +153,14 @@ func (r *replay) scan(number uint64) error {
 		r.hidden = r.damage(number, fmt.Sprint("it cannot be read after offset ", end))
 	}
 	return nil
+}
+
+// gapBefore names the file that lacks what should come before a frame. If that frame is the first of its segment, it is an earlier one.
+func (r *replay) gapBefore(number uint64, offset int) error {
+	if offset == 0 && len(r.segments) > 0 && r.current().number == number-1 {
+		return r.damage(number-1, fmt.Sprint("synced data is missing after offset ", r.current().end))
+	}
+	return r.damage(number, fmt.Sprint("synced data is missing before offset ", offset))
 }
 
 // SyncReplayed makes the newest frame durable: the process that wrote it may have died before it could.

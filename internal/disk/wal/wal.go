@@ -200,14 +200,25 @@ func (l *Log) Fork() {
 	l.file = nil
 }
 
+// NextSegment returns the number of the next one to be begun. Unlike a batch's, it never goes back: the name of one that is missing stays free, for it to be put back.
+func (l *Log) NextSegment() uint64 {
+	if len(l.segments) == 0 {
+		return l.Newest + 1
+	}
+	return max(l.Newest, l.current().number) + 1
+}
+
+// AppendFrom keeps the frames to come out of the segments before the given one, which is at most NextSegment.
+func (l *Log) AppendFrom(segment uint64) {
+	if l.file != nil && l.current().number < segment {
+		l.Fork()
+	}
+}
+
 // nextSegment reuses a released file if it can: writing over blocks that are
 // already allocated spares each sync a commit of the file system's journal.
 func (l *Log) nextSegment() error {
-	// The name of one that is missing stays free, for it to be put back.
-	next := segment{number: l.Newest + 1, lastBatch: l.last.Batch}
-	if n := len(l.segments); n > 0 {
-		next.number = max(next.number, l.segments[n-1].number+1)
-	}
+	next := segment{number: l.NextSegment(), lastBatch: l.last.Batch}
 	if l.spare(0) {
 		if err := l.FS.Rename(l.path(l.segments[0].number), l.path(next.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

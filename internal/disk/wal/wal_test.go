@@ -25,6 +25,7 @@ type reader struct {
 }
 
 func (r *reader) Frame(m Mark, data []byte) error { return r.frame(m, data) }
+func (r *reader) Segment(uint64)                  {}
 func (r *reader) Gap(damage error)                { r.damage = errors.Join(r.damage, damage) }
 func (r *reader) Beheaded(damage error, _ int)    { r.Gap(damage) }
 
