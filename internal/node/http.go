@@ -38,7 +38,7 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 		mux.Handle("/", c.RequireUser(watcher))
 		site.handler, site.tls, site.credentials = mux, c.HTTPPort(), c
 	}
-	return n.lobby.Serve(ctx, lobby.Port{Listener: listener, Greet: site.greet, Patience: httpPatience})
+	return n.lobby.Serve(ctx, lobby.Port{Listener: listener, Greet: func(guest *lobby.Guest) { site.greet(ctx, guest) }, Patience: httpPatience})
 }
 
 func (n *node) sample() monitor.Sample {
@@ -70,7 +70,7 @@ type site struct {
 }
 
 // greet answers one request of a stranger's, and any number of a user's.
-func (s site) greet(guest *lobby.Guest) {
+func (s site) greet(ctx context.Context, guest *lobby.Guest) {
 	defer func() {
 		if why := recover(); why != nil { // looking at a node must not stop it
 			s.log.Error("cannot answer an HTTP request", "reason", why, "stack", string(debug.Stack()))
@@ -93,7 +93,7 @@ func (s site) greet(guest *lobby.Guest) {
 		}
 		last := !known || request.Close || request.ContentLength != 0
 		w := response{header: http.Header{"Content-Type": {"text/plain; charset=utf-8"}}}
-		s.handler.ServeHTTP(&w, request)
+		s.handler.ServeHTTP(&w, request.WithContext(ctx)) // A profile must end when the node does.
 		guest.Hold(w.Cap())
 		if w.send(conn, request, last) != nil || last {
 			return

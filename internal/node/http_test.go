@@ -42,7 +42,7 @@ func TestAStrangerGetsOneAnswerAndAUserAnyNumber(t *testing.T) {
 	})}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	go lobby.New(log).Serve(ctx, lobby.Port{Listener: listener, Greet: s.greet, Patience: time.Minute})
+	go lobby.New(log).Serve(ctx, lobby.Port{Listener: listener, Greet: func(guest *lobby.Guest) { s.greet(ctx, guest) }, Patience: time.Minute})
 
 	const asked = 200
 	for _, tc := range []struct {
@@ -73,5 +73,25 @@ func TestAStrangerGetsOneAnswerAndAUserAnyNumber(t *testing.T) {
 		if answers != tc.answers {
 			t.Errorf("%s %s with the password %q got %d answers, not %d", tc.method, tc.path, tc.password, answers, tc.answers)
 		}
+	}
+}
+
+func TestARequestEndsWithTheNode(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended := make(chan error, 1)
+	s := site{log: slog.New(slog.DiscardHandler), handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		stop()
+		ended <- r.Context().Err()
+	})}
+	go lobby.New(s.log).Serve(ctx, lobby.Port{Listener: listener, Greet: func(guest *lobby.Guest) { s.greet(ctx, guest) }, Patience: time.Minute})
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer conn.Close()
+	fmt.Fprint(conn, "GET / HTTP/1.0\r\n\r\n")
+	if <-ended == nil {
+		t.Error("a profile would hold up the node's exit")
 	}
 }

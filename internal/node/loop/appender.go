@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -162,6 +163,9 @@ func (a *appender) watch(number uint64) {
 	})
 }
 
+// mayPass reports whether a write that has failed is worth trying again. After any other failure the node ends, so that it is replaced.
+func mayPass(err error) bool { return wal.IsShortage(err) && !errors.Is(err, disk.ErrFatal) }
+
 // leaveToWorker has the frame written by calls that wait, and waits out a full disk.
 func (l *Loop) leaveToWorker() {
 	l.appender.state = withWorker
@@ -174,7 +178,7 @@ func (l *Loop) leaveToWorker() {
 				took := time.Since(began)
 				l.inbox.addEvent(func(*engine.Engine) { l.synced(took) })
 				return
-			case errors.Is(err, disk.ErrFatal):
+			case !mayPass(err):
 				l.stop(err)
 			case attempt%int(waitLogInterval/appendRetryPause) == 0:
 				l.config.Log.Error("cannot write the log, so this node acknowledges nothing; it will go on by itself once there is room", "error", err)

@@ -29,6 +29,7 @@ type lone struct {
 	ended chan error
 
 	noQueue   error
+	readOnly  atomic.Bool                  // for its log
 	before    atomic.Pointer[func() error] // each submitted write
 	held      atomic.Bool                  // the write does not end
 	result    chan error

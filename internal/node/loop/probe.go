@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"errors"
 	"path/filepath"
 	"time"
 
@@ -14,14 +13,14 @@ import (
 // no name, so the log does not grow and nothing is left behind. There is one at a time.
 type probe struct{ file wal.File }
 
-// Probe goes on until it succeeds: a disk that takes no write is as good as one that hangs.
+// Probe goes on until it succeeds: a disk that has no room is as good as one that hangs.
 func (w world) Probe() {
 	w.workers.Go(func() {
 		for {
 			if took, err := w.probe.try(w.config.FS, w.config.Dir); err == nil {
 				w.inbox.addEvent(func(e *engine.Engine) { e.Probed(took) })
 				return
-			} else if errors.Is(err, wal.ErrSync) {
+			} else if !mayPass(err) {
 				w.stop(err)
 			}
 			if !pause.For(w.ctx, appendRetryPause) {

@@ -82,6 +82,9 @@ func (s *scrubber) pass() {
 		return
 	}
 	for _, f := range slices.Concat(s.config.OtherFiles, files) {
+		if s.ctx.Err() != nil {
+			return
+		}
 		if slices.Contains(s.report.Damaged, f.Path) {
 			continue
 		}
@@ -129,7 +132,9 @@ func (s *scrubber) check(f disk.File) error {
 		return err
 	}
 	var inUse bool
-	if s.withLog(func(*engine.Engine) { inUse = f.Replace() }) && !inUse {
+	if !s.withLog(func(*engine.Engine) { inUse = f.Replace() }) {
+		return s.ctx.Err() // The node may have replaced the file itself.
+	} else if !inUse {
 		return nil
 	}
 	return err
