@@ -131,7 +131,7 @@ func checkPath(text string) error {
 	case err == nil:
 	case text != typed.Trim(text):
 		return errors.New("it has quotes, spaces or invisible characters around it")
-	case strings.Contains(text, " #"):
+	case typed.HasComment(text):
 		return typed.ErrComment
 	case strings.HasPrefix(text, "~") || strings.Contains(text, "$"):
 		return errors.New("no shell has expanded its ~ or $; write it out in full")

@@ -5,6 +5,7 @@ package typed
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -19,6 +20,11 @@ func Trim(text string) string {
 		return unicode.IsSpace(r) || unicode.In(r, unicode.Cf, unicode.Quotation_Mark)
 	})
 }
+
+var comment = regexp.MustCompile(`[\s\pZ]#`)
+
+// HasComment reports whether a # follows white space, as it does where an environment file has kept a line's comment in its value.
+func HasComment(text string) bool { return comment.MatchString(text) }
 
 // Label reads a name or a zone. Labels are only ever compared, so two that look the same must be the same.
 func Label(text string) (string, error) {
