@@ -34,7 +34,7 @@ func (r *Replica) Successors() (nodes []placement.NodeID) {
 
 func (r *Replica) couldSucceed(id membership.ID) bool {
 	f, index := r.follower(id), r.flowedTo(id)
-	return f != nil && r.target.Has(id.Node()) && r.live(f) && index > 0 && index+lagEntriesMax >= r.commit &&
+	return f != nil && !r.isOdd(id) && r.target.Has(id.Node()) && r.live(f) && index > 0 && index+lagEntriesMax >= r.commit &&
 		(r.Wait() == 0 || f.round >= r.lead.demands.round)
 }
 
@@ -73,7 +73,7 @@ func (r *Replica) heir() (heir membership.ID) {
 	var longest uint64
 	for _, id := range slices.SortedFunc(slices.Values(r.config.Voters), r.byOrder) {
 		f, index := r.follower(id), r.flowedTo(id)
-		if f != nil && index >= r.commit && index > longest && r.live(f) && r.host.Health(id.Node()).Fit && r.host.CouldCommit(id.Node(), &r.config, r.id.Node()) {
+		if f != nil && !r.isOdd(id) && index >= r.commit && index > longest && r.live(f) && r.host.Health(id.Node()).Fit && r.host.CouldCommit(id.Node(), &r.config, r.id.Node()) {
 			heir, longest = id, index
 		}
 	}

@@ -141,6 +141,15 @@ func (g *Group) judgeState() {
 			"group", g.replica.Group(), "index", now.Index)
 	}
 	d.comparison = now
+	all := append([]digest{d.own}, d.heard...)
+	for _, one := range all {
+		if one.at != d.own.at {
+			continue
+		}
+		if its := verdictOn(one, all, g.replica.Config()); its == Odd || its == Agrees {
+			g.replica.SetOdd(one.from, its == Odd)
+		}
+	}
 }
 
 func verdictOn(own digest, heard []digest, config *membership.Config) Verdict {

@@ -66,6 +66,23 @@ func TestADivergedReplicaIsNamed(t *testing.T) {
 	})
 }
 
+func TestADivergedLeaderGivesWay(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.set(c.n1, "a")
+		c.compareEverySecond()
+		c.n1.stray(kv.Put, "x")
+		c.expectVerdicts(group.Odd, group.Agrees, group.Agrees)
+		for range 30 { // The map prefers it, so the others keep offering it the lead.
+			c.wait(sec)
+			c.expect(!c.status(c.n1).Serving, "it serves a state that is known to be wrong")
+			c.expect(c.status(c.n2).Serving || c.status(c.n3).Serving, "no other replica serves")
+		}
+		c.n1.stray(kv.Remove, "")
+		c.expectVerdicts(group.Agrees, group.Agrees, group.Agrees)
+	})
+}
+
 // With no other copy, a start fails if anything that it needs is damaged.
 func TestASoleNodeReplacesEveryFile(t *testing.T) {
 	t.Parallel()
