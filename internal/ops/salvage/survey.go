@@ -34,6 +34,8 @@ type survey struct {
 type directory struct {
 	path string
 	disk.Owner
+	layout  *placement.Map // the last that its node had saved, or nil
+	givenUp bool           // by `tappet recover`
 }
 
 type group struct {
@@ -74,12 +76,7 @@ func (s *survey) readAll(ctx context.Context, paths []string) error {
 		return errors.New("the file 'member' is missing or damaged in every directory, so the number of groups is not known")
 	}
 	s.group(placement.GroupID(len(s.layout.Groups) - 1))
-	for _, g := range s.groups[:len(s.layout.Groups)-1] {
-		if !s.layout.Lives(g.id) { // Some node had yet to delete what is left of it.
-			g.replicas = nil
-		}
-	}
-	return nil
+	return s.sift()
 }
 
 // lock shows that no node runs on the directory, and keeps any from starting. A copy may lack the file.
@@ -112,7 +109,7 @@ func (s *survey) read(path string) error {
 	if err != nil {
 		return errUnusable(path, err)
 	}
-	dir := &directory{path, stopped.Owner}
+	dir := &directory{path: path, Owner: stopped.Owner}
 	for _, other := range s.dirs {
 		if other.Cluster != dir.Cluster {
 			return fmt.Errorf("%s belongs to cluster %s, and %s to cluster %s", other.path, other.Cluster, path, dir.Cluster)
@@ -124,8 +121,10 @@ func (s *survey) read(path string) error {
 	if err != nil && !errors.Is(err, wire.ErrDamaged) {
 		return errUnusable(path, err)
 	}
-	if layout != nil && layout.Cluster == dir.Cluster && (s.layout == nil || layout.Version > s.layout.Version) {
-		s.layout = layout
+	if layout != nil && layout.Cluster == dir.Cluster {
+		if dir.layout = layout; s.layout == nil || layout.Version > s.layout.Version {
+			s.layout = layout
+		}
 	}
 	for _, stored := range stopped.Replicas {
 		if stored.Group == placement.Meta {

@@ -35,16 +35,18 @@ func (s *survey) verdict() (unproven string, _ error) {
 // mayHaveSlots is false for a retired group, and one that a split was still founding. Had it been handed slots since, their giver's log would show that.
 func (s *survey) mayHaveSlots(g *group) bool {
 	founded := s.layout.Lives(g.id) && s.layout.Groups[g.id].Founding == nil
-	return founded || g.newest() != nil || g.lacksSlots
+	return founded || g.newest() != nil && !s.isRetired(g) || g.lacksSlots
 }
 
 func (g *group) proof() consensus.Proof {
-	if g.newest() == nil || g.lacksSlots {
+	if g.newest() == nil || g.newest().dir.givenUp || g.lacksSlots {
 		return consensus.TooFew
 	}
 	var atHand []consensus.Remains
 	for _, r := range g.replicas {
-		atHand = append(atHand, r.Remains)
+		if !r.dir.givenUp {
+			atHand = append(atHand, r.Remains)
+		}
 	}
 	return g.newest().Prove(atHand)
 }
@@ -65,6 +67,8 @@ func (s *survey) explain(g *group) string {
 		case !newest.Config.Votes(id):
 		case i < 0:
 			reasons = append(reasons, "the replica of "+s.nameOf(id)+" is missing")
+		case g.replicas[i].dir.givenUp:
+			reasons = append(reasons, g.replicas[i].dir.path+" is of a node that 'tappet recover' gave up")
 		case newest.Behind(g.replicas[i].Remains):
 			reasons = append(reasons, g.replicas[i].dir.path+" has later writes, but its snapshot is damaged")
 		case g.replicas[i].Attests(newest.Remains) == recovery.Amnesiac:
