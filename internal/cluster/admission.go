@@ -53,7 +53,7 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 			m.config.Log.Info("cannot join yet", "through", addr, "reason", err)
 		}
 	}
-	return m.admission, nil
+	return m.admission, m.checkStillAlone(ctx, seeds)
 }
 
 // called takes in a member's call that came before this node was admitted. The node calls back only if

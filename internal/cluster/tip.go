@@ -1,9 +1,12 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 
+	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -44,4 +47,22 @@ func (m *Member) checkTip(theirs tip) error {
 		return errors.New("the node runs on a directory from before the cluster grew")
 	}
 	return nil
+}
+
+// checkStillAlone has a single node compare tips with its seeds before it serves. Its map names no other node, so it would never call one.
+func (m *Member) checkStillAlone(ctx context.Context, seeds []string) error {
+	if !m.admission.Map.Sole() {
+		return nil
+	}
+	var asking sync.WaitGroup
+	for _, seed := range seeds {
+		asking.Go(func() { _, _ = m.ask(ctx, seed, 0, controller.Change{Read: true}) }) // Only the tip in the answer matters.
+	}
+	asking.Wait()
+	select {
+	case err := <-m.dismissed:
+		return err
+	default:
+		return nil
+	}
 }

@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
 )
@@ -48,6 +51,28 @@ func TestASingleNodeEndsOnMeetingTheClusterThatItGrewInto(t *testing.T) {
 	}
 	if m.checkTip(tipOf(branch(t, single, 2, 100))) == nil || len(m.dismissed) == 0 {
 		t.Error("it would serve its past, or mix its log with the cluster's")
+	}
+}
+
+func TestASingleNodeAsksItsSeedsBeforeItServes(t *testing.T) {
+	m := open(t, t.TempDir())
+	single, _ := placement.Found("c", []placement.Node{{Name: "n1", Nonce: m.nonce}}, 1)
+	grown := tipOf(branch(t, single, 2, 100))
+	m.config.Seeds, m.config.Dial = []string{"member:9001"}, func(context.Context, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go func() {
+			defer theirs.Close()
+			if gossip.ReadFrame(theirs, new(hello), helloBytesMax) == nil {
+				_ = gossip.WriteFrame(theirs, answer{Tip: grown})
+			}
+		}()
+		return ours, nil
+	}
+	if err := m.admit(single); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := m.Admission(t.Context()); err == nil {
+		t.Error("it goes on to serve")
 	}
 }
 
