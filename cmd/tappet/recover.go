@@ -12,13 +12,13 @@ import (
 
 func init() {
 	var acceptLoss bool
-	var backup string
+	var options rescue.Options
 	cmd := &cobra.Command{
 		Use:   "recover URL",
 		Short: "Bring back the groups that have lost their majority for good",
-		Long: `Founds each such group again on nodes that are up, from the newest log that has survived, or from
-a backup if none has. The other groups serve meanwhile. The lost nodes are removed, and can never
-come back with their data. Give the URL with the address of a node that is up.
+		Long: `Founds each such group again on nodes that are up, with the newest copy of each slot that
+a surviving log or the backup has. The other groups serve meanwhile. The lost nodes are removed,
+and can never come back with their data. Give the URL with the address of a node that is up.
 
 This can lose acknowledged writes, so first try to bring the nodes back. Without --accept-loss the
 command only says what it would do. It leaves alone any group of which a majority still answers.
@@ -30,7 +30,7 @@ A cluster needs three nodes. If fewer are left, first start new ones with --join
 is interrupted, run it again.`,
 		Args: needs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			plan, err := rescue.MakePlan(cmd.Context(), operator(), args[0], backup)
+			plan, err := rescue.MakePlan(cmd.Context(), operator(), args[0], options)
 			if err != nil {
 				return fmt.Errorf("%w (nothing was changed)", err)
 			}
@@ -41,12 +41,17 @@ is interrupted, run it again.`,
 			if err := plan.Run(cmd.Context()); err != nil {
 				return err
 			}
+			if plan.AwaitsRestore() {
+				fmt.Println("The groups have a majority again, but the cluster's restore is unfinished. Run 'tappet restore' again, with the same backup.")
+				return nil
+			}
 			fmt.Println("The groups serve again. The cluster now rebuilds their other replicas; see 'tappet status'.")
 			return nil
 		},
 	}
 	// This is what makes the command act. It is off because acknowledged writes can be lost. Give it once you have read the plan. See journal/recover.md.
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "carry the plan out, although it can lose acknowledged writes")
-	cmd.Flags().StringVar(&backup, "backup", "", "the `directory` of a backup, for the groups of which no replica has survived")
+	cmd.Flags().StringVar(&options.Backup, "backup", "", "the `directory` of a backup, for the slots of which no log has a later copy")
+	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that have been lost since an unfinished recovery began")
 	root.AddCommand(cmd)
 }

@@ -56,6 +56,26 @@ func (m *Member) abandonAlone(loss placement.Loss) (version uint64, _ error) {
 	return next.Version, nil
 }
 
+// A history is as much of a caller's map as shows whether a recovery has overruled it.
+type history struct {
+	Version uint64 `json:"version"`
+	Groups  int    `json:"groups"`
+	Lost    int    `json:"lost"`
+}
+
+func historyOf(m *placement.Map) history { return history{m.Version, len(m.Groups), len(m.Lost)} }
+
+// leftBehind reports whether a recovery that the map records has ended the caller's part in the cluster. That is so if it was given up.
+// It is also so if its map is from before the recovery, and has nodes or groups that the survivors never heard of: their numbers are used again.
+func leftBehind(ours *placement.Map, h *hello) bool {
+	namesake := tip{h.From, h.FromNonce}.contradicts(ours)
+	if ours.IsLost(h.From) && !namesake {
+		return true
+	}
+	earlier := h.History.Version != 0 && h.History.Version < ours.Version && h.History.Lost < len(ours.Lost)
+	return earlier && (namesake || h.Tip.contradicts(ours) || ours.Node(h.Tip.Node) == nil || h.History.Groups > len(ours.Groups))
+}
+
 // endIfLost waits to be told that this node was given up. It ends the node at once, before it can be
 // part of a majority with other lost ones, and notes that in the record, for a start at which no peer answers.
 func (m *Member) endIfLost(ctx context.Context) error {

@@ -63,6 +63,7 @@ type Config struct {
 type Store interface {
 	Submit(...*group.Request)
 	SetMap(*placement.Map)
+	SpareRetired(bool)
 	Status() *engine.Status
 	Vouch(ctx context.Context, force bool) (before, after []group.Status, err error)
 }

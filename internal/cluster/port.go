@@ -38,6 +38,7 @@ type hello struct {
 	Purpose   purpose           `json:"purpose"`
 	Cluster   string            `json:"cluster,omitempty"` // none from a node that asks to join
 	Tip       tip               `json:"tip,omitzero"`
+	History   history           `json:"history,omitzero"`
 	From      placement.NodeID  `json:"from,omitempty"`
 	FromNonce string            `json:"from_nonce,omitempty"` // as its map has it
 	FromAddr  string            `json:"from_addr"`
@@ -161,11 +162,12 @@ func (m *Member) screenBuild(h *hello) error {
 
 // screenBranch turns away a node of another branch of the cluster; see tip.go and lost.go.
 func (m *Member) screenBranch(h *hello) error {
+	if leftBehind(m.View().Map, h) { // This comes first, since a recovery makes branches too.
+		return errLost
+	}
 	err := cmp.Or(m.checkTip(h.Tip), m.checkTip(tip{h.From, h.FromNonce})) // the second, or it would pass for a twin
 	if err != nil {
 		m.strangers.Do(func() { m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "reason", err) })
-	} else if m.View().Map.IsLost(h.From) {
-		return errLost
 	}
 	return err
 }
@@ -198,7 +200,7 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 	h.Levels, h.FromAddr = format.Spoken, m.config.Addrs.Peer
 	if v := m.View(); v != nil {
 		h.Cluster, h.From, h.Tip = v.Map.Cluster, v.Self, tipOf(v.Map)
-		h.FromNonce = v.Map.Node(v.Self).Nonce
+		h.FromNonce, h.History = v.Map.Node(v.Self).Nonce, historyOf(v.Map)
 		if h.Purpose == forRaft || h.Purpose == forGossip {
 			h.Caller = m.asTwin()
 		}
@@ -220,11 +222,11 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		}
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
-	if h.Cluster != "" && m.checkTip(a.Tip) != nil { // then its refusal is void too
-		a, err = answer{}, errOtherBranch
-	} else if a.Lost {
+	if a.Lost {
 		offer(m.lost, struct{}{})
 		err = errLost
+	} else if h.Cluster != "" && m.checkTip(a.Tip) != nil { // then its refusal is void too
+		a, err = answer{}, errOtherBranch
 	} else if a.Refused {
 		err = controller.Refuse(a.Error)
 	} else if a.Error != "" {

@@ -75,7 +75,7 @@ func (m *Member) Ready() error {
 		case !c.Commits:
 			return l.cannotCommit(id)
 		case c.Restoring:
-			return errors.New("the cluster is being restored, and serves once 'tappet restore' has finished")
+			return errors.New("the cluster is being restored, and serves once 'tappet restore' or 'tappet recover --backup' has finished")
 		case c.RefusesTokens:
 			return fmt.Errorf("group %d refuses writes that have tokens; check the nodes' and the clients' clocks", id)
 		case !staying:

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
@@ -27,6 +28,7 @@ func (m *Member) watch(ctx context.Context) error {
 	defer m.movers.ended.Wait()
 	watcher := view.NewWatcher(m.View())
 	var rates view.Rates
+	spares := true // as the store does from its start
 	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
 		status := m.store.Status()
 		replicas, now := status.Groups, time.Since(m.opened)
@@ -45,8 +47,19 @@ func (m *Member) watch(ctx context.Context) error {
 		m.gossip.SetMemory(status.Memory)
 		m.gossip.Report(claims)
 		m.startMovers(ctx, v)
+		retired := func(r group.Status) bool { return !v.Map.Lives(r.Group) }
+		if needed := !slices.ContainsFunc(replicas, retired) || !m.allSlotsLive(); needed != spares {
+			spares = needed
+			m.store.SpareRetired(spares)
+		}
 	}
 	return nil
+}
+
+// allSlotsLive reports whether every slot's group commits and is open. What is left of a retired group is then the last copy of nothing.
+func (m *Member) allSlotsLive() bool {
+	v := m.lookout()
+	return !slices.ContainsFunc(v.Slots.Ranges(), func(r placement.SlotRange) bool { return !v.leads[r.Group].Commits || v.leads[r.Group].Restoring })
 }
 
 // liveLeads clears the leader, the rate and the condition of each group where the claimant is down.

@@ -15,7 +15,7 @@ func steerSplit(next *placement.Map, known knowledge, leads []news.Lead) {
 	next.StartHandoffs(known.view, func(g placement.GroupID) bool { return commits(g) && !leads[g].Restoring })
 }
 
-// volunteers returns a function that gives the replica which a node has offered to a new group, or 0.
+// volunteers returns a function that gives the replica which a node that is up has offered to a new group, or 0.
 func volunteers(heard *news.News) func(placement.GroupID, placement.NodeID) placement.ReplicaID {
 	type seat struct {
 		group placement.GroupID
@@ -24,7 +24,7 @@ func volunteers(heard *news.News) func(placement.GroupID, placement.NodeID) plac
 	offers := map[seat]placement.ReplicaID{}
 	for node, report := range heard.Reports {
 		for _, claim := range report.Leads {
-			if claim.Volunteer != 0 {
+			if claim.Volunteer != 0 && heard.Up[node] && !heard.Map.IsLost(node) {
 				offers[seat{claim.Group, node}] = claim.Volunteer
 			}
 		}

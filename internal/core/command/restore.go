@@ -58,6 +58,8 @@ func admit(r kv.Restoration, b *Batch) Error {
 		return OK
 	case b.is(Close) && r.Backup == 0:
 		return OK
+	case b.is(Close) && r.Backup.IsRefill() && !r.Closed && !b.Backup.IsRefill(): // A refill that is over was not the group's one restore.
+		return OK
 	case b.Backup != r.Backup:
 		return OtherBackup
 	case !r.Closed:

@@ -5,20 +5,24 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 )
 
 // This file founds a group again that has lost its majority for good. It is rules F1, F3 and F4 of spec/recover.md.
 
 // A Survivor is a replica that runs, as far as that matters to founding its group again.
 type Survivor struct {
-	ID     membership.ID     `json:"id"`
-	Term   uint64            `json:"term"`
-	End    Position          `json:"end"` // of its log
-	Config membership.Config `json:"config"`
+	ID       membership.ID     `json:"id"`
+	Term     uint64            `json:"term"`
+	End      Position          `json:"end"` // of its log
+	Config   membership.Config `json:"config"`
+	Standing recovery.Standing `json:"standing,omitempty"`
 }
 
 // Survivor describes the replica.
-func (r *Replica) Survivor() Survivor { return Survivor{r.id, r.term, r.log.last(), r.config} }
+func (r *Replica) Survivor() Survivor {
+	return Survivor{r.id, r.term, r.log.last(), r.config, r.standing}
+}
 
 // HasLog reports whether the replica has ever been given anything.
 func (s Survivor) HasLog() bool { return s.End != Position{} }

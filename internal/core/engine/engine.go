@@ -98,8 +98,11 @@ type Config struct {
 	BlockBytes     int   // each sync is padded to whole ones; 0 to leave that out of account
 	MemoryBytesMax int64 // of keys and values; 0 for no limit
 	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
-	Random         func() uint64
-	Log            *slog.Logger
+	// SparesRetired keeps the replicas of retired groups that still have keys, since some group is not known to live, and they may be
+	// the last copy of its slots. It may change between turns.
+	SparesRetired bool
+	Random        func() uint64
+	Log           *slog.Logger
 	// ParallelRequestsMin is how many requests a turn must have for its groups to run side by side. With 0, they never do.
 	ParallelRequestsMin int
 	// Watch, if set, is shown each message as it is made, which may be well before it is sent.
@@ -391,7 +394,10 @@ func (e *Engine) retireReplicas() {
 		switch {
 		case h.touched:
 			return false
-		case e.planned(h.id).State == placement.Retired: // No later map brings it back.
+		case e.planned(h.id).State == placement.Retired:
+			if e.SparesRetired && h.MayHaveKeys() {
+				return false
+			}
 			r.Drop()
 		case !informed || !r.Retire():
 			return false

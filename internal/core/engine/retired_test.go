@@ -67,3 +67,31 @@ func TestNoLedgerWaitsForARetiredGroup(t *testing.T) {
 		until("an empty ledger", func() bool { return state.LedgerLen() == 0 }, func() { one.turn(new(penPal)) })
 	}
 }
+
+func TestARetiredGroupThatHasKeysIsSparedUntilItsSlotsAreKnownToLive(t *testing.T) {
+	here := placement.Group{Members: []placement.NodeID{1}, Leader: 1, Epoch: 1}
+	m := &placement.Map{Version: 1, Nodes: []placement.Node{{ID: 1}}, Groups: []placement.Group{here, here, here}, Slots: placement.EvenSlots(2)}
+	p := new(penPal)
+	p.engine = New(Config{
+		Self: 1, World: p, Map: m, Found: true, SparesRetired: true, LogBytesMin: 1 << 20, Random: func() uint64 { return 1 }, Log: slog.New(slog.DiscardHandler),
+	}, Time{})
+	runAWhile := func() {
+		for range 500 {
+			p.turn(new(penPal))
+		}
+	}
+	runAWhile()
+	p.engine.Submit(&group.Request{Group: 2, Batch: command.New("set", "a", "sold"), Caller: make(group.Signal, 1)})
+	runAWhile()
+
+	m = m.Next()
+	m.Groups[1], m.Groups[2] = placement.Group{State: placement.Retired}, placement.Group{State: placement.Retired}
+	p.engine.SetMap(m)
+	if runAWhile(); p.engine.Group(1) != nil || p.engine.Group(2) == nil {
+		t.Fatalf("of an empty group and one with a key, it has %+v", p.engine.Status().Groups)
+	}
+	p.engine.SparesRetired = false
+	if runAWhile(); p.engine.Group(2) != nil {
+		t.Error("it is kept for ever")
+	}
+}

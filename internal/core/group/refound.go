@@ -15,18 +15,19 @@ type Survivor struct {
 	Backup kv.BackupID `json:"backup,omitempty"`
 	// HandedInLog is like Handed, but for the entries that are not applied, and may not be committed.
 	HandedInLog uint64 `json:"handed_in_log,omitempty"`
-	// NewestTenure is that of the state.
-	NewestTenure uint64 `json:"newest_tenure,omitempty"`
 }
 
 // Survivor describes the group on this node.
 func (g *Group) Survivor() Survivor {
 	g.Measure()
-	return Survivor{g.Status(), g.replica.Survivor(), g.State().Restoration().Backup, kv.HandedIn(g.unapplied()), g.State().NewestTenure()}
+	return Survivor{g.Status(), g.replica.Survivor(), g.State().Restoration().Backup, kv.HandedIn(g.unapplied())}
 }
 
 // Whole returns the state, and the entries of the log that it lacks, committed or not.
 func (g *Group) Whole() (_ *kv.Frozen, rest [][]byte) { return g.State().Freeze(), g.unapplied() }
+
+// MayHaveKeys reports whether the state has keys, or the rest of the log writes any.
+func (g *Group) MayHaveKeys() bool { return g.State().Keys() > 0 || kv.WritesKeys(g.unapplied()) }
 
 func (g *Group) unapplied() (rest [][]byte) {
 	for at, entry := range g.replica.Unapplied().All() {

@@ -41,7 +41,7 @@ func TestAnOldStateIsFittedToTheTableOfSlots(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s.FitTo(self, table, m)
+		s.FitTo(self, Fitting{Slots: table}, m)
 		for _, slot := range slots {
 			tx := s.Tx(slot)
 			if kept := tx.Count() == 1; tx.Tenure() != tc.want || s.Handed() != tc.handed || kept == (tc.want.Stage == Dropped) {
@@ -66,7 +66,7 @@ func TestATakeOrADropShowsInEntriesBeforeTheyAreApplied(t *testing.T) {
 func TestAGiveDoesNotHideThatTheSlotsWereTaken(t *testing.T) {
 	s := New()
 	s.force(Effect{Kind: Describe, Slot: 7, N: uint64(Ownership), Value: Tenure{Stage: Given, Version: 20}.encode()})
-	if got := s.NewestTenure(); got != 20 {
+	if got := new(s.Inventory()).NewestTenure(); got != 20 {
 		t.Errorf("the newest tenure is %d", got)
 	}
 }
@@ -74,7 +74,38 @@ func TestAGiveDoesNotHideThatTheSlotsWereTaken(t *testing.T) {
 func TestNoOldKeyIsMixedIntoABackup(t *testing.T) {
 	s := New()
 	s.force(Effect{Kind: Put, Slot: 7, Key: []byte("seat"), Value: []byte("held")})
-	if s.CloseFor(1); s.Keys() != 0 || !s.Restoration().Closed {
+	s.force(Effect{Kind: Put, Slot: 8, Key: []byte("kept"), Value: []byte("held")})
+	s.FitTo(1, Fitting{Slots: placement.EvenSlots(1), Backup: 2, Kept: placement.SlotSet{{First: 8, Last: 8}}}, &placement.Map{Version: 5})
+	if s.CloseFor(2); s.Tx(7).Count() != 0 || s.Tx(8).Count() != 1 || !s.Restoration().Closed {
 		t.Errorf("the state has %d keys, and %+v", s.Keys(), s.Restoration())
+	}
+	if s.Tx(7).Tenure().KeptBy(1) || !s.Tx(8).Tenure().KeptBy(1) {
+		t.Errorf("a later run cannot tell which slots to fill: %+v", s.Inventory())
+	}
+}
+
+func TestAnEmptySlotThatWasGivenAwayIsNotServed(t *testing.T) {
+	const moved, settled = placement.Slots - 2, placement.Slots - 1
+	s := New()
+	s.FitTo(1, Fitting{Slots: placement.EvenSlots(2), Settled: placement.SlotSet{{First: settled, Last: settled}}}, &placement.Map{Version: 5})
+	if s.Tx(moved).Serves() || s.Tx(settled).Tenure() != (Tenure{}) {
+		t.Errorf("the state has %+v", s.Inventory())
+	}
+}
+
+func TestNoTokenRunsThatALostEntryMayHaveRun(t *testing.T) {
+	const now = 1_000_000
+	s := New()
+	if s.SpendUntil(now); !s.Spent(now) || !s.Spent(now-RetryWindowMillis) || s.Spent(now+1) {
+		t.Errorf("it refuses %v", s.Tokens())
+	}
+}
+
+func TestACountFromBeforeARecoveryIsOutranked(t *testing.T) {
+	s := New()
+	s.force(Effect{Kind: Restore, Value: Restoration{Backup: 3, Closed: true, Progress: 7}.append(nil)})
+	s.ForgetProgress()
+	if now := Progress(s.Restoration().Progress); now.Files() != 0 || now < Progress(7).With(placement.GroupsMax) {
+		t.Errorf("its progress is %d", now)
 	}
 }

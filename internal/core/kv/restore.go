@@ -10,6 +10,20 @@ type Restoration struct {
 	Progress int64
 }
 
+// Progress is a count of a backup's files, below the number of times that the group has been founded again meanwhile.
+// A group keeps the highest that it is given, so it ignores a count from before it may have lost entries.
+type Progress int64
+
+const progressRound Progress = 1 << 32
+
+// Files returns the count.
+func (p Progress) Files() int { return int(p % progressRound) }
+
+// With returns another count of the same round.
+func (p Progress) With(files int) Progress { return p - p%progressRound + Progress(files) }
+
+func (p Progress) nextRound() Progress { return p.With(0) + progressRound }
+
 // A BackupID tells one backup from another. It is never 0, and its lowest bit is set unless it is for a refill.
 type BackupID uint64
 

@@ -11,6 +11,17 @@ type Loss struct {
 	Groups []GroupID `json:"groups"`
 	// Newcomers are nodes that wait to join, which they cannot do while group 0 is lost.
 	Newcomers []Node `json:"newcomers,omitempty"`
+	// Corrections are where the surviving logs overrule the table of slots.
+	Corrections []Correction `json:"corrections,omitempty"`
+}
+
+// A Correction gives some slots of one range to the group that has their newest copy. It is F5 of spec/recover.md.
+type Correction struct {
+	SlotRange
+	// Took is the version of the handoff by which the group got them, if the map has missed that.
+	Took uint64 `json:"took,omitempty"`
+	// Heir is set if they go back to an earlier owner. That is to hand them to this group again.
+	Heir GroupID `json:"heir,omitempty"`
 }
 
 // IsEmpty reports whether nothing is lost.
@@ -41,6 +52,11 @@ func (m *Map) Abandon(loss Loss, v *View) error {
 			m.dismiss(id)
 		}
 	}
+	for _, c := range loss.Corrections {
+		if err := m.correct(c); err != nil {
+			return err
+		}
+	}
 	l := newLayout(m, v)
 	for _, id := range loss.Groups {
 		g, members := &m.Groups[id], l.suggest(id)
@@ -48,10 +64,41 @@ func (m *Map) Abandon(loss Loss, v *View) error {
 			return fmt.Errorf("only %d nodes that are up could take group %d; start more with --join and empty directories", up, id)
 		}
 		g.Former = g.Holders()
-		g.Gave = 0 // The log on which it goes on may lack that Drop, and it would then never be retired.
+		g.Gave = 0           // The log on which it goes on may lack that Drop, and it would then never be retired.
+		if g.SeeksVoters() { // A lost map chose them, and it must not be founded twice.
+			g.Founding = nil
+		}
 		l.set(id, members)
 	}
 	m.appointLeaders()
+	return nil
+}
+
+// correct withdraws the handoffs of the slots, and brings their group back if it has been retired.
+func (m *Map) correct(c Correction) error {
+	inOneRange := c.First <= c.Last && c.Last < Slots && m.Slots.RangeOf(c.First).Has(c.Last)
+	if !inOneRange || c.Group == Meta || int(c.Group) >= len(m.Groups) || c.Heir == c.Group || !m.Lives(c.Heir) {
+		return fmt.Errorf("slots %v cannot be given to group %d", c.SlotRange, c.Group)
+	}
+	var rest []Handoff
+	for _, h := range m.Handoffs {
+		if below := h; h.First < c.First {
+			below.Last = min(h.Last, c.First-1)
+			rest = append(rest, below)
+		}
+		if above := h; h.Last > c.Last {
+			above.First = max(h.First, c.Last+1)
+			rest = append(rest, above)
+		}
+	}
+	m.Handoffs, m.Slots = rest, m.Slots.After(Handoff{SlotRange: c.SlotRange, To: c.Group})
+	if c.Heir != Meta {
+		m.Handoffs = append(m.Handoffs, Handoff{SlotRange: c.SlotRange, To: c.Heir})
+	}
+	g := &m.Groups[c.Group]
+	if g.Took, g.Founding = max(g.Took, c.Took), nil; g.State == Retired {
+		g.State = Merging
+	}
 	return nil
 }
 

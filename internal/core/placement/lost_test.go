@@ -49,3 +49,21 @@ func TestAnEmptiedGroupIsRetiredThoughItsLastDropWasLost(t *testing.T) {
 		t.Error("the group waits to report a Drop that no log has")
 	}
 }
+
+func TestACorrectionEntersAHandoffThatTheMapHasMissed(t *testing.T) {
+	m := found(t, 5, 1, 1).Next()
+	if err := m.Split(2, NewView(m, 0)); err != nil {
+		t.Fatal(err)
+	}
+	missed, before := m.Handoffs[0], len(m.Handoffs)
+	err := m.Abandon(Loss{Corrections: []Correction{{SlotRange: SlotRange{missed.First, missed.Last, missed.To}, Took: 9}}}, NewView(m, 0))
+	if err == nil {
+		m, err = Decode(m.Encode())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if taker := m.Groups[missed.To]; m.GroupOf(missed.First) != missed.To || len(m.Handoffs) != before-1 || taker.Took != 9 || taker.Founding != nil {
+		t.Errorf("the taker is %+v, and %d of %d handoffs are left", taker, len(m.Handoffs), before)
+	}
+}

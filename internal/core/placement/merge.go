@@ -20,7 +20,7 @@ const (
 	retiredMax = GroupsMax
 )
 
-// A GroupState is where a group is in its life. It only goes forward.
+// A GroupState is where a group is in its life. It only goes forward, except by a Correction.
 type GroupState string
 
 const (

@@ -14,7 +14,7 @@ const (
 	handoffsPerNodeMax = 4
 )
 
-// A Handoff is an order to pass a range of slots from their group, the giver, to another, the taker. It is never withdrawn.
+// A Handoff is an order to pass a range of slots from their group, the giver, to another, the taker. Only a Correction withdraws it.
 type Handoff struct {
 	SlotRange
 	To GroupID `json:"to"`

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -29,6 +30,11 @@ func (l *Loop) Survivors(ctx context.Context) (*placement.Map, []group.Survivor,
 	return saved, survivors, nil
 }
 
+// SpareRetired sets engine.Config.SparesRetired.
+func (l *Loop) SpareRetired(spare bool) {
+	l.inbox.addEvent(func(e *engine.Engine) { e.SparesRetired = spare })
+}
+
 // Refound has a replica begin its group's history anew, from all of its log. That state is first given to prepare.
 // It does nothing if the replica has got that far already, by itself or by the same order.
 func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State) error) error {
@@ -39,20 +45,10 @@ func (l *Loop) Refound(ctx context.Context, order consensus.Refounding, prepare 
 
 func (l *Loop) refound(ctx context.Context, order consensus.Refounding, prepare func(*kv.State) error) error {
 	install := order.Install()
-	var applied *kv.Frozen
-	var rest [][]byte
-	if err := l.await(ctx, func(e *engine.Engine) {
-		if g := e.Group(order.Group); g != nil && g.Replica().Needs(install) {
-			applied, rest = g.Whole()
-		}
-	}); err != nil || applied == nil {
+	state, err := l.stateAtEnd(ctx, order.Group, func(r *consensus.Replica) bool { return r.Needs(install) })
+	if state == nil {
 		return err
 	}
-	state, err := thaw(applied)
-	if err != nil {
-		return err
-	}
-	state.Apply(rest...)
 	if err := prepare(state); err != nil {
 		return err
 	}
@@ -60,6 +56,44 @@ func (l *Loop) refound(ctx context.Context, order consensus.Refounding, prepare 
 		return err
 	}
 	return l.await(ctx, func(*engine.Engine) {}) // Events run in order, so the replica then has it.
+}
+
+// Inventory describes a replica's state. With whole, that includes the entries that it has yet to apply, for which it is copied.
+func (l *Loop) Inventory(ctx context.Context, id placement.GroupID, whole bool) (kv.Inventory, error) {
+	var applied *kv.Inventory
+	if err := l.await(ctx, func(e *engine.Engine) {
+		if g := e.Group(id); g != nil && !whole {
+			applied = new(g.State().Inventory())
+		}
+	}); err != nil {
+		return kv.Inventory{}, err
+	} else if applied != nil {
+		return *applied, nil
+	}
+	state, err := l.stateAtEnd(ctx, id, func(*consensus.Replica) bool { return true })
+	if state == nil {
+		return kv.Inventory{}, cmp.Or(err, fmt.Errorf("the node no longer has a replica of group %d", id))
+	}
+	return state.Inventory(), nil
+}
+
+// stateAtEnd returns a copy of a replica's state with all of its log applied, or nil if the node has no replica that is wanted.
+func (l *Loop) stateAtEnd(ctx context.Context, id placement.GroupID, wanted func(*consensus.Replica) bool) (*kv.State, error) {
+	var applied *kv.Frozen
+	var rest [][]byte
+	if err := l.await(ctx, func(e *engine.Engine) {
+		if g := e.Group(id); g != nil && wanted(g.Replica()) {
+			applied, rest = g.Whole()
+		}
+	}); err != nil || applied == nil {
+		return nil, err
+	}
+	state, err := thaw(applied)
+	if err != nil {
+		return nil, err
+	}
+	state.Apply(rest...)
+	return state, nil
 }
 
 // thaw makes a state of its own from a frozen one.

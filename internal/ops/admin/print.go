@@ -175,5 +175,5 @@ func (s *Status) printGroupProblems(out io.Writer) {
 		count(s.Groups, func(g GroupStatus) bool { return g.OutOfMemory }))
 	say("%d groups refuse writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.",
 		count(s.Groups, func(g GroupStatus) bool { return g.RefusesTokens }))
-	say("The cluster is being restored, and %d groups are closed. If 'tappet restore' has stopped, run it again.", s.Restoring())
+	say("The cluster is being restored, and %d groups are closed. If 'tappet restore' or 'tappet recover --backup' has stopped, run it again.", s.Restoring())
 }

@@ -50,14 +50,19 @@ type chunkRequest struct {
 	Cut  string  `json:"cut,omitempty"`
 	Step cutStep `json:"step,omitempty"`
 	N    int64   `json:"n,omitempty"`
+	// Others are more groups for the same Step, each with its N.
+	Others numbers `json:"others,omitempty"`
 }
+
+type numbers map[placement.GroupID]int64
 
 type chunk struct {
 	Data    []byte        `json:"data"`
 	Next    int           `json:"next,omitempty"` // the number after its own
 	Sum     string        `json:"sum,omitempty"`  // of the whole file, in the last chunk
 	Refusal command.Error `json:"refusal,omitempty"`
-	N       int64         `json:"n,omitempty"` // the answer to a Step
+	N       int64         `json:"n,omitempty"`      // the answer to a Step
+	Others  numbers       `json:"others,omitempty"` // likewise
 	// OtherCluster is the node's, if that is not the one asked for.
 	OtherCluster string `json:"other_cluster,omitempty"`
 }
@@ -67,7 +72,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	var req chunkRequest
 	err := json.Unmarshal(arg, &req)
 	view := a.View()
-	var n int64
+	var stepped chunk
 	switch {
 	case err != nil:
 	case view == nil:
@@ -77,7 +82,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 	case req.Cluster != view.Map.Cluster:
 		return chunk{OtherCluster: view.Map.Cluster}, nil
 	case req.Step != "":
-		n, err = a.step(req)
+		stepped, err = a.stepAll(req)
 	case req.Begin != "" && a.transfer(req.Begin) == nil:
 		err = a.begin(req)
 	}
@@ -91,7 +96,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 		a.Asked()
 	}
 	if req.Step != "" {
-		return chunk{N: n}, nil
+		return stepped, nil
 	}
 	t := a.transfer(cmp.Or(req.Begin, req.Transfer))
 	if t == nil {

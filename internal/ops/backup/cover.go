@@ -36,27 +36,16 @@ func (c *cover) note(group placement.GroupID, state *kv.State) {
 	c.files[group] = slots
 }
 
-// recency orders the whole copies of a slot by age. It is -1 for a tenure that has no whole copy.
-func recency(t kv.Tenure) int64 {
-	switch t.Resumed().Stage {
-	case kv.Unmoved, kv.Given:
-		return 2 * int64(t.Version)
-	case kv.Taken:
-		return 2*int64(t.Version) + 1
-	}
-	return -1
-}
-
 // latestCopies has the recency of each slot's latest copy.
 type latestCopies [kv.Slots]int64
 
-func (l *latestCopies) has(slot uint16, t kv.Tenure) bool { return recency(t) == l[slot] }
+func (l *latestCopies) has(slot uint16, t kv.Tenure) bool { return t.Recency() == l[slot] }
 
 func (c *cover) latest() *latestCopies {
 	latest := new(latestCopies)
 	for _, file := range c.files {
 		for _, s := range file {
-			latest[s.slot] = max(latest[s.slot], recency(s.Tenure))
+			latest[s.slot] = max(latest[s.slot], s.Recency())
 		}
 	}
 	return latest
@@ -79,7 +68,7 @@ func (c *cover) keys() (n int64) {
 func (c *cover) lacking() []placement.GroupID {
 	latest, takers := c.latest(), map[placement.GroupID]bool{}
 	for slot, handoff := range c.lastHandoffs() {
-		if latest[slot] < recency(kv.Tenure{Stage: kv.Taken, Version: handoff.Version}) {
+		if latest[slot] < (kv.Tenure{Stage: kv.Taken, Version: handoff.Version}).Recency() {
 			takers[handoff.Partner] = true
 		}
 	}

@@ -22,7 +22,7 @@ import (
 // until it is copied. Any other copy is late, and is good only if no group has had such a write in the meantime.
 
 const (
-	cutsAtOnce = 32 // These requests are small, and clients wait until the last is done.
+	cutsAtOnce = 32 // These requests are small.
 	passesMax  = 5
 )
 
@@ -133,32 +133,70 @@ func (c *copier) askCrossed(ctx context.Context, crossed *byGroup[int64]) error 
 func (c *copier) freezeAll(ctx context.Context, length time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, length+askMax)
 	defer cancel()
-	var hushes byGroup[int64]
-	err := c.atAll(ctx, func(ctx context.Context, group placement.GroupID) error {
-		n, err := c.step(ctx, c.addrOf(group), group, hushStep, length.Milliseconds())
-		hushes.swap(group, n)
-		return err
-	})
+	lengths := map[string]numbers{} // by leader
+	for _, group := range c.founded() {
+		leader := c.addrOf(group)
+		if lengths[leader] == nil {
+			lengths[leader] = numbers{}
+		}
+		lengths[leader][group] = length.Milliseconds()
+		c.cut.keepers.swap(group, leader)
+	}
+	hushes, err := c.stepEverywhere(ctx, hushStep, lengths)
 	if err != nil {
 		return err
 	}
-	return c.atAll(ctx, func(ctx context.Context, group placement.GroupID) error {
-		n, err := c.step(ctx, c.addrOf(group), group, keepStep, hushes.swap(group, 0))
-		c.cut.crossed.swap(group, n)
-		c.cut.keepers.swap(group, c.addrOf(group))
-		return err
-	})
+	crossed, err := c.stepEverywhere(ctx, keepStep, hushes)
+	for _, groups := range crossed {
+		for group, n := range groups {
+			c.cut.crossed.swap(group, n)
+		}
+	}
+	return err
+}
+
+// stepEverywhere sends each node one request for all its groups, and all at once. Clients wait meanwhile, so it must not take longer for a larger cluster.
+func (c *copier) stepEverywhere(ctx context.Context, step cutStep, byNode map[string]numbers) (map[string]numbers, error) {
+	tasks, ctx := errgroup.WithContext(ctx)
+	answers := map[string]numbers{}
+	for addr, groups := range byNode {
+		left, answered := maps.Clone(groups), numbers{}
+		answers[addr] = answered
+		tasks.Go(func() error {
+			for group, n := range left { // A node of an earlier release answers for one at a time.
+				delete(left, group)
+				answer, err := call(ctx, c.admin, addr, chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Cut: c.cut.name, Step: step, N: n, Others: left})
+				if err != nil {
+					return err
+				}
+				answered[group] = answer.N
+				for other, n := range answer.Others {
+					answered[other] = n
+					delete(left, other)
+				}
+			}
+			return nil
+		})
+	}
+	return answers, tasks.Wait()
+}
+
+// founded lists the groups that may have keys.
+func (c *copier) founded() (groups []placement.GroupID) {
+	for group, last := placement.GroupID(1), c.writer.lastGroup(); group <= last; group++ {
+		if c.isFounded(c.Overview, group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // atAll runs work for each group that may have keys.
 func (c *copier) atAll(ctx context.Context, work func(context.Context, placement.GroupID) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(cutsAtOnce)
-	known, last := c.Overview, c.writer.lastGroup()
-	for group := placement.GroupID(1); group <= last; group++ {
-		if c.isFounded(known, group) {
-			tasks.Go(func() error { return work(ctx, group) })
-		}
+	for _, group := range c.founded() {
+		tasks.Go(func() error { return work(ctx, group) })
 	}
 	return tasks.Wait()
 }

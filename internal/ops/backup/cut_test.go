@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -24,12 +23,14 @@ import (
 // A busyNode has a real Agent in front of two groups. Just before each transfer begins, one write adds a key to both.
 type busyNode struct {
 	sync.Mutex
-	agent   Agent
-	addr    string
-	states  [3]*kv.State
-	runners [3]command.Runner
-	losses  int // So many cuts will be lost before their second transfer.
-	hushes  int
+	agent                Agent
+	addr                 string
+	states               [3]*kv.State
+	runners              [3]command.Runner
+	losses               int // So many cuts will be lost before their second transfer.
+	hushes, hushRequests int
+	// If set, this is shown each batch of a restore, which fails with its error.
+	beforeBatch func(batch) error
 }
 
 func newBusyNode(t *testing.T, losses int) *busyNode {
@@ -76,7 +77,7 @@ func (n *busyNode) answer(verb string, arg []byte) string {
 	n.Lock()
 	defer n.Unlock()
 	var result any = cluster.Overview{
-		Cluster: "ours", Groups: slices.Repeat([]cluster.GroupOverview{{Leader: 1}}, 3),
+		Cluster: "ours", Slots: placement.EvenSlots(2), Groups: []cluster.GroupOverview{{Leader: 1}, {ID: 1, Leader: 1}, {ID: 2, Leader: 1}},
 		Nodes: []cluster.NodeOverview{{Node: placement.Node{ID: 1, Addrs: placement.Addrs{Client: n.addr}}}},
 	}
 	if verb == "backup" {
@@ -89,13 +90,19 @@ func (n *busyNode) answer(verb string, arg []byte) string {
 			return fmt.Sprintf("-ERR %v\r\n", err)
 		}
 	}
+	if verb == "restore" {
+		var err error
+		if result, err = n.restore(arg); err != nil {
+			return fmt.Sprintf("-ERR %v\r\n", err)
+		}
+	}
 	text, _ := json.Marshal(result)
 	return fmt.Sprintf("$%d\r\n%s\r\n", len(text), text)
 }
 
 func (n *busyNode) before(req chunkRequest) {
 	if req.Step == hushStep {
-		n.hushes++
+		n.hushes, n.hushRequests = n.hushes+1+len(req.Others), n.hushRequests+1
 	}
 	if req.Begin == "" {
 		return
@@ -140,5 +147,13 @@ func TestABackupHasAllOfAWriteAcrossGroupsOrNone(t *testing.T) {
 				t.Errorf("the groups have %d and %d keys", first.Keys(), second.Keys())
 			}
 		})
+	}
+}
+
+func TestANodeIsAskedOnceToHushAllItsGroups(t *testing.T) {
+	n := newBusyNode(t, 0)
+	n.writeToBoth()
+	if _, err := Take(t.Context(), admin.Admin{}, n.addr, t.TempDir()); err != nil || n.hushRequests != 1 {
+		t.Errorf("after %d requests: %v", n.hushRequests, err)
 	}
 }

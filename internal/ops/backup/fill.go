@@ -13,19 +13,25 @@ import (
 const (
 	batchBytesMax = 256 << 10
 	batchItemsMax = 4096
+	// An op is ended once it has this much, so that a batch can be sent in parts if it must.
+	opBytesMax = 16 << 10
 )
 
-// write deals out one old group's keys to the new groups.
-func (t *target) write(ctx context.Context, state *kv.State) error {
+// write deals out one old group's keys, of the wanted slots, to the new groups.
+func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot uint16) bool) error {
+	chosen := make([]bool, kv.Slots)
+	for tx := range state.Used() {
+		chosen[tx.Slot()] = t.backup.latest.has(tx.Slot(), tx.Tenure()) && wanted(tx.Slot())
+	}
 	fillers := make([]filler, 1+t.groups)
 	for g := range fillers {
 		fillers[g].send = func(ops []op) error { return t.step(ctx, placement.GroupID(g), ops...) }
 	}
-	if err := t.eachFed(state, fillers, fillFeeds); err != nil {
+	if err := t.eachFed(state, chosen, fillers, fillFeeds); err != nil {
 		return err
 	}
 	for item := range state.All() {
-		if !t.backup.latest.has(item.Slot, state.Tx(item.Slot).Tenure()) {
+		if !chosen[item.Slot] {
 			continue
 		}
 		if err := fillers[t.slots.GroupOf(item.Slot)].add(state, item); err != nil {
@@ -35,7 +41,7 @@ func (t *target) write(ctx context.Context, state *kv.State) error {
 	if err := flushAll(fillers); err != nil {
 		return err
 	}
-	return t.eachFed(state, fillers, renewFeeds)
+	return t.eachFed(state, chosen, fillers, renewFeeds)
 }
 
 func fillFeeds(d kv.Declarations) op { return op{Name: command.FillFeeds, Args: [][]byte{d.Encode()}} }
@@ -43,14 +49,14 @@ func fillFeeds(d kv.Declarations) op { return op{Name: command.FillFeeds, Args: 
 func renewFeeds(d kv.Declarations) op { return opOf(command.RenewFeeds, int64(d.Era)) }
 
 // eachFed sends an op for each slot that has feeds.
-func (t *target) eachFed(state *kv.State, fillers []filler, opFor func(kv.Declarations) op) error {
+func (t *target) eachFed(state *kv.State, chosen []bool, fillers []filler, opFor func(kv.Declarations) op) error {
 	for tx := range state.Used() {
 		declared := tx.Declarations()
-		if len(declared.Feeds) == 0 || !t.backup.latest.has(tx.Slot(), tx.Tenure()) {
+		if len(declared.Feeds) == 0 || !chosen[tx.Slot()] {
 			continue
 		}
 		f, o := &fillers[t.slots.GroupOf(tx.Slot())], opFor(declared)
-		f.ops = append(f.ops, op{Name: o.Name, Slot: tx.Slot()})
+		f.begin(o.Name, tx.Slot())
 		f.extend(o.Args...)
 		if err := f.flushIfFull(); err != nil {
 			return err
@@ -73,14 +79,15 @@ type filler struct {
 	send         func([]op) error
 	ops          []op
 	items, bytes int
+	opBegan      int // how many bytes came before the last op
 }
 
 func (f *filler) add(state *kv.State, item kv.Item) error {
 	if item.Type != kv.String {
 		return f.addCollection(item, state.Tx(item.Slot).Elements(item.Key))
 	}
-	if last := len(f.ops) - 1; last < 0 || f.ops[last].Name != command.Fill || f.ops[last].Slot != item.Slot {
-		f.ops = append(f.ops, op{Name: command.Fill, Slot: item.Slot})
+	if last := len(f.ops) - 1; last < 0 || f.ops[last].Name != command.Fill || f.ops[last].Slot != item.Slot || f.opIsFull() {
+		f.begin(command.Fill, item.Slot)
 	}
 	f.extend(item.Key, item.Value, decimal(item.MillisLeft))
 	return f.flushIfFull()
@@ -89,12 +96,12 @@ func (f *filler) add(state *kv.State, item kv.Item) error {
 // addCollection spreads a large collection over many batches.
 func (f *filler) addCollection(item kv.Item, elements kv.Elements) error {
 	begin := func() {
-		f.ops = append(f.ops, op{Name: command.FillCollection, Slot: item.Slot})
+		f.begin(command.FillCollection, item.Slot)
 		f.extend(item.Key, decimal(int64(item.Type)), decimal(item.MillisLeft))
 	}
 	begin()
 	for name, value := range elements.All() {
-		if len(f.ops) == 0 {
+		if len(f.ops) == 0 || f.opIsFull() {
 			begin()
 		}
 		f.extend(name, value)
@@ -105,6 +112,12 @@ func (f *filler) addCollection(item kv.Item, elements kv.Elements) error {
 	}
 	return f.flushIfFull()
 }
+
+func (f *filler) begin(name string, slot uint16) {
+	f.ops, f.opBegan = append(f.ops, op{Name: name, Slot: slot}), f.bytes
+}
+
+func (f *filler) opIsFull() bool { return f.bytes-f.opBegan >= opBytesMax }
 
 // extend adds an item to the last op.
 func (f *filler) extend(args ...[]byte) {

@@ -1,9 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -35,6 +39,27 @@ var errNotKept = errors.New("the node no longer has the group as it was frozen")
 type keptCut struct {
 	groups map[placement.GroupID]*kv.Frozen
 	idle   *time.Timer
+}
+
+// stepAll takes a step in all the groups of a request at once.
+func (a *Agent) stepAll(req chunkRequest) (chunk, error) {
+	answer := chunk{Others: numbers{}}
+	var mu sync.Mutex
+	var others errgroup.Group
+	others.SetLimit(placement.GroupsMax)
+	for group, n := range req.Others {
+		others.Go(func() error {
+			n, err := a.step(chunkRequest{Group: group, Cut: req.Cut, Step: req.Step, N: n})
+			mu.Lock()
+			defer mu.Unlock()
+			answer.Others[group] = n
+			return err
+		})
+	}
+	var err error
+	answer.N, err = a.step(req)
+	err = cmp.Or(err, others.Wait())
+	return answer, err
 }
 
 func (a *Agent) step(req chunkRequest) (int64, error) {

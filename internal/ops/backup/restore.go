@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -18,10 +19,11 @@ import (
 //
 // Each step may be repeated, by this run or by another at the same time, since each group's own log
 // decides what a command does (see package command). To resume is therefore just to run again.
-//
-// The coordinator is closed first and opened last. So it chooses between two backups, and is
+
+// The Coordinator is closed first and opened last. So it chooses between two backups, and is
 // closed for as long as any group is. It also records how many of the backup's files are in.
-const coordinator placement.GroupID = 1
+// Every other group records that it has its share of those, and forgets that if `tappet recover` founds it again.
+const Coordinator placement.GroupID = 1
 
 // Restore fills the cluster of the node at addr from dir, or goes on with doing so. It changes nothing unless the
 // backup is sound and the cluster is empty. Holds get the time that they had left, counted from the first run.
@@ -38,18 +40,19 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
 
-	filesIn, err := t.run(ctx, coordinator, t.id, opOf(command.Close))
+	_, err = t.run(ctx, Coordinator, t.id, opOf(command.Close))
 	if errors.As(err, new(refusal)) {
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
+	var progress []kv.Progress
 	if err == nil {
-		err = t.closeOthers(ctx)
+		progress, err = t.closeAll(ctx)
 	}
 	if err == nil {
 		err = t.checkNoSplitBegan(ctx)
 	}
 	if err == nil {
-		err = t.fill(ctx, int(filesIn))
+		err = t.fillAll(ctx, progress)
 	}
 	if err == nil {
 		err = t.open(ctx, tokens)
@@ -62,7 +65,7 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 
 // checkEmpty keeps a restore that was aimed at the wrong cluster from closing those of its groups that are empty.
 func (t *target) checkEmpty(ctx context.Context) error {
-	_, err := t.run(ctx, coordinator, t.id, opOf(command.Count))
+	_, err := t.run(ctx, Coordinator, t.id, opOf(command.Count))
 	if !errors.Is(err, refusal(command.OtherBackup)) {
 		return err // this restore has begun, so the keys may be its own
 	}
@@ -70,66 +73,126 @@ func (t *target) checkEmpty(ctx context.Context) error {
 		return errors.New("the cluster is splitting or merging its groups; restore into it once 'tappet status' no longer says so")
 	}
 	check := func(ctx context.Context, group placement.GroupID) error {
+		if _, err := t.run(ctx, group, t.id, opOf(command.Count)); err == nil || errors.Is(err, refusal(command.Restored)) {
+			return nil // This restore has begun meanwhile, or the coordinator has been recovered from a log that lacks it.
+		} else if !errors.Is(err, refusal(command.OtherBackup)) {
+			return err
+		}
 		keys, err := t.run(ctx, group, 0, opOf(command.Count))
+		if errors.Is(err, refusal(command.Restoring)) {
+			if _, again := t.run(ctx, group, t.id, opOf(command.Count)); group == Coordinator || !errors.Is(again, refusal(command.OtherBackup)) {
+				return again
+			}
+			return fmt.Errorf("group %d is being filled from a backup; if 'tappet recover' began that, run it again", group)
+		}
 		if err == nil && keys > 0 {
 			return refusal(command.NotEmpty)
 		}
 		return err
 	}
-	err = check(ctx, coordinator)
-	if err == nil {
-		err = t.eachOtherGroup(ctx, check)
+	if err := check(ctx, Coordinator); err != nil {
+		return err
 	}
-	if errors.Is(err, refusal(command.Restoring)) {
-		return nil // the coordinator will say whether that is this restore
-	}
-	return err
+	return t.eachOtherGroup(ctx, check)
 }
 
-func (t *target) closeOthers(ctx context.Context) error {
-	return t.eachOtherGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
-		err := t.step(ctx, group, opOf(command.Close))
-		if errors.Is(err, refusal(command.NotEmpty)) {
+// opened stands for the progress of a group that some run has opened. It is above any other.
+const opened kv.Progress = math.MaxInt64
+
+// closeAll returns what each group has recorded, by GroupID.
+func (t *target) closeAll(ctx context.Context) ([]kv.Progress, error) {
+	progress := make([]kv.Progress, 1+t.groups)
+	closeGroup := func(ctx context.Context, group placement.GroupID) error {
+		recorded, err := t.run(ctx, group, t.id, opOf(command.Close))
+		switch progress[group] = kv.Progress(recorded); {
+		case errors.Is(err, refusal(command.Restored)):
+			progress[group] = opened
+			return nil
+		case errors.Is(err, refusal(command.NotEmpty)):
 			return fmt.Errorf("a client wrote to group %d just before it could be closed, so nothing has been restored; "+
 				"stop the clients, and delete what they wrote or found the cluster afresh", group)
 		}
 		return err
-	})
+	}
+	if err := closeGroup(ctx, Coordinator); err != nil {
+		return nil, err
+	}
+	return progress, t.eachOtherGroup(ctx, closeGroup)
 }
 
 // checkNoSplitBegan makes sure that the groups which have been closed are all that there are. They give no slots away from now on.
 func (t *target) checkNoSplitBegan(ctx context.Context) error {
-	t.refresh(ctx, coordinator)
+	t.refresh(ctx, Coordinator)
 	if len(t.Groups)-1 > t.groups || !slices.Equal(t.Slots.Joined(), t.slots.Joined()) {
 		return errors.New("the cluster has begun to split or merge its groups")
 	}
 	return nil
 }
 
-// fill writes the backup's files, except the first few that an earlier run has.
-func (t *target) fill(ctx context.Context, filesIn int) error {
+// fillAll writes what earlier runs have not, and makes sure that no group has lost any of it meanwhile.
+func (t *target) fillAll(ctx context.Context, before []kv.Progress) error {
+	filesIn := min(before[Coordinator].Files(), t.backup.Groups)
+	if err := t.catchUp(ctx, before, filesIn); err != nil {
+		return err
+	}
 	if filesIn > 0 && t.admin.Progress != nil {
 		t.admin.Progress(fmt.Sprintf("resuming after %d of %d groups", filesIn, t.backup.Groups))
 	}
 	var mu sync.Mutex
 	written := map[int]bool{}
-	return eachGroup(ctx, filesIn+1, t.backup.Groups, t.admin.Progress, "restored", func(ctx context.Context, file placement.GroupID) error {
+	if err := t.fill(ctx, filesIn+1, t.backup.Groups, func(uint16) bool { return true }, func(ctx context.Context, file int) error {
+		mu.Lock()
+		written[file] = true
+		for written[filesIn+1] {
+			filesIn++
+		}
+		mark := opOf(command.Mark, int64(before[Coordinator].With(filesIn)))
+		mu.Unlock()
+		return t.step(ctx, Coordinator, mark)
+	}); err != nil {
+		return err
+	}
+	after, err := t.closeAll(ctx)
+	if err != nil {
+		return err
+	}
+	for _, group := range t.members {
+		if after[group].Files() == 0 {
+			return fmt.Errorf("group %d has been recovered meanwhile, and may lack some keys", group)
+		}
+	}
+	return nil
+}
+
+// catchUp writes the files that are in to the groups that have no record of having their share, and has them record it.
+func (t *target) catchUp(ctx context.Context, progress []kv.Progress, filesIn int) error {
+	lags := func(group placement.GroupID) bool { return progress[group].Files() == 0 }
+	if !slices.ContainsFunc(t.members, lags) {
+		return nil
+	}
+	if err := t.fill(ctx, 1, filesIn, func(slot uint16) bool { return lags(t.slots.GroupOf(slot)) }, nil); err != nil {
+		return err
+	}
+	return t.eachOtherGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
+		if !lags(group) {
+			return nil
+		}
+		return t.step(ctx, group, opOf(command.Mark, int64(progress[group].With(1))))
+	})
+}
+
+// fill writes the wanted slots of the backup's files from first to last. If done is set, it is told of each.
+func (t *target) fill(ctx context.Context, first, last int, wanted func(slot uint16) bool, done func(_ context.Context, file int) error) error {
+	return eachGroup(ctx, first, last, t.admin.Progress, "restored", func(ctx context.Context, file placement.GroupID) error {
 		state, err := t.backup.load(file)
 		if err != nil {
 			return err
 		}
 		command.Settle(state, file, t.backup.outcomes) // Stopped nodes may have had loans.
-		if err := t.write(ctx, state); err != nil {
+		if err := t.write(ctx, state, wanted); err != nil || done == nil {
 			return err
 		}
-		mu.Lock()
-		written[int(file)] = true
-		for written[filesIn+1] {
-			filesIn++
-		}
-		mark := opOf(command.Mark, int64(filesIn))
-		mu.Unlock()
-		return t.step(ctx, coordinator, mark)
+		return done(ctx, int(file))
 	})
 }
 
@@ -150,5 +213,5 @@ func (t *target) open(ctx context.Context, tokens kv.Spans) error {
 	if err := t.eachOtherGroup(ctx, open); err != nil {
 		return err
 	}
-	return open(ctx, coordinator)
+	return open(ctx, Coordinator)
 }

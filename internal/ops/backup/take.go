@@ -39,10 +39,8 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 	m := &Manifest{Cluster: l.Cluster, Started: started, Groups: len(l.Groups) - 1}
 	c := &copier{leaders: l}
 	var lacks []string
-	for _, g := range l.Groups[1:] {
-		if partial && !g.Commits && g.Needed() {
-			c.stopped, lacks = append(c.stopped, g.ID), append(lacks, fmt.Sprintf("%d (slots %s)", g.ID, g.Slots))
-		}
+	if partial {
+		c.stopped, lacks = stoppedIn(l.Groups[1:])
 	}
 	if len(lacks) > 0 {
 		m.Unproven = fmt.Sprintf("it lacks all keys of the %d groups that had stopped: %s; so it may have only part of a write across slots", len(lacks), abridge(lacks))
@@ -51,6 +49,23 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 		return nil, err
 	}
 	return m, nil
+}
+
+// stoppedIn returns the groups that a partial backup leaves out, and describes those that have slots. If any has, it leaves out
+// the emptied ones too: a file may name one of them as a taker, although its slots have since gone to a group that has stopped.
+func stoppedIn(groups []cluster.GroupOverview) (stopped []placement.GroupID, lacks []string) {
+	for _, g := range groups {
+		if g.Commits {
+			continue
+		}
+		if stopped = append(stopped, g.ID); g.Needed() {
+			lacks = append(lacks, fmt.Sprintf("%d (slots %s)", g.ID, g.Slots))
+		}
+	}
+	if len(lacks) == 0 {
+		return nil, nil
+	}
+	return stopped, lacks
 }
 
 // abridge keeps a list within what a manifest may hold.
@@ -66,7 +81,7 @@ func abridge(items []string) string {
 // It ends with the groups that have been handed slots meanwhile.
 func (c *copier) copyCluster(ctx context.Context) error {
 	w, known := c.writer, c.Overview
-	if err := c.copy(ctx, coordinator); err != nil {
+	if err := c.copy(ctx, Coordinator); err != nil {
 		return err
 	}
 	verb := "copied"
@@ -74,7 +89,7 @@ func (c *copier) copyCluster(ctx context.Context) error {
 		verb = "copied or left out"
 	}
 	err := eachGroup(ctx, 1, w.manifest.Groups, c.admin.Progress, verb, func(ctx context.Context, group placement.GroupID) error {
-		if group == coordinator || !c.isFounded(known, group) {
+		if group == Coordinator || !c.isFounded(known, group) {
 			return nil
 		}
 		return c.copy(ctx, group)

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -33,5 +36,13 @@ func TestANodeOfAnEarlierVersionIsCalledThat(t *testing.T) {
 	err = download(t.Context(), admin.Admin{}, node.Addr().String(), chunkRequest{Cluster: "ours", Group: 1, Begin: "first"}, io.Discard)
 	if err == nil || !strings.Contains(err.Error(), "use the version of tappet that the nodes run") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAPartialBackupDoesNotWaitForAnEmptiedGroupThatHasStopped(t *testing.T) {
+	groups := []cluster.GroupOverview{{ID: 1}, {ID: 2}, {ID: 3}}
+	groups[0].Commits, groups[2].State = true, placement.Merging
+	if stopped, lacks := stoppedIn(groups); !slices.Equal(stopped, []placement.GroupID{2, 3}) || len(lacks) != 1 {
+		t.Errorf("it leaves out %v, and names %q", stopped, lacks)
 	}
 }

@@ -3,8 +3,9 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
-	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -15,13 +16,13 @@ import (
 type target struct {
 	*leaders
 	cluster   string
-	groups    int                     // with data
-	began     []cluster.GroupOverview // as they were when the run began
+	groups    int                 // with data
+	members   []placement.GroupID // that take part, in order
 	slots     *placement.SlotTable
 	splitting bool
 	backup    *archive
+	window    window
 	id        kv.BackupID
-	leavesOut func(placement.GroupID) bool // or nil
 }
 
 func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive) (*target, error) {
@@ -32,13 +33,19 @@ func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive
 	if l.Slots == nil {
 		return nil, errors.New("the cluster runs an earlier version of Tappet; upgrade it first")
 	}
-	return &target{leaders: l, cluster: l.Cluster, groups: len(l.Groups) - 1, began: l.Groups, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.id()}, nil
+	t := &target{leaders: l, cluster: l.Cluster, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.id()}
+	for _, g := range l.Groups[Coordinator:] {
+		if g.Needed() || g.Founding { // It has not merged into others.
+			t.members = append(t.members, g.ID)
+		}
+	}
+	return t, nil
 }
 
-// eachOtherGroup runs work for every group but the coordinator, and those that have merged into others.
+// eachOtherGroup runs work for every group that takes part, but the coordinator.
 func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, placement.GroupID) error) error {
-	return eachGroup(ctx, int(coordinator)+1, t.groups, nil, "", func(ctx context.Context, group placement.GroupID) error {
-		if !t.began[group].Needed() && !t.began[group].Founding {
+	return eachGroup(ctx, int(Coordinator)+1, t.groups, nil, "", func(ctx context.Context, group placement.GroupID) error {
+		if !slices.Contains(t.members, group) {
 			return nil
 		}
 		return work(ctx, group)
@@ -47,7 +54,7 @@ func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, 
 
 // step runs ops as part of the restore. A group that some run has opened is past every step.
 func (t *target) step(ctx context.Context, group placement.GroupID, ops ...op) error {
-	if len(ops) == 0 || t.leavesOut != nil && t.leavesOut(group) {
+	if len(ops) == 0 || !slices.Contains(t.members, group) {
 		return nil
 	}
 	_, err := t.run(ctx, group, t.id, ops...)
@@ -59,16 +66,24 @@ func (t *target) step(ctx context.Context, group placement.GroupID, ops ...op) e
 
 // run sends ops until the group has answered them all, and returns the last one's number.
 func (t *target) run(ctx context.Context, group placement.GroupID, backup kv.BackupID, ops ...op) (int64, error) {
-	b := batch{Cluster: t.cluster, Group: group, Backup: backup, Ops: ops}
 	var result batchResult
-	err := t.at(ctx, group, func(leader string) error { return t.admin.Call(ctx, leader, "restore", b, &result) })
-	switch {
-	case err != nil:
-		return 0, err
-	case result.Full:
-		return 0, errors.New("a node is at its memory limit; add nodes, or restart them with a higher --memory-bytes")
-	case result.Refusal != command.OK:
-		return 0, refusal(result.Refusal)
+	for len(ops) > 0 {
+		err := t.at(ctx, group, func(leader string) error {
+			b, began := batch{Cluster: t.cluster, Group: group, Backup: backup, Ops: t.window.fit(ops)}, time.Now()
+			err := t.admin.Call(ctx, leader, "restore", b, &result)
+			if t.window.adapt(time.Since(began), err); err == nil {
+				ops = ops[len(b.Ops):]
+			}
+			return err
+		})
+		switch {
+		case err != nil:
+			return 0, err
+		case result.Full:
+			return 0, errors.New("a node is at its memory limit; add nodes, or restart them with a higher --memory-bytes")
+		case result.Refusal != command.OK:
+			return 0, refusal(result.Refusal)
+		}
 	}
 	return result.Int, nil
 }

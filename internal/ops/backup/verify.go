@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -34,6 +35,7 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 	}
 	ran := make([]kv.Spans, backup.Groups)
 	outcomes := make([][]*command.Outcome, backup.Groups)
+	backup.times = make([]time.Duration, backup.Groups)
 	var slots cover
 	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(_ context.Context, group placement.GroupID) error {
 		state, err := backup.load(group)
@@ -44,6 +46,7 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 			return fmt.Errorf("%s is of a group whose own restore had not finished; use another backup", fileOf(group))
 		}
 		ran[group-1], outcomes[group-1] = state.Tokens(), command.OutcomesIn(state)
+		backup.times[group-1] = state.Now()
 		slots.note(group, state)
 		return nil
 	})

@@ -105,7 +105,7 @@ func (w *Writer) readBack(group placement.GroupID) error {
 // torn reports whether the cluster was restored after its coordinator had been copied.
 func (w *Writer) torn() bool {
 	restored := func(id kv.BackupID) bool { return id != 0 && !id.IsRefill() }
-	origin, copied := w.origins[coordinator]
+	origin, copied := w.origins[Coordinator]
 	return copied && origin == 0 && slices.ContainsFunc(slices.Collect(maps.Values(w.origins)), restored)
 }
 

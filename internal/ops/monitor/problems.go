@@ -41,7 +41,7 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		halted = halted[1:]
 	}
 	if len(c.groups(func(g group.Condition) bool { return g.Restoring })) > 0 {
-		say(stopped, "The cluster is being restored, and serves once 'tappet restore' has finished. If that has stopped, run it again.")
+		say(stopped, "The cluster is being restored, and serves once 'tappet restore' has finished. If that or 'tappet recover --backup' has stopped, run it again.")
 	}
 	if len(halted) > 0 {
 		say(stopped, "%s cannot commit, for lack of a leader or of a majority that can store. An election takes a few seconds; past that, see to the nodes that are down or ailing.",

@@ -1,12 +1,11 @@
 // Package rescue brings back, in place, the groups that have lost their majority for good. Rules such as F1 are those of spec/recover.md.
 //
-//	Survey, Plan.Run (the operator's machine) -> TAPPET survivors|abandon|refound -> Agent (each node)
+//	Survey, Plan.Run (the operator's machine) -> TAPPET survivors|inventory|abandon|refound -> Agent (each node)
 package rescue
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
@@ -28,6 +27,7 @@ type Agent struct {
 func (a *Agent) Verbs() map[string]cluster.Verb {
 	return map[string]cluster.Verb{
 		"survivors": a.Member.Running(cluster.WithArg(a.survivors)),
+		"inventory": a.Member.Running(cluster.WithArg(a.inventory)),
 		"abandon":   a.Member.Running(cluster.WithArg(a.abandon)),
 		"refound":   a.Member.Running(cluster.WithArg(a.refound)),
 	}
@@ -38,6 +38,8 @@ type report struct {
 	Map        []byte           `json:"map"`
 	Replicas   []group.Survivor `json:"replicas"`
 	Applicants []placement.Node `json:"applicants,omitempty"`
+	// BySlot is false from an earlier release, which would ignore a loss's corrections and an order's kept slots.
+	BySlot bool `json:"by_slot"`
 }
 
 func (a *Agent) survivors(ctx context.Context, to cluster.Addressee) (r report, _ error) {
@@ -48,7 +50,21 @@ func (a *Agent) survivors(ctx context.Context, to cluster.Addressee) (r report, 
 	if err != nil {
 		return r, err
 	}
-	return report{saved.Encode(), replicas, a.Member.Applicants()}, nil
+	return report{saved.Encode(), replicas, a.Member.Applicants(), true}, nil
+}
+
+type inventoryRequest struct {
+	cluster.Addressee
+	Group placement.GroupID `json:"group"`
+	// Whole asks for the state at the end of the log, committed or not.
+	Whole bool `json:"whole,omitempty"`
+}
+
+func (a *Agent) inventory(ctx context.Context, req inventoryRequest) (kv.Inventory, error) {
+	if err := a.Member.CheckAddressee(req.Addressee); err != nil {
+		return kv.Inventory{}, err
+	}
+	return a.Loop().Inventory(ctx, req.Group, req.Whole)
 }
 
 type abandonment struct {
@@ -63,13 +79,8 @@ func (a *Agent) abandon(ctx context.Context, order abandonment) (version uint64,
 type refounding struct {
 	cluster.Addressee
 	consensus.Refounding
-	// Map and Slots say which slots the group has.
-	Map   []byte               `json:"map"`
-	Slots *placement.SlotTable `json:"slots"`
-	// Stranded are the groups that need a backup, and have none. None of their keys may be dropped.
-	Stranded []placement.GroupID `json:"stranded,omitempty"`
-	// Backup is set if the group is to wait for one.
-	Backup kv.BackupID `json:"backup,omitempty"`
+	kv.Fitting
+	Map []byte `json:"map"` // from which the table of slots follows
 }
 
 func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ error) {
@@ -84,16 +95,18 @@ func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ err
 		return false, errors.New("the order lacks a table of slots, or enough voters")
 	}
 	prepare := func(state *kv.State) error {
+		if order.Group == placement.Meta {
+			return nil
+		}
+		if order.Backup != 0 && len(order.Kept) == 0 {
+			*state = *kv.New()
+		}
+		state.FitTo(order.Group, order.Fitting, m)
+		command.BeginEras(state, time.Now().UnixMilli())
+		state.SpendUntil(a.Loop().Status().AgreedWall)
+		state.ForgetProgress()
 		if order.Backup != 0 {
 			state.CloseFor(order.Backup)
-		}
-		if order.Group != placement.Meta {
-			if keys := state.KeysOf(order.Stranded, order.Slots); keys > 0 {
-				return fmt.Errorf("the log of group %d missed a split or a merge, and has the last copy of %d keys of other groups; "+
-					"give a backup with --backup, which 'tappet salvage' can make from this node's directory while it is stopped", order.Group, keys)
-			}
-			state.FitTo(order.Group, order.Slots, m)
-			command.BeginEras(state, time.Now().UnixMilli())
 		}
 		return nil
 	}

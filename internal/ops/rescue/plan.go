@@ -9,8 +9,10 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 )
@@ -22,79 +24,184 @@ type Plan struct {
 	backup *backup.Refill // or nil
 	survey *survey
 
+	*allotment
 	loss     placement.Loss
 	refilled []placement.GroupID // from the backup; an earlier run may have founded them
-	stranded []placement.GroupID // which need a backup, and have none
 	waiting  int                 // groups that do not commit, although a majority of their replicas answers
 }
 
-// MakePlan looks at the cluster of the node at addr. The backup is a directory, or "" if there is none.
-func MakePlan(ctx context.Context, a admin.Admin, addr, backupDir string) (p *Plan, err error) {
+// Options are what an operator adds to a plan.
+type Options struct {
+	Backup string // a directory, or "" if there is none
+	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them.
+	GiveUp []string
+}
+
+// MakePlan looks at the cluster of the node at addr.
+func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Plan, err error) {
 	p = &Plan{admin: a, addr: addr}
+	if o.Backup != "" {
+		if p.backup, err = backup.OpenRefill(ctx, o.Backup, a.Progress); err != nil {
+			return nil, err
+		}
+	}
 	if p.survey, err = takeSurvey(ctx, a, addr); err != nil {
 		return nil, err
 	}
-	if backupDir != "" {
-		if p.backup, err = backup.OpenRefill(ctx, backupDir, a.Progress); err != nil {
-			return nil, err
-		}
+	if err := p.survey.takeInventories(ctx, a); err != nil {
+		return nil, err
 	}
-	for g := range placement.GroupID(len(p.survey.newest.Groups)) {
-		if err := p.judge(g); err != nil {
-			return nil, err
-		}
-	}
-	if slices.Contains(p.loss.Groups, placement.Meta) {
-		p.loss.Newcomers = p.survey.applicants
+	if err := p.decide(); err != nil {
+		return nil, err
 	}
 	if p.loss.IsEmpty() && len(p.refilled) == 0 {
 		return nil, p.whyNothing()
 	}
+	if err := p.checkNoGreaterLoss(o.GiveUp); err != nil {
+		return nil, err
+	}
 	// This is a trial, so that a plan which cannot work is refused before it is shown.
-	return p, p.survey.newest.Next().Abandon(p.loss, p.survey.view())
+	next := p.survey.newest.Next()
+	if err := next.Abandon(p.loss, p.survey.view()); err != nil {
+		return nil, err
+	}
+	return p, p.checkElectable(next)
 }
 
-// judge is F1.
-func (p *Plan) judge(g placement.GroupID) error {
-	s := p.survey
-	planned, source := s.newest.Groups[g], s.source(g)
-	if planned.State == placement.Retired {
-		return nil
-	}
-	if source.Restoring && source.Backup.IsRefill() {
-		if p.backup == nil || p.backup.ID() != source.Backup {
-			return fmt.Errorf("group %d is being filled from a backup; give that one with --backup, to finish", g)
+// checkElectable makes sure that each group's new voters have a majority without those that doubt their disks (F4).
+func (p *Plan) checkElectable(next *placement.Map) error {
+	for _, g := range p.loss.Groups {
+		planned, source := next.Groups[g], p.survey.source(g).Replica.ID
+		voters, amnesiacs, suspects := len(planned.Members), 0, 0
+		if source != 0 && !planned.Has(source.Node()) {
+			voters++
 		}
-		p.refilled = append(p.refilled, g)
+		for _, r := range p.survey.replicas[g] {
+			switch {
+			case r.Replica.ID != source && !planned.Has(r.Replica.ID.Node()):
+			case r.Replica.Standing == recovery.Amnesiac:
+				amnesiacs++
+			case r.Replica.Standing == recovery.Suspect:
+				suspects++
+			}
+		}
+		if voters-amnesiacs-min(suspects, 1) < membership.Majority(voters) {
+			return fmt.Errorf("group %d could elect no leader, because %d of its %d voters would be on disks that are copies, or may be old; "+
+				"start more nodes with --join and empty directories", g, amnesiacs+suspects, voters)
+		}
 	}
-	missed, hasMajority := consensus.Missed(s.survivors(g))
-	needsBackup := s.needsBackup(g)
-	switch {
+	return nil
+}
+
+// decide works out the loss from the survey.
+func (p *Plan) decide() (err error) {
+	s := p.survey
+	var lost []placement.GroupID
+	for g := range placement.GroupID(len(s.newest.Groups)) {
+		if p.judge(g) {
+			lost = append(lost, g)
+		}
+	}
+	var backup reserve
+	if p.backup != nil {
+		backup = p.backup.For(s.newest.Cluster)
+	}
+	if p.allotment, err = s.allot(lost, backup); err != nil {
+		return err
+	}
+	for g := range placement.GroupID(len(s.newest.Groups)) {
+		switch {
+		case !slices.Contains(lost, g):
+			if err := p.resumeRefill(g); err != nil {
+				return err
+			}
+		case slices.Contains(p.stranded, g), !s.newest.Lives(g) && p.kept[g] == nil:
+		default:
+			if p.filled[g] != nil {
+				p.refilled = append(p.refilled, g)
+			}
+			missed, _ := consensus.Missed(s.survivors(g))
+			p.loss.Groups = append(p.loss.Groups, g)
+			p.giveUp(slices.Concat(s.newest.Groups[g].Holders(), membership.Nodes(missed)))
+		}
+	}
+	if p.loss.Corrections = p.corrections; slices.Contains(p.loss.Groups, placement.Meta) {
+		p.loss.Newcomers = s.applicants
+	}
+	return nil
+}
+
+// judge reports whether a group has lost its majority (F1). What is left of a retired group has none.
+func (p *Plan) judge(g placement.GroupID) (lost bool) {
+	s := p.survey
+	planned := s.newest.Groups[g]
+	switch _, hasMajority := consensus.Missed(s.survivors(g)); {
 	case s.commits(g):
-		return nil
-	case planned.SeeksVoters(): // It has no data, and moves by itself once its nodes are given up.
+	case planned.SeeksVoters() && !s.source(g).Replica.HasLog() && !s.wasHandedSlots(g): // It moves by itself once its nodes are given up.
 		if !s.view().MajorityUp(planned.Members) {
 			p.giveUp(planned.Members)
 		}
-		return nil
-	case hasMajority:
+	case !hasMajority:
+		return true
+	case s.newest.Lives(g):
 		p.waiting++
-		return nil
-	case needsBackup && p.backup == nil:
-		p.stranded = append(p.stranded, g)
-		return nil
-	case needsBackup:
-		p.refilled = append(p.refilled, g)
 	}
-	p.loss.Groups = append(p.loss.Groups, g)
-	p.giveUp(slices.Concat(planned.Holders(), membership.Nodes(missed)))
+	return false
+}
+
+// wasHandedSlots reports whether any log shows that the group has taken slots.
+func (s *survey) wasHandedSlots(g placement.GroupID) bool {
+	return slices.ContainsFunc(s.inventories, func(in *kv.Inventory) bool {
+		return in != nil && slices.ContainsFunc(in.Tenures, func(run kv.TenureRun) bool { return run.Stage == kv.Dropped && run.Partner == g })
+	})
+}
+
+// resumeRefill has a group that an earlier run has founded closed get the slots that it waits for.
+func (p *Plan) resumeRefill(g placement.GroupID) error {
+	in := p.survey.inventories[g]
+	if in == nil || !in.Restoration.Closed || !in.Restoration.Backup.IsRefill() {
+		return nil
+	}
+	if p.backup == nil || p.backup.ID() != in.Restoration.Backup {
+		return fmt.Errorf("group %d is being filled from a backup; give that one with --backup, to finish", g)
+	}
+	for _, run := range in.Tenures {
+		if !run.KeptBy(g) {
+			p.filled[g] = append(p.filled[g], run.SlotRange)
+		}
+	}
+	p.refilled = append(p.refilled, g)
+	return nil
+}
+
+// checkNoGreaterLoss is F9. A group that still lacks a voter which has been given up is one that an earlier run has left unfinished.
+func (p *Plan) checkNoGreaterLoss(allowed []string) error {
+	s := p.survey
+	var names []string
+	for _, g := range p.loss.Groups {
+		missed, _ := consensus.Missed(s.survivors(g))
+		needed := slices.Concat(s.newest.Groups[g].Holders(), membership.Nodes(missed))
+		if !slices.ContainsFunc(needed, s.newest.IsLost) {
+			continue
+		}
+		for _, id := range needed {
+			if n := s.newest.Node(id); slices.Contains(p.loss.Nodes, id) && !s.newest.IsLost(id) && !slices.Contains(allowed, n.Name) {
+				names = append(names, n.Name)
+			}
+		}
+	}
+	if slices.Sort(names); len(names) > 0 {
+		names = slices.Compact(names)
+		return fmt.Errorf("an unfinished recovery was counting on nodes that are now down, and more writes may be lost without them: %s; "+
+			"bring them back, or if they are gone for good too, add --give-up %s", list(names), strings.Join(names, ","))
+	}
 	return nil
 }
 
 // giveUp adds those of the nodes that are down to the loss.
 func (p *Plan) giveUp(nodes []placement.NodeID) {
 	for _, id := range nodes {
-		if !p.survey.isUp(id) && !slices.Contains(p.loss.Nodes, id) {
+		if p.survey.newest.Node(id) != nil && !p.survey.isUp(id) && !slices.Contains(p.loss.Nodes, id) {
 			p.loss.Nodes = append(p.loss.Nodes, id)
 		}
 	}
@@ -123,11 +230,14 @@ func (p *Plan) errStranded() error {
 	if len(p.stranded) == 0 {
 		return nil
 	}
-	var blank, behind []placement.GroupID
+	var blank, behind, partners []placement.GroupID
 	for _, g := range p.stranded {
-		if p.survey.source(g).Replica.HasLog() {
+		switch {
+		case p.filled[g] == nil:
+			partners = append(partners, g)
+		case p.survey.source(g).Replica.HasLog():
 			behind = append(behind, g)
-		} else {
+		default:
 			blank = append(blank, g)
 		}
 	}
@@ -137,8 +247,13 @@ func (p *Plan) errStranded() error {
 		lacks = append(lacks, "any data of groups "+list(blank))
 	}
 	if len(behind) > 0 {
-		lacks = append(lacks, "the slots that were last handed to groups "+list(behind))
-		advice = ". 'tappet salvage --accept-loss' can make a backup of what the survivors do have, while they are stopped"
+		lacks = append(lacks, "a whole copy of some slots of groups "+list(behind))
+	}
+	if len(partners) > 0 {
+		advice = fmt.Sprintf(". Groups %s wait with them, because a log that missed a split or a merge has the last copy of other groups' keys", list(partners))
+	}
+	if len(behind)+len(partners) > 0 {
+		advice += ". 'tappet salvage --accept-loss' can make a backup of what the survivors do have, while they are stopped"
 	}
 	return fmt.Errorf("no node that is up has %s; give a backup with --backup, or bring back one of their nodes before it is given up%s", strings.Join(lacks, ", or "), advice)
 }
@@ -148,19 +263,27 @@ func (p *Plan) Print(out io.Writer) {
 	s := p.survey
 	for _, g := range p.loss.Groups {
 		source := s.source(g)
-		switch slots := s.heard.Groups[g].Slots; {
+		switch kept, filled := p.kept[g], p.filled[g]; {
 		case g == placement.Meta:
 			fmt.Fprintln(out, "Group 0 gets the newest map that any node has.")
-		case len(slots) == 0:
+		case kept == nil && filled == nil:
 			fmt.Fprintf(out, "Group %d has no slots.\n", g)
-		case source.Replica.HasLog() && s.needsBackup(g):
-			fmt.Fprintf(out, "Group %d (slots %s) discards the log of %s, which lacks the slots that the group was last handed.\n",
-				g, slots, s.newest.Node(source.Replica.ID.Node()).Name)
-		case source.Replica.HasLog():
+		case !source.Replica.HasLog():
+			fmt.Fprintf(out, "Group %d (slots %s) has no survivor.\n", g, list(filled))
+		case kept == nil:
+			fmt.Fprintf(out, "Group %d (slots %s) discards the log of %s, which lacks those slots or is older than the backup.\n",
+				g, list(filled), s.newest.Node(source.Replica.ID.Node()).Name)
+		default:
 			fmt.Fprintf(out, "Group %d (slots %s) goes on from the log of %s, which has %d keys and ends at entry %d.\n",
-				g, slots, s.newest.Node(source.Replica.ID.Node()).Name, source.Keys, source.Replica.End.Index)
-		case slices.Contains(p.refilled, g):
-			fmt.Fprintf(out, "Group %d (slots %s) has no survivor.\n", g, slots)
+				g, list(kept), s.newest.Node(source.Replica.ID.Node()).Name, s.inventories[g].Keys, source.Replica.End.Index)
+			if filled != nil {
+				fmt.Fprintf(out, "It gets slots %s from the backup, since no log has a later copy of them.\n", list(filled))
+			}
+		}
+	}
+	for _, c := range p.corrections {
+		if c.Heir != 0 {
+			fmt.Fprintf(out, "Group %d has the newest copy of slots %s, and will hand them to group %d again.\n", c.Group, c.SlotRange, c.Heir)
 		}
 	}
 	if len(p.loss.Groups) > 0 {
@@ -168,7 +291,7 @@ func (p *Plan) Print(out io.Writer) {
 		fmt.Fprintln(out, "A write across groups may lose only its part in these, so check for journeys that are half sold.")
 	}
 	if len(p.refilled) > 0 {
-		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and lose every write since %s.\n",
+		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and those slots lose every write since %s.\n",
 			list(p.refilled), p.backup.Cluster, p.backup.Started.Format("2006-01-02 15:04:05 MST"))
 		if p.backup.Cluster != s.newest.Cluster {
 			fmt.Fprintf(out, "That backup is of another cluster than this one, %s.\n", s.newest.Cluster)

@@ -21,13 +21,15 @@ const (
 	mapPatience     = 30 * time.Second
 	copyPatience    = 30 * time.Minute // A large group takes minutes to save, and then to copy.
 	refoundedAtOnce = 3                // A source holds a second copy of each.
+	// termsSkipped is far more than the elections that lost nodes could have held unseen, so the new history outranks all of theirs (F3).
+	termsSkipped = 1 << 16
 )
 
 // Run carries the plan out, and returns once the groups serve. If it fails, a new plan goes on from there.
 func (p *Plan) Run(ctx context.Context) error {
 	err := p.refound(ctx)
 	if err == nil && len(p.refilled) > 0 {
-		err = p.backup.Into(ctx, p.admin, p.addr, p.refilled)
+		err = p.backup.Into(ctx, p.admin, p.addr, p.table, p.refilled, p.filled)
 	}
 	if err != nil {
 		return fmt.Errorf("the recovery is unfinished: %w; keep the lost nodes off, and run this command again", err)
@@ -35,15 +37,21 @@ func (p *Plan) Run(ctx context.Context) error {
 	return p.errStranded()
 }
 
+// AwaitsRestore reports whether the cluster stays closed after the plan has been carried out, until its restore is run again.
+func (p *Plan) AwaitsRestore() bool {
+	for g, in := range p.survey.inventories {
+		if in != nil && in.Restoration.Closed && !slices.Contains(p.refilled, placement.GroupID(g)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *Plan) refound(ctx context.Context) error {
 	if p.loss.IsEmpty() {
 		return nil
 	}
 	s, err := p.fence(ctx)
-	if err != nil {
-		return err
-	}
-	slots, err := s.slots(p.loss.Groups)
 	if err != nil {
 		return err
 	}
@@ -57,13 +65,15 @@ func (p *Plan) refound(ctx context.Context) error {
 			if _, hasMajority := consensus.Missed(s.survivors(g)); hasMajority { // another run has got here first
 				return nil
 			}
-			if s.source(g).Replica.HasLog() != p.survey.source(g).Replica.HasLog() || s.needsBackup(g) != p.survey.needsBackup(g) {
-				return fmt.Errorf("the survivors of group %d have changed", g)
+			if err := p.checkSameSlots(ctx, s, g); err != nil {
+				return err
 			}
-			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), s.heard.Groups[g].Term), Map: encoded, Slots: slots, Stranded: p.stranded}
+			term := max(p.survey.heard.Groups[g].Term, s.source(g).Replica.Term) + termsSkipped
+			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), term), Map: encoded}
 			order.Addressee = cluster.Addressee{Cluster: s.newest.Cluster, Node: order.Source.Node()}
-			if s.needsBackup(g) && slices.Contains(p.refilled, g) {
-				order.Backup = p.backup.ID()
+			order.Slots, order.Settled = p.table, p.settled
+			if slices.Contains(p.refilled, g) {
+				order.Backup, order.Kept = p.backup.ID(), p.kept[g]
 			}
 			return patient.Call(ctx, s.addrOf(order.Node), "refound", order, nil)
 		})
@@ -84,6 +94,19 @@ func (p *Plan) refound(ctx context.Context) error {
 		return nil
 	})
 	return err
+}
+
+// checkSameSlots makes sure that the plan still fits a group's newest log. A leader that has lost its majority may add entries, and then give them up.
+func (p *Plan) checkSameSlots(ctx context.Context, now *survey, g placement.GroupID) error {
+	if now.source(g).Replica.End == p.survey.source(g).Replica.End {
+		return nil
+	}
+	was := p.survey.inventories[g]
+	is, err := now.askInventory(ctx, p.admin, g)
+	if err != nil || was == is || was != nil && is != nil && slices.Equal(was.Tenures, is.Tenures) && was.Restoration.Closed == is.Restoration.Closed {
+		return err
+	}
+	return fmt.Errorf("the survivors of group %d have changed", g)
 }
 
 // fence is F2. It returns a survey in which every node has the new map, and the groups' new members have replicas.

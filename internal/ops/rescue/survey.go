@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
@@ -24,11 +26,12 @@ const (
 
 // A survey is what all the nodes that answer have.
 type survey struct {
-	heard      *cluster.Overview
-	newest     *placement.Map
-	versions   map[placement.NodeID]uint64 // of the map that each has saved
-	replicas   map[placement.GroupID][]group.Survivor
-	applicants []placement.Node
+	heard       *cluster.Overview
+	newest      *placement.Map
+	versions    map[placement.NodeID]uint64 // of the map that each has saved
+	replicas    map[placement.GroupID][]group.Survivor
+	applicants  []placement.Node
+	inventories []*kv.Inventory // by GroupID, once they have been taken; nil for a group with no log
 }
 
 // takeSurvey fails unless every node either answers, or is down for the cluster too (F1).
@@ -89,6 +92,9 @@ func ask(ctx context.Context, a admin.Admin, clusterID string, n cluster.NodeOve
 	if err := a.Call(ctx, n.Client, "survivors", cluster.Addressee{Cluster: clusterID, Node: n.ID}, r); err != nil {
 		return nil, err
 	}
+	if !r.BySlot {
+		return nil, fmt.Errorf("%s runs an earlier version of Tappet; restart it with this one", n.Name)
+	}
 	return r, nil
 }
 
@@ -137,19 +143,37 @@ func (s *survey) source(g placement.GroupID) (source group.Survivor) {
 	return source
 }
 
-// needsBackup reports whether a group may have slots that its newest log, if it has one, knows nothing of (F6).
-func (s *survey) needsBackup(g placement.GroupID) bool {
-	planned, source := s.newest.Groups[g], s.source(g)
-	if g == placement.Meta || planned.Founding != nil || s.newest.Emptied(g) {
-		return false
-	}
-	took := planned.Took
-	for _, h := range s.newest.Handoffs {
-		if h.To == g && (s.sawTake(h) || s.source(h.Group).HandedInLog >= h.Version) { // A Drop is proposed only after the Take.
-			took = max(took, h.Version)
+// takeInventories asks each group's newest log which slots it has. Of a group that commits, only what is committed counts.
+func (s *survey) takeInventories(ctx context.Context, a admin.Admin) error {
+	s.inventories = make([]*kv.Inventory, len(s.newest.Groups))
+	var copying, looking errgroup.Group
+	copying.SetLimit(refoundedAtOnce)
+	looking.SetLimit(askedAtOnce)
+	for g := range placement.GroupID(len(s.newest.Groups)) {
+		calls := &copying
+		if s.commits(g) {
+			calls = &looking
 		}
+		calls.Go(func() (err error) {
+			s.inventories[g], err = s.askInventory(ctx, a, g)
+			return err
+		})
 	}
-	return !source.Replica.HasLog() || max(source.Handed, source.NewestTenure, source.HandedInLog) < took
+	return cmp.Or(copying.Wait(), looking.Wait())
+}
+
+// askInventory returns nil for a group that has no data on any node that answers.
+func (s *survey) askInventory(ctx context.Context, a admin.Admin, g placement.GroupID) (in *kv.Inventory, err error) {
+	source := s.source(g)
+	if i := slices.IndexFunc(s.replicas[g], leadsAndCommits); i >= 0 {
+		source = s.replicas[g][i]
+	}
+	if g != placement.Meta && source.Replica.HasLog() {
+		req := inventoryRequest{cluster.Addressee{Cluster: s.newest.Cluster, Node: source.Replica.ID.Node()}, g, !s.commits(g)}
+		a.Timeout = copyPatience
+		err = a.Call(ctx, s.addrOf(req.Node), "inventory", req, &in)
+	}
+	return in, err
 }
 
 // sawTake reports whether gossip, or what any replica has applied, shows a Take that the map has yet to record.
@@ -159,8 +183,10 @@ func (s *survey) sawTake(h placement.Handoff) bool {
 }
 
 func (s *survey) commits(g placement.GroupID) bool {
-	return slices.ContainsFunc(s.replicas[g], func(r group.Survivor) bool { return r.Serving && r.Margin.Commits })
+	return slices.ContainsFunc(s.replicas[g], leadsAndCommits)
 }
+
+func leadsAndCommits(r group.Survivor) bool { return r.Serving && r.Margin.Commits }
 
 // slots returns the table after every handoff of whose Take any replica or gossip knows (F5).
 func (s *survey) slots(lost []placement.GroupID) (*placement.SlotTable, error) {

@@ -83,6 +83,9 @@ func (n *News) Leads() []Lead { return n.LeadsIn(nil) }
 func (n *News) LeadsIn(earlier []Lead) []Lead {
 	leads := append(earlier[:0], make([]Lead, len(n.Map.Groups))...)
 	for node, r := range n.Reports {
+		if n.Map.IsLost(node) { // Its claims are about a history that has been given up.
+			continue
+		}
 		for i := range r.Leads {
 			if c := &r.Leads[i]; int(c.Group) < len(leads) && c.Term > leads[c.Group].Term {
 				leads[c.Group] = Lead{node, *c}
@@ -118,11 +121,11 @@ func NewBoard(self placement.NodeID, addrs placement.Addrs, m *placement.Map, se
 func (b *Board) Map() *placement.Map { return b.m }
 
 // Adopt keeps the map if it is newer, and reports whether it was. A founder's old disk
-// that has admitted nodes of its own makes maps of another history, which are not.
+// that has admitted nodes of its own makes maps of another history, which are not. Nor is a recovered map that lacks some of this one's groups.
 func (b *Board) Adopt(m *placement.Map) bool {
 	sameNode := func(a, b placement.Node) bool { return a.Nonce == b.Nonce || a.Nonce == "" } // an earlier version erased it on removal
 	known := m.Nodes[:min(len(m.Nodes), len(b.m.Nodes))]
-	newer := m.Cluster == b.m.Cluster && m.Version > b.m.Version && slices.EqualFunc(known, b.m.Nodes, sameNode)
+	newer := m.Cluster == b.m.Cluster && m.Version > b.m.Version && len(m.Groups) >= len(b.m.Groups) && slices.EqualFunc(known, b.m.Nodes, sameNode)
 	if newer {
 		b.m = m
 	}

@@ -40,16 +40,28 @@ func TestASurvivorThatMissedASplitKeepsAllItsKeys(t *testing.T) {
 	e2e.NoError(t, survivor.Start())
 	destroy(t, others[0], lost...)
 	url := c.URL(others[0].Addr)
-	awaitPlan(t, c, url, "the log of "+survivor.Name, "any data of groups 2")
-
-	e2e.Refuses(t, c, "missed a split", "recover", url, "--accept-loss")
-	survivor.Stop()
-	salvaged := filepath.Join(t.TempDir(), "salvaged")
-	run(t, c, "salvage", "--accept-loss", survivor.Dir, salvaged)
-	e2e.NoError(t, survivor.Start())
-	awaitPlan(t, c, url, "the log of "+survivor.Name)
-	run(t, c, "recover", url, "--accept-loss", "--backup", salvaged)
+	awaitPlan(t, c, url, "the log of "+survivor.Name, "will hand them to group 2 again")
+	run(t, c, "recover", url, "--accept-loss")
+	e2e.AwaitStatus(t, others[0], func(s *admin.Status) bool { return s.Splitting.Slots == 0 && len(s.Groups[2].Slots) > 0 })
+	run(t, c, "backup", url, filepath.Join(t.TempDir(), "backup"))
 	if e2e.ReadEverywhere(t, c, patience, "sold") > 0 {
 		t.Fatal("some reads were not served")
 	}
+}
+
+// A follower learns of a commit only with later entries, so after a restart it has yet to apply its last.
+func TestAPlanCountsTheKeysThatALogHasYetToApply(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 1})
+	survivor, lost := c.Nodes[0], slices.Clone(c.Nodes[1:])
+	e2e.AskLeader(t, c, "MSET", "{train}1", "sold", "{train}2", "sold")
+	awaitCopied(t, c, survivor)
+	c.Each((*lab.Node).Kill)
+	e2e.NoError(t, survivor.Start())
+	destroy(t, survivor, lost...)
+	for range lost {
+		_, err := c.AddAs(t.Context(), "")
+		e2e.NoError(t, err)
+	}
+	awaitPlan(t, c, c.URL(survivor.Addr), "which has 2 keys")
 }

@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+)
+
+const savedKeys = 1000
+
+func (n *busyNode) restore(arg []byte) (any, error) {
+	var b batch
+	if err := json.Unmarshal(arg, &b); err == nil && n.beforeBatch != nil {
+		if err := n.beforeBatch(b); err != nil {
+			return nil, err
+		}
+	}
+	return n.agent.Restore(context.Background(), arg)
+}
+
+// newBackup returns a directory that has one group of about a megabyte.
+func newBackup(t *testing.T) string {
+	state, dir := kv.New(), t.TempDir()
+	for i := range savedKeys {
+		commandtest.RunWith(new(command.Runner), state, new(command.New("set", fmt.Sprint(i), strings.Repeat("x", 1000))), 0, new(command.Reply))
+	}
+	if err := Write(dir, &Manifest{Cluster: "old", Groups: 1}, func(w *Writer) error { return w.Add(1, state.Freeze()) }); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func (n *busyNode) wantRestored(t *testing.T, dir string) {
+	t.Helper()
+	_, err := Restore(t.Context(), admin.Admin{}, n.addr, dir)
+	n.Lock()
+	defer n.Unlock()
+	if keys := n.states[1].Keys() + n.states[2].Keys(); err != nil || keys != savedKeys {
+		t.Errorf("the restore has left %d of %d keys: %v", keys, savedKeys, err)
+	}
+}
+
+func TestAGroupThatIsRecoveredDuringARestoreIsFilledAgain(t *testing.T) {
+	n, dir, recovered := newBusyNode(t, 0), newBackup(t), false
+	n.beforeBatch = func(b batch) error {
+		if b.Group == Coordinator && b.Ops[0].Name == command.Mark && !recovered {
+			recovered, n.states[2] = true, kv.New()
+			n.states[2].CloseFor(b.Backup)
+			n.states[2].ForgetProgress()
+		}
+		return nil
+	}
+	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, dir); err == nil {
+		t.Fatal("the run that was under way reports success")
+	}
+	n.wantRestored(t, dir)
+}
+
+func TestARestoreClosesNothingWhileAGroupIsBeingRefilled(t *testing.T) {
+	n := newBusyNode(t, 0)
+	n.states[2].CloseFor(kv.BackupID(3).ForRefill())
+	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, newBackup(t)); err == nil || n.states[1].Restoration().Closed {
+		t.Errorf("the coordinator has %+v: %v", n.states[1].Restoration(), err)
+	}
+}
+
+func TestARestoreSendsLessAtOnceToAGroupThatCannotCommitAWholeBatch(t *testing.T) {
+	n := newBusyNode(t, 0)
+	n.beforeBatch = func(b batch) error {
+		if text, _ := json.Marshal(b); len(text) > batchBytesMax {
+			return errors.New("it was not committed in time")
+		}
+		return nil
+	}
+	n.wantRestored(t, newBackup(t))
+}

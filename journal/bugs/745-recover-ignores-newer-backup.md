@@ -1,0 +1,13 @@
+# B745. `recover` used a log that was older than the backup
+
+**Found by:** a model that tested the operator's tools.
+
+**How it showed.** The survivor had been down since before the backup, and the 1,000 sales that the backup held were lost.
+
+**Cause.** The backup was used only for a group that had no usable log.
+
+**Fix.** Each slot comes from the later of the two, by tenure and then by log time. [recovering-by-slot.md](../recovering-by-slot.md) has the options.
+
+**Test:** `TestTheBackupSuppliesWhatALogHasOlderOrInPart`.
+
+**Cost.** The group is closed while it is filled.
