@@ -208,7 +208,7 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 // send queues an attempt with the node that is thought to lead the call's slot.
 func (c *Client) send(call *Call, now time.Time) {
 	call.queuedAt = now
-	if target := c.routes.target(call.slot); call.blocked() {
+	if target := c.routes.target(call); call.blocked() {
 		go target.try(call)
 	} else {
 		target.linkFor(call, now).queue(call)

@@ -76,7 +76,7 @@ type Options struct {
 	// NoProxy refuses to connect to `tappet proxy`. The proxy itself sets it, so that no request goes in a circle.
 	NoProxy bool
 
-	// Direct keeps the client from using any plain address, even to get round a leader that it cannot reach. It gains nothing
+	// Direct keeps the client from using a plain address, except to get round a leader that it cannot reach. It gains nothing
 	// for an application. A node's own forwarder sets it, so that no request goes in a circle. See journal/plain-address.md.
 	Direct bool
 

@@ -10,7 +10,7 @@ import (
 
 // A leader that its peers reach keeps its groups, whether or not this client can reach it. The client then
 // goes round: it sends that leader's calls to another node's plain address, which forwards them with their tokens.
-// A node forwards only to leaders, so no call goes in a circle.
+// A node's own forwarder may go round too. It says what it is, and the next node then forwards only to leaders, so no call goes in a circle.
 
 const (
 	// detourAfter is longer than most elections take, and leaves a proxy time to answer before its deadline.
@@ -25,10 +25,10 @@ type detour struct {
 	via    atomic.Pointer[node] // This is a plain address, or nil while calls go straight.
 }
 
-// target returns where the calls for a slot go now.
-func (r *routes) target(slot uint16) *node {
-	leader := r.leader(slot)
-	if via := leader.detour.via.Load(); via != nil {
+// target returns where a call goes now.
+func (r *routes) target(call *Call) *node {
+	leader := r.leader(call.slot)
+	if via := leader.detour.via.Load(); via != nil && (call.Batch == nil || !call.Batch.CameRound) {
 		return via
 	}
 	return leader
@@ -39,7 +39,7 @@ func (r *routes) stranded(n *node) {
 	switch {
 	case n.isPlain.Load():
 		n.failed.Store(true)
-	case !r.client.options.Direct && !n.detour.sought.Swap(true):
+	case !n.detour.sought.Swap(true):
 		go r.goRound(n)
 	}
 }
@@ -84,10 +84,18 @@ func (r *routes) findPlain(ctx context.Context) *node {
 	r.mu.Lock()
 	plain := r.node(greeting.Plain)
 	r.mu.Unlock()
-	if !plain.answersPing(ctx) {
+	if plain.isWayRound.Store(true); !plain.answersPing(ctx) {
 		return nil
 	}
 	return plain
+}
+
+// isWayRound reports whether an address serves only for detours.
+func (r *routes) isWayRound(addr string) bool {
+	r.mu.Lock()
+	n := r.byAddr[addr]
+	r.mu.Unlock()
+	return n != nil && n.isWayRound.Load() && !r.leadsAny(n)
 }
 
 func (n *node) answersPing(ctx context.Context) bool {

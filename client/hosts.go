@@ -15,8 +15,9 @@ import (
 
 const (
 	// With fewer leaders than this, the failures that a cluster outlasts could leave the client nobody to ask for routes.
+	// Dial then waits for the standbys.
 	leadersEnough = 3
-	// It then keeps so many of the nodes in mind.
+	// The client keeps so many of the nodes in mind however many lead, since one node may come to lead every group.
 	standbysMax = 9
 )
 
@@ -28,7 +29,7 @@ func (c *Client) followNodes(looksUpHosts bool) {
 		looksUp := looksUpHosts && slices.ContainsFunc(known, func(n *node) bool { return tcp.NeedsLookup(n.addr) })
 		fresh := wait == 0 && c.routes.hasStandbys() // Dial has just found them.
 		wait = time.Minute
-		if !looksUp && (fresh || !c.routes.needsStandbys()) {
+		if !looksUp && (fresh || c.routes.leader(0).isPlain.Load()) {
 			continue
 		}
 		addrs, err := c.routes.listNodes(c.ctx, known[0])
@@ -88,7 +89,7 @@ func (r *routes) listNodes(ctx context.Context, from *node) (addrs []string, _ e
 			}
 		}
 	}
-	if len(addrs) > 0 && r.needsStandbys() {
+	if len(addrs) > 0 {
 		r.keepStandbys(addrs)
 	}
 	return addrs, nil

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"sync/atomic"
 	"time"
 )
@@ -10,6 +11,9 @@ import (
 //
 // A call leaves for its lane only once the node has answered there, and lanes are opened one at a time. So a node
 // that is paused, cut off or far away is sent one more connection, and no call gives up its place for a worse one.
+//
+// A request may also be held for its slot alone, as when its key is lent to a group that has stopped. So a slot
+// that has held a link up stays on the shared link, and leaves its group's lane to the other slots.
 //
 // On a thin network a large value holds a link up too. There lanes would do harm: values that cross in turn arrive
 // one by one, and side by side none may arrive in time. So a large one neither counts as held nor takes a lane.
@@ -30,6 +34,7 @@ type lanes struct {
 	// Guarded by the node's lock.
 	links   []*link
 	byGroup map[uint16]*link
+	holders map[uint16]time.Time // These slots last held a link up at the given times.
 }
 
 func (r *request) isLarge() bool { return len(r.body) > smallBytesMax }
@@ -44,6 +49,18 @@ func (l *link) held(now time.Time) bool {
 }
 
 func (s *lanes) useFrom(now time.Time) { s.until.Store(new(now.Add(lanesLast))) }
+
+// noteHolder is for a link that is held. It needs l.mu.
+func (l *link) noteHolder(now time.Time) {
+	s := l.lanes
+	l.node.mu.Lock()
+	defer l.node.mu.Unlock()
+	if s.holders == nil {
+		s.holders = map[uint16]time.Time{}
+	}
+	maps.DeleteFunc(s.holders, func(_ uint16, at time.Time) bool { return now.Sub(at) > lanesLast })
+	s.holders[l.sent.all()[0].slot] = now
+}
 
 // lanesOf returns the lanes for a node's ith link. One that is kept apart has its own, or a flood on it would follow the other links' calls into theirs.
 func (n *node) lanesOf(i int) *lanes {
@@ -60,9 +77,9 @@ func (l *link) laneFor(call *Call, now time.Time) *link {
 		return nil
 	}
 	n.mu.Lock()
-	lane := l.lanes.byGroup[n.client.routes.group(call.slot)]
+	lane, heldAt := l.lanes.byGroup[n.client.routes.group(call.slot)], l.lanes.holders[call.slot]
 	n.mu.Unlock()
-	if lane == nil || !lane.connected.Load() {
+	if lane == nil || !lane.connected.Load() || now.Sub(heldAt) < lanesLast {
 		return nil
 	}
 	return lane
@@ -91,7 +108,9 @@ func (l *link) openLane(slot uint16, known pace, now time.Time) {
 }
 
 // waitsForOthers reports whether a call could leave a held link: one that is shared, and held for another group.
+// A forwarder's batch has no time to wait for another slot either.
 func (l *link) waitsForOthers(call *Call) bool {
-	r := &l.node.client.routes
-	return !l.isLane && call.raw == nil && !call.request.isLarge() && r.group(call.slot) != r.group(l.sent.all()[0].slot)
+	r, holder := &l.node.client.routes, l.sent.all()[0].slot
+	apart := r.group(call.slot) != r.group(holder) || call.Batch != nil && call.slot != holder
+	return !l.isLane && call.raw == nil && !call.request.isLarge() && apart
 }

@@ -126,7 +126,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	}
 	var laneless []uint16 // the slot of the first call that lacks one, if any does
 	withdraw := func(call *Call) bool {
-		elsewhere := trouble != nil && call.raw == nil && c.routes.target(call.slot) != l.node
+		elsewhere := trouble != nil && call.raw == nil && c.routes.target(call) != l.node
 		if !elsewhere && held && l.waitsForOthers(call) {
 			if elsewhere = l.laneFor(call, now) != nil; !elsewhere && laneless == nil {
 				laneless = []uint16{call.slot}

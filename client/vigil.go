@@ -81,10 +81,15 @@ func (v *vigil) keep(n *node, conn *connection) {
 }
 
 // closeIdle closes the connections that have not been used since the given time.
-func (v *vigil) closeIdle(since time.Time) {
+func (v *vigil) closeIdle(since time.Time) { v.closeIdleBeyond(0, since) }
+
+// sparesMax bounds the idle connections that are kept for long. Each takes a file that no limit counts.
+const sparesMax = 32
+
+func (v *vigil) closeIdleBeyond(kept int, since time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for len(v.idle) > 0 && !v.idle[0].since.After(since) {
+	for len(v.idle) > kept && !v.idle[0].since.After(since) {
 		go v.idle[0].Close() // Closing TLS writes, and so may block.
 		v.idle[0], v.idle = idleConnection{}, v.idle[1:]
 	}
@@ -96,6 +101,7 @@ func (v *vigil) run(n *node) {
 	for running := true; running; {
 		if pause.For(n.client.ctx, vigilPace) {
 			v.closeIdle(time.Now().Add(-idleMax))
+			v.closeIdleBeyond(sparesMax, time.Now().Add(-vigilPace))
 		} else {
 			v.closeIdle(time.Now())
 		}
@@ -121,7 +127,7 @@ func (v *vigil) review(n *node) (tries int, running bool) {
 	defer v.mu.Unlock()
 	if n.inDoubt(time.Now()) {
 		for call, cancel := range v.tries {
-			if n.client.routes.target(call.slot) != n {
+			if n.client.routes.target(call) != n {
 				cancel()
 			}
 		}

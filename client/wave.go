@@ -57,7 +57,7 @@ func (c *Client) GoAll(calls []*Call) {
 			c.start(call, now)
 		default:
 			call.queuedAt = now
-			w.add(c.routes.target(call.slot).linkFor(call, now), call)
+			w.add(c.routes.target(call).linkFor(call, now), call)
 		}
 	}
 	w.send()

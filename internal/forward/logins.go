@@ -43,6 +43,7 @@ type Logins struct {
 	mu       sync.Mutex // It orders changes to users, and new watchers before Close.
 	watchers sync.WaitGroup
 	users    atomic.Pointer[security.Users] // These are the roles that the cluster last gave.
+	addrs    atomic.Pointer[[]string]       // These are the nodes that some client last knew of.
 }
 
 // NewLogins takes a function that says how to reach the cluster now. Of its password, only the cluster's name is used.
@@ -50,6 +51,7 @@ func NewLogins(options func() client.Options) *Logins {
 	l := &Logins{options: options}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.users.Store(new(security.Users))
+	l.addrs.Store(new([]string))
 	return l
 }
 
@@ -139,6 +141,7 @@ func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
 func (l *Logins) watch(who front.Credentials, c *client.Client) {
 	defer c.Close()
 	for pause.For(l.ctx, recheckEvery) {
+		l.addrs.Store(new(c.Addrs()))
 		if errors.Is(l.greet(who, c), client.ErrDenied) {
 			l.setRole(who, security.Nobody)
 			l.clients.Delete(who)

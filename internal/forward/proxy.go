@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/client"
@@ -24,11 +25,18 @@ type Proxy struct {
 // Serve finds the cluster, and then serves a TCP listener until ctx ends.
 func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
-	logins := NewLogins(func() client.Options { return p.Cluster })
-	hasUsers, err := p.meetCluster(ctx, &logins.clock)
+	var logins *Logins
+	var scout *client.Client
+	logins = NewLogins(func() client.Options { // The first nodes may all have been replaced, and the scout's password changed.
+		options := p.Cluster
+		options.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(options.Addrs, scout.Addrs(), *logins.addrs.Load()))))
+		return options
+	})
+	scout, hasUsers, err := p.meetCluster(ctx, &logins.clock)
 	if err != nil {
 		return err
 	}
+	defer scout.Close()
 	id, _ := clusterid.Split(p.Cluster.Password)
 	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }}
 	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, AgreedTime: logins.clock.now}
@@ -44,18 +52,22 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 // meetCluster has p.Cluster name the cluster that it leads to now, so that no later client can end up at another.
-func (p *Proxy) meetCluster(ctx context.Context, clock *clock) (hasUsers bool, _ error) {
+// The client that it returns goes on learning of new nodes.
+func (p *Proxy) meetCluster(ctx context.Context, clock *clock) (scout *client.Client, hasUsers bool, _ error) {
 	p.Cluster.NoProxy = true
 	c, err := client.Dial(ctx, p.Cluster)
 	if err != nil {
-		return false, err
+		return nil, false, err
 	}
-	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	greeting, err := clock.ask(ctx, c)
+	if err != nil {
+		c.Close()
+		return nil, false, err
+	}
 	p.Cluster.Addrs, p.Cluster.Password = c.Addrs(), clusterid.Password(greeting.Cluster, "")
-	return greeting.Role != "", err
+	return c, greeting.Role != "", nil
 }
 
 // loginLearner asks about one login at a time, so that strangers with wrong passwords cannot make the proxy flood the nodes.

@@ -80,7 +80,7 @@ func (st *stream) sendNext() {
 	st.pack()
 	head := st.queue[0]
 	credentials, caller := senderOf(head.Request).Identity()
-	st.batch.Label = senderOf(head.Request).Label()
+	st.batch.Label, st.batch.CameRound = senderOf(head.Request).Label(), senderOf(head.Request).CameRound()
 	st.batch.Spans = head.Spans() && len(head.Scripts()) == 0 // Scripts have connections of their own.
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
 	st.server.send(credentials, &st.call)

@@ -26,6 +26,7 @@ type call struct {
 	alone       bool // the connection runs nothing else meanwhile
 	relayed     bool // a cluster address has given it to its forwarder
 	unordered   bool // as its connection was when it left for a forwarder
+	cameRound   bool // likewise
 	usesScripts bool // see scriptsInUse
 	watch       watchRole
 	command     uint16 // the Number of its row, if it is to be counted

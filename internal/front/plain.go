@@ -42,6 +42,8 @@ type Sender interface {
 	Label() string
 	// MindsOrder is false after CLIENT UNORDERED, which lets the connection's requests run side by side.
 	MindsOrder() bool
+	// CameRound reports whether the request is on a detour from another node's forwarder.
+	CameRound() bool
 	// Context is for a request that MayWait, and ends if its client leaves.
 	Context() context.Context
 	// Deadline returns when to give the request up. If it blocks, that is its patience after its timeout.
@@ -56,11 +58,15 @@ func (k *call) Identity() (*Credentials, int) { return k.credentials, k.conn.par
 
 func (k *call) MindsOrder() bool { return !k.unordered }
 
+func (k *call) CameRound() bool { return k.cameRound }
+
+func (c *conn) isFromNode() bool { return c.library == resp.NodeLibrary }
+
 // noteSenders copies what a forwarder asks about connections into the calls that are about to leave, since it may run on another thread.
 func noteSenders(leaving []*group.Request) {
 	for _, req := range leaving {
 		if k, ok := req.Caller.(*call); ok {
-			k.relayedFor, k.unordered = k.Label(), k.conn.unordered
+			k.relayedFor, k.unordered, k.cameRound = k.Label(), k.conn.unordered, k.conn.isFromNode()
 		}
 	}
 }

@@ -16,7 +16,7 @@ type clusterKeys struct{ task }
 
 // ask returns the items of a reply that is an array.
 func (c clusterKeys) ask(slot uint16, words ...string) (reply.Cursor, error) {
-	b := &resp.Batch{Slot: slot, Read: words}
+	b := &resp.Batch{Slot: slot, Read: words, CameRound: c.cameRound}
 	err := c.config.Plain.Forward(*c.credentials, b)
 	items := b.Reply.Cursor()
 	items.Next()
@@ -66,7 +66,7 @@ func (c clusterKeys) flush(from uint16) (keys int64, next uint16, err error) {
 // flushRun makes do with the first slot if the others are no longer all in its group.
 func (c clusterKeys) flushRun(from, next uint16) (_ int64, _ uint16, err error) {
 	flush := command.New(command.FlushSlots, fmt.Sprint(next-1))
-	b := &resp.Batch{Slot: from, Commands: flush.Encoded(), Writes: true}
+	b := &resp.Batch{Slot: from, Commands: flush.Encoded(), Writes: true, CameRound: c.cameRound}
 	err = c.config.Plain.Forward(*c.credentials, b)
 	if errors.Is(err, errRunDivided) && next > from+1 {
 		return c.flushRun(from, from+1)

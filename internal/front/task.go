@@ -22,6 +22,7 @@ type task struct {
 	login       security.Login
 	role        security.Role
 	version     resp.Version
+	cameRound   bool // See Sender.
 }
 
 func (c *conn) spawn(cmd *row, args [][]byte) {
@@ -34,7 +35,7 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 	}
 	c.push(k)
 	c.loop.chargeBytes(max(0, surveyWeight-cmd.weight)) // Its work is off the loop, and would be free if it has no weight.
-	t := task{c.server, c.session, c.credentials, c.login, c.role, c.version}
+	t := task{c.server, c.session, c.credentials, c.login, c.role, c.version, c.isFromNode()}
 	go func() {
 		text, err := cmd.slow(t, args)
 		switch {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 
@@ -51,6 +52,9 @@ func (n *node) forwarding(ports *ports) client.Options {
 		Password: clusterid.Password(id, ""),
 		Direct:   true,
 		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == ports.advertisedPlain {
+				return nil, errors.New("a node's own plain address is no way round a leader")
+			}
 			if addr == ports.advertised.Client {
 				addr = ports.client.Addr().String()
 			}

@@ -28,6 +28,9 @@ type Batch struct {
 	Spans    bool     // It may wait for other groups, and so is to hold up no batch that does not.
 	Token    [16]byte // If this is not zero, the forwarder's client chose it, and every attempt keeps it.
 
+	// CameRound says that another node's forwarder sent it, so it may go only to the leader.
+	CameRound bool
+
 	// Label names the forwarder's client, for SLOWLOG and `tappet top`.
 	Label string
 
@@ -77,6 +80,9 @@ type Greeting struct {
 func (g Greeting) Append(b []byte) []byte {
 	return AppendInt(AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 4), g.Cluster), g.Role), g.Plain), g.UnixMilli)
 }
+
+// NodeLibrary is the lib-name that a node's forwarder gives at another node's plain address.
+const NodeLibrary = "tappet-node"
 
 // NoClusterSupport is a plain address's answer to CLUSTER. Clients know a standalone Redis by these words.
 const NoClusterSupport = "ERR This instance has cluster support disabled"

@@ -1,0 +1,35 @@
+package forward
+
+import (
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
+)
+
+func TestAProxyAdmitsANewLoginAfterItsFirstNodesHaveGone(t *testing.T) {
+	t.Parallel()
+	successor := startLeader(t, func(attempt) string { return "+OK\r\n" })
+	first := startLeader(t, func(attempt) string { return "-MOVED 0 " + successor.Addr().String() + "\r\n" })
+	proxy, port := Proxy{Cluster: client.Options{Addrs: []string{first.Addr().String()}}, Log: slog.New(slog.DiscardHandler)}, tcptest.Listen(t)
+	var serving sync.WaitGroup
+	serving.Go(func() { proxy.Serve(t.Context(), port) })
+	t.Cleanup(serving.Wait)
+
+	r := &rig{t: t, addr: port.Addr().String()}
+	r.send("AUTH app "+clusterid.Password(clusterID, "old"), "SET k 1").expect("OK", "OK")
+	first.Close()
+	for began := time.Now(); ; {
+		v, _ := r.send("AUTH app " + clusterid.Password(clusterID, time.Now().Format("150405000"))).Replies.Read()
+		if v.Text == "OK" {
+			return
+		}
+		if time.Since(began) > 20*time.Second {
+			t.Fatal(v.Text)
+		}
+	}
+}
