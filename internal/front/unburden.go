@@ -10,8 +10,24 @@ const errNoRoom command.Failure = "TRYAGAIN too many large commands are waiting;
 
 // unburden frees memory by refusing a large command or transaction that has not begun, and reports whether there was one.
 // A plain address does that in place of closing the connection, after which a client would send again the writes that have run.
+// This connection's memory may be in a write that has begun, so it tries its client's others too.
 func (c *conn) unburden() bool {
-	if !c.server.isPlain() || !c.dropCommand() && !c.dropTransaction() {
+	if !c.server.isPlain() {
+		return false
+	}
+	if c.dropUnbegun() {
+		return true
+	}
+	for other := range c.loop.conns {
+		if other.parent == c.parent && other.dropUnbegun() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *conn) dropUnbegun() bool {
+	if !c.dropCommand() && !c.dropTransaction() {
 		return false
 	}
 	c.countBuffers()
