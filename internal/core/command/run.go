@@ -68,8 +68,8 @@ func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 }
 
 // RunStateless answers a batch that looks at no data. It needs no leader.
-func (x *Runner) RunStateless(b *Batch, wall int64, r *Reply) {
-	x.call = Call{Batch: b, clock: clock{wall: wall}}
+func (x *Runner) RunStateless(b *Batch, now time.Time, r *Reply) {
+	x.call = Call{Batch: b, clock: clock{wall: now.UnixMilli(), micros: now.UnixMicro()}}
 	x.run(r)
 }
 

@@ -25,7 +25,7 @@ func ping(c *Call, args [][]byte) error {
 
 func tellTime(c *Call, _ [][]byte) error {
 	c.Reply.Array(2)
-	c.Reply.Bulk(strconv.AppendInt(nil, c.UnixMilli()/1000, 10))
-	c.Reply.Bulk(strconv.AppendInt(nil, c.UnixMilli()%1000*1000, 10))
+	c.Reply.Bulk(strconv.AppendInt(nil, c.micros/1e6, 10))
+	c.Reply.Bulk(strconv.AppendInt(nil, c.micros%1e6, 10))
 	return nil
 }
