@@ -9,7 +9,6 @@
 package engine
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -442,17 +441,16 @@ func (e *Engine) Group(id placement.GroupID) *group.Group {
 type Status struct {
 	Groups []group.Status `json:"groups"` // those with a replica here, in order
 	// Unfit says, in words, why the node avoids leading.
-	Unfit    string        `json:"unfit,omitempty"`
-	Bytes    int64         `json:"bytes"`     // of keys, values and retry records
-	Syncs    uint64        `json:"syncs"`     // of the write-ahead log, so far
-	SyncTime time.Duration `json:"sync_time"` // spent on them
-	Wait     time.Duration `json:"wait"`      // of a write, were it led here: see package leading
-	Local    time.Duration `json:"local"`     // the part of that for its own turn and disk, at its worst lately
-	Disk     Space         `json:"disk"`
-	// AgreedWall is the Unix millisecond by most of the node's peers, or by itself if it knows none.
-	AgreedWall int64            `json:"-"`
-	AwaitsMap  bool             `json:"-"` // see Engine.AwaitsMap
-	Memory     placement.Memory `json:"-"`
+	Unfit     string           `json:"unfit,omitempty"`
+	Bytes     int64            `json:"bytes"`     // of keys, values and retry records
+	Syncs     uint64           `json:"syncs"`     // of the write-ahead log, so far
+	SyncTime  time.Duration    `json:"sync_time"` // spent on them
+	Wait      time.Duration    `json:"wait"`      // of a write, were it led here: see package leading
+	Local     time.Duration    `json:"local"`     // the part of that for its own turn and disk, at its worst lately
+	Disk      Space            `json:"disk"`
+	Offsets   Offsets          `json:"-"`
+	AwaitsMap bool             `json:"-"` // see Engine.AwaitsMap
+	Memory    placement.Memory `json:"-"`
 }
 
 // Status describes the engine. The result shares no memory with it.
@@ -465,11 +463,8 @@ func (e *Engine) Status() *Status {
 		g.OutOfMemory = e.fullFor(h.id) && h.id != placement.Meta
 		g.NoRoomAt, g.Cut = e.noRoomAt(h.id), h.Cut(s.Memory.CutBytesMax())
 		s.Groups = append(s.Groups, g)
-		if s.AgreedWall == 0 && h.id != placement.Meta {
-			s.AgreedWall = h.AgreedWall()
-		}
 	}
-	s.AgreedWall = cmp.Or(s.AgreedWall, e.now.Wall)
+	s.Offsets = e.offsets()
 	return s
 }
 

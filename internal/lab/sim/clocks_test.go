@@ -201,3 +201,26 @@ func TestTheFirstRefusalAfterAPowerCutRaisesTheAlarm(t *testing.T) {
 		c.takesTokens(c.elected(c.machines...))
 	})
 }
+
+func TestForwardersAreNeverToldATimeThatIsStillToCome(t *testing.T) {
+	t.Parallel()
+	for _, fast := range []int{1, 2} {
+		for _, remembered := range []bool{true, false} {
+			t.Run(fmt.Sprint(fast, " fast, and the stopped ones remembered: ", remembered), func(t *testing.T) {
+				scenario(t, with(five, func(s *settings) { s.nodes = 2*fast + 1 }), func(c stage) {
+					each(func(m *machine) { m.setWall(time.Minute) }, c.machines[:fast]...)
+					c.wait(sec)
+					up := c.machines[:fast+1]
+					each((*machine).kill, c.machines[fast+1:]...)
+					if !remembered {
+						each((*machine).kill, up...)
+						each((*machine).start, up...)
+					}
+					c.wait(5 * sec)
+					ahead := up[fast].engine.Status().Offsets.Token
+					c.expect(ahead < 1000, "the node with the right clock tells a time that is %d ms ahead", ahead)
+				})
+			})
+		}
+	}
+}

@@ -59,8 +59,8 @@ func (l *Loop) Status() *engine.Status {
 	return &stuck
 }
 
-// AgreedTime returns the time by most of the node's peers.
-func (l *Loop) AgreedTime() time.Time {
-	last := l.status.Load()
-	return time.UnixMilli(last.AgreedWall).Add(time.Since(last.at))
-}
+// AgreedTime returns the time by which the node's groups run commands.
+func (l *Loop) AgreedTime() time.Time { return l.status.Load().Offsets.Agreed.After(l.config.Clock()) }
+
+// TokenTime returns the time by which forwarders should date the tokens that they send here.
+func (l *Loop) TokenTime() time.Time { return l.status.Load().Offsets.Token.After(l.config.Clock()) }

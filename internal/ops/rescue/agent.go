@@ -103,7 +103,7 @@ func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ err
 		}
 		state.FitTo(order.Group, order.Fitting, m)
 		command.BeginEras(state, time.Now().UnixMilli())
-		state.SpendUntil(a.Loop().Status().AgreedWall)
+		state.SpendUntil(a.Loop().AgreedTime().UnixMilli())
 		state.ForgetProgress()
 		if order.Backup != 0 {
 			state.CloseFor(order.Backup)
