@@ -217,7 +217,7 @@ func TestForwardersAreNeverToldATimeThatIsStillToCome(t *testing.T) {
 						each((*machine).start, up...)
 					}
 					c.wait(5 * sec)
-					ahead := up[fast].engine.Status().Offsets.Token
+					ahead := up[fast].process.engine.Status().Offsets.Token
 					c.expect(ahead < 1000, "the node with the right clock tells a time that is %d ms ahead", ahead)
 				})
 			})

@@ -78,7 +78,7 @@ func TestARollingUpgradeAndARollBackFailNoRequest(t *testing.T) {
 			t.Fatal("a node wrote the new format before the upgrade was finished")
 		}
 
-		says("from 10 to 11", finish...)
+		says("from 11 to 12", finish...)
 		e2e.Eventually(t, func() error {
 			for _, n := range c.Nodes {
 				if !wroteAtNextLevel(n) {
