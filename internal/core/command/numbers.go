@@ -36,7 +36,8 @@ func parsingSteps(text []byte) int {
 		n, _ := strconv.ParseInt(string(text[at+1:]), 10, 16)
 		digits, exponent = at, int(max(n, -n))
 	}
-	if digits <= exactDigits+len("-.") && exponent <= exactExponent {
+	zeros := len(text) - len(bytes.TrimLeft(text, "+-0."))
+	if digits-min(zeros, exactExponent) <= exactDigits+len("-.") && exponent <= exactExponent {
 		return 0
 	}
 	return len(text) + min(digits+exponent, exponentMax)*(2+digits/256)

@@ -35,21 +35,13 @@ func (r *rewriter) bounds() {
 }
 
 // checkField is for the target of an assignment that has just been read, and whose last suffix begins at the given token.
-// If that could be the __mode of a metatable, t[k] becomes into(t,k)[key()], which checks the value first.
+// If that could be the __mode of a metatable, t[k] becomes into(t)[k], which checks the value first.
 func (r *rewriter) checkField(first, suffix int) {
-	last := r.pos - 1
-	rest := ")[" + Helpers + ".key()]"
-	switch {
-	case !r.mayReach("setmetatable"):
-		return
-	case r.tokens[suffix].text == "." && r.tokens[last].text == "__mode":
-		rest = `"__mode"` + rest
-	case r.tokens[suffix].text != "[":
-		return
+	mayBeMode := r.tokens[suffix].text == "[" || r.tokens[r.pos-1].text == "__mode"
+	if mayBeMode && r.mayReach("setmetatable") {
+		r.surround(first, " "+Helpers+".into(", "")
+		r.replace(suffix, ")"+r.tokens[suffix].text)
 	}
-	r.surround(first, " "+Helpers+".into(", "")
-	r.replace(suffix, ",")
-	r.replace(last, rest)
 }
 
 // mayReach reports whether the script could get at a global.

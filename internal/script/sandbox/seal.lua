@@ -28,17 +28,15 @@ function globals.setmetatable(t, ...)
 end
 function table.insert(t, ...) if sealed[t] then refuse() end return insert(t, ...) end
 
--- A table may get its __mode when it is a metatable already. So in a script that has any, t[k] = v is rewritten as into(t, k)[key()] = v.
-local nextKey
-function box.helpers.into(t, key)
-  nextKey = key
-  if key ~= "__mode" then return t end
-  return setmetatable({}, {__newindex = function(_, _, value) t[key] = checkMode(value) end})
-end
-function box.helpers.key()
-  local key = nextKey
-  nextKey = nil
-  return key
+-- A table may get its __mode when it is a metatable already. So in a script that has any, t[k] = v is rewritten as into(t)[k] = v.
+local target = {}
+local checked = {__newindex = function(standIn, key, value)
+  if key == "__mode" then checkMode(value) end
+  rawget(standIn, target)[key] = value
+end}
+function box.helpers.into(t)
+  if type(t) ~= "table" then return t end
+  return setmetatable({[target] = t}, checked)
 end
 
 -- In Redis, pcall gives the text of a command's error, and not the table that carries it.
