@@ -123,6 +123,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	held := l.held(now)
 	if held {
 		l.lanes.useFrom(now)
+		l.noteHolder(now)
 	}
 	var laneless []uint16 // the slot of the first call that lacks one, if any does
 	withdraw := func(call *Call) bool {
