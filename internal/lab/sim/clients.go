@@ -86,6 +86,7 @@ type attempt struct {
 	floor           uint64        // what had been applied anywhere when it arrived
 	slotVersion     uint64        // at which its slot had been served by then, if that roams
 	submitted       time.Duration // by the node's clock
+	asking          asking        // the latest, if it spans slots
 	answered, ended bool
 }
 

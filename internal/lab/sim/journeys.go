@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +21,7 @@ import (
 // travel is zero in other runs.
 type travel struct {
 	traveller *journeys.Traveller
-	decidedAt map[int]int64 // This is when a leader first logged each call, by its number.
+	decidedAt map[int]int64 // No leader decided a call before this, if one has logged it. The key is its number.
 }
 
 // A callMaker makes the call for an operation whose first key has the tag.
@@ -92,19 +93,33 @@ func (s *simulation) auditJourneys() {
 	}
 }
 
+// An asking is one try of a home to get a call's keys.
+type asking struct {
+	attempt command.Attempt
+	began   time.Duration
+}
+
+// noteDecided takes a call to be decided when it is logged, unless a lender has refused it. The lender locks nothing
+// for that, so the refusal stands for an instant between the home's question and its entry (L5 of spec/lending.md).
 func (s *simulation) noteDecided(p *process) {
 	if s.traveller == nil {
 		return
 	}
 	for _, a := range p.outstanding {
-		if _, _, logged := a.Logged(); logged && s.decidedAt[a.Client] == 0 {
-			s.decidedAt[a.Client] = int64(s.now)
+		at := s.now
+		if b := a.Borrowing; b != nil && b.Attempt() != a.asking.attempt {
+			a.asking = asking{b.Attempt(), s.now}
+		} else if b != nil && b.Refused() {
+			at = a.asking.began
+		}
+		if _, _, logged := a.Logged(); logged {
+			s.decidedAt[a.Client] = min(int64(at), cmp.Or(s.decidedAt[a.Client], int64(at)))
 		}
 	}
 }
 
 // tightened returns the history for the checker. An outage makes dozens of journeys overlap on keys that are all linked, which can be too hard for it.
-// So here a write begins only when it was logged, and one that never was has failed. That is stricter: any order of these calls is an order of the real ones.
+// So here a write begins only when it was decided, and one that was never logged has failed. That is stricter: any order of these calls is an order of the real ones.
 func (s *simulation) tightened() []history.Op {
 	if s.traveller == nil {
 		return s.history

@@ -101,37 +101,70 @@ func TestTwoLeadersThatCannotReachEachOtherStillLend(t *testing.T) {
 	}
 }
 
-// The borrower answers its client before the lender has the effects.
-func TestAReadWaitsForTheReturnOfALentKey(t *testing.T) {
+// lendingScenario has a note in a roaming slot, and another group for the key "c".
+func lendingScenario(t *testing.T, story func(s *simulation, note string)) {
 	t.Parallel()
 	s := newSimulation(newDice(*first), settings{nodes: 5, groups: 4, logBytes: 1 << 20, hop: ms, sync: 10 * ms}, audience())
 	err := s.play(func() {
 		s.found(s.spreadGroups())
 		s.roaming = roamingTags // The audit of the log then allows loans.
 		s.wait(3 * sec)
-		submit := func(key string, batch command.Batch) *group.Request {
-			req := &group.Request{Group: s.plan.GroupOf(placement.Slot([]byte(key))), Batch: batch, Caller: answered(func() {})}
-			leader, _ := s.leader(int(req.Group))
-			leader.process.input(func() { leader.process.engine.Submit(req) })
-			return req
-		}
-		lent := key(roamingTags[0], "note")
-		submit(lent, command.New("set", lent, "old"))
+		note := key(roamingTags[0], "note")
+		s.submitToLeader(command.New("set", note, "old"))
 		s.wait(100 * ms)
-		write := submit("c", command.New("del", "c", lent))
-		s.within(sec, ms, func() bool { _, _, logged := write.Logged(); return logged })
-		s.withheld = append(s.withheld, kind(consensus.Post))
-		if s.wait(100 * ms); write.Outcome != group.Done || write.Reply.First().Int != 1 || !s.lends() {
-			s.violated("the script is stuck: the write has outcome %d", write.Outcome)
-		}
-		read := submit(lent, command.New("exists", lent))
-		s.wait(100 * ms)
-		s.release()
-		if s.wait(sec); read.Outcome != group.Done || read.Reply.First().Int != 0 {
-			s.violated("a read after the write was answered with %v", read.Reply.First())
-		}
+		story(s, note)
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func (s *simulation) submitToLeader(batch command.Batch) *group.Request {
+	req := &group.Request{Group: s.plan.GroupOf(batch.Slot), Batch: batch, Caller: answered(func() {})}
+	leader, _ := s.leader(int(req.Group))
+	leader.process.input(func() { leader.process.engine.Submit(req) })
+	return req
+}
+
+// deleteWithoutReturn has a borrower answer its client, and withholds the effects from the lender.
+func (s *simulation) deleteWithoutReturn(lent string) {
+	write := s.submitToLeader(command.New("del", "c", lent))
+	s.within(sec, ms, func() bool { _, _, logged := write.Logged(); return logged })
+	s.withheld = append(s.withheld, kind(consensus.Post))
+	if s.wait(100 * ms); write.Outcome != group.Done || write.Reply.First().Int != 1 || !s.lends() {
+		s.violated("the script is stuck: the write has outcome %d", write.Outcome)
+	}
+}
+
+func (s *simulation) awaitAbsent(read *group.Request) {
+	if s.wait(sec); read.Outcome != group.Done || read.Reply.First().Int != 0 {
+		s.violated("a read after the write was answered with %v", read.Reply.First())
+	}
+}
+
+func TestAReadWaitsForTheReturnOfALentKey(t *testing.T) {
+	lendingScenario(t, func(s *simulation, note string) {
+		s.deleteWithoutReturn(note)
+		read := s.submitToLeader(command.New("exists", note))
+		s.wait(100 * ms)
+		s.release()
+		s.awaitAbsent(read)
+	})
+}
+
+// The Return is held up for several times as long as the handoff would take.
+func TestASlotWaitsForTheReturnOfItsLentKey(t *testing.T) {
+	lendingScenario(t, func(s *simulation, note string) {
+		s.deleteWithoutReturn(note)
+		slot := placement.Slot([]byte(note))
+		h := placement.Handoff{SlotRange: s.plan.Slots.RangeOf(slot), To: s.plan.GroupOf(placement.Slot([]byte("c")))}
+		h.First, h.Last = slot, slot
+		s.edit(func(next *placement.Map) { next.Handoffs = append(next.Handoffs, h) })
+		s.wait(5 * sec)
+		s.release()
+		if !s.within(10*sec, 20*ms, func() bool { return s.plan.GroupOf(slot) == h.To && len(s.plan.Handoffs) == 0 }) {
+			s.violated("the script is stuck: the slot has not moved")
+		}
+		s.awaitAbsent(s.submitToLeader(command.New("exists", note)))
+	})
 }
