@@ -1,9 +1,7 @@
 package front
 
 import (
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -50,15 +48,14 @@ const (
 	errCrowded      resp.ServerError = "ERR over 256 KiB of keys lie at this one cursor, and only 'tappet backup' can list them"
 )
 
-// fingerprint sums up the slots of which clients are told that this node is the master.
-func (l localKeys) fingerprint() uint32 {
-	var ends []byte
+// slots returns those of which clients are told that this node is the master, whichever groups hold them.
+func (l localKeys) slots() (led []placement.SlotRange) {
 	for _, r := range l.view.Slots.Ranges() {
 		if l.isMaster(r.Group) {
-			ends = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(ends, r.First), r.Last)
+			led = append(led, placement.SlotRange{First: r.First, Last: r.Last})
 		}
 	}
-	return crc32.ChecksumIEEE(ends)
+	return led
 }
 
 func (l localKeys) isMaster(g placement.GroupID) bool { return masterOf(l.view, g) == l.view.Self }

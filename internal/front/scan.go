@@ -3,8 +3,11 @@ package front
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -25,8 +28,8 @@ func (c cursor) position() uint32 { return uint32(c % (1 << kv.PositionBits)) }
 
 const (
 	cursorsEnd = placement.Slots << kv.PositionBits
-	// A scan of one node puts that node's fingerprint above the cursor. Some clients keep the two in a double.
-	fingerprints = 1 << 53 / cursorsEnd
+	// A scan of one node puts a stamp above the cursor. Some clients keep the two in a double.
+	stampsEnd = 1 << 53 / cursorsEnd
 
 	scanCountMax = 1000
 	scanBytesMax = 64 << 10 // After so many bytes of keys, a SCAN asks no further group.
@@ -69,7 +72,24 @@ func scanNode(t task, args [][]byte) ([]byte, error) {
 	if oneSlot {
 		return scanReply(space, given, 0, q)
 	}
-	return scanReply(space, given, 1+uint64(space.fingerprint())%(fingerprints-1), q)
+	return scanReply(space, given, t.stamps.of(space.slots()), q)
+}
+
+// scanStamps numbers the sets of slots that a node's scans have met. A cursor has too few bits for a checksum to tell them apart.
+type scanStamps struct {
+	mu    sync.Mutex
+	slots []placement.SlotRange
+	stamp uint64 // It starts at random, so that a cursor of another node or an earlier process is refused too.
+}
+
+// of returns the stamp of the slots, which is a new one unless they are those of the last call.
+func (s *scanStamps) of(slots []placement.SlotRange) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stamp == 0 || !slices.Equal(slots, s.slots) {
+		s.slots, s.stamp = slots, 1+cmp.Or(s.stamp, rand.Uint64())%(stampsEnd-1)
+	}
+	return s.stamp
 }
 
 // scanSlots is CLUSTER SCAN, which takes one step of a scan of the whole cluster.
@@ -94,12 +114,12 @@ func (s oneStep) scan(from cursor, q *scanQuery) (scanPage, error) {
 	return page, err
 }
 
-// scanReply answers with the page at the cursor that a client has given. A scan by slot has the fingerprint 0.
-func scanReply(space keyspace, given, fingerprint uint64, q scanQuery) ([]byte, error) {
+// scanReply answers with the page at the cursor that a client has given. A scan by slot has the stamp 0.
+func scanReply(space keyspace, given, stamp uint64, q scanQuery) ([]byte, error) {
 	switch {
-	case fingerprint == 0 && given >= cursorsEnd:
+	case stamp == 0 && given >= cursorsEnd:
 		return nil, errCursor
-	case given != 0 && given/cursorsEnd != fingerprint:
+	case given != 0 && given/cursorsEnd != stamp:
 		return nil, errSlotsChanged
 	}
 	var keys []string
@@ -114,7 +134,7 @@ func scanReply(space keyspace, given, fingerprint uint64, q scanQuery) ([]byte, 
 		bytes += page.seenBytes
 		full = page.full || q.count <= 0 || bytes >= scanBytesMax
 	}
-	next := fingerprint*cursorsEnd + uint64(at)
+	next := stamp*cursorsEnd + uint64(at)
 	if at.slot() > q.last {
 		next = 0
 	}

@@ -85,6 +85,7 @@ type Server struct {
 	connections *census
 	blocked     atomic.Int64 // of those, the ones whose commands may be blocked
 	matching    sync.Mutex   // a pattern can take long, so all of them together get one core
+	stamps      scanStamps
 
 	waitsMu       sync.Mutex
 	reads, writes Waits
