@@ -140,6 +140,14 @@ type failingSyncs struct {
 
 func (f failingSyncs) SyncDir(string) error { return f.err }
 
+// mapless is a store that is never to be given a map.
+type mapless struct {
+	Store
+	told bool
+}
+
+func (s *mapless) MapUnsaved() { s.told = true }
+
 func TestAFailedSyncOfTheMapEndsTheNodeAndAFullDiskDoesNot(t *testing.T) {
 	for failure, want := range map[error]error{syscall.EIO: wal.ErrSync, syscall.ENOSPC: nil} {
 		synctest.Test(t, func(t *testing.T) {
@@ -147,12 +155,13 @@ func TestAFailedSyncOfTheMapEndsTheNodeAndAFullDiskDoesNot(t *testing.T) {
 			if err := m.admit(foundWith(t, m.nonce)); err != nil {
 				t.Fatal(err)
 			}
-			m.config.FS = failingSyncs{m.config.FS, failure}
+			store := &mapless{}
+			m.config.FS, m.store = failingSyncs{m.config.FS, failure}, store
 			offer(m.newMap, struct{}{})
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			if err := m.followMap(ctx); !errors.Is(err, want) {
-				t.Errorf("%v ends in %v", failure, err)
+			if err := m.followMap(ctx); !errors.Is(err, want) || err == nil && !store.told {
+				t.Errorf("%v ends in %v, and the store was told: %v", failure, err, store.told)
 			}
 		})
 	}

@@ -182,6 +182,20 @@ func TestNotReadyWhileTheOldVotersStillCount(t *testing.T) {
 	}
 }
 
+func TestANodeWithAFullDiskIsNotReadyEvenWithNoGroups(t *testing.T) {
+	m, store := open(t, t.TempDir()), &reporting{}
+	first := foundWith(t, "another's")
+	first.Add(placement.Node{Name: "n6"})
+	m.enter(Admission{Self: 6, Map: first})
+	m.store = store
+	close(m.running)
+	for _, full := range []bool{false, true} {
+		if store.status.DiskFull = full; (m.Ready() != nil) != full {
+			t.Errorf("with full = %v, Ready returns %v", full, m.Ready())
+		}
+	}
+}
+
 // It was told that it had been replaced, and is then put back at its successor's address.
 func TestAReplacedDirectoryStarts(t *testing.T) {
 	dir, saved := t.TempDir(), foundWith(t, "").Next()

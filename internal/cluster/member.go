@@ -63,6 +63,7 @@ type Config struct {
 type Store interface {
 	Submit(...*group.Request)
 	SetMap(*placement.Map)
+	MapUnsaved()
 	SpareRetired(bool)
 	Status() *engine.Status
 	Vouch(ctx context.Context, force bool) (before, after []group.Status, err error)
@@ -241,6 +242,7 @@ func (m *Member) followMap(ctx context.Context) error {
 			return err
 		} else if err != nil {
 			m.config.Log.Error("cannot save the cluster's map; trying again", "reason", err)
+			m.store.MapUnsaved()
 			pause.For(ctx, time.Second)
 			offer(m.newMap, struct{}{})
 		} else {

@@ -58,6 +58,9 @@ func (m *Member) Ready() error {
 	if l.Map.Node(l.Self).State == placement.Removed {
 		return m.errRemoved()
 	}
+	if m.store.Status().DiskFull {
+		return errors.New("this node's disk is full, or cannot take the cluster's map")
+	}
 	needed := map[int]bool{int(placement.Meta): true} // No client needs a new group until it has slots.
 	for _, r := range l.Slots.Ranges() {
 		needed[int(r.Group)] = true

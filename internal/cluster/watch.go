@@ -44,7 +44,7 @@ func (m *Member) watch(ctx context.Context) error {
 			_, claims[i].TakerFull = m.movers.noRoom.Load(claim.Group)
 			claims[i].BackupRuns = now < time.Duration(m.backupUntil.Load())
 		}
-		m.gossip.SetMemory(status.Memory)
+		m.gossip.SetRoom(status.Memory, status.DiskFull)
 		m.gossip.Report(claims)
 		m.startMovers(ctx, v)
 		retired := func(r group.Status) bool { return !v.Map.Lives(r.Group) }

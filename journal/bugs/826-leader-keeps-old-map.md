@@ -1,16 +1,23 @@
-# B826: A node that cannot save the map goes on leading by its old one
+# B826: A node that could not save the map went on leading by its old one
 
-A model that tested power cuts, clocks and far links found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "crash or hang", and it takes an ordinary fault.
+A model that tested power cuts, clocks and far links found this. One node of five could write its log, but could create no file. After idle groups had merged, a write across groups
+got `UNCERTAIN` every time if that node led its first key. `tappet node remove` moved nothing, while every node answered 200 at `/readyz`.
 
-A node that cannot save the map goes on leading by its old one, and every signal is green.
+## Cause
 
-One node of five can write its log, but can create no file. Idle groups then merge. From then on, a write across groups gets `UNCERTAIN` every time if that node leads its first key, and another key was in a merged group. `tappet node remove` of a healthy node moves nothing in 25 s. All five nodes answer 200 at `/readyz`, and `tappet status` exits 0. Only the node's log tells. It failed 3 runs of 3, and the control passes. A disk that is out of blocks does no such harm, because its node stops leading.
+A node acts on a map only once it has saved it. It told nobody but its log that it could not, so it kept posting letters to retired groups.
 
-**Cause:** `followMap` (internal/cluster/member.go:229) withholds the map from the engine until it is saved, and tells neither `leading` nor the health signals. So the engine posts letters to retired groups, and never learns of moves. By reading, a quota does the same while the log has spare files, and repairs and new groups wait too.
+## Fix
 
-**Fix:** while the saved map is behind, treat the disk as full. Also count free inodes in `RealGauge`.
+Until the map is saved, the engine counts its disk as full. That one fact already makes a node give up leading and tells its peers not to count on it.
+It now also fails `/readyz`, and keeps groups from moving there ([B852](852-stuck-newcomer-is-ready.md), [B853](853-full-disk-stops-all-repairs.md)).
 
-## State
+The report also suggested counting free inodes. We left that out, since some file systems report none, and the failed save covers quotas too.
 
-It is open, and no fix has been tried yet. `open.TestLeaderKeepsOldMap` shows it, and is marked as expected to fail.
+## Tests
+
+`cluster.TestAFailedSyncOfTheMapEndsTheNodeAndAFullDiskDoesNot` and `engine.TestAMapThatCannotBeSavedCountsAsAFullDisk`.
+
+## Cost
+
+Such a node's groups have one node less to spare until it has room, although its log still works.

@@ -1,26 +1,12 @@
-# B852: A newcomer that can never become a voter says that it is ready
+# B852: A newcomer that could never become a voter said that it was ready
 
-**Class:** other promise (a false health signal; minor). **It takes:** an ordinary fault: a node joins with a disk that has no room.
-**Found by:** a model that tested the core, following an earlier tester's lead.
+A model that tested the core found this. A fourth node joined on a volume of 2 MiB. Two groups began to move onto it and never finished, and its `/readyz` answered 200 all the while.
 
-## How it showed
+**Cause.** Readiness was judged group by group, and a group that is still arriving is excused.
 
-A fourth node joined a cluster of three, on a volume of 2 MiB. Two groups began to move onto it and never finished. The node logged that its disk was full, and `tappet status` said "n4 waits, in 2 groups, to catch up and be made a voter".
-Its `/readyz` answered 200 all the while. With a larger volume, it became a voter of all its groups.
+**Fix.** A node whose disk is full is not ready, whatever groups it has.
 
-## The promise
+**Test.** `cluster.TestANodeWithAFullDiskIsNotReadyEvenWithNoGroups`. The tester's script waited for a move to stick, which [B853](853-full-disk-stops-all-repairs.md)'s fix prevents,
+so we ran a copy that asks `/readyz` whether or not a move has begun.
 
-`docs/monitoring.md` says that `/readyz` is 200 if each of the node's groups can commit, counts on this node, and is not changing voters. Its only exception is a newcomer with no groups.
-
-## The cause
-
-`Member.Ready` in `internal/cluster/ready.go` excuses every group that is moving onto the node (`!staying`), however long the move has waited and whatever the state of the node's disk.
-The excuse is deliberate, so that a node which serves does not turn unready in each ordinary move.
-
-## A possible fix
-
-Excuse an arriving group only while the node's own disk takes writes and has room, which the engine already knows.
-
-## State
-
-It is open, and no fix has been tried yet. `open.TestStuckNewcomerIsReady` shows it, and is marked as expected to fail.
+**Cost.** None.

@@ -1,28 +1,25 @@
-# B853: One full disk stops the replacement of a dead node, even for groups that do not need that disk
+# B853: One full disk stopped the replacement of a dead node
 
-**Class:** crash or hang (a repair that never ends). **It takes:** two ordinary faults at once: one node's disk is full, and another node dies.
-**Found by:** a model that tested the core.
+A model that tested the core found this. Of eight nodes, one had a full disk and another died. Two of the dead node's 20 groups were sent to the full disk, and their moves never ended.
+Eight more never began, and `tappet status` said that they were being rebuilt.
 
-## How it showed
+## Cause
 
-Of eight nodes, n8 had a full disk and n7 was killed, with `replace-after` at 2 s. Six sound nodes were left, so each of n7's 20 groups had a sound substitute.
-Two groups were sent to n8, and their moves never ended. After 40 s, eight more groups had not begun to move, and seven groups had no node to spare.
-`tappet status` went on saying that n7's "replicas are being rebuilt on other nodes", and did not call the repair stalled. With room on n8, all 20 groups were repaired in 8 s.
+The controller knew only which nodes were down or short of memory. So it chose the full disk as a substitute, and the two stuck moves used up the two that each of their nodes may have at a time.
 
-## The promise
+## Fix
 
-A node that is down for `replace-after` is replaced. `docs/nodes.md` lists four cases in which a repair waits, and says that they are reported. A full disk is none of them.
+A node says in its gossip whether its disk is full. Such a node is given no group, and a move that waits for it holds up no other.
+A repair or a removal that has already set out for it changes course. If no other node will do, the repair is reported as stalled.
 
-## The cause
+A move that only evens out the load stays where it is. A disk that is too small has room again once its copies are deleted, so such a move would be begun and withdrawn without end.
 
-`View.canTake` in `internal/core/placement/view.go` rules out only nodes that are down or short of memory. So a node whose disk is full is chosen as a substitute, though no leader will make it a voter.
-`traffic.add` in `traffic.go` uses the same test to leave out moves that wait. So the two stuck moves use up `movesPerNodeMax` on all of their nodes, and `mayMove` in `moves.go` starts no other move that involves one of them.
-It also never changes the course of a move whose new member is up. By reading, a disk that hangs does the same, and `node remove` and joins are held up in the same way.
+A disk that hangs, and is not full, is not covered by this. We have not tried that case.
 
-## A possible fix
+## Test
 
-Have each node say in its gossip whether its disk takes writes, and make `canTake` heed that. Choose another substitute for a move whose new member has long been unable to store, and report the repair as stalled if there is none.
+`placement.TestARepairGoesRoundAFullDisk` has a disk that is full from the start, and one that fills after the first moves have begun.
 
-## State
+## Cost
 
-It is open, and no fix has been tried yet. `open.TestFullDiskStopsAllRepairs` shows it, and is marked as expected to fail.
+A report has one more field, which takes no bytes unless it is set. Earlier releases pass over it.

@@ -135,11 +135,11 @@ func (g *Gossip) Report(claims []news.Claim) {
 	g.changed()
 }
 
-// SetMemory sets what the node's next reports say of its memory.
-func (g *Gossip) SetMemory(memory placement.Memory) {
+// SetRoom sets what the node's next reports say of its memory and its disk.
+func (g *Gossip) SetRoom(memory placement.Memory, diskFull bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.board.Memory = memory
+	g.board.Memory, g.board.DiskFull = memory, diskFull
 }
 
 // SetHotTags sets those of the node's next reports.

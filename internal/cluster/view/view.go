@@ -69,7 +69,7 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 	for i, n := range v.Map.Nodes {
 		v.Peers = append(v.Peers, placement.Presence{Addrs: w.news.Addrs(n.ID), Down: !w.news.Up[n.ID] || n.State == placement.Removed})
 		if r := w.news.Reports[n.ID]; r != nil {
-			v.Peers[i].Memory = r.Memory
+			v.Peers[i].Memory, v.Peers[i].DiskFull = r.Memory, r.DiskFull
 		}
 	}
 	for g, l := range w.heard {

@@ -97,6 +97,7 @@ type Config struct {
 	BlockBytes     int   // each sync is padded to whole ones; 0 to leave that out of account
 	MemoryBytesMax int64 // of keys and values; 0 for no limit
 	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
+	MapUnsaved     bool  // the disk has refused a newer map; it may change between turns
 	// SparesRetired keeps the replicas of retired groups that still have keys, since some group is not known to live, and they may be
 	// the last copy of its slots. It may change between turns.
 	SparesRetired bool
@@ -448,6 +449,7 @@ type Status struct {
 	Wait      time.Duration    `json:"wait"`      // of a write, were it led here: see package leading
 	Local     time.Duration    `json:"local"`     // the part of that for its own turn and disk, at its worst lately
 	Disk      Space            `json:"disk"`
+	DiskFull  bool             `json:"disk_full,omitempty"`
 	Offsets   Offsets          `json:"-"`
 	AwaitsMap bool             `json:"-"` // see Engine.AwaitsMap
 	Memory    placement.Memory `json:"-"`
@@ -456,7 +458,7 @@ type Status struct {
 // Status describes the engine. The result shares no memory with it.
 func (e *Engine) Status() *Status {
 	s := &Status{Groups: make([]group.Status, 0, len(e.replicas)), Unfit: e.policy.Unfit(), Bytes: e.stateBytes, Syncs: e.syncs, SyncTime: e.syncTime, Wait: e.policy.Wait()}
-	s.Local, s.Disk, s.AwaitsMap = e.policy.Health(e.Self).Local, e.space, e.AwaitsMap()
+	s.Local, s.Disk, s.DiskFull, s.AwaitsMap = e.policy.Health(e.Self).Local, e.space, e.diskFull(), e.AwaitsMap()
 	s.Memory = placement.Memory{Limit: e.MemoryBytesMax, Short: e.ShortOfMemory}
 	for _, h := range e.replicas {
 		g := h.Status()

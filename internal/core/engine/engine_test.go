@@ -119,3 +119,14 @@ func TestAnEngineRepeatsWhatItIsToldAndCountsEachNewLeaderOnce(t *testing.T) {
 		t.Errorf("incomplete: %v; leaving: %v; new leaders: %d", e.Incomplete, e.leaving, e.NewLeaders())
 	}
 }
+
+func TestAMapThatCannotBeSavedCountsAsAFullDisk(t *testing.T) {
+	e := newShelf(t).engine
+	for _, unsaved := range []bool{true, false} {
+		e.MapUnsaved = unsaved
+		e.Begin(Time{Monotonic: e.NextTick()})
+		if e.Flush(); e.policy.DiskFull != unsaved || e.Status().DiskFull != unsaved {
+			t.Errorf("with unsaved = %v, the policy has %v, and the status %v", unsaved, e.policy.DiskFull, e.Status().DiskFull)
+		}
+	}
+}

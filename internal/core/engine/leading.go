@@ -25,6 +25,9 @@ func (s Space) Full() bool { return s.SizeBytes > 0 && s.FreeBytes < freeBytesMi
 // SetSpace tells the engine how much room its disk has.
 func (e *Engine) SetSpace(s Space) { e.space = s }
 
+// diskFull is also true while the node cannot save a new map, as under a quota. It must not lead by its old one.
+func (e *Engine) diskFull() bool { return e.space.Full() || e.MapUnsaved }
+
 // Probed ends what World.Probe began.
 func (e *Engine) Probed(took time.Duration) { e.policy.Probed(took) }
 
@@ -46,7 +49,7 @@ func (s seat) HandOver(to placement.NodeID) { s.group.HandOver(to) }
 
 func (e *Engine) tickPolicy() {
 	late := max(0, e.now.Monotonic-e.nextTick-e.worked)
-	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.space.Full(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
+	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.diskFull(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
 	c.Occupied, e.greeted = e.pacer.Tick()+e.greeted, e.greeted*15/16
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since

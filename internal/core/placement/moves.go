@@ -65,7 +65,7 @@ func (m *Map) StartMoves(v *View) {
 // mayMove reports whether a group may set out for other members now.
 func (m *Map) mayMove(g *Group, members []NodeID, v *View, busy *traffic) bool {
 	arriving, spread := without(members, g.Members...), Zones(m.Zone).Spread
-	loses := slices.ContainsFunc(g.Members, func(id NodeID) bool { return !m.Node(id).wanted() })
+	loses := m.anyUnwanted(g.Members)
 	switch mayWait := len(members) <= len(g.Members) && !loses; {
 	case !v.canTake(arriving) || !v.MajorityUp(members):
 		return false
@@ -74,9 +74,16 @@ func (m *Map) mayMove(g *Group, members []NodeID, v *View, busy *traffic) bool {
 	case mayWait && spread(g.Members) && !spread(members) && !v.AllUp():
 		return false // it would take any zone before a node that is down, and this move can wait
 	case g.Moving():
-		return loses // Only losing a member is reason to change course.
+		// Only a loss is reason to change course. A disk that is too small has room again once its copies are gone,
+		// so a move that replaces nobody would come back to it without end.
+		stuck := slices.ContainsFunc(g.arriving(), func(id NodeID) bool { return v.Peer(id).DiskFull })
+		return loses || stuck && m.anyUnwanted(g.Former)
 	}
 	return (g.SeeksVoters() || v.MajorityUp(g.Members)) && busy.admits(g.Members, arriving)
+}
+
+func (m *Map) anyUnwanted(nodes []NodeID) bool {
+	return slices.ContainsFunc(nodes, func(id NodeID) bool { return !m.Node(id).wanted() })
 }
 
 // Unsettled counts the groups that are moving or have yet to.

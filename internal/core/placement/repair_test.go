@@ -133,6 +133,30 @@ func TestNothingIsRebuiltOnANodeThatIsNearlyFull(t *testing.T) {
 	}
 }
 
+func TestARepairGoesRoundAFullDisk(t *testing.T) {
+	const dead, full NodeID = 7, 8
+	for _, fillsAt := range []int{0, 1} { // The disk is full from the start, or once the first moves have begun.
+		m := found(t, 8, 1, 32).Next()
+		m.DeclareDead(dead)
+		for step := range 100 {
+			v := viewWithDown(m, dead)
+			v.Peers[full-1].DiskFull = step >= fillsAt
+			m = m.Next()
+			m.StartMoves(v)
+			for id, g := range m.Groups {
+				if !slices.Contains(g.arriving(), full) {
+					m.Groups[id].Former = nil
+				}
+			}
+		}
+		for id, g := range m.Groups {
+			if slices.Contains(g.Holders(), dead) {
+				t.Errorf("with a disk that fills at step %d, group %d is left on its way from %v to %v", fillsAt, id, g.Former, g.Members)
+			}
+		}
+	}
+}
+
 func TestANewcomersRoomGoesToRepairsFirst(t *testing.T) {
 	for dead := NodeID(1); dead <= 6; dead++ {
 		m := found(t, 6, 1, 6).Next()

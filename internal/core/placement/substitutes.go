@@ -93,7 +93,7 @@ func (s *seating) objection(id NodeID) objection {
 		return isDown
 	case s.m.inZone(s.seated, id) >= s.perZone:
 		return crowdsZone
-	case !member && !s.room.fitsBeside(s.group.Members, s.bytes, id), peer.NoRoom && (!member || s.group.awaits(id)):
+	case !member && !s.room.fitsBeside(s.group.Members, s.bytes, id), peer.full() && (!member || s.group.awaits(id)):
 		return lacksRoom
 	case s.m.Node(id).Dead:
 		return isDead

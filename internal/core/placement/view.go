@@ -20,10 +20,14 @@ type View struct {
 // Presence is what was last heard of a node.
 type Presence struct {
 	Addrs
-	Down   bool
-	NoRoom bool // some move waits for its memory
-	Memory Memory
+	Down     bool
+	NoRoom   bool // some move waits for its memory
+	Memory   Memory
+	DiskFull bool
 }
+
+// full reports whether the node can take no further replica for now.
+func (p Presence) full() bool { return p.NoRoom || p.DiskFull }
 
 // NewView returns the view of a node that knows only the map.
 func NewView(m *Map, self NodeID) *View {
@@ -61,7 +65,7 @@ func (v *View) downs(nodes ...NodeID) (n int) {
 
 // canTake reports whether a group can be copied to all of the nodes now.
 func (v *View) canTake(nodes []NodeID) bool {
-	return !slices.ContainsFunc(nodes, func(id NodeID) bool { return v.Peer(id).Down || v.Peer(id).NoRoom })
+	return !slices.ContainsFunc(nodes, func(id NodeID) bool { return v.Peer(id).Down || v.Peer(id).full() })
 }
 
 // MajorityUp reports whether more than half of the nodes are up.

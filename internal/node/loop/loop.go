@@ -233,7 +233,15 @@ func refuse(requests []*group.Request) {
 }
 
 // SetMap tells the node where groups should now be.
-func (l *Loop) SetMap(m *placement.Map) { l.inbox.addEvent(func(e *engine.Engine) { e.SetMap(m) }) }
+func (l *Loop) SetMap(m *placement.Map) {
+	l.inbox.addEvent(func(e *engine.Engine) {
+		e.SetMap(m)
+		e.MapUnsaved = false
+	})
+}
+
+// MapUnsaved has the node act as if its disk were full, until it is given a map.
+func (l *Loop) MapUnsaved() { l.inbox.addEvent(func(e *engine.Engine) { e.MapUnsaved = true }) }
 
 // Vouch takes an operator's word that this node's disk has forgotten nothing; with force, even against the evidence.
 // It returns the groups as they were just before and just after.

@@ -69,7 +69,7 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 	} else if limit > 0 && used >= limit/10*9 {
 		say(degraded, "This node has used %d%% of its memory limit. At 100%% it will refuse writes that add data.", 100*used/limit)
 	}
-	if disk := s.Node.Disk; disk.Full() {
+	if disk := s.Node.Disk; disk.Full() || s.Node.DiskFull {
 		say(stopped, "This node's disk is full. Make room, and it goes on by itself.")
 	} else if disk.FreeBytes < disk.SizeBytes/10 {
 		say(degraded, "This node's disk has only %s free.", humanize.Bytes(uint64(disk.FreeBytes)))

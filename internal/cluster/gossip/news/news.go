@@ -18,13 +18,14 @@ import (
 // A Report is what one node says of itself. It is immutable.
 // Its fields travel by position, as do those of the types within it, so a new one goes at the end.
 type Report struct {
-	Node   placement.NodeID
-	Seq    uint64 // a higher one replaces a lower
-	Addrs  placement.Addrs
-	Hears  []placement.NodeID // the nodes it has links with
-	Leads  []Claim
-	Memory placement.Memory
-	Hot    []HotTag
+	Node     placement.NodeID
+	Seq      uint64 // a higher one replaces a lower
+	Addrs    placement.Addrs
+	Hears    []placement.NodeID // the nodes it has links with
+	Leads    []Claim
+	Memory   placement.Memory
+	Hot      []HotTag
+	DiskFull bool
 }
 
 // A HotTag is one of the tags for which a node serves the most commands. It is for people to read.
@@ -102,8 +103,9 @@ func (n *News) LeadsIn(earlier []Lead) []Lead {
 
 // A Board keeps the newest map, and each node's newest report.
 type Board struct {
-	Memory placement.Memory // for this node's own reports
-	Hot    []HotTag         // likewise
+	Memory   placement.Memory // for this node's own reports
+	Hot      []HotTag         // likewise
+	DiskFull bool             // likewise
 
 	self    placement.NodeID
 	addrs   placement.Addrs
@@ -148,7 +150,7 @@ func (b *Board) Pin(r *Report) { b.reports[r.Node] = r }
 // Said reports whether the newest report of this node, anywhere, says just this.
 func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
 	last := b.reports[b.self]
-	if last == nil || last.Seq != b.seq || last.Memory != b.Memory || !slices.Equal(last.Hot, b.Hot) {
+	if last == nil || last.Seq != b.seq || last.Memory != b.Memory || last.DiskFull != b.DiskFull || !slices.Equal(last.Hot, b.Hot) {
 		return false
 	}
 	return slices.Equal(last.Hears, linked) && slices.EqualFunc(last.Leads, claims, Claim.equal)
@@ -157,7 +159,7 @@ func (b *Board) Said(linked []placement.NodeID, claims []Claim) bool {
 // Say makes this node's next report.
 func (b *Board) Say(linked []placement.NodeID, claims []Claim) *Report {
 	b.seq++
-	r := &Report{b.self, b.seq, b.addrs, linked, claims, b.Memory, b.Hot}
+	r := &Report{b.self, b.seq, b.addrs, linked, claims, b.Memory, b.Hot, b.DiskFull}
 	b.Pin(r)
 	return r
 }
