@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"os"
 	"syscall"
 	"testing"
 )
@@ -39,5 +40,33 @@ func TestNoShortageExcusesTheLogsSync(t *testing.T) {
 			t.Errorf("with no room to sync (a directory: %v), the error was: %v", dirs, err)
 		}
 		l.Close()
+	}
+}
+
+// A crowdedFS cannot open a directory while the process has no file to spare.
+type crowdedFS struct {
+	OS
+	crowded *bool
+}
+
+func (c crowdedFS) SyncDir(dir string) error {
+	if *c.crowded {
+		return &os.PathError{Op: "open", Path: dir, Err: syscall.EMFILE}
+	}
+	return nil
+}
+
+func TestTheLogWaitsForAFileWithWhichToSyncItsDirectory(t *testing.T) {
+	crowded := true
+	l := &Log{Config: Config{FS: crowdedFS{crowded: &crowded}, Dir: t.TempDir(), SegmentBytes: 1 << 20, BlockBytes: BlockBytes, Begin: func(uint64) error { return nil }}}
+	defer l.Close()
+	for range 2 {
+		if err := l.Append(1, []byte("a hold")); !IsShortage(err) || errors.Is(err, ErrFatal) {
+			t.Fatalf("while its segment's name is not durable, the error is: %v", err)
+		}
+	}
+	crowded = false
+	if err := l.Append(1, []byte("a hold")); err != nil {
+		t.Error(err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 var (
@@ -58,6 +59,7 @@ type Log struct {
 	kept      uint64 // the segments up to this one outlast Hollow; 0 if all do
 	hollowed  uint64 // after those, batches before this are no longer needed
 	hoards    bool   // see KeepSpares
+	dirOwed   bool   // a change to the directory has yet to be synced
 	buffer    []byte // Blocks
 	pending   pending
 }
@@ -86,6 +88,11 @@ func (l *Log) Last() Mark { return l.last }
 // the last. After any error but ErrSync, such as a full disk, it may be called
 // again, with the same data and perhaps more.
 func (l *Log) Append(batch uint64, data []byte) error {
+	if l.dirOwed {
+		if err := l.syncDir(); err != nil {
+			return err
+		}
+	}
 	if err := l.removeWhile(l.surplus); err != nil {
 		return err
 	}
@@ -124,7 +131,7 @@ func (l *Log) zerosAfter(dataBytes int) int {
 
 // Overwrites reports whether a frame of that much data would go over blocks that are there, and so change nothing else.
 func (l *Log) Overwrites(dataBytes int) bool {
-	begun := !l.needsSegment() && l.Newest == l.current().number
+	begun := !l.dirOwed && !l.needsSegment() && l.Newest == l.current().number
 	_, surplus := l.surplus()
 	return begun && !surplus && l.offset+int64(l.frameBytes(dataBytes)) <= l.fileBytes
 }
@@ -271,7 +278,14 @@ func (l *Log) spare(i int) bool {
 	return i < len(l.segments) && l.segments[i].number < l.oldest
 }
 
-func (l *Log) syncDir() error { return syncError(l.FS.SyncDir(l.Dir)) }
+// syncDir may be tried again only if the directory could not be opened, since no sync has then failed.
+func (l *Log) syncDir() error {
+	err := l.FS.SyncDir(l.Dir)
+	if l.dirOwed = errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE); l.dirOwed {
+		return err
+	}
+	return syncError(err)
+}
 
 func (l *Log) path(number uint64) string {
 	return filepath.Join(l.Dir, fmt.Sprintf(segmentName, number))
