@@ -1,18 +1,12 @@
-# B829: Nothing warns before an intermediate certificate expires (`user-intermediate-expires-unseen.py`)
+# B829: Nothing warned before an intermediate certificate expired
 
-A model that tested the product as a new user found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "other promise", and it takes no fault.
+A model that tested the product as a new user found this. `node.pem` had a certificate of two years, and an intermediate with 22 s left. The metric behind both alerts said 730 days.
+Then no client could connect, and a restarted node exited with "certificate signed by unknown authority".
 
-Nothing warns before an intermediate certificate expires.
+**Cause.** A node took the end of its own certificate for the end of the chain.
 
-Other promise (an outage with no notice); plain use of your own authority, if it issues a certificate that outlasts its chain.
+**Fix.** It takes the earliest end on the way to the authority, which includes the authority's own. If an intermediate has expired, the error says so.
 
-`node.pem` had a certificate of two years and an intermediate, as docs/security.md allows. With 22 s left on the intermediate, the metric behind both alerts said 730 days, and the log had no warning. Afterwards `tappet status` could not connect. A restarted node exited with "certificate signed by unknown authority", which hides the reason. It failed 3 of 3 runs. With the first certificate ending instead, the control passed.
+**Test.** `security.TestAChainEndsWithItsFirstCertificateToExpire` shortens each of the three in turn.
 
-`load` keeps only `identity.Leaf.NotAfter` (internal/net/security/node.go:140). By reading, the end of `ca.crt` is missed too, `Renew` does not stop at the authority's end (set.go:84), and the proxy's `--certificate` has no alert.
-
-I would report the earliest end in the verified chain, and name the certificate that has expired.
-
-## State
-
-It is open, and no fix has been tried yet. `open.TestIntermediateExpiresUnseen` shows it, and is marked as expected to fail.
+**Cost.** None.

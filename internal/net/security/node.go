@@ -134,12 +134,13 @@ func load(files [][]byte) (*loaded, error) {
 		return nil, err
 	}
 	var chain []*x509.Certificate
+	var expires time.Time
 	identity, err := tls.X509KeyPair(files[1], files[1])
 	if err == nil {
 		chain, err = x509.ParseCertificates(bytes.Join(identity.Certificate, nil))
 	}
 	if err == nil {
-		err = verify(chain, authority, believedTime(chain[0]))
+		expires, err = validUntil(chain, authority, believedTime(chain[0]))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", identityFile, err)
@@ -157,7 +158,7 @@ func load(files [][]byte) (*loaded, error) {
 	}
 	forPeers := toPeers.Clone()
 	forPeers.ClientCAs, forPeers.ClientAuth = authority, tls.RequireAnyClientCert
-	return &loaded{files, identity.Leaf.NotAfter, forClients, forPeers, toPeers}, nil
+	return &loaded{files, expires, forClients, forPeers, toPeers}, nil
 }
 
 // believedTime is the wall clock's, unless that is outside the dates of the node's own certificate.
@@ -180,6 +181,12 @@ func requirePeerName(c *x509.Certificate) error {
 // verify takes only a node's certificate, followed by those that lead from it to the authority, and ignores any others.
 // None is too new: that would only show that this clock is behind.
 func verify(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) error {
+	_, err := validUntil(chain, authority, now)
+	return err
+}
+
+// validUntil is verify, and also returns the earliest end of a certificate on the way to the authority.
+func validUntil(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) (expires time.Time, err error) {
 	for _, c := range chain {
 		if c.NotBefore.After(now) {
 			now = c.NotBefore
@@ -188,25 +195,34 @@ func verify(chain []*x509.Certificate, authority *x509.CertPool, now time.Time) 
 	// From the authority down, so that no signature is checked with a key that a stranger chose.
 	// Left to itself, Verify would try a hundred.
 	options := x509.VerifyOptions{Roots: authority, Intermediates: x509.NewCertPool(), CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	var expired error
 	for _, intermediate := range slices.Backward(chain[1:]) {
 		if _, err := intermediate.Verify(options); err == nil {
 			options.Intermediates.AddCert(intermediate)
+		} else if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+			expired = fmt.Errorf("a certificate of the chain expired on %s", invalid.Cert.NotAfter.Format(time.DateOnly))
 		}
 	}
+	var ways [][]*x509.Certificate
 	options.DNSName = peerName
 	for _, use := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options.KeyUsages = []x509.ExtKeyUsage{use}
-		if _, err := chain[0].Verify(options); err != nil {
-			return err
+		if ways, err = chain[0].Verify(options); err != nil {
+			return expires, errors.Join(expired, err)
 		}
 	}
-	return requirePeerName(chain[0])
+	for _, way := range ways { // One way is enough, so the one that lasts longest counts.
+		if first := slices.MinFunc(way, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expires) {
+			expires = first.NotAfter
+		}
+	}
+	return expires, requirePeerName(chain[0])
 }
 
 // Users returns the users now. The pointer changes when their file does.
 func (n *Node) Users() *Users { return n.users.Load() }
 
-// Expires returns the end of the certificate in use.
+// Expires returns the end of the certificate in use, or of an intermediate or the authority if that comes first.
 func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
 // Covers fails unless a client that dials the HOST:PORT would take the certificate in use.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -122,6 +123,33 @@ func TestAChainIsFollowedOnlyFromTheAuthority(t *testing.T) {
 	}
 	if verify(foreign, authority, time.Now()) == nil {
 		t.Error("a foreign chain passed")
+	}
+}
+
+func TestAChainEndsWithItsFirstCertificateToExpire(t *testing.T) {
+	now := time.Now().Truncate(time.Second)
+	for short, name := range []string{"authority", "intermediate", "node"} {
+		var parent *tls.Certificate
+		var chain []*x509.Certificate
+		for i := range 3 {
+			template := &x509.Certificate{NotAfter: now.AddDate(1, 0, 0), IsCA: true, BasicConstraintsValid: true, DNSNames: []string{peerName}}
+			if template.Subject.CommonName = fmt.Sprint(i); i == short {
+				template.NotAfter = now.Add(time.Hour)
+			}
+			certificate, key, err := issue(template, parent)
+			must(t, err)
+			pair, err := tls.X509KeyPair(certificate, key)
+			must(t, err)
+			parent, chain = &pair, slices.Insert(chain, 0, pair.Leaf)
+		}
+		authority := x509.NewCertPool()
+		authority.AddCert(chain[2])
+		if end, err := validUntil(chain[:2], authority, now); err != nil || !end.Equal(now.Add(time.Hour)) {
+			t.Errorf("the %s has an hour left, but the chain ends at %v: %v", name, end, err)
+		}
+		if err := verify(chain[:2], authority, now.Add(2*time.Hour)); !strings.Contains(fmt.Sprint(err), "expired") {
+			t.Errorf("the %s has expired, but the error is: %v", name, err)
+		}
 	}
 }
 
