@@ -87,6 +87,7 @@ type sentStep struct {
 // A courier is the host of one mover, or passes on the steps of another node's.
 type courier struct {
 	*Member
+	handoff.Gauge
 	ctx      context.Context
 	conn     net.Conn
 	connTo   placement.NodeID
@@ -117,7 +118,9 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 	if first != leader {
 		sent.For = leader
 	}
+	began := time.Now()
 	answer := c.exchange(first, sent)
+	c.Note(len(step.Data), time.Since(began), answer.Verdict != 0)
 	if answer.Silent {
 		c.silences++
 	}

@@ -18,6 +18,8 @@ The report also suggested counting free inodes. We left that out, since some fil
 
 `cluster.TestAFailedSyncOfTheMapEndsTheNodeAndAFullDiskDoesNot` and `engine.TestAMapThatCannotBeSavedCountsAsAFullDisk`.
 
+The tester's script can no longer set its case up, since no merge begins beside a full disk. We ran a copy that fills the disk once the first merges have been ordered. It fails on 0d1a02ad, and passes now.
+
 ## Cost
 
-Such a node's groups have one node less to spare until it has room, although its log still works.
+Such a node's groups have one node less to spare until it has room, although its log still works, and they are not merged meanwhile.

@@ -1,16 +1,24 @@
-# B827: On lossy or thin links, a merge stops the taker again and again, and never ends
+# B827: On lossy or thin links, a merge stopped its taker again and again, and never ended
 
-A model that tested power cuts, clocks and far links found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "crash or hang", and it takes an ordinary fault.
+A model that tested far links found this. On links that served every small write within 0.5 s, the cluster merged an idle group of 1 MB by itself.
+The taker stopped serving its own slots for 4 to 8.6 s at a time, and after 70 s no slot had moved.
 
-On lossy or thin links, a merge stops its taker again and again, and never ends.
+## Cause
 
-On such links every small write is served within 0.5 s. The cluster then merges an idle group of 1 MB by itself. The taker stops serving its own slots, which are not moving, for 4 to 8.6 s at a time. After 70 s no slot has moved, and it goes on. An order is never withdrawn, so the operator cannot end it. It failed 3 runs of 3 with loss, and in the one run with thin links. The control, with no merge, passes, and so did the same loss under BBR. B40 is about a client's large write, which is then refused. Here no client sends one.
+A part of a copy had 256 KiB, whatever the links carried. It was too large to commit in time, so it was thrown away, and the mover at once sent it again.
 
-**Cause:** a part has 256 KiB, or more, whatever the links carry (internal/core/handoff/handoff.go:21). By reading, staging does not count as adding, so `decide` (internal/core/group/write.go:44) never refuses it as too large. The entry is thrown away, and the mover at once sends it again.
+## Fix
 
-**Fix:** halve the part after a step that got no answer, and pause before the next try.
+`handoff.Gauge` sizes the parts. The first has 16 KiB. The size doubles after a part that took under 150 ms longer than the quickest step, and halves after one that took over 500 ms longer.
+Comparing with the quickest step keeps parts large on links that are far but wide. If links turn bad midway, the mover gives up a part that has become eight times too large, and begins again with small ones.
 
-## State
+The report suggested only halving after a failure. That would still stop the taker a few times in each handoff, so we begin small.
+A single value is never divided, so one of 1 MiB needs links that could have carried its write.
 
-It is open, and no fix has been tried yet. `open.TestMergeStopsTaker` shows it, and is marked as expected to fail.
+## Test
+
+`handoff.TestPartsAreSizedByWhatTheLinksCarry` has fast links, thin ones, and links that turn thin.
+
+## Cost
+
+On fast links, a handoff of over 240 KiB takes about three more commits.

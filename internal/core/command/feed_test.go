@@ -216,7 +216,7 @@ func TestOwedExpiriesMoveWithTheirSlot(t *testing.T) {
 		overlay = kv.NewOverlay(taker.State)
 		draft = overlay.Draft(1)
 		for _, effects := range []kv.Export{export, backlog.Drain()} {
-			for part := range effects.Parts(100) {
+			for part := range effects.Parts(func() int { return 100 }) {
 				draft.Stage(slots, part)
 			}
 		}

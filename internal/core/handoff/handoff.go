@@ -24,6 +24,9 @@ const PartBytes = 256 << 10
 // They are then like the largest value, which has to get through anyway.
 const partGrowth = 4
 
+// A part is not tried again once it is so many times what the links carry. A change of leader costs less than that.
+const oversize = 8
+
 // triesMax is how often in a row the taker may fail to answer before the copy is given up. It outlasts an election.
 const triesMax = 100
 
@@ -76,6 +79,8 @@ type Host interface {
 	AskGiver(command.Step) Answer
 	// AskTaker sends a step to the taker's leader. If no verdict comes, it pauses, and returns 0.
 	AskTaker(command.Step) command.Verdict
+	// Allowance is how many bytes the links can carry in one step, without holding up the taker for long.
+	Allowance() int
 	Random() uint64
 }
 
@@ -86,7 +91,8 @@ type Mover struct {
 	PartBytes int
 
 	copy, parts uint64
-	partBytes   int // of the present copy
+	partBytes   int   // the most that the present copy puts in a part
+	allowed     int64 // the sizes that its parts were allowed, added up
 	outruns     int
 }
 
@@ -123,7 +129,7 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 		}
 		room = 0 // It is too late to refuse.
 	}
-	m.copy, m.parts, m.partBytes = m.Host.Random()|1, 0, m.PartBytes
+	m.copy, m.parts, m.partBytes, m.allowed = m.Host.Random()|1, 0, m.PartBytes, 0
 	err := m.askTaker(command.Begin, room, nil)
 	if errors.Is(err, errPast) {
 		return nil
@@ -146,13 +152,13 @@ func (m *Mover) copyAhead() error {
 	if _, err := m.ship(command.Copy); err != nil {
 		return err
 	}
-	for before := int64(m.parts) * int64(m.partBytes); ; {
+	for before := m.allowed; ; {
 		changes, err := m.askGiver(command.Drain)
 		if err != nil {
 			return err
 		}
 		behind := 4*changes.Bytes > 3*before
-		last := changes.Bytes <= int64(m.partBytes) || behind && m.partBytes > m.PartBytes
+		last := changes.Bytes <= int64(m.nextPartBytes()) || behind && m.partBytes > m.PartBytes
 		if behind {
 			m.partBytes = partGrowth * m.PartBytes
 		}
@@ -187,9 +193,11 @@ func (m *Mover) ship(step string) (*command.Shipment, error) {
 	return shipment, m.send(shipment.Export)
 }
 
+func (m *Mover) nextPartBytes() int { return min(m.partBytes, m.Host.Allowance()) }
+
 func (m *Mover) send(export kv.Export) error {
-	for part := range export.Parts(m.partBytes) {
-		m.parts++
+	for part := range export.Parts(m.nextPartBytes) {
+		m.parts, m.allowed = m.parts+1, m.allowed+int64(m.nextPartBytes())
 		if err := m.askTaker(command.Part, m.parts, part); err != nil {
 			return err
 		}
@@ -203,9 +211,11 @@ func (m *Mover) askGiver(step string) (*command.Shipment, error) {
 	return answer.Shipment, answer.err(step)
 }
 
+// askTaker also gives up on a part that was cut for much better links, since each try of it would hold up the taker again.
 func (m *Mover) askTaker(step string, n uint64, data []byte) error {
 	var answer Answer
-	for try := 0; answer.Verdict == 0 && try < triesMax; try++ {
+	cutFor := min(len(data), m.Host.Allowance())
+	for try := 0; answer.Verdict == 0 && try < triesMax && cutFor/oversize < m.Host.Allowance(); try++ {
 		answer.Verdict = m.Host.AskTaker(command.Step{Name: step, Handoff: m.Handoff, Copy: m.copy, N: n, Data: data})
 	}
 	return answer.err(step)

@@ -104,6 +104,7 @@ type pair struct {
 func newPair() *pair { return &pair{newLone(time.Second), newLone(time.Hour), func(command.Step) {}} }
 
 func (p *pair) mover() *Mover  { return &Mover{Host: p, Handoff: order, PartBytes: 1 << 10} }
+func (p *pair) Allowance() int { return allowanceMax }
 func (p *pair) Random() uint64 { return rand.Uint64() }
 
 func (p *pair) AskGiver(s command.Step) Answer {

@@ -17,16 +17,17 @@ import (
 // An Export is the effects that bring a copy of some slots up to date. It may be read on any thread.
 type Export iter.Seq[Effect]
 
-// Parts yields the effects in parts of about so many bytes. A part is valid until the next.
-func (x Export) Parts(bytes int) iter.Seq[[]byte] {
+// Parts yields the effects in parts of about so many bytes, which it asks anew for each. A part is valid until the next.
+func (x Export) Parts(bytes func() int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var part []byte
+		size := bytes()
 		for e := range x {
-			if len(part) >= bytes && e.Kind != Attach { // That belongs with the record before it.
+			if len(part) >= size && e.Kind != Attach { // That belongs with the record before it.
 				if !yield(part) {
 					return
 				}
-				part = part[:0]
+				part, size = part[:0], bytes()
 			}
 			part = e.append(part)
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +73,9 @@ func (c *courier) await(limit time.Duration, work func(done func())) bool {
 }
 
 func (c *courier) Random() uint64 { return c.sim.rand.Uint64() }
+
+// Allowance sets no limit, since a scenario chooses the size of its parts.
+func (c *courier) Allowance() int { return math.MaxInt }
 
 func (c *courier) AskGiver(step command.Step) (answer handoff.Answer) {
 	c.await(time.Hour, func(done func()) {
