@@ -9,4 +9,4 @@ To keep every long reply would make each pipeline of one write and many reads lo
 
 **Test.** `group.TestATokenRemembersAPoppedItemOfAnySize`.
 
-**Cost.** A large popped item is written to the log a second time, and takes memory for 30 to 60 s more.
+**Cost.** A large popped item is written to the log a second time. The pieces took memory for 30 to 60 s, which was B920, and its fix has replaced them.

@@ -91,8 +91,8 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Ba
 
 func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
 	row := Lookup(args[0])
-	if string(args[0]) == FlushSlots && !b.Transaction { // No other internal command may be forwarded.
-		row = table[FlushSlots]
+	if name := args[0]; (string(name) == FlushSlots || string(name) == Received) && !b.Transaction { // No other internal command may be forwarded.
+		row = table[string(name)]
 	}
 	if row == nil && table[string(args[0])] == nil {
 		return ErrUnknown(args[0])

@@ -1,51 +1,44 @@
 package command
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
-
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // The reply of a write that removes data may be the only copy of that. If it is too long for the token's retry record,
-// it is kept in pieces. Each piece is an ordinary record, whose token is derived from the batch's and has the same time.
-// So the pieces are logged, moved and forgotten together with the record itself.
+// it becomes the record's large value. All that passes through a queue would thus be kept for a minute,
+// so whoever made the token says when it has the reply.
 
 // longReplyBytesMax has room for the largest item of any type.
 const longReplyBytesMax = 4 << 20
 
-func pieceToken(token kv.Token, n uint32) kv.Token {
-	const timeBytes = 6
-	sum := sha256.Sum256(binary.BigEndian.AppendUint32(token[:], n))
-	copy(token[timeBytes:], sum[:])
-	return token
-}
-
-// rememberInPieces is for a reply that did not fit in the given record.
-func rememberInPieces(d *kv.Draft, record kv.Record, r *Reply) {
+// storeLong returns a reply as a large value, or nil if it is too long even for that.
+func storeLong(r *Reply) *kv.Large {
 	stored, _, fits := r.Store(nil, nil, longReplyBytesMax)
 	if !fits {
-		return
+		return nil
 	}
-	var n uint32
-	for piece := range slices.Chunk(stored, kv.RecordBytesMax) {
-		d.Remember(kv.Record{Token: pieceToken(record.Token, n), Slot: record.Slot, Expiry: record.Expiry, Reply: kv.Value{Small: piece}})
-		n++
-	}
+	return kv.ValueOf(stored).Large
 }
 
-// withPieces returns a token's record with the pieces of its reply, if it has any.
-func withPieces(d *kv.Draft, token kv.Token, record kv.Value) kv.Value {
-	if len(record.Small) != len(fingerprint{}) {
-		return record
+// Received takes the 16 bytes of a token whose sender has the reply, and will make no more attempts.
+// The record stays, so that no late copy runs, but it lets go of its large value.
+const Received = "token-received"
+
+func init() { register(Row{Name: Received, Arity: 2, Flags: Write | Internal, Run: received}) }
+
+func received(c *Call, args [][]byte) error {
+	if len(args[1]) != len(kv.Token{}) {
+		return ErrSyntax
 	}
-	record.Small = slices.Clone(record.Small)
-	for n := uint32(0); ; n++ {
-		piece, more := d.Recall(pieceToken(token, n))
-		if !more {
-			return record
-		}
-		record.Small = append(record.Small, piece.Small...)
+	if record, _ := c.draft.Recall(kv.Token(args[1])); record.Large != nil && c.level >= format.Second {
+		c.draft.Detach(kv.Token(args[1]))
 	}
+	c.Reply.OK()
+	return nil
+}
+
+// ChangesUnnamedKeys reports whether the batch may flush slots or give them away, which its draft need not show.
+func (b *Batch) ChangesUnnamedKeys() bool {
+	return b.flags&Internal != 0 && b.Letter == nil && !b.is(Received)
 }

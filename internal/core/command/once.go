@@ -17,7 +17,7 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 	made, fingerprint := b.Token.UnixMilli(), b.fingerprint()
 	switch first, found := d.Recall(b.Token); {
 	case found:
-		r.repeat(withPieces(d, b.Token, first), fingerprint)
+		r.repeat(first, fingerprint)
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
 		r.Err = TokenTooOld
 	case made-kv.RetryWindowMillis > agreed:
@@ -40,10 +40,10 @@ func (x *Runner) remember(d *kv.Draft, agreed int64, f fingerprint, r *Reply, re
 	b := x.call.Batch
 	record := kv.Record{Token: b.Token, Slot: b.Slot, Expiry: recordExpiry(d, b.Token.UnixMilli()-agreed), Key: x.call.original.key}
 	record.Reply = x.encodeRecord(f, r)
-	d.Remember(record)
 	if len(record.Reply.Small) == len(f) && removes() {
-		rememberInPieces(d, record, r)
+		record.Reply.Large, record.Own = storeLong(r), true
 	}
+	d.Remember(record)
 }
 
 // recordExpiry outlasts the token's own window, so that a client whose clock is ahead closes no time that others
@@ -94,12 +94,16 @@ func (x *Runner) encodeRecord(f fingerprint, r *Reply) kv.Value {
 // so the answer then leaves open whether it ran.
 func (r *Reply) repeat(record kv.Value, f fingerprint) {
 	stored, same := bytes.CutPrefix(record.Small, f[:])
+	apart := kv.Value{Large: record.Large}.Bytes()
+	if len(stored) == 0 { // See storeLong.
+		stored, apart = apart, nil
+	}
 	switch {
 	case len(record.Small) < len(f) || record.Small[formatAt] != recordFormat:
 		r.refuse(TokenTooOld)
 	case !same:
 		r.refuse(TokenReused)
-	case !r.Load(stored, kv.Value{Large: record.Large}.Bytes()):
+	case !r.Load(stored, apart):
 		r.refuse(ReplyForgotten)
 	}
 }

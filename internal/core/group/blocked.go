@@ -3,7 +3,6 @@ package group
 import (
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
@@ -21,12 +20,12 @@ func (g *Group) block(req *Request) {
 	g.reign.blocked.keep(req, wants, g.host.Now(), patience)
 }
 
-// noteChanges is for a draft that is complete. An internal command that is not a letter may flush slots or give them away, and names no keys.
+// noteChanges is for a draft that is complete.
 func (g *Group) noteChanges(req *Request, draft *kv.Draft) {
 	blocked := &g.reign.blocked
 	switch {
 	case blocked.len() == 0 || !draft.Changes():
-	case req.Flags()&command.Internal != 0 && req.errand == nil:
+	case req.ChangesUnnamedKeys():
 		blocked.stirAll()
 	default:
 		g.stirChanged(draft)

@@ -3,6 +3,8 @@ package group
 import (
 	"strings"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
 )
 
 type noRoom struct{}
@@ -30,4 +32,27 @@ func TestATokenRemembersAPoppedItemOfAnySize(t *testing.T) {
 		r.settle()
 		r.expect(string(again.Reply.First().Bytes) == item, "the repeat of a pop of %d bytes got %v", size, again.Reply.Err)
 	}
+}
+
+func TestATokenRemembersAnItemThatWasPoppedInAnotherGroup(t *testing.T) {
+	w, item := newTrio(t), strings.Repeat("j", 6000)
+	w.play("rpush c "+item+" next", "2")
+	for range 2 {
+		w.replied(w.sendBatch(once("lmpop 2 b c left")), "['c' ['"+item+"']]")
+		w.succeed(w.B)
+	}
+	w.play("llen c; exists b", "[1 0]")
+	w.B.expect(w.B.state.Keys() == 0, "the home is left with a key")
+}
+
+func TestAPoppedItemTakesNoMemoryOnceItIsReceived(t *testing.T) {
+	w, item, pop := newTrio(t), strings.Repeat("j", 100_000), once("lpop b")
+	w.play("rpush b "+item+" next", "2")
+	w.sendBatch(pop)
+	w.B.expect(w.B.state.Size() > 100_000, "the record is not counted")
+	w.replied(w.sendTo(w.B, command.New(command.Received, string(pop.Token[:]))), "OK")
+	w.B.expect(w.B.state.Size() < 1000, "the group still holds %d bytes", w.B.state.Size())
+	late := w.sendBatch(pop)
+	w.B.expect(late.Reply.Err == command.ReplyForgotten, "a late copy got %s", shown(&late.Reply))
+	w.play("llen b", "1")
 }

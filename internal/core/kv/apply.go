@@ -181,6 +181,8 @@ func (s *State) attach(e *Effect) {
 	s.retries.attach(Token(e.Value), v.Large, s.clock)
 }
 
+func (s *State) detach(e *Effect) { s.retries.detach(Token(e.Key), s.clock) }
+
 func (s *State) restore(e *Effect) {
 	d := wire.NewDecoder(e.Value)
 	s.restoration = restorationOf(d.Uint)

@@ -41,6 +41,7 @@ func (d *Draft) TakeBorrowed() (taken []BorrowedWrite) {
 			d.log(e)
 		} else if e.Kind != Seed {
 			taken = append(taken, BorrowedWrite{e, d.borrowed[len(taken)]})
+			d.tookRemoval = d.tookRemoval || e.Kind.removes()
 		}
 	}
 	return taken

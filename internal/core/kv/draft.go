@@ -27,6 +27,7 @@ type Draft struct {
 	withoutGrowth bool
 	savepoints    int
 	borrowed      []Origin // There is one for each effect that TakeBorrowed would return.
+	tookRemoval   bool     // One of those that it has returned removes something.
 }
 
 // Draft begins the overlay's one draft, at a time that would do for Stamp.
@@ -108,15 +109,18 @@ func (d *Draft) Changed() iter.Seq[Change] {
 // Changes reports whether the draft changes anything but the time.
 func (d *Draft) Changes() bool { return len(d.effects) > 0 || d.Records() }
 
-// Removes reports whether it removes a key or an element. A collection that loses most of its elements is created anew.
+// Removes reports whether it removes a key or an element, even a borrowed one.
 func (d *Draft) Removes() bool {
 	for e := range Effects(d.effects) {
-		if e.Kind == Remove || e.Kind == RemoveElement || e.Kind == Create || e.Kind == Flush {
+		if e.Kind.removes() {
 			return true
 		}
 	}
-	return false
+	return d.tookRemoval
 }
+
+// A collection that loses most of its elements is created anew.
+func (k Kind) removes() bool { return k == Remove || k == RemoveElement || k == Create || k == Flush }
 
 // Adds reports whether it stores a value.
 func (d *Draft) Adds() bool { return d.adds }
@@ -144,16 +148,30 @@ func (d *Draft) Recall(token Token) (reply Value, found bool) {
 // Spent is the state's.
 func (d *Draft) Spent(made int64) bool { return d.over.state.Spent(made) }
 
-// Remember makes a retry record. The log gets no copy of a large value.
+// Remember makes a retry record. The log gets no copy of a large value that a key has.
 func (d *Draft) Remember(r Record) {
 	o := d.over
 	o.buffer = append(binary.BigEndian.AppendUint16(append(o.buffer[:0], r.Token[:]...), r.Slot), r.Reply.Small...)
 	token, stored := o.buffer[:len(r.Token)], o.buffer[len(r.Token):]
 	d.record = Effect{Kind: Remember, Key: token, Value: stored, N: d.lifeUntil(r.Expiry)}.append(d.record)
-	if r.Reply.Large != nil {
+	var own []byte
+	switch {
+	case r.Reply.Large == nil:
+	case !r.Own:
 		d.record = Effect{Kind: Attach, Slot: r.Slot, Key: r.Key, Value: token}.append(d.record)
+	default: // A record can only get a large value from a key, so one holds it for no time at all.
+		key := append([]byte("\x00the reply to "), token...)
+		own = r.Reply.Bytes()
+		d.record = Effect{Kind: Put, Slot: r.Slot, Key: key, Value: own}.append(d.record)
+		d.record = Effect{Kind: Attach, Slot: r.Slot, Key: key, Value: token}.append(d.record)
+		d.record = Effect{Kind: Remove, Slot: r.Slot, Key: key}.append(d.record)
 	}
-	o.addRetry(token, Value{Small: stored, Large: r.Reply.Large}, r.Expiry, d.clock)
+	o.addRetry(token, Value{Small: stored, Large: r.Reply.Large}, r.Expiry, len(own), d.clock)
+}
+
+// Detach has a token's record let go of its large value.
+func (d *Draft) Detach(token Token) {
+	d.effects = Effect{Kind: Detach, Key: token[:]}.append(d.effects)
 }
 
 // The rest is about the group as a whole, which the overlay does not follow. What these read is

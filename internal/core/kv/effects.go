@@ -45,6 +45,7 @@ const (
 	Retime // The slot's staged expiries pass into this log's time, from the giver's millisecond N.
 	Purge  // The slot's keys go that expire before a life of N would.
 	Enter  // The ledger's item Key becomes Value, or goes if that is empty. N is 1 for a Cross.
+	Detach // The record of the token Key lets go of its large value. Only format.Second has this.
 	kindsEnd
 )
 
@@ -84,6 +85,7 @@ var kinds = [kindsEnd]struct {
 	Retime:        {true, allKeys, (*State).retime, nil},
 	Purge:         {true, noKeys, (*State).purge, (*Overlay).purge},
 	Enter:         {false, noKeys, (*State).enter, nil},
+	Detach:        {false, noKeys, (*State).detach, func(*Overlay, Effect, clock) {}}, // It does no harm to see the value for longer.
 }
 
 // slotFollows is set in the stored kind of an effect that names its slot. Logs from before 1.0

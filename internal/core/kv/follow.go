@@ -153,9 +153,10 @@ func (o *Overlay) describe(e Effect, at clock) {
 }
 
 func (o *Overlay) remember(e Effect, at clock) {
-	o.addRetry(e.Key, Value{Small: e.Value}, at.expiryAfter(e.N), at)
+	o.addRetry(e.Key, Value{Small: e.Value}, at.expiryAfter(e.N), 0, at)
 }
 
-func (o *Overlay) addRetry(token []byte, stored Value, expiry int64, at clock) {
-	o.retries.add(0, token, holding{value: stored, expiry: expiry}, at, chargeForRetry(stored.Small, expiry))
+// addRetry counts newBytes for a large value that the state does not have yet.
+func (o *Overlay) addRetry(token []byte, stored Value, expiry int64, newBytes int, at clock) {
+	o.retries.add(0, token, holding{value: stored, expiry: expiry}, at, chargeForRetry(stored.Small, expiry)+newBytes)
 }

@@ -78,7 +78,9 @@ func (o *Overlay) Memory() (bytes int64) {
 }
 
 // RecordBytes returns the part of Bytes, and of the state's Size, that retry records take.
-func (o *Overlay) RecordBytes() int64 { return o.retries.bytes + o.state.retries.bytes }
+func (o *Overlay) RecordBytes() int64 {
+	return o.retries.bytes + o.state.retries.bytes + o.state.retries.largeBytes
+}
 
 // Stamp has the open entry move log time on. The time must be after Sealed, and never go back.
 func (o *Overlay) Stamp(now time.Duration) {

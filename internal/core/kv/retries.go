@@ -25,9 +25,10 @@ type Record struct {
 	Token  Token
 	Slot   uint16 // of the write's keys, with which it must move
 	Expiry int64
-	// Reply has at most RecordBytesMax small bytes. Its large value, if any, is the one that Key had before the write.
+	// Reply has at most RecordBytesMax small bytes. Its large value, if any, is the one that Key had before the write, unless it is the record's Own.
 	Reply Value
 	Key   []byte
+	Own   bool
 }
 
 // RecordBytesMax leaves room for a few small values.

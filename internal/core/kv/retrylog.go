@@ -180,6 +180,20 @@ func (l *retryLog) attach(token Token, large *Large, now clock) {
 	large.records++
 }
 
+// detach takes a large value from a token's record, if it has one.
+func (l *retryLog) detach(token Token, now clock) {
+	if s, offset := l.find(token, now); s != nil && s.larges[offset] != nil {
+		l.letGo(s.larges[offset])
+		delete(s.larges, offset)
+	}
+}
+
+func (l *retryLog) letGo(large *Large) {
+	if large.records--; large.records == 0 {
+		l.largeBytes -= large.size()
+	}
+}
+
 // sweep drops the segments that have expired.
 func (l *retryLog) sweep(now clock) {
 	if !now.expired(l.soonest) {
@@ -200,10 +214,7 @@ func (l *retryLog) sweep(now clock) {
 func (l *retryLog) discount(s *segment) {
 	l.records, l.bytes = l.records-s.records, l.bytes-s.bytes()
 	for _, large := range s.larges {
-		large.records--
-		if large.records == 0 {
-			l.largeBytes -= large.size()
-		}
+		l.letGo(large)
 	}
 }
 
