@@ -207,6 +207,11 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 
 // send queues an attempt with the node that is thought to lead the call's slot.
 func (c *Client) send(call *Call, now time.Time) {
+	if call.lacksRoom() {
+		call.cause = ErrOverloaded
+		c.rest(call, now.Add(backoffMin))
+		return
+	}
 	call.queuedAt = now
 	if target := c.routes.target(call); call.blocked() {
 		go target.try(call)
@@ -333,7 +338,11 @@ func (c *Client) retry(call *Call, cause error) {
 		return
 	}
 	backoff := min(backoffMin<<min(call.setbacks-promptRetriesMax-1, 8), backoffMax)
-	call.restTill = now.Add(backoff/2 + rand.N(backoff/2))
+	c.rest(call, now.Add(backoff/2+rand.N(backoff/2)))
+}
+
+func (c *Client) rest(call *Call, till time.Time) {
+	call.restTill = till
 	c.mu.Lock()
 	c.resting = append(c.resting, call)
 	c.mu.Unlock()

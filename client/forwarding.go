@@ -58,6 +58,11 @@ func encodeBatch(b *resp.Batch, r *request) {
 
 func (call *Call) hasOwnToken() bool { return call.Batch != nil && call.Batch.Token != [16]byte{} }
 
+// lacksRoom reports whether a batch must wait unsent. One that is in doubt may have run, so its reply is worth having anyway.
+func (call *Call) lacksRoom() bool {
+	return call.Batch != nil && call.Batch.HasRoom != nil && !call.maybe && !call.Batch.HasRoom()
+}
+
 // tokenRefused acts on an error about a batch's token, and reports whether it was one.
 func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 	code, detail, _ := strings.Cut(string(cause), " ")

@@ -42,6 +42,9 @@ func (st *stream) pack() {
 			b.Commands = append(b.Commands, mark.Encoded()...)
 		}
 		b.Commands, b.Writes = req.AppendWithSources(b.Commands, earlier), b.Writes || req.Writes()
+		if b.HasRoom == nil && senderOf(req.Request).MayTake() {
+			b.HasRoom = senderOf(head.Request).HasRoom
+		}
 		if len(req.Scripts()) > 0 {
 			earlier = &req.Batch
 		}

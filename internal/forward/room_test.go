@@ -7,8 +7,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestPoppedItemsAreKeptThoughTheirConnectionHasNoRoomLeft(t *testing.T) {
@@ -42,4 +44,75 @@ func TestABurstOfLargeCommandsClosesNoConnection(t *testing.T) {
 		io.WriteString(u, "\r\nPING\r\n")
 		u.expect("OK", "OK", "", "PONG")
 	}
+}
+
+// The leader has all of these pops before the forwarder can know how large their items are.
+func TestNoPoppedItemIsDroppedHoweverManyAreUnread(t *testing.T) {
+	readLate(t, "LPOP q 14")
+}
+
+func TestNoScriptsReplyIsDroppedHoweverManyAreUnread(t *testing.T) {
+	known.Sometimes(t, 701, "this one was dropped")
+	readLate(t, "EVAL return 1 q")
+}
+
+func readLate(t *testing.T, command string) {
+	const count = 24
+	sent, answered := make(chan struct{}), make(chan struct{}, 10*count)
+	items := largeItems()
+	r := newRig(t, func(attempt) string {
+		<-sent
+		answered <- struct{}{}
+		return items
+	})
+	var users []user
+	for range count {
+		users = append(users, r.send("SELECT 1", command))
+		users[len(users)-1].expect("OK")
+	}
+	close(sent)
+	for comes(answered) {
+	}
+	expectLargeItems(t, users)
+}
+
+func largeItems() string { return "*14\r\n" + strings.Repeat(bulk(strings.Repeat("j", 1<<20)), 14) }
+
+// comes reports whether there is an event before a second has passed.
+func comes(event chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	case <-time.After(time.Second):
+		return false
+	}
+}
+
+func expectLargeItems(t *testing.T, users []user) {
+	var reading sync.WaitGroup
+	for i, u := range users {
+		reading.Go(func() {
+			if v, err := u.Replies.Read(); len(v.Items) != 14 {
+				t.Errorf("client %d got %.100q, %v", i, v.Text, err)
+			}
+		})
+	}
+	reading.Wait()
+}
+
+func TestAScriptWaitsUnsentWhileUnreadRepliesLeaveItNoRoom(t *testing.T) {
+	answered := make(chan struct{}, 100)
+	items := largeItems()
+	r := newRig(t, func(attempt) string {
+		answered <- struct{}{}
+		return items
+	})
+	var users []user
+	for len(users) == 0 || comes(answered) {
+		if users = append(users, r.send("SELECT 1", "EVAL return 1 q")); len(users) > 60 {
+			t.Fatal("every script was sent")
+		}
+		users[len(users)-1].expect("OK")
+	}
+	expectLargeItems(t, users)
 }

@@ -314,6 +314,7 @@ func (c *conn) dispatch(k *call, keys int) {
 		k.Deliver()
 		return
 	}
+	c.wrote = c.wrote || k.isForwardedWrite()
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
 	if k.relayed {
 		l.relayed = append(l.relayed, &k.Request)

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -51,7 +52,9 @@ type conn struct {
 	movedAt            int  // the tick at which the client last made progress, or began to owe some
 
 	input
-	head, tail *call // taken and not yet replied to, oldest first
+	head, tail *call                // taken and not yet replied to, oldest first
+	oldest     atomic.Pointer[call] // It is the head as of the last go, for other threads.
+	wrote      bool                 // It has had a write forwarded, which its client may resend if the connection is closed.
 
 	cutWait  context.CancelCauseFunc // It is set while the tail may be blocked.
 	servedAt time.Duration           // When a command last succeeded, or the client last made room for replies.
@@ -192,6 +195,9 @@ func (c *conn) progress() {
 // hasRoom is false only while the connection has calls or a backlog, whose
 // progress will queue it again.
 func (c *conn) hasRoom() bool {
+	if c.parent.heldBack.Load() {
+		return c.head == nil && len(c.socket.Unsent()) == 0
+	}
 	return !c.mustReply() && c.mayAdd(smallWindow) && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
@@ -211,6 +217,9 @@ func (c *conn) settle() {
 		c.finish()
 	}
 	c.checkWait()
+	if c.wrote && c.oldest.Load() != c.head {
+		c.oldest.Store(c.head)
+	}
 	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 && !c.hasBacklog() {
 		if c.ended {
 			c.close()

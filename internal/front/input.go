@@ -65,9 +65,13 @@ func (c *conn) nextAhead() (piece []byte) {
 func (c *conn) receive(until time.Duration) {
 	l := c.loop
 	c.inAt, c.readableAt = c.readableAt, l.now
-	c.socket.Allow(readBytesMax)
+	room := l.in
+	if c.parent.heldBack.Load() {
+		room = room[:min(max(heldBackReadBytes, len(c.in)), len(room))]
+	}
+	c.socket.Allow(len(room))
 	for {
-		n, err := c.stream.Read(l.in)
+		n, err := c.stream.Read(room)
 		if n > 0 && c.phase == serving {
 			c.arrive(l.in[:n], until)
 		}

@@ -24,9 +24,6 @@ const (
 	// The loop writes to so many connections in each turn, and leaves further small writes to a courier.
 	ownWritesMax     = 16
 	deferredBytesMax = 16 << 10
-
-	// Of the connections that hold more than the average, so many are compared. Where there are more, each frees too little to pay for a search of all.
-	shedSampleMax = 64
 )
 
 // A loop is the part of a Server that only one goroutine touches, but for the inbox.
@@ -51,8 +48,9 @@ type loop struct {
 	batch           []*group.Request
 	written         int // connections, in this turn
 	ticks           int
-	troubledTicks   int      // See checkTrouble.
-	warned          []string // These reasons have been logged in this tick.
+	troubledTicks   int           // See checkTrouble.
+	holdsBackSince  time.Duration // It is when shed last found nothing to free, or 0 if no client is held back.
+	warned          []string      // These reasons have been logged in this tick.
 	stopping, ended bool
 	stopped         chan struct{} // closed once it has no connections left
 	users           *security.Users
@@ -205,32 +203,6 @@ func (l *loop) tick() {
 		client.keyBytes /= 2
 		return client.held == [pools]int{}
 	})
-}
-
-// shed closes the largest connections of the client that holds the most memory, until the loop is within its budget.
-func (l *loop) shed() {
-	l.shedParcels()
-	for l.held[buffers] > poolBytes[buffers] {
-		client := slices.MaxFunc(slices.Collect(maps.Values(l.clients)), func(a, b *share) int { return a.held[buffers] - b.held[buffers] })
-		var largest *conn
-		seen := 0
-		for c := range l.conns {
-			if c.parent != client || c.held[buffers]*client.held[sockets] < client.held[buffers] {
-				continue
-			}
-			if largest == nil || c.held[buffers] > largest.held[buffers] {
-				largest = c
-			}
-			if seen++; seen == shedSampleMax {
-				break
-			}
-		}
-		if largest.unburden() {
-			continue
-		}
-		l.warn(largest, "clients' buffers are full, and this one held the most")
-		largest.close()
-	}
 }
 
 // warn logs one dropped client a tick for each of a few reasons. So a flood cannot fill the disk, and a common reason hides no rare one.

@@ -50,6 +50,10 @@ type Sender interface {
 	Deadline() (_ time.Time, patience time.Duration)
 	// WaitsOutTrouble reports whether the client is better served by a long wait than by an error.
 	WaitsOutTrouble() bool
+	// MayTake reports whether the request's reply may be the only copy of data that it removes.
+	MayTake() bool
+	// HasRoom reports whether such a request may be begun now. Any goroutine may ask, until the request ends.
+	HasRoom() bool
 	// Refuse ends the request with an error of the store. It must then be delivered, like any other.
 	Refuse(why string)
 }

@@ -1,8 +1,11 @@
 package front
 
 import (
+	"slices"
+	"strings"
 	"sync/atomic"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
@@ -13,8 +16,8 @@ const (
 	// Each newcomer may take half of what is left of the pool, so a few slow readers leave nothing. Beyond it lies a reserve, of which
 	// any client may have enough for a modest reply.
 	replyReserveBytes, replyFloorBytes = 16 << 20, 64 << 10
-	// A leader undoes a write whose reply has no room. A forwarder cannot, and the reply may be the only copy of
-	// a popped item. So it lets such replies pass all the limits above, by this much in all.
+	// A leader undoes a write whose reply has no room. A forwarder cannot, and the reply may be the only copy of a popped item.
+	// So it lets the replies of writes pass all the limits above by this much in all, and keeps half for those that are on their way.
 	overdraftBytes = 128 << 20
 )
 
@@ -28,7 +31,7 @@ func (k *call) Spend(n int) bool {
 	c := k.conn
 	own, client, free := c.replies.bytes()+n, c.parent.replies.bytes()+n, replyPoolBytes-c.loop.replies.bytes()-n
 	modest := client <= replyFloorBytes && free+replyReserveBytes >= 0
-	if hasRoom := own <= connReplyBytesMax && (modest || fits(free, client, own)); !hasRoom && !k.mayOverdraw(free, own) {
+	if hasRoom := own <= connReplyBytesMax && (modest || fits(free, client, own) && !c.parent.heldBack.Load()); !hasRoom && !k.mayOverdraw(free, own) {
 		return false
 	}
 	k.replyBytes += n
@@ -36,13 +39,41 @@ func (k *call) Spend(n int) bool {
 	return true
 }
 
-// mayOverdraw leaves a part of the overdraft to connections that hold less, and to those that do not pipeline.
+// mayOverdraw leaves a part of the overdraft to connections that hold less. A pop's reply is always kept: it has only
+// what the cluster no longer stores, and HasRoom holds further pops back.
 func (k *call) mayOverdraw(free, own int) bool {
-	left := free + overdraftBytes
-	if !k.opens {
-		left -= overdraftBytes / 4
+	return k.isForwardedWrite() && (free+overdraftBytes > own/8 || k.onlyTakes())
+}
+
+func (k *call) isForwardedWrite() bool { return k.Writes() && (k.relayed || k.conn.server.isPlain()) }
+
+// takes reports whether a command removes all the data that it replies with.
+func takes(row *command.Row) bool {
+	return row.Name == "getdel" || row.Name == "getset" || strings.Contains(row.Name, "pop") && !strings.HasSuffix(row.Name, "push")
+}
+
+func (k *call) onlyTakes() bool {
+	return !slices.ContainsFunc(k.Rows(), func(row *command.Row) bool { return !takes(row) })
+}
+
+// MayTake is part of Sender.
+func (k *call) MayTake() bool {
+	return k.Writes() && (k.Flags()&(command.Scripted|command.Read) != 0 || slices.ContainsFunc(k.Rows(), takes))
+}
+
+// HasRoom is part of Sender. A connection's own replies do not count against its oldest call, since they wait for that one.
+func (k *call) HasRoom() bool {
+	c := k.conn
+	own, left := c.replies.bytes(), replyPoolBytes+overdraftBytes/2-c.loop.replies.bytes()
+	switch {
+	case c.parent.heldBack.Load():
+		return false
+	case c.parent.replies.bytes() <= replyFloorBytes:
+		return left+overdraftBytes/4 > 0
+	case k.opens || c.oldest.Load() == k:
+		return left+own > 0
 	}
-	return k.conn.server.isPlain() && k.Writes() && left > own/4
+	return left > own
 }
 
 func (c *conn) holdReplies(bytes int) {

@@ -3,6 +3,7 @@ package front
 import (
 	"container/heap"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -33,6 +34,8 @@ type share struct {
 	number  int   // if it is a client's
 	held    [pools]int
 	replies replyAccount
+	// heldBack marks a client whose connections are to take no more memory, since they cannot be closed. See shed.
+	heldBack atomic.Bool
 	// keyBytes is the most that a client's wide reads have got for each key. It halves in each tick.
 	keyBytes int
 

@@ -45,6 +45,8 @@ type Batch struct {
 	// If this is such a try, BlockedAt is when the wait began.
 	Relayed   bool
 	BlockedAt time.Time
+	// HasRoom, if set, says whether there is room for the reply to a write. While there is none, no attempt begins afresh.
+	HasRoom func() bool
 	// Reserve, if set, is asked for room for the reply to a read that may block. If it has none, the read is tried again.
 	Reserve func(*reply.Values) error
 
