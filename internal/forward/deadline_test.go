@@ -1,8 +1,10 @@
 package forward
 
 import (
+	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,4 +76,38 @@ func TestEachClientIsGivenAsLongAsSuitsIt(t *testing.T) {
 			patient.expect("", "done")
 		})
 	}
+}
+
+func TestAWriteThatItsClientGaveUpOnIsNotRunAgain(t *testing.T) {
+	t.Parallel()
+	var tokens sync.Map
+	arrived, over := make(chan struct{}, 100), make(chan struct{})
+	r := newRig(t, func(a attempt) string {
+		tokens.Store(a.token, a.commands)
+		arrived <- struct{}{}
+		<-over
+		return "+done\r\n"
+	})
+	hasty := r.send("SELECT 1", "INCR sales")
+	hasty.expect("OK")
+	<-arrived
+	time.Sleep(2 * time.Second)
+	hasty.Close()
+	again := r.send("SELECT 1")
+	again.expect("OK")
+	io.WriteString(again, "INCR sales\r\n")
+	other := r.send("SELECT 1", "INCR visits")
+	other.expect("OK")
+	close(over)
+	again.expect("UNCERTAIN")
+	other.expect("done")
+	sales := 0
+	for _, commands := range tokens.Range {
+		sales += strings.Count(commands.(string), "sales")
+	}
+	if sales != 1 {
+		t.Fatalf("the write was sent with %d tokens", sales)
+	}
+	io.WriteString(again, "INCR sales\r\n")
+	again.expect("done")
 }

@@ -136,6 +136,9 @@ const (
 
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
+	if c.head == nil && !c.follows {
+		c.volley = volley{}
+	}
 	cmd := rowOf(args).in(c.database)
 	c.awaitsTail = cmd != nil && (cmd.runsAlone() && c.head != nil || cmd.route != 0 && c.changesRoute(cmd.route))
 	if c.awaitsTail {
@@ -309,12 +312,19 @@ func (c *conn) dispatch(k *call, keys int) {
 		k.TurnAway(group.Unavailable)
 		return
 	}
-	if l.server.isPlain() && !k.setDeadline() {
-		k.Refuse(errOverdue)
+	var refusal string
+	switch {
+	case !l.server.isPlain():
+	case !k.setDeadline():
+		refusal = errOverdue
+	case k.isResent():
+		refusal = errResent
+	}
+	if c.wrote = c.wrote || k.isForwardedWrite(); refusal != "" {
+		k.Refuse(refusal)
 		k.Deliver()
 		return
 	}
-	c.wrote = c.wrote || k.isForwardedWrite()
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
 	if k.relayed {
 		l.relayed = append(l.relayed, &k.Request)

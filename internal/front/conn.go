@@ -59,6 +59,7 @@ type conn struct {
 	cutWait  context.CancelCauseFunc // It is set while the tail may be blocked.
 	servedAt time.Duration           // When a command last succeeded, or the client last made room for replies.
 	spelling spelling
+	volley   volley
 
 	pipeline          group.Pipeline
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
@@ -124,6 +125,8 @@ func (c *conn) checkLogin() {
 func (c *conn) ready(is poll.Readiness) {
 	switch {
 	case is&poll.Broken != 0 && (c.phase != lingering || c.ended):
+		c.loop.readClock()
+		c.noteLeaving(!c.ended)
 		c.close()
 		return
 	case is&poll.Writable != 0:
@@ -161,6 +164,7 @@ func (c *conn) serve(until time.Duration) {
 	}
 	c.liftAtRest() // before more replies make a new backlog
 	if c.reply() != nil || c.pushBacklog() != nil {
+		c.noteLeaving(true)
 		c.close()
 		return
 	}
@@ -286,6 +290,9 @@ func (c *conn) reply() error {
 		if !k.unshown.More() {
 			if k.succeeded() {
 				c.servedAt = l.now
+			}
+			if k.isLate() {
+				c.volley.late, c.volley.unread = true, c.readable
 			}
 			l.observe(k)
 			l.inspect(k)

@@ -76,7 +76,9 @@ func (c *conn) receive(until time.Duration) {
 			c.arrive(l.in[:n], until)
 		}
 		if err != nil {
-			c.ended = !errors.Is(err, unix.EAGAIN)
+			if c.ended = !errors.Is(err, unix.EAGAIN); c.ended {
+				c.noteLeaving(errors.Is(err, unix.ECONNRESET))
+			}
 			c.readable = !c.ended && !c.socket.Emptied()
 			return
 		}

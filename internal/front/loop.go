@@ -41,7 +41,8 @@ type loop struct {
 	blocked     []*line // of those that are shut out of the large window; the longest unserved first
 	lines       map[lineKey]*line
 	lanes       map[placement.GroupID]lane
-	owed        time.Duration // all that has been charged for bytes
+	givenUp     map[volleyID]time.Duration // Until then, a new connection may be for sending it again.
+	owed        time.Duration              // all that has been charged for bytes
 
 	spare           spareCalls
 	streams         group.Streams
@@ -95,7 +96,7 @@ func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		hub: newAudience(), audiences: map[Credentials]*audience{},
+		givenUp: map[volleyID]time.Duration{}, hub: newAudience(), audiences: map[Credentials]*audience{},
 	}
 }
 
@@ -182,6 +183,7 @@ func (l *loop) tick() {
 	l.spare.shrink()
 	l.readClock()
 	l.recent.trim(l.now)
+	l.forgetGivenUp()
 	l.measure()
 	l.checkTrouble()
 	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
