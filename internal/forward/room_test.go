@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"slices"
@@ -100,19 +101,23 @@ func expectLargeItems(t *testing.T, users []user) {
 	reading.Wait()
 }
 
+// Each script is sent once the reply to the one before has begun to arrive, and so has been counted.
 func TestAScriptWaitsUnsentWhileUnreadRepliesLeaveItNoRoom(t *testing.T) {
-	answered := make(chan struct{}, 100)
 	items := largeItems()
-	r := newRig(t, func(attempt) string {
-		answered <- struct{}{}
-		return items
-	})
+	r := newRig(t, func(attempt) string { return items })
 	var users []user
-	for len(users) == 0 || comes(answered) {
-		if users = append(users, r.send("SELECT 1", "EVAL return 1 q")); len(users) > 60 {
+	for err := error(nil); err == nil; {
+		u := r.send("SELECT 1")
+		if users = append(users, u); len(users) > 60 {
 			t.Fatal("every script was sent")
 		}
-		users[len(users)-1].expect("OK")
+		u.expect("OK")
+		from := bufio.NewReader(u.Conn.Conn)
+		u.Replies = resp.NewReader(from)
+		io.WriteString(u, "EVAL return 1 q\r\n")
+		u.SetReadDeadline(time.Now().Add(time.Second))
+		_, err = from.Peek(1)
+		u.SetReadDeadline(time.Now().Add(time.Minute))
 	}
 	expectLargeItems(t, users)
 }
