@@ -11,6 +11,8 @@ A `store` may still be put back by copying, so a directory that is a mount point
 
 **What it costs.** A container that gets a new host name, and whose `store` has also been put back by copying, is now taken for a copy. It catches up from its peers, or is salvaged.
 
-**What remains.** A new machine that has the old one's image, host name and `/etc/machine-id` looks like the old machine with its files put back. The guide says so.
+**What remains.** A new machine that has the old one's image, host name and `/etc/machine-id` looks like the old machine with its files put back. `open.TestCopyOnALikeMachine` shows that, and is marked as expected to fail.
+The two cases have the same files and the same machine, so to refuse one is to refuse the other, and a directory could then no longer be put back.
+A copy also goes unnoticed in `tappet dev`, if it is from before 1.0, and on a file system with no times of birth. There, inode numbers could stand in, but a file system that renumbers them would then stop a whole cluster.
 
 **Tests.** `disks.TestACopyIsNoticedInADirectoryFromTheSameImage` failed before the fix. `disk.TestAStoreThatReplacesOneSetAsideHasItsOwnHome` covers the order.

@@ -1,0 +1,33 @@
+package open
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// In these, a node cannot tell that its history has been left behind, or part of a history is gone.
+
+func TestCopyOnALikeMachine(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 160, showed)
+	play(t, "copy-on-a-like-machine")
+}
+
+func TestGivenUpNodesServe(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 970, showed)
+	play(t, "given-up-nodes-serve")
+}
+
+func TestRecoveryKeepsHalfAJourney(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 971, showed)
+	play(t, "recovery-keeps-half-a-journey")
+}
+
+func TestFoundersOldDirectory(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 755, showed)
+	play(t, "founders-old-directory", oldBuild(t, "cd4e996"))
+}

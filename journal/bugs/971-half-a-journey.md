@@ -1,0 +1,12 @@
+# B971. A recovery can keep half of a write across groups
+
+**Open. Found by:** a model that read the journal for losses of which the manual only warned.
+
+**How it shows.** A transaction books a seat in one cell and charges an account in another. The seat's cell is recovered from a log that lacks it, so the charge stays without the seat.
+
+**Cause.** Each group's log has only its own part. The home keeps the lenders' parts only until they have committed them, and no lender ever sees the home's.
+
+**Why there is no fix.** The missing part was only on the disks that are gone. To undo the other part would discard an acknowledged write of a group that lost nothing, and every later write that had read it.
+To redo it, every group would have to keep the others' parts for as long as any replica or backup may be behind, which has no bound. These were only reasoned through.
+
+**Test:** `open.TestRecoveryKeepsHalfAJourney`, which is marked as expected to fail.
