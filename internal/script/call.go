@@ -71,6 +71,9 @@ func (m *vm) readArguments(f lua.Frame) (why string) {
 // take returns the next item of a command's reply. If redis.lua has to build a table for it, the second
 // result is its mark, and the first is its text, its number or its length.
 func (m *vm) take(f lua.Frame) lua.Outcome {
+	if m.eval.InSlices() && m.eval.Worked(m.sandbox.Lap()) {
+		m.sandbox.Lap()
+	}
 	it := m.unread.Next()
 	if !m.eval.RESP3 {
 		it = it.InRESP2()

@@ -1,16 +1,22 @@
-# B788: If BullMQ's workers die with 700 jobs in hand, those never run (`user-stalled-jobs-stay-stuck.py`)
+# B788: BullMQ's own scripts passed the limits at every try
 
-A model that tested the product as a new user found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "crash or hang", and it takes no fault.
+**Partly [open](../../docs/known-issues.md).**
 
-BullMQ's own scripts pass the limits at every try. Stalled jobs never run, or every good job is recorded as failed.
+**How it showed.** A model that tested the product as a new user found it. After workers had died with 700 jobs in hand, those never ran. Once a queue with 30,000 finished jobs was told to keep fewer, every good job was recorded as failed.
 
-Stuck jobs; an ordinary fault.
+**Cause.** One script gives back all stalled jobs, and one removes all the surplus. Each passed the limit on work or time and was undone, so the next try had as much to do.
+The limits keep a leader's loop from falling silent, and a request had to run in one piece. Each `LREM` also paid for a search past every few items that the script had already removed.
 
-Of 1,000 stalled jobs none ran, in 4 of 4 runs, one of them for 200 s with the default timers. The control of 300 passed. In single trials 500 passed and 700 failed. Valkey ran 3,000.
+**Fix.** A request that runs out after it has removed something runs again in slices of 15 ms, one in each tick ([group/slices.go](../../internal/core/group/slices.go)).
+It begins once the overlay is empty, and until it ends the leader decides nothing else, so its effects are those of a run in one piece. They make one ordinary entry, so no format changes.
+If the leader is deposed or hands over, the slices are undone. Short runs of removed items are now stepped over.
 
-The check for stalled jobs is one script, which passes the limit on work every time (internal/core/command/work.go:89). By reading, it does so this early because each `LREM` pays for probes past the items that the script has already removed (internal/core/kv/walk.go:95). I would step over short hidden runs without a search.
+**What else we weighed.** A higher limit would gain at most three times before it caused elections. To let the group's other slots go on would let the state change under a paused walk.
+`iter.Pull` cannot hold the paused request, since the loop locks and unlocks its thread (B620), so package `inturn` does.
 
-## State
+**Tests.** `group.TestABacklogIsClearedInSlicesAsIfInOnePiece` and the others of its file, and `script.TestAScriptClearsABacklogInSlices`.
 
-It is open, and no fix has been tried yet. `open.TestStalledJobsStayStuck` shows it, and is marked as expected to fail.
+**Cost.** Such a request holds up its group for up to a second, and at most half of the time. It first runs in vain, for up to 100 ms. A runaway script that removes something takes that much longer to fail.
+
+**Still open.** The slices end after a second, since every request of the group is promised an answer within two. Beyond that lie the 9 MiB of one entry, and the 16 MiB of a script's memory.
+A backlog of any size would need a transaction that spans entries, which a new leader could finish or undo.

@@ -26,6 +26,7 @@ type Call struct {
 	eval     *Eval    // Every script reuses this.
 
 	work
+	clearing
 	wish   wish
 	outbox outbox
 

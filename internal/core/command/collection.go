@@ -89,12 +89,16 @@ func (x collection) drop(name []byte) {
 		x.c.Delete(x.key)
 	default:
 		x.c.Elements(x.key).Remove(name)
+		x.c.noteRemoval()
 	}
 }
 
 // rebuildIsBetter reports whether so many elements are to go that it is worth copying the others to a new collection.
 // That lets a command remove any number, if it keeps few. It is not for small ones, since a copy logs the values too.
-func rebuildIsBetter(removed, kept int) bool { return kept == 0 || removed > max(kept, 4096) }
+// It counts elements, and leaves out a copy that would pass the limit on work, since removals may run in slices.
+func rebuildIsBetter(removed, kept int) bool {
+	return kept == 0 || removed > max(kept, 4096) && kept*(changeSteps+keepSteps) <= stepsMax
+}
 
 // collect returns the name and the value of each element in the spans.
 func (x collection) collect(spans ...span) (elements [][2][]byte) {
@@ -118,6 +122,7 @@ func (x collection) rebuild(add func(name, value []byte), kept ...span) {
 	x.c.WithoutGrowth(func() {
 		for _, e := range elements {
 			add(e[0], e[1])
+			x.c.mayPause()
 		}
 	})
 	x.c.Expire(x.key, expiry)

@@ -20,7 +20,7 @@ var (
 // Reap removes about so many keys whose expiry is owed, and reports them to their feeds. Unless the batch is full, none are left.
 func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
-	c.Tx, c.draft, c.work, c.halt = d.Tx(0), d, work{}, OK
+	c.Tx, c.draft, c.work, c.clearing, c.halt = d.Tx(0), d, work{}, clearing{}, OK
 	start := c.Savepoint()
 	full = d.Reap(keysMax)
 	c.upkeep += c.Written() / bytesPerRemoval * writeKeySteps

@@ -19,7 +19,13 @@ func (c *Call) Create(key []byte, t kv.Type, expiry int64) {
 	c.timed(key, expiry).Create(key, t, expiry)
 }
 func (c *Call) Expire(key []byte, expiry int64) { c.timed(key, expiry).Expire(key, expiry) }
-func (c *Call) Delete(key []byte) bool          { return c.at(key).Delete(key) }
+
+func (c *Call) Delete(key []byte) (present bool) {
+	if present = c.at(key).Delete(key); present {
+		c.noteRemoval()
+	}
+	return present
+}
 
 // Rename must copy the value if the keys may be in different slots.
 func (c *Call) Rename(from, to []byte) bool {

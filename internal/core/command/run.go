@@ -14,7 +14,8 @@ const WrittenBytesMax = 9 << 20
 
 // A Runner runs one leader's batches. The zero value is ready.
 type Runner struct {
-	call Call
+	call  Call
+	pause func(took time.Duration) (goOn bool) // See RunInSlices.
 
 	// Every batch reuses these.
 	args, keys [][]byte
@@ -76,7 +77,7 @@ func (x *Runner) RunStateless(b *Batch, now time.Time, r *Reply) {
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{unbounded: b.flags&Lends != 0}
-	x.call.halt, x.call.strays = OK, nil
+	x.call.halt, x.call.strays, x.call.clearing = OK, nil, clearing{pause: x.pause}
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
 	x.call.outbox = outbox{budget: r.Budget}
@@ -121,6 +122,7 @@ func (x *Runner) runCommands(r *Reply) {
 	for row, args := range c.Batch.afterWatches(&x.args) {
 		if x.spendOnKeys(row, args) {
 			c.Run(row, args, r)
+			c.mayPause()
 		}
 		if len(c.strays) > 0 {
 			c.lack()

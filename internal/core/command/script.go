@@ -104,10 +104,14 @@ func eval(c *Call, args [][]byte) error {
 	e.ReadOnly, e.RESP3 = table[string(args[0])].Flags&Write == 0, false
 	before := c.work
 	took, err := script.Run(e, c.Batch.ScriptTime-c.scriptTime)
+	if e.InSlices() { // It has been counted as it went.
+		before = c.work
+	}
 	took = max(took, c.took()-before.took()) // The interpreter takes a long command for a stall, and leaves most of it out.
 	passed := c.sharedLimitPassed(took)
 	c.work = before // The time covers its commands' steps.
 	c.scriptTime += took
+	c.ranOut = c.ranOut || err != nil && passed == errScriptsTime
 	if err != nil && passed != nil && c.Batch.Transaction { // Its neighbours may have used up what it lacked.
 		if c.passed = passed; c.Batch.Joined {
 			c.passed = errTooMuchWork

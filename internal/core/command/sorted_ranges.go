@@ -193,7 +193,7 @@ func zremrange(by measure) function {
 }
 
 func (z sortedSet) removeRanks(s span) {
-	if n := z.len(); rebuildIsBetter(s.len(), n-s.len()) {
+	if n := z.len(); rebuildIsBetter(2*s.len(), 2*(n-s.len())) {
 		z.rebuild(func(place, _ []byte) { z.insert(splitPlace(place)) }, span{0, s.from}, span{s.to, n})
 		return
 	}

@@ -89,8 +89,8 @@ func (c *Call) PassedLimit() error {
 	case c.halt != OK:
 		c.passed = Failure(c.halt.String())
 	case c.unbounded:
-	case c.allSteps() > stepsMax:
-		c.passed = errTooMuchWork
+	case c.allSteps()-c.excused > stepsMax:
+		c.passed, c.ranOut = errTooMuchWork, true
 	case c.Written() > WrittenBytesMax:
 		c.passed = errWritesTooMuch
 	}

@@ -89,6 +89,7 @@ func (m machine) Apply(entries consensus.Entries) {
 		return
 	}
 	m.State()
+	m.reign.interrupt()
 	for at, entry := range entries.All() {
 		m.apply(at.Term, entry)
 		if kv.AsksForDigest(entry) {

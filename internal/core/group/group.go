@@ -2,7 +2,7 @@
 // on the leader, logs their effects, holds each reply until what it rests on is
 // committed and confirmed, and ends each request by its deadline.
 //
-// It has no I/O, no clock and no goroutines. It is fed with Submit and Tick, and
+// It has no I/O and no clock, and nothing of it runs beside its caller. It is fed with Submit and Tick, and
 // each turn ends with Flush.
 package group
 
@@ -92,6 +92,9 @@ type reign struct {
 
 	reaped reaping
 
+	sliced          *slicedRequest
+	slicesRestUntil time.Duration
+
 	unconfirmed queue // reads
 	cutFinder   cutFinder
 
@@ -136,7 +139,7 @@ func (g *Group) admit(req *Request) {
 
 // Prefetch names the keys of a request that is about to be submitted.
 func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
-	if g.reign != nil {
+	if g.reign != nil && !g.slicing() {
 		g.reign.runner.Prefetch(g.state, &req.Batch, p)
 	}
 }
@@ -149,6 +152,9 @@ func (g *Group) ahead(req *Request) bool {
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
 func (g *Group) mayServe(req *Request) bool {
+	if g.slicing() {
+		return false
+	}
 	if !g.replica.Current() {
 		return req.Flags()&(command.WholeGroup|command.Spans|command.Lends) == 0
 	}
@@ -198,10 +204,15 @@ func (g *Group) run(req *Request) {
 
 // Tick moves the timers on.
 func (g *Group) Tick() {
-	if g.wakeDue(); g.reign != nil {
+	if g.slicing() {
+		g.runSlice()
+	} else {
+		g.wakeDue()
+	}
+	if g.reign != nil {
 		g.tickLending()
 	}
-	if g.replica.Serving() {
+	if g.replica.Serving() && !g.slicing() {
 		g.proposeTime()
 		g.reap()
 	}
@@ -226,7 +237,7 @@ func (g *Group) shed() {
 	if g.busyTicks%shedTicks > 1 {
 		return
 	}
-	if g.replica.Shed(); g.reign != nil {
+	if g.replica.Shed(); g.reign != nil && !g.slicing() {
 		g.reign.runner.Shed()
 		g.reign.overlay.Shed()
 	}
@@ -234,6 +245,7 @@ func (g *Group) shed() {
 
 // HandOver begins to pass the leadership on.
 func (g *Group) HandOver(to placement.NodeID) {
+	g.reign.interrupt()
 	// The successor carries on from the last stamp, and what each loses adds up. But clients wait while it syncs one more.
 	if g.replica.Serving() && g.replica.Idle() && g.state.Expiring() > 0 && g.replica.Quick() {
 		g.reign.overlay.Stamp(g.logTime())
@@ -313,6 +325,7 @@ func (g *Group) endReign() {
 		return
 	}
 	defer g.bounceBlocked(ended) // Each is the last of its stream.
+	ended.interrupt()
 	g.reign = nil
 	followed, stays := func(req *Request) bool { return req.after < ended.overlay.Sealed() }, map[*storeHalf]bool{}
 	for req := g.decided.head; req != nil && followed(req); req = req.next {
@@ -325,6 +338,9 @@ func (g *Group) endReign() {
 		} else {
 			g.bounced.push(req)
 		}
+	}
+	if ended.sliced != nil {
+		g.bounced.push(ended.sliced.Request)
 	}
 	g.bounceBorrowers(ended)
 	for g.parked.head != nil {

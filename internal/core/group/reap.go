@@ -18,9 +18,9 @@ type reaping struct {
 	written    int // The overlay's count of written keys after it.
 }
 
-// runsAlone reports whether a command about the whole group may be waiting for the overlay to empty. See mayServe.
+// runsAlone reports whether a request that needs the group to itself may have it, or be waiting for the overlay to empty. See mayServe.
 func (g *Group) runsAlone() bool {
-	return g.waiting.head != nil || g.reign.alone && !g.reign.overlay.Empty()
+	return g.waiting.head != nil || g.slicing() || g.reign.alone && !g.reign.overlay.Empty()
 }
 
 // reap joins the open entry. It opens one only for expiries that are committed, since proposeTime decides when time is worth an entry.

@@ -31,6 +31,17 @@ func (g *Group) decide(req *Request) {
 	draft := reign.overlay.Draft(g.logTime())
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	req.Took = reign.runner.Took()
+	if reign.runner.NeedsSlices() && req.maySlice() && !req.Reply.Err.Postpones() {
+		draft.Discard()
+		g.beginSlices(req)
+		return
+	}
+	g.settle(req, draft)
+}
+
+// settle is for a request that has run in the draft.
+func (g *Group) settle(req *Request, draft *kv.Draft) {
+	reign := g.reign
 	if req.Reply.Err.Postpones() {
 		draft.Discard()
 		g.postpone(req)

@@ -91,8 +91,19 @@ func (m *merger) next() (name, value []byte) {
 	return latest.key, latest.value.Small
 }
 
-// skipHidden passes over a run of hidden elements without visiting each. A busy queue has a long one at its head.
+// shortRunMax is how many hidden elements it is cheaper to step over than to search among. Four steps take about as long as one probe.
+const shortRunMax = 8
+
+// skipHidden passes over a long run of hidden elements without visiting each. A busy queue has one at its head.
 func (m *merger) skipHidden() {
+	for i := range shortRunMax {
+		if m.h < 0 || m.h >= m.hidden.Len() || m.compare(m.h, m.b) != 0 {
+			return
+		}
+		if m.b, m.h = m.b+m.step, m.h+m.step; i%4 == 3 {
+			m.over.draft.probes++
+		}
+	}
 	left := m.hidden.Len() - m.h
 	if m.step < 0 {
 		left = m.h + 1

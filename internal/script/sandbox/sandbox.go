@@ -131,6 +131,9 @@ func (s *Sandbox) Run(driver lua.Value, p *Program, keys, args [][]byte, allowed
 	return took, context.Cause(s.ctx)
 }
 
+// Lap returns how long the run has taken since it began or since the last Lap, and gives it that time back. It is for a native.
+func (s *Sandbox) Lap() time.Duration { return s.watch.lap() }
+
 // Worn reports whether the sandbox must be replaced before the next run.
 func (s *Sandbox) Worn() bool {
 	return s.soiled || s.ctx.Err() != nil || s.loadedBytes > loadedBytesMax

@@ -29,6 +29,7 @@ type watchdog struct {
 	clock func() time.Duration
 	timer *time.Timer
 
+	allowed       time.Duration
 	unread        int // So many more polls may pass without a reading.
 	hasLongString bool
 
@@ -47,8 +48,14 @@ func newWatchdog(stop context.CancelCauseFunc) *watchdog {
 
 func (w *watchdog) start(allowed time.Duration) {
 	now := w.clock()
-	w.left, w.startedAt, w.lookedAt = allowed, now, now
+	w.allowed, w.left, w.startedAt, w.lookedAt = allowed, allowed, now, now
 	w.unread, w.hasLongString, w.overran = stretchPolls-1, false, false
+}
+
+func (w *watchdog) lap() (took time.Duration) {
+	took = w.allowed - w.settle()
+	w.left, w.overran = w.allowed, false
+	return took
 }
 
 func (w *watchdog) poll() {

@@ -1,0 +1,108 @@
+package group
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/inturn"
+)
+
+// A request that has run out of work as it removed data runs again, a slice in each tick. See journal/bugs/788-stalled-jobs-stay-stuck.md.
+//
+// It begins once the overlay is empty, and until it ends the leader decides nothing else. So the state stands still, and the
+// outcome is that of a request that ran in one piece. But the leader is heard from, and the node's other groups are served.
+
+const (
+	// slicedTimeMax lets the requests that wait behind it be served within their Deadline too.
+	slicedTimeMax = time.Second
+	// slicedCommitTime is the part of its own Deadline that is left for its entry.
+	slicedCommitTime = 400 * time.Millisecond
+)
+
+// A slicedRequest has its group to itself.
+type slicedRequest struct {
+	*Request
+	since time.Duration
+	ranAt time.Duration // The turn of its latest slice.
+
+	task  *inturn.Task // It is nil until the first slice.
+	draft *kv.Draft
+}
+
+// maySlice leaves out a request that stands in lines or has loans, which cannot wait. A forwarder divides a joined one, and sends it again.
+func (req *Request) maySlice() bool {
+	return req.Writes() && req.Flags()&command.Internal == 0 && !req.Joined && !req.Blocking.Woken && req.attempt == nil && req.errand == nil
+}
+
+// slicing reports whether a request has the group to itself, so that nothing else may use the overlay or the runner.
+func (g *Group) slicing() bool { return g.reign != nil && g.reign.sliced != nil }
+
+// beginSlices is for a request that has just run in vain. After each, the group is left to others for as long again.
+func (g *Group) beginSlices(req *Request) {
+	if now := g.host.Now(); now < g.reign.slicesRestUntil {
+		g.answer(req, Busy)
+	} else {
+		g.reign.sliced = &slicedRequest{Request: req, since: now, ranAt: now}
+	}
+}
+
+// runSlice moves the sliced request on. It fails only if it has had all of its time, and is otherwise worth sending again.
+func (g *Group) runSlice() {
+	s, now := g.reign.sliced, g.host.Now()
+	switch {
+	case s.task != nil && now >= s.since+slicedTimeMax && g.replica.Serving():
+		s.task.Stop()
+		g.endSlices()
+	case now >= s.deadline-slicedCommitTime:
+		g.reign.interrupt()
+		g.answer(g.takeSliced(), Busy)
+	case now == s.ranAt || !g.replica.Serving() || !g.reign.overlay.Empty():
+	default:
+		if s.ranAt = now; s.task == nil {
+			g.startTask(s)
+		}
+		if s.task.Resume() {
+			g.endSlices()
+		}
+	}
+}
+
+func (g *Group) startTask(s *slicedRequest) {
+	reign, clocks := g.reign, g.clocksFor(s.Request)
+	s.since, s.draft = g.host.Now(), reign.overlay.Draft(g.logTime())
+	s.task = inturn.New(func(pause func() bool) {
+		reign.runner.RunInSlices(s.draft, &s.Batch, clocks, &s.Reply, func(took time.Duration) bool {
+			s.Took += took
+			g.host.Overran(took)
+			return pause()
+		})
+	})
+}
+
+// endSlices is for a request whose task has ended.
+func (g *Group) endSlices() {
+	draft := g.reign.sliced.draft
+	if req := g.takeSliced(); req.EndIfBarred() { // An earlier read of its stream has been turned away meanwhile.
+		draft.Discard()
+		g.giveBack(req)
+	} else {
+		g.settle(req, draft)
+		g.wake()
+	}
+}
+
+func (g *Group) takeSliced() *Request {
+	s, now := g.reign.sliced, g.host.Now()
+	g.reign.sliced, g.reign.slicesRestUntil = nil, now+(now-s.since)
+	return s.Request
+}
+
+// interrupt undoes the slices that have run, if there are any, so that the state may change. Their request has to begin again.
+func (r *reign) interrupt() {
+	if r != nil && r.sliced != nil && r.sliced.task != nil {
+		r.sliced.task.Stop()
+		r.sliced.draft.Discard()
+		r.sliced.task, r.sliced.draft = nil, nil
+	}
+}

@@ -1,0 +1,128 @@
+package group
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+)
+
+const clearBacklog = "zremrangebyscore k 0 23999"
+
+// withBacklog returns a leader with a sorted set of which clearBacklog removes over twice what one turn allows, and leaves as much.
+func withBacklog(t *testing.T) *rig {
+	r := newRig(t, false)
+	for from := 0; from < 48_000; from += 4000 {
+		args := []string{"k"}
+		for i := from; i < from+4000; i++ {
+			args = append(args, strconv.Itoa(i), strconv.Itoa(i))
+		}
+		r.submit(command.New("zadd", args...))
+		r.Flush()
+		r.acknowledge()
+	}
+	return r
+}
+
+// tickUntil has node 2 answer everything, and returns the number of ticks.
+func (r *rig) tickUntil(done func() bool) (ticks int) {
+	for ; !done(); ticks++ {
+		r.expect(ticks < 100, "it has not happened by the deadline")
+		r.now, r.ticks = r.now+consensus.TickInterval, r.ticks+1
+		r.tick()
+		r.acknowledge()
+		if slices.ContainsFunc(r.sent, func(m consensus.Message) bool { return m.Kind == consensus.Confirm }) {
+			r.confirm()
+		}
+	}
+	return ticks
+}
+
+func (r *rig) await(req *Request) (ticks int) {
+	return r.tickUntil(func() bool { return req.Outcome != 0 })
+}
+
+func (r *rig) members() int { return r.State().Tx(slotOfK).Elements([]byte("k")).Len() / 2 }
+
+// midway returns a request that has had some of its slices.
+func (r *rig) midway(b command.Batch) *Request {
+	req, ticks := r.submit(b), r.ticks
+	r.tickUntil(func() bool { return r.ticks == ticks+3 })
+	r.expect(req.Outcome == 0 && r.slicing(), "it has ended as %v", req.Outcome)
+	return req
+}
+
+func TestABacklogIsClearedInSlicesAsIfInOnePiece(t *testing.T) {
+	r := withBacklog(t)
+	before := r.submit(batchOf("zadd k 5 early")) // It is not committed when the slices are to begin.
+	req := r.midway(once(clearBacklog))
+	count, after := r.submit(batchOf("zcard k")), r.submit(batchOf("zadd k 5 late"))
+	ticks := r.await(req)
+	r.await(after)
+	r.expect(before.Outcome == Done && req.Reply.First().Int == 24_001, "it removed %d: %s", req.Reply.First().Int, req.Reply.First().Bytes)
+	r.expect(count.Reply.First().Int == 24_000 && r.members() == 24_001, "the next request saw %d, and %d are left", count.Reply.First().Int, r.members())
+	r.expect(ticks > 5, "it took only %d more ticks", ticks)
+
+	again := r.submit(once(clearBacklog))
+	r.await(again)
+	r.expect(again.Reply.First().Int == 24_001 && r.members() == 24_001, "its token ran again")
+}
+
+func TestSlicesLeaveNoTraceIfTheirLeaderGoes(t *testing.T) {
+	r := withBacklog(t)
+	req := r.midway(batchOf(clearBacklog))
+	next := r.submit(batchOf("del k"))
+	r.overwrite(true)
+	r.expect(req.Outcome == Moved && next.Outcome == Moved && r.members() == 48_000, "got %v and %v, and %d members", req.Outcome, next.Outcome, r.members())
+}
+
+func TestSlicesAreUndoneForAHandOver(t *testing.T) {
+	r := withBacklog(t)
+	req, entries := r.midway(batchOf(clearBacklog)), len(r.log)
+	r.HandOver(2)
+	r.Flush()
+	r.expect(r.reign.overlay.Memory() == 0, "its changes are still in the overlay")
+	r.depose()
+	r.expect(req.Outcome == Moved && len(r.log) == entries, "got %v, and %d more entries", req.Outcome, len(r.log)-entries)
+}
+
+// looping is a script that repeats its last command for ever.
+type looping struct{ chain }
+
+func (s looping) Run(e *command.Eval, allowed time.Duration) (time.Duration, error) {
+	_, err := s.chain.Run(e, allowed)
+	for s.commands = s.commands[len(s.commands)-1:]; err == nil; {
+		if _, err = s.chain.Run(e, allowed); e.InSlices() {
+			e.Worked(time.Millisecond)
+		}
+	}
+	return 0, err
+}
+
+func TestARunawayThatRemovesDataFailsInTimeAndThenHasToWait(t *testing.T) {
+	for last, ticksMax := range map[string]int{"zscore k 1": 25, "zincrby k 1 1": 55} {
+		r, b := withBacklog(t), batchOf("evalsha sha 1 k")
+		_ = b.Attach(looping{chain{commands: []string{"zrem k 0", last}}})
+		req := r.midway(b)
+		r.session = 1
+		other := r.submit(batchOf("zcard k"))
+		ticks := r.await(req)
+		r.await(other)
+		r.expect(strings.Contains(string(req.Reply.First().Bytes), "too many elements") && ticks <= ticksMax, "after %d ticks: %s", ticks, req.Reply.First().Bytes)
+		r.expect(other.Outcome == Done && other.Reply.First().Int == 48_000, "another got %v, and saw %d", other.Outcome, other.Reply.First().Int)
+		r.expect(r.submit(b).Outcome == Busy, "it had the group to itself again at once")
+	}
+}
+
+func TestARequestThatHasWaitedTooLongForItsSlicesIsWorthSendingAgain(t *testing.T) {
+	r := withBacklog(t)
+	r.submit(batchOf("zadd k 5 early"))
+	req := r.submit(batchOf(clearBacklog))
+	r.now += Deadline - slicedCommitTime
+	r.tick()
+	r.expect(req.Outcome == Busy && !r.slicing(), "got %v", req.Outcome)
+}
