@@ -41,6 +41,13 @@ func TestPowersAndLogarithmsRoundAsInC(t *testing.T) {
 		return setmetatable({}, {__pow = function(_, n) return n end})^3 -> 3`)
 }
 
+func TestAnglesRoundAsInC(t *testing.T) {
+	newStore().play(t, `
+		return {math.sin(math.pi) == 1.2246467991473532e-16, math.acos("0.9999999") == 0.00044721359910904126} -> *2 1 1
+		return {math.floor(math.tan(math.pi / 4)), math.floor(math.deg(math.atan2(1, "-1")))} -> *2 0 135
+		return math.atan2(1) -> -ERR user_script:1: bad argument #2 to 'atan2'…`)
+}
+
 func TestArgumentsShowNothingOfEarlierScripts(t *testing.T) {
 	st := newStore()
 	for range cap(idle) {

@@ -1,4 +1,4 @@
-// Package libm computes powers and logarithms as exactly as the C library that Redis uses.
+// Package libm computes powers, logarithms and angles as exactly as the C library that Redis uses.
 //
 // Those of package math can be wrong in the last few bits, which shows once a script rounds the result.
 // These work with twice the precision, and round once. Package math still answers the special cases.
@@ -56,9 +56,14 @@ func exp(x wide) float64 {
 	if !(math.Abs(x.hi) < 750) { // The result is out of range, or not a number.
 		return math.Exp(x.hi)
 	}
-	twos := math.Round(x.hi / math.Ln2)
-	rest := x.plus(ln2.times(wide{hi: -twos}))
-	return math.Ldexp(expm1(rest).plus(one).hi, int(twos))
+	scaled, twos := expInParts(x)
+	return math.Ldexp(scaled.hi, twos)
+}
+
+// expInParts returns exp(x) as a number near 1, and a power of two.
+func expInParts(x wide) (scaled wide, twos int) {
+	n := math.Round(x.hi / math.Ln2)
+	return expm1(x.plus(ln2.times(wide{hi: -n}))).plus(one), int(n)
 }
 
 // expm1 sums the Taylor series of exp(x)-1, with enough terms for an x within ±0.35.
@@ -90,6 +95,8 @@ func exactSum(a, b float64) wide {
 	ofB := sum - a
 	return wide{sum, (a - (sum - ofB)) + (b - ofB)}
 }
+
+func (a wide) negated() wide { return wide{-a.hi, -a.lo} }
 
 func (a wide) plus(b wide) wide {
 	sum := exactSum(a.hi, b.hi)

@@ -10,6 +10,9 @@ import (
 var numberNatives = Natives{
 	"strtod": strtod, "numbers": firstNumbers, "tryPower": tryPower, "pow": pow,
 	"exp": unary("exp", libm.Exp), "log": unary("log", libm.Log), "log10": unary("log10", libm.Log10),
+	"sin": unary("sin", libm.Sin), "cos": unary("cos", libm.Cos), "tan": unary("tan", libm.Tan),
+	"asin": unary("asin", libm.Asin), "acos": unary("acos", libm.Acos), "atan": unary("atan", libm.Atan), "atan2": atan2,
+	"sinh": unary("sinh", libm.Sinh), "cosh": unary("cosh", libm.Cosh), "tanh": unary("tanh", libm.Tanh),
 	"max": extreme("max", func(a, b float64) bool { return a > b }),
 	"min": extreme("min", func(a, b float64) bool { return a < b }),
 }
@@ -49,6 +52,10 @@ func tryPower(f lua.Frame) lua.Outcome {
 
 func pow(f lua.Frame) lua.Outcome {
 	return f.ReturnNumber(libm.Pow(Number(f, "pow", 0), Number(f, "pow", 1)))
+}
+
+func atan2(f lua.Frame) lua.Outcome {
+	return f.ReturnNumber(libm.Atan2(Number(f, "atan2", 0), Number(f, "atan2", 1)))
 }
 
 func unary(name string, compute func(float64) float64) lua.NativeFunc {

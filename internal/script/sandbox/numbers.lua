@@ -1,4 +1,4 @@
--- This makes numbers behave as in Redis. Lunar does not read "inf", which is how an infinite score is spelt, and its powers are less exact.
+-- This makes numbers behave as in Redis. Lunar does not read "inf", which is how an infinite score is spelt, and its powers and angles are less exact.
 local go, box = ...
 local strtod, tryPower = go.strtod, go.tryPower
 local getmetatable, rawget, select, tonumber, type = getmetatable, rawget, select, tonumber, type
@@ -15,10 +15,10 @@ box.helpers.power = power
 
 function _G.tonumber(v, base) return tonumber(v, base) or (not base or tonumber(base) == 10) and strtod(v) or nil end
 
-math.pow, math.exp, math.log, math.log10, math.max, math.min = go.pow, go.exp, go.log, go.log10, go.max, go.min
-for name in ("abs acos asin atan atan2 ceil cos cosh deg floor fmod frexp ldexp mod modf rad sin sinh sqrt tan tanh"):gmatch("%S+") do
+for name in ("acos asin atan atan2 cos cosh exp log log10 max min pow sin sinh tan tanh"):gmatch("%S+") do math[name] = go[name] end
+for name in ("abs ceil deg floor fmod frexp ldexp mod modf rad sqrt"):gmatch("%S+") do
   local lunars, numbers = math[name], go.numbers
-  local takesTwo = name == "atan2" or name == "fmod" or name == "mod" or name == "ldexp"
+  local takesTwo = name == "fmod" or name == "mod" or name == "ldexp"
   math[name] = function(...)
     if not takesTwo and type((...)) == "number" then return lunars(...) end
     return lunars(numbers(name, takesTwo and 2 or 1, ...))
