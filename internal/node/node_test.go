@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
@@ -36,5 +37,12 @@ func TestAStartWaitsOutEveryShortage(t *testing.T) {
 		if l != nil || (err == nil) != waits {
 			t.Errorf("after %q, the start ends with %v", errno, err)
 		}
+	}
+}
+
+func TestANodeTellsTheTimeBeforeItHasReadItsDisk(t *testing.T) {
+	before := time.Now()
+	if now := new(node).timeBy((*loop.Loop).AgreedTime)(); now.Before(before) {
+		t.Errorf("it is %v", now)
 	}
 }

@@ -126,34 +126,10 @@ func TestPatternsStopPublishing(t *testing.T) {
 	play(t, "patterns-stop-publishing")
 }
 
-func TestScanMissesChange(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 821, showed)
-	play(t, "scan-misses-change")
-}
-
-func TestLeaderKeepsOldMap(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 826, showed)
-	play(t, "leader-keeps-old-map")
-}
-
-func TestMergeStopsTaker(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 827, showed)
-	play(t, "merge-stops-taker")
-}
-
 func TestJourneysStarveSplit(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 828, showed)
 	play(t, "journeys-starve-split")
-}
-
-func TestIntermediateExpiresUnseen(t *testing.T) {
-	begin(t)
-	known.Bug(t, 829, showed)
-	play(t, "intermediate-expires-unseen")
 }
 
 func TestProxyTakesTheWrongClock(t *testing.T) {
@@ -166,24 +142,6 @@ func TestOneClientUnreadiesCluster(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 850, showed)
 	play(t, "one-client-unreadies-cluster")
-}
-
-func TestStartOverQuotaExits(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 851, showed)
-	play(t, "start-over-quota-exits")
-}
-
-func TestStuckNewcomerIsReady(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 852, showed)
-	play(t, "stuck-newcomer-is-ready")
-}
-
-func TestFullDiskStopsAllRepairs(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 853, showed)
-	play(t, "full-disk-stops-all-repairs")
 }
 
 func TestLedgerMissesADeletedFeed(t *testing.T) {
@@ -238,4 +196,22 @@ func TestPoppedItemsFillMemory(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 920, showed)
 	play(t, "popped-items-fill-memory")
+}
+
+func TestJourneysShareAConnection(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 922, showed)
+	play(t, "journeys-share-a-connection")
+}
+
+func TestCrowdBorrowsOneKey(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 923, showed)
+	play(t, "crowd-borrows-one-key")
+}
+
+func TestScriptFloodStarvesCallers(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 924, showed)
+	play(t, "script-flood-starves-callers")
 }

@@ -1,0 +1,7 @@
+# B924: A flood of one script times out its other callers
+
+This is the remainder of [B149](140-reading-the-request-path.md), which was listed as a limit of the design. Beside 40 flooding clients, all 7 quick calls of the same script got `UNCERTAIN`. Of another script, all 2,622 succeeded.
+
+**Cause.** A forwarder has 24 connections to each leader for scripts, one script may take half of them, and replies on each come in order. A cure needs replies that can come out of order, or a connection that is kept for callers with nothing else under way.
+
+It is open, and no fix has been tried. `open.TestScriptFloodStarvesCallers` shows it, and is marked as expected to fail.
