@@ -48,14 +48,14 @@ var layers = [][]string{
 	{"front/resp", "script/rewrite", "script/libm", "traffic"},
 	{"core/reply"},
 	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
-	{"fifo", "format", "glob", "prefetch", "release", "typed"},
+	{"fifo", "format", "glob", "inturn", "prefetch", "release", "typed"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
 		"core/engine", "core/pace", "core/handoff", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
-		"cluster/controller", "cluster/view", "cluster/gossip/news", "fifo", "format", "glob", "prefetch",
+		"cluster/controller", "cluster/view", "cluster/gossip/news", "fifo", "format", "glob", "inturn", "prefetch",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
