@@ -75,7 +75,7 @@ func Refound(group placement.GroupID, planned placement.Group, survivors []Survi
 	source := Newest(survivors)
 	c := membership.Config{
 		Term: max(term, foundingPosition.Term), Index: foundingPosition.Index,
-		Target: membership.Target{Epoch: planned.Epoch, Nodes: planned.Members}, Generations: source.Config.Generations,
+		Target: membership.Target{Epoch: planned.Epoch, Nodes: planned.Members},
 	}
 	for _, s := range survivors {
 		c.Term, c.Index = max(c.Term, s.Term), max(c.Index, s.End.Index)
@@ -92,6 +92,16 @@ func Refound(group placement.GroupID, planned placement.Group, survivors []Survi
 func (f Refounding) Install() *Message {
 	c := f.Config
 	return &Message{Kind: Install, Group: f.Group, To: f.Source, Term: c.Term, LogTerm: c.Term, Index: c.Index, Config: &c}
+}
+
+// configOf returns the configuration at a snapshot. One that begins a new history records the source's generation,
+// which ends any doubt of its disk, and outdates its original if it is a copy (F4).
+func (r *Replica) configOf(m *Message) membership.Config {
+	c := *m.Config
+	if m.refounds() {
+		c.Generations = r.recorded.With(r.id, r.generation)
+	}
+	return c
 }
 
 func (m *Message) refounds() bool { return m.From == 0 }

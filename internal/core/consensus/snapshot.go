@@ -188,7 +188,7 @@ func (r *Replica) Install(m *Message) {
 	leader := r.leader
 	if at := m.position(); r.Needs(m) {
 		r.applied, r.log, r.saving = at, log{base: at}, nil
-		r.setConfig(*m.Config)
+		r.setConfig(r.configOf(m))
 		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)
 		r.machine.Restore()
