@@ -58,22 +58,29 @@ func (m *Member) abandonAlone(loss placement.Loss) (version uint64, _ error) {
 
 // A history is as much of a caller's map as shows whether a recovery has overruled it.
 type history struct {
-	Version uint64 `json:"version"`
-	Groups  int    `json:"groups"`
-	Lost    int    `json:"lost"`
+	Version   uint64 `json:"version"`
+	Groups    int    `json:"groups"`
+	Lost      int    `json:"lost"`
+	Recovered int64  `json:"recovered,omitempty"`
 }
 
-func historyOf(m *placement.Map) history { return history{m.Version, len(m.Groups), len(m.Lost)} }
+func historyOf(m *placement.Map) history {
+	return history{m.Version, len(m.Groups), len(m.Lost), m.Recovered}
+}
 
 // leftBehind reports whether a recovery that the map records has ended the caller's part in the cluster. That is so if it was given up.
 // It is also so if its map is from before the recovery, and has nodes or groups that the survivors never heard of: their numbers are used again.
+// If each side has been recovered without the other, the later recovery stands.
 func leftBehind(ours *placement.Map, h *hello) bool {
+	if h.History.Recovered > ours.Recovered {
+		return false
+	}
 	namesake := tip{h.From, h.FromNonce}.contradicts(ours)
 	if ours.IsLost(h.From) && !namesake {
 		return true
 	}
-	earlier := h.History.Version != 0 && h.History.Version < ours.Version && h.History.Lost < len(ours.Lost)
-	return earlier && (namesake || h.Tip.contradicts(ours) || ours.Node(h.Tip.Node) == nil || h.History.Groups > len(ours.Groups))
+	earlier := h.History.Recovered < ours.Recovered || h.History.Version < ours.Version && h.History.Lost < len(ours.Lost)
+	return h.History.Version != 0 && earlier && (namesake || h.Tip.contradicts(ours) || ours.Node(h.Tip.Node) == nil || h.History.Groups > len(ours.Groups))
 }
 
 // endIfLost waits to be told that this node was given up. It ends the node at once, before it can be
@@ -95,6 +102,17 @@ func (m *Member) endIfLost(ctx context.Context) error {
 func (m *Member) errGivenUp() error {
 	return Removed{fmt.Errorf("%s was given up by 'tappet recover', and its data is no longer the cluster's; "+
 		"to use this machine again, delete %s, but first copy it if you want to look for lost writes", m.config.Name, m.config.Dir)}
+}
+
+// Steady returns for how long this node has seen no other go down or come up. One that is down has been silent for at least that long.
+func (m *Member) Steady() time.Duration {
+	return time.Since(m.opened) - time.Duration(m.peersChanged.Load())
+}
+
+func (m *Member) notePeers(before, now *placement.View) {
+	if !slices.EqualFunc(before.Peers, now.Peers, func(a, b placement.Presence) bool { return a.Down == b.Down }) {
+		m.peersChanged.Store(int64(time.Since(m.opened)))
+	}
 }
 
 const (

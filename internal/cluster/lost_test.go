@@ -36,3 +36,25 @@ func TestARecoveredClusterEndsTheNodesThatItLeftBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestOfTwoRecoveriesThatGaveEachOtherUpTheLaterStands(t *testing.T) {
+	for _, oursIsLater := range []bool{true, false} {
+		m := open(t, t.TempDir())
+		first := foundWith(t, m.nonce)
+		ours, theirs := branch(t, first, 1, 200), branch(t, first, 1, 100)
+		ours.Lost, ours.Recovered, theirs.Lost, theirs.Recovered = []placement.NodeID{2}, 20, []placement.NodeID{1}, 30
+		want := errOtherBranch
+		if oursIsLater {
+			theirs.Recovered, want = 10, errLost
+		}
+		if err := m.admit(ours); err != nil {
+			t.Fatal(err)
+		}
+		for _, from := range []placement.NodeID{2, tipOf(theirs).Node} {
+			h := &hello{Levels: format.Spoken, Cluster: first.Cluster, Tip: tipOf(theirs), History: historyOf(theirs), From: from, FromNonce: theirs.Node(from).Nonce}
+			if err := m.screen(h); err != want {
+				t.Errorf("node %d, which was recovered at %d, is told %v", from, theirs.Recovered, err)
+			}
+		}
+	}
+}

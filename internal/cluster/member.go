@@ -111,7 +111,8 @@ type Member struct {
 	streams *streams
 	movers  movers
 
-	backupUntil atomic.Int64 // see NoteBackup
+	backupUntil  atomic.Int64 // see NoteBackup
+	peersChanged atomic.Int64 // see Steady
 
 	applicants applicants
 

@@ -166,6 +166,9 @@ func (m *Member) screenBranch(h *hello) error {
 		return errLost
 	}
 	err := cmp.Or(m.checkTip(h.Tip), m.checkTip(tip{h.From, h.FromNonce})) // the second, or it would pass for a twin
+	if m.View().Map.IsLost(h.From) {                                       // Its recovery is the later, so this node ends when it calls that one.
+		err = cmp.Or(err, errOtherBranch)
+	}
 	if err != nil {
 		m.strangers.Do(func() { m.config.Log.Warn("turned away a node of another cluster", "from", h.FromAddr, "reason", err) })
 	}

@@ -33,6 +33,9 @@ func (m *Member) watch(ctx context.Context) error {
 		status := m.store.Status()
 		replicas, now := status.Groups, time.Since(m.opened)
 		v, claims := watcher.Look(m.gossip.RecentNews(), replicas, now)
+		if last := m.View(); last != v {
+			m.notePeers(last, v)
+		}
 		if last := m.view.Swap(v); last.Map != v.Map {
 			offer(m.newMap, struct{}{})
 		}

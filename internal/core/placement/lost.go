@@ -3,12 +3,15 @@ package placement
 import (
 	"fmt"
 	"slices"
+
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A Loss is an operator's word that some nodes will never serve again, although some groups have no majority without them.
 type Loss struct {
 	Nodes  []NodeID  `json:"nodes"`
 	Groups []GroupID `json:"groups"`
+	At     int64     `json:"at,omitempty"` // the Unix millisecond
 	// Newcomers are nodes that wait to join, which they cannot do while group 0 is lost.
 	Newcomers []Node `json:"newcomers,omitempty"`
 	// Corrections are where the surviving logs overrule the table of slots.
@@ -47,7 +50,11 @@ func (m *Map) Abandon(loss Loss, v *View) error {
 	if left := without(m.active(), loss.Nodes...); len(left)-v.downs(left...) < VotersMin {
 		return fmt.Errorf("only %d nodes would be up, and a cluster needs %d; start more with --join and empty directories", len(left)-v.downs(left...), VotersMin)
 	}
-	for _, id := range without(loss.Nodes, m.Lost...) {
+	given := without(loss.Nodes, m.Lost...)
+	if len(given) > 0 && m.Level >= format.Second {
+		m.Recovered = max(m.Recovered+1, loss.At)
+	}
+	for _, id := range given {
 		if m.Lost = append(slices.Clone(m.Lost), id); m.Node(id).State == Active {
 			m.dismiss(id)
 		}

@@ -1,0 +1,13 @@
+# B974. Nodes of an earlier recovery ended those of a later one
+
+**Found by:** a model that read the fence, and saw that a node obeys `Lost` before it checks the answer's tip.
+
+**How it showed.** A cluster was recovered on two nodes, which were then lost too. It was recovered again on one of the first three. When the two were started, they told that node that it had been given up, and it ended for good.
+
+**Cause.** Each side's map gave the other up, and nothing said which was the operator's last word. The tips cannot say, as they differ after every recovery that admits a node.
+
+**Fix.** The map records when nodes were last given up, and a hello carries that. No node tells the caller of a later recovery that it is lost.
+
+**Test:** `TestOfTwoRecoveriesThatGaveEachOtherUpTheLaterStands`.
+
+**Cost.** The map has a new field from format level 11 on. Before `upgrade finish`, two such sides still end each other.
