@@ -6,8 +6,11 @@
 
 **Cause.** The backup was used only for a group that had no usable log.
 
-**Fix.** Each slot comes from the later of the two, by tenure and then by log time. [recovering-by-slot.md](../recovering-by-slot.md) has the options.
+**Fix.** Each slot comes from the later of the two, by tenure, then by term, and then by log time. [recovering-by-slot.md](../recovering-by-slot.md) has the options.
 
-**Test:** `TestTheBackupSuppliesWhatALogHasOlderOrInPart`.
+The first fix left terms out. But a leader that has been cut off goes on stamping entries for a moment, so its log could pass for later than a backup from its successor.
+A manifest now lists the term in which each group was frozen. Earlier releases ignore that list, and their backups are still compared by time alone.
+
+**Tests:** `TestTheBackupSuppliesWhatALogHasOlderOrInPart` and `TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff`.
 
 **Cost.** The group is closed while it is filled.

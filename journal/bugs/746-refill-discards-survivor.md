@@ -8,6 +8,9 @@
 
 **Fix.** A group keeps the slots that it has. A slot goes back to the earlier owner whose log has it, which then hands it over again. [recovering-by-slot.md](../recovering-by-slot.md) has the options.
 
-**Test:** `TestEachSlotGoesToItsNewestCopy`.
+At first a slot did not go back to a group that was still in an older handoff, because that group's tenures must stay below the handoff's version, and so below the slot's last one.
+It now does. Until the slot has been handed over again, a backup waits for its taker.
+
+**Tests:** `TestEachSlotGoesToItsNewestCopy` and `TestASlotGoesBackToAGroupThatIsInAnOlderHandoff`.
 
 **Cost.** The handoffs are made a second time.

@@ -4,10 +4,13 @@
 
 **How it showed.** Two survivors ran on copies, and one new node joined. The command waited, and no later run helped.
 
-**Cause.** The voters were chosen whatever their standing.
+**Cause.** The voters were chosen whatever their standing, and a copy counts only once a leader has recorded its generation.
 
-**Fix.** The plan is refused, before anything changes, until enough new nodes wait. Having the source trust its copy would need fewer nodes, but its original could start again under the same id.
+**Fix.** The snapshot on which the group is founded records the source's generation. So the source counts, and its original, if that ever starts, is outdated for every replica that could lead.
+The plan is refused if the voters still have no majority, which takes more than two survivors that doubt their disks.
 
-**Test:** `TestNoGroupIsFoundedOnVotersThatCouldNotElect`.
+The first fix only refused, until three new nodes waited. Also, the generations that the old log had recorded were lost on their way through the command's JSON. The source now takes them from its own log.
 
-**Cost.** Two copies need three new nodes.
+**Tests:** `TestTwoCopiesAndOneNewNodeAreEnough` and `TestNoGroupIsFoundedOnVotersThatCouldNotElect`.
+
+**Cost.** None.

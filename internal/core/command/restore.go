@@ -149,6 +149,10 @@ func spend(c *Call, args [][]byte) error {
 
 func openGroup(c *Call, _ [][]byte) error {
 	r := c.Restoration()
+	if p := kv.Progress(r.Progress); p.Recovered() && p.Files() == 0 { // No run has given it its share since.
+		c.Reply.Err = Restoring
+		return nil
+	}
 	r.Closed = false
 	c.draft.SetRestoration(r)
 	c.Reply.OK()

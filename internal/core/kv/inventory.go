@@ -15,6 +15,8 @@ type Inventory struct {
 	Keys        int                  `json:"keys"`
 	Now         time.Duration        `json:"now"`
 	Restoration Restoration          `json:"restoration"`
+	// Crossed says that the group has taken part in a write across slots.
+	Crossed bool `json:"crossed,omitempty"`
 }
 
 // A TenureRun is neighbouring slots that have the same tenure.
@@ -25,7 +27,7 @@ type TenureRun struct {
 
 // Inventory describes the state.
 func (s *State) Inventory() Inventory {
-	in := Inventory{Keys: int(s.Keys()), Now: s.now, Restoration: s.restoration}
+	in := Inventory{Keys: int(s.Keys()), Now: s.now, Restoration: s.restoration, Crossed: s.ledger.crossedAt != 0}
 	for tx := range s.Used() {
 		slot, tenure := placement.Home(tx.Slot()), tx.Tenure().Resumed()
 		switch last := len(in.Tenures) - 1; {

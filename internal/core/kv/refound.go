@@ -24,7 +24,9 @@ func (s *State) FitTo(group placement.GroupID, f Fitting, m *placement.Map) {
 	var underWay *placement.Handoff
 	version := m.Version
 	if i := slices.IndexFunc(m.Handoffs, involves); i >= 0 {
-		underWay, version = &m.Handoffs[i], m.Handoffs[i].Version-1
+		if underWay = &m.Handoffs[i]; f.Slots.GroupOf(underWay.First) != underWay.To { // No tenure may pass for its end.
+			version = underWay.Version - 1
+		}
 	}
 	used := map[uint16]bool{}
 	for tx := range s.Used() {

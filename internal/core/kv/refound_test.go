@@ -24,8 +24,8 @@ func TestAnOldStateIsFittedToTheTableOfSlots(t *testing.T) {
 		"taken unseen, and still to be given":  {Tenure{Stage: Staged}, self, self, Tenure{Stage: Taken, Version: handoffVersion - 1}, handoffVersion - 1},
 		"given unseen, and still to come back": {Tenure{}, other, other, Tenure{Stage: Dropped, Partner: other}, handoffVersion - 1},
 		"given, and not yet taken":             {Tenure{Stage: Given, Version: handoffVersion}, self, self, Tenure{Stage: Given, Version: handoffVersion}, handoffVersion - 1},
-		"just given":                           {Tenure{}, other, self, Tenure{Stage: Dropped, Version: handoffVersion, Partner: other}, handoffVersion},
-		"just taken, in part":                  {Tenure{Stage: Staged}, self, other, Tenure{Stage: Taken, Version: handoffVersion}, handoffVersion},
+		"just given":                           {Tenure{}, other, self, Tenure{Stage: Dropped, Version: handoffVersion, Partner: other}, mapVersion},
+		"just taken, in part":                  {Tenure{Stage: Staged}, self, other, Tenure{Stage: Taken, Version: handoffVersion}, mapVersion},
 	} {
 		s, m := New(), &placement.Map{Version: mapVersion}
 		for _, slot := range slots {

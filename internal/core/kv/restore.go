@@ -19,6 +19,9 @@ const progressRound Progress = 1 << 32
 // Files returns the count.
 func (p Progress) Files() int { return int(p % progressRound) }
 
+// Recovered reports whether the group has been founded again since it was closed.
+func (p Progress) Recovered() bool { return p >= progressRound }
+
 // With returns another count of the same round.
 func (p Progress) With(files int) Progress { return p - p%progressRound + Progress(files) }
 

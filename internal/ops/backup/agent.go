@@ -60,6 +60,7 @@ type chunk struct {
 	Data    []byte        `json:"data"`
 	Next    int           `json:"next,omitempty"` // the number after its own
 	Sum     string        `json:"sum,omitempty"`  // of the whole file, in the last chunk
+	Term    uint64        `json:"term,omitempty"` // in which the group was frozen
 	Refusal command.Error `json:"refusal,omitempty"`
 	N       int64         `json:"n,omitempty"`      // the answer to a Step
 	Others  numbers       `json:"others,omitempty"` // likewise
@@ -109,7 +110,7 @@ func (a *Agent) begin(req chunkRequest) error {
 	a.drop(req.Abandons...)
 	state, err := a.frozen(req)
 	if err == nil {
-		err = a.addTransfer(req.Begin, func(w io.Writer) error { return writeGroup(w, req.Cluster, state) })
+		err = a.addTransfer(req.Begin, state.term, func(w io.Writer) error { return writeGroup(w, req.Cluster, state.Frozen) })
 	}
 	if err == nil {
 		a.handOn(req)
@@ -118,7 +119,7 @@ func (a *Agent) begin(req chunkRequest) error {
 }
 
 // ask runs one command. After an error its reply is empty.
-func (a *Agent) ask(g placement.GroupID, b command.Batch) (*command.Reply, error) {
+func (a *Agent) ask(g placement.GroupID, b command.Batch) (*group.Request, error) {
 	requests, err := a.submit(g, b)
 	switch {
 	case err != nil:
@@ -127,9 +128,9 @@ func (a *Agent) ask(g placement.GroupID, b command.Batch) (*command.Reply, error
 	case requests[0].Reply.Err != command.OK:
 		err = refusal(requests[0].Reply.Err)
 	default:
-		return &requests[0].Reply, nil
+		return requests[0], nil
 	}
-	return new(command.Reply), err
+	return new(group.Request), err
 }
 
 // A batch is ops for one group.
@@ -138,6 +139,8 @@ type batch struct {
 	Group   placement.GroupID `json:"group"`
 	Backup  kv.BackupID       `json:"backup,omitempty"` // if the ops are part of its restore
 	Ops     []op              `json:"ops"`
+	// Rounds is false from an earlier release, which takes any kv.Progress for a count of files.
+	Rounds bool `json:"rounds,omitempty"`
 }
 
 // An op is one command of a restore.
@@ -214,6 +217,9 @@ func (a *Agent) Restore(_ context.Context, arg []byte) (any, error) {
 			return batchResult{Refusal: command.Malformed}, nil
 		}
 		result.Int = req.Reply.First().Int
+	}
+	if !b.Rounds && err == nil && len(b.Ops) == 1 && b.Ops[0].Name == command.Close && kv.Progress(result.Int).Recovered() {
+		return batchResult{Refusal: command.Malformed}, nil
 	}
 	return result, err
 }

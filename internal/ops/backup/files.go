@@ -56,6 +56,8 @@ type Manifest struct {
 	Finished time.Time `json:"finished"`
 	Groups   int       `json:"groups"`
 	Keys     int64     `json:"keys"`
+	// Terms has, from group 1, the term of the leader or the log that each file came from, or 0 if that is not known.
+	Terms []uint64 `json:"terms,omitempty"`
 	// Salvaged means that it was made from the directories of stopped nodes. The times are then those of the salvage.
 	Salvaged bool `json:"salvaged,omitempty"`
 	// Unproven says why the backup may lack data even though its files are undamaged. It is empty if the backup is known to be whole.

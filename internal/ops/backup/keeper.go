@@ -37,8 +37,20 @@ var errNotKept = errors.New("the node no longer has the group as it was frozen")
 
 // A keptCut is the groups of one cut that a node has frozen, and that have yet to be copied.
 type keptCut struct {
-	groups map[placement.GroupID]*kv.Frozen
+	groups map[placement.GroupID]frozenGroup
 	idle   *time.Timer
+}
+
+// A frozenGroup is a group's state, and the term in which its leader froze it.
+type frozenGroup struct {
+	*kv.Frozen
+	term uint64
+}
+
+func (a *Agent) freeze(group placement.GroupID, args ...string) (frozenGroup, error) {
+	req, err := a.ask(group, command.New(command.Freeze, args...))
+	term, _, _ := req.Logged()
+	return frozenGroup{req.Reply.Frozen, term}, err
 }
 
 // stepAll takes a step in all the groups of a request at once.
@@ -66,17 +78,17 @@ func (a *Agent) step(req chunkRequest) (int64, error) {
 	n := strconv.FormatInt(req.N, 10)
 	switch req.Step {
 	case crossedStep:
-		reply, err := a.ask(req.Group, command.New[string](command.Crossed))
-		return reply.First().Int, err
+		asked, err := a.ask(req.Group, command.New[string](command.Crossed))
+		return asked.Reply.First().Int, err
 	case hushStep:
-		reply, err := a.ask(req.Group, command.New(command.Hush, n))
-		return reply.First().Int, err
+		asked, err := a.ask(req.Group, command.New(command.Hush, n))
+		return asked.Reply.First().Int, err
 	case keepStep:
-		reply, err := a.ask(req.Group, command.New(command.Freeze, n))
+		state, err := a.freeze(req.Group, n)
 		if err != nil {
 			return 0, err
 		}
-		return int64(reply.Frozen.CrossedAt()), a.keep(req.Cut, req.Group, reply.Frozen)
+		return int64(state.CrossedAt()), a.keep(req.Cut, req.Group, state)
 	case renewStep:
 		a.renew(req.Cut)
 	case releaseStep:
@@ -87,7 +99,7 @@ func (a *Agent) step(req chunkRequest) (int64, error) {
 	return 0, nil
 }
 
-func (a *Agent) keep(name string, group placement.GroupID, state *kv.Frozen) error {
+func (a *Agent) keep(name string, group placement.GroupID, state frozenGroup) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.cuts == nil {
@@ -97,7 +109,7 @@ func (a *Agent) keep(name string, group placement.GroupID, state *kv.Frozen) err
 		if len(a.cuts) >= cutsMax {
 			return errTooManyBackups
 		}
-		a.cuts[name] = &keptCut{map[placement.GroupID]*kv.Frozen{}, time.AfterFunc(keptIdleMax, func() { a.release(name) })}
+		a.cuts[name] = &keptCut{map[placement.GroupID]frozenGroup{}, time.AfterFunc(keptIdleMax, func() { a.release(name) })}
 	}
 	a.cuts[name].groups[group] = state
 	return nil
@@ -125,17 +137,16 @@ func (a *Agent) release(name string) {
 }
 
 // frozen returns the state that a transfer is to send: the one that was kept for its cut, or with no cut the present one.
-func (a *Agent) frozen(req chunkRequest) (*kv.Frozen, error) {
+func (a *Agent) frozen(req chunkRequest) (frozenGroup, error) {
 	if req.Cut == "" {
-		reply, err := a.ask(req.Group, command.New[string](command.Freeze))
-		return reply.Frozen, err
+		return a.freeze(req.Group)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if c := a.cuts[req.Cut]; c != nil && c.groups[req.Group] != nil {
+	if c := a.cuts[req.Cut]; c != nil && c.groups[req.Group].Frozen != nil {
 		return c.groups[req.Group], nil
 	}
-	return nil, errNotKept
+	return frozenGroup{}, errNotKept
 }
 
 // handOn is for a frozen group that a transfer now has.

@@ -24,20 +24,36 @@ func OpenRefill(ctx context.Context, dir string, progress func(string)) (*Refill
 // ID is what the groups must have been closed for.
 func (r *Refill) ID() kv.BackupID { return r.id().ForRefill() }
 
-// A Comparison weighs a backup against the logs of one cluster.
-type Comparison struct {
-	backup  *archive
-	related bool
+// A Moment is how far a group's history had come.
+type Moment struct {
+	Term uint64 // 0 if it is not known
+	Time time.Duration
 }
 
-// For returns the comparison with a cluster's logs. A backup of another cluster is newer than none of them.
-func (r *Refill) For(cluster string) Comparison { return Comparison{r.archive, r.Cluster == cluster} }
+// after goes by terms first, since a leader that has been cut off goes on stamping entries while another is elected.
+func (m Moment) after(other Moment) bool {
+	if m.Term != other.Term && m.Term != 0 && other.Term != 0 {
+		return m.Term > other.Term
+	}
+	return m.Time > other.Time
+}
 
-// IsNewer reports whether the backup has a later copy of a slot than one that a group had, under a tenure, at some log time.
-func (c Comparison) IsNewer(slot uint16, g placement.GroupID, tenure kv.Tenure, at time.Duration) bool {
-	saved := c.backup.latest[slot]
-	later := tenure.Stage != kv.Given && int(g) <= c.backup.Groups && c.backup.times[g-1] > at // A slot that is given changes no more.
-	return c.related && (saved > tenure.Recency() || saved == tenure.Recency() && later)
+// IsOf reports whether the backup was taken of the cluster.
+func (r *Refill) IsOf(cluster string) bool { return r.Cluster == cluster }
+
+// IsNewer reports whether the backup has a later copy of a slot than one that a group of the same cluster had, under a tenure, at some moment.
+func (r *Refill) IsNewer(slot uint16, g placement.GroupID, tenure kv.Tenure, at Moment) bool {
+	if saved := r.latest[slot]; saved != tenure.Recency() {
+		return saved > tenure.Recency()
+	}
+	if tenure.Stage == kv.Given || int(g) > r.Groups { // A slot that is given changes no more.
+		return false
+	}
+	saved := Moment{Time: r.times[g-1]}
+	if int(g) <= len(r.Terms) {
+		saved.Term = r.Terms[g-1]
+	}
+	return saved.after(at)
 }
 
 // Into fills some slots of each of the groups, which the table gives to it, and opens the groups. It may be repeated.

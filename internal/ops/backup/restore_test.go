@@ -32,7 +32,7 @@ func newBackup(t *testing.T) string {
 	for i := range savedKeys {
 		commandtest.RunWith(new(command.Runner), state, new(command.New("set", fmt.Sprint(i), strings.Repeat("x", 1000))), 0, new(command.Reply))
 	}
-	if err := Write(dir, &Manifest{Cluster: "old", Groups: 1}, func(w *Writer) error { return w.Add(1, state.Freeze()) }); err != nil {
+	if err := Write(dir, &Manifest{Cluster: "old", Groups: 1}, func(w *Writer) error { return w.Add(1, state.Freeze(), 0) }); err != nil {
 		t.Fatal(err)
 	}
 	return dir
@@ -81,4 +81,21 @@ func TestARestoreSendsLessAtOnceToAGroupThatCannotCommitAWholeBatch(t *testing.T
 		return nil
 	}
 	n.wantRestored(t, newBackup(t))
+}
+
+// An earlier release resumes after as many files as the coordinator's progress says, and asks no other group.
+func TestAnEarlierReleaseNeitherResumesNorEndsARestoreAfterARecovery(t *testing.T) {
+	n := newBusyNode(t, 0)
+	n.states[1].CloseFor(3)
+	refuses := func(name string) bool {
+		arg, _ := json.Marshal(batch{Cluster: "ours", Group: 1, Backup: 3, Ops: []op{opOf(name)}})
+		result, err := n.agent.Restore(t.Context(), arg)
+		return err == nil && result.(batchResult).Refusal != command.OK
+	}
+	if refuses(command.Close) {
+		t.Error("it cannot restore at all")
+	}
+	if n.states[1].ForgetProgress(); !refuses(command.Close) || !refuses(command.Open) {
+		t.Error("it may open a group that lacks some files")
+	}
 }

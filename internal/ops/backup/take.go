@@ -71,8 +71,8 @@ func stoppedIn(groups []cluster.GroupOverview) (stopped []placement.GroupID, lac
 // abridge keeps a list within what a manifest may hold.
 func abridge(items []string) string {
 	list := strings.Join(items, ", ")
-	if len(list) > manifestBytesMax/2 {
-		return list[:manifestBytesMax/2] + " and more"
+	if len(list) > manifestBytesMax/4 {
+		return list[:manifestBytesMax/4] + " and more"
 	}
 	return list
 }
@@ -143,7 +143,7 @@ func (c *copier) copy(ctx context.Context, group placement.GroupID) error {
 		return c.copies.run(func() error {
 			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Abandons: tries, Cut: cut}
 			tries = append(tries, first.Begin)
-			return c.writer.save(group, func(file io.Writer) error { return download(ctx, c.admin, from, first, file) })
+			return c.writer.save(group, func(file io.Writer) (uint64, error) { return download(ctx, c.admin, from, first, file) })
 		})
 	})
 	if err != nil {
@@ -187,26 +187,26 @@ func call(ctx context.Context, a admin.Admin, addr string, req chunkRequest) (c 
 }
 
 // download succeeds only if what it has written is what the node has read from the frozen group.
-func download(ctx context.Context, a admin.Admin, leader string, first chunkRequest, w io.Writer) error {
+func download(ctx context.Context, a admin.Admin, leader string, first chunkRequest, w io.Writer) (term uint64, _ error) {
 	hash := sha256.New()
 	for req := first; ; req.Number++ {
 		c, err := call(ctx, a, leader, req)
 		switch {
 		case err != nil:
-			return err
+			return 0, err
 		case c.Next != req.Number+1:
-			return refusal(command.Malformed) // an earlier version, which neither counts nor sums
+			return 0, refusal(command.Malformed) // an earlier version, which neither counts nor sums
 		}
 		if _, err := io.MultiWriter(w, hash).Write(c.Data); err != nil {
-			return err
+			return 0, err
 		}
 		switch c.Sum {
 		case "":
 			req.Begin, req.Transfer, req.Abandons = "", first.Begin, nil
 		case hex.EncodeToString(hash.Sum(nil)):
-			return nil
+			return c.Term, nil
 		default:
-			return fmt.Errorf("what came from %s does not match that node's checksum", leader)
+			return 0, fmt.Errorf("what came from %s does not match that node's checksum", leader)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func TestANodeOfAnEarlierVersionIsCalledThat(t *testing.T) {
 			io.Copy(io.Discard, conn)
 		}
 	}()
-	err = download(t.Context(), admin.Admin{}, node.Addr().String(), chunkRequest{Cluster: "ours", Group: 1, Begin: "first"}, io.Discard)
+	_, err = download(t.Context(), admin.Admin{}, node.Addr().String(), chunkRequest{Cluster: "ours", Group: 1, Begin: "first"}, io.Discard)
 	if err == nil || !strings.Contains(err.Error(), "use the version of tappet that the nodes run") {
 		t.Fatalf("got %v", err)
 	}

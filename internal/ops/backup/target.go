@@ -69,7 +69,7 @@ func (t *target) run(ctx context.Context, group placement.GroupID, backup kv.Bac
 	var result batchResult
 	for len(ops) > 0 {
 		err := t.at(ctx, group, func(leader string) error {
-			b, began := batch{Cluster: t.cluster, Group: group, Backup: backup, Ops: t.window.fit(ops)}, time.Now()
+			b, began := batch{Cluster: t.cluster, Group: group, Backup: backup, Ops: t.window.fit(ops), Rounds: true}, time.Now()
 			err := t.admin.Call(ctx, leader, "restore", b, &result)
 			if t.window.adapt(time.Since(began), err); err == nil {
 				ops = ops[len(b.Ops):]

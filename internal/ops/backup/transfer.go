@@ -29,6 +29,7 @@ var (
 // chunk, the last one too, as the network may have repeated the request for it.
 type transfer struct {
 	file    *io.PipeReader
+	term    uint64
 	idle    *time.Timer
 	begun   time.Time
 	drained atomic.Bool // so it holds no pages
@@ -49,7 +50,7 @@ func (t *transfer) read(number int) (chunk, error) {
 			return chunk{}, err
 		}
 		t.hash.Write(data[:n])
-		t.latest = chunk{Data: data[:n], Next: number + 1}
+		t.latest = chunk{Data: data[:n], Next: number + 1, Term: t.term}
 		if err != nil {
 			t.latest.Sum = hex.EncodeToString(t.hash.Sum(nil))
 			t.drained.Store(true)
@@ -68,7 +69,7 @@ func (a *Agent) transfer(name string) *transfer {
 }
 
 // addTransfer makes room, if it must, by dropping the oldest transfer that has been read to its end.
-func (a *Agent) addTransfer(name string, write func(io.Writer) error) error {
+func (a *Agent) addTransfer(name string, term uint64, write func(io.Writer) error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	underWay, oldest := 0, ""
@@ -92,7 +93,7 @@ func (a *Agent) addTransfer(name string, write func(io.Writer) error) error {
 		a.transfers = map[string]*transfer{}
 	}
 	r, w := io.Pipe()
-	a.transfers[name] = &transfer{file: r, begun: time.Now(), hash: sha256.New(), idle: time.AfterFunc(transferIdleMax, func() { a.drop(name) })}
+	a.transfers[name] = &transfer{file: r, term: term, begun: time.Now(), hash: sha256.New(), idle: time.AfterFunc(transferIdleMax, func() { a.drop(name) })}
 	go func() { w.CloseWithError(write(w)) }()
 	return nil
 }

@@ -155,7 +155,7 @@ func TestAChunkThatChangesOnItsWayIsNoticed(t *testing.T) {
 		c.Data = bytes.Replace(c.Data, []byte("sold"), []byte("free"), 1)
 		return c, err
 	})
-	if err := download(t.Context(), admin.Admin{}, addr, chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, io.Discard); err == nil || !strings.Contains(err.Error(), "checksum") {
+	if _, err := download(t.Context(), admin.Admin{}, addr, chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, io.Discard); err == nil || !strings.Contains(err.Error(), "checksum") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -163,7 +163,7 @@ func TestAChunkThatChangesOnItsWayIsNoticed(t *testing.T) {
 // An earlier version could miss a chunk, and took its checksum and its count of keys from what had arrived.
 func TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify(t *testing.T) {
 	var whole bytes.Buffer
-	if err := download(t.Context(), admin.Admin{}, startNode(t, 1, sound), chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, &whole); err != nil {
+	if _, err := download(t.Context(), admin.Admin{}, startNode(t, 1, sound), chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, &whole); err != nil {
 		t.Fatal(err)
 	}
 	dir, arrived := t.TempDir(), slices.Delete(whole.Bytes(), chunkBytes, 2*chunkBytes)

@@ -23,7 +23,8 @@ type Writer struct {
 	cover    cover
 
 	mu      sync.Mutex
-	sums    map[placement.GroupID]string      // of each group's file
+	sums    map[placement.GroupID]string // of each group's file
+	terms   map[placement.GroupID]uint64
 	origins map[placement.GroupID]kv.BackupID // what each group was restored from
 }
 
@@ -34,7 +35,7 @@ func Write(dir string, m *Manifest, fill func(*Writer) error) error {
 		return err
 	}
 	m.Format = format
-	w := &Writer{dir: dir, manifest: m, sums: map[placement.GroupID]string{}, origins: map[placement.GroupID]kv.BackupID{}}
+	w := &Writer{dir: dir, manifest: m, sums: map[placement.GroupID]string{}, terms: map[placement.GroupID]uint64{}, origins: map[placement.GroupID]kv.BackupID{}}
 	err := fill(w)
 	if err == nil {
 		err = w.finish()
@@ -47,9 +48,9 @@ func Write(dir string, m *Manifest, fill func(*Writer) error) error {
 	return nil
 }
 
-// Add saves a group's state.
-func (w *Writer) Add(group placement.GroupID, state *kv.Frozen) error {
-	if err := w.save(group, func(file io.Writer) error { return writeGroup(file, w.manifest.Cluster, state) }); err != nil {
+// Add saves a group's state, which is that of a log that ends in the term.
+func (w *Writer) Add(group placement.GroupID, state *kv.Frozen, term uint64) error {
+	if err := w.save(group, func(file io.Writer) (uint64, error) { return term, writeGroup(file, w.manifest.Cluster, state) }); err != nil {
 		return err
 	}
 	return w.readBack(group)
@@ -59,19 +60,23 @@ func (w *Writer) Add(group placement.GroupID, state *kv.Frozen) error {
 func (w *Writer) Lacking() []placement.GroupID { return w.cover.lacking() }
 
 // save replaces any file that the group has.
-func (w *Writer) save(group placement.GroupID, write func(io.Writer) error) error {
+func (w *Writer) save(group placement.GroupID, write func(io.Writer) (term uint64, _ error)) error {
 	if w.sumOf(group) != "" {
 		if err := os.Remove(filepath.Join(w.dir, fileOf(group))); err != nil {
 			return err
 		}
 	}
-	sum, err := writeFile(w.dir, fileOf(group), write)
+	var term uint64
+	sum, err := writeFile(w.dir, fileOf(group), func(file io.Writer) (err error) {
+		term, err = write(file)
+		return err
+	})
 	if err != nil {
 		sum = ""
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sums[group] = sum
+	w.sums[group], w.terms[group] = sum, term
 	return err
 }
 
@@ -114,11 +119,11 @@ func (w *Writer) finish() error {
 	var sums []string
 	for group := placement.GroupID(1); int(group) <= w.manifest.Groups; group++ {
 		if w.sums[group] == "" {
-			if err := w.Add(group, kv.New().Freeze()); err != nil {
+			if err := w.Add(group, kv.New().Freeze(), 0); err != nil {
 				return err
 			}
 		}
-		sums = append(sums, w.sums[group])
+		sums, w.manifest.Terms = append(sums, w.sums[group]), append(w.manifest.Terms, w.terms[group])
 	}
 	w.manifest.Finished, w.manifest.Keys = time.Now().UTC(), w.cover.keys()
 	if err := seal(w.dir, w.manifest, sums); err != nil {

@@ -38,6 +38,8 @@ type report struct {
 	Map        []byte           `json:"map"`
 	Replicas   []group.Survivor `json:"replicas"`
 	Applicants []placement.Node `json:"applicants,omitempty"`
+	Clock      int64            `json:"clock"` // in Unix milliseconds
+	Steady     time.Duration    `json:"steady"`
 	// BySlot is false from an earlier release, which would ignore a loss's corrections and an order's kept slots.
 	BySlot bool `json:"by_slot"`
 }
@@ -50,7 +52,7 @@ func (a *Agent) survivors(ctx context.Context, to cluster.Addressee) (r report, 
 	if err != nil {
 		return r, err
 	}
-	return report{saved.Encode(), replicas, a.Member.Applicants(), true}, nil
+	return report{saved.Encode(), replicas, a.Member.Applicants(), a.Loop().AgreedTime().UnixMilli(), a.Member.Steady(), true}, nil
 }
 
 type inventoryRequest struct {
@@ -81,6 +83,7 @@ type refounding struct {
 	consensus.Refounding
 	kv.Fitting
 	Map []byte `json:"map"` // from which the table of slots follows
+	Now int64  `json:"now"` // in Unix milliseconds, by most clocks
 }
 
 func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ error) {
@@ -94,21 +97,24 @@ func (a *Agent) refound(ctx context.Context, order refounding) (done bool, _ err
 	if order.Slots == nil || len(order.Config.Voters) < placement.VotersMin {
 		return false, errors.New("the order lacks a table of slots, or enough voters")
 	}
-	prepare := func(state *kv.State) error {
-		if order.Group == placement.Meta {
-			return nil
-		}
-		if order.Backup != 0 && len(order.Kept) == 0 {
-			*state = *kv.New()
-		}
-		state.FitTo(order.Group, order.Fitting, m)
-		command.BeginEras(state, time.Now().UnixMilli())
-		state.SpendUntil(a.Loop().AgreedTime().UnixMilli())
-		state.ForgetProgress()
-		if order.Backup != 0 {
-			state.CloseFor(order.Backup)
-		}
-		return nil
+	return true, a.Loop().Refound(ctx, order.Refounding, func(state *kv.State) error { order.prepare(state, m); return nil })
+}
+
+// prepare turns the state at the end of the source's log into the one on which the group is founded.
+func (order *refounding) prepare(state *kv.State, m *placement.Map) {
+	if order.Group == placement.Meta {
+		return
 	}
-	return true, a.Loop().Refound(ctx, order.Refounding, prepare)
+	if order.Backup != 0 && len(order.Kept) == 0 {
+		*state = *kv.New()
+	}
+	state.FitTo(order.Group, order.Fitting, m)
+	command.BeginEras(state, order.Now)
+	state.SpendUntil(order.Now)
+	if order.Backup != 0 {
+		state.CloseFor(order.Backup)
+	}
+	if !state.Restoration().Backup.IsRefill() {
+		state.ForgetProgress()
+	}
 }

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/backup"
 )
 
 // An allotment says which group is to have each slot, and from where (F5, F6).
@@ -19,12 +19,22 @@ type allotment struct {
 	kept, filled map[placement.GroupID]placement.SlotSet
 	// stranded are the groups that must wait for a backup, in order. Some have all their own slots, and the last copy of another's.
 	stranded []placement.GroupID
+	// reclosed are the groups that begin empty and closed, for an unfinished restore to fill (F7).
+	reclosed []placement.GroupID
 }
 
 // A reserve is a backup, as far as an allotment is concerned.
 type reserve interface {
-	// IsNewer reports whether it has a later copy of a slot than one that a group had, under a tenure, at some log time.
-	IsNewer(slot uint16, g placement.GroupID, tenure kv.Tenure, at time.Duration) bool
+	IsOf(cluster string) bool
+	IsNewer(slot uint16, g placement.GroupID, tenure kv.Tenure, at backup.Moment) bool
+}
+
+// prefers reports whether the backup has a later copy of a slot than its holder has.
+func (s *survey) prefers(r reserve, slot uint16, t trace) bool {
+	if !r.IsOf(s.newest.Cluster) {
+		return s.missedRestore(t.holder, t.copy)
+	}
+	return r.IsNewer(slot, t.holder, t.copy, backup.Moment{Term: s.source(t.holder).Replica.End.Term, Time: s.inventories[t.holder].Now})
 }
 
 // allot is given the groups that have no majority, and the backup or nil.
@@ -35,6 +45,9 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 	}
 	a := &allotment{table: table, kept: map[placement.GroupID]placement.SlotSet{}, filled: map[placement.GroupID]placement.SlotSet{}}
 	isLost, behind := func(g placement.GroupID) bool { return slices.Contains(lost, g) }, s.behind(table)
+	if backup == nil || !backup.IsOf(s.newest.Cluster) { // The cluster's own is from after its restore, or of nothing.
+		a.reclosed = slices.DeleteFunc(slices.Clone(lost), func(g placement.GroupID) bool { return g == placement.Meta || !s.missedClose(g) })
+	}
 	for i, t := range s.traces(table) {
 		slot := uint16(i)
 		listed := table.GroupOf(slot)
@@ -46,10 +59,10 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 			c.Took = t.version
 		}
 		switch {
-		case !isLost(c.Group):
-		case t.holder == 0 || !isLost(t.holder) || t.holder != c.Group && !s.mayTakeBack(t):
+		case !isLost(c.Group), slices.Contains(a.reclosed, c.Group):
+		case t.holder == 0 || !isLost(t.holder) || slices.Contains(a.reclosed, t.holder):
 			a.filled[c.Group] = a.filled[c.Group].With(slot, c.Group)
-		case backup != nil && backup.IsNewer(slot, t.holder, t.copy, s.inventories[t.holder].Now):
+		case backup != nil && s.prefers(backup, slot, t):
 			a.filled[c.Group] = a.filled[c.Group].With(slot, c.Group)
 		default:
 			if t.holder != c.Group {
@@ -66,6 +79,7 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 	if backup == nil {
 		a.strand()
 	}
+	a.reorder(s.newest.Handoffs, func(g placement.GroupID) bool { return isLost(g) && !slices.Contains(a.stranded, g) })
 	for _, c := range a.corrections {
 		a.table = a.table.After(placement.Handoff{SlotRange: c.SlotRange, To: c.Group})
 	}
@@ -73,9 +87,12 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 }
 
 // mapMissed reports whether a log shows a handoff of the slot that is later than any in the map.
+// A group that commits knows better, since an earlier recovery may have undone that handoff.
 func (s *survey) mapMissed(slot uint16, listed placement.GroupID, t trace) bool {
 	known := func(h placement.Handoff) bool { return h.Has(slot) && h.Version >= t.version }
-	return t.taker != listed && t.version > s.newest.Groups[listed].Took && !slices.ContainsFunc(s.newest.Handoffs, known)
+	serves := s.commits(listed) && t.holder == listed && t.copy.Serves()
+	lacks := s.commits(t.taker) && t.holder != t.taker
+	return !serves && !lacks && t.taker != listed && t.version > s.newest.Groups[listed].Took && !slices.ContainsFunc(s.newest.Handoffs, known)
 }
 
 // takerOf returns the group that is to have a slot whose handoff the map has missed.
@@ -94,13 +111,6 @@ func (s *survey) takerOf(slot uint16, listed placement.GroupID, t trace, lost []
 	return t.taker, nil
 }
 
-// mayTakeBack is false if the holder is still in a handoff from before the slot's last one. Its tenures must then stay below that handoff's version.
-func (s *survey) mayTakeBack(t trace) bool {
-	return !slices.ContainsFunc(s.newest.Handoffs, func(h placement.Handoff) bool {
-		return h.Started() && (h.Group == t.holder || h.To == t.holder) && h.Version < t.version
-	})
-}
-
 // correct adds a correction of one slot, which is above those so far.
 func (a *allotment) correct(c placement.Correction) {
 	if n := len(a.corrections); n > 0 {
@@ -112,6 +122,16 @@ func (a *allotment) correct(c placement.Correction) {
 		}
 	}
 	a.corrections = append(a.corrections, c)
+}
+
+// reorder withdraws each handoff that has no Take and whose groups are both founded again, and orders it anew.
+// Their tenures then need not stay below its version.
+func (a *allotment) reorder(handoffs []placement.Handoff, founded func(placement.GroupID) bool) {
+	for _, h := range handoffs {
+		if h.Started() && a.table.GroupOf(h.First) == h.Group && founded(h.Group) && founded(h.To) {
+			a.corrections = slices.Insert(a.corrections, 0, placement.Correction{SlotRange: h.SlotRange, Heir: h.To})
+		}
+	}
 }
 
 // strand sets aside the groups that need a backup. Slots go back only if both groups are founded again, so it sets their partners aside too.

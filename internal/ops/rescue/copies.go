@@ -81,17 +81,41 @@ func (s *survey) isWhole(g placement.GroupID, tenure kv.Tenure) bool {
 	case r.Backup.IsRefill():
 		return tenure.KeptBy(g)
 	}
-	return s.awaitsRestore()
+	return s.unfinishedRestore() != 0
 }
 
-// awaitsRestore reports whether a restore has begun that can still be run again.
-func (s *survey) awaitsRestore() bool {
+// unfinishedRestore returns the backup of a restore that has begun and can still be run again, or 0.
+func (s *survey) unfinishedRestore() kv.BackupID {
 	closed := func(in *kv.Inventory) bool {
 		return in != nil && in.Restoration.Closed && !in.Restoration.Backup.IsRefill()
 	}
 	last := s.inventories[backup.Coordinator]
 	finished := last != nil && last.Restoration.Backup != 0 && !closed(last)
-	return !finished && slices.ContainsFunc(s.inventories, closed)
+	if i := slices.IndexFunc(s.inventories, closed); i >= 0 && !finished {
+		return s.inventories[i].Restoration.Backup
+	}
+	return 0
+}
+
+// missedClose reports whether a restore is unfinished that the group has no log of, and that found it empty or would (F7).
+func (s *survey) missedClose(g placement.GroupID) bool {
+	restore, in := s.unfinishedRestore(), s.inventories[g]
+	allWereClosed := slices.ContainsFunc(s.inventories, func(in *kv.Inventory) bool {
+		return in != nil && in.Restoration.Backup == restore && kv.Progress(in.Restoration.Progress).Files() > 0
+	})
+	return restore != 0 && (in == nil || in.Restoration.Backup != restore && (in.Keys == 0 || allWereClosed))
+}
+
+// missedRestore reports whether a copy may be from before the cluster was restored, so that another cluster's backup is newer (F6).
+// A group that a split has added since has no record of the restore either, but nor has it a slot that never moved.
+func (s *survey) missedRestore(g placement.GroupID, tenure kv.Tenure) bool {
+	restored := func(in *kv.Inventory) bool {
+		return in != nil && in.Restoration.Backup != 0 && !in.Restoration.Backup.IsRefill()
+	}
+	hasKeys := func(in *kv.Inventory) bool { return in != nil && in.Keys > 0 }
+	in := s.inventories[g]
+	return in.Restoration.Backup == 0 && (tenure.Recency() == 0 || !hasKeys(in)) &&
+		(slices.ContainsFunc(s.inventories, restored) || !slices.ContainsFunc(s.inventories, hasKeys))
 }
 
 // behind says of each group whether it has taken slots that its log, if it has one, knows nothing of.

@@ -68,7 +68,7 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 	return p, p.checkElectable(next)
 }
 
-// checkElectable makes sure that each group's new voters have a majority without those that doubt their disks (F4).
+// checkElectable makes sure that each group's new voters have a majority without those that doubt their disks. The source will not (F4).
 func (p *Plan) checkElectable(next *placement.Map) error {
 	for _, g := range p.loss.Groups {
 		planned, source := next.Groups[g], p.survey.source(g).Replica.ID
@@ -78,7 +78,7 @@ func (p *Plan) checkElectable(next *placement.Map) error {
 		}
 		for _, r := range p.survey.replicas[g] {
 			switch {
-			case r.Replica.ID != source && !planned.Has(r.Replica.ID.Node()):
+			case r.Replica.ID == source || !planned.Has(r.Replica.ID.Node()):
 			case r.Replica.Standing == recovery.Amnesiac:
 				amnesiacs++
 			case r.Replica.Standing == recovery.Suspect:
@@ -104,7 +104,7 @@ func (p *Plan) decide() (err error) {
 	}
 	var backup reserve
 	if p.backup != nil {
-		backup = p.backup.For(s.newest.Cluster)
+		backup = p.backup
 	}
 	if p.allotment, err = s.allot(lost, backup); err != nil {
 		return err
@@ -266,6 +266,8 @@ func (p *Plan) Print(out io.Writer) {
 		switch kept, filled := p.kept[g], p.filled[g]; {
 		case g == placement.Meta:
 			fmt.Fprintln(out, "Group 0 gets the newest map that any node has.")
+		case slices.Contains(p.reclosed, g):
+			fmt.Fprintf(out, "Group %d begins empty, and stays closed until the restore is run again.\n", g)
 		case kept == nil && filled == nil:
 			fmt.Fprintf(out, "Group %d has no slots.\n", g)
 		case !source.Replica.HasLog():
@@ -293,12 +295,14 @@ func (p *Plan) Print(out io.Writer) {
 	if len(p.refilled) > 0 {
 		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and those slots lose every write since %s.\n",
 			list(p.refilled), p.backup.Cluster, p.backup.Started.Format("2006-01-02 15:04:05 MST"))
-		if p.backup.Cluster != s.newest.Cluster {
+		if !p.backup.IsOf(s.newest.Cluster) {
 			fmt.Fprintf(out, "That backup is of another cluster than this one, %s.\n", s.newest.Cluster)
 		}
 		if p.backup.Unproven != "" {
 			fmt.Fprintf(out, "That backup is unproven: %s.\n", p.backup.Unproven)
 		}
+	} else if p.backup != nil && !p.backup.IsOf(s.newest.Cluster) {
+		fmt.Fprintf(out, "The backup is not used. It is of another cluster, %s, and no log is seen to be from before a restore.\n", p.backup.Cluster)
 	}
 	if err := p.errStranded(); err != nil {
 		fmt.Fprintf(out, "Some groups stay stopped: %v.\n", err)

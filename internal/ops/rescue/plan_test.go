@@ -3,6 +3,7 @@ package rescue
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
@@ -12,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/ops/backup"
 )
 
 // A scene is a cluster of three nodes and two groups, of which only node 1 is up. The second group hands all its slots to the first.
@@ -113,8 +115,10 @@ func TestAGroupWaitsIfItHasTheLastCopyOfOneThatNeedsABackup(t *testing.T) {
 // takenAt is a backup that has every group as it was at a log time.
 type takenAt time.Duration
 
-func (b takenAt) IsNewer(_ uint16, _ placement.GroupID, _ kv.Tenure, at time.Duration) bool {
-	return time.Duration(b) > at
+func (takenAt) IsOf(string) bool { return true }
+
+func (b takenAt) IsNewer(_ uint16, _ placement.GroupID, _ kv.Tenure, at backup.Moment) bool {
+	return time.Duration(b) > at.Time
 }
 
 func TestTheBackupSuppliesWhatALogHasOlderOrInPart(t *testing.T) {
@@ -155,15 +159,137 @@ func TestASecondRunGivesUpNoFurtherNodeUnlessItIsNamed(t *testing.T) {
 
 func TestNoGroupIsFoundedOnVotersThatCouldNotElect(t *testing.T) {
 	s := newScene()
-	for _, node := range []placement.NodeID{1, 2} {
-		s.replicas[taker] = append(s.replicas[taker], group.Survivor{Replica: consensus.Survivor{ID: membership.Founder(node), Standing: recovery.Amnesiac}})
-	}
 	p := &Plan{survey: s.survey, loss: placement.Loss{Groups: []placement.GroupID{taker}}}
-	if p.checkElectable(s.newest) == nil {
-		t.Error("two copies and one new node pass")
+	for node := placement.NodeID(1); node <= 3; node++ {
+		s.replicas[taker] = append(s.replicas[taker], group.Survivor{Replica: consensus.Survivor{ID: membership.Founder(node), Standing: recovery.Amnesiac}})
+		if err := p.checkElectable(s.newest); (err == nil) != (node < 3) {
+			t.Errorf("%d of three voters are copies, the source included: %v", node, err)
+		}
 	}
 	s.newest.Groups[taker].Members = []placement.NodeID{1, 2, 3, 4, 5}
 	if err := p.checkElectable(s.newest); err != nil {
-		t.Error("two copies and three new nodes do not:", err)
+		t.Error("three copies and two new nodes are refused:", err)
+	}
+}
+
+// ofAnother is a backup of another cluster.
+type ofAnother struct{ takenAt }
+
+func (ofAnother) IsOf(string) bool { return false }
+
+func TestAnotherClustersBackupReplacesOnlyALogFromBeforeTheRestore(t *testing.T) {
+	restored := kv.Restoration{Backup: 3}
+	for name, tc := range map[string]struct {
+		tenure     kv.Tenure
+		log, other kv.Inventory
+		filled     bool
+	}{
+		"it missed the restore":                  {kv.Tenure{}, kv.Inventory{}, kv.Inventory{Restoration: restored, Keys: 1}, true},
+		"it has keys that were deleted for that": {kv.Tenure{}, kv.Inventory{Keys: 1}, kv.Inventory{Restoration: restored}, true},
+		"every survivor missed the restore":      {kv.Tenure{}, kv.Inventory{}, kv.Inventory{}, true},
+		"it was restored":                        {kv.Tenure{}, kv.Inventory{Restoration: restored}, kv.Inventory{Restoration: restored}, false},
+		"a later split added the group":          {kv.Tenure{Stage: kv.Taken, Version: 2}, kv.Inventory{Keys: 1}, kv.Inventory{Restoration: restored}, false},
+		"the cluster has data of its own":        {kv.Tenure{}, kv.Inventory{}, kv.Inventory{Keys: 1}, false},
+	} {
+		s := newScene()
+		s.survives(taker, &kv.Tenure{})
+		s.survives(giver, &tc.tenure)
+		s.inventories[taker], s.inventories[giver].Keys, s.inventories[giver].Restoration = &tc.other, tc.log.Keys, tc.log.Restoration
+		a, err := s.allot([]placement.GroupID{giver}, ofAnother{takenAt(time.Hour)})
+		if slot := s.handoff.First; err != nil || a.filled[giver].Has(slot) != tc.filled || a.kept[giver].Has(slot) == tc.filled {
+			t.Errorf("%s: the backup supplies %v, and the log %v: %v", name, a.filled, a.kept, err)
+		}
+	}
+}
+
+func TestAGroupThatMissedAnUnfinishedRestoreIsClosedForIt(t *testing.T) {
+	for name, log := range map[string]*kv.Tenure{"it has no survivor": nil, "its log is from before": {}} {
+		s := newScene()
+		s.newest.Handoffs = nil
+		s.survives(taker, &kv.Tenure{})
+		s.survives(giver, log)
+		s.inventories[taker].Restoration = kv.Restoration{Backup: 3, Closed: true, Progress: 1}
+		p, state := &Plan{survey: s.survey}, kv.New()
+		if err := p.decide(); err != nil || !slices.Contains(p.loss.Groups, giver) {
+			t.Fatalf("%s: groups %v wait for a backup: %v", name, p.stranded, err)
+		}
+		(&refounding{Refounding: consensus.Refounding{Group: giver}, Fitting: p.fitting(giver)}).prepare(state, s.newest)
+		if r := state.Restoration(); r.Backup != 3 || !r.Closed || !kv.Progress(r.Progress).Recovered() {
+			t.Errorf("%s: it is founded with %+v", name, r)
+		}
+	}
+}
+
+func TestASlotGoesBackToAGroupThatIsInAnOlderHandoff(t *testing.T) {
+	s := newScene()
+	slot := s.handoff.First
+	s.newest.Groups[giver].State, s.newest.Groups[taker].Took = placement.InUse, handoffVersion+2
+	s.newest.Groups = append(s.newest.Groups, s.newest.Groups[giver])
+	s.newest.Slots = s.newest.Slots.After(placement.Handoff{SlotRange: placement.SlotRange{First: slot, Last: slot, Group: giver}, To: taker})
+	s.newest.Handoffs[0].First, s.newest.Handoffs[0].To, s.heard.Slots = slot+1, 3, s.newest.Slots
+	s.survives(taker, &kv.Tenure{})
+	s.survives(giver, &kv.Tenure{})
+	s.inventories[giver].Native.First = slot
+	between := kv.TenureRun{SlotRange: placement.SlotRange{First: slot, Last: slot}, Tenure: kv.Tenure{Stage: kv.Dropped, Version: handoffVersion + 2, Partner: taker}}
+	s.inventories = append(s.inventories, &kv.Inventory{Tenures: []kv.TenureRun{between}})
+	if a, err := s.allot([]placement.GroupID{taker, giver}, takenAt(0)); err != nil || !a.kept[giver].Has(slot) {
+		t.Errorf("the backup supplies %v, although a log is newer: %v", a.filled, err)
+	}
+}
+
+func TestTokensAreSpentByMostClocks(t *testing.T) {
+	const hour = 3_600_000
+	for _, wrong := range []int64{-hour, hour} {
+		s := newScene()
+		for node, offset := range []int64{wrong, 0, 0} {
+			m, _ := placement.Found("c", []placement.Node{{Name: "n1"}}, 1)
+			if err := s.add(placement.NodeID(1+node), &report{Map: m.Encode(), Clock: time.Now().UnixMilli() + offset}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if off := s.now() - time.Now().UnixMilli(); off < -hour/2 || off > hour/2 {
+			t.Errorf("with one clock off by %d ms, the recovery's is off by %d", wrong, off)
+		}
+	}
+}
+
+func TestARecoveryWaitsUntilNoTokenOfALostJourneyCanBeAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene()
+		s.survives(taker, &kv.Tenure{})
+		if s.silentSince = time.Now().Add(-10 * time.Second); s.tokensAhead() > 0 {
+			t.Error("a cluster that has had no write across slots waits")
+		}
+		if s.inventories[taker].Crossed = true; s.tokensAhead() != 20*time.Second {
+			t.Errorf("ten seconds after the loss, it waits for %s", s.tokensAhead())
+		}
+	})
+}
+
+// An earlier run gave the slot back to the giver. A third group, through which it had passed, still names the taker.
+func TestASlotThatHasGoneBackIsNotTakenForAHandoffThatTheMapMissed(t *testing.T) {
+	for _, lost := range []placement.GroupID{giver, taker} {
+		s := newScene()
+		slots := s.handoff.SlotRange
+		s.newest.Groups, s.newest.Handoffs[0].Version = append(s.newest.Groups, placement.Group{}), 0
+		s.survives(giver, &kv.Tenure{Stage: kv.Taken, Version: 2})
+		s.survives(taker, &kv.Tenure{Stage: kv.Dropped, Partner: giver})
+		founded := &s.replicas[giver+taker-lost][0]
+		founded.Serving, founded.Margin.Commits = true, true
+		s.inventories = append(s.inventories, &kv.Inventory{Tenures: []kv.TenureRun{{SlotRange: slots, Tenure: kv.Tenure{Stage: kv.Dropped, Version: 7, Partner: taker}}}})
+		if a, err := s.allot([]placement.GroupID{lost}, takenAt(0)); err != nil || a.table.GroupOf(slots.First) != giver {
+			t.Errorf("with group %d lost, the slot is taken from the only group that has it: %v", lost, err)
+		}
+	}
+}
+
+// Both groups would have to keep their tenures below its version, which may be below that of a handoff that the map has missed.
+func TestAHandoffBetweenTwoLostGroupsIsOrderedAnew(t *testing.T) {
+	s := newScene()
+	s.survives(giver, &kv.Tenure{})
+	s.survives(taker, &kv.Tenure{})
+	a, err := s.allot([]placement.GroupID{taker, giver}, nil)
+	if err != nil || !slices.Equal(a.corrections, []placement.Correction{{SlotRange: s.handoff.SlotRange, Heir: taker}}) {
+		t.Errorf("the corrections are %v: %v", a.corrections, err)
 	}
 }

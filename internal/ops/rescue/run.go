@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/pause"
 )
@@ -51,6 +52,14 @@ func (p *Plan) refound(ctx context.Context) error {
 	if p.loss.IsEmpty() {
 		return nil
 	}
+	if wait := p.survey.tokensAhead(); wait > 0 {
+		if p.admin.Progress != nil {
+			p.admin.Progress(fmt.Sprintf("waiting %s, so that no write across groups can run twice", wait.Round(time.Second)))
+		}
+		if !pause.For(ctx, wait) {
+			return ctx.Err()
+		}
+	}
 	s, err := p.fence(ctx)
 	if err != nil {
 		return err
@@ -69,12 +78,8 @@ func (p *Plan) refound(ctx context.Context) error {
 				return err
 			}
 			term := max(p.survey.heard.Groups[g].Term, s.source(g).Replica.Term) + termsSkipped
-			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), term), Map: encoded}
+			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), term), Fitting: p.fitting(g), Map: encoded, Now: s.now()}
 			order.Addressee = cluster.Addressee{Cluster: s.newest.Cluster, Node: order.Source.Node()}
-			order.Slots, order.Settled = p.table, p.settled
-			if slices.Contains(p.refilled, g) {
-				order.Backup, order.Kept = p.backup.ID(), p.kept[g]
-			}
 			return patient.Call(ctx, s.addrOf(order.Node), "refound", order, nil)
 		})
 	}
@@ -94,6 +99,25 @@ func (p *Plan) refound(ctx context.Context) error {
 		return nil
 	})
 	return err
+}
+
+// tokensAhead returns how long it is until no token that the lost nodes may have run is dated in the future, where F8 would miss it.
+// That matters only if another group may still have its part of the write.
+func (s *survey) tokensAhead() time.Duration {
+	if !slices.ContainsFunc(s.inventories, func(in *kv.Inventory) bool { return in != nil && in.Crossed }) {
+		return 0
+	}
+	return kv.RetryWindowMillis*time.Millisecond - time.Since(s.silentSince)
+}
+
+func (p *Plan) fitting(g placement.GroupID) kv.Fitting {
+	f := kv.Fitting{Slots: p.table, Settled: p.settled}
+	if slices.Contains(p.refilled, g) {
+		f.Backup, f.Kept = p.backup.ID(), p.kept[g]
+	} else if slices.Contains(p.reclosed, g) {
+		f.Backup = p.survey.unfinishedRestore()
+	}
+	return f
 }
 
 // checkSameSlots makes sure that the plan still fits a group's newest log. A leader that has lost its majority may add entries, and then give them up.
@@ -119,6 +143,7 @@ func (p *Plan) fence(ctx context.Context) (*survey, error) {
 		}
 	}
 	var version uint64
+	p.loss.At = before.now()
 	if err := p.admin.Call(ctx, before.addrOf(informed), "abandon", abandonment{before.newest.Cluster, p.loss}, &version); err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ type survey struct {
 	versions    map[placement.NodeID]uint64 // of the map that each has saved
 	replicas    map[placement.GroupID][]group.Survivor
 	applicants  []placement.Node
+	offsets     []int64         // of the nodes' clocks from this machine's, in milliseconds
+	silentSince time.Time       // The nodes that are down have been so at least since then.
 	inventories []*kv.Inventory // by GroupID, once they have been taken; nil for a group with no log
 }
 
@@ -40,7 +42,7 @@ func takeSurvey(ctx context.Context, a admin.Admin, addr string) (*survey, error
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{heard: o, versions: map[placement.NodeID]uint64{}, replicas: map[placement.GroupID][]group.Survivor{}}
+	s := &survey{heard: o, silentSince: time.Now(), versions: map[placement.NodeID]uint64{}, replicas: map[placement.GroupID][]group.Survivor{}}
 	var mu sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(askedAtOnce)
@@ -106,6 +108,10 @@ func (s *survey) add(node placement.NodeID, r *report) error {
 	if s.versions[node] = m.Version; s.newest == nil || m.Version > s.newest.Version {
 		s.newest = m
 	}
+	s.offsets = append(s.offsets, r.Clock-time.Now().UnixMilli())
+	if since := time.Now().Add(-r.Steady); since.Before(s.silentSince) {
+		s.silentSince = since
+	}
 	for _, replica := range r.Replicas {
 		all := append(s.replicas[replica.Group], replica)
 		slices.SortFunc(all, func(a, b group.Survivor) int { return int(a.Replica.ID.Node()) - int(b.Replica.ID.Node()) })
@@ -117,6 +123,13 @@ func (s *survey) add(node placement.NodeID, r *report) error {
 		}
 	}
 	return nil
+}
+
+// now returns the Unix millisecond by the middle one of all the clocks, this machine's included. Of two, it takes the later.
+// A node of a group that has no majority cannot tell by itself whether its own is right.
+func (s *survey) now() int64 {
+	offsets := slices.Sorted(slices.Values(append([]int64{0}, s.offsets...)))
+	return time.Now().UnixMilli() + offsets[len(offsets)/2]
 }
 
 func (s *survey) isUp(node placement.NodeID) bool { return s.versions[node] != 0 }

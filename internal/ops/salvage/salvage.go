@@ -107,7 +107,7 @@ func (s *survey) saveFrom(ctx context.Context, dir *directory, w *backup.Writer)
 				return errors.New("the cluster's own restore had not finished, so use the backup that it was restored from")
 			}
 			g.saved = true
-			return w.Add(g.id, state.Freeze())
+			return w.Add(g.id, state.Freeze(), chosen.End.Term)
 		})
 	}
 	return savers.Wait()

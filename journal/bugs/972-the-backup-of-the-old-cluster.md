@@ -1,0 +1,13 @@
+# B972. `recover` passed over the backup from which the cluster had been restored
+
+**Found by:** a model that read the fix of B745.
+
+**How it showed.** A node was down while its cluster was restored, and was later the only survivor. `recover --backup` was given that same backup. It went on from the empty logs, and all 1,000 sales were missing.
+
+**Cause.** Another cluster's log times and tenures say nothing about this one's, so its backup was never taken for newer.
+
+**Fix.** It is newer than a log from before the restore; rule F6 of [spec/recover.md](../../spec/recover.md) says how that is told. The plan also says when such a backup is not used.
+
+**Test:** `TestAnotherClustersBackupReplacesOnlyALogFromBeforeTheRestore`.
+
+**Cost.** A group that a later split added has no record of the restore. If it has no key left, it looks like one from before, and gets the backup's keys again. The plan names it.
