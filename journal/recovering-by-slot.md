@@ -24,6 +24,5 @@ gives up its last entries. It now compares the tenures.
 
 ## What is left
 
-- A slot does not go back to a group that is still in a handoff from before the slot's last one. It then comes from the backup.
-- A leader that was cut off goes on stamping entries for a moment. If it is the only survivor, its log can pass for later than a backup that was taken within that moment.
-- No model and no seeded test covers these rules yet.
+`TestEachSlotStaysAsNewAsItsBestSurvivingCopy` loses groups at random steps of handoffs and of interrupted recoveries, with stale logs and stale maps. It runs the real plan, map, states and backups, and plays the rest.
+It has no retired groups, no restores and no lost nodes that return, and no model covers these rules.
