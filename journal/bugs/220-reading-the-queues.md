@@ -7,7 +7,7 @@ and then tried its guesses.
 |---|---|---|---|
 | B220 | With syncs of 150 ms, 1,280 workers sent `BLPOP` for a full list through the proxy and the Go client. 1,236 of them ran out of time, with an unknown outcome. | A first attempt goes on a shared connection and cannot wait. The node still ran it alone, so it held up every other call there for a whole commit. | Mended by `Batch.MayWait`: all 1,280 get their items. `queues.TestPopsThatNeedNotWaitShareTheirCommits` |
 | B221 | `XREADGROUP` went on waiting after its stream had expired. Valkey answers `NOGROUP` at once. | Only writes woke requests, and an expiry is no write. | Mended: it runs again at the expiry. `group.TestConsumersAreWokenWhenTheirStreamExpires` |
-| B222 | An `XACK` took 3 ms while 10 groups were blocked on its stream, and 11 to 13 ms with 1,000 to 3,000, on a busy machine. | Any change to a key runs the first request of each of its lines again. | Open, and costs only time. Effects would have to say which part of a stream they change. `group.TestAnAcknowledgementRunsNoBlockedConsumerAgain` |
+| B222 | An `XACK` took 3 ms while 10 groups were blocked on its stream, and 11 to 13 ms with 1,000 to 3,000, on a busy machine. | Any change to a key runs the first request of each of its lines again. | [A change now says which part of the stream it is to](222-acknowledgements-woke-consumers.md). `group.TestAnAcknowledgementRunsNoBlockedConsumerAgain` |
 | B223 | A group could hold more unanswered requests than its bound. | The count was compared for equality, and woken requests could step past it. | Mended. `group.TestWokenRequestsDoNotLiftTheBoundOnUnansweredOnes` |
 | B224 | In a full turn, each group could run a request of 100 ms, which together could bring on an election. It was found by reading; one try on real processes did not show it. | Each group's task had a whole turn's time to itself. | Mended: the tasks tell the pacer what they spend. |
 

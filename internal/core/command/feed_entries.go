@@ -22,8 +22,9 @@ func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
 	c.Tx, c.draft, c.work, c.clearing, c.halt = d.Tx(0), d, work{}, clearing{}, OK
 	start := c.Savepoint()
+	c.TakeEffort(1)
 	full = d.Reap(keysMax)
-	c.upkeep += c.Written() / bytesPerRemoval * writeKeySteps
+	c.upkeep += c.TakeEffort(stepTime) + c.Written()/bytesPerRemoval*writeKeySteps
 	if c.reportEdits(); c.PassedLimit() != nil { // The bounds on a batch should prevent this. No key may go without its report.
 		c.Rollback(start)
 	}
@@ -81,6 +82,9 @@ func (c *Call) report(f kv.Feed, edits []kv.Edit) {
 			edits = edits[next+1:]
 			next = slices.IndexFunc(edits, concerns)
 			w.add(appendFields(make([][]byte, 0, 10), e, next < 0)...)
+			if e.Expired && c.upkeep < stepsMax { // A write that fits should not fail because its keys have just expired.
+				c.steps, c.upkeep = c.steps-changeSteps, c.upkeep+changeSteps
+			}
 		}
 		w.trim(w.bytes - before)
 	})

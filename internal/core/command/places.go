@@ -14,14 +14,19 @@ import (
 func (c *Call) Get(key []byte) (v kv.Value, expiry int64, present bool) { return c.at(key).Get(key) }
 func (c *Call) SizeOf(key []byte) (size int, present bool)              { return c.at(key).SizeOf(key) }
 func (c *Call) Elements(key []byte) kv.Elements                         { return c.at(key).Elements(key) }
-func (c *Call) Put(key, value []byte, expiry int64)                     { c.timed(key, expiry).Put(key, value, expiry) }
 func (c *Call) Create(key []byte, t kv.Type, expiry int64) {
 	c.timed(key, expiry).Create(key, t, expiry)
 }
 func (c *Call) Expire(key []byte, expiry int64) { c.timed(key, expiry).Expire(key, expiry) }
 
+func (c *Call) Put(key, value []byte, expiry int64) {
+	if c.mayWriteKey() {
+		c.timed(key, expiry).Put(key, value, expiry)
+	}
+}
+
 func (c *Call) Delete(key []byte) (present bool) {
-	if present = c.at(key).Delete(key); present {
+	if present = c.mayWriteKey() && c.at(key).Delete(key); present {
 		c.noteRemoval()
 	}
 	return present

@@ -214,7 +214,7 @@ func xreadgroup(c *Call, args [][]byte) error {
 	c.showFindings(found)
 	if found == nil {
 		for _, key := range r.keys {
-			c.want(key, "group "+string(r.group), r.timeout)
+			c.want(key, wantOfGroup(r.group), r.timeout)
 			c.needs(key)
 		}
 	}

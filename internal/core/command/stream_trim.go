@@ -141,7 +141,7 @@ func (s stream) dropOldest(n int, candidates span, t trimming) {
 		}
 	}
 	for name := range s.walk(candidates, kv.Ascending) {
-		if t.roughly && s.c.steps+s.c.Probes()*probeSteps > stepsMax/2 { // The rest is for the commands that follow.
+		if t.roughly && s.c.allSteps() > stepsMax/2 { // The rest is for the commands that follow.
 			return
 		}
 		if s.release(idAtEnd(name), t.policy) {

@@ -8,7 +8,6 @@ import "time"
 const (
 	stepsMax      = 1 << 21
 	scoreSteps    = 2  // To write a score as text.
-	probeSteps    = 8  // For each of kv.Tx.Probes.
 	keepSteps     = 8  // To hold an element in a result that is being built.
 	lookupSteps   = 16 // To find an element by its name or its rank.
 	changeSteps   = 96 // To add, replace or remove one, on the leader and then on every replica.
@@ -80,17 +79,32 @@ func (x *Runner) spendOnKeys(row *Row, args [][]byte) bool {
 // spendOnSorting counts one item's part in a sort, in which it may be compared some twenty times.
 func (c *Call) spendOnSorting(item []byte) { c.spend(lookupSteps, 4*len(item)) }
 
-// allSteps adds the work that only package kv can count.
-func (c *Call) allSteps() int { return c.steps + c.Probes()*probeSteps }
+// allSteps first adds the work that only package kv can count.
+func (c *Call) allSteps() int {
+	c.steps += c.TakeEffort(stepTime)
+	return c.steps
+}
+
+// overworked reports whether the batch has passed the limit on work.
+func (c *Call) overworked() bool { return c.allSteps()-c.excused > stepsMax && !c.unbounded }
+
+// mayWriteKey fails a command whose batch is to be undone for its work, since it may have thousands of keys left.
+func (c *Call) mayWriteKey() bool {
+	if c.overworked() {
+		c.fail(c.PassedLimit())
+		return false
+	}
+	return true
+}
 
 // PassedLimit returns an error if the batch has done more than it may. None of its changes will then stand.
 func (c *Call) PassedLimit() error {
 	switch {
 	case c.halt != OK:
 		c.passed = Failure(c.halt.String())
-	case c.unbounded:
-	case c.allSteps()-c.excused > stepsMax:
+	case c.overworked():
 		c.passed, c.ranOut = errTooMuchWork, true
+	case c.unbounded:
 	case c.Written() > WrittenBytesMax:
 		c.passed = errWritesTooMuch
 	}

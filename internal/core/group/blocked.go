@@ -3,6 +3,7 @@ package group
 import (
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
@@ -33,12 +34,20 @@ func (g *Group) noteChanges(req *Request, draft *kv.Draft) {
 }
 
 func (g *Group) stirChanged(draft *kv.Draft) {
+	blocked := &g.reign.blocked
 	for change := range draft.Changed() {
 		if change.All {
-			g.reign.blocked.stirAll()
+			blocked.stirAll()
 			return
 		}
-		g.reign.blocked.stir(change.Key)
+		if !blocked.awaits(change.Key) {
+			continue
+		}
+		if all, what := command.Wakes(draft, change); all {
+			blocked.stir(change.Key)
+		} else if what != "" {
+			blocked.stirLine(lineID{change.Slot, command.Want{Key: string(change.Key), What: what}})
+		}
 	}
 }
 
@@ -91,7 +100,8 @@ func (g *Group) rerun(w *waiter) bool {
 	blocked.running = w
 	g.run(req)
 	if a := req.attempt; a != nil && a.inNoQueue() { // Otherwise all of its line would borrow, for one item.
-		w.lines[0].stirred, a.wokenIn = false, w.lines[0]
+		a.wokenIn = w.lines[0]
+		a.wokenIn.calm()
 	}
 	blocked.dropRunning()
 	g.spend(max(req.Took, rerunTime))

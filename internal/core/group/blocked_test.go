@@ -10,7 +10,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // send submits a command that is in no stream.
@@ -177,7 +176,6 @@ func TestWokenRequestsDoNotLiftTheBoundOnUnansweredOnes(t *testing.T) {
 }
 
 func TestAnAcknowledgementRunsNoBlockedConsumerAgain(t *testing.T) {
-	known.Bug(t, 222, "was run again")
 	r := newRig(t, false)
 	r.send("xadd k 1 f v")
 	r.send("xgroup create k g 0")
@@ -185,4 +183,33 @@ func TestAnAcknowledgementRunsNoBlockedConsumerAgain(t *testing.T) {
 	consumer := r.send("xreadgroup group g b block 0 streams k >")
 	r.send("xack k g 1")
 	r.expect(!consumer.Blocking.Woken, "the consumer was run again")
+}
+
+func TestOneGroupsReadRunsNoConsumerOfAnotherAgain(t *testing.T) {
+	r := newRig(t, false)
+	r.send("xadd k 1 f v")
+	r.send("xgroup create k behind 0")
+	r.send("xgroup create k level $")
+	consumer := r.send("xreadgroup group level b block 0 streams k >")
+	r.send("xreadgroup group behind a streams k >")
+	r.expect(!consumer.Blocking.Woken, "the consumer was run again")
+	r.send("xgroup setid k level 0")
+	r.settle()
+	r.got(consumer, "k 1-0 f v")
+}
+
+// Otherwise a write would take as long as its effects times the lines.
+func TestTheLinesOfAKeyAreGoneThroughOnceHoweverOftenItChanges(t *testing.T) {
+	var room waitingRoom
+	room.keep(new(Request), []command.Want{{Key: "k", What: "1"}}, 0, time.Second)
+	room.stir([]byte("k"))
+	l := room.stirred[0]
+	all := l.ofKey.all
+	l.ofKey.all = []*line{nil} // To go through these would panic.
+	room.stir([]byte("k"))
+	l.ofKey.all = all
+	room.keep(new(Request), []command.Want{{Key: "k", What: "2"}}, 0, time.Second)
+	if room.stir([]byte("k")); len(room.stirred) != 2 {
+		t.Fatalf("%d lines are stirred", len(room.stirred))
+	}
 }

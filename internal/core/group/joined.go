@@ -24,7 +24,7 @@ func (g *Group) passesWaiters(req *Request, draft *kv.Draft) bool {
 		return false
 	}
 	for change := range draft.Changed() {
-		if change.All || len(g.reign.blocked.byKey[string(change.Key)]) > 0 {
+		if change.All || g.reign.blocked.awaits(change.Key) {
 			return true
 		}
 	}

@@ -29,9 +29,18 @@ func byAge(a, b *waiter) int {
 type line struct {
 	lineID
 	waiters []*waiter
-	index   int  // Among the lines of its key.
+	ofKey   *keyLines
+	index   int  // Among those.
 	stirred bool // Its key has changed since one of its waiters last ran.
 }
+
+// keyLines are the lines of one key. There may be thousands, and a write may change the key as often.
+type keyLines struct {
+	all     []*line
+	stirred bool // So is every one of them.
+}
+
+func (l *line) calm() { l.stirred, l.ofKey.stirred = false, false }
 
 type lineID struct {
 	slot uint16
@@ -41,7 +50,7 @@ type lineID struct {
 // A waitingRoom has the blocked requests of one reign. The zero value is empty.
 type waitingRoom struct {
 	lines     map[lineID]*line
-	byKey     map[string][]*line
+	byKey     map[string]*keyLines
 	stirred   []*line // In the order in which that happened. Some may have been dealt with.
 	timetable timetable
 	admitted  uint64
@@ -63,7 +72,7 @@ func (r *waitingRoom) keep(req *Request, wants []command.Want, now, patience tim
 		}
 	}
 	for _, l := range w.lines {
-		l.stirred = false
+		l.calm()
 	}
 	w.until = now + patience
 	r.postpone(w, now)
@@ -71,12 +80,13 @@ func (r *waitingRoom) keep(req *Request, wants []command.Want, now, patience tim
 
 func (r *waitingRoom) lineFor(id lineID) *line {
 	if r.lines == nil {
-		r.lines, r.byKey = map[lineID]*line{}, map[string][]*line{}
+		r.lines, r.byKey = map[lineID]*line{}, map[string]*keyLines{}
 	}
 	l := r.lines[id]
 	if l == nil {
-		l = &line{lineID: id, index: len(r.byKey[id.Key])}
-		r.lines[id], r.byKey[id.Key] = l, append(r.byKey[id.Key], l)
+		ofKey := cmp.Or(r.byKey[id.Key], new(keyLines))
+		l = &line{lineID: id, ofKey: ofKey, index: len(ofKey.all)}
+		r.lines[id], r.byKey[id.Key], ofKey.all = l, ofKey, append(ofKey.all, l)
 	}
 	return l
 }
@@ -116,18 +126,32 @@ func (r *waitingRoom) dropRunning() {
 func (r *waitingRoom) close(l *line) {
 	l.stirred = false
 	delete(r.lines, l.lineID)
-	ofKey := r.byKey[l.Key]
+	ofKey := l.ofKey.all
 	last := len(ofKey) - 1
 	if last == 0 {
 		delete(r.byKey, l.Key)
 		return
 	}
 	ofKey[l.index], ofKey[last].index = ofKey[last], l.index
-	r.byKey[l.Key] = slices.Delete(ofKey, last, last+1)
+	l.ofKey.all = slices.Delete(ofKey, last, last+1)
 }
 
 // stir notes that a key has changed.
-func (r *waitingRoom) stir(key []byte) { r.stirLines(r.byKey[string(key)]) }
+func (r *waitingRoom) stir(key []byte) {
+	if ofKey := r.byKey[string(key)]; ofKey != nil && !ofKey.stirred {
+		ofKey.stirred = true
+		r.stirLines(ofKey.all)
+	}
+}
+
+// stirLine is for a change that concerns only one line, which may not exist.
+func (r *waitingRoom) stirLine(id lineID) {
+	if l := r.lines[id]; l != nil {
+		r.stirLines([]*line{l})
+	}
+}
+
+func (r *waitingRoom) awaits(key []byte) bool { return r.byKey[string(key)] != nil }
 
 func (r *waitingRoom) stirAll() {
 	for _, w := range r.timetable {

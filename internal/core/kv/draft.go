@@ -19,7 +19,6 @@ type Draft struct {
 	record     []byte // The effects that make a retry record, which are logged first.
 	needsStamp bool   // The draft has met an expiry that is not committed.
 	adds       bool
-	probes     int
 
 	editList
 	reporting bool
@@ -89,6 +88,9 @@ type Change struct {
 	Slot uint16
 	Key  []byte
 	All  bool
+
+	Element []byte // If only one of the key's elements has changed, this is its name.
+	Removes bool   // That element has gone.
 }
 
 // Changed yields what the draft has changed so far, even if it has changed it back. A key may come more than once.
@@ -96,7 +98,7 @@ func (d *Draft) Changed() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		for e := range Effects(d.effects) {
 			changes := kinds[e.Kind].changes
-			if changes != noKeys && !yield(Change{e.Slot, e.Key, changes == allKeys}) {
+			if changes != noKeys && !yield(Change{e.Slot, e.Key, changes == allKeys, e.Name, e.Kind == RemoveElement}) {
 				return
 			}
 			if changes == twoKeys && !yield(Change{Slot: e.Slot, Key: e.Value}) {

@@ -67,6 +67,7 @@ func (d *Draft) notesEdits() bool {
 // writeNoting writes an effect, and notes what that does to keys.
 func (tx Tx) writeNoting(e Effect) {
 	declared := tx.Declarations()
+	tx.exert(feedTime, len(declared.Feeds))
 	var keys [2][]byte
 	var olds [2]Content
 	n := 0

@@ -25,6 +25,8 @@ type Overlay struct {
 
 	declared bool // It has shown a change to the feeds of some slot.
 
+	crowds map[instant]crowd // See partyOf.
+
 	draft  Draft
 	buffer []byte
 
@@ -97,6 +99,7 @@ func (o *Overlay) Seal() (entry []byte) {
 
 // Trim lets go of what the state has applied. It must be called between an Apply and the next draft.
 func (o *Overlay) Trim() {
+	o.crowds = nil
 	if o.deltas > 0 {
 		o.rebase()
 	}
@@ -128,7 +131,7 @@ func (o *Overlay) rebase() {
 
 // Shed lets go of the memory that a burst has left. There must be no draft.
 func (o *Overlay) Shed() {
-	o.draft, o.buffer = Draft{}, nil
+	o.draft, o.buffer, o.crowds = Draft{}, nil, nil
 	if len(o.entry) == 0 {
 		o.entry = nil
 	}

@@ -16,6 +16,7 @@ import (
 const (
 	partyKeysMax  = 64        // So many keys that expire at one instant are reaped together.
 	partyPagesMax = 32        // A write looks for them in no more pages.
+	crowdsMax     = 8         // An overlay keeps so many.
 	sortedKeysMax = 2048      // Reap puts so many of one slot's keys in order.
 	reapBytesMax  = 256 << 10 // It stops at about so many bytes of keys and values.
 )
@@ -85,37 +86,84 @@ func (tx Tx) ReapOwed(key []byte) {
 	}
 }
 
-// reapWithParty reaps a key, and the others of its slot that expired at the same instant. Of a crowd it takes those with the same value.
+// reapWithParty reaps a key, and the others of its slot that expired at the same instant.
 func (tx Tx) reapWithParty(key []byte, expiry int64) {
-	t, pages := &tx.committed().keys, 0
-	var party []record
-	for p := range t.schedule.due(expiry) {
-		party = t.appendExpiring(party, p, expiry, expiry)
-		if pages++; pages == partyPagesMax {
-			break
+	party := tx.partyOf(tx.draft.over.find(tx.slot, key).value, expiry)
+	if len(party) == partyKeysMax { // It may be the first few of thousands, each of which would go through it again.
+		if _, owed := tx.owed(party[partyKeysMax-1].key); !owed {
+			party = nil
 		}
 	}
-	own, crowd := record{value: tx.draft.over.find(tx.slot, key).value}, len(party) > partyKeysMax
-	party = slices.DeleteFunc(party, func(r record) bool { return r.value.Large != nil || crowd && !sameValue(r, own) })
-	party = party[:min(len(party), partyKeysMax)]
-	slices.SortFunc(party, byParty)
+	tx.exert(2*recordTime, len(party))
 	for _, r := range party {
 		tx.reap(r.key)
 	}
 	tx.reap(key)
 }
 
-// reap removes a key if its expiry is owed, and reports whether it was.
-func (tx Tx) reap(key []byte) bool {
+// An instant is when some of a slot's keys expire.
+type instant struct {
+	slot   uint16
+	expiry int64
+}
+
+// A crowd is the parties that expire at one instant, by their values. It points into the state.
+type crowd map[string][]record
+
+// partyOf returns the committed keys that expire at an instant, in order. Of a crowd it takes those with the given value.
+// The overlay keeps a crowd until the state changes, since one request may write to thousands of its keys.
+func (tx Tx) partyOf(v Value, expiry int64) []record {
+	o, at := tx.draft.over, instant{tx.slot, expiry}
+	if known, ok := o.crowds[at]; ok {
+		return known[string(v.Small)]
+	}
+	t, pages := &tx.committed().keys, 0
+	var all []record
+	for p := range t.schedule.due(expiry) {
+		all = t.appendExpiring(all, p, expiry, expiry)
+		if pages++; pages == partyPagesMax {
+			break
+		}
+	}
+	crowded := len(all) > partyKeysMax
+	if all = slices.DeleteFunc(all, func(r record) bool { return r.value.Large != nil }); !crowded {
+		slices.SortFunc(all, byParty)
+		return all
+	}
+	parties := make(crowd, len(all))
+	for _, r := range all {
+		tx.exert(recordTime, 6+len(r.value.Small)/128)
+		if party := parties[string(r.value.Small)]; len(party) < partyKeysMax {
+			parties[string(r.value.Small)] = append(party, r)
+		}
+	}
+	for _, party := range parties {
+		slices.SortFunc(party, byParty)
+	}
+	if o.crowds == nil || len(o.crowds) == crowdsMax {
+		o.crowds = map[instant]crowd{}
+	}
+	o.crowds[at] = parties
+	return parties[string(v.Small)]
+}
+
+// owed returns what a key holds, and reports whether its expiry is owed.
+func (tx Tx) owed(key []byte) (Value, bool) {
 	d := tx.draft
 	h, stored := d.over.lookUp(tx.slot, key)
 	purged, _ := d.over.number(tx.slot, purgeKey)
-	if !stored || !d.expired(h.expiry) || h.expiry < int64(purged) {
+	return h.value, stored && d.expired(h.expiry) && h.expiry >= int64(purged)
+}
+
+// reap removes a key if its expiry is owed, and reports whether it was.
+func (tx Tx) reap(key []byte) bool {
+	value, owed := tx.owed(key)
+	if !owed {
 		return false
 	}
 	tx.writeUnnoted(Effect{Kind: Remove, Key: key})
 	if tx.Declarations().cover(key) {
-		d.note(Edit{Slot: tx.slot, Key: key, Old: contentOf(h.value, true), Expired: true})
+		tx.draft.note(Edit{Slot: tx.slot, Key: key, Old: contentOf(value, true), Expired: true})
 	}
 	return true
 }
@@ -145,6 +193,7 @@ func (s schedule[T]) visit(i int, by int64, yield func(T) bool) bool {
 
 // appendExpiring appends those of a page's records that expire between two times, both included.
 func (t *table) appendExpiring(all []record, p *page, from, to int64) []record {
+	t.pool.exert(cellTime, len(p.cells))
 	for _, c := range p.cells {
 		if from <= c.expiry && c.expiry <= to {
 			all = append(all, record{c.rank, p.key(c.extent), decodeValue(p.bytes(c.extent), &t.shelf), c.expiry})

@@ -24,6 +24,8 @@ type pool struct {
 	schedule schedule[*table]
 	keeping  schedule[*table] // These tables are never swept.
 
+	effort time.Duration // See effort.go.
+
 	pages   int
 	written int64   // The bytes that were stored since the last sweep.
 	credit  float64 // So many pages may be swept now.

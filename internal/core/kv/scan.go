@@ -64,6 +64,7 @@ func (tx Tx) scan(position uint32, budget *scanBudget, found func(key []byte, t 
 		position = positionOf(r.rank)
 		if tx.expired(r.expiry) {
 			budget.expired--
+			tx.exert(recordTime, 1)
 			continue
 		}
 		found(r.key, r.value.Type)

@@ -177,6 +177,7 @@ func (t *table) clear() {
 // expired counts the records that expire by the given time.
 func (t *table) expired(by int64) int {
 	return t.schedule.sum(0, by, func(p *page) (n int) {
+		t.pool.exert(cellTime, len(p.cells))
 		for _, c := range p.cells {
 			if c.expiry <= by {
 				n++

@@ -184,15 +184,6 @@ func (tx Tx) Written() int {
 	return len(tx.draft.effects)
 }
 
-// Probes returns how many elements the draft has looked up just to find its way among uncommitted ones.
-// That is work which a command cannot count for itself.
-func (tx Tx) Probes() int {
-	if tx.draft == nil {
-		return 0
-	}
-	return tx.draft.probes
-}
-
 // Savepoint marks how far the draft has got, in all slots.
 func (tx Tx) Savepoint() Savepoint {
 	if tx.draft == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sort"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv/tree"
 )
@@ -34,7 +35,7 @@ func (c *collection) walkCommitted(from, to int, direction Direction, yield func
 func (c *collection) walkMerged(from, to int, direction Direction, yield func(name, value []byte) bool) {
 	c.walks++ // A write during the walk then forks the trees, and leaves those of the cursors as they are.
 	defer func() { c.walks-- }()
-	m := merger{over: c.over, step: int(direction), base: c.base.Cursor(), hidden: c.hidden.Cursor(), added: c.added.Cursor()}
+	m := merger{over: c.over, pool: &c.over.state.keys, step: int(direction), base: c.base.Cursor(), hidden: c.hidden.Cursor(), added: c.added.Cursor()}
 	if direction == Ascending {
 		m.seek(c, from)
 	} else {
@@ -51,6 +52,7 @@ func (c *collection) walkMerged(from, to int, direction Direction, yield func(na
 // A merger reads the committed elements, less the hidden ones, plus the added ones.
 type merger struct {
 	over                *Overlay
+	pool                *pool // It counts the effort.
 	base, hidden, added tree.Cursor
 	b, h, a             int // The next rank in each of those.
 	step                int
@@ -60,6 +62,7 @@ type merger struct {
 func (m *merger) seek(c *collection, rank int) {
 	m.a = m.search(c.added.Len(), func(i int) bool {
 		name, _, _ := m.added.At(i)
+		m.pool.exert(4*time.Nanosecond, len(name)/comparedBytesPerNanosecond)
 		return c.base.Rank(name)-c.hidden.Rank(name)+i >= rank
 	})
 	visible := rank - m.a
@@ -74,6 +77,11 @@ func (m *merger) compare(hidden, committed int) int {
 	if !exists {
 		return -1
 	}
+	return m.order(name, other)
+}
+
+func (m *merger) order(name, other []byte) int {
+	m.pool.exert(time.Nanosecond, min(len(name), len(other))/comparedBytesPerNanosecond)
 	return bytes.Compare(name, other)
 }
 
@@ -81,7 +89,7 @@ func (m *merger) next() (name, value []byte) {
 	m.skipHidden()
 	name, value, inBase := m.base.At(m.b)
 	other, number, inAdded := m.added.At(m.a)
-	if !inAdded || inBase && bytes.Compare(name, other) != m.step {
+	if !inAdded || inBase && m.order(name, other) != m.step {
 		m.b += m.step
 		return name, value
 	}
@@ -91,18 +99,17 @@ func (m *merger) next() (name, value []byte) {
 	return latest.key, latest.value.Small
 }
 
-// shortRunMax is how many hidden elements it is cheaper to step over than to search among. Four steps take about as long as one probe.
+// shortRunMax is how many hidden elements it is cheaper to step over than to search among.
 const shortRunMax = 8
 
 // skipHidden passes over a long run of hidden elements without visiting each. A busy queue has one at its head.
 func (m *merger) skipHidden() {
-	for i := range shortRunMax {
+	for range shortRunMax {
 		if m.h < 0 || m.h >= m.hidden.Len() || m.compare(m.h, m.b) != 0 {
 			return
 		}
-		if m.b, m.h = m.b+m.step, m.h+m.step; i%4 == 3 {
-			m.over.draft.probes++
-		}
+		m.b, m.h = m.b+m.step, m.h+m.step
+		m.pool.exert(recordTime, 1)
 	}
 	left := m.hidden.Len() - m.h
 	if m.step < 0 {
@@ -115,10 +122,10 @@ func (m *merger) skipHidden() {
 	m.b, m.h = m.b+run*m.step, m.h+run*m.step
 }
 
-// search is sort.Search, but it first tries the two ends, where most commands work. It counts its probes for the draft.
+// search is sort.Search, but it first tries the two ends, where most commands work.
 func (m *merger) search(n int, reached func(int) bool) int {
 	probe := func(i int) bool {
-		m.over.draft.probes++
+		m.pool.exert(probeTime, 1)
 		return reached(i)
 	}
 	switch {
