@@ -54,6 +54,8 @@ type Call struct {
 	turn       *turn            // only under Session.Go
 	recorded   func(history.Op) // takes its end, if it is being recorded
 
+	isReceipt bool // It takes none of the PendingMax places. See acknowledge.
+
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
 }
@@ -263,6 +265,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		}
 	}
 	if r.kind != '-' {
+		replyBytes := r.size()
 		if r.flat != nil {
 			call.Batch.Reply, r.flat = *r.flat, nil
 		} else if call.Batch != nil {
@@ -273,6 +276,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			return
 		}
 		c.budget.earn()
+		c.acknowledge(call, replyBytes)
 		call.Outcome, call.answeredBy = Done, from
 		if r.outbox != nil {
 			c.passOn(call, r.outbox)
@@ -375,7 +379,9 @@ func (c *Client) end(call *Call) {
 	if call.turn != nil {
 		freed = call.turn.end(call)
 	}
-	c.admitted.Add(-1) // so that Finished can start a call in its place
+	if !call.isReceipt {
+		c.admitted.Add(-1) // so that Finished can start a call in its place
+	}
 	if call.Finished != nil {
 		call.Finished(call)
 	}
