@@ -1,16 +1,14 @@
-# B735: Borrowed keys stay locked for as long as one node cannot reach another cell
+# B735: borrowed keys stayed locked while one leader could not reach another cell
 
-A model that tested a record of requests against every promise found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "crash or hang", and it takes an ordinary fault.
+**Who found it.** A model that tested a record of requests against every promise, on real processes of 0d1a02ad.
 
-Borrowed keys stay locked while one leader cannot reach another cell, and `tappet status` exits 0.
+**How it showed.** Ten nodes formed two cells. While journeys ran, their home's leader lost its links to the other cell. After 25 s both groups took writes, but a plain `MGET` of the second train's seats still got `TRYAGAIN`.
 
-This is a hang, and takes a partial split.
+**Cause.** A letter went only to members of the group that it was for, and a node passed on only letters for its own groups. So no Return left, though the home's four followers reached the lender.
 
-Ten nodes form two cells. While journeys run, their home's leader loses its links to the other cell's five nodes. All other links work. After 25 s both groups take writes and `tappet status` exits 0, but a plain `MGET` of the second train's seats still gets `TRYAGAIN`. They come back only with the links. Three runs of three failed. The control, which spares the link to the lender's leader, passed.
+**Fix.** Any node passes a letter on, and a letter may be passed on twice, which allows for a member of each group. A leader that has heard nothing from a group for 200 ms sends a repeated letter to all the members of both groups.
+Each node then answers through the one that brought it the latest letter. The count of relays travels in a field that the last release ignores, and its nodes pass letters on as they did.
 
-A letter goes only to members of the group that it is for (internal/core/engine/post.go:82), and a node passes on only letters for its own groups (line 113). So no Return leaves, though the home's four followers reach the lender. Nothing makes that leader give way, or reports the old loan. I would also send letters by way of the sender's own followers, and have a group report a loan that is over 5 s old.
+**Tests.** `sim.TestALeaderThatIsCutOffFromAnotherCellStillBorrowsThere` and `open.TestLentKeyNeverComesBack`.
 
-## State
-
-It is open, and no fix has been tried yet. `open.TestLentKeyNeverComesBack` shows it, and is marked as expected to fail.
+**Cost.** While a group is silent, each node that has letters for it makes up to 20 searches a second, of about 25 messages each. A large letter makes the next search wait longer.

@@ -38,7 +38,7 @@ const (
 	Digest                        // "at (LogTerm, Index), my state hashed to Hint"
 )
 
-// Post is for no replica. Its Body is a letter from one group to another, and its Index the node that wrote that.
+// Post is for no replica. Its Body is a letter from one group to another, its Index the node that wrote that, and its Term how many have passed it on.
 const Post Kind = 40
 
 var raftTypes = [...]pb.MessageType{

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // This file carries letters between the leaders of groups. One that reaches another member of its group is passed on to the
 // leader, whose answer then shows where it is. So it takes no gossip to find a leader, even in another cell.
+//
+// If two leaders cannot reach each other, members of either group carry their letters. A leader finds such a way by writing to all of
+// them, and each node then answers through the one that brought it the latest letter.
 
 type post struct {
 	outbox  []posting
@@ -22,11 +26,29 @@ type post struct {
 // A writer is the node that a group's latest letter came from.
 type writer struct {
 	node     placement.NodeID
+	via      placement.NodeID // It brought that letter.
+	heardAt  time.Duration
 	directAt time.Duration // When a letter last came straight from the group's leader.
-	cutOff   bool          // For cutOffAfter, they have come only by way of others.
+	searchAt time.Duration // No letter goes to all the members before this.
 }
 
-const cutOffAfter = 200 * time.Millisecond
+const (
+	cutOffAfter = 200 * time.Millisecond
+	// A group may be silent because it is overloaded, so searches are few, and fewer after a large one.
+	searchEvery, searchPerByte = 50 * time.Millisecond, 250 * time.Nanosecond
+	// relaysMax allows for a member of each group.
+	relaysMax = 2
+)
+
+// cutOff reports whether letters have lately come only by way of others.
+func (w writer) cutOff() bool { return w.heardAt-w.directAt > cutOffAfter }
+
+// An envelope is a letter on its way.
+type envelope struct {
+	writer placement.NodeID
+	relays uint64 // So many nodes have passed it on.
+	letter []byte
+}
 
 type posting struct {
 	letter *command.Letter
@@ -45,16 +67,35 @@ func (e *Engine) flushPost() (delivered bool) {
 			e.touch(l.To).Receive(l)
 			delivered = true
 		} else {
-			leader, letter := e.guessLeader(l.To), l.Append(nil)
-			e.sendLetter(leader, e.Self, letter)
-			if e.outbox[i].again || e.writers[l.To].cutOff {
-				e.sendLetter(e.otherMember(l.To, leader), e.Self, letter)
-			}
+			e.sendOwn(l, e.outbox[i].again)
 		}
 	}
 	clear(e.outbox)
 	e.outbox = e.outbox[:0]
 	return delivered
+}
+
+func (e *Engine) sendOwn(l *command.Letter, again bool) {
+	v, w, now := envelope{writer: e.Self, letter: l.Append(nil)}, e.writers[l.To], e.now.Monotonic
+	ways := e.waysTo(l.To, again)
+	if again && now-w.heardAt > cutOffAfter && now >= w.searchAt {
+		ways = slices.Concat(ways, e.planned(l.To).Members, e.planned(l.From).Members)
+		w.searchAt = now + searchEvery + time.Duration(len(v.letter))*searchPerByte
+		e.writers[l.To] = w
+	}
+	e.sendLetter(v, ways...)
+}
+
+// waysTo returns the nodes that are likeliest to lead a group, or to reach its leader. Some may be 0.
+func (e *Engine) waysTo(id placement.GroupID, inDoubt bool) []placement.NodeID {
+	w, ways := e.writers[id], []placement.NodeID{e.guessLeader(id)}
+	if w.cutOff() {
+		ways = append(ways, w.via)
+	}
+	if inDoubt || w.cutOff() {
+		ways = append(ways, e.otherMember(id, ways[0]))
+	}
+	return ways
 }
 
 // answerForRetired speaks for a group that ended with no loan and no outcome. See spec/handoff.md.
@@ -72,10 +113,7 @@ func (e *Engine) guessLeader(id placement.GroupID) placement.NodeID {
 	if g := e.Group(id); g != nil && g.Replica().Leader() != 0 {
 		return g.Replica().Leader()
 	}
-	if w, known := e.writers[id]; known {
-		return w.node
-	}
-	return e.planned(id).Leader
+	return cmp.Or(e.writers[id].node, e.planned(id).Leader)
 }
 
 // otherMember picks one that may know the leader better, or reach it when this node cannot. It returns 0 if there is none.
@@ -87,10 +125,12 @@ func (e *Engine) otherMember(id placement.GroupID, tried placement.NodeID) place
 	return others[e.Random()%uint64(len(others))]
 }
 
-func (e *Engine) sendLetter(to, writer placement.NodeID, letter []byte) {
-	if to != 0 && to != e.Self {
-		from := membership.Founder(e.Self)
-		e.peer(to).link.Post(&consensus.Message{Kind: consensus.Post, From: from, To: membership.Founder(to), Index: uint64(writer), Body: letter})
+func (e *Engine) sendLetter(v envelope, nodes ...placement.NodeID) {
+	for _, to := range e.othersAmong(nodes) {
+		if to != 0 && to != v.writer {
+			m := consensus.Message{Kind: consensus.Post, From: membership.Founder(e.Self), To: membership.Founder(to), Term: v.relays, Index: uint64(v.writer), Body: v.letter}
+			e.peer(to).link.Post(&m)
+		}
 	}
 }
 
@@ -99,19 +139,20 @@ func (e *Engine) receiveLetter(m *consensus.Message) error {
 	if err != nil {
 		return err
 	}
-	w := writer{node: placement.NodeID(m.Index), directAt: e.writers[l.From].directAt}
-	direct := w.node == m.From.Node()
-	if direct {
-		w.directAt = e.now.Monotonic
+	v, w := envelope{placement.NodeID(m.Index), m.Term + 1, m.Body}, e.writers[l.From]
+	w.node, w.via, w.heardAt = v.writer, m.From.Node(), e.now.Monotonic
+	if w.via == w.node {
+		w.directAt = w.heardAt
 	}
-	w.cutOff = e.now.Monotonic-w.directAt > cutOffAfter
 	e.writers[l.From] = w
 	switch g := e.Group(l.To); {
-	case g == nil:
-	case g.Reigns():
+	case g != nil && g.Reigns():
 		e.touch(l.To).Receive(l)
-	case direct:
-		e.sendLetter(g.Replica().Leader(), w.node, m.Body)
+	case v.relays > relaysMax:
+	case g != nil:
+		e.sendLetter(v, g.Replica().Leader())
+	default:
+		e.sendLetter(v, e.waysTo(l.To, true)...)
 	}
 	return nil
 }

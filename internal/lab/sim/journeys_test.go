@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -167,4 +169,62 @@ func TestASlotWaitsForTheReturnOfItsLentKey(t *testing.T) {
 		}
 		s.awaitAbsent(s.submitToLeader(command.New("exists", note)))
 	})
+}
+
+// lendsDespite plays writes on two groups with different leaders, after some links have been cut. None may be turned away.
+func lendsDespite(t *testing.T, nodes int, apart func(home, lender placement.Group) bool, cut func(s *simulation, home, lender *machine, lenders []*machine)) {
+	t.Parallel()
+	s := newSimulation(newDice(*first), settings{nodes: nodes, groups: 5, logBytes: 1 << 20, hop: ms, sync: ms}, audience())
+	err := s.play(func() {
+		s.found(s.spreadGroups())
+		s.roaming = roamingTags // The audit of the log then allows loans.
+		s.wait(3 * sec)
+		lent := key(roamingTags[0], "note")
+		groupOf := func(key string) placement.GroupID { return s.plan.GroupOf(placement.Slot([]byte(key))) }
+		lending, own := s.plan.Groups[groupOf(lent)], 0
+		for ; own < 100 && !apart(s.plan.Groups[groupOf(strconv.Itoa(own))], lending); own++ {
+		}
+		home, _ := s.leader(int(groupOf(strconv.Itoa(own))))
+		lender, _ := s.leader(int(groupOf(lent)))
+		var lenders []*machine
+		for _, id := range lending.Members {
+			lenders = append(lenders, s.machine(id))
+		}
+		if own == 100 || home == lender {
+			s.violated("the script is stuck: no group lies apart in %v", s.plan.Groups)
+		}
+		cut(s, home, lender, lenders)
+		s.wait(2 * sec)
+		for i := range 30 {
+			write := s.submitToLeader(command.New("del", strconv.Itoa(own), lent))
+			s.within(2*sec, ms, func() bool { return write.Outcome != 0 })
+			if write.Outcome != group.Done {
+				s.violated("write %d ended with outcome %d", i, write.Outcome)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s *simulation) sever(one *machine, others ...*machine) {
+	s.cut([]*machine{one}, others)
+	s.cut(others, []*machine{one})
+}
+
+func TestALeaderThatIsCutOffFromAnotherCellStillBorrowsThere(t *testing.T) {
+	lendsDespite(t, 10, func(home, lender placement.Group) bool {
+		return !slices.ContainsFunc(home.Members, func(n placement.NodeID) bool { return slices.Contains(lender.Members, n) })
+	},
+		func(s *simulation, home, _ *machine, lenders []*machine) { s.sever(home, lenders...) })
+}
+
+func TestTwoLeadersLendThroughTheOneNodeThatReachesBoth(t *testing.T) {
+	lendsDespite(t, 5, func(home, lender placement.Group) bool { return home.Leader != lender.Leader },
+		func(s *simulation, home, lender *machine, _ []*machine) {
+			others := s.allBut(home, lender)
+			s.sever(home, lender, others[0])
+			s.sever(lender, others[1])
+		})
 }
