@@ -1,16 +1,14 @@
-# B828: On slow disks, journeys keep a split from ever ending
+# B828: on slow disks, journeys kept a split from ever ending
 
-A model that tested power cuts, clocks and far links found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "crash or hang", and it takes an ordinary fault.
+**Who found it.** A model that tested power cuts, clocks and far links, on real processes of 0d1a02ad.
 
-On slow disks or links, journeys keep a split from ever ending.
+**How it showed.** With syncs of 400 ms, forty journeys a second ended on one train, and a split was to move that train's slot. After 60 s no slot had moved. `FLUSHALL` failed in the same way.
 
-Forty journeys a second end on one train, each with a seat of its own, and all succeed. A split is then to move that train's slot. After 60 s not one of 4,096 slots has moved, and a quarter of the journeys have got `UNCERTAIN`. It failed 2 runs of 2 with slow syncs, and the one run with slow links. The control, with syncs of 100 ms, passes. With 40 clients that each wait for their answer, the slots sometimes get through. Beside such journeys, `FLUSHALL` also failed in every try. This confirms a lead in the report on clients' requests.
+**Cause.** The gate that keeps new loans out lapsed after 1 s, and belonged to one request. A loan lasts for several commits, so new ones were granted before the last was back. After a Pause had failed, the mover also began its copy again.
 
-**Cause:** the gate of `drained` lapses after `drainTime`, which is 1 s (internal/core/command/gates.go:23). A loan lasts for two commits and a round trip. So the Lends that waited at the gate are granted before the last loan is back, and the Pause starts again.
+**Fix.** The gate belongs to the slots, and stays closed for 2.2 s after each time that a request finds them with loans, which is until its resend has come. The mover tries its Pause three times.
+A loan whose home is down would keep such a gate closed for good, so none is closed or renewed while the slots have a loan that is over 4 s old.
 
-**Fix:** keep the gate closed for as long as its batch waits, up to the deadline.
+**Tests.** `group.TestNoLoanIsMadeWhileAPauseWaitsForASlowOne`, `group.TestAPauseThatWaitsForAStuckLoanKeepsOthersOutOnlyForAWhile` and `open.TestJourneysStarveSplit`.
 
-## State
-
-It is open, and no fix has been tried yet. `open.TestJourneysStarveSplit` shows it, and is marked as expected to fail.
+**Cost.** If a loan sticks just as its slot is to move or be flushed, other requests cannot borrow from that range for up to about 6 s. Before, they waited for 1 s in every 2 for as long as the loan lasted.

@@ -14,13 +14,17 @@ import (
 type gate struct {
 	Lock
 	slots       placement.SlotRange
-	owner       time.Duration // The first run of the batch that closed it.
+	owner       time.Duration // The first run of the batch that hushes.
 	from, until time.Duration
 	hushes      bool
 }
 
-// drainTime is how long a gate stays closed for loans that do not come back.
-const drainTime = time.Second
+const (
+	// drainTime is how long a gate stays closed after a batch has begun to wait at it. That outlasts the batch's deadline, until it comes again.
+	drainTime = 2200 * time.Millisecond
+	// stuckAfter is the age at which a loan is past explaining by slow disks and links. No gate is kept closed for the sake of such a one.
+	stuckAfter = 4 * time.Second
+)
 
 const (
 	// Hush takes a number of milliseconds. For that long, or until a Freeze, the group lends nothing, runs no write across
@@ -51,15 +55,15 @@ func (ls *loans) lapse(now time.Duration) {
 	})
 }
 
-// ownGate returns the gate that the batch has closed in an earlier run, or else closes one.
-func (c *Call) ownGate(slots placement.SlotRange, length time.Duration, hushes bool) *gate {
+// ownHush returns the gate that the batch has closed in an earlier run, or else closes one.
+func (c *Call) ownHush(length time.Duration) *gate {
 	c.Batch.firstRun = cmp.Or(c.Batch.firstRun, c.logTime)
 	for _, g := range c.loans.gates {
-		if g.owner == c.Batch.firstRun && g.slots == slots && g.hushes == hushes {
+		if g.hushes && g.owner == c.Batch.firstRun {
 			return g
 		}
 	}
-	g := &gate{slots: slots, owner: c.Batch.firstRun, from: c.logTime, until: c.logTime + length, hushes: hushes}
+	g := &gate{slots: allSlots, owner: c.Batch.firstRun, from: c.logTime, until: c.logTime + length, hushes: true}
 	c.loans.gates = append(c.loans.gates, g)
 	return g
 }
@@ -71,12 +75,28 @@ func (c *Call) openGate(g *gate) {
 
 // drained reports whether the slots have no loans. Otherwise the batch waits for that, and no new loans are made meanwhile.
 func (c *Call) drained(slots placement.SlotRange) bool {
-	g := c.ownGate(slots, drainTime, false)
+	if c.meetsLoans(slots, c.logTime-stuckAfter) {
+		return false
+	}
+	g := c.gateOf(slots)
 	if c.meetsLoans(slots, math.MaxInt64) {
+		g.until = c.logTime + drainTime
 		return false
 	}
 	c.openGate(g)
 	return true
+}
+
+// gateOf returns the gate that all batches share which wait for these slots to be drained.
+func (c *Call) gateOf(slots placement.SlotRange) *gate {
+	for _, g := range c.loans.gates {
+		if !g.hushes && g.slots == slots {
+			return g
+		}
+	}
+	g := &gate{slots: slots}
+	c.loans.gates = append(c.loans.gates, g)
+	return g
 }
 
 // awaitUnhushed stops the batch if a backup has hushed the group.
@@ -90,7 +110,7 @@ func (c *Call) awaitUnhushed() {
 
 func hush(c *Call, args [][]byte) error {
 	millis := min(int64(c.integer(args[1])), hushTimeMax.Milliseconds())
-	g := c.ownGate(allSlots, time.Duration(millis)*time.Millisecond, true)
+	g := c.ownHush(time.Duration(millis) * time.Millisecond)
 	c.meetsLoans(allSlots, math.MaxInt64)
 	c.Reply.Int(c.numberOf(g))
 	return nil

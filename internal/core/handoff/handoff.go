@@ -30,6 +30,9 @@ const oversize = 8
 // triesMax is how often in a row the taker may fail to answer before the copy is given up. It outlasts an election.
 const triesMax = 100
 
+// pausesMax requests, each with its deadline, outlast any loan that is not stuck.
+const pausesMax = 3
+
 // outrunsMax is how many copies in a row may fail to keep up with the writes. The next one stops them first.
 const outrunsMax = 2
 
@@ -137,7 +140,7 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 		return err
 	}
 	if m.outruns >= outrunsMax {
-		if _, err := m.askGiver(command.Pause); err != nil {
+		if err := m.pause(); err != nil {
 			return err
 		}
 	}
@@ -171,7 +174,7 @@ func (m *Mover) copyAhead() error {
 
 // switchOver is the part for which clients wait. The Give comes after the last part, so no successor has to copy while they do.
 func (m *Mover) switchOver() error {
-	if _, err := m.askGiver(command.Pause); err != nil {
+	if err := m.pause(); err != nil {
 		return err
 	}
 	last, err := m.ship(command.Drain)
@@ -182,6 +185,16 @@ func (m *Mover) switchOver() error {
 		return err
 	}
 	return m.askTaker(command.Take, m.parts, last.Closing)
+}
+
+// pause asks again while the giver waits for its loans. To begin another copy would take so long that it made new ones.
+func (m *Mover) pause() (err error) {
+	for range pausesMax {
+		if _, err = m.askGiver(command.Pause); !errors.Is(err, errNoAnswer) {
+			break
+		}
+	}
+	return err
 }
 
 // ship has the giver export something, and sends that to the taker.
