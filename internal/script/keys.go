@@ -17,6 +17,11 @@ var (
 	// A plainCall has the name of a command, and what follows that if it is a variable or an item of KEYS.
 	plainCall  = regexp.MustCompile(`call\(\s*['"](\w+)['"]\s*(?:,\s*(KEYS\[\w+\]|\w+)\s*[,)])?`)
 	assignment = regexp.MustCompile(`(\w+)\s*=\s*(KEYS\[\w+\]\s*(?:;|--|$))?`)
+	// A binding gives several names values that no assignment shows: those of a loop, of a function, or before one equals sign.
+	binding = regexp.MustCompile(`\bfor\s([\w\s,]+?)\bin\b|\bfunction\b[\w\s.:]*\(([^)]*)\)|((?:\w+\s*,\s*)+\w+)\s*=[^=]`)
+	word    = regexp.MustCompile(`\w+`)
+	// A continuation is a line that goes on with the expression of the one before.
+	continuation = regexp.MustCompile(`\n\s*(\.\.|and\b|or\b)`)
 )
 
 // MayRoam reports whether a script with these keys may use slots that it has not declared. Such a one must run alone on its connection.
@@ -51,10 +56,15 @@ func keepsToItsKeys(source string) bool {
 // namesOfKeys returns the variables that are only ever given an item of KEYS.
 func namesOfKeys(source string) map[string]bool {
 	names := map[string]bool{}
-	for line := range strings.Lines(source) {
+	for line := range strings.Lines(continuation.ReplaceAllString(source, " $1")) {
 		for _, m := range assignment.FindAllStringSubmatch(line, -1) {
 			soFar, seen := names[m[1]]
 			names[m[1]] = m[2] != "" && (soFar || !seen)
+		}
+	}
+	for _, m := range binding.FindAllStringSubmatch(source, -1) {
+		for _, name := range word.FindAllString(m[1]+m[2]+m[3], -1) {
+			names[name] = false
 		}
 	}
 	return names

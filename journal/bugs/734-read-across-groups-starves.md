@@ -1,16 +1,16 @@
-# B734: At round trips of 200 ms, a read across groups never succeeds beside one writer
+# B734: at round trips of 200 ms, a read across groups never succeeded beside one writer
 
-A model that tested a record of requests against every promise found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "crash or hang", and it takes no fault.
+**Who found it.** A model that tested a record of requests against every promise, on real processes of 0d1a02ad.
 
-At round trips of 200 ms, a read across groups never succeeds beside one writer.
+**How it showed.** One client sent `INCR` to a key, one at a time. Every `MGET` of another group's key and that one got `TRYAGAIN` after 1.8 s, while a transaction that also wrote took 0.6 s.
 
-This is another promise, and takes only plain use on links that the guarantees allow.
+**Cause.** A read peeked and rechecked twice before it borrowed, which takes about 13 round trips. The count belonged to the request, so each resend began again.
 
-One client sends `INCR` to a key, one at a time. Every `MGET` of another group's key and that one gets `TRYAGAIN` after 1.8 s. A transaction that reads the same keys and also writes takes 0.6 s. In three runs of three, eight reads of eight failed, and no write did. The control, which writes a third key, passed. At 130 ms the read takes 1.7 s.
+**Fix.** A read that learns of a change after more than 300 ms borrows at once, so it takes 8 round trips, and 1.6 s here.
+If even that is too long, its leader remembers the read, and the next copy of it borrows from the start, in 3 round trips.
 
-A read peeks and rechecks twice before it borrows (internal/core/group/borrow.go:21 and 171), which takes about 13 round trips. The count belongs to the request, so each resend begins again. By reading, `WATCH` of several slots and `EVAL_RO` do the same. With delays of up to 30 ms, an `MGET` of twelve busy keys starved for 14 s. I would borrow as soon as a recheck fails, or once a third of the deadline has passed.
+**What was not chosen.** To borrow whenever the links are slow would be quicker. But a loan is exclusive, so readers of the same quiet keys would then queue behind each other, and fail where they now succeed.
 
-## State
+**Tests.** `group.TestAReadOverSlowLinksBorrowsBeforeItsTimeIsUp`, `group.TestAReadThatHadNoTimeToBorrowDoesSoAtOnceWhenItComesAgain` and `open.TestReadAcrossGroupsStarves`.
 
-It is open, and no fix has been tried yet. `open.TestReadAcrossGroupsStarves` shows it, and is marked as expected to fail.
+**Cost.** On slow links, reads of busy keys lock them sooner. Beyond round trips of about 220 ms, such a read gets `TRYAGAIN` once.

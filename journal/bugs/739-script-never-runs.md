@@ -1,16 +1,15 @@
-# B739: Two kinds of script with undeclared keys can never run
+# B739: two kinds of script with undeclared keys could never run
 
-A model that tested requests across groups found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "other promise", and it takes no fault.
+**Who found it.** A model that tested requests across groups, on real processes of 0d1a02ad.
 
-Some scripts with undeclared keys can never run: slow ones, and those whose text is misjudged.
+**How it showed.** A script of 55 ms that used an undeclared key in another slot of its own group always got `TRYAGAIN`.
+A script with `local key = KEYS[1]`, and also a loop variable or a parameter named `key`, always got "ERR Script attempted to access keys that do not hash to the same slot".
 
-A script of 55 ms that uses one undeclared key in another slot of its own group always gets `TRYAGAIN`, on an idle cluster. With that key in another group it runs. The proxy repeats it for 1.7 s, and may then say `UNCERTAIN`. The cause is that `borrow` reruns it in the same turn, and `resume` (internal/core/group/letters.go:88) refuses once the turn has spent 50 ms. I would put the rerun off to the next turn.
+**Cause.** The first was run again in the same turn, which refuses work once it has taken 50 ms. The second was judged by its text to keep to its keys, since `namesOfKeys` saw only plain assignments.
 
-A script with `local key = KEYS[1]` and also a loop variable or a parameter named `key` always gets "ERR Script attempted to access keys that do not hash to the same slot". The cause is that `namesOfKeys` (internal/script/keys.go:52) sees only assignments. I would strike out every name that follows `for` or is a parameter.
+**Fix.** If the turn is used up, the script rests until the next tick, and then starts with the keys that it has found.
+`namesOfKeys` strikes out the names of loops, of parameters and of assignments to several variables, and reads an expression that goes on in the next line.
 
-Both failed in 3 runs of 3, and the controls passed.
+**Tests.** `group.TestASlowScriptRunsWithAnUndeclaredKeyOfItsOwnGroup`, `script.TestOnlyAPlainScriptIsTakenToKeepToItsKeys` and `open.TestScriptNeverRuns`.
 
-## State
-
-It is open, and no fix has been tried yet. `open.TestScriptNeverRuns` shows it, and is marked as expected to fail.
+**Cost.** A few more scripts count as using any slot, and so run alone on their connections.

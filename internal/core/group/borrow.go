@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dchest/siphash"
+
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -19,6 +21,9 @@ import (
 const (
 	resendAfter = 50 * time.Millisecond // It doubles each time.
 	peeksMax    = 2                     // A read whose keys have changed so often borrows them.
+	// peeksWithin is how soon a read must learn of a change to peek again. Later, that would leave it no time to borrow.
+	peeksWithin = Deadline / 6
+	starvedMax  = 1 << 10
 	attemptsMax = 1 << 13
 	// borrowedBytesMax bounds what lenders have sent to one leader's requests that have yet to run.
 	borrowedBytesMax = 32 << 20
@@ -42,6 +47,7 @@ type attempt struct {
 	reign           *reign
 	number          uint64
 	peeks           int
+	began           time.Duration
 	bytes           int // This is its part of the reign's borrowedBytes.
 	resendAt, pause time.Duration
 	wokenIn         *line // The rest of this line stays blocked until the request has ended.
@@ -58,9 +64,10 @@ type borrower struct {
 	attempts      map[uint64]*attempt
 	numbered      uint64
 	borrowedBytes int
-	outcomes      []*delivery // They are in order of stamp.
-	unsent        int         // So many of the last have yet to be committed.
-	inTouchAt     int         // The latest tick in which the leader was seen to reach a majority.
+	outcomes      []*delivery     // They are in order of stamp.
+	unsent        int             // So many of the last have yet to be committed.
+	starved       map[uint64]bool // These reads, by their hashes, met a change and ran out of time. Each borrows at once when it comes again.
+	inTouchAt     int             // The latest tick in which the leader was seen to reach a majority.
 }
 
 func (g *Group) nextAttempt() command.Attempt {
@@ -72,7 +79,10 @@ func (g *Group) nextAttempt() command.Attempt {
 func (g *Group) plan(req *Request) bool {
 	if req.attempt == nil {
 		age := uint64(g.clocksFor(req).Wall)<<16 | (g.reign.leadership+g.reign.numbered)&0xffff // A wrong clock is only unfair.
-		req.attempt, req.Borrowing = &attempt{Request: req}, command.NewBorrowing(&req.Batch, command.Age(age))
+		req.attempt, req.Borrowing = &attempt{Request: req, began: g.host.Now()}, command.NewBorrowing(&req.Batch, command.Age(age))
+		if g.reign.wasStarved(req) {
+			req.attempt.peeks = peeksMax
+		}
 	}
 	a := req.attempt
 	if a.stage == ready && req.Borrowing.StillOwn(g.reign.overlay) {
@@ -133,8 +143,11 @@ func (g *Group) borrow(req *Request) {
 	case len(strays) > 0 && !g.widen(req, strays):
 		g.rest(req.attempt)
 	case req.Borrowing.Complete():
+		if g.spend(req.Took); g.reign.overranAt == g.host.Now() { // It may have used up the turn by itself, and would do so every time.
+			g.rest(req.attempt)
+			return
+		}
 		g.advance(req.attempt, ready)
-		g.spend(req.Took)
 		g.resume(req)
 	case !g.inTouch(): // It could not commit, and its loans would last until another leader had.
 		g.rest(req.attempt)
@@ -179,7 +192,9 @@ func (g *Group) hear(a *attempt, answer *command.Letter) {
 	req, b := a.Request, a.Borrowing
 	switch agreed := b.Hear(answer, g.logTime()); {
 	case !agreed && a.stage == rechecking:
-		a.peeks++
+		if a.peeks++; g.host.Now()-a.began > peeksWithin {
+			a.peeks = peeksMax
+		}
 		g.abandon(a)
 		g.resume(req)
 	case !agreed || g.reign.borrowedBytes > borrowedBytesMax:
@@ -227,6 +242,7 @@ func (g *Group) tickAttempts() {
 		switch now := g.host.Now(); {
 		case !a.inNoQueue():
 		case a.deadline <= now:
+			g.reign.noteStarved(a)
 			g.answer(a.Request, Contended)
 		case a.stage == resting:
 			g.advance(a, idle)
@@ -235,6 +251,25 @@ func (g *Group) tickAttempts() {
 			g.repost(g.ask(a)...)
 		}
 	}
+}
+
+func (r *reign) noteStarved(a *attempt) {
+	if a.peeks == 0 {
+		return
+	}
+	if r.starved == nil || len(r.starved) >= starvedMax {
+		r.starved = map[uint64]bool{}
+	}
+	r.starved[siphash.Hash(r.leadership, 0, a.Encoded())] = true
+}
+
+func (r *reign) wasStarved(req *Request) bool {
+	if len(r.starved) == 0 || req.Writes() {
+		return false
+	}
+	hash := siphash.Hash(r.leadership, 0, req.Encoded())
+	defer delete(r.starved, hash)
+	return r.starved[hash]
 }
 
 // bounceBorrowers is for a reign that has ended. A request that has run keeps its loans for as long as it may yet be answered.
