@@ -79,8 +79,6 @@ func (m *Member) Ready() error {
 			return l.cannotCommit(id)
 		case c.Restoring:
 			return errors.New("the cluster is being restored, and serves once 'tappet restore' or 'tappet recover --backup' has finished")
-		case c.RefusesTokens:
-			return fmt.Errorf("group %d refuses writes that have tokens; check the nodes' and the clients' clocks", id)
 		case !staying:
 		case !r.Voting || slices.Contains(c.Lacks, l.Self):
 			return fmt.Errorf("group %d cannot count on this node, which is behind, out of touch, or has a full or stalled disk", id)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -105,12 +106,13 @@ const (
 type refusals struct {
 	begun       bool
 	first, last time.Duration
+	made        int64 // This is the time in the newest of them. Only the leader knows it.
 }
 
 // Restarted takes it that a run had begun, until a leader or a token shows otherwise. One more refusal then raises the alarm.
 func (g *Group) Restarted() {
 	longAgo := g.host.Now() - refusingFor
-	g.refusals = refusals{true, longAgo, longAgo}
+	g.refusals = refusals{begun: true, first: longAgo, last: longAgo}
 }
 
 // Memo gives the run by its ages in milliseconds, as nodes share no clock. The first is 0 if there is no run.
@@ -124,7 +126,7 @@ func (m machine) Memo() consensus.Memo {
 
 func (m machine) Remember(ages consensus.Memo) {
 	at := func(age uint64) time.Duration { return m.host.Now() - time.Duration(age)*time.Millisecond }
-	m.refusals = refusals{ages[0] != 0, at(ages[0]), at(ages[1])}
+	m.refusals = refusals{begun: ages[0] != 0, first: at(ages[0]), last: at(ages[1])}
 }
 
 // noteToken is for a request that is about to be answered.
@@ -138,10 +140,13 @@ func (g *Group) noteToken(req *Request, outcome Outcome) {
 		return
 	}
 	g.counts.TokensRefused++
+	made := req.Token.UnixMilli()
 	if !run.begun {
 		run.begun, run.first = true, now
+	} else if made <= run.made && made > run.made-kv.RetryWindowMillis { // A repeat says nothing about any clock.
+		return
 	}
-	run.last = now
+	run.last, run.made = now, made
 }
 
 // refusesTokens reports whether the leader would refuse a token made by its voters' clocks, or has lately refused

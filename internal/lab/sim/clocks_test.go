@@ -224,3 +224,18 @@ func TestForwardersAreNeverToldATimeThatIsStillToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatsOfOneOldTokenRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.takesTokens(c.n1)
+		c.setAllWalls(0, -2*time.Minute)
+		late := c.newCall(0, counting, true)
+		for range 5 {
+			c.try(c.n1, late)
+			c.wait(sec)
+		}
+		c.expect(c.status(c.n1).TokensRefused == 5, "%d were refused", c.status(c.n1).TokensRefused)
+		c.expect(!c.status(c.n1).RefusesTokens, "one token raised the alarm")
+	})
+}

@@ -60,16 +60,16 @@ func TestALeapOfAllClocksIsShownAndNoRestoreSpreadsIt(t *testing.T) {
 			} else {
 				page, err = c.Nodes[0].Fetch(t.Context(), path)
 			}
-			if fails := path == "status" || path == "/readyz"; fails != (err != nil) || !strings.Contains(string(page), text) {
+			if fails := path == "status"; fails != (err != nil) || !strings.Contains(string(page), text) {
 				return fmt.Errorf("%s does not say %q: %v", path, text, err)
 			}
 			return nil
 		})
 	}
-	says("/readyz", "refuses writes that have tokens")
 	says("status", "1 groups refuse writes that have tokens")
 	says("/", "refuses writes that have tokens")
 	says("/metrics", `tappet_cluster_groups{state="stopped"} 1`)
+	c.shows(c.Nodes, "/readyz", true) // One client with a wrong clock looks the same, and must not take every node out of service.
 
 	c.impose(fault.Conditions{}, c.Nodes)
 	sell(t, c.Cluster, 0)
