@@ -42,6 +42,8 @@ type call struct {
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
 	sent     int  // bytes of commands that came while it was the oldest, itself included
 
+	lacking []int // These places of a transaction's reply are those of scripts that the forwarder lacks.
+
 	unshown reply.Cursor // the rest of a reply that takes several turns to write
 
 	weight     int // counted in a window, until it is done
@@ -70,6 +72,9 @@ func (k *call) Answered(*group.Request) {
 		return
 	}
 	c := k.conn
+	if len(k.lacking) > 0 {
+		k.reportLacking()
+	}
 	k.countWeight(-1)
 	c.loop.scriptsInUse.drop(k)
 	if k.Interest != nil {

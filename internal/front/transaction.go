@@ -141,6 +141,12 @@ func (c *conn) exec(p *command.Parsed) error {
 		k.release()
 		return nil
 	}
+	if c.server.isPlain() && t.keys > 0 {
+		if err := k.standInForScripts(); err != nil {
+			k.release()
+			return err
+		}
+	}
 	if t.watching {
 		k.watch = spendsTickets
 	}
