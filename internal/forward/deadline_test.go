@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestWhatWaitedBehindACommandThatRanOutOfTimeIsNotBegun(t *testing.T) {
@@ -22,11 +25,46 @@ func TestOnlyAClientThatTimesAWholePipelineHasALongOneCutShort(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		return "+OK\r\n"
 	})
-	const length = 40
+	const length = 60
 	for library, last := range map[string]string{"go-redis(,go1.26)": "NOTDONE", "redis-py": "OK"} {
 		u := r.send(append([]string{"CLIENT SETINFO lib-name " + library}, slices.Repeat([]string{"MSET a 1 b 1"}, length)...)...)
 		u.expect(append(make([]string, length), last)...)
 	}
+}
+
+// go-redis waits for 3 s.
+func TestAPipelineOfGoRedisThatIsBeingServedOutlastsTheUsualPatience(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string {
+		time.Sleep(100 * time.Millisecond)
+		return "*2\r\n_\r\n_\r\n"
+	})
+	pipeline := func(command string, length int) user {
+		return r.send(append([]string{"CLIENT SETINFO lib-name go-redis(,go1.26)"}, slices.Repeat([]string{command}, length)...)...)
+	}
+	began, u := time.Now(), pipeline("MSET a 1 b 1", 30)
+	for range 31 {
+		if v, _ := u.Replies.Read(); v.Kind == resp.Error && time.Since(began) < 2300*time.Millisecond {
+			t.Fatalf("after %v it got %q", time.Since(began), v.Text)
+		}
+	}
+	u = pipeline("MGET a b", 35)
+	for range 36 {
+		if v, _ := u.Replies.Read(); v.Kind == resp.Error {
+			t.Fatalf("a pipeline that only reads got %q", v.Text)
+		}
+	}
+}
+
+func TestAPipelineOfGoRedisWithNoTimeoutRunsToItsEnd(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 940, "NOTDONE|UNCERTAIN")
+	r := newRig(t, func(attempt) string {
+		time.Sleep(100 * time.Millisecond)
+		return "+OK\r\n"
+	})
+	u := r.send(append([]string{"CLIENT SETINFO lib-name go-redis(,go1.26)"}, slices.Repeat([]string{"MSET a 1 b 1"}, 40)...)...)
+	u.expect(slices.Repeat([]string{"OK"}, 41)...)
 }
 
 func TestALargeWriteThatIsShutOutRunsOutOfTime(t *testing.T) {

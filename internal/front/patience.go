@@ -18,6 +18,8 @@ const (
 	UsualPatience = group.Deadline - 100*time.Millisecond
 	// shortPatience is for redis-rb, which resends after 1 s.
 	shortPatience = 850 * time.Millisecond
+	// pipelinePatience leaves time to refuse the rest of a long pipeline, before go-redis resends it after 3 s.
+	pipelinePatience = 2600 * time.Millisecond
 	// longPatience is for job queues. It ends while a token can still be sent again.
 	longPatience = 25 * time.Second
 
@@ -77,18 +79,22 @@ func (c *conn) neverTimesOut() bool {
 	return c.uses("ioredis") || c.library == "" && c.spelling == upperCase
 }
 
-// waitingSince returns when the time of the connection's next command began, wherever that has waited since.
-// go-redis has one timeout for a whole pipeline. Other libraries have one for each reply, so their pipelines may last while commands succeed.
-func (c *conn) waitingSince() time.Duration {
-	if c.uses("go-redis") {
-		return c.pipelineAt
+// dueAfter returns by when the connection's next command is to be answered, wherever that has waited so far. A pipeline may last while its commands succeed.
+// But go-redis has one timeout for a whole pipeline, after which it sends the writes again.
+func (c *conn) dueAfter(patience time.Duration, writes bool) time.Duration {
+	if !c.uses("go-redis") {
+		return max(c.inAt, c.servedAt) + patience
 	}
-	return max(c.inAt, c.servedAt)
+	due := max(c.pipelineAt, c.servedAt) + patience
+	if writes {
+		due = min(due, c.pipelineAt+max(patience, pipelinePatience))
+	}
+	return due
 }
 
 // timeToBegin returns how much longer the connection's next command may wait to be taken.
 func (c *conn) timeToBegin() time.Duration {
-	return c.waitingSince() + c.patience(new(command.Batch)) - timeLeftMin - c.loop.now
+	return c.dueAfter(c.patience(new(command.Batch)), true) - timeLeftMin - c.loop.now
 }
 
 // isOverdue reports whether the connection's next command is only to be refused, and so needs no room.
@@ -98,7 +104,8 @@ func (c *conn) isOverdue() bool { return c.server.isPlain() && c.timeToBegin() <
 func (k *call) setDeadline() bool {
 	c := k.conn
 	k.patience = c.patience(&k.Batch)
-	k.due = c.waitingSince() + k.patience
+	c.volley.writes = c.volley.writes || k.Writes()
+	k.due = c.dueAfter(k.patience, c.volley.writes)
 	if !k.Blocking.InTries {
 		k.due += k.Timeout()
 	}

@@ -20,6 +20,7 @@ const (
 // A volley is the commands that a client sends before it waits for a reply. It is known by its first write.
 type volley struct {
 	id     volleyID
+	writes bool
 	resent bool
 	late   bool // It has had a reply that took longer than UsualPatience.
 	unread bool // Something had come from the client by then, which may be the end of its input.

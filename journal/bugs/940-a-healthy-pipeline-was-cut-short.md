@@ -1,0 +1,16 @@
+# B940: a healthy pipeline of go-redis was cut short
+
+**Who found it.** A model that tested the fixes of the proxy. The fix of B704 caused it.
+
+**How it showed.** A bulk pipeline of go-redis got `NOTDONE` for all that was left after 1.6 s, although every command until then had succeeded. Release 1.0 ran it to the end.
+
+**Cause.** go-redis has one timeout for a whole pipeline, so the forwarder gave all of it the time of one command.
+
+**Fix.** A pipeline that is being served has 2.6 s, of go-redis's 3 s. One that only reads has no such limit, since it is harmless to resend.
+
+**What is left.** A program that has raised go-redis's timeouts is still cut short at 2.6 s, unless it sets `DisableIdentity`. The forwarder cannot see the setting, and without the limit a client with the defaults runs its writes four times, which is worse.
+It might recognise the resent pipeline, as for [B918](918-long-patience-doubles-writes.md). But the end of the old connection can be stuck behind its unread commands, so the copy may come first. That was not built.
+
+**Test.** `forward.TestAPipelineOfGoRedisThatIsBeingServedOutlastsTheUsualPatience`. `forward.TestAPipelineOfGoRedisWithNoTimeoutRunsToItsEnd` shows what is left, and is marked as expected to fail.
+
+**Cost.** A go-redis whose timeout has been lowered to under 2.7 s can resend a long pipeline, as with release 1.0.
