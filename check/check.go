@@ -99,6 +99,10 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 	if err == nil {
 		err = refuseCopies(in.names, parts)
 	}
+	var allCounted bool
+	if err == nil {
+		allCounted, err = countRotated(in.names, parts)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -123,7 +127,9 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 		c.report(ctx, in, r, &result)
 		return result, nil
 	}
-	if result.Unfinished = c.describe(ctx, unsettled); len(unsettled) == 0 {
+	if result.Unfinished = c.describe(ctx, unsettled); len(unsettled) == 0 && c.cut == nil && !allCounted {
+		result.Unfinished = []Unfinished{{Reason: whyUncounted}}
+	} else if len(unsettled) == 0 {
 		c.conclude(&result)
 	}
 	return result, nil

@@ -83,7 +83,7 @@ func TestARecorderThatIsClosedKeepsWhatIsInFlight(t *testing.T) {
 	}
 	end(history.Op{})
 	result, err := check.Follow(t.Context(), "stream", strings.NewReader(lines.String()), unhurried)
-	if result.Verdict != check.Valid || !strings.HasSuffix(lines.String(), strconv.Itoa(history.End)+"}\n") {
+	if result.Verdict != check.Valid || !strings.HasSuffix(lines.String(), strconv.Itoa(history.End)+`,"ops":2}`+"\n") {
 		t.Errorf("%v\n%s\n%s", err, result, &lines)
 	}
 }

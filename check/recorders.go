@@ -30,18 +30,19 @@ type provenance struct {
 	first, latest sighting // the first watermark and the greatest
 	call          sighting // the earliest call
 	opening, sum  uint64   // a hash of the first operation, and the sum of those of all
+	ops, counted  int64    // how many operations there are, and how many the greatest watermark says that the recorder has written
 }
 
 func provenanceOf(entry history.Entry) provenance {
 	switch {
 	case entry.Op != nil:
 		hash := hashOf(entry.Op)
-		return provenance{call: sighting{entry.Op.Call, entry.Line}, opening: hash, sum: hash}
+		return provenance{call: sighting{entry.Op.Call, entry.Line}, opening: hash, sum: hash, ops: 1}
 	case entry.Fault != nil:
 		return provenance{}
 	}
 	mark := sighting{entry.Watermark, entry.Line}
-	return provenance{recorder: entry.Recorder, first: mark, latest: mark}
+	return provenance{recorder: entry.Recorder, first: mark, latest: mark, counted: entry.Ops}
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -72,6 +73,7 @@ func (p *provenance) add(file string, next provenance) error {
 			p.call = next.call
 		}
 	}
+	p.ops, p.counted = p.ops+next.ops, max(p.counted, next.counted)
 	switch {
 	case !next.marked():
 	case !p.marked():
@@ -103,6 +105,26 @@ func refuseCopies(names []string, parts []provenance) error {
 func (p provenance) isContinuedBy(next provenance) bool {
 	end := p.latest.time
 	return p.recorder != "" && next.recorder == p.recorder && next.first.time >= end && next.latest.time > end && (next.call.line == 0 || next.call.time >= end)
+}
+
+const whyUncounted = `one recorder's history is in several files, and nothing shows that none is left out; join them, or give its last watermark the number of its "ops"`
+
+// countRotated fails if a recorder with several files has written more operations than those have. It reports whether every such recorder has said how many.
+func countRotated(names []string, parts []provenance) (allCounted bool, _ error) {
+	allCounted = true
+	for i, p := range parts {
+		var files, ops, counted int64
+		for _, q := range parts {
+			if p.recorder != "" && q.recorder == p.recorder {
+				files, ops, counted = files+1, ops+q.ops, max(counted, q.counted)
+			}
+		}
+		if files > 1 && p.counted > ops {
+			return false, &lineError{names[i], p.latest.line, fmt.Errorf("this recorder wrote %d operations, but its files have %d; give all of them", p.counted, ops)}
+		}
+		allCounted = allCounted && (counted > 0 || !slices.ContainsFunc(parts, p.isContinuedBy))
+	}
+	return allCounted, nil
 }
 
 // completeUntil returns the time up to which every part is complete. A part with no watermark is taken to be whole.

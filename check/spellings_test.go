@@ -30,3 +30,18 @@ func TestAStaleReadInALogIsNotSkippedForItsSpelling(t *testing.T) {
 		}
 	}
 }
+
+// B450. Each is the answer to a stale read.
+func TestALogDoesNotPassIfASkippedLineMayBeAnAnswer(t *testing.T) {
+	const prefix = "INFO  jepsen.util - "
+	for last, isRefused := range map[string]bool{"0 :o k :read nil": true, "0 :0k :read nil": true, "O ok read nil": true, "0:ok": true, "Tearing down": false} {
+		path := filepath.Join(t.TempDir(), "jepsen.log")
+		events := []string{"0 :invoke :write 1", "0 :ok :write 1", "0 :invoke :read nil", last}
+		if err := os.WriteFile(path, []byte(prefix+strings.Join(events, "\n"+prefix)+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if result, err := check.Files(t.Context(), []string{path}, unhurried); (err != nil) != isRefused {
+			t.Errorf("%q: %v, %v", last, result, err)
+		}
+	}
+}

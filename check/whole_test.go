@@ -53,9 +53,23 @@ func TestACopyOfAFileIsRefused(t *testing.T) {
 
 // B839.
 func TestRotatedFilesAreOneHistory(t *testing.T) {
-	for rest, want := range map[string]check.Verdict{lastMark: check.Valid, stalePart + lastMark: check.Invalid, stalePart: check.Inconclusive} {
+	for rest, want := range map[string]check.Verdict{countingMark(1): check.Valid, stalePart + lastMark: check.Invalid, stalePart: check.Inconclusive} {
 		if r, err := checkParts(t, rest, firstPart); err != nil || r.Verdict != want {
 			t.Errorf("want %v, got %v, %v", want, r, err)
 		}
+	}
+}
+
+func countingMark(ops int) string {
+	return fmt.Sprintf(`{"recorder":"r","watermark":9223372036854775807,"ops":%d}`+"\n", ops)
+}
+
+// B953. The file that is left out has the stale read.
+func TestRotatedFilesPassOnlyIfNoneIsMissing(t *testing.T) {
+	if r, err := checkParts(t, firstPart, lastMark); err != nil || r.Verdict != check.Inconclusive {
+		t.Errorf("with no count: %v, %v", r, err)
+	}
+	if r, err := checkParts(t, firstPart, countingMark(2)); err == nil || !strings.Contains(err.Error(), "wrote 2 operations, but its files have 1") {
+		t.Errorf("with a count: %v, %v", r, err)
 	}
 }

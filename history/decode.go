@@ -35,11 +35,12 @@ const (
 	fieldFault
 	fieldRecorder
 	fieldEpoch
+	fieldOps
 )
 
 var fieldNames = []string{
 	"client", "op", "keys", "values", "if", "expect", "by", "ttl_ms", "keep_ttl", "apart", "call", "return", "outcome", "saw",
-	"steps", "key", "value", "watermark", "fault", "recorder", "epoch",
+	"steps", "key", "value", "watermark", "fault", "recorder", "epoch", "ops",
 }
 
 // first returns the name of a field in the set.
@@ -108,6 +109,7 @@ type Entry struct {
 	Watermark int64
 	Recorder  string // who wrote the watermark, if it says
 	Epoch     int64  // the Unix time in nanoseconds at which that recorder's clock showed 0, or 0 if it does not say
+	Ops       int64  // how many operations that recorder has written in all, or 0 if it does not say
 	Line      int    // for the reader of a file to fill in
 }
 
@@ -126,6 +128,8 @@ func Parse(line string, op *Op) (entry Entry, err error) {
 			entry.Recorder = strings.Clone(s.string())
 		case field == fieldEpoch:
 			entry.Epoch = s.integer()
+		case field == fieldOps:
+			entry.Ops = s.integer()
 		case field == fieldFault:
 			fault = s.string()
 		default:
@@ -138,7 +142,7 @@ func Parse(line string, op *Op) (entry Entry, err error) {
 	case s.err != nil:
 		return entry, s.err
 	case given&fieldWatermark != 0:
-		return entry, only(given, fieldWatermark|fieldRecorder|fieldEpoch, "a watermark")
+		return entry, only(given, fieldWatermark|fieldRecorder|fieldEpoch|fieldOps, "a watermark")
 	case given&fieldFault != 0 && given&fieldCall == 0:
 		return entry, errNoCall
 	case given&fieldFault != 0:

@@ -27,6 +27,7 @@ const (
 type Writer struct {
 	mu    sync.Mutex
 	block []byte // nil once closed
+	ops   int64
 
 	recorder string // names this Writer on each of its watermarks
 	toFile   bool   // what it writes can outlast this process
@@ -125,7 +126,11 @@ func (w *Writer) Start(epoch time.Time) {
 // It panics after Close: a history with an operation missing can give a wrong verdict.
 func (w *Writer) Write(op *Op) {
 	var scratch [1024]byte
-	w.writeLine(op.appendJSON(scratch[:0]))
+	line := op.appendJSON(scratch[:0])
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ops++
+	w.add(line)
 }
 
 // End is the watermark that says that a history is complete.
@@ -136,7 +141,11 @@ const End = math.MaxInt64
 func (w *Writer) Watermark(t int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.add(fmt.Appendf(nil, `{"recorder":%q,"watermark":%d}`, w.recorder, t))
+	line := fmt.Appendf(nil, `{"recorder":%q,"watermark":%d`, w.recorder, t)
+	if t == End { // If the history is cut into several files, this shows that none is left out.
+		line = fmt.Appendf(line, `,"ops":%d`, w.ops)
+	}
+	w.add(append(line, '}'))
 	// A follower stops at the last, so that must come with the end of a compressed file, which Close writes.
 	w.send(block{urgent: t != End})
 }
@@ -144,10 +153,7 @@ func (w *Writer) Watermark(t int64) {
 // Fault records what was done to the store. To record its end, write it again with the same Start.
 func (w *Writer) Fault(f Fault) {
 	line := appendString([]byte(`{"fault":`), f.What)
-	w.writeLine(fmt.Appendf(line, `,"call":%d,"return":%d}`, f.Start, f.End))
-}
-
-func (w *Writer) writeLine(line []byte) {
+	line = fmt.Appendf(line, `,"call":%d,"return":%d}`, f.Start, f.End)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.add(line)

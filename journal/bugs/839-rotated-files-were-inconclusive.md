@@ -8,4 +8,4 @@
 
 **Test.** `check.TestRotatedFilesAreOneHistory`.
 
-**Cost.** As with any file, the checker cannot notice that one in the middle was left out.
+**Cost.** The checker could not notice that a file in the middle was left out, which became B953.

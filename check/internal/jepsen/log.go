@@ -1,8 +1,12 @@
 package jepsen
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"olympos.io/encoding/edn"
@@ -29,6 +33,40 @@ func (p *parser) parseLog(text string) error {
 		p.line++
 		if err := errors.Join(p.ctx.Err(), p.parseLine(colour.ReplaceAllString(line, ""))); err != nil {
 			return err
+		}
+	}
+	return p.refuseMangledAnswers(text)
+}
+
+var anyWord = regexp.MustCompile(`[\w-]+`)
+
+// refuseMangledAnswers needs no pattern for how an event may be mangled. If that was an invocation, its completion has been refused.
+// If it was a completion, its operation is still open, as none is after a test that has run to its end.
+// So no skipped line may name the process or the function of an earlier operation that stays open.
+func (p *parser) refuseMangledAnswers(text string) error {
+	if len(p.pending) == 0 {
+		return nil
+	}
+	since := map[string]int{} // This has the first line of an open operation that has each word.
+	for process, asked := range p.pending {
+		for _, name := range []string{fmt.Sprint(process), string(asked.f)} {
+			line := p.Ops[asked.op].Line
+			since[name] = min(cmp.Or(since[name], line), line)
+		}
+	}
+	first := slices.Min(slices.Collect(maps.Values(since)))
+	p.line = 0
+	for line := range strings.Lines(text) {
+		if p.line++; p.line <= first {
+			continue
+		}
+		if line = colour.ReplaceAllString(line, ""); logLine.MatchString(line) {
+			continue
+		}
+		for _, name := range anyWord.FindAllString(line, -1) {
+			if asked := since[name]; 0 < asked && asked < p.line {
+				return fmt.Errorf("this is no event, but may be a mangled answer to line %d, which has none; mend this line or remove it", asked)
+			}
 		}
 	}
 	return nil
