@@ -191,14 +191,18 @@ func (sh *shadow) wrote(l *ledger, now progress, batch uint64) {
 	l.ends[now.end.Term] = max(l.ends[now.end.Term], now.end.Index)
 }
 
-// guardBatch notes what the leaders have in a batch. A turn that follows a slow request writes two, and may count on the first alone.
+// guardBatch notes the new terms in a batch, and what the leaders have there. A turn that follows a slow request writes two, and may count on the first alone.
 func (s *simulation) guardBatch(p *process) {
 	for g := range p.shadows {
 		sh := &p.shadows[g]
-		if !sh.won || p.replica(g) == nil {
+		if p.replica(g) == nil {
 			continue
 		}
-		if r := p.replica(g).Replica(); r.ID() == sh.id && r.Term() == sh.memory.term && r.LogEnd() != sh.memory.end {
+		switch r := p.replica(g).Replica(); {
+		case r.ID() != sh.id:
+		case r.Term() != sh.memory.term: // The rest of the shadow follows at the end of the turn.
+			sh.unsynced = append(sh.unsynced, written{progress{r.Term(), sh.memory.end}, p.batch})
+		case sh.won && r.LogEnd() != sh.memory.end:
 			sh.wrote(&s.ledgers[g], progress{r.Term(), r.LogEnd()}, p.batch)
 		}
 	}

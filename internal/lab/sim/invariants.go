@@ -316,7 +316,15 @@ func (s *simulation) auditService(since time.Duration) {
 func (s *simulation) auditHealed() {
 	s.lulled = true
 	s.sweep()
-	if !s.within(10*sec, 7*ms, s.agreed) {
+	agreed := map[int]bool{} // Groups that go on writing by themselves may never all be still at one instant.
+	if !s.within(10*sec, 7*ms, func() bool {
+		for g := range s.plan.Groups {
+			if s.agrees(g) {
+				agreed[g] = true
+			}
+		}
+		return len(agreed) == len(s.plan.Groups)
+	}) {
 		s.violated("replicas did not converge\n%s", s.describe())
 	}
 }
@@ -331,20 +339,28 @@ func (s *simulation) auditHistory() {
 	}
 }
 
-// agreed reports whether each group's members are at one position, where they must have one state.
+// agreed reports whether all groups agree at this instant.
 func (s *simulation) agreed() bool {
-	for g, wanted := range s.plan.Groups {
-		var first *group.Group
-		for _, id := range wanted.Members {
-			r := s.machine(id).replica(g)
-			if r == nil || r.Replica().Applied().Index != s.ledgers[g].top {
-				return false
-			}
-			if first == nil {
-				first = r
-			} else if r.State().Digest() != first.State().Digest() {
-				s.violated("states diverge: group %d on n%d", g, id)
-			}
+	for g := range s.plan.Groups {
+		if !s.agrees(g) {
+			return false
+		}
+	}
+	return true
+}
+
+// agrees reports whether a group's members are at one position, where they must have one state.
+func (s *simulation) agrees(g int) bool {
+	var first *group.Group
+	for _, id := range s.plan.Groups[g].Members {
+		r := s.machine(id).replica(g)
+		if r == nil || r.Replica().Applied().Index != s.ledgers[g].top {
+			return false
+		}
+		if first == nil {
+			first = r
+		} else if r.State().Digest() != first.State().Digest() {
+			s.violated("states diverge: group %d on n%d", g, id)
 		}
 	}
 	return true
