@@ -33,7 +33,7 @@ const (
 
 var errResharded = errors.New("the source's slots have moved, so keys could be missed; import again once it is steady")
 
-var errEvicted = errors.New("the source has evicted keys meanwhile, so some may not have been copied; nothing was deleted from the target, and --prune would now delete the copies of evicted keys; raise the source's maxmemory first")
+var errEvicted = errors.New("the source has evicted keys meanwhile, so some may not have been copied; the copies of evicted keys have stayed, but --prune would now delete them; raise the source's maxmemory first")
 
 // An Import says what to copy, and how.
 type Import struct {
@@ -313,6 +313,9 @@ func (r *run) sweep(ctx context.Context, v survey) error {
 		}
 		err := r.each(ctx, unmet, func(ctx context.Context, key string) error {
 			j := job{r, ctx, from, to, key}
+			if r.Prune {
+				return j.prune()
+			}
 			return j.settle(j.remove)
 		})
 		if from.close(); err != nil {

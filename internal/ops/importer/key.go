@@ -13,6 +13,7 @@ const triesMax = 5
 const (
 	errRestless refusal = "it kept changing while it was being copied"
 	errConflict refusal = "the target has another value for it, or has changed it meanwhile; --replace overwrites that"
+	errInUse    refusal = "the source lacks it, but it was not pruned, since it may have just been written to in the target"
 )
 
 // A job is one key.
@@ -171,7 +172,24 @@ func (j job) watch() (ticket string, _ error) {
 	return replies[0].Text, nil
 }
 
-// remove is for a key that the source lacks. Without Prune, it deletes only what this import has written itself.
+// prune deletes one of the target's keys if the source lacks it, unless somebody writes to it while the source is asked.
+func (j job) prune() error {
+	ticket, err := j.watch()
+	if err != nil {
+		return err
+	}
+	return j.settle(func() error {
+		if _, ran, err := (guard{ticket: ticket}).do(j.ctx, j.to, j.key, words{"DEL", j.key}); ran || err != nil && !errors.Is(err, errUncertain) {
+			return err
+		}
+		if err := j.checkAbsent(); err != errPresent {
+			return err
+		}
+		return errInUse
+	})
+}
+
+// remove is for a key that the source lacks. It deletes only what this import has written itself.
 func (j job) remove() error {
 	for range triesMax {
 		g, mayDelete, err := j.guardRemoval()
@@ -186,9 +204,6 @@ func (j job) remove() error {
 }
 
 func (j job) guardRemoval() (g guard, mayDelete bool, err error) {
-	if j.Prune {
-		return g, true, nil
-	}
 	if g.ticket, err = j.watch(); err != nil {
 		return g, false, err
 	}

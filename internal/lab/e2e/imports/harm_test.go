@@ -166,3 +166,20 @@ func TestARefundDuringASecondImportStands(t *testing.T) {
 		t.Errorf("%v:\n%s", err, out)
 	}
 }
+
+// B954.
+func TestPruneSparesAKeyThatIsWrittenWhileItIsJudged(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	connect(t, resp.Dialer{}, addr).run("SET other 1")
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	target.run("SET seat held\nSET stale 1")
+	out, err := imports(t, c, stepping(t, addr, func(_ int, args []string) {
+		if args[0] == "TYPE" && args[1] == "seat" {
+			target.run("SET seat sold")
+		}
+	}), "--prune")
+	if target.do("GET", "seat").Text != "sold" || target.do("EXISTS", "stale").Int != 0 || err == nil {
+		t.Errorf("the sale must stay, and be listed: %v\n%s", err, out)
+	}
+}
