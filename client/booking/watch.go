@@ -102,13 +102,35 @@ func (w *watcher) next(ctx context.Context) (update Update, _ error) {
 			expired[change.Old] = true
 		}
 	}
-	// A hold ends on a whole train at one instant. But if thousands of keys end together, the feed may tell of its seats far apart.
-	for i := 0; i < len(w.values) && len(expired) > 0; i++ {
-		if expired[w.values[i]] {
-			w.set(&update, i, client.Value{}, feed.Expired)
-		}
+	if err == nil && len(expired) > 0 {
+		err = w.expireRest(ctx, &update, expired)
 	}
 	return update, err
+}
+
+// expireRest adds the other seats of some holds that have expired. If thousands of keys end together, the feed may tell of those much later.
+// It reads them first, since somebody may have given one a longer life with the same value.
+func (w *watcher) expireRest(ctx context.Context, update *Update, holds map[client.Value]bool) error {
+	var keys []string
+	for i, value := range w.values {
+		if holds[value] {
+			keys = append(keys, w.keys[i])
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	aside := *w.reader // A copy moves its reader on.
+	values, err := aside.Copy(ctx, keys...)
+	if errors.Is(err, feed.ErrAbsent) { // The next read finds the gap.
+		return nil
+	}
+	for n, value := range values {
+		if i := w.index[keys[n]]; value != w.values[i] {
+			w.set(update, i, client.Value{}, feed.Expired)
+		}
+	}
+	return err
 }
 
 // set changes the copy of one key, and adds its seat to the update if that has changed.
