@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -24,14 +23,33 @@ const listingsMax = 256
 
 // Feeds lists the feeds of every database, and misses none that exists throughout the call.
 // If some groups do not answer, it returns an error together with the feeds of the others.
-func (c *Client) Feeds(ctx context.Context) (all []Feed, _ error) {
+func (c *Client) Feeds(ctx context.Context) ([]Feed, error) {
+	census, err := c.FeedCensus(ctx)
+	return census.Feeds, err
+}
+
+// A FeedCensus also has a tally for each slot that has ever had a feed, taken at the same instant as that slot's feeds.
+// By two of them, `tappet changes` can tell that a feed has come and gone in between.
+type FeedCensus struct {
+	Feeds   []Feed
+	Tallies map[uint16]FeedTally
+}
+
+// A FeedTally counts the feeds that have been declared in a slot. The ids of any later one begin with more than Era.
+type FeedTally struct {
+	Era      uint64 `json:"era"`
+	Declared uint64 `json:"declared"`
+}
+
+// FeedCensus is like [Client.Feeds].
+func (c *Client) FeedCensus(ctx context.Context) (FeedCensus, error) {
 	var bounds []int64 // The routes only say how to share the work out. They may be stale.
 	for slot := range uint16(placement.Slots) {
 		if slot == 0 || c.routes.group(slot) == slot {
 			bounds = append(bounds, int64(slot))
 		}
 	}
-	lists := make([][]Feed, len(bounds))
+	lists := make([]FeedCensus, len(bounds))
 	bounds = append(bounds, placement.Slots)
 	var listers errgroup.Group
 	listers.SetLimit(listingsMax)
@@ -42,17 +60,23 @@ func (c *Client) Feeds(ctx context.Context) (all []Feed, _ error) {
 		})
 	}
 	err := listers.Wait()
-	seen := map[Feed]bool{}
-	for _, f := range slices.Concat(lists...) {
-		if name := (Feed{Stream: f.Stream, Database: f.Database}); !seen[name] {
-			seen[name], all = true, append(all, f)
+	all, seen := FeedCensus{Tallies: map[uint16]FeedTally{}}, map[Feed]bool{}
+	for _, list := range lists {
+		for _, f := range list.Feeds {
+			if name := (Feed{Stream: f.Stream, Database: f.Database}); !seen[name] {
+				seen[name], all.Feeds = true, append(all.Feeds, f)
+			}
+		}
+		for slot, tally := range list.Tallies {
+			all.Tallies[slot] = cmp.Or(all.Tallies[slot], tally)
 		}
 	}
 	return all, err
 }
 
 // feedsOf lists the feeds from one slot up to another, and perhaps some beyond it.
-func (c *Client) feedsOf(ctx context.Context, first, end int64) (all []Feed, _ error) {
+func (c *Client) feedsOf(ctx context.Context, first, end int64) (all FeedCensus, _ error) {
+	all.Tallies = map[uint16]FeedTally{}
 	for slot := first; slot < end; {
 		step := &resp.Batch{Slot: uint16(slot), Read: []string{"CLUSTER", "FEEDS", strconv.FormatInt(slot, 10)}}
 		if result := c.await(ctx, &Call{Batch: step}); result.Err != nil {
@@ -65,7 +89,13 @@ func (c *Client) feedsOf(ctx context.Context, first, end int64) (all []Feed, _ e
 		slot = cmp.Or(items.Next().Int, placement.Slots)
 		for range items.Next().Int {
 			items.Next()
-			all = append(all, Feed{string(items.Next().Bytes), string(items.Next().Bytes), string(items.Next().Bytes), uint8(items.Next().Int)})
+			all.Feeds = append(all.Feeds, Feed{string(items.Next().Bytes), string(items.Next().Bytes), string(items.Next().Bytes), uint8(items.Next().Int)})
+		}
+		if items.More() { // Nodes before format.Second have no tallies.
+			for range items.Next().Int / 3 {
+				number := uint16(items.Next().Int)
+				all.Tallies[number] = FeedTally{uint64(items.Next().Int), uint64(items.Next().Int)}
+			}
 		}
 	}
 	return all, nil

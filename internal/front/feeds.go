@@ -7,7 +7,7 @@ import (
 )
 
 // listFeeds is `CLUSTER FEEDS slot`, which takes one step through the cluster's feeds. It replies with the
-// next slot, or 0, and with the stream, prefix, last id and database of each feed before that.
+// next slot, or 0, and with the stream, prefix, last id and database of each feed before that. Last come the tallies of client.FeedCensus.
 func listFeeds(t task, args [][]byte) ([]byte, error) {
 	space, slot, err := t.keysFrom(args[2])
 	if err != nil {
@@ -21,13 +21,16 @@ func listFeeds(t task, args [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	items := reply.Cursor()
-	feeds := int(items.Next().Int) / 4
-	out := resp.AppendArray(resp.AppendInt(resp.AppendArray(nil, 2), items.Next().Int%placement.Slots), feeds)
+	all, next, feeds := int(items.Next().Int), items.Next().Int, int(items.Next().Int)
+	out := resp.AppendArray(resp.AppendInt(resp.AppendArray(nil, 3), next%placement.Slots), feeds)
 	for range feeds {
 		out = resp.AppendArray(out, 4)
 		for range 3 {
 			out = resp.AppendBulk(out, items.Next().Bytes)
 		}
+		out = resp.AppendInt(out, items.Next().Int)
+	}
+	for out = resp.AppendArray(out, all-2-4*feeds); items.More(); {
 		out = resp.AppendInt(out, items.Next().Int)
 	}
 	return out, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // This file declares and ends feeds, and feed_entries.go writes their streams.
@@ -65,9 +66,12 @@ func declareFeed(c *Call, args [][]byte) error {
 	}
 	if at < 0 {
 		declared.Era = c.eraAfter(declared.Era, 1000) // Feeds that are declared together count up from the time.
+		if c.level >= format.Second {
+			declared.Begun++
+		}
 	}
 	if growth != 0 {
-		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era})
+		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era, Begun: declared.Begun})
 	}
 	if at < 0 { // This is an edit now, which shows where in the batch the feed begins.
 		c.stream(f.Stream).setHeader(streamHeader{floor: entryID{millis: declared.Era}})
@@ -146,7 +150,11 @@ func (c *Call) guardFeeds(row *Row, edits []kv.Edit) {
 
 func fillFeeds(c *Call, args [][]byte) error {
 	if len(c.Declarations().Feeds) == 0 {
-		c.Declare(kv.DecodeDeclarations(args[1]))
+		d := kv.DecodeDeclarations(args[1])
+		if c.level < format.Second {
+			d.Begun = 0
+		}
+		c.Declare(d)
 	}
 	c.Reply.OK()
 	return nil

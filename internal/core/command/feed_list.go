@@ -6,7 +6,8 @@ import (
 )
 
 // ListFeeds takes a run of slots, with the databases whose homes they are. It replies with an array:
-// the slot to go on from, and then each feed's stream, prefix, last id and database.
+// the slot to go on from, and the number of feeds. Each feed's stream, prefix, last id and database follow.
+// Then comes the number, the era and the count of declarations of each slot that has ever had a feed.
 const ListFeeds = "slots-feeds"
 
 func init() {
@@ -23,8 +24,9 @@ func listFeeds(c *Call, args [][]byte) error {
 	}
 	own := c.Tx
 	slots, count, next := slotsWithFeeds(own, run.Last)
-	c.Reply.Array(1 + 4*count)
+	c.Reply.Array(2 + 4*count + 3*len(slots))
 	c.Reply.Int(int64(next))
+	c.Reply.Count(count)
 	for _, c.Tx = range slots {
 		for _, f := range c.Declarations().Feeds {
 			c.Reply.Bulk(f.Stream)
@@ -34,26 +36,31 @@ func listFeeds(c *Call, args [][]byte) error {
 		}
 	}
 	c.Tx = own
+	for _, tx := range slots {
+		c.Reply.Int(int64(tx.Slot()))
+		c.Reply.Int(int64(tx.Declarations().Era))
+		c.Reply.Int(int64(tx.Declarations().Begun))
+	}
 	return nil
 }
 
-// slotsWithFeeds stops before the home of any further database that has feeds, so that a reply has those of only one.
+// slotsWithFeeds stops before the home of any further database that has had feeds, so that a reply has those of only one.
 func slotsWithFeeds(first kv.Tx, last uint16) (slots []kv.Tx, feeds int, next uint16) {
 	add := func(tx kv.Tx) {
-		if n := len(tx.Declarations().Feeds); n > 0 {
-			slots, feeds = append(slots, tx), feeds+n
+		if d := tx.Declarations(); d.Era > 0 {
+			slots, feeds = append(slots, tx), feeds+len(d.Feeds)
 		}
 	}
 	for d := placement.Database(1); d < placement.Databases; d++ {
 		database := first.In(d.Slot(nil))
 		if home := placement.Home(database.Slot()); home == first.Slot() {
 			add(database)
-		} else if home > first.Slot() && len(database.Declarations().Feeds) > 0 {
+		} else if home > first.Slot() && database.Declarations().Era > 0 {
 			last = min(last, home-1)
 		}
 	}
-	for tx := range first.Through(last) {
-		if feeds >= listedFeedsMax && tx.Slot() > first.Slot() {
+	for tx := range first.EverDeclared(last) {
+		if max(feeds, len(slots)/8) >= listedFeedsMax && tx.Slot() > first.Slot() {
 			return slots, feeds, tx.Slot()
 		}
 		add(tx)

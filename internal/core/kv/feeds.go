@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/wire"
@@ -22,6 +23,7 @@ func (f Feed) Covers(key []byte) bool { return bytes.HasPrefix(key, f.Prefix) }
 type Declarations struct {
 	Feeds []Feed
 	Era   uint64 // This is the latest that any of the slot's feeds has had. It outlasts them.
+	Begun uint64 // So many feeds have been declared in the slot, since its cluster has been at format.Second.
 }
 
 // Find returns the index of the feed that writes to a stream, or -1.
@@ -41,9 +43,15 @@ func (d Declarations) Covering(key []byte) (n int) {
 	return n
 }
 
+// begunFollows is set in the stored era if Begun comes after it.
+const begunFollows = 1 << 63
+
 // Encode returns the attribute.
 func (d Declarations) Encode() []byte {
 	b := wire.AppendUints(nil, d.Era)
+	if d.Begun > 0 {
+		b = wire.AppendUints(nil, d.Era|begunFollows, d.Begun)
+	}
 	for _, f := range d.Feeds {
 		b = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(b, f.Stream), f.Prefix), uint64(f.BytesMax))
 	}
@@ -54,6 +62,9 @@ func (d Declarations) Encode() []byte {
 func DecodeDeclarations(attribute []byte) Declarations {
 	in := wire.NewDecoder(attribute)
 	d := Declarations{Era: in.Uint()}
+	if d.Era&begunFollows != 0 {
+		d.Era, d.Begun = d.Era&^begunFollows, in.Uint()
+	}
 	for in.More() {
 		d.Feeds = append(d.Feeds, Feed{in.Bytes(), in.Bytes(), int64(in.Uint())})
 	}
@@ -73,6 +84,17 @@ func (tx Tx) Declarations() Declarations {
 	return tx.committed().declared
 }
 
+// EverDeclared yields the slots from this one up to and including last that have had a feed, as committed. They need have no keys.
+func (tx Tx) EverDeclared(last uint16) iter.Seq[Tx] {
+	return func(yield func(Tx) bool) {
+		for number, slot := range tx.state.slots.from(tx.slot) {
+			if number > last || slot.declared.Era > 0 && !yield(tx.In(number)) {
+				return
+			}
+		}
+	}
+}
+
 // Declare replaces them. Replicas differ in which expired keys they still have, so a slot's first feed begins by dropping them all.
 func (tx Tx) Declare(d Declarations) {
 	if len(tx.Declarations().Feeds) == 0 && len(d.Feeds) > 0 {
@@ -84,7 +106,7 @@ func (tx Tx) Declare(d Declarations) {
 // endFeeds is for a slot whose streams are about to go.
 func (tx Tx) endFeeds() {
 	if d := tx.Declarations(); len(d.Feeds) > 0 {
-		tx.Declare(Declarations{Era: d.Era})
+		tx.Declare(Declarations{Era: d.Era, Begun: d.Begun})
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/client/feed"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -34,7 +35,7 @@ const (
 // A Store has feeds, as the cluster of a [client.Client] does.
 type Store interface {
 	feed.Store
-	Feeds(context.Context) ([]client.Feed, error)
+	FeedCensus(context.Context) (client.FeedCensus, error)
 }
 
 // A Follower writes the changes of every feed as lines of JSON.
@@ -52,8 +53,9 @@ type Follower struct {
 
 	mu        sync.Mutex
 	positions map[source]feed.ID
-	begun     bool // The feeds that existed at the first start have their positions.
-	moves     int  // This counts the changes to the two above.
+	begun     bool                        // The feeds that existed at the first start have their positions.
+	tallies   map[uint16]client.FeedTally // It is nil until every slot has been listed once.
+	moves     int                         // This counts the changes to the three above.
 	// broken is the first failure to write. The output may then end in half a line, so nothing more is written.
 	broken error
 
@@ -68,15 +70,17 @@ type fatal struct{ error }
 func (f fatal) Unwrap() error { return f.error }
 
 // Run follows the feeds until ctx ends, or until a gap.
-func (f *Follower) Run(ctx context.Context) (err error) {
-	if f.positions, f.begun, err = readCursor(f.Cursor); err != nil {
+func (f *Follower) Run(ctx context.Context) error {
+	saved, err := readCursor(f.Cursor)
+	if err != nil {
 		return err
 	}
+	f.positions, f.begun, f.tallies = saved.Feeds, saved.Begun, saved.Tallies
 	for {
 		start := time.Now()
-		feeds, err := f.Store.Feeds(ctx)
+		census, err := f.Store.FeedCensus(ctx)
 		rest := min(max(restMin, restPerListing*time.Since(start)), restMax)
-		err = f.catchUp(ctx, feeds, err)
+		err = f.catchUp(ctx, census, err)
 		if err := f.save(); err != nil {
 			return err
 		}
@@ -95,7 +99,8 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 
 // catchUp reads each feed up to the id with which it was listed. One that fails does not hold up the others.
 // If listing has an error, some feeds may be missing from the list.
-func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed, listing error) error {
+func (f *Follower) catchUp(ctx context.Context, census client.FeedCensus, listing error) error {
+	feeds := census.Feeds
 	known := maps.Clone(f.positions)
 	errs := make([]error, len(feeds))
 	var readers errgroup.Group
@@ -121,6 +126,7 @@ func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed, listing err
 			f.moves++
 		}
 	}
+	errs = append(errs, f.checkTallies(census, listing == nil))
 	if i := slices.IndexFunc(errs, func(err error) bool { return errors.As(err, new(fatal)) }); i >= 0 {
 		return errs[i]
 	}
@@ -129,6 +135,42 @@ func (f *Follower) catchUp(ctx context.Context, feeds []client.Feed, listing err
 	}
 	f.begun = true
 	f.moves++
+	return nil
+}
+
+// checkTallies finds the feeds that have come and gone unseen. A slot's tally is kept only once all its feeds have positions, since from then on those show a deletion.
+func (f *Follower) checkTallies(census client.FeedCensus, isComplete bool) error {
+	if f.tallies == nil {
+		if isComplete {
+			f.tallies = map[uint16]client.FeedTally{}
+			maps.Copy(f.tallies, census.Tallies)
+			f.moves++
+		}
+		return nil
+	}
+	found, unread := map[uint16]uint64{}, map[uint16]bool{}
+	for _, listed := range census.Feeds {
+		slot := placement.Database(listed.Database).Slot([]byte(listed.Stream))
+		var last feed.ID
+		if last.UnmarshalText([]byte(listed.LastID)) == nil && last.Era > f.tallies[slot].Era {
+			found[slot]++
+			unread[slot] = unread[slot] || f.positions[sourceOf(listed)].Era < last.Era
+		}
+	}
+	for _, slot := range slices.Sorted(maps.Keys(census.Tallies)) {
+		was, now := f.tallies[slot], census.Tallies[slot]
+		if now == was || unread[slot] {
+			continue
+		}
+		if expected := was.Declared + found[slot]; now.Declared > expected {
+			gap := fmt.Errorf("%w: %d of this slot's feeds were declared and deleted before they were read", feed.ErrGap, now.Declared-expected)
+			if err := f.passGap(sourceOfSlot(slot), feed.ID{Era: was.Era}, gap); err != nil {
+				return err
+			}
+		}
+		f.tallies[slot] = now
+		f.moves++
+	}
 	return nil
 }
 
@@ -239,12 +281,12 @@ func (f *Follower) save() error {
 		return f.unsaved
 	}
 	f.mu.Lock()
-	positions := maps.Clone(f.positions)
+	now := cursor{f.begun, maps.Clone(f.positions), maps.Clone(f.tallies)}
 	f.saved = f.moves
 	f.mu.Unlock()
 	err := f.Sync()
 	if err == nil {
-		err = writeCursor(f.Cursor, positions, f.begun)
+		err = writeCursor(f.Cursor, now)
 	}
 	if err != nil {
 		f.unsaved = fatal{err}

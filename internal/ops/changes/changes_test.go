@@ -11,17 +11,21 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/client/feed"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // twoFeeds is a store with the feeds a and b, each of which has one entry.
-type twoFeeds struct{ unlisted error }
+type twoFeeds struct {
+	unlisted error
+	tallies  map[uint16]client.FeedTally
+}
 
-func (s twoFeeds) Feeds(context.Context) ([]client.Feed, error) {
+func (s twoFeeds) FeedCensus(context.Context) (client.FeedCensus, error) {
 	feeds := []client.Feed{{Stream: "a", LastID: "7-1"}, {Stream: "b", LastID: "7-1"}}
 	if s.unlisted != nil {
 		feeds = feeds[:1]
 	}
-	return feeds, s.unlisted
+	return client.FeedCensus{Feeds: feeds, Tallies: s.tallies}, s.unlisted
 }
 
 func (twoFeeds) Do(_ context.Context, c client.Command) client.Result {
@@ -65,9 +69,9 @@ func TestTheCursorHasAFeedBeforeTheOutputDoes(t *testing.T) {
 	cursor, lines := filepath.Join(t.TempDir(), "cursor"), 0
 	err := oneRound(t, twoFeeds{}, cursor, func(b []byte) (int, error) {
 		lines += bytes.Count(b, []byte("\n"))
-		saved, _, err := readCursor(cursor)
+		saved, err := readCursor(cursor)
 		for _, name := range []string{"a", "b"} {
-			if _, has := saved[source{stream: name}]; !has && bytes.Contains(b, fmt.Appendf(nil, `"feed":%q`, name)) {
+			if _, has := saved.Feeds[source{stream: name}]; !has && bytes.Contains(b, fmt.Appendf(nil, `"feed":%q`, name)) {
 				t.Errorf("a crash now would forget the feed %s", name)
 			}
 		}
@@ -80,12 +84,29 @@ func TestTheCursorHasAFeedBeforeTheOutputDoes(t *testing.T) {
 
 // B815.
 func TestAGroupThatDoesNotAnswerNeitherStopsTheOthersNorMakesAGap(t *testing.T) {
-	cursor := filepath.Join(t.TempDir(), "cursor")
-	if err := writeCursor(cursor, map[source]feed.ID{{stream: "b"}: {Era: 7}}, true); err != nil {
+	path := filepath.Join(t.TempDir(), "cursor")
+	if err := writeCursor(path, cursor{Begun: true, Feeds: map[source]feed.ID{{stream: "b"}: {Era: 7}}}); err != nil {
 		t.Fatal(err)
 	}
 	var out bytes.Buffer
-	if err := oneRound(t, twoFeeds{unlisted: client.ErrNotDone}, cursor, out.Write); err != nil || !bytes.Contains(out.Bytes(), []byte("7-1@a")) {
+	if err := oneRound(t, twoFeeds{unlisted: client.ErrNotDone}, path, out.Write); err != nil || !bytes.Contains(out.Bytes(), []byte("7-1@a")) {
 		t.Errorf("%v, after %q", err, &out)
+	}
+}
+
+// B860. The feed a is new, and is not the only one that its slot has had since the last run.
+func TestAFeedThatCameAndWentIsAGap(t *testing.T) {
+	slot := placement.Slot([]byte("a"))
+	for declared, want := range map[uint64]error{3: nil, 4: feed.ErrGap} {
+		path := filepath.Join(t.TempDir(), "cursor")
+		if err := writeCursor(path, cursor{true, map[source]feed.ID{}, map[uint16]client.FeedTally{slot: {Era: 5, Declared: 2}}}); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 { // Neither answer changes with another run.
+			store := twoFeeds{tallies: map[uint16]client.FeedTally{slot: {Era: 7, Declared: declared}}}
+			if err := oneRound(t, store, path, new(bytes.Buffer).Write); !errors.Is(err, want) {
+				t.Errorf("with %d declarations: %v", declared, err)
+			}
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/client/feed"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
@@ -50,6 +51,14 @@ type source struct {
 }
 
 func sourceOf(f client.Feed) source { return source{f.Stream, f.Database} }
+
+// sourceOfSlot stands for feeds whose names are no longer known.
+func sourceOfSlot(slot uint16) source {
+	if database := placement.DatabaseOf(slot); database != 0 {
+		return source{"(unknown)", uint8(database)}
+	}
+	return source{stream: fmt.Sprintf("(unknown, in slot %d)", slot)}
+}
 
 func (s source) compare(other source) int { return strings.Compare(s.String(), other.String()) }
 
@@ -106,25 +115,25 @@ func gapLine(stream source, after feed.ID, gap error) []byte {
 
 // A cursor is what the file holds.
 type cursor struct {
-	Begun bool               `json:"begun"`
-	Feeds map[source]feed.ID `json:"feeds"`
+	Begun   bool                        `json:"begun"`
+	Feeds   map[source]feed.ID          `json:"feeds"`
+	Tallies map[uint16]client.FeedTally `json:"tallies"`
 }
 
-func readCursor(path string) (positions map[source]feed.ID, begun bool, _ error) {
-	positions = map[source]feed.ID{}
+func readCursor(path string) (c cursor, _ error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) { // Find out now whether it can be written.
-		return positions, false, writeCursor(path, positions, false)
+		c.Feeds = map[source]feed.ID{}
+		return c, writeCursor(path, c)
 	} else if err != nil {
-		return nil, false, err
+		return c, err
 	}
-	var c cursor
 	if err := json.Unmarshal(text, &c); err != nil || c.Feeds == nil {
-		return nil, false, fmt.Errorf("%s is not a cursor that 'tappet changes' wrote; to start from the oldest entries, name a file that does not exist", path)
+		return c, fmt.Errorf("%s is not a cursor that 'tappet changes' wrote; to start from the oldest entries, name a file that does not exist", path)
 	}
-	return c.Feeds, c.Begun, nil
+	return c, nil
 }
 
-func writeCursor(path string, positions map[source]feed.ID, begun bool) error {
-	return wal.WriteFile(wal.OS{}, path, "", func(w io.Writer) error { return json.NewEncoder(w).Encode(cursor{begun, positions}) })
+func writeCursor(path string, c cursor) error {
+	return wal.WriteFile(wal.OS{}, path, "", func(w io.Writer) error { return json.NewEncoder(w).Encode(c) })
 }
