@@ -119,6 +119,7 @@ type Client struct {
 	reading chan struct{} // see readingMax
 
 	outboxBytes atomic.Int64 // see outboxBytesMax
+	losses      Losses
 
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by
 	caughtUpAt time.Time    // the patrol's own: see unmet

@@ -23,6 +23,9 @@ const (
 //
 // Each slot that a topic needs has one source: a tap at the node that last answered a read of the slot. Messages from any other
 // node are dropped. A source stays for as long as it answers and claims the slot, and a new one first repeats what has been missed.
+//
+// The listener alone decides whether a subscription may go on. It knows the place up to which it has had all of a slot's messages,
+// and a source says up to which place it lacks any. If that is later, the slot's subscribers are interrupted.
 type Listener struct {
 	ctx     context.Context
 	connect func() (*Client, error)
@@ -38,18 +41,12 @@ type Listener struct {
 	taps     map[*node]*tap
 	probing  map[uint16]bool // It goes by routes.group.
 	waiters  []*setWaiter
-}
-
-// A source counts from the given version of its tap on. What comes before that is dropped, and then repeated.
-type source struct {
-	tap     *tap
-	version uint64
-	latest  resp.Reign // The slot's latest message was of this one.
-	before  resp.Reign // This is what latest was under the previous source.
+	early    map[resp.Topic]*setWaiter // These were confirmed before their leaders knew.
 }
 
 type setWaiter struct {
-	slots    []uint16 // It is nil for all of them.
+	slots    []uint16     // It is nil for all of them.
+	topics   []resp.Topic // These are the ones that had no subscribers before.
 	versions map[*tap]uint64
 	deadline time.Time
 	done     func()
@@ -59,7 +56,7 @@ type setWaiter struct {
 func NewListener(ctx context.Context, connect func() (*Client, error), to resp.Recipient) *Listener {
 	return &Listener{
 		ctx: ctx, connect: connect, to: to, topics: map[resp.Topic]int{}, bySlot: map[uint16]map[resp.Topic]struct{}{},
-		patterns: map[resp.Topic]struct{}{}, taps: map[*node]*tap{}, probing: map[uint16]bool{},
+		patterns: map[resp.Topic]struct{}{}, taps: map[*node]*tap{}, probing: map[uint16]bool{}, early: map[resp.Topic]*setWaiter{},
 	}
 }
 
@@ -81,6 +78,9 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, done func()) {
 	everywhere := false
 	for t, n := range subscribers {
 		slot, hasSlot := slotOf(t)
+		if l.topics[t] == 0 && n > 0 {
+			w.topics = append(w.topics, t)
+		}
 		l.note(t, n, slot, hasSlot)
 		taps := []*tap{l.sources[slot].tap}
 		if !hasSlot {
@@ -128,6 +128,7 @@ func (l *Listener) note(t resp.Topic, n int, slot uint16, hasSlot bool) {
 		return
 	}
 	delete(l.topics, t)
+	delete(l.early, t)
 	if delete(set, t); hasSlot && len(set) == 0 {
 		delete(l.bySlot, slot)
 	}
@@ -151,14 +152,18 @@ func (l *Listener) review() (goesOn bool) {
 		l.mu.Lock()
 		l.client = c
 	}
-	if len(l.patterns) > 0 {
-		l.seekSources(slices.Values(allSlots()))
-	} else {
-		l.seekSources(maps.Keys(l.bySlot))
-	}
+	l.seekSources(l.wanted())
 	l.release()
 	l.running = len(l.waiters) > 0 || len(l.topics) > 0 && l.ctx.Err() == nil
 	return l.running
+}
+
+// wanted yields the slots that some topic needs.
+func (l *Listener) wanted() iter.Seq[uint16] {
+	if len(l.patterns) > 0 {
+		return slices.Values(allSlots())
+	}
+	return maps.Keys(l.bySlot)
 }
 
 // seekSources sends a probe for each group that has a slot with no sound source.
@@ -178,10 +183,6 @@ func (l *Listener) seekSources(slots iter.Seq[uint16]) {
 	}
 }
 
-func (s source) sound(slot uint16) bool {
-	return s.tap != nil && !s.tap.doubted && (s.tap.confirmed < s.version || s.tap.claim.Has(slot))
-}
-
 // probed takes the node that has answered for the leader of the whole group. If it is not, it will not claim the rest, and they get a probe of their own.
 func (l *Listener) probed(c *Client, group uint16, call *Call) {
 	l.mu.Lock()
@@ -191,62 +192,87 @@ func (l *Listener) probed(c *Client, group uint16, call *Call) {
 		return
 	}
 	p := l.tapAt(call.answeredBy)
-	broken := map[resp.Topic]struct{}{}
-	anyBroken := l.adopt(p, call.slot, broken)
+	var broken []uint16
+	broken = l.adopt(p, call.slot, broken)
 	for slot := group; slot < placement.Slots && c.routes.group(slot) == group; slot++ {
-		anyBroken = l.adopt(p, slot, broken) || anyBroken
+		broken = l.adopt(p, slot, broken)
 	}
-	if anyBroken {
-		maps.Copy(broken, l.patterns)
-		l.to.Interrupt(slices.Collect(maps.Keys(broken)))
-	}
+	l.interrupt(broken)
 }
 
-// adopt makes a tap the source of a slot that lacks a sound one. If it replaces a lost connection to the
-// same leader, nothing repeats what was published in between. It then says so, and adds the slot's topics to broken.
-func (l *Listener) adopt(p *tap, slot uint16, broken map[resp.Topic]struct{}) (wasBroken bool) {
+// interrupt ends the confirmed subscriptions that may have missed a message of the slots.
+func (l *Listener) interrupt(slots []uint16) {
+	if len(slots) == 0 {
+		return
+	}
+	topics := slices.Collect(maps.Keys(l.patterns))
+	for _, slot := range slots {
+		topics = slices.AppendSeq(topics, maps.Keys(l.bySlot[slot]))
+	}
+	l.to.Interrupt(topics)
+}
+
+// adopt makes a tap the source of a slot that lacks a sound one. If it replaces a lost connection to the same leader, that may have
+// hung up because of these very subscriptions. So they are not taken up again, and the slot is appended to broken.
+// So it is if the old source has never said how far it had got.
+func (l *Listener) adopt(p *tap, slot uint16, broken []uint16) []uint16 {
 	old := l.sources[slot]
 	if old.tap == p || old.sound(slot) {
-		return false
+		return broken
 	}
 	for t := range l.bySlot[slot] {
 		if p.set(t, l.topics[t]); old.tap != nil {
 			old.tap.set(t, 0)
 		}
 	}
-	if old.tap != nil && old.tap.node != p.node { // The same node would repeat what is older than some subscriptions.
+	if old.assured && old.tap.node != p.node {
 		if p.missed == nil {
 			p.missed = new(resp.SlotSet)
 		}
 		p.missed.Add(slot)
-	} else if wasBroken = old.tap != nil; wasBroken {
-		maps.Copy(broken, l.bySlot[slot])
+	} else if old.tap != nil {
+		broken, old.assured = append(broken, slot), false
 	}
-	l.sources[slot] = source{p, p.advance(), old.latest, old.latest}
-	return wasBroken
-}
-
-// accepts reports whether a message is to be passed on. Of those that are repeated, it takes only the reigns
-// that it has had nothing of, and only in the round that has asked for them. So none comes twice, or out of order.
-func (s *source) accepts(from *tap, m *resp.Message) bool {
-	live := from.confirmed >= s.version
-	if s.tap != from || s.latest.After(m.Reign) || live == m.Replayed || m.Replayed && (from.sent < s.version || !m.Reign.After(s.before)) {
-		return false
-	}
-	s.latest = m.Reign
-	return true
+	l.sources[slot] = old.passTo(p, p.advance())
+	return broken
 }
 
 // release ends the waits that are over.
 func (l *Listener) release() {
 	now := time.Now()
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *setWaiter) bool {
-		over := now.After(w.deadline) || l.ctx.Err() != nil || l.knows(w)
-		if over {
-			w.done()
+		if !l.knows(w) {
+			if !now.After(w.deadline) && l.ctx.Err() == nil {
+				return false
+			}
+			for _, t := range w.topics {
+				if l.topics[t] > 0 {
+					l.early[t] = w
+				}
+			}
 		}
-		return over
+		w.done()
+		return true
 	})
+	l.interruptEarly()
+}
+
+// interruptEarly ends the subscriptions that were confirmed early, once their leaders know. Those may have published meanwhile.
+func (l *Listener) interruptEarly() {
+	var topics []resp.Topic
+	known := map[*setWaiter]bool{}
+	for t, w := range l.early {
+		if _, judged := known[w]; !judged {
+			known[w] = l.knows(w)
+		}
+		if known[w] {
+			topics = append(topics, t)
+			delete(l.early, t)
+		}
+	}
+	if len(topics) > 0 {
+		l.to.Interrupt(topics)
+	}
 }
 
 // knows reports whether every leader that a waiter needs has confirmed its changes.
@@ -265,9 +291,23 @@ func (l *Listener) knows(w *setWaiter) bool {
 // pass hands on those of a tap's messages that it is the source of, and waits until they have been taken.
 func (l *Listener) pass(p *tap, messages []resp.Message) {
 	l.mu.Lock()
+	var broken []uint16
 	messages = slices.DeleteFunc(messages, func(m resp.Message) bool {
-		return !l.sources[placement.Slot([]byte(m.Channel))].accepts(p, &m)
+		switch m.Kind {
+		case resp.Gap:
+			broken = l.appendBroken(broken, p, &m)
+		case resp.Progress:
+			p.progress = m.Extents()
+		default:
+			slot := placement.Slot([]byte(m.Channel))
+			if s := &l.sources[slot]; !s.isSetBack(p, &m) {
+				return !s.accepts(p, &m)
+			}
+			broken = append(broken, slot)
+		}
+		return true
 	})
+	l.interrupt(broken)
 	if len(messages) == 0 {
 		l.mu.Unlock()
 		return

@@ -9,7 +9,7 @@ import (
 func TestASourceTakesNoMessageTwiceOrOutOfOrder(t *testing.T) {
 	old, next := new(tap), new(tap)
 	had := resp.Reign{Handoff: 1, Term: 5}
-	s := source{tap: next, version: 7, latest: had, before: had}
+	s := source{tap: next, version: 7, heard: resp.Place{Reign: had}, before: resp.Place{Reign: had}}
 	for _, step := range []struct {
 		what            string
 		from            *tap
@@ -30,7 +30,7 @@ func TestASourceTakesNoMessageTwiceOrOutOfOrder(t *testing.T) {
 		{"a late one of its last group", next, 8, 7, resp.Reign{Handoff: 1, Term: 6}, false, false},
 	} {
 		step.from.sent, step.from.confirmed = step.sent, step.confirmed
-		if s.accepts(step.from, &resp.Message{Reign: step.reign, Replayed: step.replayed}) != step.taken {
+		if s.accepts(step.from, &resp.Message{Place: resp.Place{Reign: step.reign}, Replayed: step.replayed}) != step.taken {
 			t.Errorf("%s should be taken: %v", step.what, step.taken)
 		}
 	}

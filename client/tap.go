@@ -34,7 +34,8 @@ type tap struct {
 	missed                   *resp.SlotSet           // The next round asks for the recent messages of these slots, which have had another source.
 	version, sent, confirmed uint64                  // Every change makes a version, and a round sends and confirms the latest.
 	claim                    resp.Claim
-	doubted                  bool // The node is silent, or the tap has ended.
+	progress                 resp.Extents // This came with the claim.
+	doubted                  bool         // The node is silent, or the tap has ended.
 }
 
 // tapAt needs l.mu.
@@ -213,6 +214,7 @@ func (p *tap) confirm(version uint64, claim resp.Claim) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.confirmed, p.claim, p.doubted = version, claim, p.retired()
+	l.noteProgress(p)
 	l.release()
 }
 
@@ -223,6 +225,9 @@ func (r *reply) message() (m resp.Message, ok bool) {
 		return m, false
 	}
 	m.Kind, m.Name, m.Channel, m.Payload = resp.TopicKind(f[0].number), f[1].text, f[2].text, f[3].text
-	m.Reign, m.Replayed = resp.Reign{Handoff: uint64(f[4].number), Term: uint64(f[5].number)}, f[6].number != 0
+	m.Place.Reign, m.Replayed = resp.Reign{Handoff: uint64(f[4].number), Term: uint64(f[5].number)}, f[6].number != 0
+	if len(f) >= 9 {
+		m.Place.Stamp, m.Place.Number = uint64(f[7].number), uint64(f[8].number)
+	}
 	return m, true
 }

@@ -35,6 +35,7 @@ const (
 type Logins struct {
 	options func() client.Options
 	clients sync.Map // It maps front.Credentials to *client.Client.
+	losses  sync.Map // It maps front.Credentials to *client.Losses.
 	dialing singleflight.Group
 	clock   clock
 

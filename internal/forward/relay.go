@@ -28,6 +28,12 @@ func (s *Server) Forward(requests []*group.Request) {
 	}
 }
 
+// ReportLoss is part of front.Relay.
+func (s *Server) ReportLoss(who front.Credentials, slot uint16) {
+	losses, _ := s.logins.losses.LoadOrStore(who, new(client.Losses))
+	losses.(*client.Losses).Report(s.logins.ctx, slot, func(call *client.Call) { s.logins.start(who, call) })
+}
+
 // Listen is part of front.Relay. The listener lasts until the logins are closed.
 func (s *Server) Listen(who front.Credentials, to resp.Recipient) front.Listener {
 	return client.NewListener(s.logins.ctx, func() (*client.Client, error) { return s.logins.await(who, time.Now().Add(patience)) }, to)

@@ -79,6 +79,9 @@ func (st *stream) close() {
 func (st *stream) sendNext() {
 	st.pack()
 	head := st.queue[0]
+	if head.deadline.IsZero() { // It has none for its time in the queue.
+		head.deadline = time.Now().Add(head.patience)
+	}
 	credentials, caller := senderOf(head.Request).Identity()
 	st.batch.Label, st.batch.CameRound = senderOf(head.Request).Label(), senderOf(head.Request).CameRound()
 	st.batch.Spans = head.Spans() && len(head.Scripts()) == 0 // Scripts have connections of their own.

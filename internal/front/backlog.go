@@ -192,7 +192,7 @@ func (r recipient) Interrupt(topics []resp.Topic) {
 			if t := r.audience.topics[name]; t != nil {
 				for c := range t.conns {
 					if c.phase == serving {
-						r.loop.warn(c, "it has subscribed, and the connection that brings its messages from their leader was lost")
+						r.loop.warn(c, "it has subscribed, and may have missed a message")
 						c.close()
 					}
 				}

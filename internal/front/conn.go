@@ -83,7 +83,8 @@ type conn struct {
 	caching bool         // See wouldCache.
 
 	subscriber *subscriber
-	route      route // It is that of the latest command that may have published.
+	relayedAt  time.Duration // See relayWait.
+	route      route         // It is that of the latest command that may have published.
 
 	database        placement.Database
 	credentials     *Credentials // They are for forwarding.

@@ -62,6 +62,7 @@ type loop struct {
 
 	hub         *audience
 	audiences   map[Credentials]*audience // It changes only under mu, since PUBSUB reads it.
+	coverage    *coverage
 	recent      recentMessages
 	announcing  announcement
 	deliveries  []*delivery
@@ -96,7 +97,7 @@ func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		givenUp: map[volleyID]time.Duration{}, hub: newAudience(), audiences: map[Credentials]*audience{},
+		givenUp: map[volleyID]time.Duration{}, hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{},
 	}
 }
 
@@ -182,7 +183,7 @@ func (l *loop) tick() {
 	l.warned = nil
 	l.spare.shrink()
 	l.readClock()
-	l.recent.trim(l.now)
+	l.trimRecent()
 	l.forgetGivenUp()
 	l.measure()
 	l.checkTrouble()

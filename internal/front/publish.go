@@ -1,11 +1,12 @@
 package front
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -13,6 +14,8 @@ import (
 type Relay interface {
 	// Forward sends requests to their leaders, and answers earlier ones. A cluster address calls it in every turn.
 	Forward([]*group.Request)
+	// ReportLoss has the subscribers of a slot told that they may have missed a message.
+	ReportLoss(who Credentials, slot uint16)
 	// Listen returns a Listener that works under the given login.
 	Listen(who Credentials, to resp.Recipient) Listener
 }
@@ -74,40 +77,58 @@ func (k *call) sendMessages() (waits bool) {
 	k.Reply.Messages = nil
 	term, _, _ := k.Logged()
 	l.readClock()
-	var wait *relayWait
-	var outbox resp.Outbox
-	for _, m := range messages {
-		slot := placement.Slot(m.Channel)
-		if slot == k.Slot {
-			l.announce(recentMessage{m, slot, resp.Reign{Handoff: m.Handoff, Term: term}, l.now})
-			continue
+	messages = slices.DeleteFunc(messages, func(m command.Message) bool {
+		if m.Slot == k.Slot { // It has not been logged, as the cluster is not yet at format.Second.
+			l.announce(recentMessage{m, resp.Place{Reign: resp.Reign{Handoff: m.Handoff, Term: term}}, l.now})
 		}
-		batch := command.New(m.Command(), m.Channel, m.Payload)
-		if batch.Slot = slot; k.version == resp.Exact {
-			outbox = outbox.With(slot, batch.Encoded())
-			continue
+		return m.Slot == k.Slot
+	})
+	l.finishAnnouncing()
+	relays := command.RelaysFor(messages, k.Token)
+	if len(relays) == 0 {
+		return false
+	}
+	if k.version == resp.Exact {
+		var outbox resp.Outbox
+		for _, batch := range relays {
+			outbox = outbox.With(batch.Slot, batch.Encoded())
 		}
-		if wait == nil {
-			wait = &relayWait{call: k}
-			wait.timer = time.AfterFunc(k.arrived+group.Deadline-l.now, func() { l.soon(wait.end) })
-		}
+		k.text = outbox.Append(k.text)
+		return false
+	}
+	wait := &relayWait{call: k}
+	wait.timer = time.AfterFunc(wait.timeLeft(), func() { l.soon(wait.expire) })
+	for _, batch := range relays {
 		wait.relay(batch)
 	}
-	l.finishAnnouncing()
-	if outbox != nil {
-		k.text = outbox.Append(k.text)
-	}
-	return wait != nil
+	return true
 }
 
 // A relayWait holds the reply of a script or a transaction that has published on the channels of other slots.
+// It lasts for as long as the connection's messages are getting through, so a pipeline goes no faster than those do.
 type relayWait struct {
 	call  *call // It is nil once the wait is over.
 	left  int
 	timer *time.Timer
 }
 
-// relay sends a PUBLISH on behalf of the call's client, who is charged for it but gets no reply.
+func (w *relayWait) timeLeft() time.Duration {
+	c := w.call.conn
+	return max(w.call.arrived, c.relayedAt) + group.Deadline - c.loop.now
+}
+
+func (w *relayWait) expire() {
+	if w.call == nil {
+		return
+	}
+	if w.call.conn.loop.readClock(); w.timeLeft() > 0 {
+		w.timer.Reset(w.timeLeft())
+	} else {
+		w.end()
+	}
+}
+
+// relay sends messages on behalf of the call's client, who is charged for it but gets no reply.
 func (w *relayWait) relay(batch command.Batch) {
 	c := w.call.conn
 	k := c.newCall()
@@ -126,7 +147,7 @@ func (w *relayWait) end() {
 	}
 }
 
-// A relayedMessage is the Sender of such a PUBLISH. If that fails, the message is lost.
+// A relayedMessage is the Sender of such a batch.
 type relayedMessage struct {
 	*call
 	wait *relayWait
@@ -134,10 +155,22 @@ type relayedMessage struct {
 
 func (m relayedMessage) MindsOrder() bool { return true }
 
+// Deadline leaves that open until the message is sent, since it has been committed, and may have a long queue before it.
+func (m relayedMessage) Deadline() (_ time.Time, patience time.Duration) {
+	return time.Time{}, UsualPatience
+}
+
+// Refuse leaves the request without an outcome, which is all that Answered needs.
 func (m relayedMessage) Refuse(string) {}
 
 func (m relayedMessage) Answered(*group.Request) {
 	c := m.conn
+	if m.Outcome != group.Done || m.Reply.First().Kind == reply.Error {
+		c.server.config.Relay.ReportLoss(*m.credentials, m.Slot)
+	} else if m.wait.left == 1 { // A request's own messages do not put off its deadline.
+		c.loop.readClock()
+		c.relayedAt = c.loop.now
+	}
 	m.release()
 	if c.phase == closed {
 		c.leaveIfDone()

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // A new leader serves publishers before listeners have found it. So a hub keeps its latest messages, and repeats them for those that ask.
 const (
 	recentBytesMax = 8 << 20
-	recentAgeMax   = 3 * time.Second
+	recentAgeMax   = 10 * time.Second
 )
 
 type recentMessages struct {
@@ -21,15 +22,14 @@ type recentMessages struct {
 
 type recentMessage struct {
 	command.Message
-	slot  uint16
-	reign resp.Reign
+	place resp.Place
 	at    time.Duration
 }
 
 func (m *recentMessage) bytes() int { return 256 + len(m.Channel) + len(m.Payload) }
 
 func (m *recentMessage) to(t *topic) resp.Message {
-	return resp.Message{Topic: t.Topic, Channel: string(m.Channel), Payload: string(m.Payload), Reign: m.reign}
+	return resp.Message{Topic: t.Topic, Channel: string(m.Channel), Payload: string(m.Payload), Place: m.place}
 }
 
 // An announcement sends messages to the forwarders that listen here. Those that follow one another on a topic go as one parcel.
@@ -44,7 +44,7 @@ func (l *loop) announce(m recentMessage) {
 		r.messages = slices.Grow(r.messages, 3*len(r.messages)) // Appending would copy each of a long queue four times.
 	}
 	r.messages, r.bytes = append(r.messages, m), r.bytes+m.bytes()
-	r.trim(l.now)
+	l.trimRecent()
 	l.hub.match(m.Message, command.ComparedMax, func(t *topic) {
 		if t != a.topic {
 			l.finishAnnouncing()
@@ -61,8 +61,10 @@ func (l *loop) finishAnnouncing() {
 	}
 }
 
-func (r *recentMessages) trim(now time.Duration) {
-	for len(r.messages) > 0 && (r.bytes > recentBytesMax || now-r.messages[0].at > recentAgeMax) {
+func (l *loop) trimRecent() {
+	r := &l.recent
+	for len(r.messages) > 0 && (r.bytes > recentBytesMax || l.now-r.messages[0].at > recentAgeMax) {
+		l.coverage.of(r.messages[0].Slot).lack(r.messages[0].place)
 		r.bytes -= r.messages[0].bytes()
 		r.messages[0], r.messages = recentMessage{}, r.messages[1:]
 	}
@@ -71,21 +73,39 @@ func (r *recentMessages) trim(now time.Duration) {
 	}
 }
 
-// appendReplay appends those recent messages of some slots that fit the connection's topics.
+// appendReplay appends those recent messages of some slots that fit the connection's topics. Before them, it says which it cannot repeat.
 func (c *conn) appendReplay(b []byte, slots *resp.SlotSet) []byte {
 	l, compared := c.loop, 0
+	var messages []byte
+	leftOut := map[uint16]resp.Place{}
 	for _, m := range l.recent.messages {
-		if !slots.Has(m.slot) {
+		if !slots.Has(m.Slot) {
 			continue
 		}
 		compared += l.hub.match(m.Message, command.ComparedMax-compared, func(t *topic) {
-			if c.subscriber.topics[t.Topic] > 0 && len(b) < 2*recentBytesMax {
+			if c.subscriber.topics[t.Topic] > 0 && len(messages) < 2*recentBytesMax {
 				again := m.to(t)
 				again.Replayed = true
-				b = resp.Exact.AppendMessage(b, again)
+				messages = resp.Exact.AppendMessage(messages, again)
 			}
 		})
+		if compared > command.ComparedMax || len(messages) >= 2*recentBytesMax {
+			leftOut[m.Slot] = m.place
+		}
 	}
 	c.charge(command.TimeToCompare(compared) + time.Duration(l.recent.bytes)*byteTime)
-	return b
+
+	var gaps resp.Extents
+	view := l.view()
+	for slot := range uint16(placement.Slots) {
+		if view == nil || !slots.Has(slot) {
+			continue
+		}
+		s := slotCoverage{lacked: l.coverage.lacked(slot, view)}
+		s.lack(leftOut[slot])
+		gaps = gaps.With(slot, s.lacked)
+	}
+	gap := gaps.As(resp.Gap)
+	gap.Replayed = true
+	return append(resp.Exact.AppendMessage(b, gap), messages...)
 }

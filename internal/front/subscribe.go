@@ -159,8 +159,9 @@ func (c *conn) listen(args [][]byte) error {
 	if !s.listens {
 		return errListenMixed
 	}
+	c.loop.coverage.listeners.conns[c] = struct{}{}
 	if len(args) == 2 && len(args[1]) == len(resp.SlotSet{}) {
-		c.confirm(nil, resp.AppendBulk(c.appendReplay(nil, (*resp.SlotSet)(args[1])), []byte(c.loop.claim())))
+		c.confirm(nil, c.loop.appendClaim(c.appendReplay(nil, (*resp.SlotSet)(args[1]))))
 		return nil
 	}
 	for words := range slices.Chunk(args[1:], 3) {
@@ -182,8 +183,14 @@ func (c *conn) listen(args [][]byte) error {
 	for t, n := range counts {
 		s.set(t, n, changed)
 	}
-	c.confirm(changed, resp.AppendBulk(nil, []byte(c.loop.claim())))
+	c.confirm(changed, c.loop.appendClaim(nil))
 	return nil
+}
+
+// appendClaim appends the reply to LISTEN.
+func (l *loop) appendClaim(b []byte) []byte {
+	claim := l.claim()
+	return resp.AppendBulk(append(b, l.coverage.progress...), []byte(claim))
 }
 
 // claimLasts spares a large cluster's leader from going through all the groups for each of its listeners.
@@ -203,6 +210,7 @@ func (l *loop) claim() resp.Claim {
 	view := member.view()
 	conditions := s.config.Conditions()
 	l.claimed, l.claimUntil = nil, l.now+claimLasts
+	l.coverage.progress = l.appendProgress(l.coverage.progress[:0])
 	for _, r := range view.Slots.Ranges() {
 		if masterOf(view, r.Group) == view.Self && conditions[r.Group].Commits {
 			l.claimed = l.claimed.With(r.First, r.Last)
@@ -231,6 +239,7 @@ func (c *conn) asSubscriber(in *audience, listens bool) *subscriber {
 	}
 	s := c.subscriber
 	if len(s.topics) == 0 {
+		delete(c.loop.coverage.listeners.conns, c)
 		s.audience, s.listens, s.login, s.topics = in, listens, c.login, map[resp.Topic]int{}
 	}
 	return s
@@ -273,6 +282,9 @@ func (c *conn) confirm(changed map[resp.Topic]int, replies []byte) {
 
 // unsubscribeAll ends the connection's subscriptions, and does not tell the client.
 func (c *conn) unsubscribeAll() {
+	if c.subscriber != nil { // A connection that has yet to log in has no loop.
+		delete(c.loop.coverage.listeners.conns, c)
+	}
 	if !c.isSubscribed() {
 		return
 	}

@@ -48,7 +48,8 @@ func (l *loop) run(trade func([]*group.Request) (hasRoom bool)) (end func()) {
 func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) {
 	l.openInbox()
 	l.deliver()
-	if trade(nil) {
+	hasRoom = trade(nil)
+	if l.readBulletins(); hasRoom {
 		l.serve(turnTimeMax)
 		l.publishWaits()
 	}

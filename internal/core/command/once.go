@@ -17,7 +17,9 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 	made, fingerprint := b.Token.UnixMilli(), b.fingerprint()
 	switch first, found := d.Recall(b.Token); {
 	case found:
-		r.repeat(first, fingerprint)
+		if r.repeat(first, fingerprint); r.Err == OK {
+			r.Messages = recallMessages(d, b.Token)
+		}
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
 		r.Err = TokenTooOld
 	case made-kv.RetryWindowMillis > agreed:
@@ -44,6 +46,7 @@ func (x *Runner) remember(d *kv.Draft, agreed int64, f fingerprint, r *Reply, re
 		record.Reply.Large, record.Own = storeLong(r), true
 	}
 	d.Remember(record)
+	x.call.rememberMessages(d, record, r.Messages)
 }
 
 // recordExpiry outlasts the token's own window, so that a client whose clock is ahead closes no time that others

@@ -9,8 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
-// To publish is to add a message to the batch's reply. The leader's connection sends it once the batch is done, so one that
-// was undone sends nothing. Messages are not logged, and a retry record has none, so a repeat of a token sends nothing either.
+// To publish is to add a message to the batch's outbox. It is logged or relayed once the batch has run, so one that was undone sends nothing.
 // Both commands count as writes, since to run one twice is not the same as to run it once.
 func init() {
 	register(
@@ -38,6 +37,10 @@ type Message struct {
 	Sharded          bool
 	// Handoff is the version of the one that brought the batch's slot to its group.
 	Handoff uint64
+	Slot    uint16 // This is the channel's.
+	// Tracked says that the message is to go by Relay. Before format.Second none is, and the caller announces those of the batch's own slot.
+	Tracked   bool
+	forgotten bool // A retry record has kept only its slot.
 }
 
 // Command returns the name of the command that sends the message.
@@ -76,7 +79,7 @@ func publish(c *Call, args [][]byte) error {
 		return ErrChannelSize
 	}
 	text := slices.Concat(channel, payload)
-	m := Message{text[:len(channel)], text[len(channel):], string(args[0]) == "spublish", c.Tenure().Version}
+	m := Message{Channel: text[:len(channel)], Payload: text[len(channel):], Sharded: string(args[0]) == "spublish", Handoff: c.Tenure().Version, Slot: placement.Slot(channel)}
 	var receivers, compared int
 	if c.Batch.Audience != nil {
 		receivers, compared = c.Batch.Audience.Receivers(m, ComparedMax)

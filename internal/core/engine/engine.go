@@ -105,6 +105,8 @@ type Config struct {
 	Log           *slog.Logger
 	// ParallelRequestsMin is how many requests a turn must have for its groups to run side by side. With 0, they never do.
 	ParallelRequestsMin int
+	// Announce, if set, is given what the replicas apply. It is called from jobs and tasks too, without the Lock.
+	Announce func(group.Bulletin)
 	// Watch, if set, is shown each message as it is made, which may be well before it is sent.
 	Watch func(*consensus.Message)
 }

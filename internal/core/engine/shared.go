@@ -50,6 +50,13 @@ func (s *sharedHost) HasRoom(id placement.GroupID, bytes int64) bool {
 	return s.node.HasRoom(id, bytes)
 }
 
+// Announce needs no lock, and may be called aside.
+func (s *sharedHost) Announce(b group.Bulletin) {
+	if s.node.Config.Announce != nil {
+		s.node.Config.Announce(b)
+	}
+}
+
 // These two are called for each request, and so they avoid the lock.
 
 func (s *sharedHost) Ended(req *group.Request) {

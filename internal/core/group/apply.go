@@ -79,7 +79,9 @@ func (m machine) Deposed()        { m.endReign() }
 func (m machine) Impatient() bool { return m.decided.head != nil }
 
 func (m machine) Restore() {
+	m.State() // What is still being applied aside must be announced first.
 	m.state = m.incoming
+	m.announceSkip()
 	m.giveUp(never)
 }
 
@@ -103,16 +105,27 @@ func (m machine) Apply(entries consensus.Entries) {
 }
 
 func (g *Group) applyAside(entries consensus.Entries) {
-	state, replayed := g.state, g.replayed
+	host, id, state, replayed := g.host, g.replica.Group(), g.state, g.replayed
 	g.aside = true
-	g.host.Aside(func() {
-		var fresh [][]byte
+	host.Aside(func() {
+		var fresh [][]byte // These are all of one term.
+		var term uint64
+		applyFresh := func() {
+			if len(fresh) > 0 {
+				state.Apply(fresh...)
+				announce(host, id, state, term)
+			}
+		}
 		for at, entry := range entries.All() {
+			if at.Term != term {
+				applyFresh()
+				fresh, term = nil, at.Term
+			}
 			if at.Index > replayed {
 				fresh = append(fresh, entry)
 			}
 		}
-		state.Apply(fresh...)
+		applyFresh()
 	})
 }
 
@@ -123,6 +136,7 @@ func (g *Group) apply(term uint64, entry []byte) {
 		g.endDecided(g.decided.pop(), Moved)
 	}
 	g.state.Apply(entry)
+	announce(g.host, g.replica.Group(), g.state, term)
 	if g.reign != nil {
 		g.reign.overlay.Trim()
 		g.reign.runner.Applied(entry)

@@ -45,6 +45,8 @@ type Host interface {
 	Level() format.Level
 	// Post sends a letter to the leader of another group, after this call has returned. Again means that an earlier one has had no answer.
 	Post(l *command.Letter, again bool)
+	// Announce is told what the replica has applied. It is called from jobs that run aside too.
+	Announce(Bulletin)
 }
 
 // A Group is one replica, its state, and the requests that wait on it.
@@ -111,6 +113,7 @@ func New(host Host, s *Stored, wanted placement.Group) *Group {
 	g.replica = consensus.New(host, machine{g}, s.Stored, wanted)
 	g.replica.Flush()
 	g.Measure()
+	g.announceSkip()
 	return g
 }
 

@@ -87,6 +87,7 @@ func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
 
+func (r *rig) Announce(Bulletin)              {}
 func (r *rig) Level() format.Level            { return format.Spoken.Newest }
 func (r *rig) Slots() *placement.SlotTable    { return r.slots }
 func (r *rig) Post(l *command.Letter, _ bool) { r.posted = append(r.posted, l) }

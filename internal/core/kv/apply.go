@@ -165,6 +165,9 @@ func (s *State) describe(e *Effect) {
 	} else {
 		s.handed = nil
 	}
+	if Attribute(e.N) == Ownership {
+		s.noticeTenure(e.Slot)
+	}
 }
 
 func (s *State) remember(e *Effect) {

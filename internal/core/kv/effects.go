@@ -46,6 +46,8 @@ const (
 	Purge  // The slot's keys go that expire before a life of N would.
 	Enter  // The ledger's item Key becomes Value, or goes if that is empty. N is 1 for a Cross.
 	Detach // The record of the token Key lets go of its large value. Only format.Second has this.
+
+	Announce // The message Value is published on the channel Key. N has the NoticeKind and the slot. It needs format.Second.
 	kindsEnd
 )
 
@@ -85,6 +87,7 @@ var kinds = [kindsEnd]struct {
 	Retime:        {true, allKeys, (*State).retime, nil},
 	Purge:         {true, noKeys, (*State).purge, (*Overlay).purge},
 	Enter:         {false, noKeys, (*State).enter, nil},
+	Announce:      {false, noKeys, (*State).announce, func(*Overlay, Effect, clock) {}},
 	Detach:        {false, noKeys, (*State).detach, func(*Overlay, Effect, clock) {}}, // It does no harm to see the value for longer.
 }
 

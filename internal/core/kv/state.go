@@ -27,6 +27,7 @@ type State struct {
 	reserved   int64 // This is the room that feeds have yet to fill.
 	unreckoned []*slot
 
+	notices     notices
 	ledger      ledgerItems
 	restoration Restoration
 	handed      *uint64 // Handed keeps its result here until an attribute changes.

@@ -35,7 +35,7 @@ type Message struct {
 	Channel, Payload string
 
 	// Only forwarders get these.
-	Reign    Reign
+	Place    Place
 	Replayed bool
 }
 
@@ -59,8 +59,9 @@ func (r Reign) After(earlier Reign) bool {
 func (v Version) AppendMessage(b []byte, m Message) []byte {
 	switch {
 	case v == Exact:
-		b = AppendBulk(AppendBulk(AppendBulk(AppendInt(AppendArray(b, 7), int64(m.Kind)), m.Name), m.Channel), m.Payload)
-		return AppendInt(AppendInt(AppendInt(b, int64(m.Reign.Handoff)), int64(m.Reign.Term)), int64(wire.Bit(m.Replayed)))
+		b = AppendBulk(AppendBulk(AppendBulk(AppendInt(AppendArray(b, 9), int64(m.Kind)), m.Name), m.Channel), m.Payload)
+		b = AppendInt(AppendInt(AppendInt(b, int64(m.Place.Handoff)), int64(m.Place.Term)), int64(wire.Bit(m.Replayed)))
+		return AppendInt(AppendInt(b, int64(m.Place.Stamp)), int64(m.Place.Number))
 	case m.Kind == Pattern:
 		b = AppendBulk(AppendBulk(v.AppendPush(b, 4), "pmessage"), m.Name)
 	case m.Kind == ShardChannel:
@@ -85,7 +86,8 @@ func (v Version) AppendPush(b []byte, n int) []byte {
 //	LISTEN slots
 //
 // The first says how many subscribers each topic now has, and zero unsubscribes. The node then sends the messages that it publishes.
-// The second has it repeat its recent messages for a SlotSet, just before the reply. That is a string with the node's Claim.
+// The second has it repeat its recent messages for a SlotSet, just before the reply. That is a string with the node's Claim,
+// which follows its Progress.
 const Listen = "listen"
 
 // SubscribersMax is the most that LISTEN may give for one topic.

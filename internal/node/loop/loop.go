@@ -69,7 +69,8 @@ type Config struct {
 
 	// Greeted, if set, returns the time that has gone to strangers since the last call; see Engine.Greeted.
 	Greeted        func() time.Duration
-	LeadersChanged func() // Status has news of them; it must not block
+	LeadersChanged func()               // Status has news of them; it must not block
+	Announce       func(group.Bulletin) // see engine.Config
 	// LatestMap returns a map that is no older than any that was committed before the call.
 	LatestMap func(context.Context) (*placement.Map, error)
 
@@ -131,8 +132,8 @@ func Open(c Config) (*Loop, error) {
 	l.inbox.wake = c.Poller.Wake
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
-		SparesRetired: true,
-		Found:         c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
+		SparesRetired: true, Announce: c.Announce,
+		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, ParallelRequestsMin: parallelRequestsMin * min(c.Helpers, 1), Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))

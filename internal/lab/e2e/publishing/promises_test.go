@@ -180,7 +180,8 @@ func TestALeaderRepeatsItsRecentMessages(t *testing.T) {
 		tap := connect(t, addr)
 		defer connect(t, addr).await("PUBLISH a gone", "0")
 		defer tap.Close()
-		tap.send("LISTEN 0 a 1 0 b 1").read()
+		for tap.send("LISTEN 0 a 1 0 b 1"); tap.read().Kind == resp.Array; { // The node's progress comes before the reply.
+		}
 		_, err := tap.Write(resp.AppendCommand(nil, "LISTEN", string(slots[:])))
 		e2e.NoError(t, err)
 		var channels []string

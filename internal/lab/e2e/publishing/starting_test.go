@@ -31,6 +31,10 @@ func TestASubscriberMayComeBeforeItsNodeHasACluster(t *testing.T) {
 		e2e.NoError(t, n.Start())
 	}
 	e2e.NoError(t, c.WaitServing(t.Context()))
+	for i, addr := range []string{wiped.Addr, wiped.Plain} { // B950. Others may have published before the leader knew of them.
+		subscribers[i].expectClosed()
+		subscribers[i] = connect(t, addr).send("SUBSCRIBE news").expect("subscribe news 1")
+	}
 	connect(t, wiped.Plain).await("PUBLISH news hello", "2")
 	for _, s := range subscribers {
 		s.expect("message news hello")

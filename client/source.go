@@ -1,0 +1,110 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// A source is where a listener gets one slot's messages, and how far it has got with them.
+// It counts from the given version of its tap on. What comes before that is dropped, and then repeated.
+type source struct {
+	tap     *tap
+	version uint64
+
+	heard   resp.Place   // This is that of the latest message, gap or progress.
+	reached []resp.Topic // If it is a message's, these are the topics for which that has come.
+	before  resp.Place   // This is what heard was under the previous source.
+	// assured says that nothing is missing up to heard. It takes a node that tells its progress, which none does before format.Second.
+	assured bool
+}
+
+func (s *source) sound(slot uint16) bool {
+	return s.tap != nil && !s.tap.doubted && (s.tap.confirmed < s.version || s.tap.claim.Has(slot))
+}
+
+func (s source) passTo(p *tap, version uint64) source {
+	s.tap, s.version, s.before = p, version, s.heard
+	return s
+}
+
+// listensTo reports whether something that a tap has brought counts. What is repeated does only in the round that has asked for it.
+func (s *source) listensTo(from *tap, m *resp.Message) bool {
+	live := from.confirmed >= s.version
+	return s.tap == from && live != m.Replayed && (live || from.sent >= s.version)
+}
+
+// accepts reports whether a message is to be passed on. None comes twice, or out of order.
+func (s *source) accepts(from *tap, m *resp.Message) bool {
+	switch logged := m.Place.Number > 0; {
+	case !s.listensTo(from, m):
+		return false
+	case !logged: // Nothing tells the messages of one reign apart, so only those of a later one are repeated.
+		if s.heard.Reign.After(m.Place.Reign) || m.Replayed && !m.Place.Reign.After(s.before.Reign) {
+			return false
+		}
+		s.advance(m.Place)
+		return true
+	case s.heard.After(m.Place) || m.Place == s.before && slices.Contains(s.reached, m.Topic):
+		return false
+	}
+	s.advance(m.Place)
+	s.reached = append(s.reached, m.Topic)
+	return true
+}
+
+// isSetBack reports whether a new message stands before what has been heard, as after a recovery that has lost entries. It then counts from there.
+func (s *source) isSetBack(from *tap, m *resp.Message) bool {
+	if m.Replayed || !s.listensTo(from, m) || !s.heard.After(m.Place) || m.Place.Number == 0 && m.Place.Reign == s.heard.Reign {
+		return false
+	}
+	s.heard, s.before = m.Place, resp.Place{}
+	return true
+}
+
+// advance reports whether the place is news.
+func (s *source) advance(to resp.Place) bool {
+	news := to.After(s.heard)
+	if news {
+		clear(s.reached)
+		s.heard, s.reached = to, s.reached[:0]
+	}
+	return news
+}
+
+// appendBroken appends the slots in which a tap's gap has messages that the listener has not had.
+func (l *Listener) appendBroken(broken []uint16, p *tap, gap *resp.Message) []uint16 {
+	for _, e := range gap.Extents() {
+		for slot := e.First; slot <= min(e.Last, placement.Slots-1); slot++ {
+			if s := &l.sources[slot]; s.listensTo(p, gap) && s.assured && s.advance(e.Place) {
+				broken = append(broken, slot)
+			}
+		}
+	}
+	return broken
+}
+
+// noteProgress is for a tap that has ended a round. A source that claims a slot and
+// cannot say what it covers, such as a plain address, may lack what the previous one had yet to send.
+func (l *Listener) noteProgress(p *tap) {
+	var broken []uint16
+	for slot := range l.wanted() {
+		s := &l.sources[slot]
+		if s.tap != p || p.confirmed < s.version {
+			continue
+		}
+		i, _ := slices.BinarySearchFunc(p.progress, slot, func(e resp.Extent, slot uint16) int { return cmp.Compare(e.Last, slot) })
+		switch told := i < len(p.progress) && p.progress[i].First <= slot; {
+		case told && p.claim.Has(slot):
+			s.advance(p.progress[i].Place)
+			s.assured = true
+		case told: // Its map may be ahead of its replicas, so it is believed only about the handoffs that those have seen.
+			s.advance(resp.Place{Reign: resp.Reign{Handoff: p.progress[i].Handoff}})
+		case s.assured && p.claim.Has(slot):
+			broken, s.assured = append(broken, slot), false
+		}
+	}
+	l.interrupt(broken)
+}

@@ -1,0 +1,175 @@
+package command
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// From format.Second on, a batch logs the messages for its own slot. Those for other slots go back with its reply, and whoever hears
+// that relays them. A retry record keeps them too, so each copy of a reply has them, and the command that relays them runs only once.
+
+// Relay names the command that brings a batch's messages to the slot of their channels:
+//
+//	RELAY id [kind channel payload]...
+//
+// The id is a token that is derived from the batch's, or is empty. With no messages, it says that some have been lost.
+const Relay = "relay"
+
+func init() {
+	register(Row{Name: Relay, Arity: -2, Flags: Write | Internal | NoScript, Run: relay})
+}
+
+const errNoRelay Failure = "ERR the cluster's format level has no RELAY"
+
+func relay(c *Call, args [][]byte) error {
+	id, messages := args[1], args[2:]
+	switch {
+	case c.level < format.Second:
+		return errNoRelay
+	case len(id) != 0 && len(id) != len(kv.Token{}) || len(messages)%3 != 0 || c.Batch.Database() != 0:
+		return ErrSyntax
+	}
+	c.Reply.OK()
+	if len(id) > 0 {
+		token := kv.Token(id)
+		ahead := token.UnixMilli() - c.agreed
+		if _, seen := c.draft.Recall(token); seen {
+			return nil
+		} else if max(ahead, -ahead) > kv.RetryWindowMillis || c.draft.Spent(token.UnixMilli()) {
+			messages = nil // Nothing shows whether they have been published.
+		} else {
+			c.draft.Remember(kv.Record{Token: token, Slot: c.Slot(), Expiry: recordExpiry(c.draft, ahead)})
+		}
+	}
+	if len(messages) == 0 {
+		c.Announce(kv.Missed, nil, nil)
+	}
+	for m := range slices.Chunk(messages, 3) {
+		if len(m[1]) > ChannelBytesMax || placement.Slot(m[1]) != c.Slot() {
+			return ErrSyntax
+		}
+		c.spend(keepSteps, len(m[1])+len(m[2]))
+		c.Announce(noticeKind(string(m[0]) == "spublish"), m[1], m[2])
+	}
+	return nil
+}
+
+func noticeKind(sharded bool) kv.NoticeKind {
+	if sharded {
+		return kv.ShardPublished
+	}
+	return kv.Published
+}
+
+// Relays reports whether the batch brings messages that another has committed.
+func (b *Batch) Relays() bool { return slices.Contains(b.rows, table[Relay]) }
+
+// logMessages is for a batch that has run. It leaves in the reply only the messages that must be relayed.
+func (c *Call) logMessages(r *Reply) {
+	if c.level < format.Second {
+		return
+	}
+	var others []Message
+	for _, m := range r.Messages {
+		if m.Slot == c.Batch.Slot {
+			c.draft.Tx(m.Slot).Announce(noticeKind(m.Sharded), m.Channel, m.Payload)
+		} else {
+			m.Tracked = true
+			others = append(others, m)
+		}
+	}
+	r.Messages = others
+}
+
+// A token has others that are derived from it and have the same time: an id for each slot that its messages go to, and one for each
+// piece of those that is kept. A piece is an ordinary retry record, so it is logged, moved and forgotten with the token's own.
+const firstPiece, firstRelayID = 1 << 30, 1 << 31
+
+func derivedToken(token kv.Token, n uint32) kv.Token {
+	const timeBytes = 6
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(token[:], n))
+	copy(token[timeBytes:], sum[:])
+	return token
+}
+
+// RelaysFor returns the batches that take a reply's messages to their slots, given the token of its own batch. Each has one command.
+func RelaysFor(messages []Message, token kv.Token) (batches []Batch) {
+	var slots []uint16
+	args := map[uint16][][]byte{}
+	for _, m := range messages {
+		if !m.Tracked {
+			b := New(m.Command(), m.Channel, m.Payload)
+			b.Slot = m.Slot
+			batches = append(batches, b)
+			continue
+		}
+		if args[m.Slot] == nil {
+			slots, args[m.Slot] = append(slots, m.Slot), [][]byte{nil}
+			if token != (kv.Token{}) {
+				id := derivedToken(token, firstRelayID+uint32(m.Slot))
+				args[m.Slot][0] = id[:]
+			}
+		}
+		if !m.forgotten {
+			args[m.Slot] = append(args[m.Slot], []byte(m.Command()), m.Channel, m.Payload)
+		}
+	}
+	for _, slot := range slots {
+		b := New(Relay, args[slot]...)
+		b.Slot = slot
+		batches = append(batches, b)
+	}
+	return batches
+}
+
+// A record lasts for half a minute. So beyond a few bytes, it keeps the text of messages only while the
+// node has many times the room that the group's records take. Otherwise it keeps just their slots.
+const messageBytesAlwaysKept, keptMessageBytesMax, roomToKeepMessages = 512, 128 << 10, 32
+
+// rememberMessages adds to a retry record the messages that must be relayed.
+func (c *Call) rememberMessages(d *kv.Draft, record kv.Record, messages []Message) {
+	if len(messages) == 0 || !messages[0].Tracked {
+		return
+	}
+	size := 0
+	for _, m := range messages {
+		size += len(m.Channel) + len(m.Payload)
+	}
+	whole := size <= messageBytesAlwaysKept || size <= keptMessageBytesMax && (c.hasRoom == nil || c.hasRoom(roomToKeepMessages*d.RecordBytes()))
+	stored := wire.AppendUints(nil, wire.Bit(whole))
+	for _, m := range messages {
+		if stored = wire.AppendUints(stored, uint64(m.Slot)); whole {
+			stored = wire.AppendBytes(wire.AppendBytes(wire.AppendUints(stored, wire.Bit(m.Sharded)), m.Channel), m.Payload)
+		}
+	}
+	n := uint32(firstPiece)
+	for piece := range slices.Chunk(stored, kv.RecordBytesMax) {
+		d.Remember(kv.Record{Token: derivedToken(record.Token, n), Slot: record.Slot, Expiry: record.Expiry, Reply: kv.Value{Small: piece}})
+		n++
+	}
+}
+
+// recallMessages returns what rememberMessages has kept.
+func recallMessages(d *kv.Draft, token kv.Token) (messages []Message) {
+	var pieces []byte
+	for n, more := uint32(firstPiece), true; more; n++ {
+		var piece kv.Value
+		piece, more = d.Recall(derivedToken(token, n))
+		pieces = append(pieces, piece.Small...)
+	}
+	stored := wire.NewDecoder(pieces)
+	for whole := stored.More() && stored.Uint() != 0; stored.More(); {
+		m := Message{Slot: uint16(stored.Uint()), Tracked: true, forgotten: !whole}
+		if whole {
+			m.Sharded, m.Channel, m.Payload = stored.Uint() != 0, stored.Bytes(), stored.Bytes()
+		}
+		messages = append(messages, m)
+	}
+	return messages
+}
