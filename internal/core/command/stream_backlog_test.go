@@ -60,3 +60,24 @@ func TestRoughTrimmingStaysWithinTheLimitOnWork(t *testing.T) {
 		t.Errorf("only %d entries went", got)
 	}
 }
+
+func TestAConsumerWithNoCountIsShownSomePendingEntryOfEachStream(t *testing.T) {
+	state := kv.New()
+	var r command.Reply
+	do := func(name string, args ...any) { commandtest.Run(state, commandtest.Batch(name, args...), 1e12, &r) }
+	for _, key := range []string{"{k}1", "{k}2"} {
+		do("xgroup", "create", key, "g", 0, "mkstream")
+		for range 20 {
+			do("xadd", key, "*", "of "+key, make([]byte, 1e6))
+			do("xreadgroup", "group", "g", "ann", "streams", key, ">")
+		}
+	}
+	do("xreadgroup", "group", "g", "ann", "streams", "{k}1", "{k}2", 0, 0)
+	shown := map[string]int{}
+	for items := r.Cursor(); items.More(); {
+		shown[string(items.Next().Bytes)]++
+	}
+	if first, second := shown["of {k}1"], shown["of {k}2"]; first != 15 || second != 1 {
+		t.Errorf("it was shown %d and %d entries", first, second)
+	}
+}

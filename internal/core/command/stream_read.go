@@ -195,11 +195,13 @@ func (c *Call) wantEntries(args [][]byte, r readOptions, positions []entryID) {
 func xreadgroup(c *Call, args [][]byte) error {
 	r := c.parseRead(args, ">")
 	c.require(r.grouped, "ERR Missing GROUP option for XREADGROUP")
+	if r.count == math.MaxInt {
+		c.reserveFirstPending(&r)
+	}
 	var found []finding
 	for i, key := range r.keys {
-		g := c.existingGroup(key, r.group, " in XREADGROUP with GROUP option")
 		var ids []entryID
-		position := c.consumerPosition(r.ids[i])
+		g, position := c.groupToRead(&r, i)
 		isNew := position == lastPossibleID
 		if isNew {
 			ids = g.deliverNew(&r)
@@ -219,6 +221,27 @@ func xreadgroup(c *Call, args [][]byte) error {
 		}
 	}
 	return nil
+}
+
+// groupToRead returns the group of a consumer's i'th stream, and its consumerPosition.
+func (c *Call) groupToRead(r *readOptions, i int) (consumerGroup, entryID) {
+	return c.existingGroup(r.keys[i], r.group, " in XREADGROUP with GROUP option"), c.consumerPosition(r.ids[i])
+}
+
+// reserveFirstPending keeps room in the reply for a pending entry of each stream, since to show none says that there are none.
+func (c *Call) reserveFirstPending(r *readOptions) {
+	for i := range r.keys {
+		if g, position := c.groupToRead(r, i); position != lastPossibleID {
+			for name := range g.walk(g.pendingAfter(r.consumer, position, 1), kv.Ascending) {
+				fields, _ := g.entry(idAtEnd(name))
+				r.takes(fields)
+			}
+		}
+	}
+}
+
+func (g consumerGroup) pendingAfter(consumer []byte, position entryID, count int) span {
+	return g.after(g.ownedBy(consumer), position).part(0, count, kv.Ascending)
 }
 
 // consumerPosition returns the id after which a consumer reads its pending entries. As in Redis, the last possible one asks for new entries.
@@ -256,10 +279,10 @@ const deliveriesMax = 4096
 
 // deliverAgain gives a consumer its own pending entries.
 func (g consumerGroup) deliverAgain(r *readOptions, position entryID) (ids []entryID) {
-	for name := range g.walk(g.after(g.ownedBy(r.consumer), position).part(0, r.count, kv.Ascending), kv.Ascending) {
+	for name := range g.walk(g.pendingAfter(r.consumer, position, r.count), kv.Ascending) {
 		id := idAtEnd(name)
 		fields, present := g.entry(id)
-		if !r.takes(fields) {
+		if len(ids) > 0 && !r.takes(fields) {
 			break
 		}
 		if ids = append(ids, id); present {
