@@ -98,6 +98,9 @@ func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration
 	}
 	e.ReadOnly = e.ReadOnly || s.readOnly
 	took, err = takeVM().run(s, e, allowed)
+	if errors.Is(err, sandbox.ErrTime) { // In slices, its time may have begun anew just as it was stopped.
+		took = max(took, allowed)
+	}
 	s.note(took)
 	return took, err
 }

@@ -28,6 +28,7 @@ type Script interface {
 	// UsualTime returns how long the quicker of its last two runs took.
 	UsualTime() time.Duration
 	// Run passes exactly one value to e.Return, or returns the error that is to be the reply. It reports how long it took.
+	// If it has run out of time, that is at least what was allowed.
 	Run(e *Eval, allowed time.Duration) (took time.Duration, err error)
 }
 
@@ -102,13 +103,13 @@ func eval(c *Call, args [][]byte) error {
 	e := c.eval
 	e.call, e.Keys, e.Args = c, rest[:keys], rest[keys:]
 	e.ReadOnly, e.RESP3 = table[string(args[0])].Flags&Write == 0, false
-	before := c.work
-	took, err := script.Run(e, c.Batch.ScriptTime-c.scriptTime)
+	before, allowed := c.work, c.Batch.ScriptTime-c.scriptTime
+	took, err := script.Run(e, allowed)
 	if e.InSlices() { // It has been counted as it went.
 		before = c.work
 	}
 	took = max(took, c.took()-before.took()) // The interpreter takes a long command for a stall, and leaves most of it out.
-	passed := c.sharedLimitPassed(took)
+	passed := c.sharedLimitPassed(took >= allowed)
 	c.work = before // The time covers its commands' steps.
 	c.scriptTime += took
 	c.ranOut = c.ranOut || err != nil && passed == errScriptsTime
@@ -127,11 +128,11 @@ func eval(c *Call, args [][]byte) error {
 }
 
 // sharedLimitPassed returns the limit on the whole batch that a script has just passed, if there is one.
-func (c *Call) sharedLimitPassed(took time.Duration) error {
+func (c *Call) sharedLimitPassed(timeIsUp bool) error {
 	switch {
 	case c.Reply.TooLarge():
 		return errReplyTooLarge
-	case c.PassedLimit() == nil && c.scriptTime+took >= c.Batch.ScriptTime:
+	case c.PassedLimit() == nil && timeIsUp:
 		return errScriptsTime
 	}
 	return c.PassedLimit()

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -125,4 +126,29 @@ func TestARequestThatHasWaitedTooLongForItsSlicesIsWorthSendingAgain(t *testing.
 	r.now += Deadline - slicedCommitTime
 	r.tick()
 	r.expect(req.Outcome == Busy && !r.slicing(), "got %v", req.Outcome)
+}
+
+// tiring is a script that takes 5 ms if it has an argument. Otherwise it runs its commands, fills a slice, and runs out of time.
+type tiring struct{ chain }
+
+func (s tiring) Run(e *command.Eval, allowed time.Duration) (time.Duration, error) {
+	if len(e.Args) > 0 {
+		_, err := chain{}.Run(e, allowed)
+		return 5 * time.Millisecond, err
+	}
+	if _, _ = s.chain.Run(e, allowed); e.InSlices() {
+		e.Worked(20 * time.Millisecond)
+	}
+	return allowed, errors.New("ERR out of time")
+}
+
+func TestATransactionInSlicesIsUndoneIfAScriptRunsOutOfTime(t *testing.T) {
+	r := newRig(t, false)
+	r.await(r.submit(batchOf("zadd k 1 a 2 b")))
+	b := batchOf("zadd k 3 c; evalsha sha 1 k quick; evalsha sha 1 k")
+	_ = b.Attach(tiring{chain{commands: []string{"zrem k a"}}})
+	req := r.submit(b)
+	r.expect(r.slicing(), "it has ended as %v", req.Outcome)
+	r.await(req)
+	r.expect(strings.Contains(string(req.Reply.First().Bytes), "nothing was done") && r.members() == 2, "it got %q, and left %d members", req.Reply.First().Bytes, r.members())
 }
