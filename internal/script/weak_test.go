@@ -12,6 +12,7 @@ func TestNoMetatableGetsALongMode(t *testing.T) {
 	for _, source := range []string{
 		head + `m.__mode = long`,
 		head + `m[name] = long`,
+		head + `x = t x[name] = (function() x = m return long end)()`,
 		head + `m["\95_mode"] = long`,
 		head + `x, getmetatable(t)[name], t[1] = unpack({1, long, 2})`,
 		head + `;(m).__mode = long`,
@@ -37,4 +38,27 @@ func TestAScriptWithMetatablesAssignsAsAnyOther(t *testing.T) {
 		local t = setmetatable({}, {__newindex = function(t, k, v) rawset(t, k, v + 1) end}) t["a" .. 1] = 1 return t.a1 -> 2
 		local t = setmetatable({}, {}) t[t.none] = 1 -> -ERR user_script:1: table index is nil…
 		_G["x"] = 1 -> -ERR user_script:1: Attempt to modify a readonly table…`)
+}
+
+// The replies are Valkey's.
+func TestAnAssignmentReadsItsTableWhenLuaDoes(t *testing.T) {
+	const head = `local old, new = setmetatable({}, {}), {} `
+	st := newStore()
+	for body, want := range map[string]string{
+		`local t = old local function f() t = new return 1 end t[1] = f()`:                              "0 1",
+		`local t = old local function f() t = new return 1 end t[f()] = 1`:                              "0 1",
+		`local t = old local function f() t = new return 1 end ((t))[1] = f()`:                          "0 1",
+		`local t = old local function f() t = new return 1 end t[1], t = f(), nil`:                      "1 0",
+		`local t = old local function f() t = new return 1 end t, t[1] = nil, f()`:                      "0 1",
+		`local t = old local function f() t = new return 1 end pcall(function() t[1] = f() end)`:        "1 0",
+		`local t = old pcall(function() do local t end t[1] = (function() t = new return 1 end)() end)`: "1 0",
+		`for _, t in ipairs{old} do t[1] = (function() t = new return 1 end)() end`:                     "0 1",
+		`pcall(function(a, t, ...) t[1] = (function() t = new return 1 end)() end, 0, old)`:             "0 1",
+		`function old:m() self[1] = (function() self = new return 1 end)() end old:m()`:                 "0 1",
+	} {
+		if got := st.eval(head + body + ` return #old .. " " .. #new`); got != want {
+			t.Errorf("%s gave %s", body, got)
+		}
+	}
+	st.play(t, head+`old = nil old[1] = 1 -> -ERR user_script:1: attempt to index…`)
 }

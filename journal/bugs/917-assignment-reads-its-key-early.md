@@ -15,4 +15,4 @@
 ## Fix
 
 The rewriter now turns `t[k]` into `into(t)[k]`, so Lua reads the key when it always did. `commands.TestAnAssignmentReadsALocalKeyAfterItsValue` shows it.
-Each such assignment in a script that names `setmetatable` now makes one small table. By reading, the table is still read early, which shows if the value's own code assigns to that local. No tester has tried this fix yet.
+Each such assignment in a script that names `setmetatable` now makes one small table. The table was still read early, which became [B1002](1002-assignment-reads-its-table-early.md).

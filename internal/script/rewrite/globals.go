@@ -34,18 +34,6 @@ func (r *rewriter) noteNames() {
 	}
 }
 
-// target reads what may turn out to be the left side of an assignment.
-func (r *rewriter) target() {
-	first := r.pos
-	name := r.peek()
-	r.changesLists = r.changesLists || isList(name)
-	if _, suffix := r.suffixed(true); r.pos == first+1 {
-		r.names[name] = false
-	} else {
-		r.checkField(first, suffix)
-	}
-}
-
 // command reads a call of redis.call, if one comes next. That is a call of Go, and so a poll.
 func (r *rewriter) command(beginsStatement bool) bool {
 	if r.peek() != "redis" {

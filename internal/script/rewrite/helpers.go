@@ -1,7 +1,5 @@
 package rewrite
 
-import "slices"
-
 // Helpers is the name of a table with the functions that take the place of those operations which Lunar gets wrong.
 const Helpers = Guard + "_helpers"
 
@@ -32,22 +30,4 @@ func (r *rewriter) bounds() {
 		}
 		r.surround(first, " "+Helpers+".number(", ")")
 	}
-}
-
-// checkField is for the target of an assignment that has just been read, and whose last suffix begins at the given token.
-// If that could be the __mode of a metatable, t[k] becomes into(t)[k], which checks the value first.
-func (r *rewriter) checkField(first, suffix int) {
-	mayBeMode := r.tokens[suffix].text == "[" || r.tokens[r.pos-1].text == "__mode"
-	if mayBeMode && r.mayReach("setmetatable") {
-		r.surround(first, " "+Helpers+".into(", "")
-		r.replace(suffix, ")"+r.tokens[suffix].text)
-	}
-}
-
-// mayReach reports whether the script could get at a global.
-func (r *rewriter) mayReach(global string) bool {
-	return slices.ContainsFunc([]string{global, "_G"}, func(name string) bool {
-		_, used := r.names[name]
-		return used
-	})
 }

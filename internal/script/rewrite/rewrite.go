@@ -39,6 +39,9 @@ type rewriter struct {
 	nested bool // Whether this function is inside the script's main one.
 	edits  []edit
 
+	locals []string // Those of this function that are in scope.
+	fields []field
+
 	names         map[string]bool // See Script.
 	redisIsGlobal bool
 	changesLists  bool // See Script.
@@ -62,6 +65,7 @@ func AddPolls(src string, validate func(src string) error) (Script, error) {
 	if r.pos != len(tokens)-1 {
 		return Script{}, errors.New("unsupported syntax")
 	}
+	r.checkFields()
 	slices.SortStableFunc(r.edits, func(a, b edit) int {
 		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.cut, b.cut), cmp.Compare(a.rank, b.rank))
 	})
@@ -101,9 +105,13 @@ func (r *rewriter) wrap(first int) {
 
 // surround adds text around the tokens from first to the last one read, and around all that has been added to them.
 func (r *rewriter) surround(first int, before, after string) {
-	r.edits = append(r.edits,
-		edit{at: r.tokens[first].start, text: before, rank: math.MaxInt - len(r.edits)},
-		edit{at: r.tokens[r.pos-1].end, text: after})
+	r.open(first, before)
+	r.edits = append(r.edits, edit{at: r.tokens[r.pos-1].end, text: after})
+}
+
+// open adds text before a token, and before all that has been opened there.
+func (r *rewriter) open(token int, text string) {
+	r.edits = append(r.edits, edit{at: r.tokens[token].start, text: text, rank: math.MaxInt - len(r.edits)})
 }
 
 func (r *rewriter) replace(token int, text string) {
@@ -128,6 +136,7 @@ func (r *rewriter) atBlockEnd() bool {
 
 // block reports whether the block ends in a return statement.
 func (r *rewriter) block() (returns bool) {
+	outer := r.locals
 	for !r.atBlockEnd() {
 		// A leading "(" would otherwise call a guard that ends the line before.
 		if r.since >= statementGap || r.peek() == "(" {
@@ -137,6 +146,7 @@ func (r *rewriter) block() (returns bool) {
 		r.statement()
 		r.accept(";")
 	}
+	r.locals = outer
 	return returns
 }
 
@@ -153,8 +163,10 @@ func (r *rewriter) statement() {
 		}
 		r.skip(1) // end
 	case "for":
-		for r.peek() != "=" && r.peek() != "in" {
-			r.skip(1)
+		outer := r.locals
+		r.skip(1)
+		for r.declare(); r.accept(","); {
+			r.declare()
 		}
 		if r.accept("=") {
 			r.bounds()
@@ -163,6 +175,7 @@ func (r *rewriter) statement() {
 			r.list()
 		}
 		r.loop()
+		r.locals = outer
 	case "while":
 		r.skip(1)
 		r.expr(0)
@@ -182,11 +195,12 @@ func (r *rewriter) statement() {
 		r.function()
 	case "local":
 		if r.skip(1); r.peek() == "function" {
+			r.locals = append(r.locals, r.textAt(r.pos+1))
 			r.function()
 			return
 		}
-		for r.skip(1); r.accept(","); {
-			r.skip(1)
+		for r.declare(); r.accept(","); {
+			r.declare()
 		}
 		if r.accept("=") {
 			r.list()
@@ -196,10 +210,7 @@ func (r *rewriter) statement() {
 	case "break":
 		r.skip(1)
 	default:
-		for r.target(); r.accept(","); {
-			r.target()
-		}
-		if r.accept("=") {
+		if r.targets(); r.accept("=") {
 			r.list()
 		}
 	}
@@ -214,8 +225,14 @@ func (r *rewriter) loop() {
 // function polls on entry. One that makes calls also polls on the way out,
 // or a deep stack could do any amount of work while it unwinds.
 func (r *rewriter) function() {
-	for !r.accept(")") {
-		r.skip(1)
+	outer := r.locals
+	for r.locals = nil; !r.accept("("); r.skip(1) {
+		if r.peek() == ":" {
+			r.locals = []string{"self"}
+		}
+	}
+	for ; !r.accept(")"); r.accept(",") {
+		r.declare()
 	}
 	since, calls, nested := r.since, r.calls, r.nested
 	r.calls, r.nested = 0, true
@@ -223,7 +240,7 @@ func (r *rewriter) function() {
 	if returns := r.block(); !returns && r.calls > 0 {
 		r.poll()
 	}
-	r.since, r.calls, r.nested = since, calls, nested
+	r.since, r.calls, r.nested, r.locals = since, calls, nested, outer
 	r.skip(1) // end
 }
 

@@ -32,8 +32,10 @@ function table.insert(t, ...) if sealed[t] then refuse() end return insert(t, ..
 local target = {}
 local checked = {__newindex = function(standIn, key, value)
   if key == "__mode" then checkMode(value) end
-  rawget(standIn, target)[key] = value
+  local t = rawget(standIn, target)
+  if type(t) == "function" then t(key, value) else t[key] = value end
 end}
+function box.helpers.through(store) return setmetatable({[target] = store}, checked) end
 function box.helpers.into(t)
   if type(t) ~= "table" then return t end
   return setmetatable({[target] = t}, checked)
