@@ -78,3 +78,17 @@ func TestComparingLongMembersCountsAsWork(t *testing.T) {
 	expect(t, s, cmd("sadd", "k", member, "a", "b"), "3")
 	expect(t, s, transaction(cmd("srem", "k", member), line("srandmember k -20000")), errTooMuchWork)
 }
+
+func TestComparingFeedsCountsAsWork(t *testing.T) {
+	t.Parallel()
+	s := newLeader()
+	declare := func(stream, prefix int) Batch {
+		return cmd("feed", fmt.Sprint("{t}f", stream), "prefix", fmt.Sprintf("{t}p%03d", prefix))
+	}
+	for i := range 126 {
+		expect(t, s, declare(i, i/keyFeedsMax), "OK")
+	}
+	if got := do(s, transaction(slices.Repeat([]Batch{declare(126, 41)}, 1000)...)); got != string(errTooMuchWork) {
+		t.Errorf("it got %.80s", got)
+	}
+}

@@ -37,6 +37,9 @@ const (
 	// keyFeedsMax lets one log entry hold the longest value, and each feed's copy of it and of the old one.
 	keyFeedsMax = 3
 
+	feedSteps       = 1 // To find a feed among its slot's, and copy it.
+	prefixesPerStep = 3 // So many are compared in one.
+
 	errFeedsStream Failure = "ERR this key is a feed's stream, which only the store writes; read it, or end the feed with DEL"
 )
 
@@ -44,6 +47,9 @@ const (
 func declareFeed(c *Call, args [][]byte) error {
 	f := c.parseFeed(args)
 	declared := c.Declarations()
+	if !c.spend(feedSteps*len(declared.Feeds), 0) {
+		return nil
+	}
 	feeds, at := slices.Clone(declared.Feeds), declared.Find(f.Stream)
 	growth := cmp.Or(f.BytesMax, feedBytesDefault)
 	if at >= 0 {
@@ -58,7 +64,9 @@ func declareFeed(c *Call, args [][]byte) error {
 		c.require(len(feeds) < slotFeedsMax, "ERR a slot may have at most 128 feeds")
 		f.BytesMax = growth
 		feeds = append(feeds, f)
-		c.require(!overlapTooMuch(feeds), "ERR a key may be in at most 3 feeds; let readers share one")
+		if c.spend(len(feeds)*len(feeds)/prefixesPerStep, 0) {
+			c.require(!overlapTooMuch(feeds), "ERR a key may be in at most 3 feeds; let readers share one")
+		}
 	}
 	c.require(growth <= 0 || c.hasRoom == nil || c.hasRoom(growth), "OOM the memory limit leaves no room for this feed's MAXBYTES")
 	if c.failed() {
