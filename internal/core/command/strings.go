@@ -81,7 +81,7 @@ func getex(c *Call, args [][]byte) error {
 	}
 	v, old, present, err := c.GetString(args[1])
 	c.Reply.Value(v, present)
-	if len(args) > 2 && (expiry != old || expiry != kv.Never && c.at(args[1]).Slot() == kv.Borrowed) { // See Call.gives.
+	if len(args) > 2 && (expiry != kv.Never || old != kv.Never) { // Even the same expiry breaks a watch.
 		c.Expire(args[1], expiry)
 	}
 	return err

@@ -14,6 +14,8 @@ func TestAWriteThatLeavesAKeyAsItWasBreaksAWatch(t *testing.T) {
 		{"hset c f 1", "hincrbyfloat c f 0", "nil"},
 		{"set c 1", "incrby c 0", "nil"},
 		{"set c 1", "setrange c 0 1", "nil"},
+		{"set c 1 pxat 4000000000000", "getex c pxat 4000000000000", "nil"},
+		{"set c 1", "getex c persist", "[1]"},
 		{"rpush c x", "lset c 0 x", "nil"},
 		{"rpush c x", "ltrim c 0 -1", "nil"},
 		{"rpush c x", "lmove c c left right", "nil"},
