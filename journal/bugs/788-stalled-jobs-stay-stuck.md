@@ -12,7 +12,7 @@ It begins once the overlay is empty, and until it ends the leader decides nothin
 If the leader is deposed or hands over, the slices are undone. Short runs of removed items are now stepped over.
 
 **What else we weighed.** A higher limit would gain at most three times before it caused elections. To let the group's other slots go on would let the state change under a paused walk.
-`iter.Pull` cannot hold the paused request, since the loop locks and unlocks its thread (B620), so package `inturn` does.
+`iter.Pull` cannot hold the paused request, since the loop locks and unlocks its thread (B620), so package `inturn` does. That takes a goroutine, so the core is handed it from outside.
 
 **Tests.** `group.TestABacklogIsClearedInSlicesAsIfInOnePiece` and the others of its file, and `script.TestAScriptClearsABacklogInSlices`.
 

@@ -45,6 +45,8 @@ type World interface {
 	AwaitAside()
 	// BusyAside reports whether AwaitAside would have to wait for another thread.
 	BusyAside() bool
+	// NewTask returns one that has yet to begin. It needs no Lock.
+	NewTask(group.Pausing) group.Task
 
 	// Parallel runs the tasks from 0 to n-1, in any order and perhaps side by side, and returns once all have ended.
 	// They hold the Lock for whatever else they ask of the World.

@@ -57,6 +57,8 @@ func (s *sharedHost) Announce(b group.Bulletin) {
 	}
 }
 
+func (s *sharedHost) NewTask(run group.Pausing) group.Task { return s.node.World.NewTask(run) }
+
 // These two are called for each request, and so they avoid the lock.
 
 func (s *sharedHost) Ended(req *group.Request) {

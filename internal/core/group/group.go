@@ -27,6 +27,8 @@ type Host interface {
 	// Aside runs jobs in order, at any time before AwaitAside next returns.
 	Aside(job func())
 	AwaitAside()
+	// NewTask returns one that has yet to begin.
+	NewTask(Pausing) Task
 	// Ended takes back a request that has its outcome, to be delivered later.
 	Ended(*Request)
 	// LogBytesMin is how much of its applied log a replica keeps at least.

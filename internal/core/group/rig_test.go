@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/inturn"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -86,6 +87,8 @@ func (r *rig) Full(placement.GroupID) (bool, int64)       { return r.full, 1000 
 func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
+
+func (*rig) NewTask(run Pausing) Task { return inturn.New(run) }
 
 func (r *rig) Announce(Bulletin)              {}
 func (r *rig) Level() format.Level            { return format.Spoken.Newest }

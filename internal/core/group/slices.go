@@ -5,7 +5,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/inturn"
 )
 
 // A request that has run out of work as it removed data runs again, a slice in each tick. See journal/bugs/788-stalled-jobs-stay-stuck.md.
@@ -20,13 +19,24 @@ const (
 	slicedCommitTime = 400 * time.Millisecond
 )
 
+// A Pausing function stops in the middle by calling pause. If that returns false, it should end soon.
+type Pausing func(pause func() (goOn bool))
+
+// A Task is a Pausing function, which runs only during these calls. It needs a stack of its own, so it is made outside the core.
+type Task interface {
+	// Resume runs it until it pauses or ends.
+	Resume() (ended bool)
+	// Stop tells it to end, and runs it until it has.
+	Stop()
+}
+
 // A slicedRequest has its group to itself.
 type slicedRequest struct {
 	*Request
 	since time.Duration
 	ranAt time.Duration // The turn of its latest slice.
 
-	task  *inturn.Task // It is nil until the first slice.
+	task  Task // It is nil until the first slice.
 	draft *kv.Draft
 }
 
@@ -71,7 +81,7 @@ func (g *Group) runSlice() {
 func (g *Group) startTask(s *slicedRequest) {
 	reign, clocks := g.reign, g.clocksFor(s.Request)
 	s.since, s.draft = g.host.Now(), reign.overlay.Draft(g.logTime())
-	s.task = inturn.New(func(pause func() bool) {
+	s.task = g.host.NewTask(func(pause func() bool) {
 		reign.runner.RunInSlices(s.draft, &s.Batch, clocks, &s.Reply, func(took time.Duration) bool {
 			s.Took += took
 			g.host.Overran(took)

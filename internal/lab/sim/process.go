@@ -13,6 +13,7 @@ import (
 	framing "github.com/harrowgate/tappet/internal/core/link"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/inturn"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -221,6 +222,8 @@ func (p *process) Aside(jobs []func()) { p.jobs = append(p.jobs, jobs...) }
 func (p *process) Answer(ended []*group.Request) { group.DeliverAll(ended) }
 
 func (p *process) BusyAside() bool { return false }
+
+func (*process) NewTask(run group.Pausing) group.Task { return inturn.New(run) }
 
 func (p *process) AwaitAside() {
 	for _, job := range p.jobs {

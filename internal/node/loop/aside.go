@@ -3,6 +3,9 @@ package loop
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/inturn"
 )
 
 const asideBatchesMax = 32
@@ -33,3 +36,5 @@ func (w world) Aside(jobs []func()) {
 
 func (w world) AwaitAside()     { w.aside.pending.Wait() }
 func (w world) BusyAside() bool { return w.aside.batches.Load() > 0 }
+
+func (world) NewTask(run group.Pausing) group.Task { return inturn.New(run) }
