@@ -107,9 +107,11 @@ type Member struct {
 	vouches    atomic.Uint64 // that this process has taken
 
 	view    atomic.Pointer[placement.View]
-	newMap  chan struct{} // the view has a map that the store lacks
+	saved   atomic.Pointer[placement.Map] // the latest on the disk
+	newMap  chan struct{}                 // the view has a map that the store lacks
 	streams *streams
 	movers  movers
+	relayed map[string]Verb // see AcceptRelayed
 
 	backupUntil  atomic.Int64 // see NoteBackup
 	peersChanged atomic.Int64 // see Steady
@@ -198,6 +200,7 @@ func (m *Member) enter(a Admission) {
 		Self: a.Self, Addrs: m.config.Addrs, Map: a.Map, Seeds: m.config.Seeds, Dial: m.dialGossip, Log: m.config.Log,
 		Outbid: func(by placement.Addrs) { offer(m.twin, by.Peer) },
 	})
+	m.saved.Store(a.Map)
 	m.view.Store(placement.NewView(a.Map, a.Self))
 	close(m.admitted)
 }
@@ -247,6 +250,7 @@ func (m *Member) followMap(ctx context.Context) error {
 			pause.For(ctx, time.Second)
 			offer(m.newMap, struct{}{})
 		} else {
+			m.saved.Store(latest)
 			m.store.SetMap(latest)
 		}
 	}

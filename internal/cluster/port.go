@@ -31,6 +31,7 @@ const (
 	forGossip  purpose = "gossip"
 	forChange  purpose = "change"  // one request and its answer
 	forHandoff purpose = "handoff" // steps for the taker of some slots, each with its answer
+	forRelay   purpose = "relay"   // one call of an operator, and its answer
 )
 
 type hello struct {
@@ -114,6 +115,8 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		m.streams.deliver(ctx, conn)
 	case h.Purpose == forHandoff:
 		m.serveSteps(ctx, conn)
+	case h.Purpose == forRelay:
+		m.serveRelayed(ctx, conn)
 	case h.Purpose == forGossip:
 		m.gossip.Serve(ctx, conn, h.From)
 	default:

@@ -34,6 +34,7 @@ type Overview struct {
 	Cluster   string               `json:"cluster"`
 	Version   uint64               `json:"version"` // of the map
 	Level     format.Level         `json:"level"`
+	Unsaved   bool                 `json:"unsaved,omitempty"` // The map on the node's disk has an earlier level.
 	Slots     *placement.SlotTable `json:"slots,omitempty"`
 	Splitting Splitting            `json:"splitting,omitzero"`
 	Repairs   []placement.Repair   `json:"repairs,omitempty"`
@@ -113,6 +114,7 @@ func (m *Member) Verbs() map[string]Verb {
 		"config":   running(WithArg(m.configure)),
 		"split":    running(WithArg(m.split)),
 		"upgrade":  running(WithArg(m.upgrade)),
+		"relay":    running(WithArg(m.relay)),
 		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
 		"vouch":    running(WithArg(m.vouch)),
 	}
@@ -231,7 +233,7 @@ func (m *Member) Overview() *Overview {
 	}
 	v := m.lookout()
 	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
-	o.Splitting, o.Repairs = v.splitting(), v.Repairs()
+	o.Splitting, o.Repairs, o.Unsaved = v.splitting(), v.Repairs(), m.saved.Load().Level < o.Level
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
 	for id := range nodes {
 		nodes[id].Load.Known = !v.Peer(placement.NodeID(id)).Down // one that seems down may serve others

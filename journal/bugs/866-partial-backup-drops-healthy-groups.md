@@ -18,10 +18,13 @@ A backup carries on through the loss of any minority of nodes. With `--partial`,
 
 `take` in internal/ops/backup/take.go makes its list of stopped groups once, from the first overview of the one node in the URL. A node that is cut off believes that no group commits. `copier.copy` then skips those groups without asking any other node, and without waiting for an election. A list that is not empty also makes `copyWhole` skip the common freeze, so by reading one election can let journeys be saved in half.
 
-## A possible fix
+## The fix
 
-Leave a group out only once its members have been asked, and none has served it for longer than an election takes. Wait for all such groups side by side.
+A group that is said not to commit now gets 8 s, in which other nodes are asked. It is saved if the best informed of them says that it commits, and its leader answers a read.
+Hearsay alone would not do, since another node may not yet know that a group has stopped, and the whole backup would then fail.
 
-## State
+`backups.TestAPartialBackupDoesNotBelieveANodeThatIsCutOff` shows the bug.
 
-It is open, and no fix has been tried yet. `open.TestPartialBackupDropsHealthyGroups` shows it, and is marked as expected to fail.
+## The cost
+
+If some group has really stopped, a partial backup takes about 8 s longer.

@@ -16,10 +16,14 @@ Backup and restore carry on through the loss of any minority of nodes (docs/back
 
 `leaders.at` in internal/ops/backup/leaders.go only ever dials the leader's own client address. A leader does not give up its groups when a client cannot reach it, so each refresh names the same node. The Go client and the proxy go round such a leader, but these tools cannot. `tappet recover --backup` uses the same code, and B817 is the same mistake in `tappet changes`.
 
-## A possible fix
+## The fix
 
-Let another node pass the verbs `backup` and `restore` on to a named node, under the admin's login, and use that when the leader cannot be dialled.
+Once a node has given no answer, the tools send its calls to another node, which passes them on through the peer port. If that way fails too, they try the straight one again, and then the next node.
+Only an admin may ask for that, and only the verbs `backup` and `restore` are passed on. The peer port needs no copy of the admin's password, and it is the one that the leader is known to answer.
 
-## State
+`backups.TestABackupAndARestoreGoRoundALeaderThatIsOutOfReach` shows the bug.
 
-It is open, and no fix has been tried yet. `open.TestBackupHasNoDetour` shows it, and is marked as expected to fail.
+## The cost
+
+That node's groups cross the network twice, as base64. If the link drops packets silently, the first call waits for 10 s. Nothing is passed on below format level 11.
+The other steps of `tappet recover` still need to reach every node that is up.

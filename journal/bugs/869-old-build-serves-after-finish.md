@@ -22,10 +22,12 @@ Only the map in the file `member` keeps an old build out (`decodePlace` in inter
 
 Level 11 had no new stored form when this was tested. Once it has, a node might log such a form before it has saved the map, and the old build would then open that log.
 
-## A possible fix
+## The fix
 
-Have `upgrade finish` wait until every node has saved a map of the new level, as `tappet recover` waits for its map. Let no node write a new form until then. A node that finds a map of too high a level in group 0 should exit.
+`upgrade finish` succeeds only once every node says that the map on its disk has the new level. If one has not within 20 s, the command fails, names it, and may be run again.
 
-## State
+`releases.TestARollingUpgradeAndARollBackFailNoRequest` now reads each directory as the command returns, and `admin.TestANodeHasALevelOnlyOnceItHasSavedIt` covers the wait.
 
-It is open, and no fix has been tried yet. `open.TestOldBuildServesAfterFinish` shows it, and is marked as expected to fail.
+## The cost
+
+The command takes as long as gossip does to reach every node. If it fails or is interrupted, the old build may still start on some directories, as nothing can be added to that build.

@@ -159,6 +159,11 @@ func hearsOfGroup0(o *cluster.Overview) bool {
 	return len(o.Groups) > 0 && o.Groups[placement.Meta].Commits
 }
 
+// NoAnswer is the error of a call that did not reach its node, or whose answer did not come back.
+type NoAnswer struct{ error }
+
+func (e NoAnswer) Unwrap() error { return e.error }
+
 // Call sends one verb to one node, and decodes the answer into result unless that is nil.
 func (a Admin) Call(ctx context.Context, given, verb string, arg, result any) error {
 	addr, err := address.HostPort(given)
@@ -167,13 +172,13 @@ func (a Admin) Call(ctx context.Context, given, verb string, arg, result any) er
 	}
 	host, _, _ := net.SplitHostPort(addr)
 	if _, err := tcp.Hosts.Resolve(ctx, host); err != nil {
-		return err
+		return NoAnswer{err}
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.Timeout, callTimeout))
 	defer cancel()
 	conn, err := a.Dialer.Dial(ctx, addr)
 	if err != nil {
-		return err
+		return NoAnswer{err}
 	}
 	defer conn.Close()
 	text, err := json.Marshal(arg)
@@ -188,7 +193,7 @@ func (a Admin) Call(ctx context.Context, given, verb string, arg, result any) er
 	case errors.As(err, &refusal):
 		return fmt.Errorf("%s: %s", addr, strings.TrimPrefix(strings.TrimPrefix(string(refusal), "ERR "), "READONLY "))
 	case err != nil:
-		return fmt.Errorf("%s does not answer as a node's client port would: %w", addr, err)
+		return NoAnswer{fmt.Errorf("%s does not answer as a node's client port would: %w", addr, err)}
 	case result == nil:
 		return nil
 	}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // FinishUpgrade raises the cluster's format level to the newest that its nodes speak, once they all speak it.
@@ -20,7 +22,28 @@ func (a Admin) FinishUpgrade(ctx context.Context, addr string) (from, to format.
 		return 0, 0, fmt.Errorf("the cluster stays at format level %d:\n%w", s.Level, err)
 	}
 	err = a.Call(ctx, addr, "upgrade", cluster.Upgrade{Cluster: s.Cluster, Level: s.newestLevel()}, &to)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, savingMax)
+		defer cancel()
+		err = each(len(s.Nodes), func(i int) error { return a.awaitSaved(ctx, s.Cluster, s.Nodes[i], to) })
+	}
 	return s.Level, to, err
+}
+
+// savingMax is how long a node gets to hear of a new level and save it.
+const savingMax = 20 * time.Second
+
+// awaitSaved waits until the level is in the node's directory, which is all that keeps an earlier release out of it.
+func (a Admin) awaitSaved(ctx context.Context, clusterID string, n NodeStatus, level format.Level) error {
+	for {
+		if o, err := a.Overview(ctx, n.Client); err == nil && o.Cluster == clusterID && o.Level >= level && !o.Unsaved {
+			return nil
+		}
+		if !pause.For(ctx, pollEvery) {
+			return fmt.Errorf("the cluster is at format level %d, but %s is not known to have saved that; "+
+				"start no earlier release, see to that node, and run this command again", level, n.Name)
+		}
+	}
 }
 
 // newestLevel is the newest that any node is known to speak.

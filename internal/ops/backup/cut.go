@@ -165,7 +165,7 @@ func (c *copier) stepEverywhere(ctx context.Context, step cutStep, byNode map[st
 		tasks.Go(func() error {
 			for group, n := range left { // A node of an earlier release answers for one at a time.
 				delete(left, group)
-				answer, err := call(ctx, c.admin, addr, chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Cut: c.cut.name, Step: step, N: n, Others: left})
+				answer, err := call(ctx, c, addr, chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Cut: c.cut.name, Step: step, N: n, Others: left})
 				if err != nil {
 					return err
 				}
@@ -213,6 +213,6 @@ func (c *copier) tellKeepers(ctx context.Context, step cutStep) {
 }
 
 func (c *copier) step(ctx context.Context, addr string, group placement.GroupID, step cutStep, n int64) (int64, error) {
-	answer, err := call(ctx, c.admin, addr, chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Cut: c.cut.name, Step: step, N: n})
+	answer, err := call(ctx, c, addr, chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Cut: c.cut.name, Step: step, N: n})
 	return answer.N, err
 }

@@ -37,7 +37,8 @@ type leaders struct {
 
 	mu sync.Mutex
 	*cluster.Overview
-	asked int // which node to ask next
+	asked   int               // which node to ask next
+	detours map[string]detour // by the address that they lead to
 }
 
 func findLeaders(ctx context.Context, a admin.Admin, addr string) (*leaders, error) {
@@ -45,7 +46,7 @@ func findLeaders(ctx context.Context, a admin.Admin, addr string) (*leaders, err
 	if err == nil && clusterid.MustBeNamed(o.Cluster) && security.Client(a.Dialer).Cluster() == "" { // every leader would refuse
 		err = fmt.Errorf("the cluster at %s serves only clients that name it: give the URL that 'tappet init' printed", addr)
 	}
-	return &leaders{admin: a, Overview: o}, err
+	return &leaders{admin: a, Overview: o, detours: map[string]detour{}}, err
 }
 
 // at runs work against the group's leader until it succeeds, is refused, or has been failing for too long.
@@ -74,8 +75,12 @@ func (l *leaders) at(ctx context.Context, group placement.GroupID, work func(add
 func (l *leaders) addrOf(group placement.GroupID) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, n := range l.Nodes {
-		if int(group) < len(l.Groups) && n.ID == l.Groups[group].Leader {
+	return leaderIn(l.Overview, group)
+}
+
+func leaderIn(o *cluster.Overview, group placement.GroupID) (addr string) {
+	for _, n := range o.Nodes {
+		if int(group) < len(o.Groups) && n.ID == o.Groups[group].Leader {
 			return n.Client
 		}
 	}
@@ -94,6 +99,18 @@ func (l *leaders) stateOf(group placement.GroupID) placement.GroupState {
 // refresh asks a few nodes at once, as any minority may be silent or cut off, and
 // believes the one that knows of the group's latest leader.
 func (l *leaders) refresh(ctx context.Context, group placement.GroupID) {
+	if o := bestInformed(l.askAround(ctx), group); o != nil {
+		l.believe(o)
+	}
+}
+
+func (l *leaders) believe(o *cluster.Overview) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Overview = o
+}
+
+func (l *leaders) askAround(ctx context.Context) []*cluster.Overview {
 	l.mu.Lock()
 	known, first := l.Overview, l.asked
 	l.asked += askedAtOnce
@@ -111,12 +128,15 @@ func (l *leaders) refresh(ctx context.Context, group placement.GroupID) {
 		})
 	}
 	asking.Wait()
-	if answers = slices.DeleteFunc(answers, func(o *cluster.Overview) bool { return o == nil || int(group) >= len(o.Groups) }); len(answers) == 0 {
-		return
+	return slices.DeleteFunc(answers, func(o *cluster.Overview) bool { return o == nil })
+}
+
+// bestInformed returns nil if no answer has the group.
+func bestInformed(answers []*cluster.Overview, group placement.GroupID) *cluster.Overview {
+	if answers = slices.DeleteFunc(slices.Clone(answers), func(o *cluster.Overview) bool { return int(group) >= len(o.Groups) }); len(answers) == 0 {
+		return nil
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.Overview = slices.MaxFunc(answers, func(a, b *cluster.Overview) int {
+	return slices.MaxFunc(answers, func(a, b *cluster.Overview) int {
 		x, y := a.Groups[group], b.Groups[group]
 		return cmp.Or(cmp.Compare(x.Term, y.Term), cmp.Compare(x.Leader, y.Leader)) // within a term, any leader beats none
 	})

@@ -40,7 +40,7 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 	c := &copier{leaders: l}
 	var lacks []string
 	if partial {
-		c.stopped, lacks = stoppedIn(l.Groups[1:])
+		c.stopped, lacks = stoppedIn(l.recheck(ctx))
 	}
 	if len(lacks) > 0 {
 		m.Unproven = fmt.Sprintf("it lacks all keys of the %d groups that had stopped: %s; so it may have only part of a write across slots", len(lacks), abridge(lacks))
@@ -49,32 +49,6 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 		return nil, err
 	}
 	return m, nil
-}
-
-// stoppedIn returns the groups that a partial backup leaves out, and describes those that have slots. If any has, it leaves out
-// the emptied ones too: a file may name one of them as a taker, although its slots have since gone to a group that has stopped.
-func stoppedIn(groups []cluster.GroupOverview) (stopped []placement.GroupID, lacks []string) {
-	for _, g := range groups {
-		if g.Commits {
-			continue
-		}
-		if stopped = append(stopped, g.ID); g.Needed() {
-			lacks = append(lacks, fmt.Sprintf("%d (slots %s)", g.ID, g.Slots))
-		}
-	}
-	if len(lacks) == 0 {
-		return nil, nil
-	}
-	return stopped, lacks
-}
-
-// abridge keeps a list within what a manifest may hold.
-func abridge(items []string) string {
-	list := strings.Join(items, ", ")
-	if len(list) > manifestBytesMax/4 {
-		return list[:manifestBytesMax/4] + " and more"
-	}
-	return list
 }
 
 // copyCluster begins with the group that a restore closes first and opens last, so that it can tell if one has come between.
@@ -143,7 +117,7 @@ func (c *copier) copy(ctx context.Context, group placement.GroupID) error {
 		return c.copies.run(func() error {
 			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Abandons: tries, Cut: cut}
 			tries = append(tries, first.Begin)
-			return c.writer.save(group, func(file io.Writer) (uint64, error) { return download(ctx, c.admin, from, first, file) })
+			return c.writer.save(group, func(file io.Writer) (uint64, error) { return download(ctx, c, from, first, file) })
 		})
 	})
 	if err != nil {
@@ -175,7 +149,7 @@ func (e otherCluster) Error() string {
 	return fmt.Sprintf("%s now belongs to cluster %q, and the backup is of %q", e.addr, e.is, e.was)
 }
 
-func call(ctx context.Context, a admin.Admin, addr string, req chunkRequest) (c chunk, err error) {
+func call(ctx context.Context, a caller, addr string, req chunkRequest) (c chunk, err error) {
 	switch err = a.Call(ctx, addr, "backup", req, &c); {
 	case err != nil:
 	case c.OtherCluster != "":
@@ -187,7 +161,7 @@ func call(ctx context.Context, a admin.Admin, addr string, req chunkRequest) (c 
 }
 
 // download succeeds only if what it has written is what the node has read from the frozen group.
-func download(ctx context.Context, a admin.Admin, leader string, first chunkRequest, w io.Writer) (term uint64, _ error) {
+func download(ctx context.Context, a caller, leader string, first chunkRequest, w io.Writer) (term uint64, _ error) {
 	hash := sha256.New()
 	for req := first; ; req.Number++ {
 		c, err := call(ctx, a, leader, req)

@@ -70,7 +70,7 @@ func (t *target) run(ctx context.Context, group placement.GroupID, backup kv.Bac
 	for len(ops) > 0 {
 		err := t.at(ctx, group, func(leader string) error {
 			b, began := batch{Cluster: t.cluster, Group: group, Backup: backup, Ops: t.window.fit(ops), Rounds: true}, time.Now()
-			err := t.admin.Call(ctx, leader, "restore", b, &result)
+			err := t.Call(ctx, leader, "restore", b, &result)
 			if t.window.adapt(time.Since(began), err); err == nil {
 				ops = ops[len(b.Ops):]
 			}

@@ -10,6 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
@@ -79,6 +82,11 @@ func TestARollingUpgradeAndARollBackFailNoRequest(t *testing.T) {
 		}
 
 		says("from 11 to 12", finish...)
+		for _, n := range c.Nodes {
+			if _, _, err := cluster.ReadRecord(wal.OS{}, n.Dir); !errors.Is(err, placement.ErrLevel) {
+				t.Errorf("the upgrade is finished, but this release could still open %s: %v", n.Dir, err)
+			}
+		}
 		e2e.Eventually(t, func() error {
 			for _, n := range c.Nodes {
 				if !wroteAtNextLevel(n) {
