@@ -10,7 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -45,7 +44,6 @@ func TestAStartNamesTheMissingFileAndNotTheHollow(t *testing.T) {
 
 // A later file is moved away while the node waits for the first, and both are put back.
 func TestAFileMayBePutBackIntoAHollow(t *testing.T) {
-	known.Bug(t, 131, `with both files back, it has "1:amnesiac`)
 	r := newRig(t)
 	d, _ := r.start()
 	r.must(errors.Join(store(d, 1, 2), store(d, 2, 2), store(d, 2, 3)))
@@ -145,6 +143,31 @@ func TestAnOldHollowDoesNotKeepASoleNodeFromStarting(t *testing.T) {
 		}
 		if got := r.standings(); got != "1:amnesiac 2:amnesiac" {
 			t.Errorf("%s: it has %q", story, got)
+		}
+	}
+}
+
+// The file may be the first of the hollow, whose first frame has no bridge. A group that wrote in the hollow is not spared.
+func TestAnyFileOfAHollowMayComeBack(t *testing.T) {
+	for later := 6; later < 12; later++ {
+		r := newRig(t)
+		d, _ := r.start()
+		r.must(errors.Join(store(d, 1, 2), store(d, 3, 2), store(d, 2, 2), store(d, 2, 3)))
+		d.log.Keep()
+		for index := uint64(4); index < 14; index++ {
+			if index == 7 {
+				r.must(store(d, 3, index))
+			} else {
+				r.must(store(d, 2, index))
+			}
+			if int(d.who.Newest) == later {
+				r.must(os.Rename(r.segment(later), r.root+"/later"))
+			}
+			d.Hollow(d.LastBatch())
+		}
+		r.must(os.Rename(r.root+"/later", r.segment(later)))
+		if got := r.standings(); got != "1:sound 2:sound 3:amnesiac" {
+			t.Errorf("with file %d back, it has %q", later, got)
 		}
 	}
 }

@@ -81,11 +81,12 @@ type reading struct {
 	replicas consensus.Replay
 	end      end
 	next     head
-	damage   error // the latest found
-	cause    error // the latest that is surely no hollow, and so may be mended
-	gap      bool  // some of it comes after the latest frame
-	broken   bool  // some of the rest is not at a fork
-	bridged  bool  // some of it may be a hollow
+	span     *bridge // that the latest frame has, or nil
+	damage   error   // the latest found
+	cause    error   // the latest that is surely no hollow, and so may be mended
+	gap      bool    // some of it comes after the latest frame
+	broken   bool    // some of the rest is not at a fork
+	bridged  bool    // some of it may be a hollow
 
 	segment uint64                       // that is being read
 	basedIn map[placement.GroupID]uint64 // the segment that last stated each replica in full
@@ -126,7 +127,7 @@ func (r *reading) Frame(frame wal.Mark, data []byte) error {
 	if r.end = (end{Last: frame}); h.run == r.next.run {
 		r.end.Before = previous
 	}
-	r.next, r.next.bridge = h, nil
+	r.next, r.next.bridge, r.span = h, nil, h.bridge
 	r.next.advance(previous, d.Rest())
 	for d.More() {
 		if err := r.add(frame.Batch, d.Bytes()); err != nil {
@@ -166,10 +167,23 @@ func (r *reading) cross(h *head, previous wal.Mark) {
 		for _, g := range h.before.groups {
 			r.replicas.Interrupt(g)
 		}
+	case h.bridge != nil && h.bridge.anchor == r.sinceAnchor().anchor: // a file has been put back into the hollow
+		r.bridged = true
+		r.sinceAnchor().cross(r.replicas)
+		h.bridge.cross(r.replicas)
 	default:
 		r.cause = r.damage
 		r.replicas.Doubt(recovery.Amnesiac)
 	}
+}
+
+// sinceAnchor sums up the latest frame and those that it has a bridge over. If it has none, it may directly follow an anchor.
+func (r *reading) sinceAnchor() *bridge {
+	own := r.next.before
+	if r.span == nil {
+		return &bridge{anchor: own.follows, groups: own.groups}
+	}
+	return &bridge{anchor: r.span.anchor, groups: slices.Concat(r.span.groups, own.groups)}
 }
 
 // weighDamage reports damage that costs the node a group. Any other has been healed, or hit nothing that counts.

@@ -12,7 +12,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -157,7 +156,6 @@ func TestAMissingEmptyFileCostsNothing(t *testing.T) {
 
 // The process ends between a frame's sync and its note. The next does without that frame's file, which is then put back (B103).
 func TestAFrameThatWasNeverAcknowledgedMayBePutBack(t *testing.T) {
-	known.Bug(t, 103, `synced data is missing|one of several: it has`)
 	for _, story := range []string{"sole", "one of several", "it was acknowledged"} {
 		r := newRig(t)
 		d, _ := r.start()
@@ -180,15 +178,42 @@ func TestAFrameThatWasNeverAcknowledgedMayBePutBack(t *testing.T) {
 	}
 }
 
-// Files have been given more room, so the acknowledged frame is in the older one. No witness is left to say so.
+// Files have been given more room, so the acknowledged frame would fit into the older one. No witness is left to say which it is.
 func TestAFrameThatIsPutBackSupersedesNoLaterOne(t *testing.T) {
+	for noted, want := range map[bool]string{true: "1:suspect 3:suspect", false: "1:amnesiac 2:amnesiac 3:suspect"} {
+		r := newRig(t)
+		d, _ := r.start()
+		r.must(store(d, 1, 2))
+		witnessed := d.log.Last()
+		r.must(store(d, 2, 2))
+		newest := r.segment(int(d.who.Newest))
+		r.must(errors.Join(d.witness.write(witnessed), os.Rename(newest, r.root+"/away")))
+
+		r.SegmentBytes *= 4
+		d, _ = r.start()
+		r.must(errors.Join(store(d, 3, 2), os.Rename(r.root+"/away", newest)))
+		if !noted {
+			d.who.Passed = nil
+			r.must(d.writeJSON(identityFile, d.who))
+		}
+		r.Boot = "another"
+		for start := range 2 {
+			if got := r.standings(); got != want {
+				t.Errorf("noted: %v; at start %d it has %q", noted, start, got)
+			}
+		}
+	}
+}
+
+// An earlier release went on in the older file, so there the acknowledged frame comes first.
+func TestAFrameThatIsPutBackSupersedesNoneInAnOlderFile(t *testing.T) {
 	r := newRig(t)
 	d, _ := r.start()
 	r.must(store(d, 1, 2))
-	witnessed := d.log.Last()
+	witnessed, who := d.log.Last(), d.who
 	r.must(store(d, 2, 2))
 	newest := r.segment(int(d.who.Newest))
-	r.must(errors.Join(d.witness.write(witnessed), os.Rename(newest, r.root+"/away")))
+	r.must(errors.Join(d.witness.write(witnessed), os.Rename(newest, r.root+"/away"), d.writeJSON(identityFile, who)))
 
 	r.SegmentBytes *= 4
 	d, _ = r.start()
@@ -198,6 +223,24 @@ func TestAFrameThatIsPutBackSupersedesNoLaterOne(t *testing.T) {
 		if got := r.standings(); !strings.Contains(got, "3:amnesiac") {
 			t.Errorf("at start %d it has %q", start, got)
 		}
+	}
+}
+
+// The directory has run beside another witness, so the file may have acknowledged frames after all.
+func TestAFileWithSeveralFramesIsNeverPassedOver(t *testing.T) {
+	r := newRig(t)
+	r.SegmentBytes *= 4
+	d, _ := r.start()
+	r.must(store(d, 1, 2))
+	witnessed := d.log.Last()
+	d.log.Fork()
+	r.must(errors.Join(store(d, 1, 3), store(d, 1, 4)))
+	newest := r.segment(int(d.who.Newest))
+	r.must(errors.Join(d.witness.write(witnessed), os.Rename(newest, r.root+"/away")))
+	r.start()
+	r.must(os.Rename(r.root+"/away", newest))
+	if got := r.standings(); got != "1:amnesiac" {
+		t.Errorf("it has %q", got)
 	}
 }
 

@@ -87,10 +87,11 @@ type Owner struct {
 type identity struct {
 	Format int `json:"format"`
 	Owner
-	ID     string `json:"id"`
-	Logged bool   `json:"logged"` // the log has had a frame
-	Newest uint64 `json:"newest"` // of its segments
-	Stays  []stay `json:"stays,omitempty"`
+	ID     string   `json:"id"`
+	Logged bool     `json:"logged"` // the log has had a frame
+	Newest uint64   `json:"newest"` // of its segments
+	Stays  []stay   `json:"stays,omitempty"`
+	Passed []uint64 `json:"passed,omitempty"` // see passLostEnd
 }
 
 const identityFile = "identity"
@@ -142,7 +143,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		who.Newest = segment
 		return d.writeJSON(identityFile, who)
 	}
-	if d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: who.ID, SegmentBytes: c.SegmentBytes, BlockBytes: c.BlockBytes, Begin: begin, Newest: who.Newest}, read); err != nil {
+	if d.log, err = wal.Open(wal.Config{FS: c.FS, Dir: c.Dir, ID: who.ID, SegmentBytes: c.SegmentBytes, BlockBytes: c.BlockBytes, Begin: begin, Newest: who.Newest, Passed: who.Passed}, read); err != nil {
 		return nil, nil, err
 	}
 	if who.Logged && d.LastBatch() == 0 {
@@ -245,7 +246,10 @@ func (d *Disk) settle(standing recovery.Standing, found end) error {
 // judge puts any doubt on the disk before the witness speaks for that disk again.
 func (d *Disk) judge(standing recovery.Standing, witnessed wal.Mark, read *reading) error {
 	if standing == recovery.Sound {
-		return d.witness.write(d.log.Last())
+		if err := d.witness.write(d.log.Last()); err != nil {
+			return err
+		}
+		return d.passLostEnd()
 	}
 	if standing == recovery.Amnesiac {
 		d.log.Fork()
@@ -256,6 +260,24 @@ func (d *Disk) judge(standing recovery.Standing, witnessed wal.Mark, read *readi
 	read.replicas.Doubt(standing)
 	d.head.doubt = standing
 	return d.Append(d.LastBatch()+1, nil)
+}
+
+// passedMax bounds the identity's list of the files that the log has gone on without.
+const passedMax = 16
+
+// passLostEnd goes on without a newest file in which, by the witness, nothing was acknowledged. It notes that, for the file may be put back,
+// and its frame would then follow the same one as the next. The note comes last: until a later frame is durable, a start may need the file.
+func (d *Disk) passLostEnd() error {
+	lost := d.log.LostEnd()
+	if lost == 0 {
+		return nil
+	}
+	d.log.Fork()
+	if err := d.Append(d.LastBatch()+1, nil); err != nil {
+		return err
+	}
+	d.who.Passed = append(d.who.Passed[max(0, len(d.who.Passed)+1-passedMax):], lost)
+	return d.writeJSON(identityFile, d.who)
 }
 
 // LogBytes is how much log the start has read.

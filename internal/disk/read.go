@@ -39,7 +39,7 @@ func Read(dir string, witnessDirs []string) (*Stopped, error) {
 		return nil, err
 	}
 	read := newReading(nil)
-	log, err := wal.Open(wal.Config{FS: d.FS, Dir: dir, ID: who.ID, BlockBytes: wal.BlockBytes, Newest: who.Newest}, read)
+	log, err := wal.Open(wal.Config{FS: d.FS, Dir: dir, ID: who.ID, BlockBytes: wal.BlockBytes, Newest: who.Newest, Passed: who.Passed}, read)
 	if err != nil {
 		return nil, err
 	}

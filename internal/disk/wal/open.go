@@ -51,9 +51,7 @@ func Open(config Config, reader Reader) (*Log, error) {
 	if r.first > r.oldest {
 		reader.Beheaded(r.damage(r.oldest, "it is missing or empty"), 0)
 	}
-	if !slices.ContainsFunc(r.segments, func(s segment) bool { return s.number >= r.Newest }) {
-		missing = r.Newest
-	}
+	missing = cmp.Or(r.LostEnd(), missing)
 	if missing > r.replayed {
 		reader.Gap(r.damage(missing, "it is missing"))
 	} else if missing != 0 { // the frames after it show whether it held any
@@ -125,6 +123,9 @@ func (r *replay) load(file *io.SectionReader) error {
 func (r *replay) scan(number uint64) error {
 	r.reader.Segment(number)
 	salt, end := salt(r.ID, number), 0
+	if slices.Contains(r.Passed, number) && !r.hasLaterFrame(salt) {
+		clear(r.contents)
+	}
 	for at := 0; at < len(r.contents); {
 		f, ok := decodeFrame(r.contents[at:], salt)
 		if !ok {
@@ -153,6 +154,16 @@ func (r *replay) scan(number uint64) error {
 		r.hidden = r.damage(number, fmt.Sprint("it cannot be read after offset ", end))
 	}
 	return nil
+}
+
+// hasLaterFrame reports whether the segment that has been loaded has any frame but a first.
+func (r *replay) hasLaterFrame(salt uint32) bool {
+	for at := r.BlockBytes; at < len(r.contents); at += r.BlockBytes {
+		if _, ok := decodeFrame(r.contents[at:], salt); ok {
+			return true
+		}
+	}
+	return false
 }
 
 // gapBefore names the file that lacks what should come before a frame. If that frame is the first of its segment, it is an earlier one.

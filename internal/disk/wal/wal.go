@@ -42,6 +42,8 @@ type Config struct {
 	// Begin durably notes a segment's number, before that has a frame. Newest is the last that it noted.
 	Begin  func(segment uint64) error
 	Newest uint64
+	// Passed lists segments that the log has gone on without; see LostEnd. If one is back with a single frame, that is not read.
+	Passed []uint64
 }
 
 // A Log is for one goroutine at a time.
@@ -200,6 +202,15 @@ func (l *Log) Kept() (holds, newest bool) { return l.kept != 0, l.current().numb
 
 // Hollow is Release for the segments after those that are kept. Open will find them missing, so the owner must be able to read across them.
 func (l *Log) Hollow(batch uint64) { l.hollowed = batch }
+
+// LostEnd returns the number of the newest segment if Open has not found it, and otherwise 0. If it had
+// only a frame that was never acknowledged, the owner may Fork, append a frame, and then list it as Passed.
+func (l *Log) LostEnd() uint64 {
+	if len(l.segments) > 0 && l.current().number >= l.Newest {
+		return 0
+	}
+	return l.Newest
+}
 
 // Fork has the next frame begin a segment, so that it is not written over frames that may only be out of sight.
 func (l *Log) Fork() {
