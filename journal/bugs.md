@@ -157,7 +157,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B100](bugs/100-watching-through-a-node-that-is-cut-off.md) | `tappet node remove` never ended if the node that it had asked was cut off |
 | [B101](bugs/101-dev-vouched-too-soon.md) | `tappet dev` vouched for an old founder before its cluster could call |
 | [B102](bugs/102-an-interrupted-dev.md) | `tappet dev` did not resume a directory whose founding was interrupted |
-| [B103](bugs/103-a-frame-put-back.md) | A log file that was put back stopped a single node (open) |
+| [B103](bugs/103-a-frame-put-back.md) | A log file that was put back stopped a single node |
 | [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused (partly open) |
 | [B105](bugs/105-a-paused-init.md) | An `init` that was paused founded after its reservations had lapsed |
 | [B106](bugs/106-padded-scans.md) | Commands of 8 MB hold up others' large writes (mended for `SCAN`, and otherwise open) |
@@ -185,7 +185,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B128](bugs/128-a-group-at-its-limit.md) | A follower does not catch up in a group that is written at its limit |
 | [B129](bugs/129-a-spare-file-that-is-gone.md) | A spare log file that was deleted stopped a running node's writes |
 | [B130](bugs/130-a-failed-sync-of-the-map.md) | A failed sync of the map's record did not end the process |
-| [B131](bugs/131-a-file-in-the-hollow.md) | A log file that is put back into a hollow keeps a lost group stopped (open) |
+| [B131](bugs/131-a-file-in-the-hollow.md) | A log file that is put back into a hollow keeps a lost group stopped |
 | [B132](bugs/132-deleted-on-old-word.md) | An old disk deletes its replica on old word, though the group has moved back |
 | [B140 to B149](bugs/140-reading-the-request-path.md) | A crash, a reordered write, an unguarded transaction and seven more, from a close reading of the request path |
 | [B160](bugs/160-a-directory-from-the-image.md) | A copy goes unnoticed in a directory that came with the machine's image |
@@ -206,7 +206,8 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B410](bugs/410-replies-held-after-a-redirection.md) | After a redirection, a busy connection got no replies for 250 ms |
 | [B440](bugs/440-no-start-after-a-merge.md) | No node could start once a group had been retired |
 | [B470 to B479](lending-review.md) | Wrong answers and stalls where loans meet feeds, expiries, pipelines and waiters |
-| [B510 and B512](audit-journeys.md#the-seeds-that-failed) | A leader steps down though only it can win; a new group that loses half of its founders is never founded |
+| [B510](audit-journeys.md#the-seeds-that-failed) | A leader steps down though only it can win |
+| [B512](bugs/512-a-group-that-is-never-founded.md) | A new group that loses half of its founders is never founded |
 | [B530 and B531](bugs/530-a-task-that-took-the-lock-twice.md) | A new leader could deadlock when it sent a snapshot in a full turn; a task read the sizes of other groups |
 | [B540](bugs/540-a-group-that-crawled.md) | The last groups of a leader with a thin uplink crawled for seconds before it gave them up |
 | [B560](bugs/560-a-group-without-a-leader-took-no-room.md) | A group that was between leaders seemed empty, so a repair could overfill a node |

@@ -10,9 +10,13 @@ func steerSplit(next *placement.Map, known knowledge, leads []news.Lead) {
 	if len(next.Handoffs) == 0 {
 		return
 	}
-	commits := func(g placement.GroupID) bool { return leads[g].Commits && !known.view.Peer(leads[g].Node).Down }
+	commits := committing(known.view, leads)
 	next.FoundGroups(volunteers(known.news), commits)
 	next.StartHandoffs(known.view, func(g placement.GroupID) bool { return commits(g) && !leads[g].Restoring })
+}
+
+func committing(v *placement.View, leads []news.Lead) func(placement.GroupID) bool {
+	return func(g placement.GroupID) bool { return leads[g].Commits && !v.Peer(leads[g].Node).Down }
 }
 
 // volunteers returns a function that gives the replica which a node that is up has offered to a new group, or 0.

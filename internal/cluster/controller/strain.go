@@ -24,13 +24,15 @@ func (before strains) rebalance(next *placement.Map, v *placement.View, leads []
 	}
 	current := strains{}
 	restoring := slices.ContainsFunc(leads, func(l news.Lead) bool { return l.Restoring })
-	next.Rebalance(v, seen, !restoring, func(s placement.Strain) bool {
+	lasted := func(s placement.Strain) bool {
 		since, known := before[s]
 		if !known {
 			since = now
 		}
 		current[s] = since
 		return now-since >= cmp.Or(s.Patience, strainedFor)
-	})
+	}
+	next.Rebalance(v, seen, !restoring, lasted)
+	next.ReplaceUnfounded(v, committing(v, leads), lasted)
 	return current
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A split adds empty groups to the map, with a list of the handoffs that will give them their share of the slots.
@@ -113,6 +114,32 @@ func (m *Map) FoundGroups(volunteer func(GroupID, NodeID) ReplicaID, commits fun
 			}
 		case g.Founding != nil && commits(id):
 			g.Founding = nil
+		}
+	}
+}
+
+// foundingMax is how long a new group gets for its first commit, once it has voters and most of its nodes are up.
+const foundingMax = 20 * time.Second
+
+// ReplaceUnfounded retires each new group that has failed to commit, as it does for good if half of its founders lose their disks.
+// Another is added to take its share. Its own voters cannot be chosen again, since the first ones may have elected a leader unseen.
+func (m *Map) ReplaceUnfounded(v *View, commits func(GroupID) bool, lasted func(Strain) bool) {
+	for id := range GroupID(len(m.Groups)) {
+		g := m.Groups[id]
+		if g.Founding == nil || g.SeeksVoters() || !v.MajorityUp(g.Members) || len(m.Groups)-1-m.DataGroups() >= retiredMax {
+			continue
+		}
+		// After the loss of a map, a giver that has yet to be recovered may know of a handoff that this map does not.
+		mayHaveBegun := func(h Handoff) bool { return h.To == id && (h.Started() || !commits(h.Group)) }
+		if m.countSlots()[id] > 0 || slices.ContainsFunc(m.Handoffs, mayHaveBegun) || !lasted(Strain{Group: id, Patience: foundingMax}) {
+			continue
+		}
+		m.Groups[id] = Group{State: Retired, Epoch: g.Epoch}
+		m.addGroups(m.DataGroups()+1, g.Cell, v)
+		for i, h := range m.Handoffs {
+			if h.To == id {
+				m.Handoffs[i].To = GroupID(len(m.Groups) - 1)
+			}
 		}
 	}
 }

@@ -18,7 +18,6 @@ func TestALeaderThatStepsDownIsTheOnlyOneThatCanWin(t *testing.T) {
 // A split adds a group of four, and two of those lose their disks before it has had a leader.
 func TestANewGroupLosesHalfOfItsFounders(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 512, `a healed cluster did not settle`)
 	_, err := runWith(8520017185, audience(), func(s *simulation) {
 		if s.startMerging(); s.chance(0.5) {
 			s.startJourneys(callGap/2, (*simulation).plainCall)

@@ -81,7 +81,7 @@ func (s *simulation) orderHandoffs(next *placement.Map) {
 	inUse := next.InUse()
 	groups := len(inUse)
 	splits := groups == 1 || groups+1 < groupsMax && s.chance(0.2) || groups < s.mergesFrom
-	if splits && len(next.Groups) == groupsEverMax {
+	if splits && len(next.Groups) >= groupsEverMax {
 		return
 	}
 	if splits {
@@ -109,7 +109,7 @@ func (s *simulation) addGroup() {
 	var await func()
 	await = func() {
 		s.ledgers[g].readAt, s.ledgers[g].wroteAt = s.now, s.now
-		if s.plan.Groups[g].Founding != nil || s.mayMerge(g) {
+		if s.plan.Groups[g].Founding != nil || s.mayMerge(g) || s.ledgers[g].retired {
 			s.after(surveyEvery, await)
 			return
 		}

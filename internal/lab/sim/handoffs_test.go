@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
 
 func TestRandomRunsWithHandoffs(t *testing.T) {
 	t.Parallel()
@@ -29,5 +34,37 @@ func TestHandoffsInARush(t *testing.T) {
 	})
 	if moved := s.marks["slots handed over"]; err != nil || moved < 20 {
 		t.Fatalf("after %d handoffs: %v", moved, err)
+	}
+}
+
+// The new group is alone in its cell. Most of its nodes lose their disks just as the map has made them its voters.
+func TestASplitEndsThoughItsNewGroupCanNeverElect(t *testing.T) {
+	t.Parallel()
+	const added = 2
+	s := newSimulation(newDice(*first), settings{nodes: 10, groups: 2, logBytes: 64 << 10, hop: ms, sync: 3 * ms, drift: 0.001}, audience())
+	err := s.play(func() {
+		plan := s.spreadGroups()
+		plan.Groups[1] = plan.Groups[placement.Meta]
+		s.found(plan)
+		s.wait(5 * sec)
+		s.roaming = roamingTags
+		s.edit(s.orderHandoffs)
+		hasVoters := func() bool { return len(s.plan.Groups) > added && !s.plan.Groups[added].SeeksVoters() }
+		if !s.within(20*sec, ms, hasVoters) {
+			s.violated("no voters were chosen")
+		}
+		founders := slices.DeleteFunc(slices.Clone(s.plan.Groups[added].Members), plan.Groups[1].Has)
+		for _, id := range founders[:3] {
+			m := s.machine(id)
+			m.kill()
+			m.wipe()
+			m.start()
+		}
+		if !s.within(60*sec, sec, func() bool { return len(s.plan.Handoffs) == 0 && s.plan.Moving() == 0 }) {
+			s.violated("the split has not ended: %+v", s.plan.Groups)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
