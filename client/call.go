@@ -51,6 +51,7 @@ type Call struct {
 	maybe      bool             // some attempt, or a copy of one, may have been applied or may yet be
 	cause      error            // of the last setback
 	answeredBy *node            // once it is done
+	outbox     resp.Outbox      // came with a reply, and is passed on before the call ends
 	turn       *turn            // only under Session.Go
 	recorded   func(history.Op) // takes its end, if it is being recorded
 
@@ -258,18 +259,16 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		c.resume(call, r)
 		return
 	}
-	if r.flat != nil && call.Batch.Reserve != nil {
-		if err := call.Batch.Reserve(r.flat); err != nil {
-			c.retry(call, err)
-			return
-		}
-	}
 	if r.kind != '-' {
 		replyBytes := r.size()
-		if r.flat != nil {
-			call.Batch.Reply, r.flat = *r.flat, nil
-		} else if call.Batch != nil {
-			r.appendTo(&call.Batch.Reply)
+		if r.outbox != nil {
+			call.outbox = r.outbox
+		}
+		if call.Batch != nil {
+			if err := call.takeReply(r); err != nil {
+				c.retry(call, err)
+				return
+			}
 		} else if err := call.read(&call.Command, r); err != nil {
 			call.maybe = true
 			c.fail(call, err)
@@ -278,11 +277,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		c.budget.earn()
 		c.acknowledge(call, replyBytes)
 		call.Outcome, call.answeredBy = Done, from
-		if r.outbox != nil {
-			c.passOn(call, r.outbox)
-		} else {
-			c.end(call)
-		}
+		c.end(call)
 		return
 	}
 	cause := resp.ServerError(r.text)
@@ -371,6 +366,11 @@ func (c *Client) fail(call *Call, cause error) {
 }
 
 func (c *Client) end(call *Call) {
+	if outbox := call.outbox; outbox != nil {
+		call.outbox = nil
+		c.passOn(call, outbox)
+		return
+	}
 	if call.recorded != nil {
 		call.recorded(call.answer())
 		call.recorded = nil

@@ -63,6 +63,25 @@ func (call *Call) lacksRoom() bool {
 	return call.Batch != nil && call.Batch.HasRoom != nil && !call.maybe && !call.Batch.HasRoom()
 }
 
+// takeReply gives a batch its reply, unless there is no room for that.
+func (call *Call) takeReply(r *reply) error {
+	b := call.Batch
+	if r.flat != nil {
+		b.Reply, r.flat = *r.flat, nil
+	} else {
+		r.appendTo(&b.Reply)
+	}
+	if b.Reserve == nil {
+		return nil
+	}
+	err := b.Reserve(&b.Reply)
+	if err != nil {
+		b.Reply.Reset()
+		call.maybe = true // It has run.
+	}
+	return err
+}
+
 // tokenRefused acts on an error about a batch's token, and reports whether it was one.
 func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 	code, detail, _ := strings.Cut(string(cause), " ")

@@ -31,6 +31,7 @@ func (st *stream) settle() {
 		// The batch as a whole passed a limit, and changed nothing. Its commands did not ask to share a fate.
 		st.split = split{left: st.sent, most: max(1, st.sent/4)}
 	case why == "":
+		st.keepReplies()
 		st.deliver(values.Cursor())
 	case final:
 		st.refuse(1, why)

@@ -42,8 +42,13 @@ func (st *stream) pack() {
 			b.Commands = append(b.Commands, mark.Encoded()...)
 		}
 		b.Commands, b.Writes = req.AppendWithSources(b.Commands, earlier), b.Writes || req.Writes()
-		if b.HasRoom == nil && senderOf(req.Request).MayTake() {
-			b.HasRoom = senderOf(head.Request).HasRoom
+		if sender := senderOf(req.Request); b.Reserve == nil && sender.MayTake() {
+			if b.HasRoom == nil {
+				b.HasRoom = senderOf(head.Request).HasRoom
+			}
+			if !sender.OnlyTakes() && !req.MayBlock() {
+				st.guardReply(req)
+			}
 		}
 		if len(req.Scripts()) > 0 {
 			earlier = &req.Batch

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestPoppedItemsAreKeptThoughTheirConnectionHasNoRoomLeft(t *testing.T) {
@@ -53,28 +53,63 @@ func TestNoPoppedItemIsDroppedHoweverManyAreUnread(t *testing.T) {
 }
 
 func TestNoScriptsReplyIsDroppedHoweverManyAreUnread(t *testing.T) {
-	known.Sometimes(t, 701, "this one was dropped")
 	readLate(t, "EVAL return 1 q")
 }
 
-func readLate(t *testing.T, command string) {
+// A script that has removed nothing has no long record. It must not be run under a second token either.
+func TestRepliesThatTheLeaderHasForgottenAreNotKeptBeyondTheRoom(t *testing.T) {
 	const count = 24
-	sent, answered := make(chan struct{}), make(chan struct{}, 10*count)
-	items := largeItems()
-	r := newRig(t, func(attempt) string {
-		<-sent
-		answered <- struct{}{}
+	var mu sync.Mutex
+	attempts, items := map[string]int{}, largeItems()
+	users := sendUnread(t, count, "EVAL return 1 q", func(a attempt) string {
+		mu.Lock()
+		defer mu.Unlock()
+		if attempts[a.token]++; len(attempts) > count {
+			t.Error("a script that had run was given a new token")
+		}
+		if attempts[a.token] > 2 {
+			return "-" + command.ReplyForgotten.String() + "\r\n"
+		}
 		return items
 	})
-	var users []user
+	kept := 0
+	for _, u := range users {
+		v, err := u.Replies.Read()
+		if len(v.Items) == 14 {
+			kept++
+		} else if v.Text != command.ReplyForgotten.String() {
+			t.Errorf("a client got %.100q, %v", v.Text, err)
+		}
+	}
+	if kept == 0 || kept == count {
+		t.Errorf("%d replies of %d were kept", kept, count)
+	}
+}
+
+func readLate(t *testing.T, request string) {
+	items := largeItems()
+	expectLargeItems(t, sendUnread(t, 24, request, func(attempt) string { return items }))
+}
+
+// sendUnread has so many clients send a request before the leader answers any, and returns once it has fallen silent.
+func sendUnread(t *testing.T, count int, request string, answer func(attempt) string) (users []user) {
+	sent, answered := make(chan struct{}), make(chan struct{}, 10*count)
+	r := newRig(t, func(a attempt) string {
+		if a.token == "" { // This is a receipt.
+			return "+OK\r\n"
+		}
+		<-sent
+		answered <- struct{}{}
+		return answer(a)
+	})
 	for range count {
-		users = append(users, r.send("SELECT 1", command))
+		users = append(users, r.send("SELECT 1", request))
 		users[len(users)-1].expect("OK")
 	}
 	close(sent)
 	for comes(answered) {
 	}
-	expectLargeItems(t, users)
+	return users
 }
 
 func largeItems() string { return "*14\r\n" + strings.Repeat(bulk(strings.Repeat("j", 1<<20)), 14) }

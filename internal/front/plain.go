@@ -52,7 +52,11 @@ type Sender interface {
 	WaitsOutTrouble() bool
 	// MayTake reports whether the request's reply may be the only copy of data that it removes.
 	MayTake() bool
-	// HasRoom reports whether such a request may be begun now. Any goroutine may ask, until the request ends.
+	// OnlyTakes reports whether it surely removes all that it replies with.
+	OnlyTakes() bool
+	// KeepReply gives back what the request's Budget has spent so far, and makes that agree to any reply.
+	KeepReply()
+	// HasRoom reports whether a request that MayTake may be begun now. Any goroutine may ask, until the request ends.
 	HasRoom() bool
 	// Refuse ends the request with an error of the store. It must then be delivered, like any other.
 	Refuse(why string)

@@ -34,15 +34,28 @@ func (k *call) Spend(n int) bool {
 	if hasRoom := own <= connReplyBytesMax && (modest || fits(free, client, own) && !c.parent.heldBack.Load()); !hasRoom && !k.mayOverdraw(free, own) {
 		return false
 	}
-	k.replyBytes += n
-	c.holdReplies(n)
+	return keeper{k}.Spend(n)
+}
+
+// A keeper is the reply.Budget of a call whose reply is counted, but never refused.
+type keeper struct{ call *call }
+
+func (b keeper) Spend(n int) bool {
+	b.call.replyBytes += n
+	b.call.conn.holdReplies(n)
 	return true
+}
+
+// KeepReply is part of Sender.
+func (k *call) KeepReply() {
+	k.conn.holdReplies(-k.replyBytes)
+	k.replyBytes, k.Reply.Budget = 0, keeper{k}
 }
 
 // mayOverdraw leaves a part of the overdraft to connections that hold less. A pop's reply is always kept: it has only
 // what the cluster no longer stores, and HasRoom holds further pops back.
 func (k *call) mayOverdraw(free, own int) bool {
-	return k.isForwardedWrite() && (free+overdraftBytes > own/8 || k.onlyTakes())
+	return k.isForwardedWrite() && (free+overdraftBytes > own/8 || k.OnlyTakes())
 }
 
 func (k *call) isForwardedWrite() bool { return k.Writes() && (k.relayed || k.conn.server.isPlain()) }
@@ -52,7 +65,8 @@ func takes(row *command.Row) bool {
 	return row.Name == "getdel" || row.Name == "getset" || strings.Contains(row.Name, "pop") && !strings.HasSuffix(row.Name, "push")
 }
 
-func (k *call) onlyTakes() bool {
+// OnlyTakes is part of Sender.
+func (k *call) OnlyTakes() bool {
 	return !slices.ContainsFunc(k.Rows(), func(row *command.Row) bool { return !takes(row) })
 }
 

@@ -47,7 +47,7 @@ type Batch struct {
 	BlockedAt time.Time
 	// HasRoom, if set, says whether there is room for the reply to a write. While there is none, no attempt begins afresh.
 	HasRoom func() bool
-	// Reserve, if set, is asked for room for the reply to a read that may block. If it has none, the read is tried again.
+	// Reserve, if set, is asked for room for the reply. If it has none, the batch is sent again, and a write keeps its token.
 	Reserve func(*reply.Values) error
 
 	Reply reply.Values
