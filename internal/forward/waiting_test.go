@@ -1,7 +1,9 @@
 package forward
 
 import (
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,4 +62,46 @@ func TestAWaitIsAnsweredSoonAfterItsTimeoutThoughItsLeaderIsSilent(t *testing.T)
 	u := r.send("BLPOP q 0.1")
 	u.SetDeadline(time.Now().Add(9 * time.Second)) // go-redis gives up 10 s after the timeout.
 	u.expect("UNCERTAIN")
+}
+
+// withFiles runs start under a lower limit on open files. Its test must not be parallel.
+func withFiles(t *testing.T, files uint64, start func()) {
+	var usual syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual); err != nil {
+		t.Fatal(err)
+	}
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: usual.Max}); err != nil {
+		t.Fatal(err)
+	}
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)
+	start()
+}
+
+func TestAWaitIsRefusedIfThereIsNoFileForIt(t *testing.T) {
+	const files, forClients = 400, 200
+	var r *rig
+	outcomes := make(chan string, files)
+	withFiles(t, files, func() {
+		r = newRig(t, func(a attempt) string {
+			if a.waits {
+				outcomes <- "waits"
+				return silence
+			}
+			return pending(time.Hour)
+		})
+	})
+	for waiting := 0; 2*waiting <= forClients; waiting++ {
+		u := r.send("BLPOP q 3600")
+		go func() {
+			v, _ := u.Replies.Read()
+			outcomes <- v.Text
+		}()
+		if outcome := <-outcomes; strings.HasPrefix(outcome, "TRYAGAIN") && waiting > forClients/3 {
+			r.send("PING").expect("PONG")
+			return
+		} else if outcome != "waits" {
+			t.Fatalf("after %d waits, a client got %q", waiting, outcome)
+		}
+	}
+	t.Fatal("the waits have more files than clients may take")
 }

@@ -16,11 +16,17 @@ const wantBytes = 256
 func (c *conn) beginWait(k *call) {
 	k.alone = true
 	k.Interest, c.cutWait = context.WithCancelCause(context.Background())
-	c.server.blocked.Add(1)
+	c.server.countWaits(1)
 
 	bytes := k.CountKeys() * wantBytes
 	k.bytes += bytes
 	c.hold(calls, bytes)
+}
+
+func (s *Server) countWaits(n int64) {
+	if s.blocked.Add(n); s.isPlain() {
+		s.connections.waits.Add(n)
+	}
 }
 
 func (k *call) Context() context.Context { return k.Interest.(context.Context) }
@@ -64,7 +70,7 @@ func (c *conn) endWait(k *call) {
 	}
 	c.cutWait(nil)
 	c.cutWait = nil
-	c.server.blocked.Add(-1)
+	c.server.countWaits(-1)
 	if k.Outcome == group.Done { // It was not the node that kept those commands waiting.
 		c.inAt, c.pipelineAt = c.loop.now, min(c.loop.now, c.pipelineAt+k.Timeout())
 	}

@@ -319,6 +319,8 @@ func (c *conn) dispatch(k *call, keys int) {
 		refusal = errOverdue
 	case k.isResent():
 		refusal = errResent
+	case k.MayWait() && l.server.hasTooManyWaits():
+		refusal = errNoFile
 	}
 	if c.wrote = c.wrote || k.isForwardedWrite(); refusal != "" {
 		k.Refuse(refusal)

@@ -1,7 +1,6 @@
 package front
 
 import (
-	"cmp"
 	"io"
 	"slices"
 	"sync"
@@ -18,23 +17,17 @@ import (
 
 const (
 	connectionsDefault = 1 << 16
-	// Clients must never take the descriptors that the log and the peers need.
-	filesReserved = 1024
 	// A client must leave as many connections free as it has, up to one part in so many of all.
 	connectionParts = 16
 	// A client must have logged in within so many bytes of commands.
 	strangerBytesMax = 4 << 10
 )
 
-func connectionsMax(wanted int) int {
-	files, forGuests := lobby.Files()
-	return min(cmp.Or(wanted, connectionsDefault), files-forGuests-min(files/4, filesReserved))
-}
-
 // A census counts the connections that have logged in. The door keeps it, so that to be refused costs the loop nothing.
 type census struct {
 	all    atomic.Int64
 	closed atomic.Int64 // of those, the ones that count only until their calls are answered
+	waits  atomic.Int64 // of those, the ones whose command may wait at a leader, on a connection of its own
 	mu     sync.Mutex
 	of     map[origin]int
 }
@@ -77,7 +70,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 
 	guest.Admit()
 	c.origin = origin{tcp.Source(guest), c.login}
-	most := s.config.ConnectionsMax
+	most := s.connectionsAllowed()
 	if all, own := s.connections.add(c.origin, 1); most-all < min(own-1, most/connectionParts) {
 		s.dropped.Add(1)
 		guest.SetDeadline(time.Now().Add(s.config.tick))

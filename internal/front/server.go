@@ -82,6 +82,7 @@ type Server struct {
 
 	sessions, commands, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
 
+	files       int // see filesForClients
 	connections *census
 	blocked     atomic.Int64 // of those, the ones whose commands may be blocked
 	matching    sync.Mutex   // a pattern can take long, so all of them together get one core
@@ -113,7 +114,8 @@ const (
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.tick = cmp.Or(config.tick, time.Second)
-	config.ConnectionsMax = connectionsMax(config.ConnectionsMax)
+	files := filesForClients()
+	config.ConnectionsMax = min(cmp.Or(config.ConnectionsMax, connectionsDefault), files)
 	if config.AgreedTime == nil {
 		config.AgreedTime = time.Now
 	}
@@ -123,7 +125,7 @@ func New(config Config) *Server {
 	if config.Lobby == nil {
 		config.Lobby = lobby.New(config.Log)
 	}
-	s := &Server{config: config, started: time.Now(), connections: &census{of: map[origin]int{}}}
+	s := &Server{config: config, started: time.Now(), files: files, connections: &census{of: map[origin]int{}}}
 	if config.Beside != nil {
 		s.connections = config.Beside.connections
 	}
