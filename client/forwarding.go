@@ -85,6 +85,9 @@ func (call *Call) takeReply(r *reply) error {
 // tokenRefused acts on an error about a batch's token, and reports whether it was one.
 func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 	code, detail, _ := strings.Cut(string(cause), " ")
+	if strings.HasPrefix(detail, "this token is ") { // It is too old or too new.
+		c.routes.knownTime.Store(nil)
+	}
 	switch {
 	case call.Batch == nil && !call.blocked() || !strings.HasPrefix(detail, "this token "):
 		return false
@@ -118,7 +121,8 @@ func (r *reply) greeting() (resp.Greeting, error) {
 	if len(r.items) < 4 {
 		return resp.Greeting{}, r.refusal()
 	}
-	return resp.Greeting{Cluster: r.items[0].text, Role: r.items[1].text, Plain: r.items[2].text, UnixMilli: r.items[3].number}, nil
+	guessed := len(r.items) > 4 && r.items[4].number != 0
+	return resp.Greeting{Cluster: r.items[0].text, Role: r.items[1].text, Plain: r.items[2].text, UnixMilli: r.items[3].number, Guessed: guessed}, nil
 }
 
 // askGreeting queues the question, and gives then the answer.

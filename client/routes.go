@@ -96,6 +96,8 @@ func (n *node) inDoubt(now time.Time) bool {
 // nodes in doubt are then changed, so that one node's stale view cannot take
 // traffic away from a leader that is serving it.
 type routes struct {
+	knownTime atomic.Pointer[toldTime] // the last time that a node gave and did not guess, until a token is refused
+
 	client     *Client
 	leaders    [placement.Slots]atomic.Pointer[node]
 	firsts     [placement.Slots]atomic.Uint32 // of each slot's group

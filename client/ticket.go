@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"math/rand/v2"
@@ -22,24 +23,36 @@ type ticket struct {
 	// With Options.ClusterTime, tokens go by the node's last word and the monotonic time since.
 	told    atomic.Pointer[toldTime]
 	askedAt time.Time
+	known   *atomic.Pointer[toldTime] // It is routes.knownTime, which stands in for a guess.
 }
 
-type toldTime struct{ was, at time.Time }
+type toldTime struct {
+	was, at time.Time
+	guessed bool
+}
 
 // askTimeEvery lets a write that was refused for its token's time succeed well before a forwarder's deadline.
 const askTimeEvery = 250 * time.Millisecond
 
 func (t *ticket) learnTime(g resp.Greeting, err error) {
-	if err == nil {
-		t.told.Store(&toldTime{time.UnixMilli(g.UnixMilli), time.Now()})
+	if err != nil {
+		return
+	}
+	told := &toldTime{time.UnixMilli(g.UnixMilli), time.Now(), g.Guessed}
+	if t.told.Store(told); !told.guessed {
+		t.known.Store(told)
 	}
 }
 
 func (t *ticket) time(now time.Time) time.Time {
-	if told := t.told.Load(); told != nil {
-		return told.was.Add(now.Sub(told.at))
+	told := t.told.Load()
+	if told == nil {
+		return now
 	}
-	return now
+	if told.guessed {
+		told = cmp.Or(t.known.Load(), told)
+	}
+	return told.was.Add(now.Sub(told.at))
 }
 
 // marks is false only for a request that is within some bytes or words of the most that a node reads.

@@ -31,7 +31,7 @@ func (c *clock) at(moment time.Time) time.Time {
 func (c *clock) ask(ctx context.Context, cluster *client.Client) (resp.Greeting, error) {
 	asked := time.Now()
 	greeting, err := cluster.Greeting(ctx)
-	if err == nil {
+	if err == nil && (!greeting.Guessed || c.last.Load() == nil) {
 		c.learn(time.UnixMilli(greeting.UnixMilli), asked, time.Now())
 	}
 	return greeting, err

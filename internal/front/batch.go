@@ -72,6 +72,7 @@ func (c *conn) appendGreeting(b []byte) []byte {
 		return resp.AppendError(b, errNoCluster)
 	}
 	g := resp.Greeting{Cluster: s.clusterID(), Plain: s.config.PlainAddr, UnixMilli: s.config.TokenTime().UnixMilli()}
+	g.Guessed = s.config.GuessesTime != nil && s.config.GuessesTime()
 	if s.config.Users != nil {
 		g.Role = c.role.String()
 	}

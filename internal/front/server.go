@@ -50,6 +50,8 @@ type Config struct {
 	AgreedTime func() time.Time
 	// TokenTime returns the time by which forwarders should date their tokens. The default is AgreedTime.
 	TokenTime func() time.Time
+	// GuessesTime, if set, reports whether TokenTime may be that of a wrong clock, because too few others have been heard.
+	GuessesTime func() bool
 	// PlainAddr is where clients reach the node's plain address, if it has one.
 	PlainAddr string
 	// Plain is set if this server is itself a plain address.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -11,6 +12,7 @@ import (
 type Offsets struct {
 	Agreed Millis // This gives the time by which commands run.
 	Token  Millis // This gives the time by which forwarders date their tokens.
+	Known  bool   // The clocks that may be right are near enough to each other for a token to suit them all.
 }
 
 // Millis is a length of time. A wrong clock can be further off than a time.Duration can say.
@@ -22,7 +24,8 @@ func (m Millis) After(now Time) time.Time { return time.UnixMilli(now.Wall + int
 func (e *Engine) offsets() Offsets {
 	for _, h := range e.replicas {
 		if clocks := h.TokenClocks(); h.id != placement.Meta && len(clocks) > 0 {
-			return Offsets{Millis(h.AgreedWall() - e.now.Wall), Millis(earliestUnspent(clocks, e.spent) - e.now.Wall)}
+			known := clocks[len(clocks)-1]-clocks[0] < kv.RetryWindowMillis/2
+			return Offsets{Millis(h.AgreedWall() - e.now.Wall), Millis(earliestUnspent(clocks, e.spent) - e.now.Wall), known}
 		}
 	}
 	return Offsets{}

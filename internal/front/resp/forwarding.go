@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // TryMax is the longest that a Batch stays blocked. It leaves most of a token's life for learning what a lost try did.
@@ -76,11 +77,13 @@ type Greeting struct {
 	Role      string // The connection's. It is empty if the cluster has no users.
 	Plain     string // The node's plain address, if it has one.
 	UnixMilli int64  // The time by most of the node's peers, which is what tokens are judged by.
+	Guessed   bool   // The node has heard too few clocks to know that time. It is sent as 0 or 1, and not at all by release 1.0.
 }
 
 // Append appends the greeting as a reply.
 func (g Greeting) Append(b []byte) []byte {
-	return AppendInt(AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 4), g.Cluster), g.Role), g.Plain), g.UnixMilli)
+	b = AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 5), g.Cluster), g.Role), g.Plain)
+	return AppendInt(AppendInt(b, g.UnixMilli), int64(wire.Bit(g.Guessed)))
 }
 
 // NodeLibrary is the lib-name that a node's forwarder gives at another node's plain address.

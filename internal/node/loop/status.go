@@ -64,3 +64,6 @@ func (l *Loop) AgreedTime() time.Time { return l.status.Load().Offsets.Agreed.Af
 
 // TokenTime returns the time by which forwarders should date the tokens that they send here.
 func (l *Loop) TokenTime() time.Time { return l.status.Load().Offsets.Token.After(l.config.Clock()) }
+
+// KnowsTime reports whether the node has heard enough clocks for TokenTime to be more than a guess.
+func (l *Loop) KnowsTime() bool { return l.status.Load().Offsets.Known }
