@@ -87,7 +87,10 @@ func lead(conn net.Conn, answer func(attempt) string) {
 		case "AUTH app", "CLUSTER NODES", "CLIENT TICKET", "CLIENT UNORDERED", "PING":
 			io.WriteString(conn, "$1\r\nx\r\n")
 		default:
-			text := answer(attemptOf(words))
+			text := "+OK\r\n"
+			if a := attemptOf(words); !strings.Contains(a.commands, "token-received") { // Tests are spared the receipts for long replies.
+				text = answer(a)
+			}
 			if text == silence {
 				io.Copy(io.Discard, conn)
 				return

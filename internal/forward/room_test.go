@@ -95,9 +95,6 @@ func readLate(t *testing.T, request string) {
 func sendUnread(t *testing.T, count int, request string, answer func(attempt) string) (users []user) {
 	sent, answered := make(chan struct{}), make(chan struct{}, 10*count)
 	r := newRig(t, func(a attempt) string {
-		if a.token == "" { // This is a receipt.
-			return "+OK\r\n"
-		}
 		<-sent
 		answered <- struct{}{}
 		return answer(a)
