@@ -34,18 +34,19 @@ const (
 
 // A node is one server, as far as the client knows it.
 type node struct {
-	client     *Client
-	addr       string
-	links      []atomic.Pointer[link] // made when first needed; the last are for the client's own questions
-	lanes      lanes
-	doubtedAt  atomic.Pointer[time.Time]
-	asking     atomic.Bool
-	detour     detour
-	vigil      vigil
-	isPlain    atomic.Bool // it has been found to be a plain address
-	isWayRound atomic.Bool // it was given as some node's plain address
-	failed     atomic.Bool // as a way round some leader
-	mu         sync.Mutex  // for making links and lanes
+	client      *Client
+	addr        string
+	links       []atomic.Pointer[link] // made when first needed; the last are for the client's own questions
+	lanes       lanes
+	doubtedAt   atomic.Pointer[time.Time]
+	asking      atomic.Bool
+	detour      detour
+	vigil       vigil
+	longReplies chan struct{} // see intake
+	isPlain     atomic.Bool   // it has been found to be a plain address
+	isWayRound  atomic.Bool   // it was given as some node's plain address
+	failed      atomic.Bool   // as a way round some leader
+	mu          sync.Mutex    // for making links and lanes
 }
 
 // No held command may delay routes or a probe, and the routes of a large cluster are long. So each has a link of its own.
@@ -135,7 +136,7 @@ func (r *routes) group(slot uint16) uint16 { return uint16(r.firsts[slot].Load()
 func (r *routes) node(addr string) *node {
 	n := r.byAddr[addr]
 	if n == nil {
-		n = &node{client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+1+ownLinks)}
+		n = &node{longReplies: make(chan struct{}, longRepliesMax), client: r.client, addr: addr, links: make([]atomic.Pointer[link], r.client.options.ConnsPerNode+1+ownLinks)}
 		n.lanes.byGroup = map[uint16]*link{}
 		r.byAddr[addr] = n
 	}

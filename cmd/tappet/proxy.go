@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/node"
 )
+
+// proxyHeapBytes is what the collector aims to stay within. It is about twice what the pools of clients' memory can hold.
+const proxyHeapBytes = 768 << 20
 
 func init() {
 	var port proxyPort
@@ -39,6 +43,9 @@ cluster and log in as they would at a node, and each request is sent on under it
 			log, flush := node.NewLog(os.Stderr, slog.LevelInfo)
 			defer flush()
 			outliveHangups(log)
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(proxyHeapBytes)
+			}
 			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
 			return forward.Proxy{Cluster: cluster, TLS: secure, Log: log}.Serve(cmd.Context(), listener)
 		},
