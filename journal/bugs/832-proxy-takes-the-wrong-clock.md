@@ -1,16 +1,15 @@
-# B832: After a restart, the proxy dates its tokens by the one wrong clock, and writes get `UNCERTAIN`
+# B832: after a restart, the proxy dated its tokens by the one wrong clock
 
-A model that tested a record of requests against every promise found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "other promise", and it takes a rare event.
+**Who found it.** A model that tested a record of requests against every promise.
 
-After a restart with leases, the proxy dates its tokens by the one wrong clock.
+**How it showed.** One clock of three was an hour behind, and all nodes, with `--leases`, were restarted eight times. 11 to 40 of about 4,100 plain `INCR`s through the proxy got `UNCERTAIN this token is too old`.
 
-This is another promise, and takes a rare mix: one wrong clock, `--leases`, and a restart of all nodes.
+**Cause.** A node that has yet to hear its peers gives out its own clock. An attempt with such a token fell into doubt during the election, and so had to keep that token.
 
-One clock of three is an hour behind, by the node's own `--unsafe-faults`. Clients send plain `INCR`s through the proxy during eight restarts. 11 to 27 writes of about 4,100 got `UNCERTAIN this token is too old`, though the token was the proxy's own. 4 runs of 4 failed. The control, with right clocks, passed, and so did two runs without leases.
+**Fix.** `CLIENT GREETING` says whether its time is a guess. It is one until the node has heard a majority, and while the clocks that may be right are over 15 s apart.
+In place of a guess, a forwarder carries on from the last time that any node knew. It forgets that time when a token is refused, in case it is the one that is wrong.
+To give no time at all would have made forwarders of release 1.0 date their tokens 1970. They ignore the new fifth item.
 
-By reading, a node that has yet to hear its peers gives out its own clock as the agreed time (internal/core/engine/engine.go:466). If the attempt is then sent again during the election, it keeps that token, and the refusal is final (client/forwarding.go:67). I would have `CLIENT GREETING` give no time until a majority's clocks are known, and have the forwarder keep the time that it had.
+**Test.** `client.TestANodesGuessAtTheTimeCountsOnlyWhileNoneIsKnown`, and `open.TestProxyTakesTheWrongClock` on real processes.
 
-## State
-
-It is open, and no fix has been tried yet. `open.TestProxyTakesTheWrongClock` shows it, and is marked as expected to fail.
+**Cost.** None. A forwarder that has never been given a known time, as when it starts with the nodes, still has only the guess.
