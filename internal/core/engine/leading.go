@@ -103,9 +103,7 @@ func (h host) Health(node placement.NodeID) consensus.Health {
 		return its
 	}
 	p := h.peer(node)
-	if its.Leases = p.leases; p.wall != 0 {
-		its.Wall = p.wall + (h.now.Monotonic - p.heardAt).Milliseconds()
-	}
+	its.Leases, its.Wall = p.leases, p.clock.at(h.now)
 	return its
 }
 

@@ -51,8 +51,7 @@ type peer struct {
 	header // the last one heard
 	id     placement.NodeID
 	weighed
-	// heardAt lets its wall clock be carried forward while it is silent.
-	heardAt   time.Duration
+	clock     peerClock
 	transfers []transfer
 	link      *link.Link
 }
@@ -106,9 +105,10 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 	if heard.holdings != nil {
 		p.told = *heard.holdings
 	}
-	p.header, p.heardAt = heard, e.now.Monotonic
+	p.header = heard
 	heard.leading.Overtaken = p.link.Overtaken(head)
 	trip, transit, timed := e.policy.Hear(from, heard.leading, e.now.Monotonic)
+	p.clock.hear(heard.wall, trip, timed, e.now)
 	p.link.Hear(head, len(frame), trip, transit, timed)
 	if err := e.step(p, wire.NewDecoder(p.link.Assemble(head))); err != nil {
 		return err
