@@ -202,3 +202,9 @@ By itself this takes the majority that lacks 900 KiB from 4.4, 5.0 (2 of 100) to
 So physics allows 4.75 s, but even with no headers at all, a leader that sends to each follower itself and keeps its other groups going needs 4.99 s before the commit.
 Followers that passed pieces to each other could halve the copying. That would be a second way to replicate, and entries twice as large would defeat it too.
 The guarantees have always added the time to copy what a majority lacks to a failover, and that is the limit.
+
+## How often the scenario of large probes meets it
+
+A first form of [B124](124-hand-overs-and-holds.md)'s second fix changed the stamps of groups with no holds, and so the draws. Seed 3 of `largeProbes` then stopped a group for 5.66 s.
+The large entries of both dead leaders had reached only one survivor. It had to lead three groups and send each entry twice, which takes 4.8 s on its links.
+That happened in 1 seed of 120 before the change, and in 3 with it. The fix now leaves such groups alone, as they have nothing to gain, but that only hides this case from those eight seeds again.

@@ -251,10 +251,6 @@ func (g *Group) shed() {
 // HandOver begins to pass the leadership on.
 func (g *Group) HandOver(to placement.NodeID) {
 	g.reign.interrupt()
-	// The successor carries on from the last stamp, and what each loses adds up. But clients wait while it syncs one more.
-	if g.replica.Serving() && g.replica.Idle() && g.state.Expiring() > 0 && g.replica.Quick() {
-		g.reign.overlay.Stamp(g.logTime())
-	}
 	g.propose() // it would be refused afterwards
 	g.replica.HandOver(to)
 }
@@ -291,7 +287,11 @@ func (g *Group) Close() {
 
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
-	g.reign = &reign{term: term, clockOffset: overlay.Sealed() - g.host.Now(), askedAt: overlay.Sealed(), overlay: overlay, overranAt: never}
+	var unstamped time.Duration // Each change of leader would add this much to every hold.
+	if g.state.Expiring() > 0 {
+		unstamped = min(g.replica.Lull(), kv.TickGapExpiring)
+	}
+	g.reign = &reign{term: term, clockOffset: overlay.Sealed() + unstamped - g.host.Now(), askedAt: overlay.Sealed(), overlay: overlay, overranAt: never}
 	leadership := siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group())))
 	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
 	g.reign.runner.Lead(leadership)

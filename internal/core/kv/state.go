@@ -70,7 +70,7 @@ func (s *State) advance(to time.Duration) {
 // How long after the last entry a leader with nothing to write proposes an empty one.
 const (
 	tickGapMin      = 25 * time.Millisecond  // A hold may end this late, and a busy group needs no ticks.
-	tickGapExpiring = 500 * time.Millisecond // This bounds the log time that a change of leader loses.
+	TickGapExpiring = 500 * time.Millisecond // A group with holds is stamped at least so often.
 	tickGapRetries  = 5 * time.Second
 )
 
@@ -78,7 +78,7 @@ const (
 func (s *State) Due() (at time.Duration, ok bool) {
 	switch {
 	case s.keys.expiring > 0:
-		latest := s.now + tickGapExpiring
+		latest := s.now + TickGapExpiring
 		if soonest := min(s.keys.schedule.soonest(), s.keys.keeping.soonest()); soonest <= latest.Milliseconds() {
 			return max(time.Duration(soonest)*time.Millisecond, s.now+tickGapMin), true
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestHandOversDoNotLengthenAHold(t *testing.T) {
@@ -15,7 +14,6 @@ func TestHandOversDoNotLengthenAHold(t *testing.T) {
 
 func TestHandOversOnFarLinksDoNotLengthenAHold(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 124, `the hold is over 1 s late`)
 	handOverAHold(t, 25*ms)
 }
 
