@@ -117,3 +117,9 @@ What could fix it, and why none was done:
 
 So the case is marked, with the same seeds and limit, and the mark accepts only a stop of under 5.2 s.
 A [review](../review-of-changed-tests.md) later found the eight seeds passing again, and moved the mark to a test of its own, with a seed that fails.
+
+## A timer that was set too early
+
+The fix of [B510](510-the-only-one-that-can-win.md) shifted the draws, and seed 5 of `TestASlowClusterServesWithin5sOfAPowerCut` then met the candidate that gives up just before its votes come.
+A candidate now waits for its votes by the latest round trip, as it does for the disks (`consensus.TestACandidateWaitsForItsVotesByTheLatestRoundTrip`).
+At round trips of 400 ms that vary by half, 2 power cuts of 150 missed the 5 s before both changes, and 1 after them. Five other mixes of disks, links and leases missed it in none of 150, before or after.

@@ -38,9 +38,6 @@ func (r *Replica) couldSucceed(id membership.ID) bool {
 		(r.Wait() == 0 || f.round >= r.lead.demands.round)
 }
 
-// Quick reports whether the links and the disks would commit an entry in about a tick.
-func (r *Replica) Quick() bool { return r.roundTripTicks()+r.syncTicks() == 0 }
-
 // HandOver begins to pass the leadership to one of the Successors.
 func (r *Replica) HandOver(to placement.NodeID) {
 	for _, id := range r.config.Voters {
@@ -63,8 +60,7 @@ func (r *Replica) Resign() {
 			r.send(Message{Kind: TimeoutNow, To: heir, Term: r.term})
 		}
 		// Even if all are unfit, the others get the time to miss it and to vote: its log may hold what stalled it.
-		r.campaignIn += unfitTicks
-		r.resignedTicks = 3 * r.roundTripTicks()
+		r.resignedTicks = unfitTicks + 3*r.roundTripTicks()
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A rig is the host and the machine of one replica, on node 1. The test plays all the others.
@@ -31,6 +32,7 @@ type rig struct {
 	deaf    placement.NodeID // it is heard, but does not hear
 	late    placement.NodeID // is overdue
 	unfit   placement.NodeID
+	dead    placement.NodeID
 	healths map[placement.NodeID]Health // in place of those
 	hub     placement.NodeID            // the others reach only this one
 
@@ -72,8 +74,11 @@ const catchUpBytesMax = 8 << 20
 
 func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { return !r.busy }
 
-func (r *rig) CouldCommit(node placement.NodeID, _ *membership.Config, without ...placement.NodeID) bool {
-	return r.Health(node).Stores && !slices.Contains(without, r.hub)
+func (r *rig) CouldCommit(node placement.NodeID, c *membership.Config, without ...placement.NodeID) bool {
+	reached := c.Reached(func(id membership.ID) uint64 {
+		return uint64(wire.Bit(id.Node() == node || id.Node() != r.dead && !slices.Contains(without, id.Node())))
+	})
+	return r.Health(node).Stores && node != r.dead && reached > 0 && !slices.Contains(without, r.hub)
 }
 
 func (r *rig) Overdue(node placement.NodeID, _ *membership.Config) bool {

@@ -9,18 +9,18 @@ import (
 // message, as the network might, so none can break what Raft itself guarantees.
 
 func (r *Replica) onVoteRequest(m *Message) {
-	if r.promised() && !m.Transfer {
-		return
+	if m.From == r.leader && m.Term > r.term { // It has stepped down. The library would stay loyal to it, and so ignore it.
+		r.forgetLeader()
 	}
-	// The wait must be the voter's: a leader that has resigned begins its own before the others know.
-	if m.Kind == PreVote && !r.host.Health(m.From.Node()).Fit && r.vacantTicks < unfitTicks {
+	if !r.freeToAnswer(m) {
+		r.putOffAnswer(m)
 		return
 	}
 	// R3. The library would grant the same ID again, though it may have forgotten that it has led this term.
 	if m.Kind == Vote && m.Term == r.term && m.From == r.vote {
 		return
 	}
-	if m.Kind == Vote && m.Term > r.term { // even one that it refuses may win
+	if m.Kind == Vote && m.Term > r.term && r.couldWinWithoutIt(m.From) { // even if this replica refuses
 		r.campaignIn = max(r.campaignIn, 2*r.roundTripTicks()+retryTicks+r.turnToStand())
 		r.balloting, r.overtimeTicks = true, 0
 	}
@@ -31,6 +31,26 @@ func (r *Replica) onVoteRequest(m *Message) {
 			r.postponeCampaign()
 			r.balloting, r.overtimeTicks = true, 0
 		}
+	}
+}
+
+func (r *Replica) freeToAnswer(m *Message) bool {
+	// The wait must be the voter's: a leader that has resigned begins its own before the others know.
+	awaitsFitter := m.Kind == PreVote && !r.host.Health(m.From.Node()).Fit && r.vacantTicks < unfitTicks
+	return !awaitsFitter && (m.Transfer || !r.promised())
+}
+
+// putOffAnswer keeps the request with the longest log, since its sender may be the only one that can win. On a slow network, that would not ask again for a second.
+func (r *Replica) putOffAnswer(m *Message) {
+	if m.Kind == PreVote && r.leader == 0 && (r.putOff == nil || !m.position().behind(r.putOff.position())) {
+		r.putOff = new(*m)
+	}
+}
+
+func (r *Replica) answerPutOff() {
+	if m := r.putOff; m != nil && r.freeToAnswer(m) {
+		r.putOff = nil
+		r.stepRaft(m)
 	}
 }
 

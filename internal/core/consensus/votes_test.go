@@ -204,3 +204,13 @@ func TestARefusedVotePutsOffACampaign(t *testing.T) {
 	r.tick(retryTicks)
 	r.expect(r.term == 3 && r.vote == 0 && len(r.take(PreVote)) == 0, "in term %d it voted for %v, or stood while others' votes were on their way", r.term, r.vote)
 }
+
+// After a power cut, a candidate sets its timer before any round trip has been timed.
+func TestACandidateWaitsForItsVotesByTheLatestRoundTrip(t *testing.T) {
+	const tripTicks = 20
+	r := newRig(t, 5)
+	r.stand()
+	r.healths = map[placement.NodeID]Health{1: {Linked: true, Stores: true, Fit: true, RoundTrip: tripTicks * TickInterval}}
+	waited := r.preStand()
+	r.expect(waited >= 2*tripTicks+retryTicks, "it gave up after %d ticks", waited)
+}

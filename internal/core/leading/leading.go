@@ -81,6 +81,7 @@ type Replica interface {
 	Applied() consensus.Position
 	Wait() time.Duration
 	Stalled() bool
+	Needed() bool
 	Preferred() placement.NodeID
 	Going() bool
 	Successors() []placement.NodeID
@@ -213,7 +214,7 @@ func (p *Policy) rivalledInAGroup(replicas []Replica, wait time.Duration) bool {
 
 // resigns is for when a hand-over would not get through either.
 func (p *Policy) resigns(r Replica, outdone bool) bool {
-	if r.Stalled() && p.hasRival(r.Config(), p.waited(r), p.awaited()...) {
+	if r.Stalled() && p.hasRival(r.Config(), p.waited(r), p.awaited()...) && !r.Needed() {
 		return true
 	}
 	// Each group that goes leaves more of a thin link to the others, which could then crawl for seconds and never quite stall.
@@ -225,7 +226,7 @@ func (p *Policy) resigns(r Replica, outdone bool) bool {
 		return false
 	}
 	wait := p.present.toMajority(p.self, r.Config())
-	return (wait >= stuck || p.jammed) && p.hasRival(r.Config(), wait)
+	return (wait >= stuck || p.jammed) && p.hasRival(r.Config(), wait) && !r.Needed()
 }
 
 // awaited lists the nodes that a rival would have to wait for as well. That includes those that are

@@ -22,6 +22,7 @@ type cell struct {
 	now      time.Duration
 
 	resigned bool
+	needed   bool
 	backlog  [6]int // of node 1, for each peer
 	padded   int    // bytes, by all
 	wait     time.Duration
@@ -44,6 +45,7 @@ func (c *cell) Leads() bool                                   { return !c.resign
 func (*cell) Current() bool                                   { return true }
 func (c *cell) Wait() time.Duration                           { return c.wait }
 func (c *cell) Stalled() bool                                 { return c.wait > time.Second }
+func (c *cell) Needed() bool                                  { return c.needed }
 func (*cell) Preferred() placement.NodeID                     { return 1 }
 func (*cell) Going() bool                                     { return false }
 func (*cell) Successors() []placement.NodeID                  { return nil }
@@ -84,11 +86,12 @@ func (c *cell) run(length time.Duration) {
 func TestAStalledLeaderResignsOnlyForARival(t *testing.T) {
 	for name, tc := range map[string]struct {
 		hung, full, unheard, dead, copying nodes
-		flows, resigns                     bool
+		flows, needed, resigns             bool
 	}{
 		"for no reason that it knows":       {resigns: true},
 		"for snapshots that any would need": {copying: nodes{2, 3}},
 		"for one that another would not":    {copying: nodes{2}, resigns: true},
+		"a majority, but with suspects":     {dead: nodes{5}, needed: true},
 		"hung disks":                        {hung: nodes{2, 3, 4}},
 		"a hung disk, and others":           {hung: nodes{2}, unheard: nodes{4, 5}, resigns: true},
 		"a full disk, and others":           {full: nodes{3}, unheard: nodes{4, 5}, resigns: true},
@@ -105,7 +108,7 @@ func TestAStalledLeaderResignsOnlyForARival(t *testing.T) {
 				c.cut[n] = [6]bool{true, true, true, true, true, true}
 			}
 		}
-		c.states[1].Copying = tc.copying
+		c.states[1].Copying, c.needed = tc.copying, tc.needed
 		if c.run(time.Second); !tc.flows {
 			c.wait = 2 * time.Second
 		}

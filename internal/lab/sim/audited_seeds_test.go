@@ -1,15 +1,10 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
-)
+import "testing"
 
 // Round trips jump to over 300 ms just as a bare majority is left. Its leader steps down, but only it has the log to win.
 func TestALeaderThatStepsDownIsTheOnlyOneThatCanWin(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 510, `a quorum did not serve within 5 s: group 1 had \[n1 n2 n5\]`) // A change to the core may make the seed play another run.
 	if _, err := Run(8510010284, audience()); err != nil {
 		t.Errorf("%.100v", err)
 	}

@@ -46,7 +46,7 @@ var plantedBugs = []plantedBug{
 		"core/consensus/replica.go", "\tr.promise()\n", "if !BUG { r.promise() }\n",
 		"RestartedFollowersKeepTheirPromise", stale},
 	{"a promise that stops only pre-votes",
-		"core/consensus/votes.go", "r.promised() && !m.Transfer", "r.promised() && !m.Transfer && !(BUG && m.Kind == Vote)",
+		"core/consensus/votes.go", "m.Transfer || !r.promised()", "m.Transfer || !r.promised() || BUG && m.Kind == Vote",
 		"VoteArrivesAfterAPromise", stale},
 	{"a lease from followers that promise nothing",
 		"core/consensus/confirm.go", "r.host.Health(f.id.Node()).Leases", "BUG || r.host.Health(f.id.Node()).Leases",
