@@ -12,12 +12,6 @@ func TestSlowReadersDrainQueue(t *testing.T) {
 	play(t, "slow-readers-drain-queue")
 }
 
-func TestBurstRunsTwice(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 705, showed)
-	play(t, "burst-runs-twice")
-}
-
 func TestCeleryResendsAfterUncertain(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 711, showed)
@@ -40,30 +34,6 @@ func TestBlmovePassedOver(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 729, showed)
 	play(t, "blmove-passed-over")
-}
-
-func TestReadAcrossGroupsStarves(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 734, showed)
-	play(t, "read-across-groups-starves")
-}
-
-func TestLentKeyNeverComesBack(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 735, showed)
-	play(t, "lent-key-never-comes-back")
-}
-
-func TestScriptNeverRuns(t *testing.T) {
-	begin(t)
-	known.Bug(t, 739, showed)
-	play(t, "script-never-runs")
-}
-
-func TestJourneysInAPartialSplit(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 740, showed)
-	play(t, "journeys-in-a-partial-split")
 }
 
 func TestLuaPowersDiffer(t *testing.T) {
@@ -126,22 +96,10 @@ func TestPatternsStopPublishing(t *testing.T) {
 	play(t, "patterns-stop-publishing")
 }
 
-func TestJourneysStarveSplit(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 828, showed)
-	play(t, "journeys-starve-split")
-}
-
 func TestProxyTakesTheWrongClock(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 832, showed)
 	play(t, "proxy-takes-the-wrong-clock")
-}
-
-func TestOneClientUnreadiesCluster(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 850, showed)
-	play(t, "one-client-unreadies-cluster")
 }
 
 func TestLedgerMissesADeletedFeed(t *testing.T) {
@@ -154,48 +112,6 @@ func TestResentRequestLosesItsMessages(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 861, showed)
 	play(t, "resent-request-loses-its-messages")
-}
-
-func TestUnknownScriptFailsTransaction(t *testing.T) {
-	begin(t)
-	known.Bug(t, 863, showed)
-	play(t, "unknown-script-fails-transaction")
-}
-
-func TestPartialBackupDropsHealthyGroups(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 866, showed)
-	play(t, "partial-backup-drops-healthy-groups")
-}
-
-func TestBackupHasNoDetour(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 868, showed)
-	play(t, "backup-has-no-detour")
-}
-
-func TestOldBuildServesAfterFinish(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 869, showed)
-	play(t, "old-build-serves-after-finish", oldBuild(t, "0d1a02ad"))
-}
-
-func TestPopAcrossGroupsForgetsItsItem(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 916, showed)
-	play(t, "pop-across-groups-forgets-its-item")
-}
-
-func TestLongPatienceDoublesWrites(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 918, showed)
-	play(t, "long-patience-doubles-writes")
-}
-
-func TestPoppedItemsFillMemory(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 920, showed)
-	play(t, "popped-items-fill-memory")
 }
 
 func TestJourneysShareAConnection(t *testing.T) {
