@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
@@ -21,8 +22,14 @@ type Home struct {
 	Place string `json:"place,omitempty"`
 }
 
+// inodePrefix begins a Directory that stands in for a time of birth.
+const inodePrefix = "inode "
+
+func (h Home) goesByInode() bool { return strings.HasPrefix(h.Directory, inodePrefix) }
+
+// same is also true of homes that cannot be compared, as when a new kernel shows a time of birth that the old one did not.
 func (h Home) same(other Home) bool {
-	return h.Directory == other.Directory || h.Place != "" && h.Place == other.Place
+	return h.goesByInode() != other.goesByInode() || h.Directory == other.Directory || h.Place != "" && h.Place == other.Place
 }
 
 // HomeOf returns the zero Home if the file system cannot tell a store from its copy. It goes by the store because the node

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
@@ -34,8 +35,30 @@ func TestOnlyAWitnessInMemoryAndApartFromTheDataIsTrusted(t *testing.T) {
 func TestADirectoryHasAHomeIfItHasATimeOfBirth(t *testing.T) {
 	for _, dir := range []string{t.TempDir(), os.TempDir(), "/dev/shm", "/proc"} {
 		birth, home := statSays(t, "-c", "%W", dir), HomeOf(dir, "witness")
-		if birth == "0" && home != (Home{}) || birth != "0" && !strings.HasPrefix(home.Directory, birth+".") {
+		if birth == "0" && home.Directory != inodeID(dir) || birth != "0" && !strings.HasPrefix(home.Directory, birth+".") {
 			t.Errorf("%s was born at %s, and has the home %+v", dir, birth, home)
+		}
+	}
+}
+
+func TestAnInodeStandsInForATimeOfBirth(t *testing.T) {
+	dir := t.TempDir()
+	if kind := statSays(t, "-f", "-c", "%T", dir); kind != "ext2/ext3" && kind != "xfs" {
+		if id := inodeID(dir); id != "" {
+			t.Errorf("%s may renumber its files, and gives %q", kind, id)
+		}
+		return
+	}
+	original := inodeID(dir)
+	if original == "" {
+		t.Skip("this system gives out no file handles")
+	}
+	if err := errors.Join(os.Rename(dir, dir+"-moved"), os.Mkdir(dir, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	for id, same := range map[string]bool{inodeID(dir + "-moved"): true, inodeID(dir): false, "1700000000.000000000": true} {
+		if (Home{Directory: original}).same(Home{Directory: id}) != same {
+			t.Errorf("%q is misjudged beside %q", id, original)
 		}
 	}
 }

@@ -13,6 +13,11 @@ A `store` may still be put back by copying, so a directory that is a mount point
 
 **What remains.** A new machine that has the old one's image, host name and `/etc/machine-id` looks like the old machine with its files put back. `open.TestCopyOnALikeMachine` shows that, and is marked as expected to fail.
 The two cases have the same files and the same machine, so to refuse one is to refuse the other, and a directory could then no longer be put back.
-A copy also goes unnoticed in `tappet dev`, if it is from before 1.0, and on a file system with no times of birth. There, inode numbers could stand in, but a file system that renumbers them would then stop a whole cluster.
+A copy also goes unnoticed in `tappet dev`, if it is from before 1.0, and on most file systems with no times of birth.
+
+**A second attempt** narrowed that last case. The ext file systems and XFS keep an inode's number and its random generation on the disk, so those now stand in where there is no time of birth.
+Four tests of copies in package `disks` passed on an ext4 image with inodes of 128 bytes, where a directory had had no identity before. `disk.TestAnInodeStandsInForATimeOfBirth` covers it.
+An inode cannot be compared with a time, so a copy between the two kinds still goes unnoticed. To refuse it would also refuse a directory whose kernel has just begun to show times.
+Overlay and network file systems may renumber their files, which would stop a whole cluster. There the change time of a file that is never written might stand in, but a `chown -R` moves it. That was not tried.
 
 **Tests.** `disks.TestACopyIsNoticedInADirectoryFromTheSameImage` failed before the fix. `disk.TestAStoreThatReplacesOneSetAsideHasItsOwnHome` covers the order.
