@@ -7,6 +7,7 @@
 **Cause.** Each group's log has only its own part. The home keeps the lenders' parts only until they have committed them, and no lender ever sees the home's.
 
 **Why there is no fix.** The missing part was only on the disks that are gone. To undo the other part would discard an acknowledged write of a group that lost nothing, and every later write that had read it.
-To redo it, every group would have to keep the others' parts for as long as any replica or backup may be behind, which has no bound. These were only reasoned through.
+To redo it, every group would have to keep the others' parts for as long as any replica or backup may be behind, which has no bound. Nor would that do: the part may rest on lost writes within one slot, which no other group has seen, so redoing it could make a state that never was.
+Only a copy of every write in a second cell would cure it, and both cells can be lost too. These were only reasoned through.
 
 **Test:** `open.TestRecoveryKeepsHalfAJourney`, which is marked as expected to fail.

@@ -2,7 +2,7 @@
 
 **Found by:** a model that read the fence, and saw that a node obeys `Lost` before it checks the answer's tip.
 
-**How it showed.** A cluster was recovered on two nodes, which were then lost too. It was recovered again on one of the first three. When the two were started, they told that node that it had been given up, and it ended for good.
+**How it shows.** A cluster is recovered on two nodes, which are then lost too. It is recovered again on one of the first three. When the two are started, they tell that node that it has been given up, which ends it for good. The test shows that answer.
 
 **Cause.** Each side's map gave the other up, and nothing said which was the operator's last word. The tips cannot say, as they differ after every recovery that admits a node.
 

@@ -2,7 +2,7 @@
 
 **Found by:** a model that read rule F7.
 
-**How it showed.** A restore was interrupted, and the cluster was recovered. The `tappet restore` of the earlier release then resumed, wrote nothing, and reported success.
+**How it showed.** By reading, and in the test. If a restore was interrupted and the cluster recovered, the `tappet restore` of the earlier release would resume, write nothing, and report success.
 
 **Cause.** A recovery counts itself in the high bits of a group's progress. The earlier release takes that number for a count of files, and asks only group 1.
 

@@ -1,6 +1,6 @@
 # B976. A restore could never end once a group had been recovered without a survivor
 
-**Found by:** a model that read the fix of B975.
+**Found by:** a model that read the fix of B975. One that tested the operator's tools found it too, as B1042.
 
 **How it showed.** A cell was lost during a restore. `recover` needed the backup for its groups, filled them and opened them. The restore then refused them for having keys, and the other groups stayed closed for good.
 By reading, a group that was recovered from a log from before the restore also served as if it were empty.
