@@ -228,3 +228,11 @@ func TestTwoLeadersLendThroughTheOneNodeThatReachesBoth(t *testing.T) {
 			s.sever(lender, others[1])
 		})
 }
+
+func TestRandomRunsThatLendCollections(t *testing.T) {
+	t.Parallel()
+	playShare(t, 20, []string{"copies of a collection agreed", "slots handed over"}, func(s *simulation) {
+		s.roamEvery(oneOf(s.dice, 300*ms, 3*sec))
+		s.startLendingCollections(s.about(callGap))
+	})
+}
