@@ -94,6 +94,9 @@ func (c *Call) setAll(pairs [][]byte, options setOptions) (done bool, err error)
 		return false, err
 	}
 	for i := 0; i < len(pairs); i += 2 {
+		if i > 0 {
+			c.Savepoint() // Each pair is an edit of its own, whether or not a feed sees the keys between two that are the same.
+		}
 		expiry := options.expiry
 		if options.keepExpiry {
 			_, expiry, _ = c.Get(pairs[i])

@@ -81,3 +81,10 @@ func TestAReadFromTheEndOfALentStreamGetsNoEarlierEntry(t *testing.T) {
 	w.play("xadd c 2-2 n 2", "'2-2'")
 	w.replied(read, "[['c' [['2-2' ['n' '2']]]]]")
 }
+
+func TestAFeedHasEachValueThatAnMSETGivesAKey(t *testing.T) {
+	for _, between := range []string{"{c}s2 1", "{c}other 1 {c}s2 1", "d 1 {c}s1 2"} {
+		w := newTrio(t)
+		w.play("feed {c}feed prefix {c}s", "OK", "mset b 1 {c}s1 1 "+between+" {c}s1 3", "OK", "xlen {c}feed", "3")
+	}
+}
