@@ -34,6 +34,8 @@ type Batch struct {
 	// ScriptTime is how long its scripts may run, all together. Attach sets it.
 	ScriptTime time.Duration
 	Blocking   Blocking
+	// GivesWay makes the batch wait for keys that are claimed. Its leader sets it.
+	GivesWay bool
 	// Audience is for a batch that may publish. Without one, nobody has subscribed.
 	Audience Audience
 	// Borrowing is set by the leader of a batch that Spans slots, and Letter for a batch that another group has sent.

@@ -45,7 +45,8 @@ type Call struct {
 // lending is what a leader keeps as a lender.
 type lending struct {
 	loans    loans
-	peeked   watchedKeys // These are apart from those of WATCH, which a flood of reads would otherwise crowd out.
+	claims   map[string]*Lock // The latest of each key.
+	peeked   watchedKeys      // These are apart from those of WATCH, which a flood of reads would otherwise crowd out.
 	peekedAt time.Duration
 	level    format.Level // The cluster's, which says what letters may hold.
 }

@@ -82,8 +82,14 @@ func (c *Call) objection(letter *Letter, l *loan, t terms) *Letter {
 		return letter.Answer(Declined, moved)
 	}
 	if lock := c.oldestLock(l, letter.Kind == Lend); lock != nil {
-		if letter.Kind == Lend && !t.sole && !lock.Admits(t.age) {
+		switch {
+		case letter.Kind != Lend:
+		case c.level >= format.Second && lock.crowded():
+			return letter.Answer(Crowded, nil)
+		case !t.sole && !lock.Admits(t.age):
 			return letter.Answer(Declined, nil)
+		default:
+			lock.lends++
 		}
 		c.meet(lock)
 		return nil
@@ -135,6 +141,9 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 		}
 	}
 	for _, k := range wanted.keys {
+		if claim := c.claimOn(k.key); claim != nil && wanted.age.givesWay(c.wall) {
+			return claim
+		}
 		if l := c.loans.byKey[string(k.key)]; c.binds(l) && (oldest == nil || l.age < oldest.age) {
 			oldest = &l.Lock
 		}

@@ -15,6 +15,7 @@ import (
 //	returns.go   how the lender takes its keys back
 //	lives.go     how expiries travel
 //	loans.go     which keys are lent, and who must wait for them
+//	claims.go    which keys are kept for a blocked request that has been woken
 //	places.go    how a running command finds each key
 
 // An Attempt names one try of a batch to get its keys.
@@ -70,6 +71,7 @@ const (
 	Declined // Try again. The Body lists the slots that have moved, each with its new group.
 	Returned // The Return is committed.
 	Overdue  // What has become of my loan?
+	Crowded  // Too many wait for a key, so give up. Only from format.Second on.
 )
 
 // A Letter goes from the leader of one group to that of another. It may come late, twice or never.

@@ -14,10 +14,44 @@ import (
 type Lock struct {
 	age     Age
 	endedAt time.Duration // The log time at which the leader decided to end it, or 0.
+
+	lends int           // So many wait for it.
+	pace  time.Duration // The latest loans of its keys took about this long each, if they came one right after another.
+}
+
+const (
+	// lendsMin may always wait for a key. More may if they can expect it within crowdedAfter, which leaves a resent request time to end.
+	lendsMin     = 64
+	crowdedAfter = 600 * time.Millisecond
+)
+
+func (l *Lock) crowded() bool {
+	return l.lends >= lendsMin && time.Duration(l.lends)*l.pace > crowdedAfter
+}
+
+// nextPace is for the loan that follows one which has ended. A single slow one counts for little.
+func (l *loan) nextPace() time.Duration {
+	return (3*l.pace + min(l.endedAt-l.stamp, 2*l.pace+10*time.Millisecond)) / 4
 }
 
 // An Age is when a batch first came to its home. The lower is the older.
 type Age uint64
+
+const (
+	tieBits = 16
+	// wokenAge marks a batch that has been blocked, and so may have a claim. It makes that younger than all others.
+	wokenAge Age = 1 << 63
+)
+
+// AgeOf takes the Unix millisecond, and any number that tells apart the batches of that one.
+func AgeOf(b *Batch, wall int64, tie uint64) Age {
+	return Age(wall)<<tieBits | Age(tie)%(1<<tieBits) | wokenAge*Age(wire.Bit(b.Blocking.Woken))
+}
+
+// givesWay is Batch.GivesWay as a lender can judge it, to which each attempt is a new request.
+func (a Age) givesWay(wall int64) bool {
+	return a < wokenAge && wall-int64(a>>tieBits) < GiveWayMax.Milliseconds()
+}
 
 // Ended reports whether the leader's view is free of the lock.
 func (l *Lock) Ended() bool { return l.endedAt != 0 }
@@ -81,6 +115,9 @@ func (ls *loans) add(l *loan) {
 	}
 	ls.all, ls.open[l.attempt], ls.reserved = append(ls.all, l), l, ls.reserved+l.reserved
 	for _, k := range l.keys {
+		if last := ls.byKey[string(k.key)]; last != nil {
+			l.pace = max(l.pace, last.nextPace())
+		}
 		ls.byKey[string(k.key)] = l
 	}
 }
@@ -133,6 +170,7 @@ const peeksLast = 2 * time.Second
 func (x *Runner) Tick(group placement.GroupID, now time.Duration) (overdue []*Letter) {
 	c := &x.call
 	c.loans.lapse(now)
+	c.forgetClaims(now)
 	if now > c.peekedAt+peeksLast {
 		c.peeked.recent, c.peeked.older = nil, nil
 	}

@@ -12,7 +12,6 @@ import (
 // needs to know which slot a key is in, whether it is borrowed, or whether it is lent.
 
 func (c *Call) Get(key []byte) (v kv.Value, expiry int64, present bool) { return c.at(key).Get(key) }
-func (c *Call) SizeOf(key []byte) (size int, present bool)              { return c.at(key).SizeOf(key) }
 func (c *Call) Elements(key []byte) kv.Elements                         { return c.at(key).Elements(key) }
 func (c *Call) Create(key []byte, t kv.Type, expiry int64) {
 	c.timed(key, expiry).Create(key, t, expiry)
@@ -23,6 +22,20 @@ func (c *Call) Put(key, value []byte, expiry int64) {
 	if c.mayWriteKey() {
 		c.timed(key, expiry).Put(key, value, expiry)
 	}
+}
+
+// SizeOf has to add up the elements of a borrowed collection, since none of them is committed here.
+func (c *Call) SizeOf(key []byte) (size int, present bool) {
+	const lengthsBytes = 2
+	tx := c.at(key)
+	if size, present = tx.SizeOf(key); tx.Slot() == kv.Borrowed {
+		for name, value := range tx.Elements(key).All() {
+			if size += lengthsBytes + len(name) + len(value); !c.spend(1, 0) {
+				break
+			}
+		}
+	}
+	return size, present
 }
 
 func (c *Call) Delete(key []byte) (present bool) {
@@ -86,6 +99,8 @@ func (c *Call) find(key []byte) kv.Tx {
 	}
 	if l := c.loans.byKey[string(key)]; c.binds(l) {
 		c.meet(&l.Lock)
+	} else if claim := c.claimOn(key); claim != nil {
+		c.meet(claim)
 	} else if tx.Declarations().Find(key) >= 0 {
 		c.awaitEarlierLoans(placement.SlotRange{First: tx.Slot(), Last: tx.Slot()})
 	}

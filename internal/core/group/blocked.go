@@ -16,9 +16,10 @@ const lookEvery = 500 * time.Millisecond
 // block keeps a request that has just run, and found nothing.
 func (g *Group) block(req *Request) {
 	wants, patience := g.reign.runner.Wish()
+	borrows := req.attempt != nil && !req.Borrowing.Local()
 	g.endAttempt(req)
 	g.unanswered--
-	g.reign.blocked.keep(req, wants, g.host.Now(), patience)
+	g.reign.blocked.keep(req, wants, borrows, g.host.Now(), patience)
 }
 
 // noteChanges is for a draft that is complete.
@@ -55,7 +56,7 @@ func (g *Group) stirChanged(draft *kv.Draft) {
 // one takes what they have waited for. If they are so many that the turn overruns, the rest are left to the next.
 func (g *Group) wake() {
 	for g.reign != nil {
-		next := g.reign.blocked.nextStirred()
+		next := g.reign.blocked.nextStirred(g.reign.runner.Claimed)
 		if next == nil || !g.rerun(next) {
 			return
 		}
@@ -97,11 +98,10 @@ func (g *Group) rerun(w *waiter) bool {
 		return false
 	}
 	g.revive(w)
-	blocked.running = w
+	blocked.running, req.wasHeld = w, false
 	g.run(req)
-	if a := req.attempt; a != nil && a.inNoQueue() { // Otherwise all of its line would borrow, for one item.
-		a.wokenIn = w.lines[0]
-		a.wokenIn.calm()
+	if req.Writes() && (req.wasHeld || req.attempt != nil && req.attempt.inNoQueue()) {
+		g.claim(w)
 	}
 	blocked.dropRunning()
 	g.spend(max(req.Took, rerunTime))

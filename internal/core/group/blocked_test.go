@@ -201,14 +201,14 @@ func TestOneGroupsReadRunsNoConsumerOfAnotherAgain(t *testing.T) {
 // Otherwise a write would take as long as its effects times the lines.
 func TestTheLinesOfAKeyAreGoneThroughOnceHoweverOftenItChanges(t *testing.T) {
 	var room waitingRoom
-	room.keep(new(Request), []command.Want{{Key: "k", What: "1"}}, 0, time.Second)
+	room.keep(new(Request), []command.Want{{Key: "k", What: "1"}}, false, 0, time.Second)
 	room.stir([]byte("k"))
 	l := room.stirred[0]
 	all := l.ofKey.all
 	l.ofKey.all = []*line{nil} // To go through these would panic.
 	room.stir([]byte("k"))
 	l.ofKey.all = all
-	room.keep(new(Request), []command.Want{{Key: "k", What: "2"}}, 0, time.Second)
+	room.keep(new(Request), []command.Want{{Key: "k", What: "2"}}, false, 0, time.Second)
 	if room.stir([]byte("k")); len(room.stirred) != 2 {
 		t.Fatalf("%d lines are stirred", len(room.stirred))
 	}

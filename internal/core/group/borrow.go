@@ -50,7 +50,6 @@ type attempt struct {
 	began           time.Duration
 	bytes           int // This is its part of the reign's borrowedBytes.
 	resendAt, pause time.Duration
-	wokenIn         *line // The rest of this line stays blocked until the request has ended.
 }
 
 // inNoQueue reports whether only its reign's attempts have the request.
@@ -67,6 +66,7 @@ type borrower struct {
 	outcomes      []*delivery     // They are in order of stamp.
 	unsent        int             // So many of the last have yet to be committed.
 	starved       map[uint64]bool // These reads, by their hashes, met a change and ran out of time. Each borrows at once when it comes again.
+	claims        []*claim        // They are in the order in which they lapse.
 	inTouchAt     int             // The latest tick in which the leader was seen to reach a majority.
 }
 
@@ -78,8 +78,8 @@ func (g *Group) nextAttempt() command.Attempt {
 // plan is for a request that spans slots, and is about to run. It reports whether it may.
 func (g *Group) plan(req *Request) bool {
 	if req.attempt == nil {
-		age := uint64(g.clocksFor(req).Wall)<<16 | (g.reign.leadership+g.reign.numbered)&0xffff // A wrong clock is only unfair.
-		req.attempt, req.Borrowing = &attempt{Request: req, began: g.host.Now()}, command.NewBorrowing(&req.Batch, command.Age(age))
+		age := command.AgeOf(&req.Batch, g.clocksFor(req).Wall, g.reign.leadership+g.reign.numbered) // A wrong clock is only unfair.
+		req.attempt, req.Borrowing = &attempt{Request: req, began: g.host.Now()}, command.NewBorrowing(&req.Batch, age)
 		if g.reign.wasStarved(req) {
 			req.attempt.peeks = peeksMax
 		}
@@ -116,6 +116,7 @@ func (g *Group) abandon(a *attempt) {
 
 // endAttempt is for a request that is answered or blocked. Those that have let it go first may now go on.
 func (g *Group) endAttempt(req *Request) {
+	g.unclaim(req)
 	a := req.attempt
 	if a == nil {
 		return
@@ -124,9 +125,6 @@ func (g *Group) endAttempt(req *Request) {
 	req.attempt, req.Borrowing = nil, nil
 	if req.store != nil && req.store.strayed == req {
 		req.store.strayed, g.mayRelease = nil, true
-	}
-	if a.wokenIn != nil && g.reign != nil {
-		g.reign.blocked.stir([]byte(a.wokenIn.Key))
 	}
 }
 
@@ -190,6 +188,10 @@ func (g *Group) ask(a *attempt) []*command.Letter {
 // hear takes in a lender's answer.
 func (g *Group) hear(a *attempt, answer *command.Letter) {
 	req, b := a.Request, a.Borrowing
+	if req.resumedAt = g.host.Now(); answer.Kind == command.Crowded {
+		g.answer(req, Contended)
+		return
+	}
 	switch agreed := b.Hear(answer, g.logTime()); {
 	case !agreed && a.stage == rechecking:
 		if a.peeks++; g.host.Now()-a.began > peeksWithin {
@@ -246,6 +248,7 @@ func (g *Group) tickAttempts() {
 			g.answer(a.Request, Contended)
 		case a.stage == resting:
 			g.advance(a, idle)
+			a.resumedAt = now
 			g.waiting.push(a.Request)
 		case a.resendAt <= now:
 			g.repost(g.ask(a)...)

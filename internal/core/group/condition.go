@@ -31,8 +31,22 @@ const lateAfter = 1400 * time.Millisecond
 
 // keepsWaiting sees what the replica cannot. That times one entry or round at a time, and a request may wait for several in a row.
 func (g *Group) keepsWaiting() bool {
-	due := g.host.Now() + Deadline - lateAfter
-	return g.decided.overdue(due) || g.waiting.overdue(due) || g.unconfirmed().overdue(due)
+	now := g.host.Now()
+	return g.decided.hasLate(now) || g.waiting.hasLate(now) || g.unconfirmed().hasLate(now)
+}
+
+// hasLate leaves out the time that a request has waited for its keys, which says nothing of the group's others.
+func (q *queue) hasLate(now time.Duration) bool {
+	due := now + Deadline - lateAfter
+	if !q.overdue(due) {
+		return false
+	}
+	for req := q.head; req != nil; req = req.next {
+		if req.deadline <= due && (req.resumedAt == 0 || now-req.resumedAt >= lateAfter) {
+			return true
+		}
+	}
+	return false
 }
 
 // Serves reports whether the group would take any client's write.

@@ -44,6 +44,7 @@ func (g *Group) releaseHeld() {
 		case h.followsHeld() || h.lock != nil && !h.lock.Ended():
 			g.hold(h.Request, h.lock)
 		default:
+			h.resumedAt = now
 			released.push(h.Request)
 		}
 	}

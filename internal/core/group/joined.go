@@ -31,6 +31,38 @@ func (g *Group) passesWaiters(req *Request, draft *kv.Draft) bool {
 	return false
 }
 
+// A woken move that borrows cannot end within that entry. So the batch is refused as a whole, and its forwarder sends the requests apart.
+// Each may then wait for a loan, which would be too slow for a long run of pushes. Those take nothing from the move.
+const (
+	dividedCommandsMax = 16
+	errSendApart       = "ERR these requests would pass a blocked client, so they must be sent apart; nothing was done"
+)
+
+func (g *Group) isBetterDivided(req *Request, draft *kv.Draft) bool {
+	if req.Len() > dividedCommandsMax && !draft.Removes() {
+		return false
+	}
+	for change := range draft.Changed() {
+		if g.reign.blocked.hasBorrowerAt(change.Key) {
+			return true
+		}
+	}
+	return false
+}
+
+// refuseJoined returns a draft that has only the batch's retry record.
+func (g *Group) refuseJoined(req *Request) *kv.Draft {
+	req.Reply.Reset()
+	req.Reply.Fail(errSendApart)
+	return g.recordJoined(req, g.clocksFor(req), false)
+}
+
+func (g *Group) recordJoined(req *Request, clocks command.Clocks, removed bool) *kv.Draft {
+	draft := g.reign.overlay.Draft(g.logTime())
+	g.reign.runner.RememberJoined(draft, &req.Batch, clocks, &req.Reply, removed)
+	return draft
+}
+
 // runApart admits each request of a joined batch, and returns a draft that has only the batch's retry record.
 func (g *Group) runApart(req *Request) *kv.Draft {
 	reign, all, clocks := g.reign, &req.Reply, g.clocksFor(req)
@@ -69,7 +101,5 @@ func (g *Group) runApart(req *Request) *kv.Draft {
 			g.wake()
 		}
 	}
-	draft := reign.overlay.Draft(g.logTime())
-	reign.runner.RememberJoined(draft, &req.Batch, clocks, all, removed)
-	return draft
+	return g.recordJoined(req, clocks, removed)
 }

@@ -32,3 +32,80 @@ func TestTheTimeForWhichItsKeyIsLentCountsTowardsABlockedReadsTimeout(t *testing
 	}
 	w.replied(read, "nil")
 }
+
+func TestAWokenMoveThatBorrowsGoesBeforeLaterCommands(t *testing.T) {
+	for later, want := range map[string]string{"lpop b": "nil", "llen b": "0", "del b": "0", "lmpop 2 d b left": "nil", "lmpop 3 d g b left": "nil", "exists d b": "0"} {
+		w := newTrio(t)
+		move := w.send("blmove b c left right 0")
+		w.keeps = func(l *command.Letter) bool { return l.Kind == command.Granted && l.To == 1 }
+		w.play("rpush b job", "1")
+		req := w.send(later)
+		w.pass(100 * time.Millisecond)
+		w.release()
+		w.endsClean()
+		w.replied(move, "'job'")
+		w.replied(req, want)
+	}
+}
+
+func TestMovesAcrossGroupsAndPopsAreServedOldestFirst(t *testing.T) {
+	w := newTrio(t)
+	first, second, third, fourth := w.send("brpoplpush b c 0"), w.send("brpop f{b} b 0"), w.send("brpoplpush b d 0"), w.send("brpop b 0")
+	w.keep(command.Granted)
+	pushes := []*Request{w.send("rpush b 1"), w.send("rpush b 2"), w.send("rpush b 3")}
+	w.release()
+	for _, push := range pushes {
+		w.replied(push, "1")
+	}
+	w.replied(first, "'1'")
+	w.replied(second, "['b' '2']")
+	w.replied(third, "'3'")
+	w.waiting(fourth)
+}
+
+func TestAWokenMoveWhoseTargetIsLentKeepsItsItem(t *testing.T) {
+	w := newTrio(t)
+	move, younger := w.send("blmove c {c}taken left right 0"), w.send("blpop c 0")
+	w.keep(command.Return)
+	w.play("incr b; rpush {c}taken old", "[1 1]", "rpush c job", "1")
+	later := w.send("lpop c")
+	w.release()
+	w.replied(move, "'job'")
+	w.replied(later, "nil")
+	w.waiting(younger)
+}
+
+func TestWokenMovesThatBorrowEachOthersSourcesDoNotWaitForEachOther(t *testing.T) {
+	w := newTrio(t)
+	there, back := w.send("blmove b c left right 0"), w.send("blmove c b left right 0")
+	w.keep(command.Lend)
+	w.play("rpush b 1", "1", "rpush c 2", "1")
+	w.release()
+	w.replied(there, "'1'")
+	w.replied(back, "'2'")
+	w.endsClean()
+}
+
+func TestASilentLenderHoldsUpAQueueOnlyForAWhile(t *testing.T) {
+	w := newTrio(t)
+	for range 10 {
+		w.send("blmove b c left right 0")
+	}
+	w.keep(command.Lend)
+	w.play("rpush b 1", "1")
+	w.pass(100 * time.Millisecond)
+	push := w.send("rpush b 2")
+	w.pass(2 * command.GiveWayMax)
+	w.replied(push, "2")
+}
+
+func TestAJoinedPipelineThatWouldPassAWokenMoveIsSentBackToBeDivided(t *testing.T) {
+	w := newTrio(t)
+	move, pipeline := w.send("blmove b c left right 0"), once("rpush b job; lpop b")
+	pipeline.Joined = true
+	w.replied(w.sendBatch(pipeline), "ERR…")
+	w.waiting(move)
+	w.play("rpush b other", "1")
+	w.replied(move, "'other'")
+	w.replied(w.sendBatch(pipeline), "ERR…") // A late copy must not run as well as the parts.
+}

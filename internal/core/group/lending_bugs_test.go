@@ -126,7 +126,10 @@ func TestAMoveThatBlocksAcrossGroupsHoldsNoLoanWhileItWaits(t *testing.T) {
 	w.play("llen b; llen c; llen d", "[0 1 0]")
 
 	w.keep(command.Granted)
-	w.play("rpush b two", "1", "lpop b", "'two'")
+	w.play("rpush b two", "1")
+	pop := w.send("lpop b")
+	w.pass(command.GiveWayMax)
+	w.replied(pop, "'two'")
 	w.release()
 	w.waiting(second)
 	w.play("rpush d x", "1", "rpush b three", "1", "lrange d 0 -1", "['three' 'x']")
@@ -151,4 +154,14 @@ func TestMovesThatWaitForOneListDoNotAllBorrow(t *testing.T) {
 	w.replied(second, "'two'")
 	w.waiting(rest...)
 	w.B.expect(len(w.sent(command.Lend)) <= 6, "there were %d loans", len(w.sent(command.Lend)))
+}
+
+func TestTheSizeOfABorrowedCollectionCountsItsElements(t *testing.T) {
+	w := newTrio(t)
+	w.play("rpush c "+strings.Repeat(strings.Repeat("x", 100)+" ", 100), "100")
+	own, items := w.send("memory usage c").Reply.First().Int, w.send("exists b; memory usage c").Reply.Cursor()
+	items.Next()
+	items.Next()
+	borrowed := items.Next().Int
+	w.B.expect(own/2 < borrowed && borrowed < 2*own, "it takes %d bytes, but %d when it is borrowed", own, borrowed)
 }

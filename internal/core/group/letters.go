@@ -167,6 +167,7 @@ func (g *Group) tickLending() {
 		g.forgetDelivered()
 	}
 	g.repost(r.runner.Tick(g.replica.Group(), g.logTime())...)
+	g.lapseClaims()
 	g.releaseHeld()
 	g.tickAttempts()
 	for _, d := range r.outcomes[:len(r.outcomes)-r.unsent] {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A waiter is a blocked request. It stands in one line for each thing that it wants.
@@ -18,6 +19,7 @@ type waiter struct {
 	until   time.Duration // When it must run again.
 	lookAt  time.Duration // When it is next looked at, which is no later.
 	index   int           // In the timetable.
+	borrows bool          // It has a key in another group.
 }
 
 func byAge(a, b *waiter) int {
@@ -36,8 +38,9 @@ type line struct {
 
 // keyLines are the lines of one key. There may be thousands, and a write may change the key as often.
 type keyLines struct {
-	all     []*line
-	stirred bool // So is every one of them.
+	all       []*line
+	stirred   bool // So is every one of them.
+	borrowers int  // So many of their waiters will borrow.
 }
 
 func (l *line) calm() { l.stirred, l.ofKey.stirred = false, false }
@@ -60,12 +63,12 @@ type waitingRoom struct {
 func (r *waitingRoom) len() int { return len(r.timetable) }
 
 // keep takes in a request that has just found none of what it wants.
-func (r *waitingRoom) keep(req *Request, wants []command.Want, now, patience time.Duration) {
+func (r *waitingRoom) keep(req *Request, wants []command.Want, borrows bool, now, patience time.Duration) {
 	w := r.running
 	r.running = nil
 	if w == nil {
 		r.admitted++
-		w = &waiter{request: req, since: now - req.Blocking.Elapsed, number: r.admitted}
+		w = &waiter{request: req, since: now - req.Blocking.Elapsed, number: r.admitted, borrows: borrows}
 		heap.Push(&r.timetable, w)
 		for _, want := range wants {
 			r.lineFor(lineID{req.Slot, want}).add(w)
@@ -94,6 +97,7 @@ func (r *waitingRoom) lineFor(id lineID) *line {
 func (l *line) add(w *waiter) {
 	if at, twice := slices.BinarySearchFunc(l.waiters, w, byAge); !twice {
 		l.waiters, w.lines = slices.Insert(l.waiters, at, w), append(w.lines, l)
+		l.ofKey.borrowers += int(wire.Bit(w.borrows))
 	}
 }
 
@@ -102,6 +106,7 @@ func (l *line) remove(w *waiter) {
 	at, _ := slices.BinarySearchFunc(l.waiters, w, byAge)
 	copy(l.waiters[1:], l.waiters[:at])
 	l.waiters[0], l.waiters = nil, l.waiters[1:]
+	l.ofKey.borrowers -= int(wire.Bit(w.borrows))
 }
 
 // dropRunning forgets the waiter that has been run, unless it has blocked again.
@@ -153,6 +158,10 @@ func (r *waitingRoom) stirLine(id lineID) {
 
 func (r *waitingRoom) awaits(key []byte) bool { return r.byKey[string(key)] != nil }
 
+func (r *waitingRoom) hasBorrowerAt(key []byte) bool {
+	return r.awaits(key) && r.byKey[string(key)].borrowers > 0
+}
+
 func (r *waitingRoom) stirAll() {
 	for _, w := range r.timetable {
 		r.stirLines(w.lines[:1])
@@ -167,10 +176,12 @@ func (r *waitingRoom) stirLines(lines []*line) {
 	}
 }
 
-// nextStirred returns the next waiter that may find something, or nil.
-func (r *waitingRoom) nextStirred() *waiter {
+// nextStirred returns the next waiter that may find something, or nil. The lines of a claimed key are stirred again when the claim ends.
+func (r *waitingRoom) nextStirred(claimed func(key string) bool) *waiter {
 	for ; len(r.stirred) > 0; r.stirred = r.stirred[1:] {
-		if l := r.stirred[0]; l.stirred {
+		if l := r.stirred[0]; l.stirred && claimed(l.Key) {
+			l.calm()
+		} else if l.stirred {
 			return l.waiters[0]
 		}
 	}

@@ -5,6 +5,7 @@ package group
 // started. The read then took effect at the moment it was taken: every write
 // acknowledged by then had been applied here, and nothing else had been seen.
 func (g *Group) read(req *Request) {
+	req.GivesWay = g.givesWay(req)
 	g.reign.runner.Read(g.state, &req.Batch, g.logTime(), g.clocksFor(req).Wall, &req.Reply)
 	req.Took = g.reign.runner.Took()
 	if req.Reply.Err.Postpones() {

@@ -48,6 +48,9 @@ type Request struct {
 	logged bool          // it has effects
 
 	blockedSince time.Duration // It is set once the request has been Woken.
+	claim        *claim        // It is set while a woken request cannot run yet.
+
+	resumedAt time.Duration // It last stopped waiting for a lock or a lender then, or never if this is 0.
 
 	wasHeld bool     // See held.go.
 	attempt *attempt // It is set if the request spans slots.

@@ -29,6 +29,7 @@ func (g *Group) decide(req *Request) {
 		return
 	}
 	draft := reign.overlay.Draft(g.logTime())
+	req.GivesWay = g.givesWay(req)
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	req.Took = reign.runner.Took()
 	if reign.runner.NeedsSlices() && req.maySlice() && !req.Reply.Err.Postpones() {
@@ -63,8 +64,12 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 		return
 	}
 	if g.passesWaiters(req, draft) {
-		draft.Discard()
-		draft = g.runApart(req)
+		divides := g.isBetterDivided(req, draft)
+		if draft.Discard(); divides {
+			draft = g.refuseJoined(req)
+		} else {
+			draft = g.runApart(req)
+		}
 	}
 	if req.attempt != nil {
 		g.conclude(req, draft)
@@ -76,6 +81,7 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 	if !g.replica.Current() {
 		reign.overlay.Stamp(draft.Now())
 	}
+	g.unclaim(req)
 	g.noteChanges(req, draft)
 	req.barIfInVain()
 	req.term, req.stamp, req.logged, req.after = reign.term, draft.Now(), draft.Changes(), reign.overlay.Sealed()
