@@ -47,7 +47,7 @@ var layers = [][]string{
 	{"core/membership", "net/lobby"},
 	{"front/resp", "script/rewrite", "script/libm", "traffic"},
 	{"core/reply"},
-	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "pause", "history", "lab/known", "lab/heavy", "lab/relay"},
+	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "pause", "history", "lab/forms", "lab/known", "lab/heavy", "lab/relay"},
 	{"fifo", "format", "glob", "inturn", "prefetch", "release", "typed"},
 }
 

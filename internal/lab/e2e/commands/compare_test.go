@@ -11,10 +11,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/forms"
 )
 
 var seeds = flag.Uint64("seeds", 100, "how many scripts of each family to compare")
@@ -26,8 +28,8 @@ const (
 )
 
 // Random commands and transactions, well formed or not, get the same replies from both servers in both protocols, at both of a node's addresses.
-func TestSameRepliesAsValkey(t *testing.T) { compareFamilies(t, valkeyServer, valkeyFamilies) }
-func TestSameRepliesAsRedis(t *testing.T)  { compareFamilies(t, redis8Server, redisFamilies) }
+func TestSameRepliesAsValkey(t *testing.T) { compareFamilies(t, valkeyServer, forms.OfValkey) }
+func TestSameRepliesAsRedis(t *testing.T)  { compareFamilies(t, redis8Server, forms.OfRedis) }
 
 func compareFamilies(t *testing.T, server string, families map[string]string) {
 	t.Parallel()
@@ -36,7 +38,7 @@ func compareFamilies(t *testing.T, server string, families map[string]string) {
 	for _, name := range slices.Sorted(maps.Keys(families)) {
 		t.Run(name, func(t *testing.T) {
 			for seed := range *seeds {
-				compareScript(t, ours, theirs, seed, drawScript(seed, families[name]))
+				compareScript(t, ours, theirs, seed, forms.Draw(seed, time.Now(), families[name]))
 			}
 		})
 	}

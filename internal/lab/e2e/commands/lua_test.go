@@ -9,9 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/forms"
 )
 
 func TestLuaGivesTheSameRepliesAsInValkey(t *testing.T) {
@@ -37,9 +39,9 @@ func TestLuaGivesTheSameRepliesAsInValkey(t *testing.T) {
 		}
 	})
 	t.Run("random commands", func(t *testing.T) {
-		families := slices.Sorted(maps.Values(valkeyFamilies))
+		families := slices.Sorted(maps.Values(forms.OfValkey))
 		for seed := range *seeds {
-			compareScript(t, ours, theirs, seed, throughLua(drawScript(seed, families[int(seed)%len(families)])))
+			compareScript(t, ours, theirs, seed, throughLua(forms.Draw(seed, time.Now(), families[int(seed)%len(families)])))
 		}
 	})
 }

@@ -1,11 +1,12 @@
-package commands
+// Package forms draws random commands of every family, well formed or not, for tests that compare two ways of running them.
+package forms
 
 // A form is a pattern for a command, or for several with " ; " between them. A word that is in the vocabulary
 // stands for one of its choices, each of which is a form too. After such a word, ? may leave it out and * may repeat it.
 // To compare a new family of commands, add its forms here.
 
-// valkeyFamilies has the forms that are compared with Valkey, with | between them.
-var valkeyFamilies = map[string]string{
+// OfValkey has the forms that are compared with Valkey, with | between them.
+var OfValkey = map[string]string{
 	"strings": `GET key | MGET key key* | STRLEN key | SET key value | SET key value option* | SET key value option option* |
 		SETNX key value | SETEX key s value | PSETEX key ms value | MSET pair pair* | MSETNX pair pair* | GETDEL key | GETSET key value |
 		GETEX key life* | SET key value IFEQ value option* | DELIFEQ key value | INCR key | DECR key | INCRBY key value | DECRBY key value | INCRBYFLOAT key amount |
@@ -66,8 +67,8 @@ var valkeyFamilies = map[string]string{
 		XINFO STREAM log full | XINFO GROUPS log | XINFO CONSUMERS log team`,
 }
 
-// redisFamilies has the forms that Redis 8 has, and Valkey lacks.
-var redisFamilies = map[string]string{
+// OfRedis has the forms that Redis 8 has, and Valkey lacks.
+var OfRedis = map[string]string{
 	"conditions": `SET key member | DIGEST key | SET key member test | DELEX key test?`,
 	"bits":       `SET key text | BITOP newbitop key key* | GET key`,
 	"streams": `XADD log fresh field | XADD log fresh field | XGROUP CREATE log team 0 MKSTREAM | XREADGROUP GROUP team who COUNT 3 STREAMS log > |

@@ -1,4 +1,4 @@
-package commands
+package forms
 
 import (
 	"fmt"
@@ -11,13 +11,14 @@ import (
 // A drawer turns forms into commands, which it appends to its script.
 type drawer struct {
 	*rand.Rand
+	now      time.Time
 	script   [][]string
 	expiries int64 // How many it has drawn.
 }
 
-// drawScript returns some commands of the given forms, of which a few are in transactions, and a few are cut short.
-func drawScript(seed uint64, forms string) [][]string {
-	d := &drawer{Rand: rand.New(rand.NewPCG(seed, 0))}
+// Draw returns some commands of the given forms, of which a few are in transactions, and a few are cut short.
+func Draw(seed uint64, now time.Time, forms string) [][]string {
+	d := &drawer{Rand: rand.New(rand.NewPCG(seed, 0)), now: now}
 	for len(d.script) < 200 {
 		switch d.IntN(12) {
 		case 0:
@@ -99,9 +100,9 @@ func (d *drawer) choicesFor(word string) (choices string, known bool) {
 	case "ms":
 		return d.expiry(0, 1000), true
 	case "at":
-		return d.expiry(time.Now().Unix(), 1), true
+		return d.expiry(d.now.Unix(), 1), true
 	case "atms":
-		return d.expiry(time.Now().Unix(), 1000), true
+		return d.expiry(d.now.Unix(), 1000), true
 	}
 	choices, known = vocabulary[word]
 	return choices, known
