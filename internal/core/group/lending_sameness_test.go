@@ -96,7 +96,9 @@ func (p *twins) key() string                  { return p.oneOf(formKeys...) }
 func (p *twins) home() string                 { return p.oneOf("{t}X", "{t}Y", "{t}Z") }
 
 func (p *twins) play(script [][]string) {
-	script = slices.DeleteFunc(script, func(words []string) bool { return !reachesKeys(words) || leavesRoomForChance(words) })
+	script = slices.DeleteFunc(script, func(words []string) bool {
+		return !reachesKeys(words) || leavesRoomForChance(words) || outlivesLogTime(words)
+	})
 	var watched []string
 	for len(script) > 0 {
 		some := script[:min(len(script), 1+p.IntN(4))]
@@ -135,6 +137,11 @@ func reachesKeys(words []string) bool {
 
 func leavesRoomForChance(words []string) bool {
 	return (words[0] == "SPOP" || strings.Contains(words[0], "RAND")) && !slices.Contains(words, "100")
+}
+
+// outlivesLogTime picks out an expiry in 292 million years. Each group cuts that short by its own age, even with no loan.
+func outlivesLogTime(words []string) bool {
+	return (words[0] == "PEXPIREAT" || slices.Contains(words, "PXAT")) && slices.Contains(words, "9223372036854775807")
 }
 
 func argsOf(words []string) (args [][]byte) {
