@@ -55,7 +55,7 @@ var layers = [][]string{
 var (
 	core = []string{
 		"core/engine", "core/pace", "core/handoff", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
-		"cluster/controller", "cluster/view", "cluster/gossip/news", "fifo", "format", "glob", "inturn", "prefetch",
+		"cluster/controller", "cluster/view", "cluster/gossip/news", "fifo", "format", "glob", "prefetch",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
