@@ -270,7 +270,9 @@ func (g consumerGroup) deliverNew(r *readOptions) (ids []entryID) {
 			g.deliver(id, delivery{g.c.UnixMilli(), 1, r.consumer})
 		}
 	}
-	g.setProgress(p)
+	if g.setProgress(p); r.noAck {
+		g.c.Consume()
+	}
 	return ids
 }
 

@@ -56,3 +56,12 @@ func TestAPoppedItemTakesNoMemoryOnceItIsReceived(t *testing.T) {
 	w.B.expect(late.Reply.Err == command.ReplyForgotten, "a late copy got %s", shown(&late.Reply))
 	w.play("llen b", "1")
 }
+
+// B952. No list of pending entries has them.
+func TestATokenRemembersTheEntriesThatWereReadWithNoAck(t *testing.T) {
+	w, item := newTrio(t), strings.Repeat("j", 6000)
+	w.play("xadd b 1-1 job "+item, "'1-1'", "xgroup create b g 0", "OK")
+	first := shown(&w.sendBatch(once("xreadgroup group g ann noack streams b >")).Reply)
+	again := shown(&w.sendBatch(once("xreadgroup group g ann noack streams b >")).Reply)
+	w.B.expect(strings.Contains(first, item) && again == first, "the repeat got %.100s", again)
+}

@@ -19,6 +19,7 @@ type Draft struct {
 	record     []byte // The effects that make a retry record, which are logged first.
 	needsStamp bool   // The draft has met an expiry that is not committed.
 	adds       bool
+	consumes   bool
 
 	editList
 	reporting bool
@@ -118,8 +119,11 @@ func (d *Draft) Removes() bool {
 			return true
 		}
 	}
-	return d.tookRemoval
+	return d.tookRemoval || d.consumes
 }
+
+// Consume has the draft count as one that removes, since it hands out something that cannot be had in that way again.
+func (tx Tx) Consume() { tx.draft.consumes = true }
 
 // A collection that loses most of its elements is created anew.
 func (k Kind) removes() bool { return k == Remove || k == RemoveElement || k == Create || k == Flush }
