@@ -35,3 +35,37 @@ func TestASourceTakesNoMessageTwiceOrOutOfOrder(t *testing.T) {
 		}
 	}
 }
+
+type interruptions struct {
+	resp.Recipient
+	topics []resp.Topic
+}
+
+func (i *interruptions) Interrupt(topics []resp.Topic) { i.topics = append(i.topics, topics...) }
+
+// B812.
+func TestAListenerInterruptsOnlyForWhatItMayHaveMissed(t *testing.T) {
+	sales := resp.Topic{Kind: resp.Channel, Name: "sales"}
+	slot, _ := slotOf(sales)
+	at := func(term, stamp uint64) resp.Place {
+		return resp.Place{Reign: resp.Reign{Term: term}, Stamp: stamp, Number: 1}
+	}
+	for _, c := range []struct {
+		what        string
+		m           resp.Message
+		interrupted bool
+	}{
+		{"a gap that it has heard past", resp.Extents{}.With(slot, at(5, 100)).As(resp.Gap), false},
+		{"a later gap", resp.Extents{}.With(slot, at(5, 101)).As(resp.Gap), true},
+		{"another slot's gap", resp.Extents{}.With(slot+1, at(6, 200)).As(resp.Gap), false},
+		{"a message of a group that has lost entries", resp.Message{Topic: sales, Channel: sales.Name, Place: at(4, 50)}, true},
+	} {
+		to, p := new(interruptions), new(tap)
+		l := NewListener(t.Context(), nil, to)
+		l.note(sales, 1, slot, true)
+		l.sources[slot] = source{tap: p, heard: at(5, 100), assured: true}
+		if l.pass(p, []resp.Message{c.m}); len(to.topics) > 0 != c.interrupted {
+			t.Errorf("%s interrupted %v", c.what, to.topics)
+		}
+	}
+}

@@ -97,11 +97,9 @@ func (l *Listener) noteProgress(p *tap) {
 		}
 		i, _ := slices.BinarySearchFunc(p.progress, slot, func(e resp.Extent, slot uint16) int { return cmp.Compare(e.Last, slot) })
 		switch told := i < len(p.progress) && p.progress[i].First <= slot; {
-		case told && p.claim.Has(slot):
+		case told:
 			s.advance(p.progress[i].Place)
 			s.assured = true
-		case told: // Its map may be ahead of its replicas, so it is believed only about the handoffs that those have seen.
-			s.advance(resp.Place{Reign: resp.Reign{Handoff: p.progress[i].Handoff}})
 		case s.assured && p.claim.Has(slot):
 			broken, s.assured = append(broken, slot), false
 		}

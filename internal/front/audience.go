@@ -44,7 +44,7 @@ func newAudience() *audience {
 	return &audience{topics: map[resp.Topic]*topic{}, patterns: map[string]map[*topic]struct{}{}, patternBytes: map[string]int{}}
 }
 
-// alikeBytesMax bounds one user's patterns with one prefix, since matching them counts against the publisher's limit on work.
+// alikeBytesMax bounds one user's patterns with one prefix, since each is tried on every message that has the prefix.
 const alikeBytesMax = command.ComparedMax / 64
 
 func (a *audience) hasRoomFor(topics []resp.Topic) bool {
@@ -144,11 +144,11 @@ func (a *audience) match(m command.Message, comparedMax int, visit func(*topic))
 			continue
 		}
 		for t := range a.patterns[own.Name[:n]] {
-			fits, cost := glob.Compare([]byte(t.Name[n:]), m.Channel[n:])
-			if compared += tryCost + cost; compared > comparedMax {
+			if compared += tryCost; compared > comparedMax {
 				return compared
 			}
-			if fits {
+			fits, cost := glob.Compare([]byte(t.Name[n:]), m.Channel[n:])
+			if compared += cost; fits {
 				visit(t)
 			}
 		}

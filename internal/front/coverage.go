@@ -86,10 +86,11 @@ func (s *slotCoverage) lack(at resp.Place) {
 
 // groupOf returns the group that has a slot, as far as this node's replicas have got. It is 0 if they have only seen the slot leave.
 func (v *coverage) groupOf(slot uint16, view *placement.View) placement.GroupID {
-	if s := v.of(slot); s.handoff > 0 || view == nil {
-		return s.group
+	s := v.of(slot)
+	if s.handoff == 0 && s.group == 0 && view != nil { // The map is asked only once, since it may get ahead of the replicas.
+		s.group = view.Slots.GroupOf(slot)
 	}
-	return view.Slots.GroupOf(slot)
+	return s.group
 }
 
 // lacked returns the place up to which the hub cannot repeat all of a slot's messages.
@@ -120,6 +121,7 @@ func (l *loop) readBulletins() {
 
 func (l *loop) readBulletin(b group.Bulletin) {
 	v := l.coverage
+	l.announcing.compared = 0
 	var gaps resp.Extents
 	for _, n := range b.Notices {
 		s, at := v.of(n.Slot), resp.Place{Reign: resp.Reign{Handoff: n.Handoff, Term: b.Term}, Stamp: uint64(n.Stamp), Number: n.Number}

@@ -77,6 +77,7 @@ func (k *call) sendMessages() (waits bool) {
 	k.Reply.Messages = nil
 	term, _, _ := k.Logged()
 	l.readClock()
+	l.announcing.compared = 0
 	messages = slices.DeleteFunc(messages, func(m command.Message) bool {
 		if m.Slot == k.Slot { // It has not been logged, as the cluster is not yet at format.Second.
 			l.announce(recentMessage{m, resp.Place{Reign: resp.Reign{Handoff: m.Handoff, Term: term}}, l.now})

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -34,8 +35,9 @@ func (m *recentMessage) to(t *topic) resp.Message {
 
 // An announcement sends messages to the forwarders that listen here. Those that follow one another on a topic go as one parcel.
 type announcement struct {
-	topic *topic
-	run   []resp.Message
+	compared int // See bulletinComparedMax.
+	topic    *topic
+	run      []resp.Message
 }
 
 func (l *loop) announce(m recentMessage) {
@@ -45,12 +47,28 @@ func (l *loop) announce(m recentMessage) {
 	}
 	r.messages, r.bytes = append(r.messages, m), r.bytes+m.bytes()
 	l.trimRecent()
-	l.hub.match(m.Message, command.ComparedMax, func(t *topic) {
+	left := max(0, bulletinComparedMax-a.compared)
+	compared := l.hub.match(m.Message, left, func(t *topic) {
 		if t != a.topic {
 			l.finishAnnouncing()
 		}
 		a.topic, a.run = t, append(a.run, m.to(t))
 	})
+	if a.compared += compared; compared > left {
+		l.givePatternsUp(m)
+	}
+}
+
+// bulletinComparedMax bounds the matching of one bulletin's messages. Patterns that cost more are not allowed to hold up the node, or to fail a publisher.
+const bulletinComparedMax = 2 * command.ComparedMax
+
+// givePatternsUp tells the listeners that have patterns of a gap, since not all of those have been tried on the message.
+func (l *loop) givePatternsUp(m recentMessage) {
+	to := topic{conns: maps.Clone(l.coverage.listeners.conns)}
+	maps.DeleteFunc(to.conns, func(c *conn, _ struct{}) bool { return c.subscriber.counts[resp.Pattern] == 0 })
+	m.place.Number++ // A listener may have had this message for some other topic.
+	l.finishAnnouncing()
+	l.broadcast(&to, resp.Extents{}.With(m.Slot, m.place).As(resp.Gap))
 }
 
 func (l *loop) finishAnnouncing() {

@@ -7,9 +7,10 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
-// To publish is to add a message to the batch's outbox. It is logged or relayed once the batch has run, so one that was undone sends nothing.
+// To publish is to log a message, or to add it to the batch's outbox if it must be relayed to another slot. A batch that is undone sends nothing.
 // Both commands count as writes, since to run one twice is not the same as to run it once.
 func init() {
 	register(
@@ -70,6 +71,7 @@ func TimeToCompare(bytes int) time.Duration { return time.Duration(bytes/compare
 type outbox struct {
 	messages []Message
 	bytes    int          // This includes those that were undone.
+	compared int          // See ComparedMax. Beyond that, patterns are left out of the count of receivers.
 	budget   reply.Budget // It is that of the batch's reply, or nil.
 }
 
@@ -82,9 +84,16 @@ func publish(c *Call, args [][]byte) error {
 	m := Message{Channel: text[:len(channel)], Payload: text[len(channel):], Sharded: string(args[0]) == "spublish", Handoff: c.Tenure().Version, Slot: placement.Slot(channel)}
 	var receivers, compared int
 	if c.Batch.Audience != nil {
-		receivers, compared = c.Batch.Audience.Receivers(m, ComparedMax)
+		receivers, compared = c.Batch.Audience.Receivers(m, ComparedMax-c.outbox.compared)
 	}
-	if !c.spend(keepSteps+compared/comparedPerStep, len(text)) {
+	c.outbox.compared += compared
+	steps := keepSteps
+	if c.level >= format.Second { // Others' patterns must not fail the batch. The hub closes their subscribers if they cost too much.
+		c.upkeep += compared / comparedPerStep
+	} else {
+		steps += compared / comparedPerStep
+	}
+	if !c.spend(steps, len(text)) {
 		return nil
 	}
 	c.Reply.Count(receivers)
@@ -94,7 +103,10 @@ func publish(c *Call, args [][]byte) error {
 		c.passed = errPublishesMuch
 	case box.budget != nil && !box.budget.Spend(bytes):
 		c.passed = errMessagesWaiting
+	case c.level >= format.Second && m.Slot == c.Batch.Slot:
+		c.draft.Tx(m.Slot).Announce(noticeKind(m.Sharded), m.Channel, m.Payload)
 	default:
+		m.Tracked = c.level >= format.Second
 		box.messages = append(box.messages, m)
 	}
 	return c.passed

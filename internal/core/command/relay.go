@@ -70,23 +70,6 @@ func noticeKind(sharded bool) kv.NoticeKind {
 // Relays reports whether the batch brings messages that another has committed.
 func (b *Batch) Relays() bool { return slices.Contains(b.rows, table[Relay]) }
 
-// logMessages is for a batch that has run. It leaves in the reply only the messages that must be relayed.
-func (c *Call) logMessages(r *Reply) {
-	if c.level < format.Second {
-		return
-	}
-	var others []Message
-	for _, m := range r.Messages {
-		if m.Slot == c.Batch.Slot {
-			c.draft.Tx(m.Slot).Announce(noticeKind(m.Sharded), m.Channel, m.Payload)
-		} else {
-			m.Tracked = true
-			others = append(others, m)
-		}
-	}
-	r.Messages = others
-}
-
 // A token has others that are derived from it and have the same time: an id for each slot that its messages go to, and one for each
 // piece of those that is kept. A piece is an ordinary retry record, so it is logged, moved and forgotten with the token's own.
 const firstPiece, firstRelayID = 1 << 30, 1 << 31

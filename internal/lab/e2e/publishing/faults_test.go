@@ -3,6 +3,7 @@ package publishing
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,16 +22,18 @@ type broadcast struct {
 	channels []string
 
 	mu        sync.Mutex
-	published map[string]int    // This is the latest number that was sent on each channel.
-	heard     map[[2]string]int // This is the latest that each subscription has got there.
-	missed    int
+	published map[string]int          // This is the latest number that was sent on each channel.
+	heard     map[[2]string]int       // This is the latest that each subscription has got there.
+	confirmed map[string]map[int]bool // These are the numbers whose publishers have been told of success.
+	missed    map[string][]int        // These are the numbers that some subscription has not got, though it has got a later one.
 	got       int
 }
 
 func startBroadcast(t *testing.T, addrs ...string) *broadcast {
-	b := &broadcast{t: t, published: map[string]int{}, heard: map[[2]string]int{}}
+	b := &broadcast{t: t, published: map[string]int{}, heard: map[[2]string]int{}, confirmed: map[string]map[int]bool{}, missed: map[string][]int{}}
 	for i := range 12 {
 		b.channels = append(b.channels, fmt.Sprint("news:", i))
+		b.confirmed[b.channels[i]] = map[int]bool{}
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -67,7 +70,11 @@ func (b *broadcast) publish(ctx context.Context, s session, channel string, scri
 		if scripted {
 			words = []string{"EVAL", "redis.call('INCR', KEYS[1]) redis.call('PUBLISH', ARGV[1], ARGV[2])", "1", "count:" + channel, channel, words[2]}
 		}
-		if _, err := s.Do(ctx, words...); err != nil && ctx.Err() == nil {
+		if _, err := s.Do(ctx, words...); err == nil {
+			b.mu.Lock()
+			b.confirmed[channel][n] = true
+			b.mu.Unlock()
+		} else if ctx.Err() == nil {
 			if _, answered := err.(resp.ServerError); !answered {
 				b.t.Errorf("the publisher of %s lost its connection: %v", channel, err)
 				return
@@ -94,7 +101,10 @@ func (b *broadcast) listen(ctx context.Context, s session, name string) {
 		if n <= last {
 			b.t.Errorf("%s got %d after %d on %s", name, n, last, channel)
 		}
-		b.heard[[2]string{name, channel}], b.missed, b.got = n, b.missed+n-last-1, b.got+1
+		for skipped := last + 1; skipped < n; skipped++ {
+			b.missed[channel] = append(b.missed[channel], skipped)
+		}
+		b.heard[[2]string{name, channel}], b.got = n, b.got+1
 		b.mu.Unlock()
 	}
 }
@@ -117,7 +127,13 @@ func (b *broadcast) awaitFlow(after string) {
 				return fmt.Errorf("after %s, %s gets nothing on %s", after, key[0], key[1])
 			}
 		}
-		b.t.Logf("after %s, all flowed within %v; so far %d messages came and %d did not", after, time.Since(began).Round(time.Millisecond), b.got, b.missed)
+		for channel, numbers := range b.missed { // B812.
+			if lost := slices.DeleteFunc(numbers, func(n int) bool { return !b.confirmed[channel][n] }); len(lost) > 0 {
+				b.t.Errorf("after %s, subscribers of %s are still connected, and have missed %v", after, channel, lost)
+			}
+		}
+		clear(b.missed)
+		b.t.Logf("after %s, all flowed within %v; so far %d messages have come", after, time.Since(began).Round(time.Millisecond), b.got)
 		return nil
 	})
 }

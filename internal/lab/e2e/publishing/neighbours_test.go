@@ -63,3 +63,17 @@ func TestOneUsersPatternsStopNobodysPublishing(t *testing.T) {
 	}
 	connect(t, addr).send("PUBLISH " + strings.Repeat("c", 100) + " sold").expect("0")
 }
+
+// B814. Each pattern nearly fits at every place in the channel.
+func TestCostlyPatternsCloseTheirSubscriberAndFailNoSale(t *testing.T) {
+	t.Parallel()
+	s, channel := startSite(t, lab.Config{}), strings.Repeat("c", 4000)
+	greedy := connect(t, s.Nodes[0].Addr)
+	for i := range 500 {
+		greedy.send(fmt.Sprint("PSUBSCRIBE *", strings.Repeat("?", 240), i, "*")).read()
+	}
+	plain := connect(t, s.proxy.Addr).send("SUBSCRIBE " + channel).expect("subscribe " + channel + " 1")
+	connect(t, s.proxy.Addr).send(`EVAL "redis.call('SET', KEYS[1], 'ann') redis.call('PUBLISH', KEYS[1], 'sold') return 7" 1 ` + channel).expect("7")
+	greedy.expectClosed()
+	plain.expect("message " + channel + " sold").send("PING").expect("pong")
+}
