@@ -299,11 +299,7 @@ func (l *Listener) pass(p *tap, messages []resp.Message) {
 		case resp.Progress:
 			p.progress = m.Extents()
 		default:
-			slot := placement.Slot([]byte(m.Channel))
-			if s := &l.sources[slot]; !s.isSetBack(p, &m) {
-				return !s.accepts(p, &m)
-			}
-			broken = append(broken, slot)
+			return !l.sources[placement.Slot([]byte(m.Channel))].accepts(p, &m)
 		}
 		return true
 	})

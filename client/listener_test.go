@@ -58,13 +58,18 @@ func TestAListenerInterruptsOnlyForWhatItMayHaveMissed(t *testing.T) {
 		{"a gap that it has heard past", resp.Extents{}.With(slot, at(5, 100)).As(resp.Gap), false},
 		{"a later gap", resp.Extents{}.With(slot, at(5, 101)).As(resp.Gap), true},
 		{"another slot's gap", resp.Extents{}.With(slot+1, at(6, 200)).As(resp.Gap), false},
-		{"a message of a group that has lost entries", resp.Message{Topic: sales, Channel: sales.Name, Place: at(4, 50)}, true},
+		{"the progress of a leader that has lost entries", resp.Extents{}.With(slot, at(4, 50)).As(resp.Progress), true},
 	} {
 		to, p := new(interruptions), new(tap)
 		l := NewListener(t.Context(), nil, to)
 		l.note(sales, 1, slot, true)
-		l.sources[slot] = source{tap: p, heard: at(5, 100), assured: true}
-		if l.pass(p, []resp.Message{c.m}); len(to.topics) > 0 != c.interrupted {
+		l.sources[slot] = source{tap: p, heard: at(5, 100), before: at(5, 100), assured: true}
+		p.claim, p.progress = resp.Claim{}.With(slot, slot), resp.Extents{}.With(slot, at(6, 300))
+		l.pass(p, []resp.Message{c.m})
+		for range behindRoundsMax {
+			l.noteProgress(p)
+		}
+		if len(to.topics) > 0 != c.interrupted {
 			t.Errorf("%s interrupted %v", c.what, to.topics)
 		}
 	}

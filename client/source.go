@@ -16,9 +16,10 @@ type source struct {
 
 	heard   resp.Place   // This is that of the latest message, gap or progress.
 	reached []resp.Topic // If it is a message's, these are the topics for which that has come.
-	before  resp.Place   // This is what heard was under the previous source.
+	before  resp.Place   // This is what heard was under the previous source, until this one's progress passes it.
 	// assured says that nothing is missing up to heard. It takes a node that tells its progress, which none does before format.Second.
 	assured bool
+	behind  uint8 // See behindRoundsMax.
 }
 
 func (s *source) sound(slot uint16) bool {
@@ -55,15 +56,6 @@ func (s *source) accepts(from *tap, m *resp.Message) bool {
 	return true
 }
 
-// isSetBack reports whether a new message stands before what has been heard, as after a recovery that has lost entries. It then counts from there.
-func (s *source) isSetBack(from *tap, m *resp.Message) bool {
-	if m.Replayed || !s.listensTo(from, m) || !s.heard.After(m.Place) || m.Place.Number == 0 && m.Place.Reign == s.heard.Reign {
-		return false
-	}
-	s.heard, s.before = m.Place, resp.Place{}
-	return true
-}
-
 // advance reports whether the place is news.
 func (s *source) advance(to resp.Place) bool {
 	news := to.After(s.heard)
@@ -72,6 +64,25 @@ func (s *source) advance(to resp.Place) bool {
 		s.heard, s.reached = to, s.reached[:0]
 	}
 	return news
+}
+
+// behindRoundsMax allows for a node that claims a slot by an old map, and is only a follower that lags a little.
+const behindRoundsMax = 10
+
+// progressTo reports false if a leader stays behind what has been heard, as after a recovery that has lost entries. It then counts from there.
+func (s *source) progressTo(at resp.Place, leads bool) (goesOn bool) {
+	s.assured = true
+	if !s.before.After(at) {
+		s.before = at
+		s.advance(at)
+		s.behind = 0
+	} else if leads {
+		if s.behind++; s.behind == behindRoundsMax {
+			s.heard, s.before, s.behind = at, at, 0
+			return false
+		}
+	}
+	return true
 }
 
 // appendBroken appends the slots in which a tap's gap has messages that the listener has not had.
@@ -98,8 +109,9 @@ func (l *Listener) noteProgress(p *tap) {
 		i, _ := slices.BinarySearchFunc(p.progress, slot, func(e resp.Extent, slot uint16) int { return cmp.Compare(e.Last, slot) })
 		switch told := i < len(p.progress) && p.progress[i].First <= slot; {
 		case told:
-			s.advance(p.progress[i].Place)
-			s.assured = true
+			if !s.progressTo(p.progress[i].Place, p.claim.Has(slot)) {
+				broken = append(broken, slot)
+			}
 		case s.assured && p.claim.Has(slot):
 			broken, s.assured = append(broken, slot), false
 		}

@@ -3,7 +3,9 @@ package front
 import (
 	"maps"
 	"math"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -58,11 +60,15 @@ type coverage struct {
 	reached, skipped map[placement.GroupID]resp.Place // These have no Handoff.
 	slots            *[placement.Slots]slotCoverage   // A plain address has none.
 	listeners        topic                            // This has the connections that have sent LISTEN.
+
+	held      []group.Bulletin // See giverWaitMax.
+	heldUntil time.Duration
+	applied   map[placement.GroupID]resp.Place // Each becomes reached once none of its group's bulletins is held.
 }
 
 func newCoverage() *coverage {
 	places := func() map[placement.GroupID]resp.Place { return map[placement.GroupID]resp.Place{} }
-	return &coverage{box: bulletinBox{reached: places()}, reached: places(), skipped: places(), listeners: topic{conns: map[*conn]struct{}{}}}
+	return &coverage{box: bulletinBox{reached: places()}, reached: places(), skipped: places(), applied: places(), listeners: topic{conns: map[*conn]struct{}{}}}
 }
 
 type slotCoverage struct {
@@ -102,21 +108,57 @@ func (v *coverage) lacked(slot uint16, view *placement.View) resp.Place {
 	return s.lacked
 }
 
+// giverWaitMax is how long a group's bulletins wait for this node's replica of another to give a slot up. A follower may learn of that after the slot has arrived.
+const giverWaitMax = time.Second
+
 // readBulletins announces what the replicas have applied.
 func (l *loop) readBulletins() {
 	v := l.coverage
 	v.box.mu.Lock()
-	bulletins := v.box.waiting
-	v.box.waiting, v.box.bytes = nil, 0
-	maps.Copy(v.reached, v.box.reached)
+	bulletins := append(v.held, v.box.waiting...)
+	if v.box.waiting = nil; len(v.held) == 0 {
+		v.box.bytes = 0
+	}
+	maps.Copy(v.applied, v.box.reached)
 	clear(v.box.reached)
 	v.box.mu.Unlock()
 	if len(bulletins) > 0 {
-		l.readClock()
+		if l.readClock(); len(v.held) == 0 {
+			v.heldUntil = l.now + giverWaitMax
+		}
 	}
+	v.held = nil
 	for _, b := range bulletins {
-		l.readBulletin(b)
+		if l.now < v.heldUntil && (v.holds(b.Group) || v.passesGiver(b)) {
+			v.held = append(v.held, b)
+		} else {
+			l.readBulletin(b)
+		}
 	}
+	if 0 < len(v.held) && len(v.held) < len(bulletins) { // The giver's may have been among the rest.
+		l.poller.Wake()
+	}
+	for id, place := range v.applied {
+		if !v.holds(id) {
+			v.reached[id] = place
+			delete(v.applied, id)
+		}
+	}
+}
+
+func (v *coverage) holds(id placement.GroupID) bool {
+	return slices.ContainsFunc(v.held, func(b group.Bulletin) bool { return b.Group == id })
+}
+
+// passesGiver reports whether a slot arrives that a replica here has yet to see leave.
+func (v *coverage) passesGiver(b group.Bulletin) bool {
+	return !b.Skipped && slices.ContainsFunc(b.Notices, func(n kv.Notice) bool {
+		if n.Kind != kv.Arrived || n.Handoff <= v.of(n.Slot).handoff {
+			return false
+		}
+		_, hasReplica := v.reached[n.Giver]
+		return hasReplica
+	})
 }
 
 func (l *loop) readBulletin(b group.Bulletin) {

@@ -161,6 +161,7 @@ func (c *conn) listen(args [][]byte) error {
 	}
 	c.loop.coverage.listeners.conns[c] = struct{}{}
 	if len(args) == 2 && len(args[1]) == len(resp.SlotSet{}) {
+		c.loop.claimUntil = 0 // The progress must not be older than what the listener has had from others.
 		c.confirm(nil, c.loop.appendClaim(c.appendReplay(nil, (*resp.SlotSet)(args[1]))))
 		return nil
 	}
@@ -209,8 +210,11 @@ func (l *loop) claim() resp.Claim {
 	}
 	view := member.view()
 	conditions := s.config.Conditions()
-	l.claimed, l.claimUntil = nil, l.now+claimLasts
-	l.coverage.progress = l.appendProgress(l.coverage.progress[:0])
+	l.coverage.progress, l.claimUntil = l.appendProgress(l.coverage.progress[:0]), l.now+claimLasts
+	if len(l.coverage.held) > 0 { // It must not claim a slot whose progress is still that of the giver.
+		return l.claimed
+	}
+	l.claimed = nil
 	for _, r := range view.Slots.Ranges() {
 		if masterOf(view, r.Group) == view.Self && conditions[r.Group].Commits {
 			l.claimed = l.claimed.With(r.First, r.Last)

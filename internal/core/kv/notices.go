@@ -12,6 +12,7 @@ type Notice struct {
 	Kind             NoticeKind
 	Slot             uint16
 	Channel, Payload []byte
+	Giver            placement.GroupID // Only an arrival has one.
 
 	// These say where it stands among the slot's notices, and are the same on every replica.
 	Handoff uint64 // This is the version of the slot's Tenure.
@@ -51,9 +52,9 @@ func (s *State) announce(e *Effect) {
 
 // noticeTenure is for a slot whose Ownership has just been set.
 func (s *State) noticeTenure(slot uint16) {
-	switch s.Tx(slot).Tenure().Stage {
+	switch t := s.Tx(slot).Tenure(); t.Stage {
 	case Taken:
-		s.notice(Notice{Kind: Arrived, Slot: slot})
+		s.notice(Notice{Kind: Arrived, Slot: slot, Giver: t.Partner})
 	case Given:
 		s.notice(Notice{Kind: Departed, Slot: slot})
 	}
