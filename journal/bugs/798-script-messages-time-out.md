@@ -1,12 +1,11 @@
-# B798: Messages of successful scripts time out in the relay, with no fault and no error
+# B798: messages of successful scripts timed out in the relay
 
-A model that tested queues and feeds found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "lost data", and it takes no fault.
+**How it showed.** Found by a model that tested queues and feeds. A pipeline of scripts published on a channel of another slot. All succeeded, but some messages never came, with no fault and no error.
 
-Messages of successful scripts time out in the relay, with no fault and no error.
+**Cause.** A message's deadline ran while it waited behind the others, and the result of relaying it was ignored.
 
+**Fix.** Its deadline begins when it is sent, and a script's reply waits for as long as its connection's messages are getting through. If a relay fails, the channel's subscribers are closed.
 
+**Test.** `publishing.TestScriptsGoNoFasterThanTheirMessages`.
 
-## State
-
-It is open, and no fix has been tried yet. `open.TestScriptMessagesTimeOut` shows it, and is marked as expected to fail.
+**Cost.** Such a pipeline goes no faster than its messages, so its last replies can take over 2 s.

@@ -1,12 +1,11 @@
-# B803: A full node drops the messages of successful transactions
+# B803: a full node dropped the messages of successful transactions
 
-A model that tested queues and feeds found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "lost data", and it takes an ordinary fault.
+**How it showed.** Found by a model that tested queues and feeds. Transactions succeeded, but their messages never came.
 
-A full node drops the messages of successful transactions.
+**Cause.** The channel's leader was out of memory, and refused the retry record of the relayed message. The refusal was ignored.
 
+**Fix.** Whoever fails to relay a message reports the loss to the channel's group, and goes on trying until that has logged it. The slot's subscribers are then closed.
 
+**Test.** `client.TestALossIsReportedUntilItsLeaderKnows` and `publishing.TestAReportOfALossClosesTheSlotsSubscribers`.
 
-## State
-
-It is open, and no fix has been tried yet. `open.TestFullNodeDropsMessages` shows it, and is marked as expected to fail.
+**Cost.** All of the slot's subscribers are closed, and so are those of patterns.

@@ -1,14 +1,11 @@
-# B812: After one kill, a Celery caller goes on waiting for a stored result (`user-celery-result-never-comes.py`)
+# B812: after one kill, a Celery caller went on waiting for a stored result
 
-A model that tested the product as a new user found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "crash or hang", and it takes an ordinary fault.
+**How it showed.** Found by a model that tested the product as a new user. Twelve calls still waited over 10 s after their results were stored, in 3 of 3 runs. Kills of followers caused none, and nor did twelve planned stops of the leader.
 
-A failover loses a message while the subscription stays open, so Celery's `get()` waits for ever.
+**Cause.** Only the leader had a message, so one that it had committed and not yet sent went with it. Celery rereads a result only when its subscription breaks, and the proxy hid that.
 
-Hang of a promised client; an ordinary fault.
+**Fix.** Messages are logged, so the next leader repeats them. If it cannot, the subscriber is closed.
 
-Twelve calls still waited over 10 s after their results were stored, in 3 of 3 runs. Kills of followers, which are the control, caused none, and nor did twelve planned stops of the leader. Celery rereads a result only when its subscription breaks, and the proxy hides that. I would offer to close subscribers' connections when messages may have been lost.
+**Test.** `publishing.TestSubscriptionsOutlastFailuresAndMoves` now allows no confirmed message to be missed. `TestASubscriberIsClosedIfNoNodeCanRepeatWhatItHasMissed` and `client.TestAListenerInterruptsOnlyForWhatItMayHaveMissed` cover the closing.
 
-## State
-
-It is open, and no fix has been tried yet. `open.TestCeleryResultNeverComes` shows it, and is marked as expected to fail.
+**Cost.** [The design](../delivered-or-closed.md) has the costs.

@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func (s session) expectClosed() {
@@ -118,5 +119,17 @@ func TestASubscriberIsClosedIfNoNodeCanRepeatWhatItHasMissed(t *testing.T) {
 	e2e.NoError(t, sub.SetReadDeadline(time.Now().Add(patience)))
 	if v, err := sub.Replies.Read(); errors.Is(err, os.ErrDeadlineExceeded) || err == nil && show(v) != "message sales missed" {
 		t.Fatalf("it has missed a message, and is still connected: %s, %v", show(v), err)
+	}
+}
+
+func TestAnUnansweredRequestsSubscribersCanTell(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 955, `it has heard nothing`)
+	s := startSite(t, lab.Config{})
+	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	sellAndDropTheReply(t, s.Nodes[0].Addr, "ann")
+	e2e.NoError(t, sub.SetReadDeadline(time.Now().Add(10*time.Second)))
+	if _, err := sub.Replies.Read(); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("it has heard nothing of the sale, and is still connected")
 	}
 }
