@@ -16,6 +16,9 @@ If the leader is deposed or hands over, the slices are undone. Short runs of rem
 
 **Tests.** `group.TestABacklogIsClearedInSlicesAsIfInOnePiece` and the others of its file, and `script.TestAScriptClearsABacklogInSlices`.
 
+**A false alarm.** On a busy machine the script that first showed the bug said that 145 to 205 of 1,000 jobs never ran. It cuts BullMQ's locks to 3 s, and its first worker took over 5 s to fetch the jobs.
+The earliest ones stalled meanwhile, and BullMQ fails a job that stalls twice. Valkey gave the same, with 241 jobs, once each fetch was made 5 ms slower. With the default timers, every job ran on Tappet.
+
 **Cost.** Such a request holds up its group for up to a second, and at most half of the time. It first runs in vain, for up to 100 ms. A runaway script that removes something takes that much longer to fail.
 
 **Still open.** The slices end after a second, since every request of the group is promised an answer within two. Beyond that lie the 9 MiB of one entry, and the 16 MiB of a script's memory.

@@ -1,12 +1,9 @@
-# B789: RQ's own cleaning passes the limit on work from 25 jobs a second, and ends its workers
+# B789: RQ's own cleaning passed the limit on work, and ended its workers
 
-A model that tested stock libraries found this on real processes of 0d1a02ad, and the lines of code below are those of that commit.
-Its model-labelled class is "crash or hang", and it takes no fault.
+**How it showed.** A model that tested stock libraries found it. Once a queue finished about 25 jobs a second, the worker whose turn it was to tidy up got `ERR` and exited. The registry of finished jobs then grew without end.
 
-RQ's own cleaning passes the limit on work from 25 jobs a second, and ends its workers.
+**Cause.** RQ removes the old jobs with one `ZREMRANGEBYSCORE`. If that removed over 10,000 members and left as many, it passed the limit on work and was undone, so the next try had more to do.
 
+**Fix.** Such a request now runs in slices. [B788](788-stalled-jobs-stay-stuck.md) has the design, its cost, and the size of backlog that is still refused.
 
-
-## State
-
-It is open, and no fix has been tried yet. `open.TestRqCleanupKillsWorkers` shows it, and is marked as expected to fail.
+**Tests.** `group.TestABacklogIsClearedInSlicesAsIfInOnePiece`, and `open.TestRqCleanupKillsWorkers` with RQ itself.
