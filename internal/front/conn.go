@@ -82,6 +82,8 @@ type conn struct {
 	txn     *transaction // It is nil until WATCH or MULTI.
 	caching bool         // See wouldCache.
 
+	bufferedReplies int // So many bytes of its replies count among the loop's buffers, and not among its replies.
+
 	subscriber *subscriber
 	relayedAt  time.Duration // See relayWait.
 	route      route         // It is that of the latest command that may have published.
@@ -250,7 +252,8 @@ func (c *conn) settle() {
 
 // countBuffers counts all that the connection keeps alive, in use or not.
 func (c *conn) countBuffers() {
-	bytes := cap(c.in) + c.aheadBytes + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls]
+	c.leaveReserve()
+	bytes := cap(c.in) + c.aheadBytes + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls] + c.bufferedReplies
 	if c.txn != nil {
 		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.Scripts()...)
 	}
@@ -338,7 +341,7 @@ func (c *conn) checkProgress() {
 		c.writable = true
 	}
 	mayHaveGrown := c.txn != nil && len(c.txn.Scripts()) > 0 // Another connection may have had those compiled.
-	if c.writable || c.canReply() || mayHaveGrown {
+	if c.writable || c.canReply() || mayHaveGrown || c.holdsReserve() {
 		c.loop.enqueue(c)
 	}
 	if c.loop.ticks-c.movedAt <= patienceTicks {
@@ -396,6 +399,7 @@ func (c *conn) close() {
 			k.release()
 		}
 	}
+	c.bufferReplies(0)
 	c.hold(buffers, -c.held[buffers])
 	c.dequeue()
 	c.leaveLine()

@@ -316,14 +316,30 @@ func TestAClientsUnreadRepliesLeaveAnotherRoomForTheLargest(t *testing.T) {
 }
 
 // Each takes all that it may, and never reads it (B104).
-func TestManySlowReadersLeaveAnotherAModestReply(t *testing.T) { slowReaders(t, 200) }
-
 func TestNoNumberOfSlowReadersLeavesAnotherWithoutAModestReply(t *testing.T) {
-	known.Bug(t, 104, `slow readers hold`)
-	slowReaders(t, 1000)
+	l := slowReaders(t, 1000, 64<<10)
+	held := 0
+	for c := range l.conns {
+		held += c.replies.bytes()
+	}
+	if counted := l.replies.bytes() + l.held[buffers]; counted < held {
+		t.Errorf("they hold %d bytes, but the pools count %d", held, counted)
+	}
+	for c := range l.conns {
+		c.pop().release()
+		c.countBuffers()
+	}
+	if l.replies.bytes() != 0 || l.held[buffers] != 0 {
+		t.Errorf("once all is written, the pools count %d and %d bytes", l.replies.bytes(), l.held[buffers])
+	}
 }
 
-func slowReaders(t *testing.T, clients int) {
+func TestSlowReadersLeaveAnotherALargeReply(t *testing.T) {
+	known.Bug(t, 104, `slow readers hold`)
+	slowReaders(t, 200, 1<<20)
+}
+
+func slowReaders(t *testing.T, clients, otherBytes int) *loop {
 	l := newLoop(New(Config{Log: slog.New(slog.DiscardHandler)}))
 	other := l.arrive(0)
 	pipe, _ := net.Pipe()
@@ -339,10 +355,11 @@ func slowReaders(t *testing.T, clients int) {
 			}
 			k.done = true
 			c.push(k)
+			c.countBuffers()
 			l.shed()
 		}
 		k := other.newCall()
-		if !k.Spend(64<<10) || l.replies.bytes() > 128<<20 {
+		if !k.Spend(otherBytes) || l.replies.bytes() > 128<<20 {
 			t.Fatalf("%d slow readers hold %d bytes, and the other %d", i+1, l.replies.bytes(), k.replyBytes)
 		}
 		k.release()
@@ -350,6 +367,7 @@ func slowReaders(t *testing.T, clients int) {
 			t.Fatalf("of only %d slow readers, %d are dropped", i+1, dropped)
 		}
 	}
+	return l
 }
 
 func TestTheClientThatHoldsTheMostLosesConnections(t *testing.T) {
