@@ -153,7 +153,7 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 
 // A showing begins the body of a Shown or a Granted. For each key there follow its mark, the number of its
 // feeds, and 0 if it is absent. Otherwise there follow its type + 1, its life, and its string or its counted elements.
-// From format.Second on, the body ends with the Unix millisecond from which the lives count.
+// From format.Second on, the body ends with the Unix millisecond from which the lives count, and the lender's TIME in microseconds.
 type showing struct {
 	version uint64 // After a Peek, this stays the same for as long as none of the keys changes.
 	full    bool
@@ -184,6 +184,7 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 	}
 	if c.level >= format.Second {
 		body = binary.AppendUvarint(body, uint64(kv.MillisUp(c.logTime)-c.wallToLog))
+		body = binary.AppendUvarint(body, uint64(c.micros))
 	}
 	c.upkeep += s.weight / bytesPerStep
 	s.full = t.reserved > 0 && c.hasRoom != nil && !c.hasRoom(c.loans.reserved+t.reserved)

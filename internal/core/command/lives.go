@@ -45,12 +45,20 @@ func (c *Call) timeCopies(p *part, tx kv.Tx, rest *wire.Decoder) {
 	likely := latest
 	if rest.More() {
 		likely = min(max(int64(rest.Uint())+c.wallToLog, kv.MillisUp(p.askedAt)), latest)
+		c.catchUp(int64(rest.Uint()))
 	}
 	for _, k := range p.keys {
 		e := &k.expiry
 		if e.likely, e.latest = c.expiryOf(e.life, likely), c.expiryOf(e.life, latest); e.life != endless {
 			tx.Expire(k.name, e.likely)
 		}
+	}
+}
+
+// catchUp takes another group's TIME, so that scripts which use one key get ever later ones, wherever they run. A clock that is far ahead is not followed.
+func (c *clock) catchUp(micros int64) {
+	if micros/1000-c.wall <= tickedMillisMax {
+		c.micros = max(c.micros, micros)
 	}
 }
 

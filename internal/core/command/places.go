@@ -114,7 +114,7 @@ const straysMax = 1 << 10
 // But the script or the sort first carries on as if the key were absent, so that one round can borrow most of what it needs.
 func (c *Call) noteStrays(keys [][]byte) {
 	for _, key := range keys {
-		if len(c.strays) < straysMax && c.outOfReach(key) {
+		if len(c.strays) < straysMax && len(key) <= kv.KeyBytesMax && c.outOfReach(key) { // A longer one is absent everywhere.
 			c.strays, c.wary = append(c.strays, bytes.Clone(key)), true
 		}
 	}

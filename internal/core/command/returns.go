@@ -9,12 +9,14 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// The body of a Return is a series of effects, each with a life as its N. From format.Second on, these two kinds come among them.
+// The body of a Return is a series of effects, each with a life as its N. From format.Second on, these kinds come among them.
 const (
 	// alsoEnds names another of the attempt's loans, by its round in N and its stamp in Value. These come first.
 	alsoEnds kv.Kind = 100 + iota
 	// nextCommand comes between the effects of two commands, which a feed reports apart.
 	nextCommand
+	// ranAt has the TIME of the home's last script in N. It comes last.
+	ranAt
 )
 
 func appendReturned(b []byte, e kv.Effect) []byte {
@@ -40,6 +42,8 @@ func takeBack(c *Call, _ [][]byte) error {
 		for d := wire.NewDecoder(letter.Body); d.More(); {
 			if e := decodeReturned(&d); e.Kind == nextCommand {
 				c.Savepoint()
+			} else if e.Kind == ranAt {
+				c.catchUp(int64(e.N))
 			} else if e.Kind != alsoEnds && slices.Contains(ended, c.loans.byKey[string(e.Key)]) {
 				c.replay(e, retimed)
 				c.upkeep += changeSteps

@@ -1,6 +1,11 @@
 package group
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+)
 
 func TestSortFollowsThePatternsOfItsOwnKeyWhereverTheHomeIs(t *testing.T) {
 	for _, home := range []string{"{c}n", "g", "b"} {
@@ -11,5 +16,13 @@ func TestSortFollowsThePatternsOfItsOwnKeyWhereverTheHomeIs(t *testing.T) {
 			"get "+home+"; sort_ro c by {b}p*", "['1' ERR BY option…")
 		w.replied(w.sendBatch(scripted("evalsha sha 2 "+home+" c", "sort c by {c}p*")), "'['3' '2' '1']'")
 		w.endsClean()
+	}
+}
+
+func TestASortAsksForNoKeyThatIsTooLongToExist(t *testing.T) {
+	w := newTrio(t)
+	w.play("rpush c "+strings.Repeat("x", 5000), "1", "exists b; sort c by nosort get {c}*", "[0 [nil]]")
+	for _, l := range w.sent(command.Lend) {
+		w.B.expect(len(l.Body) < 100, "a Lend has %d bytes", len(l.Body))
 	}
 }

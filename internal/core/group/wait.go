@@ -12,10 +12,12 @@ import (
 // a majority, each sends clients to another, and some follow for ever.
 const turnAwayTicks = 10
 
+func (g *Group) runsRequests() bool { return g.replica.Serving() || g.reignsEarly() }
+
 // dispatchWaiting serves or redirects the requests that had nowhere to go.
 func (g *Group) dispatchWaiting() {
 	switch leader := g.replica.Leader(); {
-	case g.replica.Serving() || g.reignsEarly():
+	case g.runsRequests():
 		g.answerAll(&g.bounced, Busy) // running one now could put it after a later one of its stream
 		for g.waiting.head != nil && g.mayServe(g.waiting.head) {
 			req := g.waiting.pop()
