@@ -142,7 +142,7 @@ func (c *Client) addPending(n int) {
 // over returns why the call must end now, if it must.
 func (c *Client) over(call *Call, now time.Time) error {
 	switch {
-	case now.After(call.deadline):
+	case now.After(call.deadline) && !call.renewDeadline(now):
 		return context.DeadlineExceeded
 	case c.closed.Load():
 		return ErrClosed

@@ -63,6 +63,15 @@ func (call *Call) lacksRoom() bool {
 	return call.Batch != nil && call.Batch.HasRoom != nil && !call.maybe && !call.Batch.HasRoom()
 }
 
+// renewDeadline reports whether a call that has run out of time was given more.
+func (call *Call) renewDeadline(now time.Time) bool {
+	if b := call.Batch; b != nil && b.Persists != nil && b.Persists() {
+		call.deadline = now.Add(b.Patience)
+		return true
+	}
+	return false
+}
+
 // takeReply gives a batch its reply, unless there is no room for that.
 func (call *Call) takeReply(r *reply) error {
 	b := call.Batch

@@ -19,6 +19,7 @@ That limit was 1.7 s at first, which refused healthy pipelines that go-redis wou
 
 We hoped that `CLIENT SETINFO` would name each library. But redis-rb 5 and redis-py 4 give no name, and they need the shortest and the longest wait.
 They differ in that redis-rb spells its commands in lower case. That is a weak sign, and the only one that we found.
+Sidekiq 6 spells like go-redis 8, so it is known by the keys between which it moves jobs ([B1020](bugs/1020-sidekiq-lost-scheduled-jobs.md)).
 
 **What cannot be cured.** A write that is in doubt cannot be waited for without end, because an unseen token is refused after 30 s.
 And a client that gives up a pop by its own timeout loses the item if the pop then commits, as it does on Redis.

@@ -92,11 +92,13 @@ func TestALargeWriteThatIsShutOutRunsOutOfTime(t *testing.T) {
 func TestEachClientIsGivenAsLongAsSuitsIt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ patient, hasty []string }{
-		"Celery":   {[]string{"SELECT 1", "LPUSH q job"}, []string{"PING", "INCR n"}},
-		"BullMQ":   {[]string{"client setinfo lib-name ioredis", "eval return 1 {q}"}, []string{"PING", "INCR n"}},
-		"Sidekiq":  {[]string{"SELECT 1", "brpop q 0.001"}, []string{"PING", "INCR n"}},
-		"a pop":    {[]string{"PING", "BLPOP q 30"}, []string{"PING", "INCR n"}},
-		"redis-rb": {[]string{"PING", "INCR n"}, []string{"SELECT 1", "incr n"}},
+		"Celery":              {[]string{"SELECT 1", "LPUSH q job"}, []string{"PING", "INCR n"}},
+		"BullMQ":              {[]string{"client setinfo lib-name ioredis", "eval return 1 {q}"}, []string{"PING", "INCR n"}},
+		"Sidekiq":             {[]string{"SELECT 1", "brpop q 0.001"}, []string{"PING", "INCR n"}},
+		"Sidekiq's retry":     {[]string{"select 1", "zadd retry 1 job"}, []string{"select 1", "zadd other 1 job"}},
+		"redis-rb after info": {[]string{"PING", "INCR n"}, []string{"SELECT 1", "info server", "incr n"}},
+		"a pop":               {[]string{"PING", "BLPOP q 30"}, []string{"PING", "INCR n"}},
+		"redis-rb":            {[]string{"PING", "INCR n"}, []string{"SELECT 1", "incr n"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -109,7 +111,7 @@ func TestEachClientIsGivenAsLongAsSuitsIt(t *testing.T) {
 			patient := r.send(c.patient...)
 			<-arrived
 			time.Sleep(30 * time.Millisecond)
-			r.send(c.hasty...).expect("", "UNCERTAIN")
+			r.send(c.hasty...).expect(append(make([]string, len(c.hasty)-1), "UNCERTAIN")...)
 			close(over)
 			patient.expect("", "done")
 		})
@@ -148,4 +150,39 @@ func TestAWriteThatItsClientGaveUpOnIsNotRunAgain(t *testing.T) {
 	}
 	io.WriteString(again, "INCR sales\r\n")
 	again.expect("done")
+}
+
+// The first script roams, so the writes behind it are still unread when the client leaves.
+func TestEachWriteThatIoredisResendsIsRunOnce(t *testing.T) {
+	t.Parallel()
+	for script, want := range map[string]string{"eval redis.call(ARGV[1]) 1 lock": "done", "eval return 1 {q}": "UNCERTAIN"} {
+		var tokens sync.Map
+		arrived, over := make(chan struct{}, 100), make(chan struct{})
+		r := newRig(t, func(a attempt) string {
+			tokens.Store(a.token, a.commands)
+			arrived <- struct{}{}
+			<-over
+			return "+done\r\n"
+		})
+		commands := []string{"client setinfo lib-name ioredis", script, "incr sales1", "incr sales2"}
+		hasty := r.send(commands...)
+		hasty.expect("OK")
+		<-arrived
+		time.Sleep(4 * time.Second)
+		hasty.Close()
+		again := r.send(commands[0])
+		again.expect("OK")
+		io.WriteString(again, strings.Join(commands[1:], "\r\n")+"\r\nincr visits\r\n")
+		again.SetDeadline(time.Now().Add(20 * time.Second))
+		again.expect("UNCERTAIN a client has just given up")
+		close(over)
+		again.expect(want, want, "done")
+		sales := 0
+		for _, commands := range tokens.Range {
+			sales += strings.Count(commands.(string), "sales")
+		}
+		if sales != 2 {
+			t.Errorf("behind %q, two writes were sent with %d tokens", script, sales)
+		}
+	}
 }

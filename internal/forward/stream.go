@@ -85,6 +85,9 @@ func (st *stream) sendNext() {
 	credentials, caller := senderOf(head.Request).Identity()
 	st.batch.Label, st.batch.CameRound = senderOf(head.Request).Label(), senderOf(head.Request).CameRound()
 	st.batch.Spans = head.Spans() && len(head.Scripts()) == 0 // Scripts have connections of their own.
+	if sender := senderOf(head.Request); sender.WaitsOutTrouble() {
+		st.batch.Persists, st.batch.Patience = sender.StaysPatient, head.patience
+	}
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
 	st.server.send(credentials, &st.call)
 }

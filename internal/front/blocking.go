@@ -1,8 +1,10 @@
 package front
 
 import (
+	"bytes"
 	"context"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -35,6 +37,9 @@ func (c *conn) waits() bool { return c.cutWait != nil }
 
 // checkWait abandons the wait if the client has left. If the connection is to be closed, the client is still owed what the wait has taken.
 func (c *conn) checkWait() {
+	if c.ended || c.phase != serving {
+		c.leaving.Store(true)
+	}
 	switch {
 	case !c.waits():
 	case c.ended || c.phase == closed:
@@ -62,7 +67,8 @@ func (l *loop) checkTrouble() {
 
 // endWait is for the answer to such a call. If the wait was cut short, the commands that follow it never run.
 func (c *conn) endWait(k *call) {
-	if k.Interest.Err() != nil && k.Outcome != group.Done {
+	outlivedToken := k.WaitsOutTrouble() && !k.HasToken() && bytes.Contains(k.text, []byte(command.TokenTooOld.String()))
+	if (k.Interest.Err() != nil || outlivedToken) && k.Outcome != group.Done {
 		if c.server.isPlain() && (c.ended || c.phase != serving || k.WaitsOutTrouble()) {
 			k.text = k.text[:0] // Redis sends no reply either. Workers reconnect after that, but exit after an error.
 		}

@@ -152,7 +152,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	if c.waitsForLogin(cmd, args) {
 		return false
 	}
-	c.noteSpelling(cmd, args[0])
+	c.noteConduct(cmd, args)
 	cmd = cmd.forRole(c.role)
 	p := &c.loop.parsed
 	defer p.Clear()

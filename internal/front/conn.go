@@ -60,6 +60,7 @@ type conn struct {
 	servedAt time.Duration           // When a command last succeeded, or the client last made room for replies.
 	spelling spelling
 	volley   volley
+	conduct
 
 	pipeline          group.Pipeline
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause

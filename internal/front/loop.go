@@ -41,8 +41,8 @@ type loop struct {
 	blocked     []*line // of those that are shut out of the large window; the longest unserved first
 	lines       map[lineKey]*line
 	lanes       map[placement.GroupID]lane
-	givenUp     map[volleyID]time.Duration // Until then, a new connection may be for sending it again.
-	owed        time.Duration              // all that has been charged for bytes
+	givenUp     map[writeID]time.Duration // Until then, a new connection may be for sending it again.
+	owed        time.Duration             // all that has been charged for bytes
 
 	spare           spareCalls
 	streams         group.Streams
@@ -97,7 +97,7 @@ func newLoop(s *Server) *loop {
 	return &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		givenUp: map[volleyID]time.Duration{}, hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{},
+		givenUp: map[writeID]time.Duration{}, hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{},
 	}
 }
 
@@ -196,6 +196,9 @@ func (l *loop) tick() {
 		if overdue {
 			c.close()
 			continue
+		}
+		if c.readable && c.mayGiveUp() {
+			l.enqueue(c)
 		}
 		if l.users != before {
 			c.checkLogin()

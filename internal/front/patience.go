@@ -1,8 +1,10 @@
 package front
 
 import (
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -20,7 +22,7 @@ const (
 	shortPatience = 850 * time.Millisecond
 	// pipelinePatience leaves time to refuse the rest of a long pipeline, before go-redis resends it after 3 s.
 	pipelinePatience = 2600 * time.Millisecond
-	// longPatience is for job queues. It ends while a token can still be sent again.
+	// longPatience is for job queues. It is given again and again while the client StaysPatient.
 	longPatience = 25 * time.Second
 
 	// timeLeftMin is the least time with which a command is begun. With less, it would probably end as UNCERTAIN.
@@ -34,22 +36,42 @@ type spelling uint8
 
 const (
 	upperCase spelling = iota + 1 // This is redis-py's, and that of most others.
-	lowerCase                     // Old releases of go-redis and ioredis use it even to set up a connection.
-	rubyCase                      // redis-rb sets up a connection in upper case, and goes on in lower case.
+	lowerCase                     // Old releases of go-redis, ioredis and redis-rb use it even to set up a connection.
+	rubyCase                      // redis-rb 5 sets up a connection in upper case, and goes on in lower case.
 )
 
-// noteSpelling goes by the connection's commands, up to the first that uses data.
-func (c *conn) noteSpelling(cmd *row, name []byte) {
-	usesData, lower := cmd.Flags&(command.Read|command.Write) != 0, name[0] >= 'a'
+// A conduct is what a connection has shown of how its client waits.
+type conduct struct {
+	usedUpperCase bool
+	isSidekiq     bool
+	gaveUp        bool            // It left while a write was late, so it may send again all that is unanswered.
+	leaving       atomic.Bool     // Its client has left, or is being sent away. Any goroutine may ask.
+	copies        map[writeID]int // It has resent so many of each write that was given up.
+}
+
+// noteConduct is for each command. The spelling goes by those up to the first that uses data.
+func (c *conn) noteConduct(cmd *row, args [][]byte) {
+	usesData, lower := cmd.Flags&(command.Read|command.Write) != 0, args[0][0] >= 'a'
 	switch {
 	case c.spelling != 0:
 	case usesData && lower:
 		c.spelling = rubyCase
 	case usesData:
 		c.spelling = upperCase
-	case lower && (cmd.Name == "select" || cmd.Name == "info"):
+	case !lower:
+		c.usedUpperCase = true
+	case !c.usedUpperCase && (cmd.Name == "select" || cmd.Name == "info"):
 		c.spelling = lowerCase
 	}
+	c.isSidekiq = c.isSidekiq || c.database != 0 && c.library == "" && movesSidekiqJob(cmd.Name, args)
+}
+
+// movesSidekiqJob knows the commands with which Sidekiq takes a job that is due, queues one, or puts one aside. An error can lose that job.
+func movesSidekiqJob(name string, args [][]byte) bool {
+	names := func(place int, keys ...string) bool {
+		return place < len(args) && slices.Contains(keys, string(args[place]))
+	}
+	return name == "evalsha" && names(3, "schedule", "retry") || name == "sadd" && names(1, "queues") || name == "zadd" && names(1, "schedule", "retry", "dead")
 }
 
 // patience returns how long a batch may take, not counting the timeout of a command that blocks.
@@ -63,6 +85,8 @@ func (c *conn) patience(b *command.Batch) time.Duration {
 		return longPatience
 	case c.library == "" && c.spelling == rubyCase && c.version == resp.V2 && !b.MayBlock():
 		return shortPatience
+	case c.isSidekiq:
+		return longPatience
 	}
 	return UsualPatience
 }
@@ -109,7 +133,7 @@ func (k *call) setDeadline() bool {
 	if !k.Blocking.InTries {
 		k.due += k.Timeout()
 	}
-	return k.due-timeLeftMin > c.loop.now && !c.hasNoPlace
+	return k.due-timeLeftMin > c.loop.now && !c.hasNoPlace && !c.gaveUp
 }
 
 // Deadline is part of Sender. What a cluster address relays has the usual time from now.
@@ -122,3 +146,8 @@ func (k *call) Deadline() (_ time.Time, patience time.Duration) {
 
 // WaitsOutTrouble is part of Sender.
 func (k *call) WaitsOutTrouble() bool { return k.patience == longPatience }
+
+// StaysPatient is part of Sender.
+func (k *call) StaysPatient() bool {
+	return !k.conn.leaving.Load() && k.conn.server.config.Plain.Trouble() == ""
+}

@@ -50,6 +50,8 @@ type Sender interface {
 	Deadline() (_ time.Time, patience time.Duration)
 	// WaitsOutTrouble reports whether the client is better served by a long wait than by an error.
 	WaitsOutTrouble() bool
+	// StaysPatient reports whether such a client is still there, and has no better place to go. Any goroutine may ask, until the request ends.
+	StaysPatient() bool
 	// MayTake reports whether the request's reply may be the only copy of data that it removes.
 	MayTake() bool
 	// OnlyTakes reports whether it surely removes all that it replies with.

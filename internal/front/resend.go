@@ -13,57 +13,100 @@ import (
 const (
 	// resendWithin covers the pause before redis-py's first retry, which is at most 2 s.
 	resendWithin = 3 * time.Second
+	// noticeWithin is a tick, which may pass before the end of a connection is read.
+	noticeWithin = time.Second
 
 	errResent = "UNCERTAIN a client has just given up waiting for the same write, which may or may not take effect; read the key to learn which"
 )
 
 // A volley is the commands that a client sends before it waits for a reply. It is known by its first write.
 type volley struct {
-	id     volleyID
+	id     writeID
 	writes bool
 	resent bool
 	late   bool // It has had a reply that took longer than UsualPatience.
 	unread bool // Something had come from the client by then, which may be the end of its input.
 }
 
-type volleyID struct {
+type writeID struct {
 	client origin
 	slot   uint16
 	hash   uint64
+	repeat int // So many equal writes were unanswered before it.
 }
 
-var volleySeed = maphash.MakeSeed()
+var writeSeed = maphash.MakeSeed()
+
+// mayBeCopied reports whether a call would take effect again if its client resent it.
+func (k *call) mayBeCopied() bool { return k.Writes() && !k.MayBlock() && !k.HasToken() }
+
+func (k *call) writeID() writeID {
+	return writeID{client: k.conn.origin, slot: k.Slot, hash: maphash.Bytes(writeSeed, k.Encoded())}
+}
 
 // isResent reports whether a call that is about to be forwarded is a write that may be a copy of one that was given up.
 func (k *call) isResent() bool {
 	c, v := k.conn, &k.conn.volley
-	if !k.Writes() || k.MayBlock() || k.HasToken() || k.patience <= UsualPatience {
-		return false
+	opensVolley := v.id == (writeID{}) && k.patience > UsualPatience
+	if !k.mayBeCopied() || !opensVolley && len(c.loop.givenUp) == 0 {
+		return v.resent && k.mayBeCopied()
 	}
-	if v.id == (volleyID{}) {
-		v.id = volleyID{c.origin, k.Slot, maphash.Bytes(volleySeed, k.Encoded())}
-		until, givenUp := c.loop.givenUp[v.id]
-		v.resent = givenUp && !c.wrote && c.openedAt < until
+	id := k.writeID()
+	isCopy := c.takeCopy(id)
+	if opensVolley { // ioredis resends only what is unanswered. Other libraries resend the whole volley.
+		v.id, v.resent = id, isCopy && !c.uses("ioredis")
 	}
-	return v.resent
+	return isCopy || v.resent
 }
 
-func (k *call) isLate() bool {
-	return k.patience > UsualPatience && !k.MayBlock() && k.conn.loop.now-(k.due-k.patience) > UsualPatience
+// takeCopy reports whether the connection is new, and has yet to resend as many such writes as were given up.
+func (c *conn) takeCopy(id writeID) bool {
+	next := id
+	next.repeat = c.copies[id]
+	until, givenUp := c.loop.givenUp[next]
+	if !givenUp || c.openedAt >= until || c.wrote && c.openedAt < until-resendWithin-noticeWithin {
+		return false
+	}
+	if c.copies == nil {
+		c.copies = map[writeID]int{}
+	}
+	c.copies[id]++
+	return true
 }
+
+func (k *call) hasWaited(long time.Duration) bool {
+	return k.patience > UsualPatience && !k.MayBlock() && k.conn.loop.now-(k.due-k.patience) > long
+}
+
+func (k *call) isLate() bool { return k.hasWaited(UsualPatience) }
+
+// mayGiveUp reports whether the connection must be read even if it can take no command, to notice in time that its client has left.
+func (c *conn) mayGiveUp() bool { return c.head != nil && c.head.hasWaited(UsualPatience-noticeWithin) }
 
 // noteLeaving is for when the client has ended its input or reset the connection. After a reset, it has not read its last reply.
 func (c *conn) noteLeaving(reset bool) {
-	v := &c.volley
-	gaveUp := v.late && (reset || v.unread)
-	for k := c.head; k != nil && !gaveUp; k = k.next {
-		gaveUp = k.isLate()
+	v, until := &c.volley, c.loop.now+resendWithin
+	c.gaveUp = c.gaveUp || v.late && (reset || v.unread)
+	for k := c.head; k != nil && !c.gaveUp; k = k.next {
+		c.gaveUp = k.isLate()
 	}
-	if gaveUp && v.id != (volleyID{}) {
-		c.loop.givenUp[v.id] = c.loop.now + resendWithin
+	if !c.gaveUp {
+		return
+	}
+	if v.id != (writeID{}) {
+		c.loop.givenUp[v.id] = until
+	}
+	repeats := map[writeID]int{}
+	for k := c.head; k != nil; k = k.next {
+		if k.mayBeCopied() {
+			id := k.writeID()
+			repeats[id]++
+			id.repeat = repeats[id] - 1
+			c.loop.givenUp[id] = until
+		}
 	}
 }
 
 func (l *loop) forgetGivenUp() {
-	maps.DeleteFunc(l.givenUp, func(_ volleyID, until time.Duration) bool { return l.now > until+UsualPatience })
+	maps.DeleteFunc(l.givenUp, func(_ writeID, until time.Duration) bool { return l.now > until+UsualPatience })
 }

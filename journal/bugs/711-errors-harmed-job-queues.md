@@ -4,8 +4,11 @@
 
 **Cause.** The forwarder answered every client with an error after 1.7 s. These libraries have no timeout, and handle no error reply.
 
-**Fix.** They are given 25 s, also at a node that is cut off. See [the decision](../forwarder-patience.md). A longer outage still gives them errors.
+**Fix.** They are given 25 s, also at a node that is cut off. See [the decision](../forwarder-patience.md).
+That time is renewed for as long as the client stays, unless its node cannot serve, since it should then go elsewhere. A worker's wait whose token has become too old ends with its connection, after which workers reconnect.
 
-**Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`.
+**What is left.** A write that fell into doubt as the outage began gets `UNCERTAIN` if that lasts for over 30 s, because the leader no longer knows whether its token has run. To close that connection too would make ioredis resend the write.
+
+**Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
 
 **Cost.** Such a client learns of an outage later. If it has been given a timeout and resends, it can now run a write twice, as on Redis.

@@ -42,6 +42,8 @@ type Batch struct {
 	Interest context.Context
 	// Patience is how long to go on asking for the outcome of a wait, once that has timed out or been recalled.
 	Patience time.Duration
+	// Persists, if set, is asked whenever the deadline passes. If it agrees, the batch gets its Patience anew.
+	Persists func() bool
 	// Relayed says that the forwarder's client waits in tries by itself, so a reply.Pending is for that client.
 	// If this is such a try, BlockedAt is when the wait began.
 	Relayed   bool
