@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -26,9 +28,13 @@ func TestPoppedItemsAreKeptThoughTheirConnectionHasNoRoomLeft(t *testing.T) {
 		}
 		return item
 	})
-	u := r.send(append([]string{"SELECT 1", "CLIENT UNORDERED"}, slices.Repeat([]string{"LPOP q"}, count)...)...)
+	commands := []string{"SELECT 1"}
+	for range count { // Their tokens keep them from being joined.
+		commands = append(commands, fmt.Sprintf("ONCE q %s LPOP q", uuid.Must(uuid.NewV7())))
+	}
+	u := r.send(commands...)
 	popped.Wait()
-	u.expect("OK", "OK")
+	u.expect("OK")
 	u.expect(slices.Repeat([]string{"jjj"}, count)...)
 }
 
