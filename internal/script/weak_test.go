@@ -12,6 +12,7 @@ func TestNoMetatableGetsALongMode(t *testing.T) {
 	for _, source := range []string{
 		head + `m.__mode = long`,
 		head + `m[name] = long`,
+		head + `x = 1 m[x] = (function() x = name return long end)()`,
 		head + `x = t x[name] = (function() x = m return long end)()`,
 		head + `m["\95_mode"] = long`,
 		head + `x, getmetatable(t)[name], t[1] = unpack({1, long, 2})`,
@@ -61,4 +62,14 @@ func TestAnAssignmentReadsItsTableWhenLuaDoes(t *testing.T) {
 		}
 	}
 	st.play(t, head+`old = nil old[1] = 1 -> -ERR user_script:1: attempt to index…`)
+}
+
+func TestCheckingAnAssignmentAllocatesNothing(t *testing.T) {
+	st := newStore()
+	allocations := testing.AllocsPerRun(1, func() {
+		st.play(t, `local t, n = setmetatable({}, {}), 0 for i = 1, 50000 do n = n % 9 + 1 t[n] = i end return #t -> 9`)
+	})
+	if allocations > 25_000 {
+		t.Errorf("50,000 assignments made %v allocations", allocations)
+	}
 }

@@ -4,9 +4,9 @@ import "slices"
 
 // A field is the target of an assignment whose key could be the __mode of a metatable.
 type field struct {
-	first, suffix int // The tokens at which it begins, and at which its key does.
-	// local is set if the table is a local of the function. Lua reads that only as it stores the value, by when it may hold another table.
-	local string
+	first, suffix, last int // The tokens at which it begins, at which its key does, and at which it ends.
+	// These name the table and the key if they are locals of the function. Lua reads those only as it stores the value.
+	table, key string
 }
 
 // targets reads what may turn out to be the left side of an assignment.
@@ -18,13 +18,16 @@ func (r *rewriter) targets() {
 		switch _, suffix := r.suffixed(true); {
 		case r.pos == first+1:
 			r.names[name] = false
+			if !slices.Contains(r.locals, name) {
+				r.setByClosure[name] = true
+			}
 			for i := others; i < len(r.fields); i++ {
-				if r.fields[i].local == name { // For t[k], t = v, u Lua makes a copy of t.
-					r.fields[i].local = ""
+				if r.fields[i].table == name { // For t[k], t = v, u Lua makes a copy of t.
+					r.fields[i].table = ""
 				}
 			}
 		case r.tokens[suffix].text == "[" || r.tokens[r.pos-1].text == "__mode":
-			r.fields = append(r.fields, field{first, suffix, r.localIn(r.tokens[first:suffix])})
+			r.fields = append(r.fields, field{first, suffix, r.pos - 1, r.localIn(r.tokens[first:suffix]), r.localIn(r.tokens[suffix+1 : r.pos-1])})
 		}
 	}
 }
@@ -46,20 +49,26 @@ func (r *rewriter) localIn(expression []token) string {
 	return ""
 }
 
-// checkFields follows the reading of the whole script. It turns each field t[k] into into(t)[k], which checks the value first.
-// If t may change meanwhile, a function stores the value, and so reads t as late as Lua does.
+// checkFields follows the reading of the whole script. It turns each field t[k] into into(t,k)[key()], which checks a __mode before it is stored.
+// That reads t and k before the value. If a call could change them meanwhile, it takes a slower form, which reads them when Lua does.
 func (r *rewriter) checkFields() {
 	const key, value = Guard + "_k", Guard + "_v"
 	if !r.mayReach("setmetatable") {
 		return
 	}
 	for _, f := range r.fields {
-		before, after := ".into(", ")"
-		if f.local != "" && !r.names[f.local] {
-			before, after = ".through(function("+key+","+value+") ", "["+key+"]="+value+" end)"
+		switch suffix := r.tokens[f.suffix].text; {
+		case r.setByClosure[f.table]:
+			r.open(f.first, " "+Helpers+".through(function("+key+","+value+") ")
+			r.replace(f.suffix, "["+key+"]="+value+" end)"+suffix)
+		case r.setByClosure[f.key] || suffix != "[":
+			r.open(f.first, " "+Helpers+".standIn(")
+			r.replace(f.suffix, ")"+suffix)
+		default:
+			r.open(f.first, " "+Helpers+".into(")
+			r.replace(f.suffix, ",")
+			r.replace(f.last, ")["+Helpers+".key()]")
 		}
-		r.open(f.first, " "+Helpers+before)
-		r.replace(f.suffix, after+r.tokens[f.suffix].text)
 	}
 }
 

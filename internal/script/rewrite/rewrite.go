@@ -39,8 +39,9 @@ type rewriter struct {
 	nested bool // Whether this function is inside the script's main one.
 	edits  []edit
 
-	locals []string // Those of this function that are in scope.
-	fields []field
+	locals       []string        // Those of this function that are in scope.
+	setByClosure map[string]bool // Some function assigns to these names, which are not its own locals.
+	fields       []field
 
 	names         map[string]bool // See Script.
 	redisIsGlobal bool
@@ -58,7 +59,7 @@ func AddPolls(src string, validate func(src string) error) (Script, error) {
 	if err := validate(src); err != nil {
 		return Script{}, err
 	}
-	r := rewriter{source: src, tokens: tokens}
+	r := rewriter{source: src, tokens: tokens, setByClosure: map[string]bool{}}
 	r.noteNames()
 	r.changesLists = r.passesListsOn()
 	r.block()
