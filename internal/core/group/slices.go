@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
@@ -35,6 +36,8 @@ type slicedRequest struct {
 	*Request
 	since time.Duration
 	ranAt time.Duration // The turn of its latest slice.
+	// dueAt is when its slices so far will have had three quarters of the loop's time. The next runs in the tick nearest to that.
+	dueAt time.Duration
 
 	task  Task // It is nil until the first slice.
 	draft *kv.Draft
@@ -67,7 +70,7 @@ func (g *Group) runSlice() {
 	case now >= s.deadline-slicedCommitTime:
 		g.reign.interrupt()
 		g.answer(g.takeSliced(), Busy)
-	case now == s.ranAt || !g.replica.Serving() || !g.reign.overlay.Empty():
+	case now == s.ranAt || now+consensus.TickInterval/2 < s.dueAt || !g.replica.Serving() || !g.reign.overlay.Empty():
 	default:
 		if s.ranAt = now; s.task == nil {
 			g.startTask(s)
@@ -83,7 +86,7 @@ func (g *Group) startTask(s *slicedRequest) {
 	s.since, s.draft = g.host.Now(), reign.overlay.Draft(g.logTime())
 	s.task = g.host.NewTask(func(pause func() bool) {
 		reign.runner.RunInSlices(s.draft, &s.Batch, clocks, &s.Reply, func(took time.Duration) bool {
-			s.Took += took
+			s.Took, s.dueAt = s.Took+took, max(s.dueAt, s.ranAt)+took*4/3
 			g.host.Overran(took)
 			return pause()
 		})

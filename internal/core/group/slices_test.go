@@ -152,3 +152,26 @@ func TestATransactionInSlicesIsUndoneIfAScriptRunsOutOfTime(t *testing.T) {
 	r.await(req)
 	r.expect(strings.Contains(string(req.Reply.First().Bytes), "nothing was done") && r.members() == 2, "it got %q, and left %d members", req.Reply.First().Bytes, r.members())
 }
+
+// plodding is a script that runs out of time in one piece. In slices, it runs its commands and works for two ticks, ten times over.
+type plodding struct{ chain }
+
+func (s plodding) Run(e *command.Eval, allowed time.Duration) (time.Duration, error) {
+	if !e.InSlices() {
+		return tiring(s).Run(e, allowed)
+	}
+	for range 10 {
+		_, _ = s.chain.Run(e, allowed)
+		e.Worked(2 * consensus.TickInterval)
+	}
+	return 0, errors.New("ERR it has ended")
+}
+
+// A turn that has a slice has no time for the node's other groups.
+func TestLongSlicesLeaveSomeTicksToOthers(t *testing.T) {
+	r, b := newRig(t, false), batchOf("evalsha sha 1 k")
+	_ = b.Attach(plodding{chain{commands: []string{"set k 1", "del k"}}})
+	req := r.submit(b)
+	ticks := r.await(req)
+	r.expect(string(req.Reply.First().Bytes) == "ERR it has ended" && ticks >= 26, "after %d ticks it got %q", ticks, req.Reply.First().Bytes)
+}
