@@ -8,7 +8,7 @@
 
 **Fix.** From format level 11, a lender's answer and a script's Return carry the sender's `TIME`, and the receiver goes on from the later one. So scripts that write one key get ever later times.
 
-**What is left.** A clock that is over 250 ms ahead is not followed, and a new leader does not know the last one's count. `TIME` in a transaction with no script does not count up.
+**What is left.** A clock that is over 250 ms ahead is not followed, and a new leader does not know the last one's count.
 
 **Test.** `group.TestScriptsThatWriteOneKeyGetDifferentTimesAtAnyHome`.
 

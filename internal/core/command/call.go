@@ -105,7 +105,7 @@ type clock struct {
 // UnixMilli returns the time by the leader's wall clock.
 func (c *clock) UnixMilli() int64 { return c.wall }
 
-// tick gives a script a later TIME than the one before, since rate limiters name each request by it. The wall clock
+// tick gives a script or a transaction a later TIME than the one before, since rate limiters name each request by it. The wall clock
 // is read only once a turn. A script takes over a microsecond, so the count does not outrun the clock.
 func (c *clock) tick() { c.micros++ }
 

@@ -114,6 +114,7 @@ func (x *Runner) runCommands(r *Reply) {
 			return
 		}
 		r.Array(len(c.Batch.rows[c.Batch.watches:]))
+		c.tick()
 	}
 	left := len(c.Batch.rows[c.Batch.watches:])
 	inStep := int64(left) // So many commands are left of what a feed shows as one step: a transaction, or each joined request.
@@ -130,6 +131,7 @@ func (x *Runner) runCommands(r *Reply) {
 		}
 		if left, inStep = left-1, inStep-1; c.Batch.Joined && row.Name == Together {
 			inStep, _ = wire.ParseInt(args[1])
+			c.tick()
 		}
 		if left == 0 || inStep <= 0 {
 			c.reportEdits()
