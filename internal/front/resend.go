@@ -85,8 +85,11 @@ func (c *conn) mayGiveUp() bool { return c.head != nil && c.head.hasWaited(Usual
 
 // noteLeaving is for when the client has ended its input or reset the connection. After a reset, it has not read its last reply.
 func (c *conn) noteLeaving(reset bool) {
+	if c.gaveUp {
+		return
+	}
 	v, until := &c.volley, c.loop.now+resendWithin
-	c.gaveUp = c.gaveUp || v.late && (reset || v.unread)
+	c.gaveUp = v.late && (reset || v.unread)
 	for k := c.head; k != nil && !c.gaveUp; k = k.next {
 		c.gaveUp = k.isLate()
 	}
