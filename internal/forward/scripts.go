@@ -13,8 +13,14 @@ type scriptRoute struct {
 
 // A scriptUse is a script, and the client's connection that sent it. A route has that of the batch which found it idle.
 type scriptUse struct {
-	sha     string
+	kind    scriptKind
 	session uint64
+}
+
+// A scriptKind counts a script's pipelines as another script than its lone calls, since they hold a connection for many times as long.
+type scriptKind struct {
+	sha       string
+	pipelined bool
 }
 
 // take returns the route for a batch, which must be given back.
@@ -38,8 +44,8 @@ func (routes *scriptRoutes) choose(use scriptUse) int {
 			idle++
 		case r.scriptUse == use:
 			return i
-		case r.sha == use.sha || r.session == use.session:
-			if r.sha == use.sha {
+		case r.kind == use.kind || r.session == use.session:
+			if r.kind == use.kind {
 				ofScript++
 			} else {
 				ofSession++

@@ -3,6 +3,8 @@ package forward
 import (
 	"fmt"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestAFloodOfScriptsLeavesAnIdleRouteForAnotherClient(t *testing.T) {
@@ -11,17 +13,30 @@ func TestAFloodOfScriptsLeavesAnIdleRouteForAnotherClient(t *testing.T) {
 		flood func(n int) scriptUse
 		quick string
 	}{
-		"eight connections send the same script":  {func(n int) scriptUse { return scriptUse{"a", uint64(n % 8)} }, "a"},
-		"eight connections send ever new scripts": {func(n int) scriptUse { return scriptUse{fmt.Sprint(n), uint64(n % 8)} }, "a"},
-		"any number send another script":          {func(n int) scriptUse { return scriptUse{"b", uint64(n)} }, "a"},
+		"eight connections send the same script":   {func(n int) scriptUse { return scriptUse{scriptKind{sha: "a"}, uint64(n % 8)} }, "a"},
+		"eight connections send ever new scripts":  {func(n int) scriptUse { return scriptUse{scriptKind{sha: fmt.Sprint(n)}, uint64(n % 8)} }, "a"},
+		"any number send another script":           {func(n int) scriptUse { return scriptUse{scriptKind{sha: "b"}, uint64(n)} }, "a"},
+		"any number send pipelines of that script": {func(n int) scriptUse { return scriptUse{scriptKind{"a", true}, uint64(n)} }, "a"},
 	} {
 		var routes scriptRoutes
 		for n := range 1000 {
 			routes.take(c.flood(n))
-			route := routes.take(scriptUse{c.quick, other})
+			route := routes.take(scriptUse{scriptKind{sha: c.quick}, other})
 			if routes.giveBack(route); routes[route].batches > 0 {
 				t.Fatalf("when %s, a quick script waits behind %d others", name, routes[route].batches)
 			}
 		}
+	}
+}
+
+func TestAFloodOfLoneCallsLeavesAnIdleRouteForTheSameScript(t *testing.T) {
+	known.Bug(t, 924, "waits behind")
+	var routes scriptRoutes
+	var route int
+	for session := range uint64(200) {
+		route = routes.take(scriptUse{scriptKind{sha: "a"}, session})
+	}
+	if others := routes[route].batches - 1; others > 0 {
+		t.Fatalf("a quick call waits behind %d others", others)
 	}
 }

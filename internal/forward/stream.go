@@ -96,7 +96,7 @@ func (st *stream) sendNext() {
 func (st *stream) connectionFor(caller int) int {
 	for _, req := range st.queue[:st.sent] {
 		if scripts := req.Scripts(); len(scripts) > 0 {
-			return firstForScripts + st.server.scripts.take(scriptUse{scripts[0].SHA(), req.Session})
+			return firstForScripts + st.server.scripts.take(scriptUse{scriptKind{scripts[0].SHA(), st.sent > 1}, req.Session})
 		}
 	}
 	return 1 + caller%clientsApart
