@@ -4,7 +4,10 @@
 
 **Cause.** A plain address answers any failure of a first attempt with `UNCERTAIN`, so the client never loaded the script.
 
-**Fix.** The proxy answers `NOSCRIPT` itself, as for [B706](706-evalsha-without-its-text.md). An unknown script in a transaction, and `OOM`, still become `UNCERTAIN` on a detour.
+**Fix.** The proxy answers `NOSCRIPT` itself, as for [B706](706-evalsha-without-its-text.md). Since [B863](863-unknown-script-fails-transaction.md) it does so within a transaction too.
+
+**What is left.** `OOM` still becomes `UNCERTAIN` on a detour. The node in between sends the token on without `FIRST`, so a copy of its attempt could run later, and it cannot promise that nothing was done.
+`FIRST` needs each connection's tokens to rise, which those of several senders do not. `forward.TestAFirstAttemptOnADetourIsToldThatMemoryIsFull` shows it, and is marked as expected to fail.
 
 **Test.** `forward.TestAScriptThatOnlyTheLeaderHasIsNotRun`.
 
