@@ -24,5 +24,5 @@ gives up its last entries. It now compares the tenures.
 
 ## What is left
 
-`TestEachSlotStaysAsNewAsItsBestSurvivingCopy` loses groups at random steps of handoffs and of interrupted recoveries, with stale logs and stale maps. It runs the real plan, map, states and backups, and plays the rest.
-It has no retired groups, no restores and no lost nodes that return, and no model covers these rules.
+`TestEachSlotStaysAsNewAsItsBestSurvivingCopy` loses groups at random steps of handoffs, of merges and of interrupted recoveries, with stale logs and stale maps. It runs the real plan, map, states and backups, and plays the rest.
+It has no new groups, no restores and no lost nodes that return, and no model covers these rules.

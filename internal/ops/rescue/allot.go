@@ -128,7 +128,8 @@ func (a *allotment) correct(c placement.Correction) {
 // Their tenures then need not stay below its version.
 func (a *allotment) reorder(handoffs []placement.Handoff, founded func(placement.GroupID) bool) {
 	for _, h := range handoffs {
-		if h.Started() && a.table.GroupOf(h.First) == h.Group && founded(h.Group) && founded(h.To) {
+		withdraws := func(c placement.Correction) bool { return c.Has(h.First) && c.Has(h.Last) }
+		if h.Started() && !slices.ContainsFunc(a.corrections, withdraws) && a.table.GroupOf(h.First) == h.Group && founded(h.Group) && founded(h.To) {
 			a.corrections = slices.Insert(a.corrections, 0, placement.Correction{SlotRange: h.SlotRange, Heir: h.To})
 		}
 	}

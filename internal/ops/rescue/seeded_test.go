@@ -19,7 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/ops/backup"
 )
 
-// Groups lose their majorities at random steps of handoffs and of earlier recoveries, and leave stale logs or none.
+// Groups lose their majorities at random steps of handoffs, of merges and of earlier recoveries, and leave stale logs or none.
 // The plan, the map, the states and the backups are the real ones. Consensus, the steps of a handoff and the refill are played here.
 
 var seeds = flag.Int("seeds", 40, "how many random histories to play")
@@ -50,7 +50,11 @@ type storyGroup struct {
 }
 
 func TestEachSlotStaysAsNewAsItsBestSurvivingCopy(t *testing.T) {
+	chosen := []uint64{319} // A handoff is under way among slots that go back to a retired group.
 	for seed := range uint64(*seeds) {
+		chosen = append(chosen, seed)
+	}
+	for _, seed := range chosen {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newStory(t, seed)
@@ -141,7 +145,10 @@ func (s *story) goOn(steps int) {
 			s.write(slot)
 		case n < 18:
 			s.order(slot, placement.GroupID(1+s.dice.IntN(storyGroups)))
+		case n < 19:
+			s.merge(placement.GroupID(2 + s.dice.IntN(storyGroups-1)))
 		case n < 39:
+			s.retire()
 			s.handOver()
 		default:
 			s.takeBackup()
@@ -171,10 +178,39 @@ func (s *story) write(slot uint16) bool {
 
 func (s *story) order(slot uint16, to placement.GroupID) {
 	from := s.newest().GroupOf(slot)
-	if !s.groups[placement.Meta].lost && from != to && !slices.ContainsFunc(s.newest().Handoffs, func(h placement.Handoff) bool { return h.Has(slot) }) {
+	if !s.groups[placement.Meta].lost && from != to && s.newest().Groups[to].State == placement.InUse && !slices.ContainsFunc(s.newest().Handoffs, func(h placement.Handoff) bool { return h.Has(slot) }) {
 		s.changeMap(func(m *placement.Map) {
 			m.Handoffs = append(m.Handoffs, placement.Handoff{SlotRange: placement.SlotRange{First: slot, Last: slot, Group: from}, To: to})
 		})
+	}
+}
+
+// merge has a group give all its slots to the first.
+func (s *story) merge(giver placement.GroupID) {
+	if m := s.newest(); s.groups[placement.Meta].lost || len(m.Handoffs) > 0 || m.Groups[giver].State != placement.InUse {
+		return
+	}
+	s.tell("group %d merges", giver)
+	s.changeMap(func(m *placement.Map) {
+		m.Groups[giver].State = placement.Merging
+		for _, r := range m.Slots.Ranges() {
+			if r.Group == giver {
+				m.Handoffs = append(m.Handoffs, placement.Handoff{SlotRange: r, To: 1})
+			}
+		}
+	})
+}
+
+// retire ends the merges that are over. A node that lags may still have any state of such a group.
+func (s *story) retire() {
+	for id := range placement.GroupID(len(s.groups)) {
+		m, g := s.newest(), &s.groups[id]
+		takes := slices.ContainsFunc(m.Handoffs, func(h placement.Handoff) bool { return h.To == id })
+		if !s.groups[placement.Meta].lost && !g.lost && m.Emptied(id) && !takes {
+			s.tell("group %d is retired", id)
+			s.changeMap(func(m *placement.Map) { m.Groups[id] = placement.Group{State: placement.Retired} })
+			g.lost = true
+		}
 	}
 }
 
@@ -215,7 +251,7 @@ func (s *story) step(h placement.Handoff, giver, taker *kv.State) {
 	}
 	s.tell("group %d has %+v of %v", g, tenure, h.SlotRange)
 	s.commit(g, func(d *kv.Draft) {
-		for slot := h.First; slot <= h.Last; slot++ {
+		for slot := range h.All() {
 			if d.Tx(slot).SetTenure(tenure); tenure.Stage == kv.Taken && valueIn(giver, slot) > 0 {
 				put(d, slot, valueIn(giver, slot))
 			} else if tenure.Stage != kv.Given {
@@ -227,13 +263,17 @@ func (s *story) step(h placement.Handoff, giver, taker *kv.State) {
 
 // takeBackup reports whether it found every slot.
 func (s *story) takeBackup() (whole bool) {
-	if slices.ContainsFunc(s.groups[1:], func(g storyGroup) bool { return g.lost }) {
-		return false
+	for g := placement.GroupID(1); g <= storyGroups; g++ {
+		if s.groups[g].lost && s.newest().Lives(g) {
+			return false
+		}
 	}
 	dir := s.TempDir()
 	s.must(backup.Write(dir, &backup.Manifest{Cluster: "c", Groups: storyGroups}, func(w *backup.Writer) error {
 		for g := placement.GroupID(1); g <= storyGroups; g++ {
-			s.must(w.Add(g, s.groups[g].now.Freeze(), s.groups[g].term))
+			if s.newest().Lives(g) {
+				s.must(w.Add(g, s.groups[g].now.Freeze(), s.groups[g].term))
+			}
 		}
 		whole = len(w.Lacking()) == 0
 		return nil
@@ -255,7 +295,7 @@ func (s *story) takeBackup() (whole bool) {
 func (s *story) loseGroups() {
 	for id := range s.groups {
 		g := &s.groups[id]
-		if g.lost = s.dice.IntN(3) > 0; !g.lost {
+		if g.lost = s.dice.IntN(3) > 0 || g.lost; !g.lost {
 			continue
 		}
 		if g.log = g.log[:max(s.dice.IntN(len(g.log)+1), s.dice.IntN(len(g.log)+1))]; len(g.log) == 0 {
@@ -367,7 +407,7 @@ func (s *story) settle() {
 		s.expect(s.write(slot), "no group serves slot %d", slot)
 		for id, g := range s.groups[1:] {
 			owns := s.newest().GroupOf(slot) == placement.GroupID(1+id)
-			s.expect(owns == (g.now.Tx(slot).Tenure().Serves() && valueIn(g.now, slot) > 0), "group %d and the map differ over slot %d", 1+id, slot)
+			s.expect(owns == (!g.lost && g.now.Tx(slot).Tenure().Serves() && valueIn(g.now, slot) > 0), "group %d and the map differ over slot %d", 1+id, slot)
 		}
 	}
 	s.expect(s.takeBackup(), "a backup would never end")
