@@ -22,4 +22,4 @@ The earliest ones stalled meanwhile, and BullMQ fails a job that stalls twice. V
 **Cost.** Such a request holds up its group for up to a second, and at most half of the time. It first runs in vain, for up to 100 ms. A runaway script that removes something takes that much longer to fail.
 
 **Still open.** The slices end after a second, since every request of the group is promised an answer within two. Beyond that lie the 9 MiB of one entry, and the 16 MiB of a script's memory.
-A backlog of any size would need a transaction that spans entries, which a new leader could finish or undo.
+A backlog of any size would need a transaction that spans entries, which a new leader could finish or undo. `group.TestABacklogThatTakesOverASecondIsCleared` removes 100,000 of 200,000 members, and is marked.

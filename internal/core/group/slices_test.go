@@ -10,14 +10,17 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const clearBacklog = "zremrangebyscore k 0 23999"
 
 // withBacklog returns a leader with a sorted set of which clearBacklog removes over twice what one turn allows, and leaves as much.
-func withBacklog(t *testing.T) *rig {
+func withBacklog(t *testing.T) *rig { return withMembers(t, 48_000) }
+
+func withMembers(t *testing.T, count int) *rig {
 	r := newRig(t, false)
-	for from := 0; from < 48_000; from += 4000 {
+	for from := 0; from < count; from += 4000 {
 		args := []string{"k"}
 		for i := from; i < from+4000; i++ {
 			args = append(args, strconv.Itoa(i), strconv.Itoa(i))
@@ -71,6 +74,14 @@ func TestABacklogIsClearedInSlicesAsIfInOnePiece(t *testing.T) {
 	again := r.submit(once(clearBacklog))
 	r.await(again)
 	r.expect(again.Reply.First().Int == 24_001 && r.members() == 24_001, "its token ran again")
+}
+
+func TestABacklogThatTakesOverASecondIsCleared(t *testing.T) {
+	known.Bug(t, 788, "too many elements")
+	r := withMembers(t, 200_000)
+	req := r.submit(batchOf("zremrangebyscore k 0 99999"))
+	r.await(req)
+	r.expect(r.members() == 100_000, "it got %s", req.Reply.First().Bytes)
 }
 
 func TestSlicesLeaveNoTraceIfTheirLeaderGoes(t *testing.T) {
