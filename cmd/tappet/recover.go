@@ -52,6 +52,6 @@ is interrupted, run it again.`,
 	// This is what makes the command act. It is off because acknowledged writes can be lost. Give it once you have read the plan. See journal/recover.md.
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "carry the plan out, although it can lose acknowledged writes")
 	cmd.Flags().StringVar(&options.Backup, "backup", "", "the `directory` of a backup, for the slots of which no log has a later copy")
-	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that have been lost since an unfinished recovery began")
+	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that are gone for good, for which the command would wait")
 	root.AddCommand(cmd)
 }

@@ -33,7 +33,7 @@ type Plan struct {
 // Options are what an operator adds to a plan.
 type Options struct {
 	Backup string // a directory, or "" if there is none
-	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them.
+	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them, or they have the last copy of a group.
 	GiveUp []string
 }
 
@@ -58,6 +58,9 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 		return nil, p.whyNothing()
 	}
 	if err := p.checkNoGreaterLoss(o.GiveUp); err != nil {
+		return nil, err
+	}
+	if err := p.checkNoLaterMap(o.GiveUp); err != nil {
 		return nil, err
 	}
 	// This is a trial, so that a plan which cannot work is refused before it is shown.
@@ -196,6 +199,27 @@ func (p *Plan) checkNoGreaterLoss(allowed []string) error {
 			"bring them back, or if they are gone for good too, add --give-up %s", list(names), strings.Join(names, ","))
 	}
 	return nil
+}
+
+// checkNoLaterMap keeps the map from being founded again while nodes are down that the plan counts on to come back (F10).
+// They may have a later map, and would then be ended, with the last copies of their groups.
+func (p *Plan) checkNoLaterMap(allowed []string) error {
+	if !slices.Contains(p.loss.Groups, placement.Meta) {
+		return nil
+	}
+	var names []string
+	m := p.survey.newest
+	for _, n := range m.Present() {
+		awaited := slices.ContainsFunc(p.stranded, func(g placement.GroupID) bool { return slices.Contains(m.Groups[g].Holders(), n.ID) })
+		if awaited && !p.survey.isUp(n.ID) && !m.IsLost(n.ID) && !slices.Contains(p.loss.Nodes, n.ID) && !slices.Contains(allowed, n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("group 0 is lost, and nodes that are down have the last copies of groups %s: %s; they may have a later map, and could then never return; "+
+		"start them first, or if they are gone for good, give a backup with --backup or add --give-up %s", list(p.stranded), list(names), strings.Join(names, ","))
 }
 
 // giveUp adds those of the nodes that are down to the loss.

@@ -293,3 +293,18 @@ func TestAHandoffBetweenTwoLostGroupsIsOrderedAnew(t *testing.T) {
 		t.Errorf("the corrections are %v: %v", a.corrections, err)
 	}
 }
+
+func TestTheMapIsNotFoundedAgainWithoutACellThatIsToComeBack(t *testing.T) {
+	s := newScene()
+	s.newest.Handoffs = nil
+	s.newest.Nodes = append(s.newest.Nodes, placement.Node{ID: 4, Name: "n4", State: placement.Active})
+	s.newest.Groups[giver].Members = []placement.NodeID{4}
+	s.survives(taker, &kv.Tenure{})
+	p := &Plan{survey: s.survey}
+	if err := p.decide(); err != nil || p.checkNoLaterMap(nil) == nil {
+		t.Errorf("groups %v wait for n4, whose map nobody has seen: %v", p.stranded, err)
+	}
+	if err := p.checkNoLaterMap([]string{"n4"}); err != nil {
+		t.Error(err)
+	}
+}
