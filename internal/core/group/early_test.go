@@ -165,3 +165,16 @@ func TestAnEarlyReignGoesOnFromTheTimeThatItInherits(t *testing.T) {
 	r.found(held, "ann")
 	r.found(ended, "")
 }
+
+func TestAPopThatBlocksInAnEarlyReignIsWokenInIt(t *testing.T) {
+	r, _ := slowRig(t, true)
+	waiter := r.send("blpop {k}jobs 0")
+	r.send("rpush {k}jobs a")
+	late := r.send("lpop {k}jobs")
+	r.Flush()
+	r.resend()
+	r.acknowledge()
+	r.settle()
+	r.got(late, "")
+	r.got(waiter, "{k}jobs a")
+}
