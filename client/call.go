@@ -13,6 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	typed "github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -295,6 +296,10 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		from.failed.Store(true)
 		c.routes.doubt(from)
 	case "TRYAGAIN", "TRYAGAIN:":
+		if r.text == typed.Contended && call.writes() && !call.maybe && time.Until(call.deadline) < contendedTime {
+			c.fail(call, cause)
+			return
+		}
 		// A write in doubt is worth settling whatever the load.
 		if !(call.maybe && call.writes()) && !c.budget.spend() {
 			c.fail(call, fmt.Errorf("%w: %w", ErrOverloaded, cause))
@@ -322,6 +327,8 @@ const (
 	promptRetriesMax = 2 // enough to follow a lost connection and then a redirection
 	backoffMin       = 10 * time.Millisecond
 	backoffMax       = 160 * time.Millisecond
+	// contendedTime allows for the queue of a crowded key. With less, another attempt could leave a write in doubt that is known not to be done.
+	contendedTime = 1200 * time.Millisecond
 )
 
 // retry makes another attempt, at once or after a rest that grows with each setback.

@@ -201,7 +201,7 @@ func (s *Server) ownFailure(r *group.Request) string {
 	case group.Busy:
 		return "TRYAGAIN the node is busy, or turned away an earlier command for this slot; nothing was done"
 	case group.Contended:
-		return "TRYAGAIN a request across slots could not get its keys from another group in time, or still has this one's; nothing was done"
+		return reply.Contended
 	case group.TooLarge:
 		return errThinLinks
 	case group.Full:

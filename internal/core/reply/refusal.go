@@ -15,6 +15,9 @@ const (
 // Refusals has the code of each such error.
 var Refusals = map[string]Refusal{"MOVED": Moved, "CLUSTERDOWN": Unavailable, "LOADING": Unavailable, "NOTDONE": Unavailable, "TRYAGAIN": Busy}
 
+// Contended is the error for a request that has waited in vain for keys that are lent.
+const Contended = "TRYAGAIN a request across slots could not get its keys from another group in time, or still has this one's; nothing was done"
+
 // RefusalOf takes the text of an error.
 func RefusalOf(text string) Refusal {
 	code, _, _ := strings.Cut(text, " ")
