@@ -31,17 +31,19 @@ type Listener struct {
 	connect func() (*Client, error)
 	to      resp.Recipient
 
-	mu       sync.Mutex
-	running  bool
-	client   *Client // It is nil while there is none.
-	topics   map[resp.Topic]int
-	bySlot   map[uint16]map[resp.Topic]struct{} // These are the topics that have one slot.
-	patterns map[resp.Topic]struct{}            // These are the rest, and every tap has them.
-	sources  [placement.Slots]source
-	taps     map[*node]*tap
-	probing  map[uint16]bool // It goes by routes.group.
-	waiters  []*setWaiter
-	early    map[resp.Topic]*setWaiter // These were confirmed before their leaders knew.
+	mu          sync.Mutex
+	running     bool
+	client      *Client // It is nil while there is none.
+	topics      map[resp.Topic]int
+	bySlot      map[uint16]map[resp.Topic]struct{} // These are the topics that have one slot.
+	patterns    map[resp.Topic]struct{}            // These are the rest, and every tap has them.
+	sources     [placement.Slots]source
+	taps        map[*node]*tap
+	probing     map[uint16]bool // It goes by routes.group.
+	waiters     []*setWaiter
+	unconfirmed map[resp.Topic]*setWaiter // These are the topics of the waiters.
+	heldBytes   int                       // This is what the waiters hold.
+	early       map[resp.Topic]*setWaiter // These were confirmed before their leaders knew.
 }
 
 type setWaiter struct {
@@ -50,13 +52,15 @@ type setWaiter struct {
 	versions map[*tap]uint64
 	deadline time.Time
 	done     func()
+	held     []resp.Message // See Listener.hold.
 }
 
 // NewListener returns one that works until ctx ends. It calls connect for a client, and again whenever that has been closed.
 func NewListener(ctx context.Context, connect func() (*Client, error), to resp.Recipient) *Listener {
 	return &Listener{
 		ctx: ctx, connect: connect, to: to, topics: map[resp.Topic]int{}, bySlot: map[uint16]map[resp.Topic]struct{}{},
-		patterns: map[resp.Topic]struct{}{}, taps: map[*node]*tap{}, probing: map[uint16]bool{}, early: map[resp.Topic]*setWaiter{},
+		patterns: map[resp.Topic]struct{}{}, taps: map[*node]*tap{}, probing: map[uint16]bool{},
+		early: map[resp.Topic]*setWaiter{}, unconfirmed: map[resp.Topic]*setWaiter{},
 	}
 }
 
@@ -80,6 +84,10 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, done func()) {
 		slot, hasSlot := slotOf(t)
 		if l.topics[t] == 0 && n > 0 {
 			w.topics = append(w.topics, t)
+			if hasSlot && len(l.patterns)+len(l.bySlot[slot]) == 0 {
+				l.sources[slot].resume(slot)
+			}
+			l.unconfirmed[t] = w
 		}
 		l.note(t, n, slot, hasSlot)
 		taps := []*tap{l.sources[slot].tap}
@@ -129,6 +137,7 @@ func (l *Listener) note(t resp.Topic, n int, slot uint16, hasSlot bool) {
 	}
 	delete(l.topics, t)
 	delete(l.early, t)
+	delete(l.unconfirmed, t)
 	if delete(set, t); hasSlot && len(set) == 0 {
 		delete(l.bySlot, slot)
 	}
@@ -191,6 +200,10 @@ func (l *Listener) probed(c *Client, group uint16, call *Call) {
 	if call.Outcome != Done {
 		return
 	}
+	// A way round can repeat nothing, so it would end the subscriptions. A new leader may yet be found.
+	if s := &l.sources[call.slot]; call.answeredBy.isWayRound.Load() && s.assured && s.spokeLately() {
+		return
+	}
 	p := l.tapAt(call.answeredBy)
 	var broken []uint16
 	broken = l.adopt(p, call.slot, broken)
@@ -240,6 +253,7 @@ func (l *Listener) adopt(p *tap, slot uint16, broken []uint16) []uint16 {
 // release ends the waits that are over.
 func (l *Listener) release() {
 	now := time.Now()
+	var held []resp.Message
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *setWaiter) bool {
 		if !l.knows(w) {
 			if !now.After(w.deadline) && l.ctx.Err() == nil {
@@ -251,10 +265,43 @@ func (l *Listener) release() {
 				}
 			}
 		}
+		for _, t := range w.topics {
+			if l.unconfirmed[t] == w {
+				delete(l.unconfirmed, t)
+			}
+		}
+		held = append(held, l.takeHeld(w)...)
 		w.done()
 		return true
 	})
+	if len(held) > 0 {
+		l.to.Deliver(held)
+	}
 	l.interruptEarly()
+}
+
+const heldBytesMax = 8 << 20
+
+// hold reports whether it has kept a message until its subscription is confirmed. Clients such as Celery do not wait for
+// that before they cause a message, and in a failover that can reach the new leader first.
+func (l *Listener) hold(from *tap, m resp.Message) bool {
+	w := l.unconfirmed[m.Topic]
+	if w == nil || from.confirmed < w.versions[from] && !m.Replayed { // The latter is for an earlier subscription.
+		return false
+	}
+	m.Replayed = false
+	if w.held, l.heldBytes = append(w.held, m), l.heldBytes+bytesOf(&m); l.heldBytes > heldBytesMax {
+		l.takeHeld(w)
+	}
+	return true
+}
+
+func (l *Listener) takeHeld(w *setWaiter) (held []resp.Message) {
+	for i := range w.held {
+		l.heldBytes -= bytesOf(&w.held[i])
+	}
+	held, w.held = w.held, nil
+	return held
 }
 
 // interruptEarly ends the subscriptions that were confirmed early, once their leaders know. Those may have published meanwhile.
@@ -299,7 +346,7 @@ func (l *Listener) pass(p *tap, messages []resp.Message) {
 		case resp.Progress:
 			p.progress = m.Extents()
 		default:
-			return !l.sources[placement.Slot([]byte(m.Channel))].accepts(p, &m)
+			return !l.sources[placement.Slot([]byte(m.Channel))].accepts(p, &m) || l.hold(p, m)
 		}
 		return true
 	})
@@ -307,6 +354,9 @@ func (l *Listener) pass(p *tap, messages []resp.Message) {
 	if len(messages) == 0 {
 		l.mu.Unlock()
 		return
+	}
+	for i := range messages { // They are new to any listener further on.
+		messages[i].Replayed = false
 	}
 	taken := l.to.Deliver(messages)
 	l.mu.Unlock()

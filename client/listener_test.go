@@ -2,6 +2,8 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
@@ -36,12 +38,19 @@ func TestASourceTakesNoMessageTwiceOrOutOfOrder(t *testing.T) {
 	}
 }
 
-type interruptions struct {
-	resp.Recipient
-	topics []resp.Topic
+type notingRecipient struct {
+	topics   []resp.Topic
+	messages []resp.Message
 }
 
-func (i *interruptions) Interrupt(topics []resp.Topic) { i.topics = append(i.topics, topics...) }
+func (i *notingRecipient) Deliver(messages []resp.Message) <-chan struct{} {
+	i.messages = append(i.messages, messages...)
+	taken := make(chan struct{})
+	close(taken)
+	return taken
+}
+
+func (i *notingRecipient) Interrupt(topics []resp.Topic) { i.topics = append(i.topics, topics...) }
 
 // B812.
 func TestAListenerInterruptsOnlyForWhatItMayHaveMissed(t *testing.T) {
@@ -60,7 +69,7 @@ func TestAListenerInterruptsOnlyForWhatItMayHaveMissed(t *testing.T) {
 		{"another slot's gap", resp.Extents{}.With(slot+1, at(6, 200)).As(resp.Gap), false},
 		{"the progress of a leader that has lost entries", resp.Extents{}.With(slot, at(4, 50)).As(resp.Progress), true},
 	} {
-		to, p := new(interruptions), new(tap)
+		to, p := new(notingRecipient), new(tap)
 		l := NewListener(t.Context(), nil, to)
 		l.note(sales, 1, slot, true)
 		l.sources[slot] = source{tap: p, heard: at(5, 100), before: at(5, 100), assured: true}
@@ -73,4 +82,34 @@ func TestAListenerInterruptsOnlyForWhatItMayHaveMissed(t *testing.T) {
 			t.Errorf("%s interrupted %v", c.what, to.topics)
 		}
 	}
+}
+
+// B812 and B1024.
+func TestASubscriptionThatMeetsAFailoverGetsWhatTheNewLeaderHadFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sales, to := resp.Topic{Kind: resp.Channel, Name: "sales"}, new(notingRecipient)
+		slot, _ := slotOf(sales)
+		l := NewListener(t.Context(), nil, to)
+		l.running = true
+		dead := &tap{listener: l, node: new(node), doubted: true, heardAt: time.Now(), progress: resp.Extents{}.With(slot, resp.Place{Stamp: 1})}
+		l.sources[slot].tap = dead
+		l.Set(map[resp.Topic]int{sales: 1}, func() { to.messages = nil })
+
+		wayRound := new(node)
+		wayRound.isWayRound.Store(true)
+		if l.probed(nil, 0, &Call{Result: Result{Outcome: Done}, slot: slot, answeredBy: wayRound}); l.sources[slot].tap != dead {
+			t.Fatal("it did not wait for a new leader")
+		}
+
+		next := &tap{listener: l, node: new(node), topics: map[resp.Topic]struct{}{}, changes: map[resp.Topic]int{}}
+		l.taps[next.node] = next
+		l.adopt(next, slot, nil)
+		next.sent = next.version
+		sale := resp.Message{Topic: sales, Channel: sales.Name, Place: resp.Place{Stamp: 2, Number: 1}, Replayed: true}
+		l.pass(next, []resp.Message{sale, resp.Extents{}.With(slot, sale.Place).As(resp.Progress)})
+		next.confirm(next.version, resp.Claim{}.With(slot, slot))
+		if len(to.messages) != 1 || to.messages[0].Replayed || len(to.topics) > 0 {
+			t.Errorf("after the confirmation it delivered %v, and interrupted %v", to.messages, to.topics)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -106,10 +107,9 @@ func (l *Listener) noteProgress(p *tap) {
 		if s.tap != p || p.confirmed < s.version {
 			continue
 		}
-		i, _ := slices.BinarySearchFunc(p.progress, slot, func(e resp.Extent, slot uint16) int { return cmp.Compare(e.Last, slot) })
-		switch told := i < len(p.progress) && p.progress[i].First <= slot; {
+		switch at, told := p.progressIn(slot); {
 		case told:
-			if !s.progressTo(p.progress[i].Place, p.claim.Has(slot)) {
+			if !s.progressTo(at, p.claim.Has(slot)) {
 				broken = append(broken, slot)
 			}
 		case s.assured && p.claim.Has(slot):
@@ -117,4 +117,26 @@ func (l *Listener) noteProgress(p *tap) {
 		}
 	}
 	l.interrupt(broken)
+}
+
+func (p *tap) progressIn(slot uint16) (at resp.Place, told bool) {
+	i, _ := slices.BinarySearchFunc(p.progress, slot, func(e resp.Extent, slot uint16) int { return cmp.Compare(e.Last, slot) })
+	if i == len(p.progress) || p.progress[i].First > slot {
+		return at, false
+	}
+	return p.progress[i].Place, true
+}
+
+// failoverMax is how long after a source's last word a listener takes its silence for a failover.
+const failoverMax = 3 * time.Second
+
+func (s *source) spokeLately() bool { return s.tap != nil && time.Since(s.tap.heardAt) < failoverMax }
+
+// resume is for a slot that is wanted again. It counts from the source's last word, so that if that has just failed, the next repeats what has come since.
+func (s *source) resume(slot uint16) {
+	if s.assured = false; s.spokeLately() {
+		if at, told := s.tap.progressIn(slot); told {
+			s.progressTo(at, false)
+		}
+	}
 }

@@ -35,6 +35,7 @@ type tap struct {
 	version, sent, confirmed uint64                  // Every change makes a version, and a round sends and confirms the latest.
 	claim                    resp.Claim
 	progress                 resp.Extents // This came with the claim.
+	heardAt                  time.Time    // This is when those came.
 	doubted                  bool         // The node is silent, or the tap has ended.
 }
 
@@ -185,7 +186,7 @@ func (p *tap) receive(conn *connection, rounds <-chan round, confirmed chan stru
 		p.reads.Add(1)
 		m, isMessage := r.message()
 		if isMessage {
-			messages, bytes = append(messages, m), bytes+len(m.Name)+len(m.Channel)+len(m.Payload)+messageBytes
+			messages, bytes = append(messages, m), bytes+bytesOf(&m)
 		}
 		if len(messages) > 0 && (!isMessage || conn.from.Buffered() == 0 || bytes >= passBytesMax) {
 			p.listener.pass(p, messages)
@@ -209,11 +210,16 @@ func (p *tap) receive(conn *connection, rounds <-chan round, confirmed chan stru
 // Messages are passed on in lists of about passBytesMax, in which each counts for messageBytes besides its text.
 const passBytesMax, messageBytes = 64 << 10, 64
 
+func bytesOf(m *resp.Message) int {
+	return len(m.Name) + len(m.Channel) + len(m.Payload) + messageBytes
+}
+
 func (p *tap) confirm(version uint64, claim resp.Claim) {
 	l := p.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.confirmed, p.claim, p.doubted = version, claim, p.retired()
+	p.heardAt = time.Now()
 	l.noteProgress(p)
 	l.release()
 }
