@@ -48,6 +48,9 @@ func (l *loop) announce(m recentMessage) {
 	r.messages, r.bytes = append(r.messages, m), r.bytes+m.bytes()
 	l.trimRecent()
 	left := max(0, bulletinComparedMax-a.compared)
+	if m.place.Number > 0 {
+		left = min(left, command.MessageComparedMax)
+	}
 	compared := l.hub.match(m.Message, left, func(t *topic) {
 		if t != a.topic {
 			l.finishAnnouncing()

@@ -5,7 +5,7 @@
 **Cause.** Each message was charged the worst case of every pattern, against its publisher's limit on work.
 
 **Fix.** It is charged what was really compared. One user's patterns with the same prefix may take 512 KiB at an address, beyond which `PSUBSCRIBE` is refused. That many already failed every channel of 64 bytes. Patterns that are made to be costly, at many addresses at once or against very long channels, could still pass the limit.
-So from format level 11 on, matching counts towards no limit of the publisher. A hub spends at most 64 MiB of comparing on the messages of one commit, and beyond that it closes the subscribers of patterns.
+So from format level 11 on, matching counts towards no limit of the publisher. A hub spends at most 2 MiB of comparing on one message and 64 MiB on those of one commit, and beyond that it closes the subscribers of patterns. With only the second bound, one message took so long on a busy machine that its sale got `UNCERTAIN`.
 
 **Test.** `publishing.TestOneUsersPatternsStopNobodysPublishing` and `TestCostlyPatternsCloseTheirSubscriberAndFailNoSale`.
 

@@ -62,6 +62,9 @@ type Audience interface {
 // ComparedMax is how many bytes one batch may compare in matching patterns.
 const ComparedMax = stepsMax * comparedPerStep
 
+// MessageComparedMax is how many one logged message may take.
+const MessageComparedMax = ComparedMax / 16
+
 const comparedPerStep = 16
 
 // TimeToCompare estimates how long that takes for so many bytes.
@@ -84,7 +87,11 @@ func publish(c *Call, args [][]byte) error {
 	m := Message{Channel: text[:len(channel)], Payload: text[len(channel):], Sharded: string(args[0]) == "spublish", Handoff: c.Tenure().Version, Slot: placement.Slot(channel)}
 	var receivers, compared int
 	if c.Batch.Audience != nil {
-		receivers, compared = c.Batch.Audience.Receivers(m, ComparedMax-c.outbox.compared)
+		left := ComparedMax - c.outbox.compared
+		if c.level >= format.Second {
+			left = min(left, MessageComparedMax)
+		}
+		receivers, compared = c.Batch.Audience.Receivers(m, left)
 	}
 	c.outbox.compared += compared
 	steps := keepSteps
