@@ -16,7 +16,7 @@ The leader resigned at 3.6 s, on a rival's report that was older than the loss o
 
 - A replica waits for others only if one of them could win without it (`Replica.Needed`). That now covers the whole wait after a resignation, and the wait after a vote that it refused.
 - A voter that is not yet free keeps the request for a pre-vote that has the longest log, and answers it when it is. To Raft, that is only a late message.
-- A follower forgets a leader that stands again, where it used to ignore the request. [The study of floods](../steady-tests-floods.md) had named that cure for a needless second election.
+- A follower forgets a leader that stands again, as it already did when that leader asked who led. [The study of floods](../steady-tests-floods.md) had named that cure for a needless second election.
 
 None of these changes who counts, or what a vote promises.
 

@@ -18,3 +18,6 @@ But that majority had two suspects in it, and so was no quorum. The heir lacked 
 ## The cost
 
 A slow leader keeps such a group until its suspects have caught up, or it can hand the group over.
+
+Two planted bugs had to follow. With a snapshot that is dropped for its term, `TestASnapshotOutlastsASuspectInACrashLoop` now passed, so `TestASnapshotOutlastsItsTerm` forces the changes of term, and catches it.
+A quorum of two of two with a suspect is now caught a step sooner in the same scenario, as a second vote and not as a second leader.

@@ -51,11 +51,16 @@ func (r *Replica) acquaintances() []placement.NodeID {
 	return slices.Compact(nodes)
 }
 
+// noteLeaderless is for a message that no leader sends. If it comes from this replica's, there is no need to wait out its silence.
+func (r *Replica) noteLeaderless(m *Message) {
+	if m.From == r.leader {
+		r.forgetLeader()
+	}
+}
+
 func (r *Replica) onAsk(m *Message) {
 	r.process()
-	if m.From == r.leader {
-		r.forgetLeader() // it has stepped down, and there is no need to wait out its silence
-	}
+	r.noteLeaderless(m)
 	r.report(m.From)
 	if change, ok := r.config.Admit(m.From, r.target); ok && r.mayChangeMembers() {
 		r.proposeChange(change)

@@ -9,8 +9,8 @@ import (
 // message, as the network might, so none can break what Raft itself guarantees.
 
 func (r *Replica) onVoteRequest(m *Message) {
-	if m.From == r.leader && m.Term > r.term { // It has stepped down. The library would stay loyal to it, and so ignore it.
-		r.forgetLeader()
+	if m.Term > r.term {
+		r.noteLeaderless(m)
 	}
 	if !r.freeToAnswer(m) {
 		r.putOffAnswer(m)
