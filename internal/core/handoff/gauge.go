@@ -8,11 +8,15 @@ const (
 
 	// A part should add between these two to the time of the quickest step. A group stops being served after about two seconds.
 	delayMin, delayMax = 150 * time.Millisecond, 500 * time.Millisecond
+
+	// The route or the disks may have slowed down, and only a small part can show that. So a gauge that has been held back this often begins again.
+	heldMax = 8
 )
 
 // A Gauge learns from a mover's steps how large its parts may be. It begins with small ones, and its zero value is ready.
 type Gauge struct {
 	doublings int
+	held      int           // parts that were too slow for the allowance to grow
 	quickest  time.Duration // of the steps that were answered
 }
 
@@ -24,7 +28,13 @@ func (g *Gauge) Note(bytes int, took time.Duration, answered bool) {
 	if answered && (g.quickest == 0 || took < g.quickest) {
 		g.quickest = took
 	}
-	switch delay := took - g.quickest; {
+	delay := took - g.quickest
+	if delay >= delayMin && bytes > 0 && g.Allowance() < allowanceMax {
+		g.held++
+	}
+	switch {
+	case g.held == heldMax:
+		*g = Gauge{}
 	case delay > delayMax && bytes > 0:
 		g.doublings = max(0, g.doublings-1)
 	case delay < delayMin && answered && bytes >= g.Allowance() && g.Allowance() < allowanceMax:

@@ -56,3 +56,20 @@ func TestPartsAreSizedByWhatTheLinksCarry(t *testing.T) {
 		}
 	}
 }
+
+func TestPartsGrowAgainAfterRoundTripsHave(t *testing.T) {
+	for _, trip := range []time.Duration{350 * time.Millisecond, time.Second} {
+		for quickSteps := range 8 {
+			var g Gauge
+			for range 1 + quickSteps {
+				g.Note(g.Allowance(), 60*time.Millisecond, true)
+			}
+			for range 20 {
+				g.Note(g.Allowance(), trip, true)
+			}
+			if g.Allowance() < allowanceMax {
+				t.Errorf("after %d quick steps and 20 of %v, parts have %d bytes on a wide link", 1+quickSteps, trip, g.Allowance())
+			}
+		}
+	}
+}
