@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	levels "github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -158,27 +159,39 @@ func (c *copier) freezeAll(ctx context.Context, length time.Duration) error {
 // stepEverywhere sends each node one request for all its groups, and all at once. Clients wait meanwhile, so it must not take longer for a larger cluster.
 func (c *copier) stepEverywhere(ctx context.Context, step cutStep, byNode map[string]numbers) (map[string]numbers, error) {
 	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(max(1, len(byNode)) * cutsAtOnce)
+	var mu sync.Mutex
 	answers := map[string]numbers{}
 	for addr, groups := range byNode {
-		left, answered := maps.Clone(groups), numbers{}
+		answered := numbers{}
 		answers[addr] = answered
-		tasks.Go(func() error {
-			for group, n := range left { // A node of an earlier release answers for one at a time.
-				delete(left, group)
-				answer, err := call(ctx, c, addr, chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Cut: c.cut.name, Step: step, N: n, Others: left})
+		for _, req := range c.requestsFor(step, groups) {
+			tasks.Go(func() error {
+				answer, err := call(ctx, c, addr, req)
 				if err != nil {
 					return err
 				}
-				answered[group] = answer.N
-				for other, n := range answer.Others {
-					answered[other] = n
-					delete(left, other)
-				}
-			}
-			return nil
-		})
+				mu.Lock()
+				defer mu.Unlock()
+				answered[req.Group] = answer.N
+				maps.Copy(answered, answer.Others)
+				return nil
+			})
+		}
 	}
 	return answers, tasks.Wait()
+}
+
+// requestsFor returns one request for all of a node's groups, or one for each if the node may be of an earlier release.
+func (c *copier) requestsFor(step cutStep, groups numbers) (requests []chunkRequest) {
+	for group, n := range groups {
+		if len(requests) > 0 && c.writer.manifest.Level != levels.First {
+			requests[0].Others[group] = n
+		} else {
+			requests = append(requests, chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Cut: c.cut.name, Step: step, N: n, Others: numbers{}})
+		}
+	}
+	return requests
 }
 
 // founded lists the groups that may have keys.

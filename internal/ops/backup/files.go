@@ -19,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	levels "github.com/harrowgate/tappet/internal/format"
 )
 
 // A backup is a directory: a file for each group, a manifest, and their checksums in the format
@@ -29,13 +30,23 @@ import (
 //
 // Formats 2 and 3 have the same files. They differ in what their checksums prove: some releases that wrote
 // format 2 summed whatever had arrived, so a file that lost a chunk on its way still matches its checksum.
+//
+// Format 4 is that of a cluster at format level 11, whose snapshots have forms that an earlier release would misread.
 const (
-	format            = 3
+	format            = 4
 	firstProvenFormat = 3
 
 	manifestName = "manifest.json"
 	sumsName     = "SHA256SUMS"
 )
+
+// formatFor returns the earliest format that a backup of a cluster at the level can have.
+func formatFor(level levels.Level) int {
+	if level < levels.Second {
+		return firstProvenFormat
+	}
+	return format
+}
 
 // writeGroup writes a group's file.
 func writeGroup(w io.Writer, cluster string, state *kv.Frozen) error {
@@ -50,12 +61,13 @@ func fileOf(group placement.GroupID) string { return fmt.Sprintf("group-%04d", g
 
 // A Manifest describes a backup. Each group is as it was at one instant from Started to Finished.
 type Manifest struct {
-	Format   int       `json:"format"`
-	Cluster  string    `json:"cluster"`
-	Started  time.Time `json:"started"`
-	Finished time.Time `json:"finished"`
-	Groups   int       `json:"groups"`
-	Keys     int64     `json:"keys"`
+	Format   int          `json:"format"`
+	Cluster  string       `json:"cluster"`
+	Level    levels.Level `json:"level,omitempty"` // of that cluster
+	Started  time.Time    `json:"started"`
+	Finished time.Time    `json:"finished"`
+	Groups   int          `json:"groups"`
+	Keys     int64        `json:"keys"`
 	// Terms has, from group 1, the term of the leader or the log that each file came from, or 0 if that is not known.
 	Terms []uint64 `json:"terms,omitempty"`
 	// Salvaged means that it was made from the directories of stopped nodes. The times are then those of the salvage.

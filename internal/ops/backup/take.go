@@ -36,7 +36,7 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Cluster: l.Cluster, Started: started, Groups: len(l.Groups) - 1}
+	m := &Manifest{Cluster: l.Cluster, Level: l.Level, Started: started, Groups: len(l.Groups) - 1}
 	c := &copier{leaders: l}
 	var lacks []string
 	if partial {
@@ -115,7 +115,7 @@ func (c *copier) copy(ctx context.Context, group placement.GroupID) error {
 			c.cut.late.swap(group, true)
 		}
 		return c.copies.run(func() error {
-			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Abandons: tries, Cut: cut}
+			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Format: c.writer.manifest.Format, Abandons: tries, Cut: cut}
 			tries = append(tries, first.Begin)
 			return c.writer.save(group, func(file io.Writer) (uint64, error) { return download(ctx, c, from, first, file) })
 		})

@@ -47,7 +47,7 @@ func Salvage(ctx context.Context, nodeDirs []string, backupDir string, o Options
 	if _, err := s.verdict(); err != nil {
 		return nil, err
 	}
-	m := &backup.Manifest{Cluster: s.dirs[0].Cluster, Started: started, Groups: len(s.groups), Salvaged: true}
+	m := &backup.Manifest{Level: s.layout.Level, Cluster: s.dirs[0].Cluster, Started: started, Groups: len(s.groups), Salvaged: true}
 	return m, backup.Write(backupDir, m, func(w *backup.Writer) (err error) {
 		if err := s.saveAll(ctx, w); err != nil {
 			return err
