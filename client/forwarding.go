@@ -130,8 +130,8 @@ func (r *reply) greeting() (resp.Greeting, error) {
 	if len(r.items) < 4 {
 		return resp.Greeting{}, r.refusal()
 	}
-	guessed := len(r.items) > 4 && r.items[4].number != 0
-	return resp.Greeting{Cluster: r.items[0].text, Role: r.items[1].text, Plain: r.items[2].text, UnixMilli: r.items[3].number, Guessed: guessed}, nil
+	flag := func(i int) bool { return len(r.items) > i && r.items[i].number != 0 }
+	return resp.Greeting{Cluster: r.items[0].text, Role: r.items[1].text, Plain: r.items[2].text, UnixMilli: r.items[3].number, Guessed: flag(4), Disputed: flag(5)}, nil
 }
 
 // askGreeting queues the question, and gives then the answer.

@@ -13,7 +13,11 @@ import (
 const nodesApartMax = 250 * time.Millisecond
 
 // A clock carries the cluster's time forward by the monotonic clock, so that this machine's wall clock does not matter.
-type clock struct{ last atomic.Pointer[reading] }
+type clock struct {
+	last     atomic.Pointer[reading]
+	known    atomic.Bool // Some node has told a time that it was sure of.
+	disputed atomic.Bool // The latest said that its clocks disagree.
+}
 
 // A reading says that the cluster's time was this at that moment.
 type reading struct{ was, at time.Time }
@@ -31,11 +35,22 @@ func (c *clock) at(moment time.Time) time.Time {
 func (c *clock) ask(ctx context.Context, cluster *client.Client) (resp.Greeting, error) {
 	asked := time.Now()
 	greeting, err := cluster.Greeting(ctx)
-	if err == nil && (!greeting.Guessed || c.last.Load() == nil) {
-		c.learn(time.UnixMilli(greeting.UnixMilli), asked, time.Now())
+	if err == nil {
+		c.hear(greeting, asked, time.Now())
 	}
 	return greeting, err
 }
+
+func (c *clock) hear(g resp.Greeting, asked, answered time.Time) {
+	sure := !g.Guessed && !g.Disputed
+	if sure || c.last.Load() == nil {
+		c.learn(time.UnixMilli(g.UnixMilli), asked, answered)
+	}
+	c.disputed.Store(g.Disputed)
+	c.known.CompareAndSwap(false, sure)
+}
+
+func (c *clock) isDisputed() bool { return c.disputed.Load() && !c.known.Load() }
 
 // learn takes a time that a node read between a question and its answer. It moves the clock only if
 // the two cannot be reconciled, so a slow answer never sets it back.

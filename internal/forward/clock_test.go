@@ -3,6 +3,8 @@ package forward
 import (
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 func TestTheProxysClockFollowsTheClustersAndNoSlowAnswer(t *testing.T) {
@@ -15,5 +17,18 @@ func TestTheProxysClockFollowsTheClustersAndNoSlowAnswer(t *testing.T) {
 		if off := c.at(start.Add(time.Minute)).Sub(cluster.Add(time.Minute)); off != 0 {
 			t.Errorf("with the cluster %v ahead, the proxy is %v off", ahead, off)
 		}
+	}
+}
+
+func TestAProxyTellsNoDisputedTime(t *testing.T) {
+	var c clock
+	now := time.Now()
+	slow := resp.Greeting{UnixMilli: now.UnixMilli() - 10_000, Disputed: true}
+	if c.hear(slow, now, now); !c.isDisputed() {
+		t.Error("it believes a disputed time")
+	}
+	c.hear(resp.Greeting{UnixMilli: now.UnixMilli()}, now, now)
+	if c.hear(slow, now, now); c.isDisputed() || c.at(now).UnixMilli() != now.UnixMilli() {
+		t.Errorf("it has given up a time that it knew, for %v", c.at(now))
 	}
 }

@@ -39,7 +39,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer scout.Close()
 	id, _ := clusterid.Split(p.Cluster.Password)
 	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }}
-	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, AgreedTime: logins.clock.now}
+	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, AgreedTime: logins.clock.now, DisputesTime: logins.clock.isDisputed}
 	if hasUsers {
 		config.Users, plain.LearnLogin = logins.users.Load, loginLearner(logins)
 	}

@@ -66,6 +66,8 @@ func parseTry(mode resp.BatchMode, args [][]byte) (_ command.Blocking, ok bool) 
 	return b, ok && len(args) == 1 && 0 <= micros && micros < reply.Forever.Microseconds()
 }
 
+func (s *Server) disputesTime() bool { return s.config.DisputesTime != nil && s.config.DisputesTime() }
+
 func (c *conn) appendGreeting(b []byte) []byte {
 	s := c.server
 	if !c.clusterChecked {
@@ -73,6 +75,7 @@ func (c *conn) appendGreeting(b []byte) []byte {
 	}
 	g := resp.Greeting{Cluster: s.clusterID(), Plain: s.config.PlainAddr, UnixMilli: s.config.TokenTime().UnixMilli()}
 	g.Guessed = s.config.GuessesTime != nil && s.config.GuessesTime()
+	g.Disputed = s.disputesTime()
 	if s.config.Users != nil {
 		g.Role = c.role.String()
 	}

@@ -355,6 +355,7 @@ func (s *Server) appendStateless(out []byte, b *command.Batch, version resp.Vers
 	var runner command.Runner
 	r := command.Reply{RESP3: version == resp.V3}
 	r.Budget = budget
+	runner.DisputeTime(s.disputesTime())
 	runner.RunStateless(b, s.config.AgreedTime(), &r)
 	if r.Err == command.NeedsSlot || r.Withheld {
 		return nil, !r.Withheld

@@ -52,6 +52,8 @@ type Config struct {
 	TokenTime func() time.Time
 	// GuessesTime, if set, reports whether TokenTime may be that of a wrong clock, because too few others have been heard.
 	GuessesTime func() bool
+	// DisputesTime, if set, reports whether the clocks that AgreedTime might go by disagree.
+	DisputesTime func() bool
 	// PlainAddr is where clients reach the node's plain address, if it has one.
 	PlainAddr string
 	// Plain is set if this server is itself a plain address.

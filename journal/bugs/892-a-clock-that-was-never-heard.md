@@ -5,7 +5,15 @@ The model that mended [B819](819-one-clock-dates-streams.md) found this remainde
 A node remembers its peers' clocks only while it runs. If it starts while one node of three is down, it knows two clocks. If those differ, it takes the earlier, which is the wrong one if the wrong clock is behind.
 `TIME`, `EXAT` and the idle times of streams then go by that clock until the third node is heard. With five nodes, it takes two that were never heard and two wrong clocks.
 
-## State
+## The fix
 
-It is open. `group.TestANodeThatNeverHeardAVoterIsNotMisledByOneSlowClock` shows it, and is marked as expected to fail.
-Two cures have yet to be tried. Peers could pass on the clocks that they remember, which needs a new field between nodes. Where nobody remembers, as after a power cut, commands that need the time could be refused until the clocks agree.
+Two clocks that disagree cannot say which is right, so the time is *disputed*. While that lasts, a batch that shows a Unix time, stores one or goes by one is refused whole, with `TRYAGAIN` (`Call.needTime`).
+A proxy that has never been told a sure time refuses `TIME` too.
+
+Peers could also pass on the clocks that they remember. That was not built, since it needs a new field between nodes, and does not help after a power cut.
+
+`group.TestANodeThatNeverHeardAVoterIsNotMisledByOneSlowClock` was marked, and now also tries four commands. `forward.TestAProxyTellsNoDisputedTime` is new.
+
+## The cost
+
+Streams, `TIME` and absolute expiries are unavailable in that state, even where the earlier clock is the right one. Clocks that are under 2 s apart still go by the earlier. A feed's ids do so in any case, so that sales go on.

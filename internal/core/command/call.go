@@ -66,6 +66,9 @@ func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	if row.Flags&Scripted != 0 {
 		c.tick()
 	}
+	if row.Flags&Dated != 0 {
+		c.needTime()
+	}
 	c.fail(row.Run(c, args))
 	if edits := c.EditsSince(savepoint); len(edits) > 0 {
 		c.guardFeeds(row, edits)
@@ -91,37 +94,4 @@ func (c *Call) GetString(key []byte) (v kv.Value, expiry int64, present bool, er
 		c.original = original{append(c.original.key[:0], key...), v.Large}
 	}
 	return v, expiry, present, nil
-}
-
-// A clock is the time at which a batch runs. It stands still meanwhile.
-type clock struct {
-	logTime   time.Duration // The leader's, which may be later than that of a committed view.
-	wall      int64
-	micros    int64 // This is what TIME says, in Unix microseconds.
-	agreed    int64 // See Clocks.
-	wallToLog int64 // Log time less Unix time, in milliseconds.
-}
-
-// UnixMilli returns the time by the leader's wall clock.
-func (c *clock) UnixMilli() int64 { return c.wall }
-
-// tick gives a script or a transaction a later TIME than the one before, since rate limiters name each request by it. The wall clock
-// is read only once a turn. A script takes over a microsecond, so the count does not outrun the clock.
-func (c *clock) tick() { c.micros++ }
-
-// tickedMillisMax is how far TIME stays ahead of a wall clock that has gone back, so as not to repeat itself.
-const tickedMillisMax = 250
-
-// advance keeps wallToLog still for as long as the clocks agree with it, so that one Unix time is one log time.
-// The wall clock is cut to milliseconds, so steady clocks show a lead of log time over it that wavers within one.
-// The true lead is at most that, so rounding up never shortens a hold.
-func (c *clock) advance(logTime time.Duration, wall int64) {
-	c.logTime, c.wall = logTime, max(wall, 0)
-	if ahead := c.micros/1000 - c.wall; ahead < 0 || ahead > tickedMillisMax {
-		c.micros = 1000 * c.wall
-	}
-	least, most := logTime.Milliseconds()-c.wall, kv.MillisUp(logTime)+1-c.wall
-	if c.wallToLog < least || c.wallToLog > most {
-		c.wallToLog = kv.MillisUp(logTime) - c.wall
-	}
 }

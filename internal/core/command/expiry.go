@@ -42,6 +42,8 @@ func (c *Call) showExpiry(expiry int64, u unit) int64 {
 	origin := c.wallToLog
 	if u.relative() {
 		origin = kv.MillisUp(c.logTime)
+	} else {
+		c.needTime()
 	}
 	millis := min(uint64(max(expiry, origin)-origin), math.MaxInt64) // It is unsigned so that nothing overflows.
 	return int64((millis + uint64(u.millis())/2) / uint64(u.millis()))
@@ -143,6 +145,7 @@ func (c *Call) parseExpiry(name []byte, u unit, arg []byte) (int64, error) {
 	if u.relative() {
 		return expiryAfter(kv.MillisUp(c.logTime), millis), nil
 	}
+	c.needTime()
 	return c.gives(expiryAfter(c.wall+c.wallToLog, max(millis, 0)-c.wall)), nil
 }
 

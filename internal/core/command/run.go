@@ -70,7 +70,7 @@ func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 
 // RunStateless answers a batch that looks at no data. It needs no leader.
 func (x *Runner) RunStateless(b *Batch, now time.Time, r *Reply) {
-	x.call = Call{Batch: b, clock: clock{wall: now.UnixMilli(), micros: now.UnixMicro()}}
+	x.call = Call{Batch: b, clock: clock{wall: now.UnixMilli(), micros: now.UnixMicro(), disputed: x.call.disputed}}
 	x.run(r)
 }
 

@@ -7,7 +7,7 @@ func init() {
 	register(
 		Row{Name: "ping", Arity: -1, Run: ping},
 		Row{Name: "echo", Arity: 2, Run: ping},
-		Row{Name: "time", Arity: 1, Run: tellTime},
+		Row{Name: "time", Arity: 1, Flags: Dated, Run: tellTime},
 	)
 }
 

@@ -56,7 +56,7 @@ const (
 	Restores
 	// Scripted marks a command that names scripts. The connection attaches those to the batch.
 	Scripted
-	// Dated marks a command that stores Unix times, or compares them. Like a script, it gets a time that most of the group's clocks bear out.
+	// Dated marks a command that always shows Unix times, stores them or compares them. It is refused while the time is disputed.
 	Dated
 	// Internal marks a command that only nodes and their tools send. Clients cannot name it.
 	Internal

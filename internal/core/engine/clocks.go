@@ -10,9 +10,10 @@ import (
 
 // Offsets say what to add to the node's own wall clock. They are 0 until it has heard a majority of some group.
 type Offsets struct {
-	Agreed Millis // This gives the time by which commands run.
-	Token  Millis // This gives the time by which forwarders date their tokens.
-	Known  bool   // The clocks that may be right are near enough to each other for a token to suit them all.
+	Agreed   Millis // This gives the time by which commands run.
+	Token    Millis // This gives the time by which forwarders date their tokens.
+	Known    bool   // The clocks that may be right are near enough to each other for a token to suit them all.
+	Disputed bool   // See group.Group.TimeDisputed.
 }
 
 // Millis is a length of time. A wrong clock can be further off than a time.Duration can say.
@@ -25,7 +26,7 @@ func (e *Engine) offsets() Offsets {
 	for _, h := range e.replicas {
 		if clocks := h.TokenClocks(); h.id != placement.Meta && len(clocks) > 0 {
 			known := clocks[len(clocks)-1]-clocks[0] < kv.RetryWindowMillis/2
-			return Offsets{Millis(h.AgreedWall() - e.now.Wall), Millis(earliestUnspent(clocks, e.spent) - e.now.Wall), known}
+			return Offsets{Millis(h.AgreedWall() - e.now.Wall), Millis(earliestUnspent(clocks, e.spent) - e.now.Wall), known, h.TimeDisputed()}
 		}
 	}
 	return Offsets{}

@@ -23,6 +23,7 @@ func (g *Group) clocksFor(req *Request) command.Clocks {
 	c, now := &g.reign.clocks, g.host.Now()
 	if c.readAt != now || c.Wall == 0 {
 		*c = wallClocks{Clocks: command.Clocks{Wall: cmp.Or(g.AgreedWall(), g.ownWall())}, readAt: now}
+		g.reign.runner.DisputeTime(g.TimeDisputed())
 	}
 	if req.HasToken() && (c.Agreed == 0 || !req.Timely(c.Agreed)) {
 		clocks := g.credibleClocks()
@@ -49,6 +50,16 @@ func (g *Group) AgreedWall() int64 {
 		return own
 	}
 	return middle
+}
+
+// disputeMillis is further apart than right clocks ever seem.
+const disputeMillis = 2000
+
+// TimeDisputed reports whether the clocks that may be right disagree. That takes a voter that has not been heard since this node started.
+func (g *Group) TimeDisputed() bool {
+	var room [placement.Replicas]int64
+	clocks, unheard := g.heardClocks(room[:0]), func(id membership.ID) bool { return g.host.Health(id.Node()).Wall <= 0 }
+	return len(clocks) > 1 && clocks[len(clocks)-1]-clocks[0] > disputeMillis && slices.ContainsFunc(g.replica.Config().Voters, unheard)
 }
 
 // heardClocks returns, in order, the voters' clocks that no majority outvotes, or none until a majority has been heard.

@@ -3,8 +3,8 @@ package group
 import (
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const (
@@ -40,8 +40,19 @@ func TestARequestsAgeGoesByTheAgreedTime(t *testing.T) {
 }
 
 func TestANodeThatNeverHeardAVoterIsNotMisledByOneSlowClock(t *testing.T) {
-	known.Bug(t, 892, "a script saw the wrong clock")
 	r := newRig(t, false)
-	r.walls, r.now = [5]int64{0, rightWall, rightWall - hourMillis, 0}, r.now+1
-	r.expect(string(r.eval(0).Reply.First().Bytes) != "32400", "a script saw the wrong clock")
+	for _, third := range []int64{0, rightWall} {
+		r.walls, r.now = [5]int64{0, rightWall, rightWall - hourMillis, third}, r.now+1
+		plain := r.send("set k held ex 600")
+		r.settle()
+		dated := []*Request{r.eval(0)}
+		for _, line := range []string{"expiretime k", "expireat k 36600", "set k held exat 36600", "xadd {k}log * a b"} {
+			dated = append(dated, r.send(line))
+		}
+		r.settle()
+		r.got(plain, "OK")
+		for i, req := range dated {
+			r.expect((req.Reply.Err == command.TimeDisputed) == (third == 0), "with the third clock at %d, request %d got %v", third, i, req.Reply.Err)
+		}
+	}
 }

@@ -80,12 +80,13 @@ type Greeting struct {
 	Plain     string // The node's plain address, if it has one.
 	UnixMilli int64  // The time by most of the node's peers, which is what tokens are judged by.
 	Guessed   bool   // The node has heard too few clocks to know that time. It is sent as 0 or 1, and not at all by release 1.0.
+	Disputed  bool   // The clocks that it has heard disagree, so TIME must not tell that time. It is sent likewise.
 }
 
 // Append appends the greeting as a reply.
 func (g Greeting) Append(b []byte) []byte {
-	b = AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 5), g.Cluster), g.Role), g.Plain)
-	return AppendInt(AppendInt(b, g.UnixMilli), int64(wire.Bit(g.Guessed)))
+	b = AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 6), g.Cluster), g.Role), g.Plain)
+	return AppendInt(AppendInt(AppendInt(b, g.UnixMilli), int64(wire.Bit(g.Guessed))), int64(wire.Bit(g.Disputed)))
 }
 
 // NodeLibrary is the lib-name that a node's forwarder gives at another node's plain address.

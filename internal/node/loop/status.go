@@ -67,3 +67,6 @@ func (l *Loop) TokenTime() time.Time { return l.status.Load().Offsets.Token.Afte
 
 // KnowsTime reports whether the node has heard enough clocks for TokenTime to be more than a guess.
 func (l *Loop) KnowsTime() bool { return l.status.Load().Offsets.Known }
+
+// DisputesTime reports whether AgreedTime may be a wrong clock's, because those that the node has heard disagree.
+func (l *Loop) DisputesTime() bool { return l.status.Load().Offsets.Disputed }

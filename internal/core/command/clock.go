@@ -1,0 +1,51 @@
+package command
+
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// A clock is the time at which a batch runs. It stands still meanwhile.
+type clock struct {
+	logTime   time.Duration // The leader's, which may be later than that of a committed view.
+	wall      int64
+	micros    int64 // This is what TIME says, in Unix microseconds.
+	agreed    int64 // See Clocks.
+	wallToLog int64 // Log time less Unix time, in milliseconds.
+	disputed  bool  // See Runner.DisputeTime.
+}
+
+// DisputeTime says whether the wall clock that the runner is given may be a wrong one. If so, it refuses the batches that go by it.
+func (x *Runner) DisputeTime(disputed bool) { x.call.disputed = disputed }
+
+// needTime is for a command that shows a Unix time, stores one or goes by one.
+func (c *Call) needTime() {
+	if c.disputed && c.halt == OK {
+		c.halt = TimeDisputed
+	}
+}
+
+// UnixMilli returns the time by the leader's wall clock.
+func (c *clock) UnixMilli() int64 { return c.wall }
+
+// tick gives a script or a transaction a later TIME than the one before, since rate limiters name each request by it. The wall clock
+// is read only once a turn. A script takes over a microsecond, so the count does not outrun the clock.
+func (c *clock) tick() { c.micros++ }
+
+// tickedMillisMax is how far TIME stays ahead of a wall clock that has gone back, so as not to repeat itself.
+const tickedMillisMax = 250
+
+// advance keeps wallToLog still for as long as the clocks agree with it, so that one Unix time is one log time.
+// The wall clock is cut to milliseconds, so steady clocks show a lead of log time over it that wavers within one.
+// The true lead is at most that, so rounding up never shortens a hold.
+func (c *clock) advance(logTime time.Duration, wall int64) {
+	c.logTime, c.wall = logTime, max(wall, 0)
+	if ahead := c.micros/1000 - c.wall; ahead < 0 || ahead > tickedMillisMax {
+		c.micros = 1000 * c.wall
+	}
+	least, most := logTime.Milliseconds()-c.wall, kv.MillisUp(logTime)+1-c.wall
+	if c.wallToLog < least || c.wallToLog > most {
+		c.wallToLog = kv.MillisUp(logTime) - c.wall
+	}
+}
