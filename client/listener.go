@@ -46,15 +46,6 @@ type Listener struct {
 	early       map[resp.Topic]*setWaiter // These were confirmed before their leaders knew.
 }
 
-type setWaiter struct {
-	slots    []uint16     // It is nil for all of them.
-	topics   []resp.Topic // These are the ones that had no subscribers before.
-	versions map[*tap]uint64
-	deadline time.Time
-	done     func()
-	held     []resp.Message // See Listener.hold.
-}
-
 // NewListener returns one that works until ctx ends. It calls connect for a client, and again whenever that has been closed.
 func NewListener(ctx context.Context, connect func() (*Client, error), to resp.Recipient) *Listener {
 	return &Listener{
@@ -84,8 +75,10 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, done func()) {
 		slot, hasSlot := slotOf(t)
 		if l.topics[t] == 0 && n > 0 {
 			w.topics = append(w.topics, t)
-			if hasSlot && len(l.patterns)+len(l.bySlot[slot]) == 0 {
-				l.sources[slot].resume(slot)
+			if hasSlot {
+				l.resume(slot)
+			} else if len(l.patterns) == 0 {
+				l.resume(allSlots()...)
 			}
 			l.unconfirmed[t] = w
 		}
@@ -200,15 +193,21 @@ func (l *Listener) probed(c *Client, group uint16, call *Call) {
 	if call.Outcome != Done {
 		return
 	}
-	// A way round can repeat nothing, so it would end the subscriptions. A new leader may yet be found.
-	if s := &l.sources[call.slot]; call.answeredBy.isWayRound.Load() && s.assured && s.spokeLately() {
-		return
+	var p *tap
+	if call.answeredBy.isWayRound.Load() { // It can repeat nothing, so it would end the subscriptions.
+		if s := &l.sources[call.slot]; s.sound(call.slot) {
+			return
+		} else if p = l.standIn(c, call.slot); p == nil && s.assured && s.spokeLately() {
+			return
+		}
 	}
-	p := l.tapAt(call.answeredBy)
-	var broken []uint16
-	broken = l.adopt(p, call.slot, broken)
+	standsIn := p != nil
+	if !standsIn {
+		p = l.tapAt(call.answeredBy)
+	}
+	broken := l.adopt(p, call.slot, standsIn, nil)
 	for slot := group; slot < placement.Slots && c.routes.group(slot) == group; slot++ {
-		broken = l.adopt(p, slot, broken)
+		broken = l.adopt(p, slot, standsIn, broken)
 	}
 	l.interrupt(broken)
 }
@@ -225,114 +224,32 @@ func (l *Listener) interrupt(slots []uint16) {
 	l.to.Interrupt(topics)
 }
 
-// adopt makes a tap the source of a slot that lacks a sound one. If it replaces a lost connection to the same leader, that may have
-// hung up because of these very subscriptions. So they are not taken up again, and the slot is appended to broken.
-// So it is if the old source has never said how far it had got.
-func (l *Listener) adopt(p *tap, slot uint16, broken []uint16) []uint16 {
-	old := l.sources[slot]
-	if old.tap == p || old.sound(slot) {
+// adopt makes a tap the source of a slot that lacks a sound one. It appends the slot to broken if its subscriptions cannot go on there.
+func (l *Listener) adopt(p *tap, slot uint16, standsIn bool, broken []uint16) []uint16 {
+	s := &l.sources[slot]
+	if s.sound(slot) {
+		return broken
+	}
+	if s.standsIn = standsIn; s.tap == p {
 		return broken
 	}
 	for t := range l.bySlot[slot] {
-		if p.set(t, l.topics[t]); old.tap != nil {
-			old.tap.set(t, 0)
+		if p.set(t, l.topics[t]); s.tap != nil {
+			s.tap.set(t, 0)
 		}
 	}
-	if old.assured && old.tap.node != p.node {
+	switch {
+	case s.tap == nil:
+	case s.mayPassTo(p):
 		if p.missed == nil {
 			p.missed = new(resp.SlotSet)
 		}
 		p.missed.Add(slot)
-	} else if old.tap != nil {
-		broken, old.assured = append(broken, slot), false
+	default:
+		broken, s.assured = append(broken, slot), false
 	}
-	l.sources[slot] = old.passTo(p, p.advance())
+	s.tap, s.version, s.before = p, p.advance(), s.heard
 	return broken
-}
-
-// release ends the waits that are over.
-func (l *Listener) release() {
-	now := time.Now()
-	var held []resp.Message
-	l.waiters = slices.DeleteFunc(l.waiters, func(w *setWaiter) bool {
-		if !l.knows(w) {
-			if !now.After(w.deadline) && l.ctx.Err() == nil {
-				return false
-			}
-			for _, t := range w.topics {
-				if l.topics[t] > 0 {
-					l.early[t] = w
-				}
-			}
-		}
-		for _, t := range w.topics {
-			if l.unconfirmed[t] == w {
-				delete(l.unconfirmed, t)
-			}
-		}
-		held = append(held, l.takeHeld(w)...)
-		w.done()
-		return true
-	})
-	if len(held) > 0 {
-		l.to.Deliver(held)
-	}
-	l.interruptEarly()
-}
-
-const heldBytesMax = 8 << 20
-
-// hold reports whether it has kept a message until its subscription is confirmed. Clients such as Celery do not wait for
-// that before they cause a message, and in a failover that can reach the new leader first.
-func (l *Listener) hold(from *tap, m resp.Message) bool {
-	w := l.unconfirmed[m.Topic]
-	if w == nil || from.confirmed < w.versions[from] && !m.Replayed { // The latter is for an earlier subscription.
-		return false
-	}
-	m.Replayed = false
-	if w.held, l.heldBytes = append(w.held, m), l.heldBytes+bytesOf(&m); l.heldBytes > heldBytesMax {
-		l.takeHeld(w)
-	}
-	return true
-}
-
-func (l *Listener) takeHeld(w *setWaiter) (held []resp.Message) {
-	for i := range w.held {
-		l.heldBytes -= bytesOf(&w.held[i])
-	}
-	held, w.held = w.held, nil
-	return held
-}
-
-// interruptEarly ends the subscriptions that were confirmed early, once their leaders know. Those may have published meanwhile.
-func (l *Listener) interruptEarly() {
-	var topics []resp.Topic
-	known := map[*setWaiter]bool{}
-	for t, w := range l.early {
-		if _, judged := known[w]; !judged {
-			known[w] = l.knows(w)
-		}
-		if known[w] {
-			topics = append(topics, t)
-			delete(l.early, t)
-		}
-	}
-	if len(topics) > 0 {
-		l.to.Interrupt(topics)
-	}
-}
-
-// knows reports whether every leader that a waiter needs has confirmed its changes.
-func (l *Listener) knows(w *setWaiter) bool {
-	for p, version := range w.versions {
-		if p.confirmed < version && !p.doubted {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(w.slots, func(slot uint16) bool {
-		s := l.sources[slot]
-		return !s.sound(slot) || s.tap.confirmed < max(s.version, w.versions[s.tap])
-	})
 }
 
 // pass hands on those of a tap's messages that it is the source of, and waits until they have been taken.

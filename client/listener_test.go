@@ -91,25 +91,42 @@ func TestASubscriptionThatMeetsAFailoverGetsWhatTheNewLeaderHadFirst(t *testing.
 		slot, _ := slotOf(sales)
 		l := NewListener(t.Context(), nil, to)
 		l.running = true
-		dead := &tap{listener: l, node: new(node), doubted: true, heardAt: time.Now(), progress: resp.Extents{}.With(slot, resp.Place{Stamp: 1})}
+		dead := &tap{listener: l, node: new(node), doubted: true, heardAt: time.Now(), progress: resp.Extents{}.With(slot, resp.Place{Reign: resp.Reign{Term: 1}, Stamp: 1})}
 		l.sources[slot].tap = dead
 		l.Set(map[resp.Topic]int{sales: 1}, func() { to.messages = nil })
 
-		wayRound := new(node)
-		wayRound.isWayRound.Store(true)
-		if l.probed(nil, 0, &Call{Result: Result{Outcome: Done}, slot: slot, answeredBy: wayRound}); l.sources[slot].tap != dead {
-			t.Fatal("it did not wait for a new leader")
-		}
-
-		next := &tap{listener: l, node: new(node), topics: map[resp.Topic]struct{}{}, changes: map[resp.Topic]int{}}
+		next := &tap{listener: l, node: new(node), topics: map[resp.Topic]struct{}{}, changes: map[resp.Topic]int{}, progress: dead.progress}
 		l.taps[next.node] = next
-		l.adopt(next, slot, nil)
+		if l.standIn(nil, slot) != next {
+			t.Error("the follower could not stand in")
+		}
+		l.adopt(next, slot, false, nil)
 		next.sent = next.version
-		sale := resp.Message{Topic: sales, Channel: sales.Name, Place: resp.Place{Stamp: 2, Number: 1}, Replayed: true}
+		sale := resp.Message{Topic: sales, Channel: sales.Name, Place: resp.Place{Reign: resp.Reign{Term: 1}, Stamp: 2, Number: 1}, Replayed: true}
 		l.pass(next, []resp.Message{sale, resp.Extents{}.With(slot, sale.Place).As(resp.Progress)})
 		next.confirm(next.version, resp.Claim{}.With(slot, slot))
 		if len(to.messages) != 1 || to.messages[0].Replayed || len(to.topics) > 0 {
 			t.Errorf("after the confirmation it delivered %v, and interrupted %v", to.messages, to.topics)
 		}
 	})
+}
+
+// B799, B1024 and B1025.
+func TestWhereSubscriptionsMayGoOn(t *testing.T) {
+	leader, plain := new(node), new(node)
+	plain.isPlain.Store(true)
+	for what, c := range map[string]struct {
+		old source
+		may bool
+	}{
+		"another node that logs no messages":   {source{tap: &tap{node: new(node)}}, true},
+		"the same node, which logs them":       {source{tap: &tap{node: leader}, assured: true}, true},
+		"the same node, which logs none":       {source{tap: &tap{node: leader}}, false},
+		"the same node, which never took them": {source{tap: &tap{node: leader}, version: 1, assured: true}, false},
+		"a plain address":                      {source{tap: &tap{node: plain}}, false},
+	} {
+		if c.old.mayPassTo(&tap{node: leader}) != c.may {
+			t.Errorf("after %s, they should go on: %v", what, c.may)
+		}
+	}
 }

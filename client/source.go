@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,17 +20,24 @@ type source struct {
 	reached []resp.Topic // If it is a message's, these are the topics for which that has come.
 	before  resp.Place   // This is what heard was under the previous source, until this one's progress passes it.
 	// assured says that nothing is missing up to heard. It takes a node that tells its progress, which none does before format.Second.
-	assured bool
-	behind  uint8 // See behindRoundsMax.
+	assured  bool
+	standsIn bool  // See Listener.standIn.
+	behind   uint8 // See behindRoundsMax.
 }
 
 func (s *source) sound(slot uint16) bool {
 	return s.tap != nil && !s.tap.doubted && (s.tap.confirmed < s.version || s.tap.claim.Has(slot))
 }
 
-func (s source) passTo(p *tap, version uint64) source {
-	s.tap, s.version, s.before = p, version, s.heard
-	return s
+func (s *source) delivers(slot uint16) bool { return s.sound(slot) || s.standsIn && !s.tap.doubted }
+
+// mayPassTo reports whether the subscriptions may go on at another tap, with what that repeats.
+func (s *source) mayPassTo(p *tap) bool {
+	if s.tap.node == p.node { // If it hung up before it had taken them, it may do so because of them, and for ever.
+		return s.assured && s.tap.confirmed >= s.version
+	}
+	// Before format.Second nothing shows whether a message has gone with its leader. To close subscribers on a guess would lose more.
+	return !s.tap.node.isPlain.Load()
 }
 
 // listensTo reports whether something that a tap has brought counts. What is repeated does only in the round that has asked for it.
@@ -132,11 +140,51 @@ const failoverMax = 3 * time.Second
 
 func (s *source) spokeLately() bool { return s.tap != nil && time.Since(s.tap.heardAt) < failoverMax }
 
-// resume is for a slot that is wanted again. It counts from the source's last word, so that if that has just failed, the next repeats what has come since.
-func (s *source) resume(slot uint16) {
-	if s.assured = false; s.spokeLately() {
-		if at, told := s.tap.progressIn(slot); told {
-			s.progressTo(at, false)
+// resume is for slots that are about to be wanted. Each counts from its source's last word, so that if that has just failed, the next repeats what has come since.
+func (l *Listener) resume(slots ...uint16) {
+	for _, slot := range slots {
+		s := &l.sources[slot]
+		if len(l.patterns)+len(l.bySlot[slot]) > 0 {
+			continue
+		}
+		if s.assured = false; s.spokeLately() {
+			if at, told := s.tap.progressIn(slot); told {
+				s.progressTo(at, false)
+			}
 		}
 	}
+}
+
+const (
+	// standInLagMax is how far a stand-in may fall behind another replica, in log time, before that takes its place.
+	standInLagMax = time.Second
+	// searchedTapsMax bounds the taps that are opened in search of one.
+	searchedTapsMax = 16
+)
+
+// standIn returns a tap at a follower, for a slot whose leader is out of reach. That has the same messages, at the same places.
+// If it knows of none, it asks more nodes for their progress, and returns nil.
+func (l *Listener) standIn(c *Client, slot uint16) (best *tap) {
+	var furthest resp.Place
+	for _, p := range l.taps {
+		at, told := p.progressIn(slot)
+		if p == l.sources[slot].tap {
+			at.Stamp += uint64(standInLagMax)
+		}
+		if told && at.Term > 0 && !p.doubted && at.After(furthest) { // There is no term if it has only seen the slot leave.
+			best, furthest = p, at
+		}
+	}
+	if best != nil {
+		return best
+	}
+	c.routes.mu.Lock()
+	nodes := slices.Collect(maps.Values(c.routes.byAddr))
+	c.routes.mu.Unlock()
+	for _, n := range nodes {
+		if len(l.taps) < searchedTapsMax && !n.isPlain.Load() && !n.isWayRound.Load() {
+			l.tapAt(n)
+		}
+	}
+	return nil
 }

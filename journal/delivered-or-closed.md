@@ -5,7 +5,7 @@ each lost a committed message while its subscriber stayed connected. Libraries f
 
 | Option | Verdict |
 |---|---|
-| Close a slot's subscribers at every change of leader | Correct for B812, but every planned move closes every pattern's subscriber. It is what happens before format level 11, and when a proxy changes from one plain address to another. |
+| Close a slot's subscribers at every change of leader | Correct for B812, but every planned move closes every pattern's subscriber. It also [loses Celery's tasks](bugs/1025-closing-lost-celery-tasks.md). It remains only for a proxy that changes from one plain address to another. |
 | Log messages, and have each listener compare what it has heard with what a new leader can repeat | Chosen. [spec/mechanisms.md](../spec/mechanisms.md#publishing) has the rules. |
 | Have the leader relay a script's messages itself | Not built. A paused leader could send them after its client's later ones. |
 

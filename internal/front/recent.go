@@ -13,7 +13,7 @@ import (
 // A new leader serves publishers before listeners have found it. So a hub keeps its latest messages, and repeats them for those that ask.
 const (
 	recentBytesMax = 8 << 20
-	recentAgeMax   = 10 * time.Second
+	recentAgeMax   = time.Minute
 )
 
 type recentMessages struct {

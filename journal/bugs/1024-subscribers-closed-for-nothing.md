@@ -4,8 +4,4 @@
 
 **Cause.** A listener closes subscribers unless its new source vouches for what came in between. Neither a plain address nor a node below format level 11 can do so.
 
-**Fix.** A listener waits 3 s for a new leader before it takes a detour.
-
-**Test.** `client.TestASubscriptionThatMeetsAFailoverGetsWhatTheNewLeaderHadFirst`.
-
-**What stays.** The closing during an upgrade, and after a longer detour, is a chosen cost, which the manual states. Below level 11 nothing shows whether a message went with its leader, so the only other choice is to lose it with no sign.
+**Fix and test.** They are those of [B1025](1025-closing-lost-celery-tasks.md). We first called the closing during an upgrade a cost worth paying, which was a wrong guess.

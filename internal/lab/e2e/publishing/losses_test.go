@@ -1,8 +1,11 @@
 package publishing
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -11,7 +14,9 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/forward"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
@@ -131,5 +136,35 @@ func TestAnUnansweredRequestsSubscribersCanTell(t *testing.T) {
 	e2e.NoError(t, sub.SetReadDeadline(time.Now().Add(10*time.Second)))
 	if _, err := sub.Replies.Read(); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatal("it has heard nothing of the sale, and is still connected")
+	}
+}
+
+// B1025.
+func TestSubscriptionsOutlastADetour(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 3, Plain: true})
+	leader := e2e.LeaderOf(t, c, "sales")
+	inReach, cut := context.WithCancel(t.Context())
+	defer cut()
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err == nil && (addr == leader.Addr || addr == leader.Plain) {
+			context.AfterFunc(inReach, func() { conn.Close() })
+			err = inReach.Err()
+		}
+		return conn, err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	e2e.NoError(t, err)
+	served := make(chan error, 1)
+	proxy := forward.Proxy{Cluster: client.Options{Addrs: c.Addrs(), Dial: dial}, Log: slog.New(slog.DiscardHandler)}
+	go func() { served <- proxy.Serve(t.Context(), listener) }()
+	t.Cleanup(func() { e2e.NoError(t, <-served) })
+
+	sub := connect(t, listener.Addr().String()).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	cut()
+	for _, buyer := range []string{"ann", "bob", "cy"} {
+		connect(t, leader.Addr).send("PUBLISH sales " + buyer).read()
+		sub.expect("message sales " + buyer)
 	}
 }

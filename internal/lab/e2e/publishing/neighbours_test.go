@@ -1,12 +1,9 @@
 package publishing
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -24,8 +21,8 @@ func TestALargeCountOfSubscribersHarmsNoOtherSubscription(t *testing.T) {
 	sub.expect("message {a}sales sold")
 }
 
-// B799.
-func TestASubscriberIsClosedIfItsLeaderHangsUpOnItsForwarder(t *testing.T) {
+// B799 and B1025.
+func TestASubscriberMissesNothingIfItsLeaderHangsUpOnItsForwarder(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, lab.Config{})
 	subs := []session{
@@ -35,15 +32,9 @@ func TestASubscriberIsClosedIfItsLeaderHangsUpOnItsForwarder(t *testing.T) {
 	if killed := connect(t, s.Nodes[0].Addr).send("CLIENT KILL TYPE pubsub").read(); killed.Int == 0 {
 		t.Fatal(show(killed))
 	}
-	for _, sub := range subs {
-		e2e.NoError(t, sub.SetReadDeadline(time.Now().Add(patience)))
-		if _, err := sub.Replies.Read(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Fatalf("it may have missed messages, and is still connected: %v", err)
-		}
-	}
-	again := connect(t, s.proxy.Addr).send("PSUBSCRIBE s*").expect("psubscribe s* 1")
-	connect(t, s.proxy.Addr).send("PUBLISH sales sold").read()
-	again.expect("pmessage s* sales sold")
+	connect(t, s.Nodes[0].Addr).send("PUBLISH sales sold").read()
+	subs[0].expect("message sales sold")
+	subs[1].expect("pmessage s* sales sold")
 }
 
 // B814.
