@@ -52,7 +52,7 @@ func (c *conn) checkWait() {
 // troubledTicksMax lets waits outlast a short stall.
 const troubledTicksMax = 3
 
-// checkTrouble ends the waits at a plain address that has been unable to serve for some time, so that their clients go elsewhere.
+// checkTrouble ends the waits and subscriptions at a plain address that has been unable to serve for some time, so that their clients go elsewhere.
 func (l *loop) checkTrouble() {
 	if !l.server.isPlain() || l.server.config.Plain.Trouble() == "" {
 		l.troubledTicks = 0
@@ -60,6 +60,8 @@ func (l *loop) checkTrouble() {
 		for c := range l.conns {
 			if c.waits() {
 				c.cutWait(resp.ErrRecalled)
+			} else if c.isSubscribed() && c.head == nil && !c.hasBacklog() { // It first gets what it is owed.
+				c.close()
 			}
 		}
 	}

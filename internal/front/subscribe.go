@@ -76,6 +76,10 @@ func (c *conn) onlySubscribes() bool {
 
 // runSubscribed runs a command that means something else on such a connection, and reports whether it was one.
 func (c *conn) runSubscribed(cmd *row, args [][]byte) bool {
+	var trouble string
+	if c.server.isPlain() {
+		trouble = c.server.config.Plain.Trouble()
+	}
 	switch {
 	case cmd.subscribes != nil || cmd.Name == "quit" || cmd.Name == "reset":
 		return false
@@ -83,6 +87,8 @@ func (c *conn) runSubscribed(cmd *row, args [][]byte) bool {
 		c.refuse(fmt.Sprintf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", cmd.Name))
 	case len(args) > 2:
 		c.refuse(command.ErrArity("ping").Error())
+	case trouble != "":
+		c.refuse(trouble)
 	default:
 		c.say(resp.AppendCommand(c.loop.out[:0], "pong", string(slices.Concat(args[1:]...))))
 	}

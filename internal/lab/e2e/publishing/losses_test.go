@@ -168,3 +168,13 @@ func TestSubscriptionsOutlastADetour(t *testing.T) {
 		sub.expect("message sales " + buyer)
 	}
 }
+
+// B1027.
+func TestASubscriberIsSentAwayFromANodeThatStaysInAMinority(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{Nodes: 3})
+	sub := connect(t, s.Nodes[0].Plain).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	s.Nodes[1].Kill()
+	s.Nodes[2].Kill()
+	sub.expectClosed()
+}
