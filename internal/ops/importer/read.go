@@ -124,6 +124,7 @@ type reading struct {
 
 	summary
 	pageSize      int
+	elementsMax   int // It bounds pageSize.
 	pageWeight    int64
 	pages         int // So many have been read, each at an instant of its own.
 	isHyperLogLog bool
@@ -145,10 +146,12 @@ func (r *reading) read() (err error) {
 		}
 		r.kind = replies[0].Text
 	}
-	if r.pageWeight, err = r.weigh(); err != nil {
+	weight, err := r.weigh()
+	if err != nil {
 		return err
 	}
-	if r.pageSize = 4 * pageSizeMin; r.pageWeight > pageBytes {
+	r.pageWeight, r.elementsMax = min(weight, pageWeightMax), r.room.elementsMax(r.kind, weight)
+	if r.pageSize = min(4*pageSizeMin, r.elementsMax); r.pageWeight > pageBytes {
 		r.pageSize = 1
 	}
 	switch r.kind {
@@ -193,7 +196,7 @@ func (r *reading) page(commandFor func(size int) words) (resp.Value, error) {
 		r.earliest, r.latest = sent+ttl, nowMillis()+ttl+1
 	}
 	r.pages++
-	r.pageSize = max(1, min(4*r.pageSize, pageSizeMax, r.pageSize*pageBytes/(1+bytesOf(replies[0]))))
+	r.pageSize = max(1, min(4*r.pageSize, r.elementsMax, r.pageSize*pageBytes/(1+bytesOf(replies[0]))))
 	return replies[0], nil
 }
 

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"math"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,18 +16,33 @@ const (
 	weighedElementsMax = 2000
 	// A page of a key that is larger, or was not weighed, counts as one element of the largest size.
 	pageWeightMax = command.ValueBytesMax
+	unweighed     = math.MaxInt64
 )
 
 // A room bounds the replies that the source has been asked for. They count towards its maxmemory, so too many would make it evict keys.
 type room struct {
 	bytes int64
 	taken *semaphore.Weighted
+	// pageBytesMax is for a page that turns out to have only the largest elements. All such pages together take half of the spare memory.
+	pageBytesMax int64
 }
 
 // newRoom takes a small part of the memory that the source can spare.
 func newRoom(spareBytes int64) *room {
 	bytes := min(max(spareBytes/8, 16<<10), roomBytesMax)
-	return &room{bytes, semaphore.NewWeighted(bytes)}
+	return &room{bytes, semaphore.NewWeighted(bytes), spareBytes / 2 / max(1, bytes/pageWeightMax)}
+}
+
+// elementsMax bounds the pages of a key of the given type and weight. The elements so far say nothing of how large the next are.
+func (r *room) elementsMax(kind string, weight int64) int {
+	if r == nil || weight <= max(r.pageBytesMax, r.bytes) {
+		return pageSizeMax
+	}
+	largest := int64(command.ValueBytesMax)
+	if kind == "stream" {
+		largest = entryBytesMax
+	}
+	return int(min(max(r.pageBytesMax/largest, 1), pageSizeMax))
 }
 
 // ask waits until replies of the given weight fit. A nil room has no limit.
@@ -43,7 +59,7 @@ func (r *room) ask(ctx context.Context, weight int64, s store, key string, comma
 
 var lengthCommands = map[string]string{"string": "STRLEN", "hash": "HLEN", "set": "SCARD", "zset": "ZCARD", "list": "LLEN", "stream": "XLEN"}
 
-// weigh returns about how many bytes a page of the key can have.
+// weigh returns about how many bytes the key has.
 func (r *reading) weigh() (int64, error) {
 	length, known := lengthCommands[r.kind]
 	if !known || r.room == nil {
@@ -52,15 +68,15 @@ func (r *reading) weigh() (int64, error) {
 	replies, err := ask(r.ctx, r.from, r.key, words{length, r.key})
 	if err == nil && r.kind != "string" {
 		if replies[0].Int > weighedElementsMax {
-			return pageWeightMax, nil
+			return unweighed, nil
 		}
 		replies, err = ask(r.ctx, r.from, r.key, words{"MEMORY", "USAGE", r.key, "SAMPLES", "0"})
 	}
 	if _, refused := err.(refusal); refused { // Some hosted servers lack MEMORY.
-		return pageWeightMax, nil
+		return unweighed, nil
 	}
 	if err != nil {
 		return 0, err
 	}
-	return min(replies[0].Int, pageWeightMax), nil
+	return replies[0].Int, nil
 }

@@ -40,6 +40,26 @@ func TestAnImportDoesNotMakeItsSourceEvict(t *testing.T) {
 	}
 }
 
+// B1023. The longer collections are not weighed.
+func TestLargeItemsAfterSmallOnesDoNotMakeTheSourceEvict(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey, "--maxmemory", "60mb", "--maxmemory-policy", "volatile-lru")
+	source := connect(t, resp.Dialer{}, addr)
+	c, _ := startTarget(t, lab.Config{Nodes: 1})
+	for _, add := range []string{"'rpush', 'jobs'", "'xadd', 'jobs', '*', 'job'"} {
+		for _, small := range []string{"400", "2400"} {
+			source.run("FLUSHALL SYNC\nSET hold ann EX 5400")
+			fill := "for i = 1, ARGV[1] do redis.call(" + add + ", string.rep('x', ARGV[2])) end"
+			source.do("EVAL", fill, "0", small, "5")
+			source.do("EVAL", fill, "0", "400", "100000")
+			mustImport(t, c, addr, "2 keys can be copied", "--dry-run")
+			if source.do("EXISTS", "hold").Int != 1 {
+				t.Errorf("the source has evicted its hold after %s small items of %s", small, add)
+			}
+		}
+	}
+}
+
 // B796.
 func TestTheCopyOfAnEvictedKeyStays(t *testing.T) {
 	t.Parallel()
