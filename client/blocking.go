@@ -26,7 +26,7 @@ func (c *Client) resume(call *Call, pending *reply) {
 	} else if call.Deadline.IsZero() {
 		call.deadline = now.Add(next.Left + c.options.Timeout)
 	}
-	call.maybe = call.maybe && call.hasOwnToken()
+	call.maybe, call.unheard = call.maybe && call.hasOwnToken(), false
 	cutShort := call.blocked() && now.Sub(call.queuedAt) < backoffMax
 	if cutShort { // A clock that is far behind makes tokens that are too old to wait.
 		c.retry(call, nil)
@@ -43,11 +43,33 @@ func (call *Call) hasFirstChance(now time.Time) bool {
 	return call.Batch != nil && call.Batch.Interest != nil && !call.blocked() && call.setbacks == 0 && now.Sub(call.queuedAt) < stallAfter
 }
 
+const (
+	// unheardPatience is how long after its timeout a pop is answered if its leader falls silent. go-redis gives up after 10 s.
+	unheardPatience = 7 * time.Second
+	// recalledPatience is most of a token's life, after which there is no reply to fetch.
+	recalledPatience = 25 * time.Second
+)
+
+// isForwardedPop reports whether the call may wait for an item, which only the forwarder's token can fetch again.
+func (call *Call) isForwardedPop() bool {
+	return call.Batch != nil && call.ctx != nil && call.writes() && !call.hasOwnToken()
+}
+
+// leaveUnheard is for an attempt that was sent, and is given up with no word from its node. A leader that
+// cannot be heard may be well, and goes on giving items to the pops that it has. So those get longer to fetch them.
+func (call *Call) leaveUnheard() {
+	if call.isForwardedPop() && !call.unheard {
+		call.deadline = call.deadline.Add(max(0, unheardPatience-call.Batch.Patience))
+	}
+	call.maybe, call.unheard = true, true
+}
+
 // settleIfRecalled turns a recalled wait whose last try is in doubt into an attempt that cannot wait. That has
 // the try's token, so it gets what the try took, or else a Pending after which the try can take nothing.
 func (call *Call) settleIfRecalled(now time.Time) {
-	if call.maybe && call.writes() && !call.hasOwnToken() && call.ctx != nil && context.Cause(call.ctx) == resp.ErrRecalled {
-		call.ctx, call.blockedAt, call.deadline = nil, time.Time{}, now.Add(call.Batch.Patience)
+	if call.maybe && call.isForwardedPop() && context.Cause(call.ctx) == resp.ErrRecalled {
+		patience := max(call.Batch.Patience, min(call.deadline.Sub(now), recalledPatience))
+		call.ctx, call.blockedAt, call.deadline = nil, time.Time{}, now.Add(patience)
 		call.request.dropElapsed()
 	}
 }
@@ -67,14 +89,17 @@ func (n *node) try(call *Call) {
 	disarm := context.AfterFunc(ctx, func() { conn.Close() }) // That is what ends the wait at the node.
 	r, done, err := n.client.sendTry(conn, call)
 	defer done()
-	if disarm() && err == nil && r.kind != '-' {
+	givenUp := !disarm()
+	if !givenUp && err == nil && r.kind != '-' {
 		n.vigil.keep(n, conn)
 	} else {
 		conn.Close()
 	}
 	end()
 	if err != nil {
-		call.maybe = true
+		if call.maybe = true; givenUp {
+			call.leaveUnheard()
+		}
 		n.tryFailed(call, err)
 		return
 	}

@@ -50,6 +50,7 @@ type Call struct {
 	setbacks   int              // attempts that ended without an answer to the command
 	restTill   time.Time        // while resting
 	maybe      bool             // some attempt, or a copy of one, may have been applied or may yet be
+	unheard    bool             // one was given up with no word from its node
 	cause      error            // of the last setback
 	answeredBy *node            // once it is done
 	outbox     resp.Outbox      // came with a reply, and is passed on before the call ends
@@ -85,7 +86,7 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 
 func (call *Call) reset(now time.Time, timeout time.Duration) {
 	call.Result, call.queuedAt = Result{Saw: call.Saw[:0]}, now
-	call.setbacks, call.maybe, call.cause, call.blockedAt, call.spans = 0, false, nil, time.Time{}, false
+	call.setbacks, call.maybe, call.unheard, call.cause, call.blockedAt, call.spans = 0, false, false, nil, time.Time{}, false
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(timeout)
 	}

@@ -8,4 +8,4 @@
 
 **Test.** `forward.TestAWaitEndsWhenItsNodeStaysInAMinority`.
 
-**Cost.** None.
+**Cost.** It lost items, until [B1026](1026-a-short-wait-lost-its-item.md) gave a recalled pop longer.

@@ -8,4 +8,4 @@
 
 **Test.** `forward.TestAWaitIsAnsweredSoonAfterItsTimeoutThoughItsLeaderIsSilent`.
 
-**Cost.** In database 0, a pop that is in doubt at its timeout has 1.7 s to be settled, and not 10.
+**Cost.** In database 0, a pop that is in doubt at its timeout has 1.7 s to be settled, and not 10. That lost items: see [B1026](1026-a-short-wait-lost-its-item.md).
