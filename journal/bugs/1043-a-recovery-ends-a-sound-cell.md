@@ -6,7 +6,7 @@
 
 **Cause.** The new map was made without theirs, which had a node that it lacked. Rule F2 ends any node with such a map, since the numbers are used again.
 
-**Fix.** The plan is refused until those nodes are up, so that their map counts, or until the operator gives a backup or names them with `--give-up`.
+**Fix.** The plan is refused until those nodes are up, so that their map counts, or until the operator gives a backup or names them with `--give-up`. Either gives them up.
 To let them back in afterwards, two maps that give one number to different nodes would have to be joined. That was not tried. Salvage still refuses the directories of nodes that have been ended in this way.
 
 **Test:** `TestTheMapIsNotFoundedAgainWithoutACellThatIsToComeBack`.

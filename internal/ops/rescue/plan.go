@@ -33,7 +33,7 @@ type Plan struct {
 // Options are what an operator adds to a plan.
 type Options struct {
 	Backup string // a directory, or "" if there is none
-	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them, or they have the last copy of a group.
+	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them, or they may have a later map.
 	GiveUp []string
 }
 
@@ -60,7 +60,7 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 	if err := p.checkNoGreaterLoss(o.GiveUp); err != nil {
 		return nil, err
 	}
-	if err := p.checkNoLaterMap(o.GiveUp); err != nil {
+	if err := p.ruleOutLaterMaps(o.GiveUp); err != nil {
 		return nil, err
 	}
 	// This is a trial, so that a plan which cannot work is refused before it is shown.
@@ -201,25 +201,30 @@ func (p *Plan) checkNoGreaterLoss(allowed []string) error {
 	return nil
 }
 
-// checkNoLaterMap keeps the map from being founded again while nodes are down that the plan counts on to come back (F10).
-// They may have a later map, and would then be ended, with the last copies of their groups.
-func (p *Plan) checkNoLaterMap(allowed []string) error {
+// ruleOutLaterMaps keeps the map from being founded again while a cell is down that is not given up (F10). Its nodes may have a later map.
+// They would then be ended with the last copies of their groups, or go on serving a group that had moved to them and is founded again here.
+func (p *Plan) ruleOutLaterMaps(gone []string) error {
 	if !slices.Contains(p.loss.Groups, placement.Meta) {
 		return nil
 	}
 	var names []string
-	m := p.survey.newest
+	m, v := p.survey.newest, p.survey.view()
 	for _, n := range m.Present() {
 		awaited := slices.ContainsFunc(p.stranded, func(g placement.GroupID) bool { return slices.Contains(m.Groups[g].Holders(), n.ID) })
-		if awaited && !p.survey.isUp(n.ID) && !m.IsLost(n.ID) && !slices.Contains(p.loss.Nodes, n.ID) && !slices.Contains(allowed, n.Name) {
+		spokenFor := slices.ContainsFunc(m.Groups, func(g placement.Group) bool { return g.Has(n.ID) && v.MajorityUp(g.Members) })
+		switch {
+		case p.survey.isUp(n.ID), m.IsLost(n.ID), slices.Contains(p.loss.Nodes, n.ID), spokenFor && !awaited:
+		case slices.Contains(gone, n.Name):
+			p.giveUp([]placement.NodeID{n.ID})
+		default:
 			names = append(names, n.Name)
 		}
 	}
 	if len(names) == 0 {
 		return nil
 	}
-	return fmt.Errorf("group 0 is lost, and nodes that are down have the last copies of groups %s: %s; they may have a later map, and could then never return; "+
-		"start them first, or if they are gone for good, give a backup with --backup or add --give-up %s", list(p.stranded), list(names), strings.Join(names, ","))
+	return fmt.Errorf("group 0 is lost, and other nodes are down that may have a later map, and the last copies of some groups: %s; "+
+		"start them first, or if they are gone for good too, add --give-up %s", list(names), strings.Join(names, ","))
 }
 
 // giveUp adds those of the nodes that are down to the loss.

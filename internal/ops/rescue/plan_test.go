@@ -301,10 +301,10 @@ func TestTheMapIsNotFoundedAgainWithoutACellThatIsToComeBack(t *testing.T) {
 	s.newest.Groups[giver].Members = []placement.NodeID{4}
 	s.survives(taker, &kv.Tenure{})
 	p := &Plan{survey: s.survey}
-	if err := p.decide(); err != nil || p.checkNoLaterMap(nil) == nil {
+	if err := p.decide(); err != nil || p.ruleOutLaterMaps(nil) == nil {
 		t.Errorf("groups %v wait for n4, whose map nobody has seen: %v", p.stranded, err)
 	}
-	if err := p.checkNoLaterMap([]string{"n4"}); err != nil {
-		t.Error(err)
+	if err := p.ruleOutLaterMaps([]string{"n4"}); err != nil || !slices.Contains(p.loss.Nodes, 4) {
+		t.Errorf("once it is named, nodes %v are given up: %v", p.loss.Nodes, err)
 	}
 }
