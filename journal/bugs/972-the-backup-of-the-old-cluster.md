@@ -10,4 +10,4 @@
 
 **Test:** `TestAnotherClustersBackupReplacesOnlyALogFromBeforeTheRestore`.
 
-**Cost.** A group that a later split added has no record of the restore. If it has no key left, it looks like one from before, and gets the backup's keys again. The plan names it.
+**Cost.** It caused [B1048](1048-an-emptied-group-is-refilled.md).

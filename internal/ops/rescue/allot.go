@@ -32,7 +32,7 @@ type reserve interface {
 // prefers reports whether the backup has a later copy of a slot than its holder has.
 func (s *survey) prefers(r reserve, slot uint16, t trace) bool {
 	if !r.IsOf(s.newest.Cluster) {
-		return s.missedRestore(t.holder, t.copy)
+		return s.missedRestore(t.holder, t.copy.Recency() != 0)
 	}
 	return r.IsNewer(slot, t.holder, t.copy, backup.Moment{Term: s.source(t.holder).Replica.End.Term, Time: s.inventories[t.holder].Now})
 }

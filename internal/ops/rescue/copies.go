@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/backup"
@@ -108,14 +109,22 @@ func (s *survey) missedClose(g placement.GroupID) bool {
 
 // missedRestore reports whether a copy may be from before the cluster was restored, so that another cluster's backup is newer (F6).
 // A group that a split has added since has no record of the restore either, but nor has it a slot that never moved.
-func (s *survey) missedRestore(g placement.GroupID, tenure kv.Tenure) bool {
+// If it is empty, it is told from one of an earlier split by being on a node whose other logs have the restore.
+func (s *survey) missedRestore(g placement.GroupID, moved bool) bool {
 	restored := func(in *kv.Inventory) bool {
 		return in != nil && in.Restoration.Backup != 0 && !in.Restoration.Backup.IsRefill()
 	}
 	hasKeys := func(in *kv.Inventory) bool { return in != nil && in.Keys > 0 }
-	in := s.inventories[g]
-	return in.Restoration.Backup == 0 && (tenure.Recency() == 0 || !hasKeys(in)) &&
+	in, sawRestore := s.inventories[g], false
+	for other, its := range s.inventories {
+		sawRestore = sawRestore || restored(its) && s.hasLogOn(g, s.source(placement.GroupID(other)).Replica.ID.Node())
+	}
+	return in.Restoration.Backup == 0 && (!moved || !hasKeys(in) && !sawRestore) &&
 		(slices.ContainsFunc(s.inventories, restored) || !slices.ContainsFunc(s.inventories, hasKeys))
+}
+
+func (s *survey) hasLogOn(g placement.GroupID, node placement.NodeID) bool {
+	return slices.ContainsFunc(s.replicas[g], func(r group.Survivor) bool { return r.Replica.ID.Node() == node && r.Replica.HasLog() })
 }
 
 // behind says of each group whether it has taken slots that its log, if it has one, knows nothing of.

@@ -63,6 +63,9 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 	if err := p.ruleOutLaterMaps(o.GiveUp); err != nil {
 		return nil, err
 	}
+	if err := p.checkNoHiddenCopy(ctx); err != nil {
+		return nil, err
+	}
 	// This is a trial, so that a plan which cannot work is refused before it is shown.
 	next := p.survey.newest.Next()
 	if err := next.Abandon(p.loss, p.survey.view()); err != nil {

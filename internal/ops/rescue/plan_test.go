@@ -184,12 +184,13 @@ func TestAnotherClustersBackupReplacesOnlyALogFromBeforeTheRestore(t *testing.T)
 		log, other kv.Inventory
 		filled     bool
 	}{
-		"it missed the restore":                  {kv.Tenure{}, kv.Inventory{}, kv.Inventory{Restoration: restored, Keys: 1}, true},
-		"it has keys that were deleted for that": {kv.Tenure{}, kv.Inventory{Keys: 1}, kv.Inventory{Restoration: restored}, true},
-		"every survivor missed the restore":      {kv.Tenure{}, kv.Inventory{}, kv.Inventory{}, true},
-		"it was restored":                        {kv.Tenure{}, kv.Inventory{Restoration: restored}, kv.Inventory{Restoration: restored}, false},
-		"a later split added the group":          {kv.Tenure{Stage: kv.Taken, Version: 2}, kv.Inventory{Keys: 1}, kv.Inventory{Restoration: restored}, false},
-		"the cluster has data of its own":        {kv.Tenure{}, kv.Inventory{}, kv.Inventory{Keys: 1}, false},
+		"it missed the restore":                       {kv.Tenure{}, kv.Inventory{}, kv.Inventory{Restoration: restored, Keys: 1}, true},
+		"it has keys that were deleted for that":      {kv.Tenure{}, kv.Inventory{Keys: 1}, kv.Inventory{Restoration: restored}, true},
+		"every survivor missed the restore":           {kv.Tenure{}, kv.Inventory{}, kv.Inventory{}, true},
+		"it was restored":                             {kv.Tenure{}, kv.Inventory{Restoration: restored}, kv.Inventory{Restoration: restored}, false},
+		"a later split added the group":               {kv.Tenure{Stage: kv.Taken, Version: 2}, kv.Inventory{Keys: 1}, kv.Inventory{Restoration: restored}, false},
+		"its keys have been deleted since that split": {kv.Tenure{Stage: kv.Taken, Version: 2}, kv.Inventory{}, kv.Inventory{Restoration: restored}, false},
+		"the cluster has data of its own":             {kv.Tenure{}, kv.Inventory{}, kv.Inventory{Keys: 1}, false},
 	} {
 		s := newScene()
 		s.survives(taker, &kv.Tenure{})

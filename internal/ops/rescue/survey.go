@@ -181,11 +181,15 @@ func (s *survey) askInventory(ctx context.Context, a admin.Admin, g placement.Gr
 	if i := slices.IndexFunc(s.replicas[g], leadsAndCommits); i >= 0 {
 		source = s.replicas[g][i]
 	}
-	if g != placement.Meta && source.Replica.HasLog() {
-		req := inventoryRequest{cluster.Addressee{Cluster: s.newest.Cluster, Node: source.Replica.ID.Node()}, g, !s.commits(g)}
-		a.Timeout = copyPatience
-		err = a.Call(ctx, s.addrOf(req.Node), "inventory", req, &in)
+	if g == placement.Meta || !source.Replica.HasLog() {
+		return nil, nil
 	}
+	return s.askReplica(ctx, a, g, source.Replica.ID.Node())
+}
+
+func (s *survey) askReplica(ctx context.Context, a admin.Admin, g placement.GroupID, node placement.NodeID) (in *kv.Inventory, err error) {
+	a.Timeout = copyPatience
+	err = a.Call(ctx, s.addrOf(node), "inventory", inventoryRequest{cluster.Addressee{Cluster: s.newest.Cluster, Node: node}, g, !s.commits(g)}, &in)
 	return in, err
 }
 

@@ -34,7 +34,7 @@ func (s *survey) findGivenUp() error {
 	for _, dir := range s.dirs {
 		dir.givenUp = dir.isGivenUpIn(s.layout)
 		for _, other := range s.dirs {
-			if !dir.givenUp && other.layout != nil && other.layout.IsLost(dir.Node) {
+			if !dir.givenUp && other.layout != nil && other.layout.IsLost(dir.Node) && !dir.isStrangerTo(other.layout) {
 				return fmt.Errorf("%s and %s hold different histories, as 'tappet recover' was run on both sides; leave out the side that was given up", dir.path, other.path)
 			}
 		}
@@ -50,7 +50,13 @@ func (d *directory) isGivenUpIn(m *placement.Map) bool {
 	if m.IsLost(d.Node) {
 		return true
 	}
-	if d.layout == nil || len(d.layout.Lost) >= len(m.Lost) {
+	isSelf := func(id placement.NodeID) bool { return id == d.Node } // A node that is told to end adds its own number.
+	return d.isStrangerTo(m) && len(slices.DeleteFunc(slices.Clone(d.layout.Lost), isSelf)) < len(m.Lost)
+}
+
+// isStrangerTo reports whether the map has given the node's number to another, or to none.
+func (d *directory) isStrangerTo(m *placement.Map) bool {
+	if d.layout == nil {
 		return false
 	}
 	was, is := d.layout.Node(d.Node), m.Node(d.Node)

@@ -62,3 +62,14 @@ func TestARetiredGroupIsSavedUnlessTheOthersAreProven(t *testing.T) {
 		}
 	}
 }
+
+// The recovery has given its number to a new node.
+func TestANodeThatJoinedTheLostSideAndWasEndedAccusesNoOther(t *testing.T) {
+	s := surveyOf(1)
+	s.layout.Nodes = []placement.Node{5: {ID: 6, Nonce: "new"}}
+	late := &directory{Owner: disk.Owner{Node: 6}, layout: &placement.Map{Lost: []placement.NodeID{6}, Nodes: []placement.Node{5: {ID: 6, Nonce: "late"}}}}
+	s.dirs[5].layout, s.dirs = s.layout, append(s.dirs, late)
+	if err := s.findGivenUp(); err != nil || s.dirs[5].givenUp || !late.givenUp {
+		t.Errorf("the new node is given up: %v, and the late one: %v; %v", s.dirs[5].givenUp, late.givenUp, err)
+	}
+}
