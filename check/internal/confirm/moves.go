@@ -164,11 +164,12 @@ func (p *problem) schedule(ops []*op, numbered map[string]int, clockRateError fl
 	slices.SortStableFunc(p.events, func(a, b event) int { return cmp.Or(cmp.Compare(a.at, b.at), bit(a.closes)-bit(b.closes)) })
 }
 
-func spellSteps(o *history.Op) (text string) {
+func spellSteps(o *history.Op) string {
+	var text []byte
 	for i := range o.Keys {
-		text += fmt.Sprintf("%#v", o.Step(i))
+		text = fmt.Appendf(text, "%#v", o.Step(i))
 	}
-	return text
+	return string(text)
 }
 
 func bit(b bool) int {

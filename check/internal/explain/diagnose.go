@@ -52,6 +52,9 @@ type sentence struct {
 // suspectsMax bounds the work on a long core. Its end is where it runs out of explanations.
 const suspectsMax = 40
 
+// keysMax bounds the work on wide operations, since accounts go through pairs of keys. Those that the proof needs come first.
+const keysMax = 256
+
 // Diagnose tries each account on each operation, the last to be answered first: until then the
 // store might have been right.
 func Diagnose(e Evidence) *Diagnosis {
@@ -78,14 +81,19 @@ func (d *Diagnosis) gather() {
 	})
 	suspects = suspects[max(len(suspects)-suspectsMax, 0):]
 	keys, since := map[string]*key{}, int64(math.MaxInt64)
-	needed := func(name string) bool { return len(d.Keys) == 0 || slices.Contains(d.Keys, name) }
-	for _, i := range suspects {
-		op := d.History.Op(i)
-		since = min(since, op.Call)
-		for _, name := range op.Keys {
-			keys[name] = &key{name: name, whole: true, missing: math.MinInt64, expiring: d.Expiring[name], initial: d.Initial}
-			if until, missing := d.Missing[name]; missing {
-				keys[name].whole, keys[name].missing = false, until
+	needed := among(d.Keys)
+	for _, wanted := range []bool{true, false} {
+		for _, i := range slices.Backward(suspects) {
+			op := d.History.Op(i)
+			since = min(since, op.Call)
+			for _, name := range op.Keys {
+				if needed(name) != wanted || len(keys) == keysMax {
+					continue
+				}
+				keys[name] = &key{name: name, whole: true, missing: math.MinInt64, expiring: d.Expiring[name], initial: d.Initial}
+				if until, missing := d.Missing[name]; missing {
+					keys[name].whole, keys[name].missing = false, until
+				}
 			}
 		}
 	}

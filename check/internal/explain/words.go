@@ -2,7 +2,6 @@ package explain
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +10,15 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 )
+
+// among returns a test for being one of the keys; no keys means all.
+func among(keys []string) func(string) bool {
+	set := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		set[key] = true
+	}
+	return func(key string) bool { return len(set) == 0 || set[key] }
+}
 
 // describe tells what an operation did to the keys that matter; no keys means all.
 func describe(op *history.Op, matter []string) string {
@@ -22,8 +30,9 @@ func describe(op *history.Op, matter []string) string {
 		return fmt.Sprintf("%s %s.", client, clause(op, matter))
 	}
 	var clauses []string
+	matters := among(matter)
 	for k, key := range op.Keys {
-		if len(matter) == 0 || slices.Contains(matter, key) {
+		if matters(key) {
 			step := stepAsOp(op, k)
 			if op.Outcome == history.Refused {
 				step.Outcome = history.Unknown
@@ -53,8 +62,9 @@ func stepAsOp(txn *history.Op, k int) history.Op {
 
 func clause(op *history.Op, matter []string) string {
 	var shown []int
+	matters := among(matter)
 	for k, key := range op.Keys {
-		if len(matter) == 0 || slices.Contains(matter, key) {
+		if matters(key) {
 			shown = append(shown, k)
 		}
 	}

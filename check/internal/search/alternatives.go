@@ -43,6 +43,16 @@ func (s *searcher) alternatives(tried move) []move {
 		}
 		return true
 	}
+	firstMates := map[int32]int32{} // by key, so that a wide lease is gone through once
+	firstMate := func(k int32) int32 {
+		if _, known := firstMates[k]; !known {
+			mates := s.leaseMates(make([]int32, 0, 8), k)
+			for _, mate := range mates {
+				firstMates[mate] = mates[0]
+			}
+		}
+		return firstMates[k]
+	}
 
 	goal := &s.ops[s.byReturn[s.goal]]
 	if unmet := s.unmet(goal); unmet != nil && !goal.either {
@@ -60,10 +70,10 @@ func (s *searcher) alternatives(tried move) []move {
 			}
 			s.work += len(s.keys[k].starts)
 		}
-		if s.canExpire(k) && s.leaseMates(make([]int32, 0, 8), k)[0] == k {
+		if s.canExpire(k) && firstMate(k) == k {
 			offer(move{expire, k})
 		} else if s.canExpire(k) {
-			openKey(s.leaseMates(nil, k)[0])
+			openKey(firstMate(k))
 		}
 		for _, list := range s.listsAt(k) {
 			s.eachRequired(list, consider)

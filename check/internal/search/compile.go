@@ -1,7 +1,6 @@
 package search
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/harrowgate/tappet/history"
@@ -27,6 +26,7 @@ func (p *Problem) Add(id int, h *history.Op, required bool) {
 
 	blind := refused && len(h.Saw) == 0 // it shows only that some condition was false
 	possible, excused := true, !refused || blind
+	chains := chainSteps(h)
 	for i, name := range h.Keys {
 		a := action{Step: h.Step(i)}
 		switch {
@@ -38,10 +38,10 @@ func (p *Problem) Add(id int, h *history.Op, required bool) {
 		case !p.takes(name):
 			excused = true
 			continue
-		case h.Kind == history.Txn && slices.Index(h.Keys, name) < i:
+		case h.Kind == history.Txn && chains[i].follows:
 			continue
 		case h.Kind == history.Txn && !refused:
-			a = fold(h, i)
+			a = fold(h, chains, i)
 		}
 		excused = excused || !meets(a.Step, a.Saw)
 		c := p.compile(p.keyID(name), a, refused)
@@ -78,13 +78,13 @@ func (p *Problem) takes(key string) bool { return p.config.Only == nil || p.conf
 
 // appendCell reports false if the operation names a key twice and found two things there.
 func (p *Problem) appendCell(first int32, c cell) bool {
-	for i := int(first); i < len(p.cells); i++ {
-		if earlier := &p.cells[i]; earlier.key == c.key {
-			same := earlier.test == c.test && earlier.want == c.want
-			*earlier = c
-			return same
-		}
+	k := &p.keys[c.key]
+	if i := k.lastCell; i >= first && int(i) < len(p.cells) && p.cells[i].key == c.key {
+		same := p.cells[i].test == c.test && p.cells[i].want == c.want
+		p.cells[i] = c
+		return same
 	}
+	k.lastCell = int32(len(p.cells))
 	p.cells = append(p.cells, c)
 	return true
 }

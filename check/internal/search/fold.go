@@ -13,14 +13,31 @@ type action struct {
 	impossible bool // its steps contradict each other
 }
 
+// A chain links a transaction's step to its others on the same key.
+type chain struct {
+	follows bool // an earlier step has the key
+	next    int  // or 0
+}
+
+func chainSteps(h *history.Op) []chain {
+	if h.Kind != history.Txn {
+		return nil
+	}
+	chains, latest := make([]chain, len(h.Keys)), map[string]int{}
+	for i, name := range h.Keys {
+		if before, seen := latest[name]; seen {
+			chains[before].next, chains[i].follows = i, true
+		}
+		latest[name] = i
+	}
+	return chains
+}
+
 // fold joins a transaction's steps on the key of step first. None of them is an increment, and
 // only the first has a condition.
-func fold(h *history.Op, first int) action {
+func fold(h *history.Op, chains []chain, first int) action {
 	a := action{Step: h.Steps[first]}
-	for i := first + 1; i < len(h.Keys); i++ {
-		if h.Keys[i] != h.Keys[first] {
-			continue
-		}
+	for i := chains[first].next; i != 0; i = chains[i].next {
 		next := h.Steps[i]
 		if next.Shown && !a.leaves(next.Saw) {
 			a.impossible = true

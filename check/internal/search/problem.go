@@ -142,6 +142,7 @@ type key struct {
 	starts   []int32 // the values that it could start with
 	counts   []int64 // if it only rises, the numbers that it must be found with, in order
 	exit     int64   // no write that accepts several values can change it before this
+	lastCell int32   // where Add last put a cell of it, which it may since have dropped
 	leased   bool    // it can expire
 	counted  bool    // some operation increments it
 	added    bool    // and nobody saw the result

@@ -174,11 +174,11 @@ const bytesPerState = 100
 func (s *searcher) run(ctx context.Context) Outcome {
 	s.path, s.entries, s.uses, s.visited = nil, nil, nil, map[hash]int32{}
 	s.used, s.furthest, s.work, s.undone = none, none, 0, 0
-	for steps := 1; !s.finished(); steps++ {
+	for !s.finished() {
 		if s.goal > s.furthest {
 			s.furthest, s.work = s.goal, 0
 		}
-		if s.work > s.limits.Effort || steps%256 == 0 && ctx.Err() != nil {
+		if s.work > s.limits.Effort || ctx.Err() != nil {
 			return OutOfEffort
 		}
 		if s.undone*bytesPerState > s.limits.MemoryBytes {
@@ -263,9 +263,10 @@ func (s *searcher) noteClue() {
 		return
 	}
 	s.clue = Clue{Times: []int64{s.horizon()}}
+	s.inner.begin()
 	for _, k := range s.trouble {
-		if name := s.keys[k].name; !slices.Contains(s.clue.Keys, name) {
-			s.clue.Keys = append(s.clue.Keys, name)
+		if s.inner.firstAtKey(k) {
+			s.clue.Keys = append(s.clue.Keys, s.keys[k].name)
 		}
 	}
 }

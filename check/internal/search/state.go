@@ -55,6 +55,7 @@ type state struct {
 	done      []bool
 	moveLog   []move
 	changeLog []change
+	tried     walk // the reads that the latest move has tried, since a wide one is in many lists
 
 	// Required cells that are not done, by call, in one list for each value that they want.
 	// Those that accept several values are in the list of their key's unchosen value.
@@ -68,6 +69,7 @@ type state struct {
 func newState(p *Problem) *state {
 	s := &state{
 		Problem:  p,
+		tried:    newWalk(p),
 		slots:    make([]slot, len(p.keys)),
 		done:     make([]bool, len(p.ops)),
 		moveLog:  make([]move, 0, len(p.ops)),
@@ -268,10 +270,13 @@ func (s *state) play(m move) {
 		s.set(k, next)
 	}
 	s.log(m)
+	s.tried.begin()
 	for _, changed := range s.changeLog[changedFrom:] {
 		for _, list := range s.listsAt(changed.key) {
 			s.eachRequired(list, func(c *cell) bool {
-				s.tryRead(c.op)
+				if s.tried.firstAtOp(c.op) {
+					s.tryRead(c.op)
+				}
 				return true
 			})
 		}

@@ -13,6 +13,9 @@ const optionalTriesMax = 256
 // sumEffortMax bounds how often it looks at one of those, to find some that add up.
 const sumEffortMax = 64 * optionalTriesMax
 
+// deadlockEffortMax is after how many cells it stops looking for the deadlocks of one move, which only saves backtracking.
+const deadlockEffortMax = 1 << 20
+
 // suggest works backwards from the goal to a legal move that brings it nearer, or returns no move.
 // It leaves in s.trouble the keys that it had to deal with.
 func (s *searcher) suggest() move {
@@ -54,9 +57,9 @@ func (s *searcher) clearWayFor(m move) move {
 		return s.pursue(c.op)
 	}
 	if m.kind == apply && len(s.keys) > 1 {
-		o := &s.ops[m.id]
-		for ci := o.first; ci < o.end; ci++ {
-			if first := s.deadlock(&s.cells[ci]); first != none {
+		o, effort := &s.ops[m.id], deadlockEffortMax
+		for ci := o.first; ci < o.end && effort > 0; ci++ {
+			if first := s.deadlock(&s.cells[ci], &effort); first != none {
 				s.trouble = append(s.trouble, s.cells[ci].key)
 				return s.pursue(first)
 			}
@@ -67,7 +70,7 @@ func (s *searcher) clearWayFor(m move) move {
 
 // deadlock returns an operation that does not fit the tenure which c begins, and yet has to come
 // before one of that tenure's readers because of what they find in other keys; or none.
-func (s *searcher) deadlock(c *cell) int32 {
+func (s *searcher) deadlock(c *cell, effort *int) int32 {
 	const laterOpsMax = 64 // how far to look past the horizon
 	if c.effect != put || !c.changes() || s.values[c.put].writers != 1 {
 		return none
@@ -92,6 +95,7 @@ func (s *searcher) deadlock(c *cell) int32 {
 	needReaders(c.put)
 	for i := 0; i < len(s.queue); i++ {
 		o := &s.ops[s.queue[i]]
+		*effort -= int(o.end - o.first)
 		for ci := o.first; ci < o.end; ci++ {
 			other := &s.cells[ci]
 			now := s.slots[other.key].value
