@@ -43,32 +43,28 @@ func (call *Call) hasFirstChance(now time.Time) bool {
 	return call.Batch != nil && call.Batch.Interest != nil && !call.blocked() && call.setbacks == 0 && now.Sub(call.queuedAt) < stallAfter
 }
 
-const (
-	// unheardPatience is how long after its timeout a pop is answered if its leader falls silent. go-redis gives up after 10 s.
-	unheardPatience = 7 * time.Second
-	// recalledPatience is most of a token's life, after which there is no reply to fetch.
-	recalledPatience = 25 * time.Second
-)
+// settlePatience is how long a pop that may have taken an item goes on asking for it. After a token's life, there is no reply to fetch.
+const settlePatience = 25 * time.Second
 
 // isForwardedPop reports whether the call may wait for an item, which only the forwarder's token can fetch again.
 func (call *Call) isForwardedPop() bool {
 	return call.Batch != nil && call.ctx != nil && call.writes() && !call.hasOwnToken()
 }
 
-// leaveUnheard is for an attempt that was sent, and is given up with no word from its node. A leader that
+// leaveUnheard is for a try during which its node fell silent. A leader that
 // cannot be heard may be well, and goes on giving items to the pops that it has. So those get longer to fetch them.
 func (call *Call) leaveUnheard() {
 	if call.isForwardedPop() && !call.unheard {
-		call.deadline = call.deadline.Add(max(0, unheardPatience-call.Batch.Patience))
+		call.deadline = call.deadline.Add(max(0, settlePatience-call.Batch.Patience))
 	}
-	call.maybe, call.unheard = true, true
+	call.unheard = true
 }
 
 // settleIfRecalled turns a recalled wait whose last try is in doubt into an attempt that cannot wait. That has
 // the try's token, so it gets what the try took, or else a Pending after which the try can take nothing.
 func (call *Call) settleIfRecalled(now time.Time) {
 	if call.maybe && call.isForwardedPop() && context.Cause(call.ctx) == resp.ErrRecalled {
-		patience := max(call.Batch.Patience, min(call.deadline.Sub(now), recalledPatience))
+		patience := max(call.Batch.Patience, min(call.deadline.Sub(now), settlePatience))
 		call.ctx, call.blockedAt, call.deadline = nil, time.Time{}, now.Add(patience)
 		call.request.dropElapsed()
 	}
@@ -89,15 +85,14 @@ func (n *node) try(call *Call) {
 	disarm := context.AfterFunc(ctx, func() { conn.Close() }) // That is what ends the wait at the node.
 	r, done, err := n.client.sendTry(conn, call)
 	defer done()
-	givenUp := !disarm()
-	if !givenUp && err == nil && r.kind != '-' {
+	if disarm() && err == nil && r.kind != '-' {
 		n.vigil.keep(n, conn)
 	} else {
 		conn.Close()
 	}
 	end()
 	if err != nil {
-		if call.maybe = true; givenUp {
+		if call.maybe = true; n.vigil.wasSilentSince(call.queuedAt) {
 			call.leaveUnheard()
 		}
 		n.tryFailed(call, err)

@@ -144,7 +144,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	}
 	for i, a := range l.sent.all() {
 		if a.call != nil && withdraw(a.call) {
-			a.call.leaveUnheard()
+			a.call.maybe = true
 			l.sent.all()[i].call = nil
 		}
 	}

@@ -22,6 +22,13 @@ type vigil struct {
 	tries   map[*Call]context.CancelFunc
 	idle    []idleConnection // The oldest is first.
 	running bool
+
+	silentAt atomic.Pointer[time.Time] // This is when the node was last found not to answer pings.
+}
+
+func (v *vigil) wasSilentSince(t time.Time) bool {
+	at := v.silentAt.Load()
+	return at != nil && at.After(t)
 }
 
 type idleConnection struct {
@@ -111,6 +118,7 @@ func (v *vigil) run(n *node) {
 			continue
 		}
 		if time.Duration(unanswered.Add(1))*vigilPace > detourAfter {
+			v.silentAt.Store(new(time.Now()))
 			n.client.routes.stranded(n)
 		}
 		n.probeLink().ask(time.Now(), func(_ *reply, err error) {

@@ -25,6 +25,7 @@ type rig struct {
 	addr    string
 	stop    func() // It only begins the stop.
 	trouble atomic.Value
+	unheard *sync.RWMutex // While it is locked, the leader answers nothing, not even a PING.
 }
 
 // An attempt is a batch as the leader gets it.
@@ -39,9 +40,10 @@ const silence = ""
 var clusterID = strings.Repeat("a", 26)
 
 func newRig(t *testing.T, answer func(attempt) string) *rig {
-	leader, port := startLeader(t, answer), tcptest.Listen(t)
+	unheard := new(sync.RWMutex)
+	leader, port := startLeader(t, unheard, answer), tcptest.Listen(t)
 	ctx, stop := context.WithCancel(t.Context())
-	r := &rig{t: t, addr: port.Addr().String(), stop: stop}
+	r := &rig{t: t, addr: port.Addr().String(), stop: stop, unheard: unheard}
 	r.trouble.Store("")
 	plain := &front.Plain{Cluster: func() string { return "test" }, Trouble: func() string { return r.trouble.Load().(string) }}
 	s, err := New(front.Config{Plain: plain, Log: slog.New(slog.DiscardHandler)}, NewLogins(func() client.Options {
@@ -56,27 +58,29 @@ func newRig(t *testing.T, answer func(attempt) string) *rig {
 	return r
 }
 
-func startLeader(t *testing.T, answer func(attempt) string) net.Listener {
+func startLeader(t *testing.T, unheard *sync.RWMutex, answer func(attempt) string) net.Listener {
 	leader := tcptest.Listen(t)
 	go func() {
 		for conn, err := leader.Accept(); err == nil; conn, err = leader.Accept() {
-			go lead(conn, answer)
+			go lead(conn, answer, unheard)
 		}
 	}()
 	return leader
 }
 
-func lead(conn net.Conn, answer func(attempt) string) {
+func lead(conn net.Conn, answer func(attempt) string, unheard *sync.RWMutex) {
 	defer conn.Close()
 	for commands := resp.NewReader(conn); ; {
 		command, err := commands.Read()
 		if err != nil {
 			return
 		}
+		unheard.RLock()
 		var words []string
 		for _, item := range command.Items {
 			words = append(words, item.Text)
 		}
+		unheard.RUnlock()
 		switch strings.Join(words[:min(2, len(words))], " ") {
 		case "CLUSTER SLOTS":
 			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:%d\r\n", conn.LocalAddr().(*net.TCPAddr).Port)

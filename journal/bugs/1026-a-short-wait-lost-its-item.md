@@ -4,12 +4,13 @@
 
 **Cause.** The fixes of B720 and B716 left a pop that was in doubt 1.7 s to fetch its reply. But a leader that cannot be heard goes on giving items to the pops that it has.
 
-**Fix.** A pop whose attempt was given up with no word from its node has until 7 s after its timeout. That includes its first attempt. If the node answered or closed the connection, as in B720, the pop keeps its client's usual patience, like any write in doubt.
+**Fix.** If a node stops answering pings during a pop's try, the pop has until 25 s after its timeout, or until its client leaves. If the node still answers, or closes the connection, as in B720, the pop keeps its client's usual patience, like any write in doubt.
 A recalled pop that is in doubt has up to 25 s, within the time that it had anyway.
 
-**What is left.** A silence that lasts for over 7 s after the pop's timeout still loses the item, with `UNCERTAIN`. Release 1.0 went on for 10 s, which is when go-redis gives up, and did so after a broken connection too.
-To go on for the token's whole life would save more items, but would answer after that client's timeout, which B720's test forbids.
+**A wrong guess.** The first fix went by whether the try itself had been answered. A node that has lost its majority can hold a try past its deadline too, so B720's script failed again.
 
-**Tests.** `forward.TestAPopThatTimesOutInASilenceGetsWhatItTook` and `TestAPopThatIsRecalledInASilenceGetsWhatItTook`. `TestAPopThatTimesOutInALongSilenceGetsWhatItTook` shows what is left, and is marked as expected to fail.
+**What is left.** If a leader dies between giving an item and replying, and its group is still down 1.7 s after the pop's timeout, the pop is `UNCERTAIN`. Release 1.0 went on for 10 s, which was B720.
 
-**Cost.** In a lasting silence, a pop's error comes 7 s after its timeout, and not 1.7 s. A worker at a node that stays cut off is sent away after about 30 s, and not 6.
+**Tests.** `forward.TestAPopThatTimesOutInASilenceGetsWhatItTook` and `TestAPopThatIsRecalledInASilenceGetsWhatItTook`.
+
+**Cost.** In a lasting silence, a waiting pop's error comes 25 s after its timeout, and not 1.7 s. Nothing tells that from a silence that will end, so the choice was between a late error and lost items. A worker at a node that stays cut off is sent away after up to 30 s, and not 6.
