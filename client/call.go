@@ -50,7 +50,7 @@ type Call struct {
 	setbacks   int              // attempts that ended without an answer to the command
 	restTill   time.Time        // while resting
 	maybe      bool             // some attempt, or a copy of one, may have been applied or may yet be
-	unheard    bool             // one was given up with no word from its node
+	unheard    bool             // a node fell silent during a try with the present token
 	cause      error            // of the last setback
 	answeredBy *node            // once it is done
 	outbox     resp.Outbox      // came with a reply, and is passed on before the call ends
@@ -144,7 +144,7 @@ func (c *Client) addPending(n int) {
 // over returns why the call must end now, if it must.
 func (c *Client) over(call *Call, now time.Time) error {
 	switch {
-	case now.After(call.deadline) && !call.renewDeadline(now):
+	case now.After(call.deadline) && !call.renewDeadline(now), call.isAbandoned(now):
 		return context.DeadlineExceeded
 	case c.closed.Load():
 		return ErrClosed

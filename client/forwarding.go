@@ -72,6 +72,10 @@ func (call *Call) renewDeadline(now time.Time) bool {
 	return false
 }
 
+func (call *Call) isAbandoned(now time.Time) bool {
+	return call.Batch != nil && call.Batch.IsAbandoned != nil && call.Batch.IsAbandoned(now)
+}
+
 // takeReply gives a batch its reply, unless there is no room for that.
 func (call *Call) takeReply(r *reply) error {
 	b := call.Batch

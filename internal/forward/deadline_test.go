@@ -93,7 +93,7 @@ func TestEachClientIsGivenAsLongAsSuitsIt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ patient, hasty []string }{
 		"Celery":              {[]string{"SELECT 1", "LPUSH q job"}, []string{"PING", "INCR n"}},
-		"BullMQ":              {[]string{"client setinfo lib-name ioredis", "eval return 1 {q}"}, []string{"PING", "INCR n"}},
+		"BullMQ":              {[]string{"client setinfo lib-name ioredis", "eval return 1 {q}:stalled"}, []string{"PING", "INCR n"}},
 		"Sidekiq":             {[]string{"SELECT 1", "brpop q 0.001"}, []string{"PING", "INCR n"}},
 		"Sidekiq's retry":     {[]string{"select 1", "zadd retry 1 job"}, []string{"select 1", "zadd other 1 job"}},
 		"redis-rb after info": {[]string{"PING", "INCR n"}, []string{"SELECT 1", "info server", "incr n"}},
@@ -155,7 +155,7 @@ func TestAWriteThatItsClientGaveUpOnIsNotRunAgain(t *testing.T) {
 // The first script roams, so the writes behind it are still unread when the client leaves.
 func TestEachWriteThatIoredisResendsIsRunOnce(t *testing.T) {
 	t.Parallel()
-	for script, want := range map[string]string{"eval redis.call(ARGV[1]) 1 lock": "done", "eval return 1 {q}": "UNCERTAIN"} {
+	for script, want := range map[string]string{"eval redis.call(ARGV[1]) 1 q:stalled": "done", "eval return 1 {q}:stalled": "UNCERTAIN"} {
 		var tokens sync.Map
 		arrived, over := make(chan struct{}, 100), make(chan struct{})
 		r := newRig(t, func(a attempt) string {

@@ -1,6 +1,9 @@
 package forward
 
 import (
+	"io"
+	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,4 +51,83 @@ func TestAJobQueuesWriteThatOutlivesItsTokenGetsNoError(t *testing.T) {
 	if v, _ := u.Replies.Read(); v.Kind == resp.Error {
 		t.Fatal(v.Text)
 	}
+}
+
+func TestAJobQueuesWriteIsAnsweredBeforeItsForwarderStops(t *testing.T) {
+	t.Parallel()
+	arrived := make(chan struct{}, 100)
+	r := newRig(t, func(attempt) string {
+		arrived <- struct{}{}
+		return silence
+	})
+	u := r.send("SELECT 1", "INCR sales")
+	<-arrived
+	r.stop()
+	u.expect("OK", "UNCERTAIN", "EOF")
+}
+
+// The client may have sent it again, to another address.
+func TestALateWriteIsDroppedOnceItsClientHasLeft(t *testing.T) {
+	t.Parallel()
+	var over atomic.Bool
+	r := newRig(t, func(attempt) string {
+		if over.Load() {
+			return "+done\r\n"
+		}
+		return "-CLUSTERDOWN there is no leader\r\n"
+	})
+	u := r.send("SELECT 1", "INCR sales")
+	u.expect("OK")
+	u.Conn.Conn.(*net.TCPConn).CloseWrite()
+	defer time.AfterFunc(15*time.Second, func() { over.Store(true) }).Stop()
+	if v, err := u.Replies.Read(); v.Kind != resp.Error {
+		t.Fatalf("it got %q, %v", v.Text, err)
+	}
+}
+
+func TestOnlyBullMQsSlotsMakeIoredisWaitOutAnOutage(t *testing.T) {
+	t.Parallel()
+	var over atomic.Bool
+	r := newRig(t, func(a attempt) string {
+		if over.Load() || strings.Contains(a.commands, "stalled") {
+			return "+done\r\n"
+		}
+		return "-CLUSTERDOWN there is no leader\r\n"
+	})
+	var users []user
+	for _, command := range []string{"hgetall {bull}:mail:1\r\n", "eval return 1 lock\r\n"} {
+		u := r.send("client setinfo lib-name ioredis", "eval return 1 {bull}:mail:stalled")
+		u.expect("OK", "done")
+		io.WriteString(u, command)
+		users = append(users, u)
+	}
+	if v, err := users[1].Replies.Read(); v.Kind != resp.Error {
+		t.Fatalf("the lock's script got %q, %v", v.Text, err)
+	}
+	time.Sleep(time.Second)
+	over.Store(true)
+	users[0].expect("done")
+}
+
+func TestAWriteThatIsResentAtAnotherAddressRunsOnce(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1028, "ran twice")
+	tokens := make(chan string, 1000)
+	hasty := newRig(t, func(a attempt) string {
+		tokens <- a.token
+		return silence
+	}).send("SELECT 1", "INCR sales")
+	hasty.expect("OK")
+	first := <-tokens
+	hasty.SetDeadline(time.Now().Add(3 * time.Second))
+	if _, err := hasty.Replies.Read(); err == nil {
+		return // A client that is answered does not resend.
+	}
+	hasty.Close()
+	newRig(t, func(a attempt) string {
+		if a.token != first {
+			return "+ran twice\r\n"
+		}
+		return "+done\r\n"
+	}).send("SELECT 1", "INCR sales").expect("OK", "done")
 }

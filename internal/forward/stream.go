@@ -87,6 +87,9 @@ func (st *stream) sendNext() {
 	st.batch.Spans = head.Spans() && len(head.Scripts()) == 0 // Scripts have connections of their own.
 	if sender := senderOf(head.Request); sender.WaitsOutTrouble() {
 		st.batch.Persists, st.batch.Patience = sender.StaysPatient, head.patience
+		if !head.MayBlock() { // A wait ends with its Interest.
+			st.batch.IsAbandoned = sender.IsAbandoned
+		}
 	}
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
 	st.server.send(credentials, &st.call)

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -28,6 +30,9 @@ const (
 	// timeLeftMin is the least time with which a command is begun. With less, it would probably end as UNCERTAIN.
 	timeLeftMin = 100 * time.Millisecond
 
+	// bullSlotsMax keeps what a connection remembers to a few kilobytes.
+	bullSlotsMax = 1024
+
 	errOverdue = "TRYAGAIN this command has waited too long behind others; nothing was done"
 )
 
@@ -44,6 +49,7 @@ const (
 type conduct struct {
 	usedUpperCase bool
 	isSidekiq     bool
+	bullSlots     map[uint16]bool // It has run BullMQ's scripts on these.
 	gaveUp        bool            // It left while a write was late, so it may send again all that is unanswered.
 	leaving       atomic.Bool     // Its client has left, or is being sent away. Any goroutine may ask.
 	copies        map[writeID]int // It has resent so many of each write that was given up.
@@ -64,6 +70,20 @@ func (c *conn) noteConduct(cmd *row, args [][]byte) {
 		c.spelling = lowerCase
 	}
 	c.isSidekiq = c.isSidekiq || c.database != 0 && c.library == "" && movesSidekiqJob(cmd.Name, args)
+	if cmd.Flags&command.Scripted == 0 || c.database != 0 || !c.uses("ioredis") {
+		return
+	}
+	if i := slices.IndexFunc(args, isBullKey); i >= 0 && len(c.bullSlots) < bullSlotsMax {
+		if c.bullSlots == nil {
+			c.bullSlots = map[uint16]bool{}
+		}
+		c.bullSlots[placement.Slot(args[i])] = true
+	}
+}
+
+// isBullKey knows a key of each script with which BullMQ adds, takes or finishes a job.
+func isBullKey(word []byte) bool {
+	return bytes.HasSuffix(word, []byte(":stalled")) || bytes.HasSuffix(word, []byte(":paused")) || bytes.HasSuffix(word, []byte(":marker"))
 }
 
 // movesSidekiqJob knows the commands with which Sidekiq takes a job that is due, queues one, or puts one aside. An error can lose that job.
@@ -81,7 +101,7 @@ func (c *conn) patience(b *command.Batch) time.Duration {
 		return UsualPatience
 	case c.database != 0 && (b.MayBlock() || c.neverTimesOut()):
 		return longPatience
-	case c.uses("ioredis") && (b.MayBlock() || b.Flags()&command.Scripted != 0): // This is BullMQ with a tag for its prefix.
+	case c.uses("ioredis") && (b.MayBlock() || c.bullSlots[b.Slot]): // This is BullMQ with a tag for its prefix.
 		return longPatience
 	case c.library == "" && c.spelling == rubyCase && c.version == resp.V2 && !b.MayBlock():
 		return shortPatience
@@ -146,6 +166,11 @@ func (k *call) Deadline() (_ time.Time, patience time.Duration) {
 
 // WaitsOutTrouble is part of Sender.
 func (k *call) WaitsOutTrouble() bool { return k.patience == longPatience }
+
+// IsAbandoned is part of Sender.
+func (k *call) IsAbandoned(now time.Time) bool {
+	return k.conn.leaving.Load() && now.Sub(k.conn.server.started) > k.due-k.patience+UsualPatience
+}
 
 // StaysPatient is part of Sender.
 func (k *call) StaysPatient() bool {

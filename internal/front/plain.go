@@ -52,6 +52,8 @@ type Sender interface {
 	WaitsOutTrouble() bool
 	// StaysPatient reports whether such a client is still there, and has no better place to go. Any goroutine may ask, until the request ends.
 	StaysPatient() bool
+	// IsAbandoned reports whether its connection is ending, and the request has had the usual patience. Any goroutine may ask that too.
+	IsAbandoned(now time.Time) bool
 	// MayTake reports whether the request's reply may be the only copy of data that it removes.
 	MayTake() bool
 	// OnlyTakes reports whether it surely removes all that it replies with.

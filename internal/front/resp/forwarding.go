@@ -44,6 +44,8 @@ type Batch struct {
 	Patience time.Duration
 	// Persists, if set, is asked whenever the deadline passes. If it agrees, the batch gets its Patience anew.
 	Persists func() bool
+	// IsAbandoned, if set, can end the batch before its deadline.
+	IsAbandoned func(now time.Time) bool
 	// Relayed says that the forwarder's client waits in tries by itself, so a reply.Pending is for that client.
 	// If this is such a try, BlockedAt is when the wait began.
 	Relayed   bool
