@@ -1,0 +1,22 @@
+# What the fixes since release 1.0 cost the request path
+
+A model timed `fabca705`, which has most of the fixes from B700 on, against `0d1a02ad`. The two took turns, three times each, on one otherwise idle virtual machine of 32 cores (AMD EPYC). Its host had other tenants.
+
+```sh
+tappet bench --duration 12s
+tappet bench --driver lean --connections 5 --clients 200000 --cores-per-node 5 --groups 20 --duration 12s --rates 1.5e6 --tokens
+```
+
+| Load | Figure | `0d1a02ad` | `fabca705` |
+|---|---|---|---|
+| The peak | Servers' CPU for an operation, in µs | 32.4, 31.8, 33.7 | 33.2, 35.8, 30.4 |
+| | Writes' p99, in ms | 12.9, 7.4, 11.2 | 11.9, 14.6, 6.1 |
+| 1.5M a second, with tokens | Servers' CPU for an operation, in µs | 7.59, 7.81, 7.07 | 7.52, 8.08, 7.31 |
+| | Writes' p50, in ms | 8.5, 8.0, 4.7 | 438, 209, 5.0 |
+| | Writes' p99, in ms | 651, 496, 9.3 | 1,401, 959, 10.5 |
+| | Steal time | 0.2%, 1.2%, 0.2% | 0.4%, 4.4%, 0.9% |
+
+Both builds served the peak with a valid history in every run, and their ranges overlap.
+
+At 1.5M a second the new build was worse in all three pairs. That rate is at this machine's limit, where a few percent of CPU decide whether a queue builds up, and both builds fell behind twice.
+In the one pair in which both kept up, the fixes cost 3% of CPU and 1.2 ms of p99, which took the new build past the target of 10 ms. Which fix costs that was not traced.
