@@ -94,7 +94,7 @@ func (g *Group) hasRun(req *Request) bool {
 // rerun serves a blocked request if it can, and reports whether another may follow in this turn.
 func (g *Group) rerun(w *waiter) bool {
 	req, blocked := w.request, &g.reign.blocked
-	if !g.runsRequests() || !g.mayServe(req) || g.reign.overranAt == g.host.Now() {
+	if !g.runsRequests() || !g.mayServe(req) || g.reign.overranAt == g.host.Now() || g.reign.overfills(0) {
 		return false
 	}
 	g.revive(w)

@@ -16,6 +16,12 @@ import (
 // cost more. If it takes this much longer, or a request cannot run, then that request and the rest are refused.
 const apartTimeMax = 100 * time.Millisecond
 
+// overfills reports whether so many more bytes would take the entry of runApart past what one batch may write. The rest of the
+// pipeline is then refused too, and the blocked requests that are left are woken into the next entry.
+func (r *reign) overfills(bytes int) bool {
+	return r.keepsEntryOpen && r.overlay.Open()+bytes > command.WrittenBytesMax+entryBytesMax
+}
+
 const errNotApart = "NOTDONE this part of the pipeline could not run after the blocked clients that it woke; nothing was done"
 
 // passesWaiters reports whether a request that has run in the draft must run apart instead.
@@ -76,10 +82,11 @@ func (g *Group) runApart(req *Request) *kv.Draft {
 	for part := range req.Requests() {
 		own := command.Reply{RESP3: all.RESP3}
 		draft := reign.overlay.Draft(g.logTime())
-		if refusing = refusing || req.Took > tookMax; !refusing {
+		if refusing = refusing || req.Took > tookMax || reign.overfills(0); !refusing {
 			reign.runner.Run(draft, part, clocks, &own)
 			req.Took += reign.runner.Took()
-			refusing = own.Err != command.OK || own.First().Kind != reply.Array || all.StringBytes()+own.StringBytes() > reply.BytesMax-req.Len()*len(errNotApart)
+			refusing = own.Err != command.OK || own.First().Kind != reply.Array || all.StringBytes()+own.StringBytes() > reply.BytesMax-req.Len()*len(errNotApart) ||
+				reign.overfills(draft.Tx(req.Slot).Written())
 		}
 		if owed := all.Cost() + own.Cost() - paid; owed > reply.FreeBytes && !refusing && budget != nil {
 			refusing, paid = !budget.Spend(owed), paid+owed

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -47,4 +48,42 @@ func TestAResentPopEndsOnceItsFirstCopyHasAnItem(t *testing.T) {
 	r.got(original, "k a")
 	r.got(resent, "k a")
 	r.ended(0, between)
+}
+
+// The copies find nothing in the first run, which is the one that is held to the limits of a batch.
+func TestAJoinedPipelineLogsNoLargerEntryThanOneBatchMay(t *testing.T) {
+	r, pipeline := newRig(t, false), []string{"rename {k}big k"}
+	for range 4 {
+		r.send("rpush {k}big " + strings.Repeat("x", 1e6))
+		r.send("blmove k {k}moved left left 0")
+	}
+	r.tickUntil(r.reign.overlay.Empty)
+	for i := range 100 {
+		pipeline = append(pipeline, fmt.Sprint("copy {k}moved {k}", i))
+	}
+	joined := r.sendJoined(pipeline...)
+	r.await(joined)
+	for _, entry := range r.log {
+		r.expect(len(entry.Data) < command.WrittenBytesMax, "an entry has %d MiB", len(entry.Data)>>20)
+	}
+	items := joined.Reply.Cursor()
+	items.Next()
+	r.expect(string(items.Next().Bytes) == "OK", "the list was not renamed")
+	for i := range 100 {
+		answer, exists := items.Next(), r.State().Tx(slotOfK).Elements(fmt.Append(nil, "{k}", i)).Len() > 0
+		r.expect(exists == (answer.Int == 1) && exists != (string(answer.Bytes) == errNotApart), "copy %d got %v, and exists: %v", i, answer, exists)
+	}
+}
+
+func TestThoseThatAJoinedPipelineWakesAreServedBeyondItsEntry(t *testing.T) {
+	r := newRig(t, false)
+	r.await(r.send("rpush k " + strings.Repeat("x", 1e6)))
+	var moves []*Request
+	for i := range 25 {
+		moves = append(moves, r.send(fmt.Sprintf("blmove {k}%d {k}%d left left 0", i, i+1)))
+	}
+	joined := r.sendJoined("rename k {k}0", "llen {k}25")
+	r.await(moves[24])
+	r.ended(Done, moves...)
+	r.got(joined, "OK "+errNotApart)
 }
