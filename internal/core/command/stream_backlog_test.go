@@ -1,6 +1,9 @@
 package command_test
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -79,5 +82,39 @@ func TestAConsumerWithNoCountIsShownSomePendingEntryOfEachStream(t *testing.T) {
 	}
 	if first, second := shown["of {k}1"], shown["of {k}2"]; first != 15 || second != 1 {
 		t.Errorf("it was shown %d and %d entries", first, second)
+	}
+}
+
+func TestAReaderWithNoCountIsShownEachStreamThatHasRoom(t *testing.T) {
+	for _, c := range []struct{ streams, entries, wantStreams int }{{2, 20, 2}, {20, 2, 16}} {
+		state := kv.New()
+		var r command.Reply
+		do := func(name string, args ...any) { commandtest.Run(state, commandtest.Batch(name, args...), 1e12, &r) }
+		var keys []any
+		for i := range c.streams {
+			key := fmt.Sprint("{k}", i)
+			keys = append(keys, key)
+			do("xgroup", "create", key, "g", 0, "mkstream")
+			for range c.entries {
+				do("xadd", key, "*", "job", make([]byte, 1e6))
+			}
+		}
+		for name, args := range map[string][]any{
+			"xread":      slices.Concat([]any{"streams"}, keys, slices.Repeat([]any{0}, c.streams)),
+			"xreadgroup": slices.Concat([]any{"group", "g", "ann", "streams"}, keys, slices.Repeat([]any{">"}, c.streams)),
+		} {
+			do(name, args...)
+			streams, entries := 0, 0
+			for items := r.Cursor(); items.More(); {
+				if text := items.Next().Bytes; string(text) == "job" {
+					entries++
+				} else if bytes.HasPrefix(text, []byte("{k}")) {
+					streams++
+				}
+			}
+			if streams != c.wantStreams || entries != 16 {
+				t.Errorf("%s of %d streams showed %d entries of %d", name, c.streams, entries, streams)
+			}
+		}
 	}
 }

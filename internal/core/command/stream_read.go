@@ -51,27 +51,45 @@ type readOptions struct {
 	timeout         time.Duration
 	grouped, noAck  bool
 	group, consumer []byte
-	takenBytes      int // See takes.
+
+	// A reader that gives no COUNT gets what fits, and goes on from the last id. Otherwise a long backlog would shut it out for good.
+	roomBytes int   // What is left of the reply.
+	keptBytes []int // For the first new entry of each stream, so that the backlog of one hides no other.
 }
 
-// takes counts an entry, and reports whether the reply has room for it. A reader that gives no COUNT gets what fits,
-// and goes on from the last id. Otherwise a long backlog would shut it out for good.
+// shownBytes is the most that an entry takes of a reply.
+func shownBytes(fields []byte) int {
+	return len("18446744073709551615-18446744073709551615") + len(fields)
+}
+
+// takes reports whether the reply has room for an entry, and counts it if so.
 func (r *readOptions) takes(fields []byte) bool {
-	const idBytesMax = len("18446744073709551615-18446744073709551615")
-	isFirst := r.takenBytes == 0
-	if isFirst {
-		for _, key := range r.keys {
-			r.takenBytes += len(key)
+	if r.count == math.MaxInt && shownBytes(fields) > r.roomBytes {
+		return false
+	}
+	r.roomBytes -= shownBytes(fields)
+	return true
+}
+
+// reserveFirst keeps room for the first of some entries of the reader's i'th stream, if there is room.
+func (s stream) reserveFirst(entries span, r *readOptions, i int) {
+	if r.keptBytes == nil || entries.len() == 0 {
+		return
+	}
+	for _, fields := range s.walk(entries.part(0, 1, kv.Ascending), kv.Ascending) {
+		if r.takes(fields) {
+			r.keptBytes[i] = shownBytes(fields)
 		}
 	}
-	r.takenBytes += idBytesMax + len(fields)
-	return isFirst || r.count < math.MaxInt || r.takenBytes <= reply.BytesMax
 }
 
-// fitting returns the first of some entries, as many as the reader takes.
-func (s stream) fitting(entries span, r *readOptions) span {
+// fitting returns the first of some entries of the reader's i'th stream, as many as it takes.
+func (s stream) fitting(entries span, r *readOptions, i int) span {
 	if r.count < math.MaxInt || entries.len() == 0 {
 		return entries.part(0, r.count, kv.Ascending)
+	}
+	if r.keptBytes != nil {
+		r.roomBytes += r.keptBytes[i]
 	}
 	n := 0
 	for _, fields := range s.walk(entries, kv.Ascending) {
@@ -106,6 +124,13 @@ func (c *Call) parseRead(args [][]byte, newEntries string) (r readOptions) {
 		default:
 			r.keys, r.ids = o[:len(o)/2], o[len(o)/2:]
 		}
+	}
+	r.roomBytes = reply.BytesMax
+	for _, key := range r.keys {
+		r.roomBytes -= len(key)
+	}
+	if r.count == math.MaxInt && len(r.keys) > 1 {
+		r.keptBytes = make([]int, len(r.keys))
 	}
 	return r
 }
@@ -143,20 +168,32 @@ func (c *Call) showFindings(all []finding) {
 
 func xread(c *Call, args [][]byte) error {
 	r := c.parseRead(args, "$")
-	var found []finding
+	type backlog struct {
+		stream
+		index   int
+		entries span
+	}
+	var backlogs []backlog
 	var positions []entryID
 	for i, key := range r.keys {
 		var position entryID
 		if c.offers(key, kv.Stream) {
 			s := c.stream(key)
 			position = c.readingPosition(r.ids[i], s.census)
-			if entries := s.fitting(s.after(allEntries, position), &r); entries.len() > 0 {
-				found = append(found, finding{key, func() { s.show(entries, kv.Ascending) }})
+			if entries := s.after(allEntries, position); entries.len() > 0 {
+				s.reserveFirst(entries, &r, i)
+				backlogs = append(backlogs, backlog{s, i, entries})
 			}
 		} else {
 			position = c.readingPosition(r.ids[i], func() census { return census{} })
 		}
 		positions = append(positions, position)
+	}
+	var found []finding
+	for _, b := range backlogs {
+		if entries := b.fitting(b.entries, &r, b.index); entries.len() > 0 {
+			found = append(found, finding{r.keys[b.index], func() { b.show(entries, kv.Ascending) }})
+		}
 	}
 	c.showFindings(found)
 	if found == nil && c.Batch.MayBlock() && !c.failed() {
@@ -196,7 +233,7 @@ func xreadgroup(c *Call, args [][]byte) error {
 	r := c.parseRead(args, ">")
 	c.require(r.grouped, "ERR Missing GROUP option for XREADGROUP")
 	if r.count == math.MaxInt {
-		c.reserveFirstPending(&r)
+		c.reserveFirsts(&r)
 	}
 	var found []finding
 	for i, key := range r.keys {
@@ -204,7 +241,7 @@ func xreadgroup(c *Call, args [][]byte) error {
 		g, position := c.groupToRead(&r, i)
 		isNew := position == lastPossibleID
 		if isNew {
-			ids = g.deliverNew(&r)
+			ids = g.deliverNew(&r, i)
 		} else {
 			ids = g.deliverAgain(&r, position)
 		}
@@ -228,15 +265,22 @@ func (c *Call) groupToRead(r *readOptions, i int) (consumerGroup, entryID) {
 	return c.existingGroup(r.keys[i], r.group, " in XREADGROUP with GROUP option"), c.consumerPosition(r.ids[i])
 }
 
-// reserveFirstPending keeps room in the reply for a pending entry of each stream, since to show none says that there are none.
-func (c *Call) reserveFirstPending(r *readOptions) {
+// reserveFirsts keeps room in the reply for an entry of each stream. Pending ones have it come what may, since to show none says that there are none.
+func (c *Call) reserveFirsts(r *readOptions) {
+	var ofNew []func()
 	for i := range r.keys {
-		if g, position := c.groupToRead(r, i); position != lastPossibleID {
+		g, position := c.groupToRead(r, i)
+		if position != lastPossibleID {
 			for name := range g.walk(g.pendingAfter(r.consumer, position, 1), kv.Ascending) {
 				fields, _ := g.entry(idAtEnd(name))
-				r.takes(fields)
+				r.roomBytes -= shownBytes(fields)
 			}
+		} else if r.keptBytes != nil {
+			ofNew = append(ofNew, func() { g.reserveFirst(g.after(allEntries, g.last), r, i) })
 		}
+	}
+	for _, reserve := range ofNew {
+		reserve()
 	}
 }
 
@@ -257,8 +301,8 @@ func (c *Call) consumerPosition(arg []byte) entryID {
 }
 
 // deliverNew gives a consumer entries that the group has yet to read.
-func (g consumerGroup) deliverNew(r *readOptions) (ids []entryID) {
-	fresh := g.fitting(g.after(allEntries, g.last).part(0, deliveriesMax, kv.Ascending), r)
+func (g consumerGroup) deliverNew(r *readOptions, i int) (ids []entryID) {
+	fresh := g.fitting(g.after(allEntries, g.last).part(0, deliveriesMax, kv.Ascending), r, i)
 	if fresh.len() == 0 {
 		return nil
 	}
