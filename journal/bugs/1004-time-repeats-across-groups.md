@@ -8,8 +8,10 @@
 
 **Fix.** From format level 11, a lender's answer and a script's Return carry the sender's `TIME`, and the receiver goes on from the later one. So scripts that write one key get ever later times.
 
-**What is left.** A clock that is over 250 ms ahead is not followed, and a new leader does not know the last one's count.
+A new leader goes on from the latest time that another voter can have given by its own clock. Frames carry those clocks already, so nothing more is logged. Since [B964](964-time-jumps-at-the-slack.md), a clock is followed if it is up to a second ahead.
 
-**Test.** `group.TestScriptsThatWriteOneKeyGetDifferentTimesAtAnyHome`.
+**What is left.** A new leader does not know a time that the last one took from a node outside the group, or gave while it was out of touch. To mend that, each script that writes would have to log its time.
 
-**Cost.** About ten more bytes in those letters. A script's `TIME` may be up to 250 ms ahead of its leader's clock, if another's is.
+**Tests.** `group.TestScriptsThatWriteOneKeyGetDifferentTimesAtAnyHome` and `TestANewLeadersTimeIsLaterThanTheLastOnes`. `TestANewLeaderDoesNotRepeatATimeThatCameFromAnotherGroup` is marked.
+
+**Cost.** About ten more bytes in those letters. A script's `TIME` may be up to a second ahead of its leader's clock, if another's is.

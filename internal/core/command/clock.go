@@ -34,7 +34,11 @@ func (c *clock) UnixMilli() int64 { return c.wall }
 func (c *clock) tick() { c.micros++ }
 
 // tickedMillisMax is how far TIME stays ahead of a wall clock that has gone back, so as not to repeat itself.
-const tickedMillisMax = 250
+// Two clocks that are both believed can be half as far apart.
+const tickedMillisMax = 1000
+
+// TellTimeAfter has TIME go on from the end of a Unix millisecond, unless that turns out to be far ahead.
+func (x *Runner) TellTimeAfter(wall int64) { x.call.micros = max(x.call.micros, 1000*(wall+1)) }
 
 // advance keeps wallToLog still for as long as the clocks agree with it, so that one Unix time is one log time.
 // The wall clock is cut to milliseconds, so steady clocks show a lead of log time over it that wavers within one.

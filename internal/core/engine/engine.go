@@ -131,6 +131,7 @@ type Engine struct {
 	jobs     []func()         // for World.Aside
 
 	pacer      *pace.Pacer
+	slicer     group.Slicer
 	prefetcher kv.Prefetcher
 	newLeaders int
 	sideBySide bool // its groups' tasks are running

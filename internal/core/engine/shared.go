@@ -59,6 +59,9 @@ func (s *sharedHost) Announce(b group.Bulletin) {
 
 func (s *sharedHost) NewTask(run group.Pausing) group.Task { return s.node.World.NewTask(run) }
 
+// Slicer needs no lock, since groups never tick side by side.
+func (s *sharedHost) Slicer() *group.Slicer { return &s.node.slicer }
+
 // These two are called for each request, and so they avoid the lock.
 
 func (s *sharedHost) Ended(req *group.Request) {

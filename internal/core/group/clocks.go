@@ -39,17 +39,31 @@ func (g *Group) ownWall() int64 { return g.host.Health(g.host.Self()).Wall }
 
 // AgreedWall is the time by which all commands run. It is the middle one of the voters' clocks, so a minority of wrong ones
 // cannot move it. This node's own stands in for that if it is near, since it runs more evenly. It is 0 if too few are known.
-func (g *Group) AgreedWall() int64 {
+func (g *Group) AgreedWall() int64 { return g.agreedWallBy(g.ownWall()) }
+
+// agreedWallBy is AgreedWall for the node that has the given clock.
+func (g *Group) agreedWallBy(clock int64) int64 {
 	var room [placement.Replicas]int64
 	clocks := g.heardClocks(room[:0])
 	if len(clocks) == 0 {
 		return 0
 	}
-	middle, own := clocks[(len(clocks)-1)/2], g.ownWall()
-	if max(own-middle, middle-own) <= wallSlackMillis {
-		return own
+	return drawnTo(clocks[(len(clocks)-1)/2], clock)
+}
+
+// drawnTo believes a clock up to the slack, and less and less up to twice that. So one that wavers about the slack makes no jumps.
+func drawnTo(middle, clock int64) int64 {
+	within := max(0, 2*wallSlackMillis-max(clock-middle, middle-clock))
+	return min(max(clock, middle-within), middle+within)
+}
+
+// followEarlierLeaders has TIME go on from the latest that another voter can have given by its own clock.
+func (g *Group) followEarlierLeaders() {
+	for _, id := range g.replica.Config().Voters {
+		if wall := g.host.Health(id.Node()).Wall; wall > 0 && id.Node() != g.host.Self() {
+			g.reign.runner.TellTimeAfter(g.agreedWallBy(wall))
+		}
 	}
-	return middle
 }
 
 // disputeMillis is further apart than right clocks ever seem.

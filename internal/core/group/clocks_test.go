@@ -1,6 +1,7 @@
 package group
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -54,5 +55,53 @@ func TestANodeThatNeverHeardAVoterIsNotMisledByOneSlowClock(t *testing.T) {
 		for i, req := range dated {
 			r.expect((req.Reply.Err == command.TimeDisputed) == (third == 0), "with the third clock at %d, request %d got %v", third, i, req.Reply.Err)
 		}
+	}
+}
+
+// micros returns the TIME of a transaction that runs with the voters' clocks so far ahead of the right one.
+func (r *rig) micros(ahead ...int64) int64 {
+	for i, millis := range ahead {
+		r.walls[1+i] = rightWall + millis
+	}
+	r.now++
+	req := r.submit(batchOf("time; incr k"))
+	r.settle()
+	r.ended(Done, req)
+	items := req.Reply.Cursor()
+	items.Next()
+	items.Next()
+	seconds, _ := strconv.ParseInt(string(items.Next().Bytes), 10, 64)
+	micros, _ := strconv.ParseInt(string(items.Next().Bytes), 10, 64)
+	return seconds*1e6 + micros
+}
+
+func TestTheAgreedTimeDoesNotJumpAsALeadersClockDrifts(t *testing.T) {
+	r, last := newRig(t, false), int64(rightWall)
+	for ahead := int64(-1000); ahead <= 1000; ahead++ {
+		r.walls = [5]int64{0, rightWall + ahead, rightWall, rightWall}
+		got := r.AgreedWall()
+		r.expect(max(got-last, last-got) <= 1, "at %d ms ahead, it moved by %d", ahead, got-last)
+		r.expect(max(got-rightWall, rightWall-got) <= wallSlackMillis, "at %d ms ahead, it is off by %d", ahead, got-rightWall)
+		last = got
+	}
+}
+
+func TestTimeDoesNotGoBackWhenALeadersClockIsOutvoted(t *testing.T) {
+	r, last := newRig(t, false), int64(0)
+	for _, ahead := range []int64{250, 251, 5000, -250, 250, -250} {
+		got := r.micros(ahead, 0, 0)
+		r.expect(got > last, "at %d ms ahead, it went back by %d µs", ahead, last-got)
+		last = got
+	}
+}
+
+func TestANewLeadersTimeIsLaterThanTheLastOnes(t *testing.T) {
+	for _, ahead := range []int64{0, 20, 250, 400, 5000} {
+		earlier, r := newRig(t, false).micros(ahead, 0, 0), newRig(t, false)
+		r.micros(0, ahead, 0)
+		r.elect()
+		r.acknowledge()
+		step := r.micros() - earlier
+		r.expect(0 < step && step <= 1000, "after a leader that was %d ms ahead, it moved by %d µs", ahead, step)
 	}
 }

@@ -29,6 +29,8 @@ type Host interface {
 	AwaitAside()
 	// NewTask returns one that has yet to begin.
 	NewTask(Pausing) Task
+	// Slicer returns the node's. It is used only during a Tick.
+	Slicer() *Slicer
 	// Ended takes back a request that has its outcome, to be delivered later.
 	Ended(*Request)
 	// LogBytesMin is how much of its applied log a replica keeps at least.
@@ -295,6 +297,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	leadership := siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group())))
 	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
 	g.reign.runner.Lead(leadership)
+	g.followEarlierLeaders()
 	for _, o := range g.reign.runner.Inherit(g.state) {
 		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o})
 	}
@@ -345,7 +348,7 @@ func (g *Group) endReign() {
 		}
 	}
 	if ended.sliced != nil {
-		g.bounced.push(ended.sliced.Request)
+		g.bounced.push(ended.sliced.release())
 	}
 	g.bounceBorrowers(ended)
 	for g.parked.head != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestABorrowedKeyKeepsItsExpiryHoweverLongTheHomeWaits(t *testing.T) {
@@ -64,4 +65,19 @@ func TestAFullLenderTakesWritesThatOnlyFreeMemory(t *testing.T) {
 	trim := w.send("del b; ltrim {c}list 0 1")
 	w.endsClean()
 	w.replied(trim, "[0 OK]")
+}
+
+func TestAHoldThatGoesBackAndForthBetweenGroupsEndsInTime(t *testing.T) {
+	known.Bug(t, 963, "is still there")
+	w := newTrio(t)
+	w.play("set b 1 px 1500", "OK")
+	for range 10 {
+		w.keep(command.Return)
+		w.send("exists b; rename b c")
+		w.pass(300 * time.Millisecond)
+		w.release()
+		w.send("exists b; rename c b")
+	}
+	left := w.send("pttl b").Reply.First().Int
+	w.B.expect(left < 0, "after 3 s, a hold of 1.5 s is still there for %d ms", left)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply/replytest"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // addsTime is a script that makes its TIME a member of the set c.
@@ -29,5 +30,27 @@ func TestScriptsThatWriteOneKeyGetDifferentTimesAtAnyHome(t *testing.T) {
 		b := batchOf("evalsha sha 2 " + home + " c")
 		_ = b.Attach(addsTime{})
 		w.replied(w.sendBatch(b), "1")
+	}
+}
+
+func TestANewLeaderDoesNotRepeatATimeThatCameFromAnotherGroup(t *testing.T) {
+	known.Bug(t, 1004, "was given before")
+	w := newTrio(t)
+	addTime := func(home string) int64 {
+		b := batchOf("evalsha sha 2 " + home + " c")
+		_ = b.Attach(addsTime{})
+		return w.sendBatch(b).Reply.First().Int
+	}
+	for node := range w.B.walls {
+		w.B.walls[node] += 20
+	}
+	for _, home := range []string{"b", "c", "c", "c"} {
+		w.B.expect(addTime(home) == 1, "a script failed under the first leader")
+	}
+	w.C.elect()
+	w.C.acknowledge()
+	w.C.walls, w.C.now = w.B.walls, w.C.now+20*time.Millisecond
+	for range 4 {
+		w.C.expect(addTime("c") == 1, "its TIME was given before")
 	}
 }

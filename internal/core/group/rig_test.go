@@ -41,6 +41,7 @@ type rig struct {
 	unlinked [5]bool
 	session  uint64 // of the next request
 	asides   int
+	slicer   *Slicer
 
 	pipelines [3]Pipeline // by session
 
@@ -60,7 +61,7 @@ func newRigOf(t *testing.T, id placement.GroupID, leases bool) *rig {
 	for i := range r.pipelines {
 		r.pipelines[i].Streams = new(Streams)
 	}
-	r.slots = allIn7
+	r.slots, r.slicer = allIn7, new(Slicer)
 	r.Group = New(r, Load(consensus.Founding(id, 1, plan), kv.New()), plan)
 	r.elect()
 	r.acknowledge()
@@ -89,6 +90,7 @@ func (r *rig) LogBytesMin() int64                         { return 0 }
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }
 
 func (*rig) NewTask(run Pausing) Task { return inturn.New(run) }
+func (r *rig) Slicer() *Slicer        { return r.slicer }
 
 func (r *rig) Announce(Bulletin)              {}
 func (r *rig) Level() format.Level            { return format.Spoken.Newest }

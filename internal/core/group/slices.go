@@ -31,13 +31,32 @@ type Task interface {
 	Stop()
 }
 
+// A Slicer is what the groups of a node share. Their requests have it one after another, since side by side they might all run out of time.
+type Slicer struct {
+	holder *slicedRequest
+	ranAt  time.Duration // The turn of the latest slice.
+	// dueAt is when the slices so far will have had three quarters of the loop's time. The next runs in the tick nearest to that.
+	dueAt time.Duration
+}
+
+// grants reports whether a request may run a slice now.
+func (l *Slicer) grants(s *slicedRequest, now time.Duration) bool {
+	if l.holder == nil || l.holder.Request == nil {
+		l.holder = s
+	}
+	if l.holder != s || now == l.ranAt || now+consensus.TickInterval/2 < l.dueAt {
+		return false
+	}
+	l.ranAt = now
+	return true
+}
+
+func (l *Slicer) charge(took time.Duration) { l.dueAt = max(l.dueAt, l.ranAt) + took*4/3 }
+
 // A slicedRequest has its group to itself.
 type slicedRequest struct {
-	*Request
-	since time.Duration
-	ranAt time.Duration // The turn of its latest slice.
-	// dueAt is when its slices so far will have had three quarters of the loop's time. The next runs in the tick nearest to that.
-	dueAt time.Duration
+	*Request // It is nil once the slices are over.
+	since    time.Duration
 
 	task  Task // It is nil until the first slice.
 	draft *kv.Draft
@@ -56,7 +75,7 @@ func (g *Group) beginSlices(req *Request) {
 	if now := g.host.Now(); now < g.reign.slicesRestUntil {
 		g.answer(req, Busy)
 	} else {
-		g.reign.sliced = &slicedRequest{Request: req, since: now, ranAt: now}
+		g.reign.sliced = &slicedRequest{Request: req, since: now}
 	}
 }
 
@@ -70,9 +89,8 @@ func (g *Group) runSlice() {
 	case now >= s.deadline-slicedCommitTime:
 		g.reign.interrupt()
 		g.answer(g.takeSliced(), Busy)
-	case now == s.ranAt || now+consensus.TickInterval/2 < s.dueAt || !g.replica.Serving() || !g.reign.overlay.Empty():
-	default:
-		if s.ranAt = now; s.task == nil {
+	case now > s.since && g.replica.Serving() && g.reign.overlay.Empty() && g.host.Slicer().grants(s, now):
+		if s.task == nil {
 			g.startTask(s)
 		}
 		if s.task.Resume() {
@@ -86,7 +104,8 @@ func (g *Group) startTask(s *slicedRequest) {
 	s.since, s.draft = g.host.Now(), reign.overlay.Draft(g.logTime())
 	s.task = g.host.NewTask(func(pause func() bool) {
 		reign.runner.RunInSlices(s.draft, &s.Batch, clocks, &s.Reply, func(took time.Duration) bool {
-			s.Took, s.dueAt = s.Took+took, max(s.dueAt, s.ranAt)+took*4/3
+			s.Took += took
+			g.host.Slicer().charge(took)
 			g.host.Overran(took)
 			return pause()
 		})
@@ -108,7 +127,14 @@ func (g *Group) endSlices() {
 func (g *Group) takeSliced() *Request {
 	s, now := g.reign.sliced, g.host.Now()
 	g.reign.sliced, g.reign.slicesRestUntil = nil, now+(now-s.since)
-	return s.Request
+	return s.release()
+}
+
+// release leaves the Slicer to others, and returns the request.
+func (s *slicedRequest) release() *Request {
+	req := s.Request
+	*s = slicedRequest{}
+	return req
 }
 
 // interrupt undoes the slices that have run, if there are any, so that the state may change. Their request has to begin again.

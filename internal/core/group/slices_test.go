@@ -186,3 +186,36 @@ func TestLongSlicesLeaveSomeTicksToOthers(t *testing.T) {
 	ticks := r.await(req)
 	r.expect(string(req.Reply.First().Bytes) == "ERR it has ended" && ticks >= 26, "after %d ticks it got %q", ticks, req.Reply.First().Bytes)
 }
+
+func TestTheGroupsOfANodeRunTheirSlicesOneAfterAnother(t *testing.T) {
+	rigs := []*rig{newRig(t, false), newRig(t, false), newRig(t, false)}
+	var requests []*Request
+	for _, r := range rigs {
+		b := batchOf("evalsha sha 1 k")
+		_ = b.Attach(plodding{chain{commands: []string{"set k 1", "del k"}}})
+		r.slicer, requests = rigs[0].slicer, append(requests, r.submit(b))
+	}
+	for i, req := range requests[:2] {
+		ticks := 0
+		for ; req.Outcome == 0; ticks++ {
+			for _, r := range rigs {
+				was := r.ticks
+				r.tickUntil(func() bool { return r.ticks > was })
+			}
+		}
+		rigs[i].got(req, "ERR it has ended")
+		rigs[i].expect(ticks >= 26, "request %d ended %d ticks after the one before", i, ticks)
+	}
+	rigs[2].await(requests[2])
+	rigs[2].ended(Busy, requests[2]) // It has not had all of its time, and so is worth sending again.
+}
+
+func TestALeaderThatGoesLeavesTheSlicesToOtherGroups(t *testing.T) {
+	first, second := withBacklog(t), withBacklog(t)
+	second.slicer = first.slicer
+	first.midway(batchOf(clearBacklog))
+	first.depose()
+	req := second.submit(batchOf(clearBacklog))
+	second.await(req)
+	second.expect(second.members() == 24_000, "it ended as %v", req.Outcome)
+}
