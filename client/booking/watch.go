@@ -95,42 +95,50 @@ func (w *watcher) next(ctx context.Context) (update Update, _ error) {
 	}
 	expired := map[client.Value]bool{}
 	for _, change := range changes {
-		if i, ours := w.index[change.Key]; ours {
-			w.set(&update, i, change.Value, change.Op)
-		}
-		if change.Op == feed.Expired && SeatOf(change.Old).State == Held {
+		if w.apply(&update, change); change.Op == feed.Expired && SeatOf(change.Old).State == Held {
 			expired[change.Old] = true
 		}
 	}
-	if err == nil && len(expired) > 0 {
-		err = w.expireRest(ctx, &update, expired)
+	if len(expired) > 0 && slices.ContainsFunc(w.values, func(v client.Value) bool { return expired[v] }) {
+		if err = w.catchUp(ctx, &update); errors.Is(err, feed.ErrGap) || errors.Is(err, feed.ErrAbsent) {
+			return w.whole(ctx)
+		}
 	}
 	return update, err
 }
 
-// expireRest adds the other seats of some holds that have expired. If thousands of keys end together, the feed may tell of those much later.
-// It reads them first, since somebody may have given one a longer life with the same value.
-func (w *watcher) expireRest(ctx context.Context, update *Update, holds map[client.Value]bool) error {
-	var keys []string
-	for i, value := range w.values {
-		if holds[value] {
-			keys = append(keys, w.keys[i])
+func (w *watcher) apply(update *Update, change feed.Change) {
+	if i, ours := w.index[change.Key]; ours {
+		w.set(update, i, change.Value, change.Op)
+	}
+}
+
+// catchUp is for an update in which only part of a hold has expired. If thousands of keys end together, the feed may tell of the rest much later.
+// So it reads the train, and the feed up to that instant. A seat that is then missing from the train alone has expired.
+func (w *watcher) catchUp(ctx context.Context, update *Update) error {
+	ahead := *w.reader
+	values, err := ahead.Copy(ctx, w.keys...)
+	if err != nil {
+		return err
+	}
+	for w.reader.At.Era != ahead.At.Era || w.reader.At.N < ahead.At.N {
+		changes, err := w.reader.Next(ctx, 0)
+		if len(changes) == 0 {
+			return cmp.Or(err, feed.ErrGap)
+		}
+		for _, change := range changes {
+			if change.ID.N <= ahead.At.N {
+				w.apply(update, change)
+			}
 		}
 	}
-	if len(keys) == 0 {
-		return nil
-	}
-	aside := *w.reader // A copy moves its reader on.
-	values, err := aside.Copy(ctx, keys...)
-	if errors.Is(err, feed.ErrAbsent) { // The next read finds the gap.
-		return nil
-	}
-	for n, value := range values {
-		if i := w.index[keys[n]]; value != w.values[i] {
-			w.set(update, i, client.Value{}, feed.Expired)
+	w.reader.At = ahead.At
+	for i, value := range values {
+		if !value.Found {
+			w.set(update, i, value, feed.Expired)
 		}
 	}
-	return err
+	return nil
 }
 
 // set changes the copy of one key, and adds its seat to the update if that has changed.

@@ -4,8 +4,9 @@
 
 **Cause.** When one seat of a hold expired, the watcher freed every seat with the same value. But one of them may have been given a longer life.
 
-**Fix.** It reads those seats first, and leaves any that still has the value.
+**Fix.** It reads the train, and then the feed up to the same instant. Only a seat that the feed still has and the train lacks has expired.
+A first fix freed any such seat whose value had changed. A model that read it saw that this would show a seat as expired that had been renewed and then sold.
 
-**Test.** `booking.TestASeatThatStillHasAnExpiredHoldsValueIsNotShownAsFree`.
+**Test.** `booking.TestASeatThatOutlivesItsPartyIsNotShownAsFree`.
 
-**Cost.** One read, when the feed has told of only part of a party. A renewed seat that is changed again before that read shows as expired, and then gets its change.
+**Cost.** One read of the train, when the feed has told of only part of a party. That update then has all the changes up to the read.
