@@ -109,6 +109,9 @@ func (j job) checkAbsent() error {
 
 // create is the first pass, which copies the key if the target lacks it. Whatever goes wrong with the key itself is left to verify.
 func (j job) create() error {
+	if !j.ledger.meet(j.to.number, j.key) { // A second copy would take the first for the target's own.
+		return nil
+	}
 	_, err := j.copy(guard{})
 	if _, refused := err.(refusal); refused || errors.Is(err, errUncertain) {
 		return nil

@@ -17,6 +17,7 @@ type keyHash [2]uint64
 
 type entry struct {
 	written    summary // This is what the import last wrote, if anything.
+	met        bool    // The first pass has come to it.
 	wasPresent bool    // The first pass found that the target had the key.
 	visited    bool    // The second pass has come to it.
 }
@@ -46,6 +47,11 @@ func (l *ledger) note(db placement.Database, key string, written summary) {
 
 func (l *ledger) notePresent(db placement.Database, key string) {
 	l.edit(db, key, func(e *entry) { e.wasPresent = true })
+}
+
+// meet is visit for the first pass.
+func (l *ledger) meet(db placement.Database, key string) bool {
+	return !l.edit(db, key, func(e *entry) { e.met = true }).met
 }
 
 // visit reports whether this is the first time, since SCAN may give a key twice.

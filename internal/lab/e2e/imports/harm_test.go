@@ -203,3 +203,22 @@ func TestPruneSparesAKeyThatIsWrittenWhileItIsJudged(t *testing.T) {
 		t.Errorf("the sale must stay, and be listed: %v\n%s", err, out)
 	}
 }
+
+// B956. The first pass's scan is sent back to its start once, so it gives a page of keys twice.
+func TestAKeyThatIsListedTwiceIsStillTheImportsOwn(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, _ := startTarget(t, lab.Config{Nodes: 1})
+	setAll := func(value string) {
+		source.do("EVAL", "for i = 1, 1500 do redis.call('set', i, ARGV[1]) end", "0", value)
+	}
+	setAll("held")
+	mustImport(t, c, stepping(t, addr, func(scans int, args []string) {
+		if args[0] == "SCAN" && scans == 2 {
+			args[1] = "0"
+		} else if args[0] == "SCAN" && scans > 2 && args[1] == "0" {
+			setAll("sold")
+		}
+	}), "1,500 keys are verified")
+}
