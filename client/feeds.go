@@ -33,6 +33,8 @@ func (c *Client) Feeds(ctx context.Context) ([]Feed, error) {
 type FeedCensus struct {
 	Feeds   []Feed
 	Tallies map[uint16]FeedTally
+	// Unlisted has the slots that an error may have kept out, in order.
+	Unlisted []uint16
 }
 
 // A FeedTally counts the feeds that have been declared in a slot. The ids of any later one begin with more than Era.
@@ -67,6 +69,7 @@ func (c *Client) FeedCensus(ctx context.Context) (FeedCensus, error) {
 				seen[name], all.Feeds = true, append(all.Feeds, f)
 			}
 		}
+		all.Unlisted = append(all.Unlisted, list.Unlisted...)
 		for slot, tally := range list.Tallies {
 			all.Tallies[slot] = cmp.Or(all.Tallies[slot], tally)
 		}
@@ -77,7 +80,13 @@ func (c *Client) FeedCensus(ctx context.Context) (FeedCensus, error) {
 // feedsOf lists the feeds from one slot up to another, and perhaps some beyond it.
 func (c *Client) feedsOf(ctx context.Context, first, end int64) (all FeedCensus, _ error) {
 	all.Tallies = map[uint16]FeedTally{}
-	for slot := first; slot < end; {
+	slot := first
+	defer func() {
+		for ; slot < end; slot++ {
+			all.Unlisted = append(all.Unlisted, uint16(slot))
+		}
+	}()
+	for slot < end {
 		step := &resp.Batch{Slot: uint16(slot), Read: []string{"CLUSTER", "FEEDS", strconv.FormatInt(slot, 10)}}
 		if result := c.await(ctx, &Call{Batch: step}); result.Err != nil {
 			return all, result.Err

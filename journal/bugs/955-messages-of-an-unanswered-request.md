@@ -6,5 +6,6 @@
 
 **State.** It is open, and no fix has been tried. A client that is told of success is affected only in the second case. One fix would be to enter each relay's id in the group's ledger,
 and have any leader ask the channel's group about it after a few seconds, which logs a gap if it has not seen that id. That costs a letter and a further entry for each such request.
+But the gap would close every pattern's subscriber after the kill of one node, and so bring [B1025](1025-closing-lost-celery-tasks.md) back. The ledger would have to keep the text, and deliver it late.
 
 **Test.** `publishing.TestAnUnansweredRequestsSubscribersCanTell`, which is marked as expected to fail.

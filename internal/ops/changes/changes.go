@@ -54,8 +54,9 @@ type Follower struct {
 	mu        sync.Mutex
 	positions map[source]feed.ID
 	begun     bool                        // The feeds that existed at the first start have their positions.
-	tallies   map[uint16]client.FeedTally // It is nil until every slot has been listed once.
-	moves     int                         // This counts the changes to the three above.
+	tallies   map[uint16]client.FeedTally // It is nil until the first listing.
+	unlisted  []uint16                    // No listing has had these slots yet. They are in order.
+	moves     int                         // This counts the changes to the four above.
 	// broken is the first failure to write. The output may then end in half a line, so nothing more is written.
 	broken error
 
@@ -75,7 +76,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.positions, f.begun, f.tallies = saved.Feeds, saved.Begun, saved.Tallies
+	f.positions, f.begun, f.tallies, f.unlisted = saved.Feeds, saved.Begun, saved.Tallies, saved.Unlisted
 	for {
 		start := time.Now()
 		census, err := f.Store.FeedCensus(ctx)
@@ -100,6 +101,7 @@ func (f *Follower) Run(ctx context.Context) error {
 // catchUp reads each feed up to the id with which it was listed. One that fails does not hold up the others.
 // If listing has an error, some feeds may be missing from the list.
 func (f *Follower) catchUp(ctx context.Context, census client.FeedCensus, listing error) error {
+	f.noteFirstTallies(census)
 	feeds := census.Feeds
 	known := maps.Clone(f.positions)
 	errs := make([]error, len(feeds))
@@ -110,7 +112,7 @@ func (f *Follower) catchUp(ctx context.Context, census client.FeedCensus, listin
 		delete(known, sourceOf(listed))
 		if !isKnown || at.String() != listed.LastID {
 			readers.Go(func() error {
-				errs[i] = f.follow(ctx, listed, at, isKnown)
+				errs[i] = f.follow(ctx, listed, at, isKnown, f.isNew(listed, census))
 				return nil
 			})
 		}
@@ -126,7 +128,7 @@ func (f *Follower) catchUp(ctx context.Context, census client.FeedCensus, listin
 			f.moves++
 		}
 	}
-	errs = append(errs, f.checkTallies(census, listing == nil))
+	errs = append(errs, f.checkTallies(census))
 	if i := slices.IndexFunc(errs, func(err error) bool { return errors.As(err, new(fatal)) }); i >= 0 {
 		return errs[i]
 	}
@@ -138,19 +140,44 @@ func (f *Follower) catchUp(ctx context.Context, census client.FeedCensus, listin
 	return nil
 }
 
-// checkTallies finds the feeds that have come and gone unseen. A slot's tally is kept only once all its feeds have positions, since from then on those show a deletion.
-func (f *Follower) checkTallies(census client.FeedCensus, isComplete bool) error {
-	if f.tallies == nil {
-		if isComplete {
-			f.tallies = map[uint16]client.FeedTally{}
-			maps.Copy(f.tallies, census.Tallies)
-			f.moves++
-		}
-		return nil
+// noteFirstTallies keeps the tally with which each slot is first listed. The ledger answers for the feeds that are declared after that.
+func (f *Follower) noteFirstTallies(census client.FeedCensus) {
+	isFirst := f.tallies == nil
+	if !isFirst && len(f.unlisted) == 0 {
+		return
 	}
+	lacks := func(slots []uint16, slot uint16) bool {
+		_, has := slices.BinarySearch(slots, slot)
+		return !has
+	}
+	if isFirst {
+		f.tallies, f.unlisted = map[uint16]client.FeedTally{}, slices.Clone(census.Unlisted)
+	}
+	for slot, tally := range census.Tallies {
+		if isFirst || !lacks(f.unlisted, placement.Home(slot)) {
+			f.tallies[slot] = tally
+		}
+	}
+	f.unlisted = slices.DeleteFunc(f.unlisted, func(slot uint16) bool { return lacks(census.Unlisted, slot) })
+	f.moves++
+}
+
+// isNew reports whether a feed that the cursor lacks has been declared since its slot was first listed. Nodes before format.Second have no tallies to show that.
+func (f *Follower) isNew(listed client.Feed, census client.FeedCensus) bool {
+	var last feed.ID
+	_, hasTally := census.Tallies[slotOf(listed)]
+	return f.begun || hasTally && last.UnmarshalText([]byte(listed.LastID)) == nil && last.Era > f.tallies[slotOf(listed)].Era
+}
+
+func slotOf(listed client.Feed) uint16 {
+	return placement.Database(listed.Database).Slot([]byte(listed.Stream))
+}
+
+// checkTallies finds the feeds that have come and gone unseen. A slot's tally is kept only once all its feeds have positions, since from then on those show a deletion.
+func (f *Follower) checkTallies(census client.FeedCensus) error {
 	found, unread := map[uint16]uint64{}, map[uint16]bool{}
 	for _, listed := range census.Feeds {
-		slot := placement.Database(listed.Database).Slot([]byte(listed.Stream))
+		slot := slotOf(listed)
 		var last feed.ID
 		if last.UnmarshalText([]byte(listed.LastID)) == nil && last.Era > f.tallies[slot].Era {
 			found[slot]++
@@ -174,14 +201,14 @@ func (f *Follower) checkTallies(census client.FeedCensus, isComplete bool) error
 	return nil
 }
 
-func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, isKnown bool) error {
+func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, isKnown, isNew bool) error {
 	var last feed.ID
 	stream := sourceOf(listed)
 	r := feed.NewReader(f.Store, listed.Stream)
 	r.At, r.Database = at, listed.Database
 	err := last.UnmarshalText([]byte(listed.LastID))
 	if err == nil && !isKnown {
-		err = f.begin(ctx, r, stream)
+		err = f.begin(ctx, r, stream, isNew)
 	}
 	for err == nil && r.At != last && (isKnown || r.At.N < last.N) {
 		var changes []feed.Change
@@ -199,12 +226,12 @@ func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, i
 	return err
 }
 
-// begin reads the start of a feed that the cursor lacks. Only the first run may begin in the middle of one.
+// begin reads the start of a feed that the cursor lacks. It may not begin in the middle of a new one.
 // The cursor gets the feed before the output does. Otherwise a crash would leave lines after which no gap is looked for.
-func (f *Follower) begin(ctx context.Context, r *feed.Reader, stream source) error {
+func (f *Follower) begin(ctx context.Context, r *feed.Reader, stream source, isNew bool) error {
 	for tries := 1; ; tries++ {
 		whole, err := r.Rewind(ctx)
-		if err == nil && !whole && f.begun {
+		if err == nil && !whole && isNew {
 			err = f.passGap(stream, feed.ID{Era: r.At.Era}, fmt.Errorf("%w: a new feed was trimmed or restored before it was read", feed.ErrGap))
 		}
 		if err != nil {
@@ -212,7 +239,7 @@ func (f *Follower) begin(ctx context.Context, r *feed.Reader, stream source) err
 		}
 		start := r.At
 		changes, err := r.Next(ctx, 0)
-		if errors.Is(err, feed.ErrGap) && !f.begun && tries < rewindsMax { // Its oldest entries have gone meanwhile.
+		if errors.Is(err, feed.ErrGap) && !isNew && tries < rewindsMax { // Its oldest entries have gone meanwhile.
 			continue
 		}
 		if err := f.write(stream, start, nil); err != nil {
@@ -281,7 +308,7 @@ func (f *Follower) save() error {
 		return f.unsaved
 	}
 	f.mu.Lock()
-	now := cursor{f.begun, maps.Clone(f.positions), maps.Clone(f.tallies)}
+	now := cursor{f.begun, maps.Clone(f.positions), maps.Clone(f.tallies), f.unlisted}
 	f.saved = f.moves
 	f.mu.Unlock()
 	err := f.Sync()

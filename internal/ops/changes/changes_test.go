@@ -99,7 +99,7 @@ func TestAFeedThatCameAndWentIsAGap(t *testing.T) {
 	slot := placement.Slot([]byte("a"))
 	for declared, want := range map[uint64]error{3: nil, 4: feed.ErrGap} {
 		path := filepath.Join(t.TempDir(), "cursor")
-		if err := writeCursor(path, cursor{true, map[source]feed.ID{}, map[uint16]client.FeedTally{slot: {Era: 5, Declared: 2}}}); err != nil {
+		if err := writeCursor(path, cursor{true, map[source]feed.ID{}, map[uint16]client.FeedTally{slot: {Era: 5, Declared: 2}}, nil}); err != nil {
 			t.Fatal(err)
 		}
 		for range 2 { // Neither answer changes with another run.
@@ -107,6 +107,35 @@ func TestAFeedThatCameAndWentIsAGap(t *testing.T) {
 			if err := oneRound(t, store, path, new(bytes.Buffer).Write); !errors.Is(err, want) {
 				t.Errorf("with %d declarations: %v", declared, err)
 			}
+		}
+	}
+}
+
+// trimmedFeed is a store in which slot 0 cannot be listed, and whose feeds have lost their first entry.
+type trimmedFeed struct{ census client.FeedCensus }
+
+func (s trimmedFeed) FeedCensus(context.Context) (client.FeedCensus, error) {
+	s.census.Unlisted = []uint16{0}
+	return s.census, client.ErrNotDone
+}
+
+func (trimmedFeed) Do(ctx context.Context, c client.Command) client.Result {
+	if c.Args[0] == "XINFO" {
+		return twoFeeds{}.Do(ctx, c)
+	}
+	return client.Result{Outcome: client.Done}
+}
+
+// B957.
+func TestAGroupThatIsDownFromTheStartHidesNoGapInTheOthers(t *testing.T) {
+	tallies := map[uint16]client.FeedTally{placement.Slot([]byte("a")): {Era: 7, Declared: 1}}
+	for what, feeds := range map[string][]client.Feed{"trimmed": {{Stream: "a", LastID: "7-1"}}, "deleted": nil} {
+		dir, out, later := t.TempDir(), new(bytes.Buffer).Write, trimmedFeed{client.FeedCensus{Feeds: feeds, Tallies: tallies}}
+		if err := errors.Join(oneRound(t, later, filepath.Join(dir, "late"), out), oneRound(t, trimmedFeed{}, filepath.Join(dir, "early"), out)); err != nil {
+			t.Fatalf("a first run got %v", err)
+		}
+		if err := oneRound(t, later, filepath.Join(dir, "early"), out); !errors.Is(err, feed.ErrGap) {
+			t.Errorf("a new feed was %s, and it got %v", what, err)
 		}
 	}
 }

@@ -115,9 +115,10 @@ func gapLine(stream source, after feed.ID, gap error) []byte {
 
 // A cursor is what the file holds.
 type cursor struct {
-	Begun   bool                        `json:"begun"`
-	Feeds   map[source]feed.ID          `json:"feeds"`
-	Tallies map[uint16]client.FeedTally `json:"tallies"`
+	Begun    bool                        `json:"begun"`
+	Feeds    map[source]feed.ID          `json:"feeds"`
+	Tallies  map[uint16]client.FeedTally `json:"tallies"`
+	Unlisted []uint16                    `json:"unlisted,omitempty"`
 }
 
 func readCursor(path string) (c cursor, _ error) {
