@@ -56,6 +56,12 @@ func (r *Refill) IsNewer(slot uint16, g placement.GroupID, tenure kv.Tenure, at 
 	return saved.after(at)
 }
 
+// IsAsNew is like IsNewer, but is also true if the backup has that very copy.
+func (r *Refill) IsAsNew(slot uint16, g placement.GroupID, tenure kv.Tenure, at Moment) bool {
+	at.Time--
+	return tenure.Stage == kv.Given && r.latest.has(slot, tenure) || r.IsNewer(slot, g, tenure, at)
+}
+
 // Into fills some slots of each of the groups, which the table gives to it, and opens the groups. It may be repeated.
 func (r *Refill) Into(ctx context.Context, a admin.Admin, addr string, table *placement.SlotTable, groups []placement.GroupID, slots map[placement.GroupID]placement.SlotSet) error {
 	t, err := findTarget(ctx, a, addr, r.archive)

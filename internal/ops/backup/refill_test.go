@@ -29,3 +29,11 @@ func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupOfAGivenSlotIsAsNewAsAnyLogOfIt(t *testing.T) {
+	given, later := kv.Tenure{Stage: kv.Given, Version: 3}, kv.Tenure{Stage: kv.Given, Version: 5}
+	r := &Refill{archive: &archive{latest: &latestCopies{given.Recency()}}}
+	if at := (Moment{1, time.Hour}); !r.IsAsNew(0, 1, given, at) || r.IsAsNew(0, 1, later, at) {
+		t.Error("it is misjudged")
+	}
+}

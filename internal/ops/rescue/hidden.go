@@ -44,11 +44,11 @@ func (p *Plan) hasBetterCopy(g placement.GroupID, log consensus.Survivor, in *kv
 		return false
 	}
 	related := p.backup != nil && p.backup.IsOf(p.survey.newest.Cluster)
-	justBefore := backup.Moment{Term: log.End.Term, Time: in.Now - 1} // A backup that was salvaged from this log is as good.
+	at := backup.Moment{Term: log.End.Term, Time: in.Now}
 	for _, slots := range p.filled {
 		for _, r := range slots {
 			for slot := r.First; slot <= r.Last; slot++ {
-				if tenure, ok := copyIn(in, slot); ok && !(related && p.backup.IsNewer(slot, g, tenure, justBefore)) {
+				if tenure, ok := copyIn(in, slot); ok && !(related && p.backup.IsAsNew(slot, g, tenure, at)) {
 					return true
 				}
 			}
