@@ -318,7 +318,9 @@ func (c *conn) dispatch(k *call, keys int) {
 	case !k.setDeadline():
 		refusal = errOverdue
 	case k.isResent():
-		refusal = errResent
+		if refusal = errOverdue; k.Writes() {
+			refusal = errResent
+		}
 	case k.MayWait() && l.server.hasTooManyWaits():
 		refusal = errNoFile
 	}

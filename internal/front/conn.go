@@ -296,9 +296,7 @@ func (c *conn) reply() error {
 			if k.succeeded() {
 				c.servedAt = l.now
 			}
-			if k.isLate() {
-				c.volley.late, c.volley.unread = true, c.readable
-			}
+			c.noteReply(k)
 			l.observe(k)
 			l.inspect(k)
 			c.pop().release()

@@ -48,7 +48,8 @@ const (
 // A conduct is what a connection has shown of how its client waits.
 type conduct struct {
 	usedUpperCase bool
-	isSidekiq     bool
+	lowerHello    bool            // go-redis 9 greets like that, and no Ruby library does.
+	isSidekiq     bool            // Its latest command moves a job as Sidekiq does.
 	bullSlots     map[uint16]bool // It has run BullMQ's scripts on these.
 	gaveUp        bool            // It left while a write was late, so it may send again all that is unanswered.
 	leaving       atomic.Bool     // Its client has left, or is being sent away. Any goroutine may ask.
@@ -69,7 +70,8 @@ func (c *conn) noteConduct(cmd *row, args [][]byte) {
 	case !c.usedUpperCase && (cmd.Name == "select" || cmd.Name == "info"):
 		c.spelling = lowerCase
 	}
-	c.isSidekiq = c.isSidekiq || c.database != 0 && c.library == "" && movesSidekiqJob(cmd.Name, args)
+	c.lowerHello = c.lowerHello || lower && cmd.Name == "hello"
+	c.isSidekiq = c.database != 0 && c.library == "" && !c.lowerHello && (movesSidekiqJob(cmd.Name, args) || c.isSidekiq && endsSidekiqMove(cmd.Name))
 	if cmd.Flags&command.Scripted == 0 || c.database != 0 || !c.uses("ioredis") {
 		return
 	}
@@ -92,6 +94,11 @@ func movesSidekiqJob(name string, args [][]byte) bool {
 		return place < len(args) && slices.Contains(keys, string(args[place]))
 	}
 	return name == "evalsha" && names(3, "schedule", "retry") || name == "sadd" && names(1, "queues") || name == "zadd" && names(1, "schedule", "retry", "dead")
+}
+
+// endsSidekiqMove knows the commands that follow those in one pipeline or transaction.
+func endsSidekiqMove(name string) bool {
+	return name == "lpush" || name == "zremrangebyscore" || name == "zremrangebyrank" || name == "exec"
 }
 
 // patience returns how long a batch may take, not counting the timeout of a command that blocks.

@@ -16,6 +16,9 @@ const (
 	// noticeWithin is a tick, which may pass before the end of a connection is read.
 	noticeWithin = time.Second
 
+	// answeredMax bounds what a connection remembers of its late replies.
+	answeredMax = 1024
+
 	errResent = "UNCERTAIN a client has just given up waiting for the same write, which may or may not take effect; read the key to learn which"
 )
 
@@ -26,6 +29,8 @@ type volley struct {
 	resent bool
 	late   bool // It has had a reply that took longer than UsualPatience.
 	unread bool // Something had come from the client by then, which may be the end of its input.
+
+	answered []writeID // These writes have been answered since then, but the client may not have read that.
 }
 
 type writeID struct {
@@ -44,12 +49,16 @@ func (k *call) writeID() writeID {
 	return writeID{client: k.conn.origin, slot: k.Slot, hash: maphash.Bytes(writeSeed, k.Encoded())}
 }
 
-// isResent reports whether a call that is about to be forwarded is a write that may be a copy of one that was given up.
+// isResent reports whether a call that is about to be forwarded may be a copy of one that was given up. A read
+// counts too, since the client would time out on it again, and resend the writes beside it after a longer pause.
 func (k *call) isResent() bool {
+	if k.MayBlock() || k.HasToken() {
+		return false
+	}
 	c, v := k.conn, &k.conn.volley
-	opensVolley := v.id == (writeID{}) && k.patience > UsualPatience
-	if !k.mayBeCopied() || !opensVolley && len(c.loop.givenUp) == 0 {
-		return v.resent && k.mayBeCopied()
+	opensVolley := v.id == (writeID{}) && k.patience > UsualPatience && k.Writes()
+	if !opensVolley && len(c.loop.givenUp) == 0 {
+		return v.resent
 	}
 	id := k.writeID()
 	isCopy := c.takeCopy(id)
@@ -83,6 +92,17 @@ func (k *call) isLate() bool { return k.hasWaited(UsualPatience) }
 // mayGiveUp reports whether the connection must be read even if it can take no command, to notice in time that its client has left.
 func (c *conn) mayGiveUp() bool { return c.head != nil && c.head.hasWaited(UsualPatience-noticeWithin) }
 
+// noteReply is for a call whose reply is being sent.
+func (c *conn) noteReply(k *call) {
+	v := &c.volley
+	if k.isLate() {
+		v.late, v.unread = true, c.readable
+	}
+	if v.late && k.mayBeCopied() && len(v.answered) < answeredMax {
+		v.answered = append(v.answered, k.writeID())
+	}
+}
+
 // noteLeaving is for when the client has ended its input or reset the connection. After a reset, it has not read its last reply.
 func (c *conn) noteLeaving(reset bool) {
 	if c.gaveUp {
@@ -99,14 +119,20 @@ func (c *conn) noteLeaving(reset bool) {
 	if v.id != (writeID{}) {
 		c.loop.givenUp[v.id] = until
 	}
-	repeats := map[writeID]int{}
+	ids, writes := v.answered, len(v.answered) > 0 || v.id != (writeID{})
 	for k := c.head; k != nil; k = k.next {
-		if k.mayBeCopied() {
-			id := k.writeID()
-			repeats[id]++
-			id.repeat = repeats[id] - 1
-			c.loop.givenUp[id] = until
+		if k.patience > 0 { // It was for the forwarder.
+			ids, writes = append(ids, k.writeID()), writes || k.mayBeCopied()
 		}
+	}
+	if !writes {
+		return
+	}
+	repeats := map[writeID]int{}
+	for _, id := range ids {
+		repeats[id]++
+		id.repeat = repeats[id] - 1
+		c.loop.givenUp[id] = until
 	}
 }
 
