@@ -103,7 +103,9 @@ func (h host) Health(node placement.NodeID) consensus.Health {
 		return its
 	}
 	p := h.peer(node)
-	its.Leases, its.Wall = p.leases, p.clock.at(h.now)
+	if its.Leases = p.leases; its.Linked || !p.clock.outrun(h.drift) {
+		its.Wall = p.clock.at(h.now)
+	}
 	return its
 }
 

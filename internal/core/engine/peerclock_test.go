@@ -32,3 +32,25 @@ func TestALateFrameDoesNotSetAPeersClockBack(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentPeersClockOutlastsAnothersStepButNotItsDrift(t *testing.T) {
+	const epoch = 1e12
+	for name, c := range map[string]struct {
+		ahead      func(millis int64) int64
+		remembered bool
+	}{
+		"a step":  {func(millis int64) int64 { return millis / 20_000 * 3000 }, true},
+		"a drift": {func(millis int64) int64 { return millis / 10 }, false},
+	} {
+		e := newSwitchboard().engine
+		_ = e.Receive(3, header{wall: epoch}.append(make([]byte, 4)))
+		for millis := int64(0); millis < 30_000; millis += 100 {
+			e.now = Time{time.Duration(millis) * time.Millisecond, epoch + millis}
+			_ = e.Receive(2, header{wall: e.now.Wall + c.ahead(millis)}.append(make([]byte, 4)))
+		}
+		e.policy.Lost(3)
+		if got := (host{Engine: e}).Health(3).Wall; (got == e.now.Wall) != c.remembered {
+			t.Errorf("after %s, it reads %d", name, got)
+		}
+	}
+}

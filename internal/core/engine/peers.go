@@ -60,6 +60,7 @@ type peers struct {
 	known      []*peer      // indexed by node
 	neighbours []*peer      // those that share a group with this node
 	links      []*link.Link // to all that are known
+	drift      Millis       // of their clocks from this node's, added up
 }
 
 func (e *Engine) peer(id placement.NodeID) *peer {
@@ -108,7 +109,7 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 	p.header = heard
 	heard.leading.Overtaken = p.link.Overtaken(head)
 	trip, transit, timed := e.policy.Hear(from, heard.leading, e.now.Monotonic)
-	p.clock.hear(heard.wall, trip, timed, e.now)
+	p.clock.hear(heard.wall, trip, timed, e.now, &e.drift)
 	p.link.Hear(head, len(frame), trip, transit, timed)
 	if err := e.step(p, wire.NewDecoder(p.link.Assemble(head))); err != nil {
 		return err
