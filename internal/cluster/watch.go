@@ -18,6 +18,7 @@ func (m *Member) View() *placement.View { return m.view.Load() }
 
 // watch tells the cluster what this node leads, and keeps the view fresh.
 func (m *Member) watch(ctx context.Context) error {
+	var disk diskWatch
 	alarm, err := poll.New(0) // this is too frequent for one of Go's timers
 	if err != nil {
 		return err
@@ -47,7 +48,7 @@ func (m *Member) watch(ctx context.Context) error {
 			_, claims[i].TakerFull = m.movers.noRoom.Load(claim.Group)
 			claims[i].BackupRuns = now < time.Duration(m.backupUntil.Load())
 		}
-		m.gossip.SetRoom(status.Memory, status.DiskFull)
+		m.gossip.SetRoom(status.Memory, disk.takesNoGroup(status, now))
 		m.gossip.Report(claims)
 		m.startMovers(ctx, v)
 		retired := func(r group.Status) bool { return !v.Map.Lives(r.Group) }

@@ -14,7 +14,7 @@ A repair or a removal that has already set out for it changes course. If no othe
 
 A move that only evens out the load stays where it is. A disk that is too small has room again once its copies are deleted, so such a move would be begun and withdrawn without end.
 
-A disk that hangs, and is not full, is not covered by this. We have not tried that case.
+A disk that hangs, and is not full, is [B1062](1062-a-hung-disk-stopped-a-repair.md).
 
 ## Test
 

@@ -23,7 +23,7 @@ type Presence struct {
 	Down     bool
 	NoRoom   bool // some move waits for its memory
 	Memory   Memory
-	DiskFull bool
+	DiskFull bool // or hung
 }
 
 // full reports whether the node can take no further replica for now.
