@@ -54,6 +54,9 @@ func encodeBatch(b *resp.Batch, r *request) {
 		r.setToken(b.Token)
 	}
 	r.batch(key, mode, b.Label, b.Commands)
+	if b.Queued > 0 {
+		r.setElapsed(b.Queued)
+	}
 }
 
 func (call *Call) hasOwnToken() bool { return call.Batch != nil && call.Batch.Token != [16]byte{} }

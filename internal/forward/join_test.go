@@ -3,6 +3,7 @@ package forward
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAScriptThatOnlyTheLeaderHasIsNotRun(t *testing.T) {
@@ -34,4 +35,20 @@ func TestAnUnknownScriptFailsAloneInItsTransaction(t *testing.T) {
 	if len(v.Items) != 3 || len(v.Items[0].Items) != 1 || !strings.HasPrefix(v.Items[1].Text, "NOSCRIPT") || v.Items[2].Text != "OK" {
 		t.Fatalf("EXEC got %+v, %v", v, err)
 	}
+}
+
+func TestThePartsOfADividedPipelineSayHowLongTheyHaveWaited(t *testing.T) {
+	r := newRig(t, func(a attempt) string {
+		switch first, second := strings.Contains(a.commands, "first"), strings.Contains(a.commands, "second"); {
+		case first && second:
+			return "-ERR send them apart\r\n"
+		case first:
+			time.Sleep(10 * queuedMin)
+			return "+slow\r\n"
+		case a.waits:
+			return "+late\r\n"
+		}
+		return "+fresh\r\n"
+	})
+	r.send("RPUSH q first", "RPUSH q second").expect("slow", "late")
 }

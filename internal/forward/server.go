@@ -14,6 +14,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -107,7 +108,7 @@ func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request))
 	}
 	clear(returned)
 
-	trouble := s.trouble()
+	trouble, now := s.trouble(), time.Now()
 	for _, req := range requests {
 		if trouble != "" && !senderOf(req).WaitsOutTrouble() {
 			senderOf(req).Refuse(trouble)
@@ -121,7 +122,7 @@ func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request))
 			ready = append(ready, st)
 		}
 		deadline, patience := senderOf(req).Deadline()
-		st.queue = append(st.queue, queued{req, deadline, patience})
+		st.queue = append(st.queue, queued{req, now, deadline, patience})
 	}
 	if len(s.ended) > 0 {
 		deliver(s.ended)

@@ -17,6 +17,9 @@ const (
 	patience = front.UsualPatience
 
 	keptBytesMax = 1 << 10 // A stream that has held more is not used again.
+
+	// queuedMin is the shortest wait in a queue that a leader is told of. See command.GiveWayMax.
+	queuedMin = 20 * time.Millisecond
 )
 
 // A stream is one connection's unanswered requests for one slot. Tokens do not keep order: a resend could
@@ -49,6 +52,7 @@ func (s *Server) streamOf(req *group.Request) streamID {
 
 type queued struct {
 	*group.Request
+	since    time.Time
 	deadline time.Time
 	patience time.Duration
 }
@@ -81,6 +85,9 @@ func (st *stream) sendNext() {
 	head := st.queue[0]
 	if head.deadline.IsZero() { // It has none for its time in the queue.
 		head.deadline = time.Now().Add(head.patience)
+	}
+	if waited := time.Since(head.since); waited >= queuedMin && !head.MayBlock() {
+		st.batch.Queued = waited
 	}
 	credentials, caller := senderOf(head.Request).Identity()
 	st.batch.Label, st.batch.CameRound = senderOf(head.Request).Label(), senderOf(head.Request).CameRound()

@@ -8,6 +8,7 @@
 
 **Fix.** A read that learns of a change after more than 300 ms borrows at once, so it takes 8 round trips, and 1.6 s here.
 If even that is too long, its leader remembers the read, and the next copy of it borrows from the start, in 3 round trips.
+[B1060](1060-one-write-fails-far-readers.md) has since narrowed both rules.
 
 **What was not chosen.** To borrow whenever the links are slow would be quicker. But a loan is exclusive, so readers of the same quiet keys would then queue behind each other, and fail where they now succeed.
 

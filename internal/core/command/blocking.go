@@ -39,7 +39,7 @@ type Blocking struct {
 	Woken bool
 	// TryUntil is the value of Elapsed at which this try ends.
 	TryUntil time.Duration
-	// Elapsed is how long the command has waited so far, here and elsewhere.
+	// Elapsed is how long the command has waited so far, here and elsewhere. For one that cannot block, it is its time in a forwarder's queue.
 	Elapsed time.Duration
 }
 

@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -157,6 +158,17 @@ func (b *Borrowing) StillOwn(home *kv.Overlay) bool {
 
 // Attempt returns the one that was planned last.
 func (b *Borrowing) Attempt() Attempt { return b.attempt }
+
+// FarKeys yields the keys that the latest plan found in other groups.
+func (b *Borrowing) FarKeys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, k := range b.keys {
+			if k.part != nil && !yield(k.name) {
+				return
+			}
+		}
+	}
+}
 
 // Local reports whether the home has all the keys.
 func (b *Borrowing) Local() bool { return len(b.parts) == 0 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dchest/siphash"
-
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -21,9 +19,6 @@ import (
 const (
 	resendAfter = 50 * time.Millisecond // It doubles each time.
 	peeksMax    = 2                     // A read whose keys have changed so often borrows them.
-	// peeksWithin is how soon a read must learn of a change to peek again. Later, that would leave it no time to borrow.
-	peeksWithin = Deadline / 6
-	starvedMax  = 1 << 10
 	attemptsMax = 1 << 13
 	// borrowedBytesMax bounds what lenders have sent to one leader's requests that have yet to run.
 	borrowedBytesMax = 32 << 20
@@ -47,6 +42,7 @@ type attempt struct {
 	reign           *reign
 	number          uint64
 	peeks           int
+	hurriedIn       *reign // It is set if the read borrows with peeks to spare.
 	began           time.Duration
 	bytes           int // This is its part of the reign's borrowedBytes.
 	resendAt, pause time.Duration
@@ -59,15 +55,15 @@ func (a *attempt) inNoQueue() bool {
 
 // borrower is what a reign keeps as a home.
 type borrower struct {
+	haste
 	leadership    uint64
 	attempts      map[uint64]*attempt
 	numbered      uint64
 	borrowedBytes int
-	outcomes      []*delivery     // They are in order of stamp.
-	unsent        int             // So many of the last have yet to be committed.
-	starved       map[uint64]bool // These reads, by their hashes, met a change and ran out of time. Each borrows at once when it comes again.
-	claims        []*claim        // They are in the order in which they lapse.
-	inTouchAt     int             // The latest tick in which the leader was seen to reach a majority.
+	outcomes      []*delivery // They are in order of stamp.
+	unsent        int         // So many of the last have yet to be committed.
+	claims        []*claim    // They are in the order in which they lapse.
+	inTouchAt     int         // The latest tick in which the leader was seen to reach a majority.
 }
 
 func (g *Group) nextAttempt() command.Attempt {
@@ -80,9 +76,6 @@ func (g *Group) plan(req *Request) bool {
 	if req.attempt == nil {
 		age := command.AgeOf(&req.Batch, g.clocksFor(req).Wall, g.reign.leadership+g.reign.numbered) // A wrong clock is only unfair.
 		req.attempt, req.Borrowing = &attempt{Request: req, began: g.host.Now()}, command.NewBorrowing(&req.Batch, age)
-		if g.reign.wasStarved(req) {
-			req.attempt.peeks = peeksMax
-		}
 	}
 	a := req.attempt
 	if a.stage == ready && req.Borrowing.StillOwn(g.reign.overlay) {
@@ -92,6 +85,8 @@ func (g *Group) plan(req *Request) bool {
 	planned := req.Borrowing.Plan(g.nextAttempt(), g.host.Slots(), g.reign.overlay)
 	if !planned {
 		g.advance(a, resting)
+	} else if g.reign.wasStarved(req) {
+		g.reign.hurry(a)
 	}
 	return planned
 }
@@ -120,6 +115,9 @@ func (g *Group) endAttempt(req *Request) {
 	a := req.attempt
 	if a == nil {
 		return
+	}
+	if a.hurriedIn != nil {
+		a.hurriedIn.noteHurried(a, g.host.Now())
 	}
 	g.abandon(a)
 	req.attempt, req.Borrowing = nil, nil
@@ -179,7 +177,7 @@ func (g *Group) beginAsking(a *attempt, s stage) {
 
 func (g *Group) ask(a *attempt) []*command.Letter {
 	a.resendAt, a.pause = g.host.Now()+a.pause, min(2*a.pause, 4*resendAfter)
-	if a.Writes() || a.peeks >= peeksMax {
+	if a.Writes() || a.peeks >= peeksMax || a.hurriedIn != nil {
 		return a.Borrowing.Ask(command.Lend, g.logTime())
 	}
 	return a.Borrowing.Ask(command.Peek, g.logTime())
@@ -195,7 +193,7 @@ func (g *Group) hear(a *attempt, answer *command.Letter) {
 	switch agreed := b.Hear(answer, g.logTime()); {
 	case !agreed && a.stage == rechecking:
 		if a.peeks++; g.host.Now()-a.began > peeksWithin {
-			a.peeks = peeksMax
+			g.reign.hurry(a)
 		}
 		g.abandon(a)
 		g.resume(req)
@@ -240,6 +238,7 @@ func (r *reign) attemptsInOrder() (all []*attempt) {
 }
 
 func (g *Group) tickAttempts() {
+	g.reign.forgetHurried(g.host.Now())
 	for _, a := range g.reign.attemptsInOrder() {
 		switch now := g.host.Now(); {
 		case !a.inNoQueue():
@@ -254,25 +253,6 @@ func (g *Group) tickAttempts() {
 			g.repost(g.ask(a)...)
 		}
 	}
-}
-
-func (r *reign) noteStarved(a *attempt) {
-	if a.peeks == 0 {
-		return
-	}
-	if r.starved == nil || len(r.starved) >= starvedMax {
-		r.starved = map[uint64]bool{}
-	}
-	r.starved[siphash.Hash(r.leadership, 0, a.Encoded())] = true
-}
-
-func (r *reign) wasStarved(req *Request) bool {
-	if len(r.starved) == 0 || req.Writes() {
-		return false
-	}
-	hash := siphash.Hash(r.leadership, 0, req.Encoded())
-	defer delete(r.starved, hash)
-	return r.starved[hash]
 }
 
 // bounceBorrowers is for a reign that has ended. A request that has run keeps its loans for as long as it may yet be answered.

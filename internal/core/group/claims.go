@@ -30,8 +30,13 @@ func (g *Group) claim(w *waiter) {
 }
 
 // givesWay reports whether a request waits for claims. One that has made its own does not, so no such wait is circular.
+// Its time in a forwarder's queue counts, or each part of a pipeline would wait anew.
 func (g *Group) givesWay(req *Request) bool {
-	return req.claim == nil && !req.WholeGroup() && g.host.Now()-req.submitted() < command.GiveWayMax
+	waited := g.host.Now() - req.submitted()
+	if !req.MayBlock() {
+		waited += req.Blocking.Elapsed
+	}
+	return req.claim == nil && !req.WholeGroup() && waited < command.GiveWayMax
 }
 
 // unclaim is for a request that is decided, answered or blocked again.

@@ -38,16 +38,10 @@ func (g *Group) passesWaiters(req *Request, draft *kv.Draft) bool {
 }
 
 // A woken move that borrows cannot end within that entry. So the batch is refused as a whole, and its forwarder sends the requests apart.
-// Each may then wait for a loan, which would be too slow for a long run of pushes. Those take nothing from the move.
-const (
-	dividedCommandsMax = 16
-	errSendApart       = "ERR these requests would pass a blocked client, so they must be sent apart; nothing was done"
-)
+// Each may then wait for a loan, until the pipeline is too old to give way.
+const errSendApart = "ERR these requests would pass a blocked client, so they must be sent apart; nothing was done"
 
-func (g *Group) isBetterDivided(req *Request, draft *kv.Draft) bool {
-	if req.Len() > dividedCommandsMax && !draft.Removes() {
-		return false
-	}
+func (g *Group) wakesBorrower(draft *kv.Draft) bool {
 	for change := range draft.Changed() {
 		if g.reign.blocked.hasBorrowerAt(change.Key) {
 			return true

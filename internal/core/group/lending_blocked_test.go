@@ -109,3 +109,28 @@ func TestAJoinedPipelineThatWouldPassAWokenMoveIsSentBackToBeDivided(t *testing.
 	w.replied(move, "'other'")
 	w.replied(w.sendBatch(pipeline), "ERR…") // A late copy must not run as well as the parts.
 }
+
+func TestAPipelineGivesWayOnlyForAWhileInAll(t *testing.T) {
+	w := newTrio(t)
+	first, second := w.send("blmove b c left right 0"), w.send("blmove b c left right 0")
+	w.keep(command.Granted)
+	joined, last := once("rpush b 1 2; ltrim b -1 -1"), batchOf("rpush b 3")
+	joined.Joined, joined.Blocking.Elapsed, last.Blocking.Elapsed = true, command.GiveWayMax, command.GiveWayMax
+	w.replied(w.sendBatch(joined), "[2 OK]")
+	w.replied(w.sendBatch(last), "2")
+	w.release()
+	w.replied(first, "'2'")
+	w.replied(second, "'3'")
+}
+
+func TestALaterTryOfABlockedPopStillGivesWay(t *testing.T) {
+	w := newTrio(t)
+	move, pop := w.send("blmove b c left right 0"), batchOf("blpop b 0")
+	w.keep(command.Granted)
+	w.play("rpush b job", "1")
+	pop.Blocking.Elapsed = time.Minute
+	try := w.sendBatch(pop)
+	w.release()
+	w.replied(move, "'job'")
+	w.waiting(try)
+}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,4 +75,29 @@ func TestASlowScriptRunsWithAnUndeclaredKeyOfItsOwnGroup(t *testing.T) {
 	script := w.sendBatch(b)
 	w.endsClean()
 	w.replied(script, "'1'")
+}
+
+func TestOneWriteDoesNotMakeACrowdOfFarReadersBorrow(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond} { // With the second, each has to come again.
+		w := newTrio(t)
+		w.keep(command.Shown, command.Granted)
+		reads := make([]*Request, 30)
+		for step := range 8 {
+			for i, read := range reads {
+				if read == nil || read.Outcome == Contended {
+					reads[i] = w.send(fmt.Sprintf("mget {b}%d c", i))
+				}
+			}
+			if step == 0 {
+				w.play("incr c", "1")
+			}
+			answers := w.kept
+			w.pass(delay)
+			w.kept = nil
+			w.deliver(answers...)
+			w.settle()
+		}
+		w.B.ended(Done, reads...)
+		w.endsClean()
+	}
 }

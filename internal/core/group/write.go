@@ -64,7 +64,7 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 		return
 	}
 	if g.passesWaiters(req, draft) {
-		divides := g.isBetterDivided(req, draft)
+		divides := req.GivesWay && g.wakesBorrower(draft)
 		if draft.Discard(); divides {
 			draft = g.refuseJoined(req)
 		} else {

@@ -32,6 +32,9 @@ type Batch struct {
 	// CameRound says that another node's forwarder sent it, so it may go only to the leader.
 	CameRound bool
 
+	// Queued is how long a batch that cannot block has waited at its forwarder. Unless it is 0, it is sent as the elapsed time.
+	Queued time.Duration
+
 	// Label names the forwarder's client, for SLOWLOG and `tappet top`.
 	Label string
 
