@@ -166,7 +166,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	if large {
 		c.group = c.groupOf(p)
 	}
-	if c.hasNoPlace = large && !c.mayAddLarge(0); c.hasNoPlace && !c.isOverdue() {
+	if c.hasNoPlace = large && !c.mayAddLarge(0, weight); c.hasNoPlace && !c.isOverdue() {
 		c.shutOut = weight
 		return false
 	}

@@ -70,9 +70,9 @@ type lane struct {
 
 // mayAddLarge has connections take turns, behind so much weight. If all the calls that
 // fill the window have stalled, another group may try one call, since the fault may be only theirs; but only while the pool of calls has room.
-func (c *conn) mayAddLarge(ahead int) bool {
+func (c *conn) mayAddLarge(ahead, weight int) bool {
 	l := c.loop
-	if c.fits(largeWindow, l.lanes[c.group].weight, ahead) {
+	if c.fits(largeWindow, l.lanes[c.group].weight, ahead) || c.fitsBesideOverfull(ahead+weight) {
 		return true
 	}
 	for group, lane := range l.lanes {
@@ -81,6 +81,19 @@ func (c *conn) mayAddLarge(ahead int) bool {
 		}
 	}
 	return l.held[calls] < poolBytes[calls]
+}
+
+// fitsBesideOverfull is for when one group's calls outweigh the whole pool, as a single command can.
+// The other groups then share one window, which no command may overfill.
+func (c *conn) fitsBesideOverfull(weight int) bool {
+	l := c.loop
+	others := l.held[largeWindow]
+	for group, lane := range l.lanes {
+		if group != c.group && lane.weight > poolBytes[largeWindow] {
+			others -= lane.weight
+		}
+	}
+	return others < l.held[largeWindow] && others+weight <= windowBytes
 }
 
 // A line is one client's connections that wait with a large command for one group, in the order in which they were shut out.
@@ -140,7 +153,7 @@ func (l *loop) unblock() {
 		next := l.blocked[i]
 		if next.conns.Len() == 0 {
 			delete(l.lines, next.lineKey)
-		} else if c := next.conns.Front().Value.(*conn); c.shutOut > 0 && !c.mayAddLarge(woken[c.parent]) {
+		} else if c := next.conns.Front().Value.(*conn); c.shutOut > 0 && !c.mayAddLarge(woken[c.parent], c.shutOut) {
 			l.blocked[waiting] = next
 			waiting++
 		} else {

@@ -141,7 +141,7 @@ func newCrowdedLoop() *loop {
 // fill has the connection take calls of that weight for a group while it may, and counts them.
 func (c *conn) fill(group placement.GroupID, weight, most int) (taken int) {
 	large := c.loop.isLarge(weight)
-	for c.group = group; taken < most && c.mayAdd(smallWindow) && (!large || c.mayAddLarge(0)); taken++ {
+	for c.group = group; taken < most && c.mayAdd(smallWindow) && (!large || c.mayAddLarge(0, weight)); taken++ {
 		k := c.newCall()
 		k.Group, k.weight, k.large = group, weight, large
 		k.countWeight(+1)
@@ -213,6 +213,18 @@ func TestLargeWritesForAStalledGroupHoldUpNoOther(t *testing.T) {
 		if l.now += stallTime; c.fill(1, 1<<20, 2) != 0 || c.fill(group, 1<<20, 2) != 1 {
 			t.Fatalf("group %d has not had one try", group)
 		}
+	}
+}
+
+func TestOtherGroupsShareAWindowBesideAHugeCommand(t *testing.T) {
+	const huge, weight = 8 << 20, 16 << 10
+	l := newCrowdedLoop()
+	l.arrive(1).fill(1, huge, 1)
+	if l.arrive(1).fill(1, weight, 1) != 0 || l.arrive(1).fill(2, huge, 1) != 0 {
+		t.Fatal("its own group, or another huge command, was let in")
+	}
+	if got := l.arrive(1).fill(2, weight, 10) + l.arrive(1).fill(3, weight, math.MaxInt); got != windowBytes/weight {
+		t.Errorf("%d commands of other groups were let in", got)
 	}
 }
 

@@ -21,3 +21,13 @@ It was not kept: it lets more bytes onto the links, and two groups or two client
 
 **Review.** An independent AI model found the limit exact, and 4,927 pipelined replies right. It found the new test as strict as the one that it replaced, and asked for two things that the tests now have:
 a `SCAN` just over the limit, and that a refusal does not count as a quick write. A reader's `MGET`s of 8 MB raised others' median wait from 0.65 s to about 1.1.
+
+## Other groups now share a window beside such a command
+
+The attempt above probably gained little because both loads came from one address, whose share was used up by half of the pool. Now a group whose calls outweigh the whole pool is left out of the count,
+and the others share 2 MiB beside it, which no command may overfill.
+
+In three runs of the marked test on three busy cores, the writers' median wait was 2.1, 2.0 and 2.1 s before, and 1.4, 0.8 and 1.5 s after. The longest went only from about 3.5 s to 3.
+The large entries still share the links and the log with theirs, so the test keeps its mark. `front.TestOtherGroupsShareAWindowBesideAHugeCommand` covers the rule.
+
+**Cost.** Up to 2 MiB more can be on their way. The large writers finished 22 to 91 commands in 10 s, against 73 to 80.
