@@ -70,7 +70,7 @@ func (st *stream) pack() {
 
 // marks reports whether a request of the batch has command.Together before it, and so one more reply.
 func (st *stream) marks(req *group.Request) bool {
-	return st.sent > 1 && req.Len() > 1 && req.Writes() && !req.Joined
+	return st.sent > 1 && req.Len() > 1 && !req.Joined
 }
 
 // packBlocking says how the head of the queue is to wait.
