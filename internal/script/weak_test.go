@@ -3,6 +3,8 @@ package script
 import (
 	"strings"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // The collector reads a metatable's whole __mode once for each of its tables, and cannot be interrupted.
@@ -50,6 +52,8 @@ func TestAnAssignmentReadsItsTableWhenLuaDoes(t *testing.T) {
 		`local t = old local function f() t = new return 1 end t[f()] = 1`:                              "0 1",
 		`local t = old local function f() t = new return 1 end ((t))[1] = f()`:                          "0 1",
 		`local t = old local function f() t = new return 1 end t[1], t = f(), nil`:                      "1 0",
+		`local t = old local function f() t = new return 1 end t[f()], t = 1, nil`:                      "0 1",
+		`local t = old local function f() t = new return 1, 2 end (t)[f()], t = 1, nil`:                 "0 1",
 		`local t = old local function f() t = new return 1 end t, t[1] = nil, f()`:                      "0 1",
 		`local t = old local function f() t = new return 1 end pcall(function() t[1] = f() end)`:        "1 0",
 		`local t = old pcall(function() do local t end t[1] = (function() t = new return 1 end)() end)`: "1 0",
@@ -62,6 +66,15 @@ func TestAnAssignmentReadsItsTableWhenLuaDoes(t *testing.T) {
 		}
 	}
 	st.play(t, head+`old = nil old[1] = 1 -> -ERR user_script:1: attempt to index…`)
+}
+
+func TestAnAssignmentCopiesItsTableAfterTheTargetsInBetween(t *testing.T) {
+	known.Bug(t, 1078, "the old table")
+	const script = `local old, new, other = setmetatable({}, {}), {}, {} local t = old local function f() t = new return 1 end
+		t[1], other[f()], t = 1, 1, nil return #old .. " " .. #new`
+	if got := newStore().eval(script); got != "0 1" {
+		t.Errorf("the old table and the new one have %s items", got)
+	}
 }
 
 func TestCheckingAnAssignmentAllocatesNothing(t *testing.T) {

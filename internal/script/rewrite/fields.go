@@ -7,6 +7,7 @@ type field struct {
 	first, suffix, last int // The tokens at which it begins, at which its key does, and at which it ends.
 	// These name the table and the key if they are locals of the function. Lua reads those only as it stores the value.
 	table, key string
+	copied     bool // A later target is the table's local, so Lua reads that as it reaches that target.
 }
 
 // targets reads what may turn out to be the left side of an assignment.
@@ -22,12 +23,12 @@ func (r *rewriter) targets() {
 				r.setByClosure[name] = true
 			}
 			for i := others; i < len(r.fields); i++ {
-				if r.fields[i].table == name { // For t[k], t = v, u Lua makes a copy of t.
-					r.fields[i].table = ""
+				if r.fields[i].table == name {
+					r.fields[i].copied = true
 				}
 			}
 		case r.tokens[suffix].text == "[" || r.tokens[r.pos-1].text == "__mode":
-			r.fields = append(r.fields, field{first, suffix, r.pos - 1, r.localIn(r.tokens[first:suffix]), r.localIn(r.tokens[suffix+1 : r.pos-1])})
+			r.fields = append(r.fields, field{first, suffix, r.pos - 1, r.localIn(r.tokens[first:suffix]), r.localIn(r.tokens[suffix+1 : r.pos-1]), false})
 		}
 	}
 }
@@ -58,7 +59,11 @@ func (r *rewriter) checkFields() {
 	}
 	for _, f := range r.fields {
 		switch suffix := r.tokens[f.suffix].text; {
-		case r.setByClosure[f.table]:
+		case r.setByClosure[f.table] && f.copied && f.key == "" && suffix == "[":
+			r.open(f.first, " "+Helpers+".into((function("+key+") return ")
+			r.replace(f.suffix, ","+key+" end)(")
+			r.replace(f.last, "))["+Helpers+".key()]")
+		case r.setByClosure[f.table] && !f.copied:
 			r.open(f.first, " "+Helpers+".through(function("+key+","+value+") ")
 			r.replace(f.suffix, "["+key+"]="+value+" end)"+suffix)
 		case r.setByClosure[f.key] || suffix != "[":
