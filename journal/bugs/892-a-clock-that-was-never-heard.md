@@ -7,7 +7,7 @@ A node remembers its peers' clocks only while it runs. If it starts while one no
 
 ## The fix
 
-Two clocks that disagree cannot say which is right, so the time is *disputed*. While that lasts, a batch that shows a Unix time, stores one or goes by one is refused whole, with `TRYAGAIN` (`Call.needTime`).
+Two clocks that disagree cannot say which is right, so the time is *disputed*. While that lasts, a batch that shows a Unix time, stores one or goes by one is refused whole (`Call.needTime`). A tester then found [B1063](1063-a-dispute-reordered-a-pipeline.md), [B1064](1064-a-dispute-was-not-reported.md) and [B1065](1065-a-drifting-clock-voted-twice.md).
 A proxy that has never been told a sure time refuses `TIME` too.
 
 Peers could also pass on the clocks that they remember. That was not built, since it needs a new field between nodes, and does not help after a power cut.
@@ -16,4 +16,5 @@ Peers could also pass on the clocks that they remember. That was not built, sinc
 
 ## The cost
 
-Streams, `TIME` and absolute expiries are unavailable in that state, even where the earlier clock is the right one. Clocks that are under 2 s apart still go by the earlier. A feed's ids do so in any case, so that sales go on.
+Consumer groups, `TIME` and absolute expiries are unavailable in that state, even where the earlier clock is the right one. Clocks that are under 2 s apart still go by the earlier. New ids in streams and feeds do so in any case, so `XTRIM MINID` can later take such entries for old ones.
+A first form refused `XADD` too. Three seeds of the simulator failed on that, since a majority with one wrong clock must take writes.

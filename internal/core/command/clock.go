@@ -8,21 +8,25 @@ import (
 
 // A clock is the time at which a batch runs. It stands still meanwhile.
 type clock struct {
-	logTime   time.Duration // The leader's, which may be later than that of a committed view.
-	wall      int64
-	micros    int64 // This is what TIME says, in Unix microseconds.
-	agreed    int64 // See Clocks.
-	wallToLog int64 // Log time less Unix time, in milliseconds.
-	disputed  bool  // See Runner.DisputeTime.
+	logTime    time.Duration // The leader's, which may be later than that of a committed view.
+	wall       int64
+	micros     int64 // This is what TIME says, in Unix microseconds.
+	agreed     int64 // See Clocks.
+	wallToLog  int64 // Log time less Unix time, in milliseconds.
+	disputed   bool  // See Runner.DisputeTime.
+	lackedTime bool  // The batch has needed the time while that was so.
 }
 
 // DisputeTime says whether the wall clock that the runner is given may be a wrong one. If so, it refuses the batches that go by it.
 func (x *Runner) DisputeTime(disputed bool) { x.call.disputed = disputed }
 
-// needTime is for a command that shows a Unix time, stores one or goes by one.
+// It is not TRYAGAIN, since clients would then resend the command after the later ones of its pipeline.
+const errTimeDisputed Failure = "ERR this needs the time, but the clocks of the nodes that are up disagree; set them right, or start the node that is down; nothing was done"
+
+// needTime is for a command that shows a Unix time, stores one or goes by one. A dispute undoes the whole request, as a limit does.
 func (c *Call) needTime() {
-	if c.disputed && c.halt == OK {
-		c.halt = TimeDisputed
+	if c.lackedTime = c.disputed; c.lackedTime {
+		c.fail(c.PassedLimit())
 	}
 }
 

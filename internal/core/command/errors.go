@@ -42,8 +42,7 @@ const (
 	Lacking    Error = 22 // It is to run again once it has borrowed its keys.
 	LenderFull Error = 23 // It would add data to a group that has no room.
 
-	HushLapsed   Error = 24
-	TimeDisputed Error = 30
+	HushLapsed Error = 24
 
 	ReplyForgotten Error = 4 // An earlier attempt took effect.
 	TokenReused    Error = 5
@@ -80,7 +79,6 @@ var errorTexts = map[Error]string{
 	Lacking:        "ERR a key has yet to be borrowed",
 	LenderFull:     "OOM a group of this request is at its memory limit",
 	HushLapsed:     "ERR the group has gone on with writes across slots",
-	TimeDisputed:   "TRYAGAIN this needs the time, but the clocks of the nodes that are up disagree; set them right, or start the node that is down; nothing was done",
 	NeedsSlot:      "ERR the script needs a slot",
 }
 

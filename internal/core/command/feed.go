@@ -23,9 +23,9 @@ const (
 func init() {
 	const restores = Write | Internal | Restores
 	register(
-		Row{Name: "feed", Arity: -4, Flags: Write | Dated, Keys: oneKey, Run: declareFeed},
+		Row{Name: "feed", Arity: -4, Flags: Write, Keys: oneKey, Run: declareFeed},
 		Row{Name: FillFeeds, Arity: 2, Flags: restores, Run: fillFeeds},
-		Row{Name: RenewFeeds, Arity: 2, Flags: restores | Dated, Run: renewFeeds},
+		Row{Name: RenewFeeds, Arity: 2, Flags: restores, Run: renewFeeds},
 	)
 }
 

@@ -20,7 +20,7 @@ var (
 // Reap removes about so many keys whose expiry is owed, and reports them to their feeds. Unless the batch is full, none are left.
 func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
-	c.Tx, c.draft, c.work, c.clearing, c.halt = d.Tx(0), d, work{}, clearing{}, OK
+	c.Tx, c.draft, c.work, c.clearing, c.halt, c.lackedTime = d.Tx(0), d, work{}, clearing{}, OK, false
 	start := c.Savepoint()
 	c.TakeEffort(1)
 	full = d.Reap(keysMax)

@@ -78,7 +78,7 @@ func (x *Runner) RunStateless(b *Batch, now time.Time, r *Reply) {
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{unbounded: b.flags&Lends != 0}
 	tx.TakeEffort(1) // What has been done since the last batch is not this one's.
-	x.call.halt, x.call.strays, x.call.clearing = OK, nil, clearing{pause: x.pause}
+	x.call.halt, x.call.lackedTime, x.call.strays, x.call.clearing = OK, false, nil, clearing{pause: x.pause}
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
 	x.call.outbox = outbox{budget: r.Budget}

@@ -137,4 +137,7 @@ func (g consumerGroup) consumers() iter.Seq2[[]byte, activity] {
 }
 
 // since returns the milliseconds since a Unix time, which another leader's clock may have put in the future.
-func (c *Call) since(unixMilli int64) int { return int(max(0, c.UnixMilli()-unixMilli)) }
+func (c *Call) since(unixMilli int64) int {
+	c.needTime()
+	return int(max(0, c.UnixMilli()-unixMilli))
+}

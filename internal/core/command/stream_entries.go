@@ -13,7 +13,7 @@ func init() {
 		Row{Name: "xlen", Arity: 2, Flags: Read, Keys: oneKey, Run: xlen},
 		Row{Name: "xrange", Arity: -4, Flags: Read, Keys: oneKey, Run: xrange(kv.Ascending)},
 		Row{Name: "xrevrange", Arity: -4, Flags: Read, Keys: oneKey, Run: xrange(kv.Descending)},
-		Row{Name: "xadd", Arity: -5, Flags: Write | Dated, Keys: oneKey, Run: xadd},
+		Row{Name: "xadd", Arity: -5, Flags: Write, Keys: oneKey, Run: xadd},
 		Row{Name: "xsetid", Arity: -3, Flags: Write, Keys: oneKey, Run: xsetid},
 	)
 }

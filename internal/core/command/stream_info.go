@@ -4,7 +4,7 @@ import "github.com/harrowgate/tappet/internal/core/kv"
 
 // XINFO describes a stream, its groups and their consumers.
 func init() {
-	register(withSubcommands("xinfo", Read|Dated,
+	register(withSubcommands("xinfo", Read,
 		subcommand{"STREAM key [FULL [COUNT count]]", -3, describeStream},
 		subcommand{"GROUPS key", 3, describeGroups},
 		subcommand{"CONSUMERS key group", 4, describeConsumers},

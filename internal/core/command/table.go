@@ -57,6 +57,7 @@ const (
 	// Scripted marks a command that names scripts. The connection attaches those to the batch.
 	Scripted
 	// Dated marks a command that always shows Unix times, stores them or compares them. It is refused while the time is disputed.
+	// A new id in a stream need only be later than the last, so it does not count.
 	Dated
 	// Internal marks a command that only nodes and their tools send. Clients cannot name it.
 	Internal

@@ -102,6 +102,8 @@ func (c *Call) PassedLimit() error {
 	switch {
 	case c.halt != OK:
 		c.passed = Failure(c.halt.String())
+	case c.lackedTime:
+		c.passed = errTimeDisputed
 	case c.overworked():
 		c.passed, c.ranOut = errTooMuchWork, true
 	case c.unbounded:

@@ -1,10 +1,10 @@
 package group
 
 import (
+	"bytes"
 	"strconv"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 )
 
@@ -47,14 +47,16 @@ func TestANodeThatNeverHeardAVoterIsNotMisledByOneSlowClock(t *testing.T) {
 		plain := r.send("set k held ex 600")
 		r.settle()
 		dated := []*Request{r.eval(0)}
-		for _, line := range []string{"expiretime k", "expireat k 36600", "set k held exat 36600", "xadd {k}log * a b"} {
+		for _, line := range []string{"expiretime k", "expireat k 36600", "set k held exat 36600", "xpending {k}log readers"} {
 			dated = append(dated, r.send(line))
 		}
 		r.settle()
 		r.got(plain, "OK")
 		for i, req := range dated {
-			r.expect((req.Reply.Err == command.TimeDisputed) == (third == 0), "with the third clock at %d, request %d got %v", third, i, req.Reply.Err)
+			said := req.Reply.First().Bytes
+			r.expect(bytes.HasPrefix(said, []byte("ERR this needs the time")) == (third == 0), "with the third clock at %d, request %d got %q", third, i, said)
 		}
+		r.expect(new(r.Status()).Condition().DisputesTime == (third == 0), "with the third clock at %d, its condition is wrong", third)
 	}
 }
 

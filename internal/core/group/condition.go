@@ -16,6 +16,8 @@ type Condition struct {
 	Restoring     bool `json:"restoring,omitempty"`
 	OutOfMemory   bool `json:"out_of_memory,omitempty"`
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
+	// DisputesTime keeps out only the commands that need the time.
+	DisputesTime bool `json:"disputes_time,omitempty"`
 }
 
 // Condition is the zero value unless the replica is Serving.
@@ -23,7 +25,7 @@ func (s *Status) Condition() Condition {
 	if !s.Serving {
 		return Condition{}
 	}
-	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens}
+	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.DisputesTime}
 }
 
 // lateAfter is just over the most that a voter is allowed, and leaves time to say so before the Deadline.
@@ -66,5 +68,5 @@ func (c Condition) Outlasts(node placement.NodeID) bool {
 func (c Condition) Equal(d Condition) bool {
 	margins := c.Commits == d.Commits && c.Spare == d.Spare && slices.Equal(c.Lacks, d.Lacks)
 	refusals := c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory && c.RefusesTokens == d.RefusesTokens
-	return margins && refusals
+	return margins && refusals && c.DisputesTime == d.DisputesTime
 }

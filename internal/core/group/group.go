@@ -382,6 +382,7 @@ type Status struct {
 	NoRoomAt placement.NodeID `json:"no_room_at,omitempty"`
 	// RefusesTokens means that the leader turns away writes with tokens, for what some clocks say or have said.
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
+	DisputesTime  bool `json:"disputes_time,omitempty"` // See Group.TimeDisputed.
 }
 
 // Counts only rise, for as long as the process lives.
@@ -394,7 +395,7 @@ type Counts struct {
 
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
-	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens()}
+	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens(), DisputesTime: g.reign != nil && g.TimeDisputed()}
 	s.Demand, s.Compared = g.demand, g.digests.comparison
 	if g.keepsWaiting() {
 		s.Margin.Commits, s.Margin.Spare = false, 0

@@ -175,5 +175,7 @@ func (s *Status) printGroupProblems(out io.Writer) {
 		count(s.Groups, func(g GroupStatus) bool { return g.OutOfMemory }))
 	say("%d groups refuse writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.",
 		count(s.Groups, func(g GroupStatus) bool { return g.RefusesTokens }))
+	say("%d groups refuse commands that need the time, as the clocks of their nodes disagree. Set those right, or start the node that is down.",
+		count(s.Groups, func(g GroupStatus) bool { return g.DisputesTime }))
 	say("The cluster is being restored, and %d groups are closed. If 'tappet restore' or 'tappet recover --backup' has stopped, run it again.", s.Restoring())
 }

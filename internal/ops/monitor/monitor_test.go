@@ -88,6 +88,7 @@ func TestPageSaysWhatIsWrong(t *testing.T) {
 		"Nodes n1 and n2 are ailing":                        allUpBut(twoAiling),
 		">0 of 60</b> groups serving":                       allUpBut(threeAiling),
 		"Group 7 refuses writes that have tokens":           with(func(s *Sample) { s.Cluster.Groups[7].RefusesTokens = true }),
+		"Group 7 refuses commands that need the time":       with(func(s *Sample) { s.Cluster.Groups[7].DisputesTime = true }),
 		"Group 7 refuses writes that add data":              with(func(s *Sample) { s.Cluster.Groups[7].OutOfMemory = true }),
 		"is being restored":                                 with(func(s *Sample) { s.Cluster.Groups[7].Restoring = true }),
 		"disk has only 9.0 GB free":                         with(func(s *Sample) { s.Node.Disk.FreeBytes = 9e9 }),

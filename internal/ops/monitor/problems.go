@@ -54,6 +54,10 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		say(stopped, "%s %s writes that have tokens. Check the nodes' and the clients' clocks; if those were ahead, this ends by itself.",
 			several("Group", refusing), plural(len(refusing), "refuses", "refuse"))
 	}
+	if disputing := c.groups(func(g group.Condition) bool { return g.DisputesTime }); len(disputing) > 0 {
+		say(stopped, "%s %s commands that need the time, as the nodes' clocks disagree. Set those right, or start the node that is down.",
+			several("Group", disputing), plural(len(disputing), "refuses", "refuse"))
+	}
 	if names := s.Unreachable; len(names) > 0 {
 		say(stopped, "%s %s up, but this node cannot reach the address given to clients. Check --advertise and the firewall, or stop %s.",
 			several("Node", names), plural(len(names), "is", "are"), plural(len(names), "it", "them"))
