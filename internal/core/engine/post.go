@@ -29,12 +29,14 @@ type writer struct {
 	via      placement.NodeID // It brought that letter.
 	heardAt  time.Duration
 	directAt time.Duration // When a letter last came straight from the group's leader.
-	searchAt time.Duration // No letter goes to all the members before this.
+
+	// No small or large letter goes to all the members before these.
+	searchAt, largeSearchAt time.Duration
 }
 
 const (
 	cutOffAfter = 200 * time.Millisecond
-	// A group may be silent because it is overloaded, so searches are few, and fewer after a large one.
+	// A group may be silent because it is overloaded, so searches are few. All the copies of large letters together take 4 MB a second.
 	searchEvery, searchPerByte = 50 * time.Millisecond, 250 * time.Nanosecond
 	// relaysMax allows for a member of each group.
 	relaysMax = 2
@@ -42,6 +44,20 @@ const (
 
 // cutOff reports whether letters have lately come only by way of others.
 func (w writer) cutOff() bool { return w.heardAt-w.directAt > cutOffAfter }
+
+// takeSearch reports whether a letter may now go to all the members, and if so puts off the next search.
+// Large letters wait apart, so that a small one still finds a way soon.
+func (w *writer) takeSearch(now time.Duration, bytes, copies int) bool {
+	next, pause := &w.searchAt, searchEvery
+	if cost := time.Duration(bytes*copies) * searchPerByte; cost > pause {
+		next, pause = &w.largeSearchAt, cost
+	}
+	if now-w.heardAt <= cutOffAfter || now < *next {
+		return false
+	}
+	*next = now + pause
+	return true
+}
 
 // An envelope is a letter on its way.
 type envelope struct {
@@ -78,9 +94,9 @@ func (e *Engine) flushPost() (delivered bool) {
 func (e *Engine) sendOwn(l *command.Letter, again bool) {
 	v, w, now := envelope{writer: e.Self, letter: l.Append(nil)}, e.writers[l.To], e.now.Monotonic
 	ways := e.waysTo(l.To, again)
-	if again && now-w.heardAt > cutOffAfter && now >= w.searchAt {
-		ways = slices.Concat(ways, e.planned(l.To).Members, e.planned(l.From).Members)
-		w.searchAt = now + searchEvery + time.Duration(len(v.letter))*searchPerByte
+	theirs, ours := e.planned(l.To).Members, e.planned(l.From).Members
+	if again && w.takeSearch(now, len(v.letter), len(theirs)+len(ours)) {
+		ways = slices.Concat(ways, theirs, ours)
 		e.writers[l.To] = w
 	}
 	e.sendLetter(v, ways...)
