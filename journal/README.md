@@ -37,6 +37,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [watch.md](watch.md) | a watch is a ticket that the client holds |
 | [booking.md](booking.md) | selling a seat once, though requests come late |
 | [expiry.md](expiry.md) | when a hold ends |
+| [agreed-time.md](agreed-time.md) | one definition of the time, which a minority of wrong clocks cannot move |
 | [founding.md](founding.md) | founding a cluster exactly once |
 | [scans.md](scans.md) | a SCAN that fails rather than miss keys, and scans that go by slot |
 | [format-level.md](format-level.md) | one number for all formats, and a table of slots in the map |
@@ -102,10 +103,13 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [import.md](import.md) | copying a running Redis in, without overwriting the target's own writes |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [publishing.md](publishing.md) | how a message finds its subscribers without going to every node |
+| [delivered-or-closed.md](delivered-or-closed.md) | a message is delivered, or its subscriber is closed |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
+| [forwarder-patience.md](forwarder-patience.md) | how long the forwarder keeps each client waiting |
 | [numbered-databases.md](numbered-databases.md) | databases 1 to 15, each a slot that travels with a hash slot |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
 | [recover.md](recover.md) | bringing back groups that have lost their majority |
+| [recovering-by-slot.md](recovering-by-slot.md) | choosing the newest copy of each slot |
 | [kubernetes.md](kubernetes.md) | the manifest for three zones, and how far it was tried |
 | [salvage.md](salvage.md) | a backup from the directories of stopped nodes |
 
@@ -122,6 +126,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
 | [model.md](model.md) | a model of what we add to Raft, and what it found |
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
+| [simulator-false-alarms.md](simulator-false-alarms.md) | two seeds that the simulator blamed wrongly |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side without starving those that keep time |
 | [steady-tests.md](steady-tests.md) | why tests failed by chance, and the order in which CI runs them |
 | [steady-tests-torture.md](steady-tests-torture.md) | how near torture comes to each of its limits |
@@ -145,5 +150,6 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [audit-feeds-and-recovery.md](audit-feeds-and-recovery.md) | the audit of feeds, databases, channels, growth and recovery |
 | [audit-journeys.md](audit-journeys.md) | the audit of requests across groups, merges, scrubbing and upgrades |
 | [audit-release.md](audit-release.md) | the audit of release 1.0: pipelines across groups, operators' commands, the manual and changed tests |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | what the fixes since release 1.0 cost the request path |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |

@@ -178,7 +178,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B121](bugs/121-jitter-and-snapshots.md) | Jitter shrinks a snapshot's window (open) |
 | [B122](bugs/122-the-examples-tokens.md) | One leap of its clock stopped the writes of the go-redis and ioredis examples |
 | [B123](bugs/123-swapped-addresses.md) | Nodes that had swapped addresses did not find each other |
-| [B124](bugs/124-hand-overs-and-holds.md) | Hand-overs made holds end late (open on slow disks and far links) |
+| [B124](bugs/124-hand-overs-and-holds.md) | Hand-overs made holds end late |
 | [B125](bugs/125-a-slow-save.md) | A snapshot that was slow to save was sent for ever |
 | [B126](bugs/126-disowned-and-not-told.md) | A directory that is disowned is not told while its group cannot commit |
 | [B127](bugs/127-a-removed-machines-disk.md) | The simulator waited for the disk of a machine that had been removed |
@@ -206,14 +206,14 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B410](bugs/410-replies-held-after-a-redirection.md) | After a redirection, a busy connection got no replies for 250 ms |
 | [B440](bugs/440-no-start-after-a-merge.md) | No node could start once a group had been retired |
 | [B470 to B479](lending-review.md) | Wrong answers and stalls where loans meet feeds, expiries, pipelines and waiters |
-| [B510](audit-journeys.md#the-seeds-that-failed) | A leader steps down though only it can win |
+| [B510](bugs/510-the-only-one-that-can-win.md) | A leader steps down though only it can win |
 | [B512](bugs/512-a-group-that-is-never-founded.md) | A new group that loses half of its founders is never founded |
 | [B530 and B531](bugs/530-a-task-that-took-the-lock-twice.md) | A new leader could deadlock when it sent a snapshot in a full turn; a task read the sizes of other groups |
 | [B540](bugs/540-a-group-that-crawled.md) | The last groups of a leader with a thin uplink crawled for seconds before it gave them up |
 | [B560](bugs/560-a-group-without-a-leader-took-no-room.md) | A group that was between leaders seemed empty, so a repair could overfill a node |
 | [B620](bugs/620-a-list-of-clients-ended-the-node.md) | `CLIENT LIST` or `CLIENT KILL` could end a node or a proxy that had 128 connections |
 | [B621](review-of-threads.md) | A broadcast read the flags of a request while the store changed them |
-| [B630](audit-release.md#the-seeds-that-failed) | A hand-over fails while an election needs every vote, and the group misses the 5 s |
+| [B630](bugs/630-a-leader-resigned-though-it-was-needed.md) | A hand-over fails while an election needs every vote, and the group misses the 5 s |
 | [B640](review-of-the-client-and-merges.md) | `tappet recover` served slots empty if the survivor had missed their handoff, though a backup had their keys |
 | [B641](review-of-the-client-and-merges.md) | It left an emptied merging group closed for good, which made salvage fail |
 | [B642](review-of-the-client-and-merges.md) | A merging group that it had founded again was never retired |
