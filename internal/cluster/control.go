@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
@@ -28,6 +29,7 @@ func (h host) Now() time.Duration     { return time.Since(h.opened) }
 func (m *Member) control(ctx context.Context) {
 	var repairs repairLog
 	for rest := m.controller.Rest(); pause.Until(ctx, pause.Beat(rest)); {
+		m.roundDue.Store(int64(host{m}.Now() + roundTimeMax))
 		m.updating.Lock()
 		if u := m.controller.Round(); u != nil {
 			if _, err := m.update(ctx, u); err != nil {
@@ -37,7 +39,27 @@ func (m *Member) control(ctx context.Context) {
 		rest = m.controller.Rest()
 		m.updating.Unlock()
 		repairs.update(ctx, m.config.Log, m.View())
+		m.roundDue.Store(0)
 	}
+}
+
+// roundTimeMax is far more than the deadlines of a round's requests add up to.
+const roundTimeMax = 30 * time.Second
+
+func (m *Member) controllerIsStuck() bool {
+	due := time.Duration(m.roundDue.Load())
+	return due != 0 && due < host{m}.Now()
+}
+
+// withController adds to the store's word on its replicas what only the member knows.
+func (m *Member) withController(replicas []group.Status) []group.Status {
+	if m.controllerIsStuck() {
+		replicas = slices.Clone(replicas)
+		for i := range replicas {
+			replicas[i].ControllerStuck = replicas[i].Group == placement.Meta
+		}
+	}
+	return replicas
 }
 
 // update sees one through. The caller holds m.updating.

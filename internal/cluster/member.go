@@ -104,6 +104,7 @@ type Member struct {
 	store      Store
 	controller *controller.Controller
 	updating   sync.Mutex    // guards the controller
+	roundDue   atomic.Int64  // when the controller's round counts as stuck, by its clock; 0 between rounds
 	vouches    atomic.Uint64 // that this process has taken
 
 	view    atomic.Pointer[placement.View]

@@ -61,6 +61,9 @@ func (m *Member) Ready() error {
 	if m.store.Status().DiskFull {
 		return errors.New("this node's disk is full, or cannot take the cluster's map")
 	}
+	if m.controllerIsStuck() {
+		return errors.New("this node's controller has stopped, so restart the node")
+	}
 	needed := map[int]bool{int(placement.Meta): true} // No client needs a new group until it has slots.
 	for _, r := range l.Slots.Ranges() {
 		needed[int(r.Group)] = true
@@ -79,6 +82,8 @@ func (m *Member) Ready() error {
 			return l.cannotCommit(id)
 		case c.Restoring:
 			return errors.New("the cluster is being restored, and serves once 'tappet restore' or 'tappet recover --backup' has finished")
+		case c.KeysStuck:
+			return fmt.Errorf("group %d cannot serve some keys, which it has lent or is handing to a group that does not answer", id)
 		case !staying:
 		case !r.Voting || slices.Contains(c.Lacks, l.Self):
 			return fmt.Errorf("group %d cannot count on this node, which is behind, out of touch, or has a full or stalled disk", id)

@@ -160,7 +160,7 @@ func (m *Member) replicas(_ context.Context, arg []byte) (any, error) {
 			return nil, err
 		}
 	}
-	return m.store.Status().Groups, nil
+	return m.withController(m.store.Status().Groups), nil
 }
 
 // Vouched is the answer to "vouch", in groups.

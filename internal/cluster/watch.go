@@ -32,7 +32,7 @@ func (m *Member) watch(ctx context.Context) error {
 	spares := true // as the store does from its start
 	for ; ctx.Err() == nil; alarm.Wait(view.LookEvery) {
 		status := m.store.Status()
-		replicas, now := status.Groups, time.Since(m.opened)
+		replicas, now := m.withController(status.Groups), time.Since(m.opened)
 		v, claims := watcher.Look(m.gossip.RecentNews(), replicas, now)
 		if last := m.View(); last != v {
 			m.notePeers(last, v)

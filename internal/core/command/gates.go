@@ -22,8 +22,8 @@ type gate struct {
 const (
 	// drainTime is how long a gate stays closed after a batch has begun to wait at it. That outlasts the batch's deadline, until it comes again.
 	drainTime = 2200 * time.Millisecond
-	// stuckAfter is the age at which a loan is past explaining by slow disks and links. No gate is kept closed for the sake of such a one.
-	stuckAfter = 4 * time.Second
+	// StuckAfter is the age at which a loan or a pause is past explaining by slow disks and links. No gate is kept closed for the sake of such a loan.
+	StuckAfter = 4 * time.Second
 )
 
 const (
@@ -75,7 +75,7 @@ func (c *Call) openGate(g *gate) {
 
 // drained reports whether the slots have no loans. Otherwise the batch waits for that, and no new loans are made meanwhile.
 func (c *Call) drained(slots placement.SlotRange) bool {
-	if c.meetsLoans(slots, c.logTime-stuckAfter) {
+	if c.meetsLoans(slots, c.logTime-StuckAfter) {
 		return false
 	}
 	g := c.gateOf(slots)

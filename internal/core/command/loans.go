@@ -183,6 +183,11 @@ func (x *Runner) Tick(group placement.GroupID, now time.Duration) (overdue []*Le
 	return overdue
 }
 
+// HasStuckLoan reports whether a loan that is still open has lasted for StuckAfter.
+func (x *Runner) HasStuckLoan(now time.Duration) bool {
+	return slices.ContainsFunc(x.call.loans.all, func(l *loan) bool { return !l.Ended() && l.stamp <= now-StuckAfter })
+}
+
 // Met returns the lock that the latest batch must wait for, if it was Locked.
 func (x *Runner) Met() *Lock { return x.call.met }
 

@@ -26,6 +26,8 @@ type Contents struct {
 	Restoring bool `json:"restoring,omitempty"`
 	// Handed is the version of the latest handoff in which the group has taken or dropped slots.
 	Handed uint64 `json:"handed,omitempty"`
+	// Undecided means that a handoff holds up the requests of some slots.
+	Undecided bool `json:"-"`
 	// Ledger counts its open loans, and the outcomes that it has yet to deliver.
 	Ledger int `json:"ledger,omitempty"`
 	// Databases are the numbered databases' parts of Keys and Expiring.
@@ -36,7 +38,7 @@ type Contents struct {
 func (g *Group) Measure() {
 	state := g.State()
 	g.replica.Finished()
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.LedgerLen(), state.Databases()}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.Undecided(), state.LedgerLen(), state.Databases()}
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -18,6 +19,10 @@ type Condition struct {
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 	// DisputesTime keeps out only the commands that need the time.
 	DisputesTime bool `json:"disputes_time,omitempty"`
+	// KeysStuck means that some keys have been lent, or between two groups, for command.StuckAfter. The others are served.
+	KeysStuck bool `json:"keys_stuck,omitempty"`
+	// ControllerStuck is only for the map's group. Nothing can change the map, though the group commits.
+	ControllerStuck bool `json:"controller_stuck,omitempty"`
 }
 
 // Condition is the zero value unless the replica is Serving.
@@ -25,7 +30,22 @@ func (s *Status) Condition() Condition {
 	if !s.Serving {
 		return Condition{}
 	}
-	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.DisputesTime}
+	return Condition{s.Margin, s.Restoring, s.OutOfMemory, s.RefusesTokens, s.DisputesTime, s.KeysStuck, s.ControllerStuck}
+}
+
+// stuckKeys is what a reign knows for Condition.KeysStuck.
+type stuckKeys struct {
+	found     bool
+	handed    uint64        // This tells one handoff's pause from the next one's.
+	decidedAt time.Duration // No pause has lasted since before this.
+}
+
+func (g *Group) noteStuckKeys() {
+	s, now := &g.reign.stuck, g.host.Now()
+	if !g.contents.Undecided || s.handed != g.contents.Handed || s.decidedAt == 0 {
+		s.handed, s.decidedAt = g.contents.Handed, now
+	}
+	s.found = now-s.decidedAt >= command.StuckAfter || g.reign.runner.HasStuckLoan(g.logTime())
 }
 
 // lateAfter is just over the most that a voter is allowed, and leaves time to say so before the Deadline.
@@ -53,7 +73,7 @@ func (q *queue) hasLate(now time.Duration) bool {
 
 // Serves reports whether the group would take any client's write.
 func (c Condition) Serves() bool {
-	return c.Commits && !c.Restoring && !c.OutOfMemory && !c.RefusesTokens
+	return c.Commits && !c.Restoring && !c.OutOfMemory && !c.RefusesTokens && !c.KeysStuck && !c.ControllerStuck
 }
 
 // AtRisk reports whether the group could not commit after one more failure, or cannot already.
@@ -68,5 +88,6 @@ func (c Condition) Outlasts(node placement.NodeID) bool {
 func (c Condition) Equal(d Condition) bool {
 	margins := c.Commits == d.Commits && c.Spare == d.Spare && slices.Equal(c.Lacks, d.Lacks)
 	refusals := c.Restoring == d.Restoring && c.OutOfMemory == d.OutOfMemory && c.RefusesTokens == d.RefusesTokens
-	return margins && refusals && c.DisputesTime == d.DisputesTime
+	stuck := c.KeysStuck == d.KeysStuck && c.ControllerStuck == d.ControllerStuck
+	return margins && refusals && stuck && c.DisputesTime == d.DisputesTime
 }

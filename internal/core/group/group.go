@@ -97,6 +97,7 @@ type reign struct {
 	alone   bool // the last request to be served wrote to the group as a whole
 
 	reaped reaping
+	stuck  stuckKeys
 
 	sliced          *slicedRequest
 	slicesRestUntil time.Duration
@@ -218,6 +219,7 @@ func (g *Group) Tick() {
 	}
 	if g.reign != nil {
 		g.tickLending()
+		g.noteStuckKeys()
 	}
 	if g.replica.Serving() && !g.slicing() {
 		g.proposeTime()
@@ -383,6 +385,9 @@ type Status struct {
 	// RefusesTokens means that the leader turns away writes with tokens, for what some clocks say or have said.
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 	DisputesTime  bool `json:"disputes_time,omitempty"` // See Group.TimeDisputed.
+	// See Condition for these two. Package cluster fills in the second.
+	KeysStuck       bool `json:"keys_stuck,omitempty"`
+	ControllerStuck bool `json:"controller_stuck,omitempty"`
 }
 
 // Counts only rise, for as long as the process lives.
@@ -396,7 +401,7 @@ type Counts struct {
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
 	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens(), DisputesTime: g.reign != nil && g.TimeDisputed()}
-	s.Demand, s.Compared = g.demand, g.digests.comparison
+	s.Demand, s.Compared, s.KeysStuck = g.demand, g.digests.comparison, g.reign != nil && g.reign.stuck.found
 	if g.keepsWaiting() {
 		s.Margin.Commits, s.Margin.Spare = false, 0
 	}

@@ -163,7 +163,7 @@ func (s *State) describe(e *Effect) {
 	if Attribute(e.N) == Feeds {
 		s.declare(slot)
 	} else {
-		s.handed = nil
+		s.handoffs = nil
 	}
 	if Attribute(e.N) == Ownership {
 		s.noticeTenure(e.Slot)

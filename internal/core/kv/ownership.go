@@ -109,12 +109,24 @@ func (s *State) Used() iter.Seq[Tx] {
 }
 
 // Handed returns the version of the latest handoff in which the group has taken or dropped slots, or 0.
-func (s *State) Handed() uint64 {
-	if s.handed == nil {
-		s.handed = new(uint64)
+func (s *State) Handed() uint64 { return s.sumUpHandoffs().handed }
+
+// Undecided reports whether some slot's requests must wait to learn which group is to serve them.
+func (s *State) Undecided() bool { return s.sumUpHandoffs().undecided }
+
+// handoffs is what all the slots' tenures come to.
+type handoffs struct {
+	handed    uint64
+	undecided bool
+}
+
+func (s *State) sumUpHandoffs() *handoffs {
+	if s.handoffs == nil {
+		var sum handoffs
 		for tx := range s.Used() {
-			*s.handed = max(*s.handed, tx.Tenure().handed())
+			sum = handoffs{max(sum.handed, tx.Tenure().handed()), sum.undecided || tx.Undecided()}
 		}
+		s.handoffs = &sum
 	}
-	return *s.handed
+	return s.handoffs
 }

@@ -30,8 +30,8 @@ type State struct {
 	notices     notices
 	ledger      ledgerItems
 	restoration Restoration
-	handed      *uint64 // Handed keeps its result here until an attribute changes.
-	epoch       uint64  // The number of times that the state has been frozen.
+	handoffs    *handoffs // It is kept until an attribute changes.
+	epoch       uint64    // The number of times that the state has been frozen.
 
 	// Apply reuses these.
 	borrowed, packed []byte

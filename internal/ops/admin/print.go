@@ -177,5 +177,10 @@ func (s *Status) printGroupProblems(out io.Writer) {
 		count(s.Groups, func(g GroupStatus) bool { return g.RefusesTokens }))
 	say("%d groups refuse commands that need the time, as the clocks of their nodes disagree. Set those right, or start the node that is down.",
 		count(s.Groups, func(g GroupStatus) bool { return g.DisputesTime }))
+	say("%d groups cannot serve some keys, which they have lent or are handing to a group that does not answer. See to the nodes that are down, and the links between the rest.",
+		count(s.Groups, func(g GroupStatus) bool { return g.KeysStuck }))
+	if slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return g.ControllerStuck }) {
+		fmt.Fprintln(out, "The controller has stopped, so no node can join, leave or be repaired. Restart the leader of group 0.")
+	}
 	say("The cluster is being restored, and %d groups are closed. If 'tappet restore' or 'tappet recover --backup' has stopped, run it again.", s.Restoring())
 }

@@ -60,6 +60,14 @@ func TestStatusShowsOnlyFiguresThatItKnows(t *testing.T) {
 				"n3 holds data of 2 stopped groups", "2 groups cannot commit", `"holders":[3],"lag":null,"keys":null,"bytes":null`, `"load":null`,
 			},
 		},
+		"keys are stuck": {
+			func(_ *cluster.Overview, answers []nodeAnswer) { answers[0].replicas[1].KeysStuck = true },
+			[]string{"1 groups cannot serve some keys", "0 of 1 groups serve", `"keys_stuck":true`},
+		},
+		"the controller is stuck": {
+			func(_ *cluster.Overview, answers []nodeAnswer) { answers[0].replicas[0].ControllerStuck = true },
+			[]string{"The controller has stopped"},
+		},
 		"the leader serves, but its address leads elsewhere": {
 			func(_ *cluster.Overview, answers []nodeAnswer) { answers[0] = silent },
 			[]string{

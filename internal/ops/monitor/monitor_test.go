@@ -87,6 +87,8 @@ func TestPageSaysWhatIsWrong(t *testing.T) {
 		"One more failure would stop groups":                allUpBut(twoAiling),
 		"Nodes n1 and n2 are ailing":                        allUpBut(twoAiling),
 		">0 of 60</b> groups serving":                       allUpBut(threeAiling),
+		"Group 7 cannot serve some keys":                    with(func(s *Sample) { s.Cluster.Groups[7].KeysStuck = true }),
+		"The controller has stopped":                        with(func(s *Sample) { s.Cluster.Groups[0].ControllerStuck = true }),
 		"Group 7 refuses writes that have tokens":           with(func(s *Sample) { s.Cluster.Groups[7].RefusesTokens = true }),
 		"Group 7 refuses commands that need the time":       with(func(s *Sample) { s.Cluster.Groups[7].DisputesTime = true }),
 		"Group 7 refuses writes that add data":              with(func(s *Sample) { s.Cluster.Groups[7].OutOfMemory = true }),

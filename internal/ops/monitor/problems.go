@@ -58,6 +58,13 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 		say(stopped, "%s %s commands that need the time, as the nodes' clocks disagree. Set those right, or start the node that is down.",
 			several("Group", disputing), plural(len(disputing), "refuses", "refuse"))
 	}
+	if stuck := c.groups(func(g group.Condition) bool { return g.KeysStuck }); len(stuck) > 0 {
+		say(stopped, "%s cannot serve some keys, which are lent or being handed to a group that does not answer. See to the nodes that are down, and the links between the rest.",
+			several("Group", stuck))
+	}
+	if len(c.groups(func(g group.Condition) bool { return g.ControllerStuck })) > 0 {
+		say(stopped, "The controller has stopped, so no node can join, leave or be repaired. Restart the leader of group 0.")
+	}
 	if names := s.Unreachable; len(names) > 0 {
 		say(stopped, "%s %s up, but this node cannot reach the address given to clients. Check --advertise and the firewall, or stop %s.",
 			several("Node", names), plural(len(names), "is", "are"), plural(len(names), "it", "them"))
