@@ -35,6 +35,9 @@ func TestOnlyAWitnessInMemoryAndApartFromTheDataIsTrusted(t *testing.T) {
 func TestADirectoryHasAHomeIfItHasATimeOfBirth(t *testing.T) {
 	for _, dir := range []string{t.TempDir(), os.TempDir(), "/dev/shm", "/proc"} {
 		birth, home := statSays(t, "-c", "%W", dir), HomeOf(dir, "witness")
+		if kind := statSays(t, "-f", "-c", "%T", dir); birth == "0" && kind != "ext2/ext3" && kind != "xfs" && home != (Home{}) {
+			t.Errorf("%s has no time of birth and is on %s, but has the home %+v", dir, kind, home)
+		}
 		if birth == "0" && home.Directory != inodeID(dir) || birth != "0" && !strings.HasPrefix(home.Directory, birth+".") {
 			t.Errorf("%s was born at %s, and has the home %+v", dir, birth, home)
 		}
