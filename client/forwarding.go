@@ -101,7 +101,7 @@ func (call *Call) takeReply(r *reply) error {
 // tokenRefused acts on an error about a batch's token, and reports whether it was one.
 func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 	code, detail, _ := strings.Cut(string(cause), " ")
-	if strings.HasPrefix(detail, "this token is ") { // It is too old or too new.
+	if strings.HasPrefix(detail, "this token is ") && !call.hasOwnToken() { // It is too old or too new, and this client dated it.
 		c.routes.knownTime.Store(nil)
 	}
 	switch {

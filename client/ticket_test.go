@@ -23,3 +23,16 @@ func TestANodesGuessAtTheTimeCountsOnlyWhileNoneIsKnown(t *testing.T) {
 	expect(right, false, right)
 	expect(wrong, true, right)
 }
+
+func TestOnlyARefusalOfItsOwnTokenMakesAForwarderForgetTheTime(t *testing.T) {
+	for token, kept := range map[[16]byte]bool{{}: false, {1}: true} {
+		c := new(Client)
+		c.routes.knownTime.Store(new(toldTime))
+		call := new(Call)
+		call.Batch, call.maybe, call.raw = &resp.Batch{Token: token}, true, func(*reply, error) {}
+		c.tokenRefused(call, "UNCERTAIN this token is too old")
+		if known := c.routes.knownTime.Load() != nil; known != kept {
+			t.Errorf("after a batch with the token %x, the time is known: %v", token, known)
+		}
+	}
+}
