@@ -68,6 +68,7 @@ func (v *vigil) connection(ctx context.Context, n *node) (*connection, error) {
 	last := len(v.idle) - 1
 	if last < 0 {
 		v.mu.Unlock()
+		n.client.giveUpSpare()
 		return n.client.connect(ctx, n.addr, n.client.cluster)
 	}
 	defer v.mu.Unlock()
@@ -93,12 +94,40 @@ func (v *vigil) closeIdle(since time.Time) { v.closeIdleBeyond(0, since) }
 // sparesMax bounds the idle connections that are kept for long. Each takes a file that no limit counts.
 const sparesMax = 32
 
+// giveUpSpare closes an idle connection for one that is about to be made, unless few are idle at all nodes together.
+// Otherwise waits that move from queue to queue would each hold a file for every leader.
+func (c *Client) giveUpSpare() {
+	var fullest *vigil
+	var most, all int
+	for _, n := range c.routes.known() {
+		n.vigil.mu.Lock()
+		idle := len(n.vigil.idle)
+		n.vigil.mu.Unlock()
+		if all += idle; idle > most {
+			fullest, most = &n.vigil, idle
+		}
+	}
+	if all <= 2*sparesMax {
+		return
+	}
+	fullest.mu.Lock()
+	defer fullest.mu.Unlock()
+	if len(fullest.idle) > 0 {
+		fullest.closeOldest()
+	}
+}
+
+// closeOldest needs v.mu.
+func (v *vigil) closeOldest() {
+	go v.idle[0].Close() // Closing TLS writes, and so may block.
+	v.idle[0], v.idle = idleConnection{}, v.idle[1:]
+}
+
 func (v *vigil) closeIdleBeyond(kept int, since time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for len(v.idle) > kept && !v.idle[0].since.After(since) {
-		go v.idle[0].Close() // Closing TLS writes, and so may block.
-		v.idle[0], v.idle = idleConnection{}, v.idle[1:]
+		v.closeOldest()
 	}
 }
 
