@@ -42,7 +42,8 @@ type call struct {
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
 	sent     int  // bytes of commands that came while it was the oldest, itself included
 
-	lacking []int // These places of a transaction's reply are those of scripts that the forwarder lacks.
+	lacking []int                    // These places of a transaction's reply are those of scripts that the forwarder lacks.
+	asked   map[int][]command.Script // These are those of SCRIPT EXISTS. A script is nil if the forwarder lacks it.
 
 	unshown reply.Cursor // the rest of a reply that takes several turns to write
 
@@ -72,8 +73,8 @@ func (k *call) Answered(*group.Request) {
 		return
 	}
 	c := k.conn
-	if len(k.lacking) > 0 {
-		k.reportLacking()
+	if len(k.lacking) > 0 || k.asked != nil {
+		k.answerForScripts()
 	}
 	k.countWeight(-1)
 	c.loop.scriptsInUse.drop(k)

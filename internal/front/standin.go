@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A leader refuses all of a transaction that has a token and lacks a script, so that its client can send the source under that token.
@@ -25,10 +26,9 @@ func (k *call) standInForScripts() error {
 	}
 	place := 0
 	for row, args := range k.Commands(new([][]byte)) {
-		isNamed := func(s command.Script) bool { return s.SHA() == string(args[1]) }
-		if strings.HasPrefix(row.Name, "evalsha") && !slices.ContainsFunc(k.Scripts(), isNamed) {
-			args[1], k.lacking = []byte(standIn), append(k.lacking, place)
-			if err := k.conn.loop.attachBySource(&b, &args[1]); err != nil {
+		if sha := neededScript(row, args); sha != nil && k.attached(*sha) == nil {
+			*sha, k.lacking = []byte(standIn), append(k.lacking, place)
+			if err := k.conn.loop.attachBySource(&b, sha); err != nil {
 				return err
 			}
 		}
@@ -45,8 +45,56 @@ func (k *call) standInForScripts() error {
 	return nil
 }
 
-// reportLacking puts NOSCRIPT in place of the replies of those scripts.
-func (k *call) reportLacking() {
+// neededScript returns the argument that names a script without which the command fails, if there is one.
+func neededScript(row *command.Row, args [][]byte) *[]byte {
+	switch {
+	case strings.HasPrefix(row.Name, "evalsha"):
+		return &args[1]
+	case scriptVerb(row, args) == "show":
+		return &args[2]
+	}
+	return nil
+}
+
+func scriptVerb(row *command.Row, args [][]byte) (verb string) {
+	if row.Name == "script" {
+		verb, _ = command.ScriptVerb(args)
+	}
+	return verb
+}
+
+func (k *call) attached(sha []byte) command.Script {
+	for _, s := range k.Scripts() {
+		if s.SHA() == string(sha) {
+			return s
+		}
+	}
+	return nil
+}
+
+// noteScriptsAsked prepares a plain address's own answers to SCRIPT EXISTS in a transaction, since the leader has other scripts.
+func (k *call) noteScriptsAsked() {
+	if k.Flags()&command.Scripted == 0 {
+		return
+	}
+	place := 0
+	for row, args := range k.Commands(new([][]byte)) {
+		if scriptVerb(row, args) == "exists" {
+			if k.asked == nil {
+				k.asked = map[int][]command.Script{}
+			}
+			for _, sha := range args[2:] {
+				k.asked[place] = append(k.asked[place], k.attached(sha))
+			}
+		}
+		if row.Name != command.WatchSince {
+			place++
+		}
+	}
+}
+
+// answerForScripts puts those answers into the reply, and NOSCRIPT in place of each stand-in's.
+func (k *call) answerForScripts() {
 	if k.Reply.Withheld || k.Reply.Len() == 0 || k.Reply.First().Kind != reply.Array {
 		return
 	}
@@ -54,10 +102,14 @@ func (k *call) reportLacking() {
 	items := k.Reply.Cursor()
 	patched.Add(items.Next())
 	for place := 0; items.More(); place++ {
+		asked := k.asked[place]
 		for due := int64(1); due > 0; due-- {
 			item := items.Next()
-			if _, lacks := slices.BinarySearch(k.lacking, place); lacks && item.Kind == reply.Null {
+			if _, lacks := slices.BinarySearch(k.lacking, place); lacks && (item.Kind == reply.Null || item.Kind == reply.Bulk) {
 				patched.Fail(command.NoSuchScript.String())
+			} else if len(asked) > 0 && item.Kind == reply.Int {
+				patched.Int(int64(wire.Bit(asked[0] != nil && asked[0].Compile() == nil))) // It was compiled before it left.
+				asked = asked[1:]
 			} else {
 				patched.Add(item)
 			}

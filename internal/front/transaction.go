@@ -141,6 +141,9 @@ func (c *conn) exec(p *command.Parsed) error {
 		k.release()
 		return nil
 	}
+	if c.server.isPlain() {
+		k.noteScriptsAsked()
+	}
 	if c.server.isPlain() && t.keys > 0 {
 		if err := k.standInForScripts(); err != nil {
 			k.release()
