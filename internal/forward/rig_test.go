@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
 )
 
@@ -25,6 +26,7 @@ type rig struct {
 	addr    string
 	stop    func() // It only begins the stop.
 	trouble atomic.Value
+	cluster atomic.Value
 	unheard *sync.RWMutex // While it is locked, the leader answers nothing, not even a PING.
 }
 
@@ -39,14 +41,17 @@ const silence = ""
 
 var clusterID = strings.Repeat("a", 26)
 
-func newRig(t *testing.T, answer func(attempt) string) *rig {
+func newRig(t *testing.T, answer func(attempt) string) *rig { return newRigFor(t, nil, answer) }
+
+func newRigFor(t *testing.T, users func() *security.Users, answer func(attempt) string) *rig {
 	unheard := new(sync.RWMutex)
 	leader, port := startLeader(t, unheard, answer), tcptest.Listen(t)
 	ctx, stop := context.WithCancel(t.Context())
 	r := &rig{t: t, addr: port.Addr().String(), stop: stop, unheard: unheard}
 	r.trouble.Store("")
-	plain := &front.Plain{Cluster: func() string { return "test" }, Trouble: func() string { return r.trouble.Load().(string) }}
-	s, err := New(front.Config{Plain: plain, Log: slog.New(slog.DiscardHandler)}, NewLogins(func() client.Options {
+	r.cluster.Store("test")
+	plain := &front.Plain{Cluster: func() string { return r.cluster.Load().(string) }, Trouble: func() string { return r.trouble.Load().(string) }}
+	s, err := New(front.Config{Plain: plain, Users: users, Log: slog.New(slog.DiscardHandler)}, NewLogins(func() client.Options {
 		return client.Options{Addrs: []string{leader.Addr().String()}}
 	}))
 	if err != nil {
@@ -105,6 +110,9 @@ func lead(conn net.Conn, answer func(attempt) string, unheard *sync.RWMutex) {
 }
 
 func attemptOf(words []string) (a attempt) {
+	if words[0] == "CLUSTER" {
+		return attempt{commands: words[1]}
+	}
 	if a.first = words[0] == "FIRST"; a.first {
 		words = words[2:]
 	}

@@ -281,6 +281,8 @@ func (c *conn) submit(k *call, keys int) {
 		k.bytes = k.SourceBytes() // The forwarder sends a copy of them.
 	}
 	switch {
+	case needsPreparing(&k.Batch, keys) && c.isCut():
+		c.refuseAsOverdue(k)
 	case needsPreparing(&k.Batch, keys):
 		c.prepare(k, keys)
 	case k.Stateless():
@@ -295,6 +297,9 @@ func (c *conn) submit(k *call, keys int) {
 
 // dispatch sends a call that has its place among the connection's replies to its group.
 func (c *conn) dispatch(k *call, keys int) {
+	if !c.clusterChecked && c.awaitsStart(k, keys) {
+		return
+	}
 	l := c.loop
 	member := l.server.member.Load()
 	if member != nil && keys == 0 {

@@ -52,7 +52,7 @@ func flushAll(t task, args [][]byte) ([]byte, error) {
 	reply, err := survey(flushKeyspace).onNode(t, args)
 	flush := command.New[string]("flushdb")
 	for d := placement.Database(1); err == nil && int(d) < t.databases(); d++ {
-		err = flushFailed(t.config.Plain.Forward(*t.credentials, &resp.Batch{Slot: d.Slot(nil), Commands: flush.Encoded(), Writes: true}))
+		err = flushFailed(t.forward(&resp.Batch{Slot: d.Slot(nil), Commands: flush.Encoded(), Writes: true}))
 	}
 	return reply, err
 }

@@ -33,11 +33,13 @@ func (t task) relay(slot uint16, args [][]byte) (reply []byte, _ error) {
 	for _, arg := range args {
 		b.Read = append(b.Read, string(arg))
 	}
-	err := t.config.Plain.Forward(*t.credentials, b)
+	if err := t.forward(b); err != nil {
+		return nil, err
+	}
 	for items := b.Reply.Cursor(); items.More(); {
 		reply = t.version.AppendItem(reply, items.Next())
 	}
-	return reply, err
+	return reply, nil
 }
 
 // A KeyCount is a recent count of the keys in some groups, which no majority has confirmed.

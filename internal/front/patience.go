@@ -40,38 +40,46 @@ const (
 type spelling uint8
 
 const (
-	upperCase spelling = iota + 1 // This is redis-py's, and that of most others.
-	lowerCase                     // Old releases of go-redis, ioredis and redis-rb use it even to set up a connection.
-	rubyCase                      // redis-rb 5 sets up a connection in upper case, and goes on in lower case.
+	undecided  spelling = iota + 1 // The first command showed nothing, and none has used data yet.
+	upperCase                      // This is redis-py's, and that of most others.
+	lowerCase                      // Old releases of go-redis, ioredis and redis-rb use it even to log in, or to select a database.
+	lowerHello                     // go-redis 9 greets like that, and no Ruby library does.
+	rubyCase                       // redis-rb 5 sets up a connection in upper case, and goes on in lower case.
 )
 
 // A conduct is what a connection has shown of how its client waits.
 type conduct struct {
-	usedUpperCase bool
-	lowerHello    bool            // go-redis 9 greets like that, and no Ruby library does.
-	isSidekiq     bool            // Its latest command moves a job as Sidekiq does.
-	bullSlots     map[uint16]bool // It has run BullMQ's scripts on these.
-	gaveUp        bool            // It left while a write was late, so it may send again all that is unanswered.
-	leaving       atomic.Bool     // Its client has left, or is being sent away. Any goroutine may ask.
-	copies        map[writeID]int // It has resent so many of each write that was given up.
+	isSidekiq bool            // Its latest command moves a job as Sidekiq does.
+	bullSlots map[uint16]bool // It has run BullMQ's scripts on these.
+	wroteAt   time.Duration   // When its latest write was taken.
+	gaveUp    bool            // It left while a write was late, so it may send again all that is unanswered.
+	leaving   atomic.Bool     // Its client has left, or is being sent away. Any goroutine may ask.
+	copies    map[writeID]int // It has resent so many of each write that was given up.
 }
 
-// noteConduct is for each command. The spelling goes by those up to the first that uses data.
-func (c *conn) noteConduct(cmd *row, args [][]byte) {
-	usesData, lower := cmd.Flags&(command.Read|command.Write) != 0, args[0][0] >= 'a'
+// after returns the spelling of a connection that has sent one more command. A program that uses redis-rb 5 may
+// begin with any command of its own, such as info, so only those that a library needs to connect are a sign of another.
+func (s spelling) after(cmd *row, name []byte) spelling {
+	usesData, lower := cmd.Flags&(command.Read|command.Write) != 0, name[0] >= 'a'
 	switch {
-	case c.spelling != 0:
+	case s > undecided:
+		return s
 	case usesData && lower:
-		c.spelling = rubyCase
+		return rubyCase
 	case usesData:
-		c.spelling = upperCase
-	case !lower:
-		c.usedUpperCase = true
-	case !c.usedUpperCase && (cmd.Name == "select" || cmd.Name == "info"):
-		c.spelling = lowerCase
+		return upperCase
+	case s == 0 && lower && cmd.Name == "hello":
+		return lowerHello
+	case s == 0 && lower && (cmd.Name == "auth" || cmd.Name == "select"):
+		return lowerCase
 	}
-	c.lowerHello = c.lowerHello || lower && cmd.Name == "hello"
-	c.isSidekiq = c.database != 0 && c.library == "" && !c.lowerHello && (movesSidekiqJob(cmd.Name, args) || c.isSidekiq && endsSidekiqMove(cmd.Name))
+	return undecided
+}
+
+// noteConduct is for each command.
+func (c *conn) noteConduct(cmd *row, args [][]byte) {
+	c.spelling = c.spelling.after(cmd, args[0])
+	c.isSidekiq = c.database != 0 && c.library == "" && c.spelling != lowerHello && (movesSidekiqJob(cmd.Name, args) || c.isSidekiq && endsSidekiqMove(cmd.Name))
 	if cmd.Flags&command.Scripted == 0 || c.database != 0 || !c.uses("ioredis") {
 		return
 	}
@@ -155,13 +163,57 @@ func (c *conn) isOverdue() bool { return c.server.isPlain() && c.timeToBegin() <
 func (k *call) setDeadline() bool {
 	c := k.conn
 	k.patience = c.patience(&k.Batch)
-	c.volley.writes = c.volley.writes || k.Writes()
-	k.due = c.dueAfter(k.patience, c.volley.writes)
+	if k.Writes() {
+		c.noteWrite()
+	}
+	k.due = c.dueAfter(k.patience, c.pipelineWrites())
 	if !k.Blocking.InTries {
 		k.due += k.Timeout()
 	}
-	return k.due-timeLeftMin > c.loop.now && !c.hasNoPlace && !c.gaveUp
+	return c.mayBegin(k.due)
 }
+
+func (c *conn) noteWrite() { c.volley.writes, c.wroteAt = true, c.loop.now }
+
+// pipelineWrites does not go by the volley alone, which also ends where a read happens to end between two commands.
+func (c *conn) pipelineWrites() bool { return c.volley.writes || c.wroteAt >= c.pipelineAt }
+
+func (c *conn) mayBegin(due time.Duration) bool {
+	return due-timeLeftMin > c.loop.now && !c.hasNoPlace && !c.gaveUp
+}
+
+// cutAt returns when work that has no deadline of its own must end, because go-redis would resend an earlier write of its pipeline. It is zero for never.
+func (c *conn) cutAt() time.Time {
+	if !c.server.isPlain() || !c.uses("go-redis") || !c.pipelineWrites() {
+		return time.Time{}
+	}
+	return c.server.started.Add(c.pipelineAt + pipelinePatience)
+}
+
+// isCut reports whether it is too late to begin such work.
+func (c *conn) isCut() bool {
+	at := c.cutAt()
+	return !at.IsZero() && time.Until(at) < timeLeftMin
+}
+
+// admitTask is setDeadline for a command that asks the whole cluster, step by step. Once begun, that may take until cutAt, as long as its steps succeed.
+func (c *conn) admitTask(cmd *row) bool {
+	switch {
+	case !c.server.isPlain() || cmd.Row == nil: // A question about a login has no Row.
+		return true
+	case cmd.ofProcess: // It is of most use when the cluster is in trouble.
+		return !c.isCut()
+	}
+	return c.mayBegin(c.dueAfter(c.patience(new(command.Batch)), c.pipelineWrites() || flushes(cmd)))
+}
+
+func (c *conn) refuseAsOverdue(k *call) {
+	k.Refuse(errOverdue)
+	k.done = true
+	c.push(k)
+}
+
+func flushes(cmd *row) bool { return cmd == commands["flushall"] || cmd == commands["flushdb"] }
 
 // Deadline is part of Sender. What a cluster address relays has the usual time from now.
 func (k *call) Deadline() (_ time.Time, patience time.Duration) {

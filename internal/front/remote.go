@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -17,10 +18,29 @@ type clusterKeys struct{ task }
 // ask returns the items of a reply that is an array.
 func (c clusterKeys) ask(slot uint16, words ...string) (reply.Cursor, error) {
 	b := &resp.Batch{Slot: slot, Read: words, CameRound: c.cameRound}
-	err := c.config.Plain.Forward(*c.credentials, b)
+	if err := c.forward(b); err != nil {
+		return new(reply.Values).Cursor(), err
+	}
 	items := b.Reply.Cursor()
 	items.Next()
-	return items, err
+	return items, nil
+}
+
+// forward sends one step, and waits until cutAt at most. After an error the batch may still be in use, and a write may yet run.
+func (t task) forward(b *resp.Batch) error {
+	if t.cutAt.IsZero() {
+		return t.config.Plain.Forward(*t.credentials, b)
+	}
+	answered := make(chan error, 1)
+	if time.Now().Before(t.cutAt) {
+		go func() { answered <- t.config.Plain.Forward(*t.credentials, b) }()
+	}
+	select {
+	case err := <-answered:
+		return err
+	case <-time.After(time.Until(t.cutAt)):
+		return resp.ServerError(errOverdue)
+	}
 }
 
 func (c clusterKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
@@ -67,9 +87,12 @@ func (c clusterKeys) flush(from uint16) (keys int64, next uint16, err error) {
 func (c clusterKeys) flushRun(from, next uint16) (_ int64, _ uint16, err error) {
 	flush := command.New(command.FlushSlots, fmt.Sprint(next-1))
 	b := &resp.Batch{Slot: from, Commands: flush.Encoded(), Writes: true, CameRound: c.cameRound}
-	err = c.config.Plain.Forward(*c.credentials, b)
+	err = c.forward(b)
 	if errors.Is(err, errRunDivided) && next > from+1 {
 		return c.flushRun(from, from+1)
 	}
-	return b.Reply.First().Int, next, err
+	if err != nil {
+		return 0, 0, err
+	}
+	return b.Reply.First().Int, next, nil
 }

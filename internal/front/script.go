@@ -153,7 +153,7 @@ func (c *conn) prepare(k *call, keys int) {
 	}()
 }
 
-// A preparation is what prepare leaves for the loop.
+// A preparation is what prepare or awaitsStart leaves for the loop.
 type preparation struct {
 	call  *call
 	ready bool   // It got the cores and the memory that it needed.
@@ -164,7 +164,7 @@ type preparation struct {
 
 func (p preparation) finish() {
 	k, c := p.call, p.call.conn
-	k.alone, k.Slot, k.text = false, p.slot, p.text
+	k.alone, k.Slot, k.text = k.watch == getsTicket, p.slot, p.text
 	for _, s := range k.Scripts() {
 		c.loop.scripts.Reweigh(s)
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -22,10 +23,19 @@ type task struct {
 	login       security.Login
 	role        security.Role
 	version     resp.Version
-	cameRound   bool // See Sender.
+	cameRound   bool      // See Sender.
+	cutAt       time.Time // See conn.cutAt.
 }
 
 func (c *conn) spawn(cmd *row, args [][]byte) {
+	t := task{Server: c.server, session: c.session, credentials: c.credentials, login: c.login, role: c.role, version: c.version, cameRound: c.isFromNode(), cutAt: c.cutAt()}
+	if !c.admitTask(cmd) {
+		c.refuseAsOverdue(c.newCall())
+		return
+	}
+	if flushes(cmd) {
+		c.noteWrite()
+	}
 	args = slices.Clone(args)
 	k := c.newCall()
 	k.alone = true
@@ -35,7 +45,6 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 	}
 	c.push(k)
 	c.loop.chargeBytes(max(0, surveyWeight-cmd.weight)) // Its work is off the loop, and would be free if it has no weight.
-	t := task{c.server, c.session, c.credentials, c.login, c.role, c.version, c.isFromNode()}
 	go func() {
 		text, err := cmd.slow(t, args)
 		switch {

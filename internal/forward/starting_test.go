@@ -1,0 +1,53 @@
+package forward
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// startingRig is a node that has yet to read its disk.
+func startingRig(t *testing.T) *rig {
+	r := newRig(t, func(attempt) string { return "+done\r\n" })
+	r.cluster.Store("")
+	return r
+}
+
+func TestOnlyAJobQueueWaitsForItsNodeToStart(t *testing.T) {
+	t.Parallel()
+	r := startingRig(t)
+	var queues []user
+	for _, command := range []string{"LPUSH q job", "BRPOP q 1", "EVAL return 1 q"} {
+		u := r.send("SELECT 1", command)
+		u.expect("OK")
+		queues = append(queues, u)
+	}
+	r.send("SELECT 0", "INCR n").expect("OK", "NOTDONE")
+	r.cluster.Store("test")
+	for _, u := range queues {
+		u.expect("done")
+	}
+}
+
+func TestAWriteThatAwaitsTheStartIsDroppedOnceItsClientHasLeft(t *testing.T) {
+	t.Parallel()
+	u := startingRig(t).send("SELECT 1", "LPUSH q job")
+	u.Conn.Conn.(*net.TCPConn).CloseWrite()
+	u.SetDeadline(time.Now().Add(15 * time.Second))
+	u.expect("OK", "NOTDONE this node is starting", "EOF")
+}
+
+func TestAWriteThatAwaitsTheStartIsNotRunByAnotherCluster(t *testing.T) {
+	t.Parallel()
+	r := startingRig(t)
+	u := r.send("AUTH "+clusterid.Password(strings.Repeat("b", len(clusterID)), ""), "SELECT 1", "LPUSH q job")
+	u.expect("OK", "OK")
+	r.cluster.Store(clusterID)
+	if v, err := u.Replies.Read(); v.Kind != resp.Error {
+		t.Fatalf("it got %q, %v", v.Text, err)
+	}
+}

@@ -1,0 +1,70 @@
+package forward
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const asGoRedis = "CLIENT SETINFO lib-name go-redis(,go1.26)"
+
+// surveyRig has an empty keyspace, which takes one step to count.
+func surveyRig(t *testing.T, step func()) *rig {
+	return newRig(t, func(a attempt) string {
+		if a.commands != "COUNTKEYS" {
+			return "+OK\r\n"
+		}
+		step()
+		return "*2\r\n:0\r\n:0\r\n"
+	})
+}
+
+func TestSurveysAreCutShortOnlyInAPipelineThatWrites(t *testing.T) {
+	t.Parallel()
+	const surveys = 35
+	for first, cut := range map[string]bool{"SET k v": true, "GET k": false} {
+		var begun atomic.Int64
+		r := surveyRig(t, func() {
+			begun.Add(1)
+			time.Sleep(100 * time.Millisecond)
+		})
+		u := r.send(append([]string{asGoRedis, first}, slices.Repeat([]string{"DBSIZE"}, surveys)...)...)
+		u.expect("OK", "OK")
+		for i := range surveys {
+			if v, err := u.Replies.Read(); err != nil || i >= 30 && strings.HasPrefix(v.Text, "NOTDONE") != cut {
+				t.Fatalf("after %s, survey %d got %+v, %v", first, i, v, err)
+			}
+		}
+		if n := begun.Load(); n < surveys != cut {
+			t.Errorf("after %s, %d surveys were begun", first, n)
+		}
+	}
+}
+
+func TestOneLongSurveyDoesNotOutlastAPipelineThatWrites(t *testing.T) {
+	t.Parallel()
+	var steps atomic.Int64
+	u := newRig(t, func(a attempt) string {
+		if a.commands != "COUNTKEYS" {
+			return "+OK\r\n"
+		}
+		time.Sleep(100 * time.Millisecond)
+		return fmt.Sprintf("*2\r\n:%d\r\n:0\r\n", steps.Add(1)%50)
+	}).send(asGoRedis, "SET k v", "DBSIZE")
+	u.expect("OK", "OK")
+	if v, err := u.Replies.Read(); !strings.HasPrefix(v.Text, "NOTDONE") {
+		t.Fatalf("the survey got %+v, %v", v, err)
+	}
+}
+
+// The forwarder runs such a script itself, so that no deadline of a request covers it.
+func TestAScriptWithNoKeysIsNotBegunOnceAPipelineIsCutShort(t *testing.T) {
+	t.Parallel()
+	const surveys = 30
+	r := surveyRig(t, func() { time.Sleep(100 * time.Millisecond) })
+	u := r.send(slices.Concat([]string{asGoRedis, "SET k v"}, slices.Repeat([]string{"DBSIZE"}, surveys), []string{"EVAL return 0"})...)
+	u.expect(append(make([]string, 2+surveys), "NOTDONE")...)
+}

@@ -1,0 +1,30 @@
+package front
+
+import "time"
+
+// startPace is how often a call that waits for its node to start looks again.
+const startPace = 50 * time.Millisecond
+
+// awaitsStart is for a call that came before the node had a cluster. It reports whether the call waits for that, which only a job queue's does.
+// The connection runs nothing else meanwhile, and the call is then dispatched again.
+func (c *conn) awaitsStart(k *call, keys int) bool {
+	s := c.server
+	switch {
+	case !s.isPlain() || c.leaving.Load():
+		return false
+	case k.patience != 0: // It has waited.
+		_ = c.checkCluster(commands["get"], nil) // If that fails, the call is turned away, and the next command is told why.
+		return false
+	case c.patience(&k.Batch) != longPatience || !k.setDeadline():
+		return false
+	}
+	k.alone = true
+	again, until := preparation{call: k, ready: true, slot: k.Slot, keys: keys}, min(k.due, c.loop.now+longPatience)
+	go func() {
+		for s.clusterID() == "" && !c.leaving.Load() && time.Since(s.started) < until {
+			time.Sleep(startPace)
+		}
+		c.loop.post(func(in *inbox) { in.prepared = append(in.prepared, again) })
+	}()
+	return true
+}
