@@ -71,7 +71,7 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 		return false
 	}
 	c.addPending(1)
-	err := call.prepare()
+	err := c.prepare(call)
 	if err == nil && !c.reserve(1) {
 		err = ErrOverloaded
 	}
@@ -103,7 +103,8 @@ func (c *Client) reserve(places int) bool {
 }
 
 // prepare finds the call's slot, and encodes it.
-func (call *Call) prepare() (err error) {
+func (c *Client) prepare(call *Call) (err error) {
+	call.request.asReader = call.Batch == nil && c.role.readsOnly.Load() && call.runsScript()
 	if call.Batch != nil {
 		call.slot, call.blockedAt, call.ctx = placement.Home(call.Batch.Slot), call.Batch.BlockedAt, call.Batch.Interest
 		call.spans = call.Batch.Spans
@@ -283,7 +284,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		return
 	}
 	cause := resp.ServerError(r.text)
-	if c.tokenRefused(call, cause) {
+	if c.tokenRefused(call, cause) || c.roleChanged(call, cause) {
 		return
 	}
 	switch code, detail, _ := strings.Cut(r.text, " "); code {

@@ -112,6 +112,7 @@ type Client struct {
 	options Options
 	cluster string // set before any link is made
 	routes  routes
+	role    knownRole
 	budget  retryBudget
 	endings endings
 	refused atomic.Int64  // calls, ever, that an overloaded link did not take

@@ -27,7 +27,7 @@ func (c *Client) acknowledge(call *Call, replyBytes int) {
 	received := wire.AppendBytes(wire.AppendBytes(wire.AppendUints(nil, 2), []byte("token-received")), token[:]) // It has two words.
 	receipt := &Call{Batch: &resp.Batch{Slot: call.slot, Commands: received}, Caller: call.Caller, isReceipt: true}
 	receipt.reset(now, c.options.Timeout)
-	_ = receipt.prepare() // It is not too large.
+	_ = c.prepare(receipt) // It is not too large.
 	c.addPending(1)
 	c.start(receipt, now)
 }

@@ -105,6 +105,9 @@ func (c *Command) encodeSpelledOut(r *request) {
 	if c.Database != 0 {
 		mode |= resp.InDatabase
 	}
+	if r.asReader {
+		mode |= resp.AsReader
+	}
 	r.batch(c.routingKey(), mode, "", encoded)
 }
 

@@ -50,7 +50,7 @@ func (c *Client) GoAll(calls []*Call) {
 	for i, call := range calls {
 		warmAhead(calls, i)
 		call.reset(now, c.options.Timeout)
-		switch err := call.prepare(); {
+		switch err := c.prepare(call); {
 		case err != nil:
 			c.endings.add(func() { c.fail(call, err) })
 		case call.blocked() || call.lacksRoom() || c.over(call, now) != nil:

@@ -23,9 +23,10 @@ type request struct {
 	tokenAt int // where in the body a write's token goes
 	// For a resp.Batch, these say where its commands begin, and the time that follows them if there is one.
 	commandsAt, elapsedAt int
+	asReader              bool // See reader.go. A reset keeps it.
 }
 
-func (r *request) reset() { *r = request{body: r.body[:0]} }
+func (r *request) reset() { *r = request{body: r.body[:0], asReader: r.asReader} }
 
 func (r *request) word(words ...string) {
 	for _, w := range words {

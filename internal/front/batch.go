@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 // This file has what a node does for the forwarders that are its clients.
@@ -25,7 +26,11 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	if !ok {
 		return command.ErrSyntax
 	}
-	mode, k := resp.BatchMode(n), c.newCall()
+	mode := resp.BatchMode(n)
+	if mode&resp.AsReader != 0 && c.role != security.ReadOnly {
+		return resp.ErrNoReader
+	}
+	k := c.newCall()
 	k.version, k.Transaction, k.Reply.RESP3 = resp.Exact, mode&resp.AsTransaction != 0, mode&resp.ForRESP3 != 0
 	k.Slot, k.Token, k.First = placement.Slot(p.Keys[0]), p.Token, p.First
 	if mode&resp.InDatabase != 0 {
@@ -34,7 +39,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	k.Joined, k.Blocking = mode&resp.Joined != 0, blocking
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, func(b *command.Batch, row *command.Row, args [][]byte) error {
 		// A read ignores its token. That would be wrong for a resend, whose sender may have had another role at first.
-		if row.Flags&command.Scripted != 0 && b.First {
+		if row.Flags&command.Scripted != 0 && (b.First || mode&resp.AsReader != 0) {
 			row = commands[row.Name].forRole(c.role).Row
 		}
 		return c.loop.add(b, row, args)

@@ -4,10 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/google/uuid"
-
 	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -49,16 +46,5 @@ func TestABatchIsCheckedAsItsCommandsWouldBe(t *testing.T) {
 		if got := c.reply(); !strings.HasPrefix(got, test.want) {
 			t.Errorf("%s %q: got %s, want %s", test.mode, test.commands, got, test.want)
 		}
-	}
-}
-
-func TestAReadOnlyUserMayResendAScriptThatOnlyReads(t *testing.T) {
-	known.Bug(t, 941, "NOPERM")
-	var users security.Users
-	reader := resp.Dialer{Username: "r", Password: users.Add("r", security.ReadOnly)}
-	c := newRig(t, Config{Users: func() *security.Users { return &users }}).dialWith(reader)
-	c.send(encode("ONCE", "k", uuid.Must(uuid.NewV7()).String(), "BATCH", "k", "0", packed("eval return(7) 1 k")))
-	if got := c.reply(); got != "7" {
-		t.Fatal(got)
 	}
 }

@@ -9,6 +9,9 @@ That time is renewed for as long as the client stays, unless its node cannot ser
 
 **What is left.** A write that fell into doubt as the outage began gets `UNCERTAIN` if that lasts for over 30 s, because the leader no longer knows whether its token has run. To close that connection too would make ioredis resend the write.
 
+If the group went on serving others, it has forgotten the record, and no answer but `UNCERTAIN` is true. If the whole group was down, its log time stood still, so it does have its records: a write that ran gets its reply, and only one that never ran is refused.
+To run that one late was considered, and not built. A recovery closes only the last minute of tokens (`SpendUntil`), and relayed messages have the same window. Both rely on older tokens being refused, so it could run a write twice.
+
 **Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
 
 **Cost.** Such a client learns of an outage later. If it has been given a timeout and resends, it can now run a write twice, as on Redis.

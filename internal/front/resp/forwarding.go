@@ -70,9 +70,13 @@ const (
 	Joined                              // The transaction is made of several requests. See command.Batch.
 	KeepsToken                          // Every try of a command that blocks has the same token.
 	InDatabase                          // The slot is not the key's, but that of the database whose home that is. Package client sets this.
+	AsReader                            // The batch runs only for a read-only user, so no attempt can write. Any other gets ErrNoReader.
 
-	BatchModeMax = AsTransaction | ForRESP3 | Joined | KeepsToken | InDatabase
+	BatchModeMax = AsTransaction | ForRESP3 | Joined | KeepsToken | InDatabase | AsReader
 )
+
+// ErrNoReader tells the sender of a batch with AsReader to send it again without.
+const ErrNoReader ServerError = "ERR this user is no longer read-only"
 
 // Exact is the version in which a Batch is answered. It is RESP3, but keeps two things that the forwarder needs. A null array
 // stays one. A command's own error is a blob error, so that a simple error always comes from the store and is about the whole batch.

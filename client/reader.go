@@ -1,0 +1,58 @@
+package client
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+// A node refuses a read-only user's resent script, since that user may have been allowed to write at the first attempt.
+// So a client that knows its user to be read-only sends scripts with resp.AsReader, which shows that no attempt has written.
+
+// A knownRole is what the nodes have said of the user's role.
+type knownRole struct{ asked, readsOnly atomic.Bool }
+
+// learnRole asks on a new connection, unless the role is known or the client has no user.
+func (c *Client) learnRole(conn *connection) error {
+	if _, secret := clusterid.Split(c.options.Password); secret == "" || c.role.asked.Load() {
+		return nil
+	}
+	r, err := conn.exchange("CLIENT", "GREETING")
+	if err != nil && r.kind != '-' {
+		return err
+	}
+	if greeting, err := r.greeting(); err == nil {
+		c.role.readsOnly.Store(greeting.Role == security.ReadOnly.String())
+		c.role.asked.Store(true)
+	}
+	return nil
+}
+
+func (c *Command) runsScript() bool {
+	isEval := func(args []string) bool {
+		return len(args) > 0 && len(args[0]) >= len("eval") && strings.EqualFold(args[0][:len("eval")], "eval")
+	}
+	return c.Kind == Eval || c.Kind == Other && isEval(c.Args) || c.Kind == Transaction && slices.ContainsFunc(c.Queued, isEval)
+}
+
+// roleChanged acts on an error that may show a change of role, and reports whether the call is being tried again.
+func (c *Client) roleChanged(call *Call, cause resp.ServerError) bool {
+	const errOldNode = "ERR syntax error" // Release 1.0 does not know AsReader.
+	if strings.HasPrefix(string(cause), "NOPERM") && strings.HasSuffix(string(cause), security.ReadOnly.String()) {
+		c.role.readsOnly.Store(true)
+	}
+	if !call.request.asReader || cause != resp.ErrNoReader && cause != errOldNode {
+		return false
+	}
+	if cause == resp.ErrNoReader {
+		c.role.readsOnly.Store(false)
+	}
+	call.request.asReader, call.maybe = false, false // No attempt so far can have written.
+	call.encode(&call.request)
+	c.retry(call, cause)
+	return true
+}
