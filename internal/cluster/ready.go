@@ -58,9 +58,6 @@ func (m *Member) Ready() error {
 	if l.Map.Node(l.Self).State == placement.Removed {
 		return m.errRemoved()
 	}
-	if m.store.Status().DiskFull {
-		return errors.New("this node's disk is full, or cannot take the cluster's map")
-	}
 	if m.controllerIsStuck() {
 		return errors.New("this node's controller has stopped, so restart the node")
 	}
@@ -90,6 +87,9 @@ func (m *Member) Ready() error {
 		case r.Changing && due:
 			return fmt.Errorf("group %d is changing its voters", id)
 		}
+	}
+	if m.store.Status().DiskFull { // A node with no groups has none to say so.
+		return errors.New("this node's disk is full, or cannot take the cluster's map")
 	}
 	return nil
 }
