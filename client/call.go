@@ -241,10 +241,18 @@ func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, rec
 			call.record(recorder)
 		}
 	}
-	if call.writes() && !call.maybe && !call.hasOwnToken() {
+	switch {
+	case !call.writes() || call.maybe:
+	case !call.hasOwnToken():
 		call.request.setToken(ticket.nextToken(now))
 		if ticket.marks(&call.request) {
 			return call.request.appendFirstTo(batch, ticket.text)
+		}
+		call.maybe = true
+	case call.Batch.First: // The tokens of a forwarder's clients do not rise, so the connection adds one that does.
+		if ticket.marks(&call.request) && strings.HasSuffix(ticket.text, resp.OpenTicket) {
+			order := ticket.nextToken(now)
+			return call.request.appendFirstTo(batch, ticket.text+string(order[:]))
 		}
 		call.maybe = true
 	}

@@ -58,7 +58,7 @@ func (t *ticket) time(now time.Time) time.Time {
 // marks is false only for a request that is within some bytes or words of the most that a node reads.
 func (t *ticket) marks(r *request) bool {
 	const framingBytesMax = len("$5\r\nFIRST\r\n$9999\r\n\r\n")
-	return r.fits(2, framingBytesMax+len(t.text))
+	return r.fits(2, framingBytesMax+len(t.text)+len(uuid.UUID{}))
 }
 
 // A UUIDv7 has 12 bits for the fraction of its millisecond.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,6 +34,18 @@ func TestOnlyARefusalOfItsOwnTokenMakesAForwarderForgetTheTime(t *testing.T) {
 		c.tokenRefused(call, "UNCERTAIN this token is too old")
 		if known := c.routes.knownTime.Load() != nil; known != kept {
 			t.Errorf("after a batch with the token %x, the time is known: %v", token, known)
+		}
+	}
+}
+
+// A node of release 1.0 gives no open ticket.
+func TestAForwardedFirstAttemptIsInDoubtUnlessItCanBeMarked(t *testing.T) {
+	for text, marked := range map[string]bool{"old": false, "new" + resp.OpenTicket: true} {
+		call := &Call{Batch: &resp.Batch{Writes: true, Token: [16]byte{1}, First: true}}
+		encodeBatch(call.Batch, &call.request)
+		sent := call.appendAttempt(nil, &ticket{text: text}, time.Now(), nil)
+		if bytes.Contains(sent, []byte("FIRST")) != marked || call.maybe == marked {
+			t.Errorf("with the ticket %s it sent %q, and is in doubt: %v", text, sent, call.maybe)
 		}
 	}
 }

@@ -74,8 +74,6 @@ func (st *stream) refuse(n int, why string) {
 		switch {
 		case i >= st.sent:
 			sender.Refuse(errBehind)
-		case req.First && req.Writes(): // Its sender would take any other error as proof that no copy of it can run.
-			sender.Refuse(errUncertain)
 		case st.call.Outcome == client.Unknown && !req.Writes():
 			sender.Refuse(errUnavailable)
 		default:

@@ -32,7 +32,7 @@ type split struct {
 // pack makes the next batch from the head of the queue.
 func (st *stream) pack() {
 	head, b := st.queue[0], &st.batch
-	*b = resp.Batch{Slot: head.Slot, Commands: b.Commands[:0], Token: head.Token, Reply: b.Reply}
+	*b = resp.Batch{Slot: head.Slot, Commands: b.Commands[:0], Token: head.Token, First: head.First, Reply: b.Reply}
 	st.sent = st.joinable()
 	b.Commands = slices.Grow(b.Commands, min(st.sent*len(head.Encoded()), joinedBytesMax)) // A pipeline's commands are mostly alike.
 	var earlier *command.Batch

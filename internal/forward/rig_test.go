@@ -91,9 +91,11 @@ func lead(conn net.Conn, answer func(attempt) string, unheard *sync.RWMutex) {
 			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:%d\r\n", conn.LocalAddr().(*net.TCPAddr).Port)
 		case "CLUSTER MYID":
 			fmt.Fprintf(conn, "$40\r\n%08x%s\r\n", 1, clusterid.Mark(clusterID))
+		case "CLIENT TICKET":
+			io.WriteString(conn, bulk("x"+resp.OpenTicket))
 		case "CLIENT GREETING":
 			conn.Write(resp.Greeting{Cluster: clusterID, Role: "admin", UnixMilli: time.Now().UnixMilli()}.Append(nil))
-		case "AUTH app", "CLUSTER NODES", "CLIENT TICKET", "CLIENT UNORDERED", "PING":
+		case "AUTH app", "CLUSTER NODES", "CLIENT UNORDERED", "PING":
 			io.WriteString(conn, "$1\r\nx\r\n")
 		default:
 			text := "+OK\r\n"

@@ -116,7 +116,7 @@ func client(c *conn, args [][]byte, b []byte) []byte {
 	case sub == "id":
 		return resp.AppendInt(b, int64(c.session))
 	case sub == "ticket":
-		c.ticket = cmp.Or(c.ticket, rand.Text())
+		c.ticket = cmp.Or(c.ticket, rand.Text()+resp.OpenTicket)
 		return resp.AppendBulk(b, c.ticket)
 	case sub == "unordered":
 		c.unordered = true
@@ -141,12 +141,16 @@ func checkSwitch(arg []byte) error {
 	return nil
 }
 
-// admitFirst lets a marked attempt in once: on one connection, and there only if its token is the newest.
+// admitFirst lets a marked attempt in once: on one connection, and there only if its token is the newest. See also resp.OpenTicket.
 func (c *conn) admitFirst(p *command.Parsed) bool {
-	if c.ticket == "" || c.ticket != string(p.Ticket) || bytes.Compare(p.Token[:], c.first[:]) <= 0 {
+	order, own := bytes.CutPrefix(p.Ticket, []byte(c.ticket))
+	if len(order) == 0 {
+		order = p.Token[:]
+	}
+	if c.ticket == "" || !own || len(order) != len(c.first) || bytes.Compare(order, c.first[:]) <= 0 {
 		return false
 	}
-	c.first = p.Token
+	copy(c.first[:], order)
 	return true
 }
 

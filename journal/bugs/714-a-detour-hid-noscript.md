@@ -6,9 +6,10 @@
 
 **Fix.** The proxy answers `NOSCRIPT` itself, as for [B706](706-evalsha-without-its-text.md). Since [B863](863-unknown-script-fails-transaction.md) it does so within a transaction too.
 
-**What is left.** `OOM` still becomes `UNCERTAIN` on a detour. The node in between sends the token on without `FIRST`, so a copy of its attempt could run later, and it cannot promise that nothing was done.
-`FIRST` needs each connection's tokens to rise, which those of several senders do not. `forward.TestAFirstAttemptOnADetourIsToldThatMemoryIsFull` shows it, and is marked as expected to fail.
+`OOM` was hidden too. The node in between sent the token on without `FIRST`, so a copy of its attempt could run later, and it could not promise that nothing was done.
+`FIRST` needs each connection's tokens to rise, which those of several senders do not. The forwarder now appends a rising token of its own to the ticket, and passes on both the mark and the leader's refusal.
+To mark only the attempts whose tokens happen to rise would have needed no change to the protocol, but would fail under load.
 
-**Test.** `forward.TestAScriptThatOnlyTheLeaderHasIsNotRun`.
+**Test.** `forward.TestAScriptThatOnlyTheLeaderHasIsNotRun`, `forward.TestAFirstAttemptOnADetourIsToldThatMemoryIsFull`, `front.TestAForwardedFirstAttemptIsLetInOnceWhateverItsTokensAge` and `client.TestAForwardedFirstAttemptIsInDoubtUnlessItCanBeMarked`.
 
-**Cost.** None.
+**Cost.** A ticket ends in `+`, which says that the node takes this form. With a leader of release 1.0 the answer is still `UNCERTAIN`.

@@ -49,6 +49,8 @@ type Batch struct {
 	Persists func() bool
 	// IsAbandoned, if set, can end the batch before its deadline.
 	IsAbandoned func(now time.Time) bool
+	// First says that Token came with FIRST, so that nobody else sends it while its client still waits for this reply.
+	First bool
 	// Relayed says that the forwarder's client waits in tries by itself, so a reply.Pending is for that client.
 	// If this is such a try, BlockedAt is when the wait began.
 	Relayed   bool
@@ -60,6 +62,9 @@ type Batch struct {
 
 	Reply reply.Values
 }
+
+// OpenTicket ends a ticket that may be followed by the 16 bytes of a token. That one must then rise, in place of the write's own.
+const OpenTicket = "+"
 
 // A BatchMode is a set of the bits below.
 type BatchMode uint8
