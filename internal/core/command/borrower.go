@@ -373,7 +373,7 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 		p.effects = appendReturned(p.effects, e.Effect)
 	}
 	for _, p := range b.parts {
-		if c.level >= format.Second && c.Batch.flags&Scripted != 0 && len(p.effects) > 0 {
+		if c.level >= format.Second && c.told && len(p.effects) > 0 {
 			p.effects = appendReturned(p.effects, kv.Effect{Kind: ranAt, N: uint64(c.micros)})
 		}
 	}

@@ -11,6 +11,7 @@ type clock struct {
 	logTime    time.Duration // The leader's, which may be later than that of a committed view.
 	wall       int64
 	micros     int64 // This is what TIME says, in Unix microseconds.
+	told       bool  // The batch has asked for that.
 	agreed     int64 // See Clocks.
 	wallToLog  int64 // Log time less Unix time, in milliseconds.
 	disputed   bool  // See Runner.DisputeTime.

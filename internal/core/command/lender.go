@@ -164,6 +164,7 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 	var s showing
 	for i, k := range keys {
 		tx := c.In(k.slot)
+		c.catchUp(timeTold(tx))
 		v, _, present := tx.Get(k.key)
 		feeds := tx.Declarations().Covering(k.key)
 		s.weight += lentItemBytes + len(k.key) + feeds*(feedEntryBytes+len(k.key)+len(v.Bytes()))

@@ -15,7 +15,7 @@ const (
 	alsoEnds kv.Kind = 100 + iota
 	// nextCommand comes between the effects of two commands, which a feed reports apart.
 	nextCommand
-	// ranAt has the TIME of the home's last script in N. It comes last.
+	// ranAt has in N the TIME that the home has told the batch, if that asked. It comes last.
 	ranAt
 )
 
@@ -44,6 +44,7 @@ func takeBack(c *Call, _ [][]byte) error {
 				c.Savepoint()
 			} else if e.Kind == ranAt {
 				c.catchUp(int64(e.N))
+				c.told = true
 			} else if e.Kind != alsoEnds && slices.Contains(ended, c.loans.byKey[string(e.Key)]) {
 				c.replay(e, retimed)
 				c.upkeep += changeSteps

@@ -81,7 +81,7 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.halt, x.call.lackedTime, x.call.strays, x.call.clearing = OK, false, nil, clearing{pause: x.pause}
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
-	x.call.outbox = outbox{budget: r.Budget}
+	x.call.outbox, x.call.told = outbox{budget: r.Budget}, false
 	r.Reset()
 	if b.WellFormed() {
 		r.Err = admit(tx.Restoration(), b)
@@ -151,6 +151,7 @@ func (x *Runner) runCommands(r *Reply) {
 		c.Rollback(start)
 		return
 	}
+	c.keepTimeTold()
 	r.Messages = c.outbox.messages
 	if len(c.wish.wants) > 0 {
 		c.block(start, r)

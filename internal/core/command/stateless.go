@@ -24,8 +24,9 @@ func ping(c *Call, args [][]byte) error {
 }
 
 func tellTime(c *Call, _ [][]byte) error {
+	micros := c.tell()
 	c.Reply.Array(2)
-	c.Reply.Bulk(strconv.AppendInt(nil, c.micros/1e6, 10))
-	c.Reply.Bulk(strconv.AppendInt(nil, c.micros%1e6, 10))
+	c.Reply.Bulk(strconv.AppendInt(nil, micros/1e6, 10))
+	c.Reply.Bulk(strconv.AppendInt(nil, micros%1e6, 10))
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply/replytest"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // addsTime is a script that makes its TIME a member of the set c.
@@ -34,7 +33,6 @@ func TestScriptsThatWriteOneKeyGetDifferentTimesAtAnyHome(t *testing.T) {
 }
 
 func TestANewLeaderDoesNotRepeatATimeThatCameFromAnotherGroup(t *testing.T) {
-	known.Bug(t, 1004, "was given before")
 	w := newTrio(t)
 	addTime := func(home string) int64 {
 		b := batchOf("evalsha sha 2 " + home + " c")
@@ -52,5 +50,23 @@ func TestANewLeaderDoesNotRepeatATimeThatCameFromAnotherGroup(t *testing.T) {
 	w.C.walls, w.C.now = w.B.walls, w.C.now+20*time.Millisecond
 	for range 4 {
 		w.C.expect(addTime("c") == 1, "its TIME was given before")
+	}
+}
+
+// The clocks stand still here, so each new leader would begin at the same time.
+func TestNoChangeOfLeadersRepeatsATimeForOneKey(t *testing.T) {
+	for _, first := range []string{"b", "c"} {
+		for _, second := range []string{"b", "c"} {
+			w := newTrio(t)
+			for _, home := range []string{first, second} {
+				for _, r := range []*rig{w.B, w.C} {
+					r.elect()
+					r.acknowledge()
+				}
+				b := batchOf("evalsha sha 2 " + home + " c")
+				_ = b.Attach(addsTime{})
+				w.C.expect(w.sendBatch(b).Reply.First().Int == 1, "home %s gave the TIME that %s had given", second, first)
+			}
+		}
 	}
 }

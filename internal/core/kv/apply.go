@@ -162,10 +162,8 @@ func (s *State) describe(e *Effect) {
 	slot.attributes[e.N] = bytes.Clone(e.Value)
 	if Attribute(e.N) == Feeds {
 		s.declare(slot)
-	} else {
+	} else if Attribute(e.N) == Ownership {
 		s.handoffs = nil
-	}
-	if Attribute(e.N) == Ownership {
 		s.noticeTenure(e.Slot)
 	}
 }

@@ -19,8 +19,9 @@ func (d *Draft) log(e Effect) { d.effects = e.append(d.effects) }
 func (d *Draft) Vacate(slot uint16, t Tenure) {
 	d.Tx(slot).SetTenure(t)
 	d.log(Effect{Kind: Flush, Slot: slot})
-	for a := Ownership + 1; a < attributesEnd; a++ {
-		d.log(Effect{Kind: Describe, Slot: slot, N: uint64(a)})
+	d.log(Effect{Kind: Describe, Slot: slot, N: uint64(Feeds)})
+	if len(d.Tx(slot).Attribute(TimeTold)) > 0 { // At format.First, no entry may name it.
+		d.log(Effect{Kind: Describe, Slot: slot, N: uint64(TimeTold)})
 	}
 }
 
