@@ -70,7 +70,7 @@ func (l *loop) broadcast(t *topic, messages ...resp.Message) {
 }
 
 func (l *loop) shedParcels() {
-	for l.parcelBytes > parcelPoolBytes {
+	for l.parcelBytes > l.parcelBytesMax {
 		slices.MaxFunc(slices.Collect(maps.Keys(l.conns)), func(a, b *conn) int { return a.behind() - b.behind() }).dropBehind()
 	}
 }

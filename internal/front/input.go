@@ -50,7 +50,7 @@ func (c *conn) wantsInput() bool { return c.readable && (!c.paused || c.readsAhe
 func (c *conn) readsAhead() bool {
 	l := c.loop
 	stuck := l.ticks-c.movedAt >= aheadTicks && len(c.socket.Unsent()) > 0 && !c.hasRoom()
-	return (stuck || c.waits() || c.mayGiveUp()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < poolBytes[buffers]*3/4
+	return (stuck || c.waits() || c.mayGiveUp()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < l.limits[buffers]*3/4
 }
 
 // nextAhead returns the next piece of what was read ahead, if there is need of one.

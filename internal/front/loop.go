@@ -34,7 +34,9 @@ type loop struct {
 	mu    sync.Mutex
 	inbox inbox
 
+	side
 	share
+	overdrawn   replyAccount // See holdForUser.
 	clients     map[origin]*share
 	clientsSeen int
 	conns       map[*conn]bool
@@ -94,11 +96,13 @@ type inbox struct {
 }
 
 func newLoop(s *Server) *loop {
-	return &loop{
+	l := &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
 		givenUp: map[writeID]time.Duration{}, hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{},
 	}
+	l.joinPair(s.config.Beside)
+	return l
 }
 
 // post changes the inbox, from any goroutine.

@@ -13,6 +13,7 @@ import (
 const (
 	connReplyBytesMax = 2 * reply.BytesMax
 	replyPoolBytes    = 112 << 20
+	userReplyBytesMax = replyPoolBytes * 2 / 3 // See poolHasRoom.
 	// Each newcomer may take half of what is left of the pool, so a few slow readers leave nothing. Beyond it lies a reserve, of which
 	// any client may have enough for a modest reply.
 	replyReserveBytes, replyFloorBytes = 16 << 20, 64 << 10
@@ -30,11 +31,22 @@ func (a *replyAccount) bytes() int { return int(a.Load()) }
 func (k *call) Spend(n int) bool {
 	c := k.conn
 	own, client, free := c.replies.bytes()+n, c.parent.replies.bytes()+n, replyPoolBytes-c.loop.replies.bytes()-n
-	modest := client <= replyFloorBytes && free+replyReserveBytes >= 0
-	if hasRoom := own <= connReplyBytesMax && (modest || fits(free, client, own) && !c.parent.heldBack.Load()); !hasRoom && !k.mayOverdraw(free, own) {
+	modest := client <= replyFloorBytes && free+c.loop.overdrawn.bytes()+replyReserveBytes >= 0
+	if hasRoom := own <= connReplyBytesMax && (modest || c.poolHasRoom(n, client, own) && !c.parent.heldBack.Load()); !hasRoom && !k.mayOverdraw(free, own) {
 		return false
 	}
 	return keeper{k}.Spend(n)
+}
+
+// poolHasRoom reports whether the pool has room for n more bytes, after which the client and the connection would hold so many.
+// Addresses are cheap, so all the clients of a user together must also leave half as much free as they hold.
+func (c *conn) poolHasRoom(n, client, own int) bool {
+	l, user := c.loop, 0
+	if accounts := c.parent.ofUser; accounts != nil {
+		user = accounts[l.index].bytes() + takenBeside(accounts[1-l.index].Load(), replyPoolBytes) + n
+	}
+	free := replyPoolBytes - l.repliesBeside() - l.replies.bytes() + l.overdrawn.bytes() - n
+	return fits(free, client, own) && fits(free, user, 0)
 }
 
 // A keeper is the reply.Budget of a call whose reply is counted, but never refused.
@@ -93,5 +105,16 @@ func (k *call) HasRoom() bool {
 func (c *conn) holdReplies(bytes int) {
 	for s := &c.share; s != nil && bytes != 0; s = s.parent {
 		s.replies.Add(int64(bytes))
+	}
+	c.holdForUser(bytes)
+}
+
+// holdForUser keeps apart what a user holds beyond its share. That is of the overdraft, and so takes nothing of the pool from other users.
+func (c *conn) holdForUser(bytes int) {
+	if bytes != 0 && c.parent != nil && c.parent.ofUser != nil {
+		beyond := c.parent.ofUser[c.loop.index].Add(int64(bytes)) - userReplyBytesMax
+		if change := max(beyond, 0) - max(beyond-int64(bytes), 0); change != 0 {
+			c.loop.overdrawn.Add(change)
+		}
 	}
 }

@@ -5,7 +5,7 @@ package front
 
 // holdsReserve reports whether the connection has replies that may have come out of the reserve, and still count there.
 func (c *conn) holdsReserve() bool {
-	return c.replies.bytes() > c.bufferedReplies && c.parent.replies.bytes() <= replyFloorBytes && c.loop.replies.bytes() > replyPoolBytes
+	return c.replies.bytes() > c.bufferedReplies && c.parent.replies.bytes() <= replyFloorBytes && !c.poolHasRoom(0, 0, 0)
 }
 
 // leaveReserve brings bufferedReplies up to date.
@@ -18,5 +18,6 @@ func (c *conn) leaveReserve() {
 // bufferReplies leaves them in the accounts of the connection and its client, so that those can take no more.
 func (c *conn) bufferReplies(bytes int) {
 	c.loop.replies.Add(int64(c.bufferedReplies - bytes))
+	c.holdForUser(c.bufferedReplies - bytes)
 	c.bufferedReplies = bytes
 }

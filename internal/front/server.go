@@ -60,7 +60,7 @@ type Config struct {
 	Plain *Plain
 	// Relay is needed for publishing and subscribing.
 	Relay Relay
-	// Beside is another server of the process, if there is one. ConnectionsMax then bounds the two together.
+	// Beside is another server of the process, if there is one. The two then share ConnectionsMax, and the pools of memory.
 	Beside *Server
 	Log    *slog.Logger
 

@@ -34,6 +34,7 @@ type share struct {
 	number  int   // if it is a client's
 	held    [pools]int
 	replies replyAccount
+	ofUser  *userReplies // if it is a client's, and there are logins
 	// heldBack marks a client whose connections are to take no more memory, since they cannot be closed. See shed.
 	heldBack atomic.Bool
 	// keyBytes is the most that a client's wide reads have got for each key. It halves in each tick.
@@ -52,7 +53,7 @@ type share struct {
 func (l *loop) open(c *conn) {
 	if l.clients[c.origin] == nil {
 		l.clientsSeen++
-		l.clients[c.origin] = &share{number: l.clientsSeen}
+		l.clients[c.origin] = &share{number: l.clientsSeen, ofUser: l.repliesOfUser(c)}
 		l.admit(l.clients[c.origin])
 	}
 	l.clients[c.origin].admit(&c.share)

@@ -48,6 +48,7 @@ func (l *loop) run(trade func([]*group.Request) (hasRoom bool)) (end func()) {
 func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) {
 	l.openInbox()
 	l.deliver()
+	l.shed() // The other address may have come to need its half.
 	hasRoom = trade(nil)
 	if l.readBulletins(); hasRoom {
 		l.serve(turnTimeMax)

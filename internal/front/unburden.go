@@ -27,8 +27,9 @@ const (
 // shed brings the buffers back within their pool, at the cost of the client that holds the most. That client loses its largest connections.
 // But it would send again the writes that a forwarder has run for them. So there it has large commands refused, and is then held back.
 func (l *loop) shed() {
+	l.divideMemory()
 	l.shedParcels()
-	for l.held[buffers] > poolBytes[buffers] {
+	for l.held[buffers] > l.limits[buffers] {
 		dire := l.held[buffers]+min(l.replies.bytes(), heldBytesMax-poolBytes[buffers]-reply.BytesMax) > heldBytesMax
 		if l.holdsBackSince > 0 && l.now-l.holdsBackSince < shedPause && !dire {
 			return
@@ -43,7 +44,7 @@ func (l *loop) shed() {
 			largest.close()
 		}
 	}
-	if l.holdsBackSince > 0 && l.held[buffers] < poolBytes[buffers]*7/8 {
+	if l.holdsBackSince > 0 && l.held[buffers] < l.limits[buffers]*7/8 {
 		l.holdsBackSince = 0
 		for _, client := range l.clients {
 			client.heldBack.Store(false)

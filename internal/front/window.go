@@ -48,7 +48,7 @@ func (c *conn) hold(p pool, bytes int) {
 func fits(free, client, own int) bool { return free > client/2+min(client/2, littleParts*own) }
 
 func (c *conn) fits(p pool, own, more int) bool {
-	return fits(poolBytes[p]-c.loop.held[p]-more, c.parent.held[p]+more, own+more)
+	return fits(c.loop.limits[p]-c.loop.held[p]-more, c.parent.held[p]+more, own+more)
 }
 
 // mayAdd lets a connection have one call whatever others hold. So it waits only for calls of its own.
@@ -80,7 +80,7 @@ func (c *conn) mayAddLarge(ahead, weight int) bool {
 			return false
 		}
 	}
-	return l.held[calls] < poolBytes[calls]
+	return l.held[calls] < l.limits[calls]
 }
 
 // fitsBesideOverfull is for when one group's calls outweigh the whole pool, as a single command can.

@@ -13,8 +13,19 @@ At first about 256 addresses could keep that reserve too. Now a reply has it onl
 
 **Cost.** The shared part is an eighth smaller. Each slow reader can add 64 KiB to the buffers, whose largest holder loses connections once they are full.
 
-**Still open.** While such readers keep the pool full, a client's replies beyond 64 KiB at once are still refused. Only closing a connection frees a reply that is partly written.
-By reading, a forwarder also refuses modest replies to reads while the replies of writes have overdrawn its pool by 16 MiB.
-
 **Review.** At first, once half of the reserve was gone, the client that held the most lost its largest connections. An independent AI model that tested the fix found that this closed honest ones, which read at full speed:
 7 to 13 in 5 s among 300, and 344 among 1,000, each leaving a write in doubt. A burst fills the pool for some milliseconds, before any of it is written. So that part is undone.
+
+## Each user now has a share
+
+Addresses are cheap, but only an operator can make a user. So all the clients of one user together must leave half as much of the pool free as they hold ([replies.go](../../internal/front/replies.go)).
+What the replies of a user's writes overdraw at a forwarder no longer counts against other users' reads either. Nothing is closed for this.
+
+On a real node, with one user's slow readers at 30 addresses, 23 of another's 60 reads of 1 MB were refused before, and none after. That is `open.TestSlowReadersAtManyAddresses`.
+The others are `front.TestAUsersSlowReadersLeaveAnotherUserALargeReply` and `TestAUsersOverdraftLeavesAnotherUserALargeReply`.
+
+**Cost.** Where there are logins, one user's clients meet `TRYAGAIN` at 75 MiB of waiting replies, where they had 112.
+
+**Still open.** Slow readers can still have the large replies of their own user refused, and without logins that is everybody. Several users' readers together leave a third as much for each further user.
+`front.TestSlowReadersLeaveAnotherALargeReply` keeps its mark. It asks for 1 MiB beside 200 like clients, none of which may be closed, so it needs a node that takes back replies which it has not begun to write.
+Even that would not be enough: a reader can keep each reply partly written, and only closing frees those. A forwarder cannot close a connection that has written, since its client would write again.

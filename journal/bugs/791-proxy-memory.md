@@ -4,7 +4,7 @@
 
 **How it showed.** 400 connections each asked a proxy three times for 8 MB, and read nothing. It held 2,442 MiB. Slow clients at both addresses of a node made it hold 682 MiB, where its bound was 608 MiB.
 
-**Cause.** The proxy read a whole reply on each of its 57 connections to each leader before it asked for room, and gave its collector no limit. A node's two addresses each have a full set of pools.
+**Cause.** The proxy read a whole reply on each of its 57 connections to each leader before it asked for room, and gave its collector no limit. A node's two addresses each had a full set of pools.
 
 **Fix.** At most four connections to a node hold a reply of over 256 KiB at one time (`client/intake.go`), and the proxy's collector aims at 768 MiB. With an aim of 896 MiB, it still held 1,025 MiB.
 
@@ -12,5 +12,15 @@
 
 **Cost.** Long replies from one node cross four at a time for each user.
 
-**What is left.** A node's pools are still doubled, which the script `two-sets-of-pools.py` of package `open` shows. One account for both would let slow readers at the plain address, with its overdraft, stop every large reply at the cluster address.
-Half a pool of replies cannot hold the longest legal one. So the two need a fair rule between them, as clients have. That has not been built.
+## A node's two addresses now share their pools
+
+One account for both would let slow readers at the plain address, with its overdraft, stop every large reply at the cluster address. Fixed halves would waste half of each pool where only one address is used.
+So each counts what the other holds of a pool as taken, up to half of it ([beside.go](../../internal/front/beside.go)). An address that has more than its half of the buffers or messages gives way as the other fills.
+
+The script that made a node hold 703 MiB of its 608 now makes it hold 495, in three runs of three. It is `open.TestTwoSetsOfPools`.
+`front.TestTwoAddressesShareThePoolsOfBuffersAndMessages` and `TestAFullAddressLeavesTheOtherHalfOfThePoolOfReplies` cover the rule.
+
+**Cost.** While one address holds much, the other slows, refuses or closes its greediest clients at as little as half of the former amounts.
+
+**What is left.** Replies cannot be taken back, and a forwarder keeps those of writes in 128 MiB more. With all of that and every pool full, a node with a limit of 8 MiB held 541 and 570 MiB of its 536.
+With a limit of 32 MiB it held 543 of 608. `open.TestAnOverdraftBesideFullPools` is marked.

@@ -20,6 +20,16 @@ func TestCrowdBorrowsOneKey(t *testing.T) {
 
 func TestTwoSetsOfPools(t *testing.T) {
 	begin(t)
-	known.Sometimes(t, 791, showed)
 	play(t, "two-sets-of-pools")
+}
+
+func TestAnOverdraftBesideFullPools(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 791, showed)
+	play(t, "two-sets-of-pools", "WRITES=1")
+}
+
+func TestSlowReadersAtManyAddresses(t *testing.T) {
+	begin(t)
+	play(t, "slow-readers-at-many-addresses")
 }

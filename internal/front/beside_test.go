@@ -1,0 +1,119 @@
+package front
+
+import (
+	"log/slog"
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+// twoAddresses returns the loops of a node with logins. Nothing runs them.
+func twoAddresses(t *testing.T) (loops [2]*loop) {
+	config := Config{Log: slog.New(slog.DiscardHandler), Users: func() *security.Users { return nil }}
+	for i := range loops {
+		poller, err := poll.New(0)
+		must(t, err)
+		t.Cleanup(poller.Close)
+		config.Poller = poller
+		config.Beside = New(config)
+		loops[i] = config.Beside.loop
+	}
+	return loops
+}
+
+func (l *loop) logIn(user string, host int) *conn {
+	pipe, _ := net.Pipe()
+	source := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(host >> 8), byte(host)}), 32)
+	c := &conn{server: l.server, loop: l, origin: origin{source, security.NewLogin(user, "")}, socket: poll.Wrap(pipe)}
+	l.open(c)
+	l.enqueue(c)
+	l.conns[c] = true
+	return c
+}
+
+// readSlowly has a user take all the replies that it may at so many addresses, and never read them.
+func (l *loop) readSlowly(user string, hosts int) {
+	for i := range 4 * hosts {
+		c := l.logIn(user, i/4)
+		k := c.newCall()
+		for k.Spend(1 << 10) {
+		}
+		k.done = true
+		c.push(k)
+		c.countBuffers()
+		l.shed()
+	}
+}
+
+func (c *conn) couldGet(bytes int) bool {
+	k := c.newCall()
+	defer k.release()
+	return k.Spend(bytes)
+}
+
+func TestAUsersSlowReadersLeaveAnotherUserALargeReply(t *testing.T) {
+	loops := twoAddresses(t)
+	loops[0].readSlowly("slow", 1000)
+	if !loops[0].logIn("other", 0).couldGet(reply.BytesMax) {
+		t.Errorf("they hold %d MiB at one address, and the longest reply is refused", loops[0].replies.bytes()>>20)
+	}
+	loops[1].readSlowly("slow", 1000)
+	for _, l := range loops {
+		if !l.logIn("other", 0).couldGet(reply.BytesMax/2) || l.server.dropped.Load() > 0 {
+			t.Errorf("they hold %d MiB at one of two addresses: a large reply is refused, or %d are dropped", l.replies.bytes()>>20, l.server.dropped.Load())
+		}
+	}
+}
+
+func TestAUsersOverdraftLeavesAnotherUserALargeReply(t *testing.T) {
+	l := twoAddresses(t)[1]
+	writer := l.logIn("slow", 0)
+	writer.holdReplies(replyPoolBytes + overdraftBytes)
+	if !l.logIn("other", 0).couldGet(reply.BytesMax) || !l.logIn("slow", 1).couldGet(replyFloorBytes) {
+		t.Error("another user's longest reply is refused, or the same user's modest one")
+	}
+	if writer.couldGet(1 << 10) {
+		t.Error("the writer's own reads are let in")
+	}
+}
+
+func TestAFullAddressLeavesTheOtherHalfOfThePoolOfReplies(t *testing.T) {
+	loops := twoAddresses(t)
+	loops[1].logIn("app", 0).holdReplies(replyPoolBytes + overdraftBytes)
+	if !loops[0].logIn("app", 0).couldGet(reply.BytesMax / 2) {
+		t.Error("a large reply is refused")
+	}
+	for _, user := range []string{"a", "b", "c", "d"} {
+		loops[0].readSlowly(user, 10)
+	}
+	if held := loops[0].replies.bytes(); held > replyPoolBytes/2 {
+		t.Errorf("it holds %d MiB", held>>20)
+	}
+}
+
+func TestTwoAddressesShareThePoolsOfBuffersAndMessages(t *testing.T) {
+	loops, megabyte := twoAddresses(t), make([]byte, 1<<20)
+	for _, l := range loops {
+		for host := range 200 {
+			writer, reader := l.logIn("app", host), l.logIn("reader", host)
+			writer.in, reader.subscriber = megabyte, new(subscriber)
+			writer.countBuffers()
+			reader.queueReplies(megabyte)
+			l.shed()
+			loops[0].turn(func([]*group.Request) bool { return false })
+		}
+	}
+	for _, l := range loops {
+		if held := l.held[buffers]; held > poolBytes[buffers]/2+2<<20 || held < poolBytes[buffers]/2-4<<20 {
+			t.Errorf("an address has %d MiB of buffers", held>>20)
+		}
+		if held := l.parcelBytes; held > parcelPoolBytes/2+2<<20 || held < parcelPoolBytes/2-4<<20 {
+			t.Errorf("an address has %d MiB of messages", held>>20)
+		}
+	}
+}
