@@ -7,7 +7,7 @@ each lost a committed message while its subscriber stayed connected. Libraries f
 |---|---|
 | Close a slot's subscribers at every change of leader | Correct for B812, but every planned move closes every pattern's subscriber. It also [loses Celery's tasks](bugs/1025-closing-lost-celery-tasks.md). It remains only for a proxy that changes from one plain address to another. |
 | Log messages, and have each listener compare what it has heard with what a new leader can repeat | Chosen. [spec/mechanisms.md](../spec/mechanisms.md#publishing) has the rules. |
-| Have the leader relay a script's messages itself | Not built. A paused leader could send them after its client's later ones. |
+| Have the leader relay a script's messages itself | Only for those that nobody else relays, under the same id: see [B955](bugs/955-messages-of-an-unanswered-request.md). Without an id, a paused leader could send them after its client's later ones. |
 
 **What went wrong on the way.** Each of these closed subscribers that had missed nothing, during the split in `publishing.TestSubscriptionsOutlastFailuresAndMoves`. The causes were found by reading.
 
@@ -17,5 +17,3 @@ each lost a committed message while its subscriber stayed connected. Libraries f
 
 **Cost.** A message's text now goes to every replica's log and disk, and a listener with patterns gets a copy from each replica that it is connected to. We have not measured the speed.
 A retry record keeps up to 128 KiB of messages. A subscriber whose leader cannot vouch for it is closed, where it used to stay.
-
-**What is left** is [B955](bugs/955-messages-of-an-unanswered-request.md).

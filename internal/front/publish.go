@@ -85,7 +85,7 @@ func (k *call) sendMessages() (waits bool) {
 		return m.Slot == k.Slot
 	})
 	l.finishAnnouncing()
-	relays := command.RelaysFor(messages, k.Token)
+	relays := command.RelaysFor(messages, k.Reply.Origin)
 	if len(relays) == 0 {
 		return false
 	}

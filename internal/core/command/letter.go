@@ -72,6 +72,10 @@ const (
 	Returned // The Return is committed.
 	Overdue  // What has become of my loan?
 	Crowded  // Too many wait for a key, so give up. Only from format.Second on.
+
+	// These are about messages, and need format.Second too. See mail.go.
+	Inquiry // Have these dispatches come?
+	Receipt // These have, and these have not.
 )
 
 // A Letter goes from the leader of one group to that of another. It may come late, twice or never.
@@ -108,6 +112,7 @@ var letterRows = map[LetterKind]*Row{
 	Return:  {Name: "loan-return", Flags: endsLoan, Run: takeBack},
 	Aborted: {Name: "loan-abort", Flags: endsLoan, Run: takeBack},
 	Overdue: {Name: "loan-overdue", Flags: endsLoan, Run: disown}, // As a write, it does not trust a lease.
+	Inquiry: {Name: "mail-inquiry", Flags: Write | ofLetter, Run: answerInquiry},
 }
 
 const (

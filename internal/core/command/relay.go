@@ -13,12 +13,13 @@ import (
 
 // From format.Second on, a batch logs the messages for its own slot. Those for other slots go back with its reply, and whoever hears
 // that relays them. A retry record keeps them too, so each copy of a reply has them, and the command that relays them runs only once.
+// If nobody relays them, their leader does: see mail.go.
 
 // Relay names the command that brings a batch's messages to the slot of their channels:
 //
 //	RELAY id [kind channel payload]...
 //
-// The id is a token that is derived from the batch's, or is empty. With no messages, it says that some have been lost.
+// The id is a token that is derived from Reply.Origin. With no messages, it says that some have been lost, and then needs no id.
 const Relay = "relay"
 
 func init() {
@@ -37,17 +38,12 @@ func relay(c *Call, args [][]byte) error {
 	}
 	c.Reply.OK()
 	if len(id) > 0 {
-		token := kv.Token(id)
-		ahead := token.UnixMilli() - c.agreed
-		if _, seen := c.draft.Recall(token); seen {
-			return nil
-		} else if max(ahead, -ahead) > kv.RetryWindowMillis || c.draft.Spent(token.UnixMilli()) {
-			messages = nil // Nothing shows whether they have been published.
-		} else {
-			c.draft.Remember(kv.Record{Token: token, Slot: c.Slot(), Expiry: recordExpiry(c.draft, ahead)})
+		if _, seen := c.draft.Recall(kv.Token(id)); seen || !c.spendRelayID(kv.Token(id)) {
+			return nil // If one that is too old has never come, its Dispatch ends as a gap.
 		}
 	}
 	if len(messages) == 0 {
+		c.noteReportedLoss()
 		c.Announce(kv.Missed, nil, nil)
 	}
 	for m := range slices.Chunk(messages, 3) {
@@ -60,6 +56,16 @@ func relay(c *Call, args [][]byte) error {
 	return nil
 }
 
+// spendRelayID records an id that has no record. It reports false if nothing shows whether its messages have been published.
+func (c *Call) spendRelayID(id kv.Token) bool {
+	ahead := id.UnixMilli() - c.agreed
+	if max(ahead, -ahead) > kv.RetryWindowMillis || c.draft.Spent(id.UnixMilli()) {
+		return false
+	}
+	c.draft.Remember(kv.Record{Token: id, Slot: c.Slot(), Expiry: recordExpiry(c.draft, ahead)})
+	return true
+}
+
 func noticeKind(sharded bool) kv.NoticeKind {
 	if sharded {
 		return kv.ShardPublished
@@ -69,6 +75,9 @@ func noticeKind(sharded bool) kv.NoticeKind {
 
 // Relays reports whether the batch brings messages that another has committed.
 func (b *Batch) Relays() bool { return slices.Contains(b.rows, table[Relay]) }
+
+// ReportsLoss reports whether it is a Relay that has neither an id nor a message.
+func (b *Batch) ReportsLoss() bool { return string(b.args) == "\x02\x05"+Relay+"\x00" }
 
 // A token has others that are derived from it and have the same time: an id for each slot that its messages go to, and one for each
 // piece of those that is kept. A piece is an ordinary retry record, so it is logged, moved and forgotten with the token's own.
@@ -81,8 +90,12 @@ func derivedToken(token kv.Token, n uint32) kv.Token {
 	return token
 }
 
-// RelaysFor returns the batches that take a reply's messages to their slots, given the token of its own batch. Each has one command.
-func RelaysFor(messages []Message, token kv.Token) (batches []Batch) {
+func relayID(origin kv.Token, slot uint16) kv.Token {
+	return derivedToken(origin, firstRelayID+uint32(slot))
+}
+
+// RelaysFor returns the batches that take a reply's messages to their slots, given its Origin. Each has one command.
+func RelaysFor(messages []Message, origin kv.Token) (batches []Batch) {
 	var slots []uint16
 	args := map[uint16][][]byte{}
 	for _, m := range messages {
@@ -93,11 +106,8 @@ func RelaysFor(messages []Message, token kv.Token) (batches []Batch) {
 			continue
 		}
 		if args[m.Slot] == nil {
-			slots, args[m.Slot] = append(slots, m.Slot), [][]byte{nil}
-			if token != (kv.Token{}) {
-				id := derivedToken(token, firstRelayID+uint32(m.Slot))
-				args[m.Slot][0] = id[:]
-			}
+			id := relayID(origin, m.Slot)
+			slots, args[m.Slot] = append(slots, m.Slot), [][]byte{id[:]}
 		}
 		if !m.forgotten {
 			args[m.Slot] = append(args[m.Slot], []byte(m.Command()), m.Channel, m.Payload)
@@ -109,6 +119,14 @@ func RelaysFor(messages []Message, token kv.Token) (batches []Batch) {
 		batches = append(batches, b)
 	}
 	return batches
+}
+
+func (m *Message) appendText(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendUints(b, wire.Bit(m.Sharded)), m.Channel), m.Payload)
+}
+
+func (m *Message) decodeText(d *wire.Decoder) {
+	m.Sharded, m.Channel, m.Payload = d.Bool(), d.Bytes(), d.Bytes()
 }
 
 // A record lasts for half a minute. So beyond a few bytes, it keeps the text of messages only while the
@@ -128,7 +146,7 @@ func (c *Call) rememberMessages(d *kv.Draft, record kv.Record, messages []Messag
 	stored := wire.AppendUints(nil, wire.Bit(whole))
 	for _, m := range messages {
 		if stored = wire.AppendUints(stored, uint64(m.Slot)); whole {
-			stored = wire.AppendBytes(wire.AppendBytes(wire.AppendUints(stored, wire.Bit(m.Sharded)), m.Channel), m.Payload)
+			stored = m.appendText(stored)
 		}
 	}
 	n := uint32(firstPiece)
@@ -150,7 +168,7 @@ func recallMessages(d *kv.Draft, token kv.Token) (messages []Message) {
 	for whole := stored.More() && stored.Uint() != 0; stored.More(); {
 		m := Message{Slot: uint16(stored.Uint()), Tracked: true, forgotten: !whole}
 		if whole {
-			m.Sharded, m.Channel, m.Payload = stored.Uint() != 0, stored.Bytes(), stored.Bytes()
+			m.decodeText(&stored)
 		}
 		messages = append(messages, m)
 	}

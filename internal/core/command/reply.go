@@ -14,6 +14,7 @@ type Reply struct {
 	Shipment *Shipment  // A giver adds this to its verdict on a Step.
 	Letter   *Letter    // This is the answer to the batch's Letter, if it needs one.
 	Messages []Message  // The caller is to send these, if the batch turns out to be done.
+	Origin   kv.Token   // The ids of their relays are derived from this. The leader sets it.
 	// RESP3 is set by the caller. A few commands then nest pairs that they otherwise list one after another.
 	RESP3 bool
 }

@@ -107,6 +107,7 @@ type reign struct {
 
 	borrower
 	held []heldRequest
+	mail mail
 
 	blocked   waitingRoom
 	overranAt time.Duration // the latest turn that had no time left to wake them
@@ -220,6 +221,7 @@ func (g *Group) Tick() {
 	if g.reign != nil {
 		g.tickLending()
 		g.noteStuckKeys()
+		g.tickMail()
 	}
 	if g.replica.Serving() && !g.slicing() {
 		g.proposeTime()
@@ -303,6 +305,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	for _, o := range g.reign.runner.Inherit(g.state) {
 		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o})
 	}
+	g.reign.mail = inheritMail(g.state)
 	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
 	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
 }

@@ -16,13 +16,15 @@ func (g *Group) Receive(l *command.Letter) {
 	r := g.reign
 	own := l.Attempt.Leadership == r.leadership
 	switch a := r.attempts[l.Attempt.Number]; {
-	case l.Kind <= command.Aborted, l.Kind == command.Overdue && !own:
+	case l.Kind <= command.Aborted, l.Kind == command.Overdue && !own, l.Kind == command.Inquiry:
 		g.submitLetter(l)
 	case l.Kind == command.Returned:
 		if d := r.deliveryOf(l.Attempt); d != nil {
 			d.Returns = slices.DeleteFunc(d.Returns, func(sent *command.Letter) bool { return sent.To == l.From && sent.Attempt == l.Attempt })
 		}
 	case !own:
+	case l.Kind == command.Receipt:
+		r.mail.hearReceipt(l)
 	case a != nil:
 		if l.Kind != command.Overdue && (a.stage == asking || a.stage == rechecking) {
 			g.hear(a, l)
@@ -75,6 +77,9 @@ func (g *Group) submitLetter(l *command.Letter) {
 	g.unanswered++
 	if about.endsLoan() {
 		g.admit(req)
+	} else if l.Kind == command.Inquiry { // A round's letters come in one turn, and the messages that they ask after have been paced.
+		g.admit(req)
+		g.spend(req.Took)
 	} else {
 		g.resume(req)
 	}

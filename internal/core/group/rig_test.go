@@ -45,8 +45,9 @@ type rig struct {
 
 	pipelines [3]Pipeline // by session
 
-	slots  *placement.SlotTable
-	posted []*command.Letter
+	slots   *placement.SlotTable
+	posted  []*command.Letter
+	notices []kv.Notice
 
 	replay consensus.Replay
 	sent   []consensus.Message
@@ -92,7 +93,7 @@ func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false 
 func (*rig) NewTask(run Pausing) Task { return inturn.New(run) }
 func (r *rig) Slicer() *Slicer        { return r.slicer }
 
-func (r *rig) Announce(Bulletin)              {}
+func (r *rig) Announce(b Bulletin)            { r.notices = append(r.notices, b.Notices...) }
 func (r *rig) Level() format.Level            { return format.Spoken.Newest }
 func (r *rig) Slots() *placement.SlotTable    { return r.slots }
 func (r *rig) Post(l *command.Letter, _ bool) { r.posted = append(r.posted, l) }

@@ -48,7 +48,7 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 		g.postpone(req)
 		return
 	}
-	if req.Reply.Err == command.LenderFull || g.lacksRoomFor(draft) {
+	if req.Reply.Err == command.LenderFull || g.lacksRoomFor(draft) && !req.ReportsLoss() {
 		draft.Discard()
 		g.answer(req, Full)
 		return
@@ -70,6 +70,9 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 		} else {
 			draft = g.runApart(req)
 		}
+	}
+	if len(req.Reply.Messages) > 0 {
+		g.keepMessages(req, draft)
 	}
 	if req.attempt != nil {
 		g.conclude(req, draft)

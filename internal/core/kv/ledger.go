@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The ledger has a group's unfinished business with other groups: the loans that it has made, and the outcomes that it
+// The ledger has a group's unfinished business with other groups: the loans that it has made, and the outcomes and messages that it
 // has yet to deliver. It belongs to no slot, so it never moves. What an item means is up to package command.
 type ledgerItems struct {
 	items     map[string][]byte
@@ -57,6 +57,9 @@ func (s *State) Ledger() (all []LedgerItem) {
 // LedgerLen counts them.
 func (s *State) LedgerLen() int { return len(s.ledger.items) }
 
+// LedgerValue returns that of a committed item.
+func (s *State) LedgerValue(name []byte) []byte { return s.ledger.items[string(name)] }
+
 // InLedger reports whether an item is committed.
 func (tx Tx) InLedger(name []byte) bool { return tx.state.ledger.items[string(name)] != nil }
 
@@ -71,6 +74,9 @@ func (f *Frozen) CrossedAt() time.Duration { return f.ledger.crossedAt }
 func (d *Draft) Cross(item LedgerItem) {
 	d.log(Effect{Kind: Enter, Key: item.Name, Value: item.Value, N: 1})
 }
+
+// Enter adds an item that is no part of a write across slots.
+func (d *Draft) Enter(item LedgerItem) { d.log(Effect{Kind: Enter, Key: item.Name, Value: item.Value}) }
 
 // Strike takes an item out of the ledger.
 func (d *Draft) Strike(name []byte) { d.log(Effect{Kind: Enter, Key: name}) }

@@ -21,7 +21,6 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func (s session) expectClosed() {
@@ -127,16 +126,28 @@ func TestASubscriberIsClosedIfNoNodeCanRepeatWhatItHasMissed(t *testing.T) {
 	}
 }
 
-func TestAnUnansweredRequestsSubscribersCanTell(t *testing.T) {
+// B955. The message comes once, even if the request is resent afterwards.
+func TestAnUnansweredRequestsMessagesArrive(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 955, `it has heard nothing`)
 	s := startSite(t, lab.Config{})
 	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
-	sellAndDropTheReply(t, s.Nodes[0].Addr, "ann")
-	e2e.NoError(t, sub.SetReadDeadline(time.Now().Add(10*time.Second)))
-	if _, err := sub.Replies.Read(); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatal("it has heard nothing of the sale, and is still connected")
-	}
+	again := sellAndDropTheReply(t, s.Nodes[0].Addr, "ann")
+	sub.expect("message sales ann")
+	_, err := connect(t, s.proxy.Addr).Do(t.Context(), again...)
+	e2e.NoError(t, err)
+	connect(t, s.proxy.Addr).send("PUBLISH sales bob").expect("1")
+	sub.expect("message sales bob")
+}
+
+// B955 and B1025.
+func TestAnUnansweredRequestsMessagesOutlastItsLeader(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{Nodes: 3})
+	sub := connect(t, s.proxy.Addr).send("PSUBSCRIBE s*").expect("psubscribe s* 1")
+	leader := e2e.LeaderOf(t, s.Cluster, "seat")
+	sellAndDropTheReply(t, leader.Addr, "ann")
+	leader.Kill()
+	sub.expect("pmessage s* sales ann")
 }
 
 // B1025.

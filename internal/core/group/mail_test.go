@@ -1,0 +1,129 @@
+package group
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// These are the tests of B955.
+
+// sell commits a transaction in the group B, which publishes on a channel of C.
+func (w *trio) sell(text string) *Request {
+	req := w.send("set b sold; publish c " + text)
+	w.replied(req, "[…")
+	return req
+}
+
+func (w *trio) relay(req *Request) {
+	for _, b := range command.RelaysFor(req.Reply.Messages, req.Reply.Origin) {
+		w.C.ended(Done, w.sendBatch(b))
+	}
+}
+
+// published requires what a group has logged since it was last asked.
+func (w *trio) published(r *rig, want string) {
+	w.Helper()
+	var all []string
+	for _, n := range r.notices {
+		all = append(all, cmp.Or(fmt.Sprintf("%.3s", n.Payload), "gap"))
+	}
+	if r.notices = nil; strings.Join(all, " ") != want {
+		w.Fatalf("it has published %.200q, and not %q", strings.Join(all, " "), want)
+	}
+}
+
+func TestMessagesThatNobodyRelaysComeOnceAndInOrder(t *testing.T) {
+	w := newTrio(t)
+	w.relay(w.sell("ann"))
+	late := w.sell("bob" + strings.Repeat("x", inquiryBytesMax))
+	for range 2 {
+		w.sendBatch(once("set b sold; publish c cy; publish d di; publish f flo"))
+	}
+	w.pass(4 * time.Second)
+	w.published(w.C, "ann bob cy")
+	w.published(w.D, "di")
+	w.published(w.B, "flo")
+	w.relay(late)
+	w.deliver(w.sent(command.Inquiry)...)
+	w.endsClean()
+	w.published(w.C, "")
+}
+
+func TestMessagesOutlastLeadersAndLostLetters(t *testing.T) {
+	for _, lost := range []command.LetterKind{command.Inquiry, command.Receipt} {
+		for _, after := range []time.Duration{0, 2900 * time.Millisecond} {
+			w := newTrio(t)
+			w.sell("ann")
+			w.pass(after)
+			w.keep(lost)
+			w.pass(time.Second)
+			w.succeed(w.B)
+			w.succeed(w.C)
+			w.sell("bob")
+			w.keep()
+			w.pass(4 * time.Second)
+			w.release()
+			w.endsClean()
+			w.published(w.C, "ann bob")
+		}
+	}
+}
+
+func TestNoMessageIsSentBeforeItsCommit(t *testing.T) {
+	w := newTrio(t)
+	w.stalled = w.B
+	w.send("set b sold; publish c ann")
+	w.pass(2 * inquireEvery)
+	w.B.expect(len(w.sent(command.Inquiry)) == 0, "it has asked after a message that may be undone")
+}
+
+func TestAMessageWhoseLossWasReportedDoesNotFollowLaterOnes(t *testing.T) {
+	w := newTrio(t)
+	w.sell("ann")
+	for range 40 { // Their records are more than a full node lets in.
+		w.relay(w.sell("bob"))
+	}
+	report := command.New(command.Relay, "")
+	report.Slot, w.C.notices, w.C.full = placement.Slot([]byte("c")), nil, true
+	w.C.ended(Done, w.sendBatch(report))
+	w.C.full = false
+	w.succeed(w.C)
+	w.pass(4 * time.Second)
+	w.endsClean()
+	w.published(w.C, "gap gap")
+}
+
+func TestMessagesThatAreTooLongToKeepWaitForTheirRelayAndThenLeaveAGap(t *testing.T) {
+	w, long := newTrio(t), strings.Repeat("x", batchTextBytesMax)
+	slow := w.sell("ann" + long)
+	w.sell("bob")
+	w.sell("cy" + long)
+	w.pass(10 * time.Second)
+	w.relay(slow)
+	w.pass(21 * time.Second)
+	w.endsClean()
+	w.published(w.C, "ann bob gap")
+}
+
+func TestMessagesForAGroupThatStaysAwayAreBounded(t *testing.T) {
+	w := newTrio(t)
+	w.keep(command.Inquiry)
+	for range dispatchesMax/1000 + 1 {
+		for range 1000 {
+			w.B.Submit(&Request{Batch: batchOf("set b sold; publish c ann"), Caller: make(Signal, 1)})
+		}
+		w.forgetMessages()
+	}
+	w.pass(time.Second)
+	w.B.expect(w.B.state.LedgerLen() == dispatchesMax/2+1, "the ledger has %d items", w.B.state.LedgerLen())
+	w.keep()
+	w.pass(15 * time.Second)
+	w.endsClean()
+	w.published(w.C, strings.Repeat("ann ", dispatchesMax/2)+"gap")
+}
