@@ -149,7 +149,7 @@ func (r *run) notes(before, after survey) (notes []string) {
 		notes = append(notes, fmt.Sprintf("The source's URL names one database, so others, such as %d, are left out.", after.shards[i].database))
 	}
 	if after.replicaOffset != "" {
-		notes = append(notes, "The source is a replica. The keys were compared with it, and not with its master.")
+		notes = append(notes, "The source is a replica. The keys were compared with it, and not with its master. Keys that the master evicted before they were read are missing, so see that its evicted_keys has not risen.")
 	}
 	if n := r.outlasting.Load(); n > 0 {
 		notes = append(notes, fmt.Sprintf("%d keys have equal values but expire later in the target, as they do after an outage. --replace gives them the source's expiry.", n))
@@ -313,6 +313,9 @@ func (r *run) sweep(ctx context.Context, v survey) error {
 		}
 		err := r.each(ctx, unmet, func(ctx context.Context, key string) error {
 			j := job{r, ctx, from, to, key}
+			if v.replicaOffset != "" && r.ledger.get(to.number, key).vanished() {
+				return j.settle(func() error { return errVanished })
+			}
 			if r.Prune {
 				return j.prune()
 			}

@@ -14,6 +14,7 @@ const (
 	errRestless refusal = "it kept changing while it was being copied"
 	errConflict refusal = "the target has another value for it, or has changed it meanwhile; --replace overwrites that"
 	errInUse    refusal = "the source lacks it, but it was not pruned, since it may have just been written to in the target"
+	errVanished refusal = "it has gone from the source meanwhile, and a replica cannot tell an eviction from a deletion, so the target keeps it; if the master has evicted nothing, import again with --prune"
 )
 
 // A job is one key.
@@ -77,7 +78,7 @@ func (j job) copy(g guard) (bool, error) {
 		j.ledger.note(j.to.number, j.key, r.summary)
 		j.written.Add(1)
 	} else if !g.replaces && (err == errPresent || err == nil && r.exists()) {
-		j.ledger.notePresent(j.to.number, j.key)
+		j.ledger.notePresent(j.to.number, j.key, r.summary)
 	}
 	if err == errChanged || err == errPresent {
 		return false, nil

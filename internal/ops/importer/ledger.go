@@ -17,6 +17,7 @@ type keyHash [2]uint64
 
 type entry struct {
 	written    summary // This is what the import last wrote, if anything.
+	expires    int64   // The source's key was found to last at least until then. It is 0 if no expiry was seen.
 	met        bool    // The first pass has come to it.
 	wasPresent bool    // The first pass found that the target had the key.
 	visited    bool    // The second pass has come to it.
@@ -42,11 +43,16 @@ func (l *ledger) get(db placement.Database, key string) entry {
 }
 
 func (l *ledger) note(db placement.Database, key string, written summary) {
-	l.edit(db, key, func(e *entry) { e.written = written })
+	l.edit(db, key, func(e *entry) { e.written, e.expires = written, written.earliest })
 }
 
-func (l *ledger) notePresent(db placement.Database, key string) {
-	l.edit(db, key, func(e *entry) { e.wasPresent = true })
+func (l *ledger) notePresent(db placement.Database, key string, original summary) {
+	l.edit(db, key, func(e *entry) { e.wasPresent, e.expires = true, original.earliest })
+}
+
+// vanished is for a key that the source lacks. It reports whether the source had it during this import, and it was not yet due to expire.
+func (e entry) vanished() bool {
+	return (e.met || e.written.exists()) && (e.expires == 0 || e.expires > nowMillis())
 }
 
 // meet is visit for the first pass.

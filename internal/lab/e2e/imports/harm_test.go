@@ -96,29 +96,57 @@ func TestOnlyPruneDeletesTheTargetsOwnKey(t *testing.T) {
 	}
 }
 
+// startReplica returns a master, and the address of a replica that has what the commands have written.
+func startReplica(t *testing.T, commands string) (master side, addr string) {
+	addr = e2e.StartRedisAs(t, valkey, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "1")
+	master = connect(t, resp.Dialer{}, addr)
+	master.run(commands)
+	host, port, _ := net.SplitHostPort(addr)
+	addr = e2e.StartRedisAs(t, valkey)
+	connect(t, resp.Dialer{}, addr).do("REPLICAOF", host, port)
+	awaitInfo(t, addr, "master_link_status:up")
+	return master, addr
+}
+
+func awaitInfo(t *testing.T, addr, text string) {
+	source := connect(t, resp.Dialer{}, addr)
+	e2e.Eventually(t, func() error {
+		if !strings.Contains(source.do("INFO").Text, text) {
+			return fmt.Errorf("its INFO lacks %s", text)
+		}
+		return nil
+	})
+}
+
+// B1190.
+func TestTheCopyOfAKeyThatAReplicasMasterEvictsStays(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{nil, {"--prune"}} {
+		master, addr := startReplica(t, "SET hold ann EX 5400\nSET sale bob")
+		c, target := startTarget(t, lab.Config{Nodes: 1})
+		if flags != nil {
+			mustImport(t, c, addr, "2 keys are verified")
+		}
+		out, err := imports(t, c, stepping(t, addr, func(pass int, args []string) {
+			if pass == 2 && args[0] == "SCAN" {
+				master.run("CONFIG SET maxmemory-policy volatile-lru\nCONFIG SET maxmemory 1\nPING\nCONFIG SET maxmemory 0")
+				awaitInfo(t, addr, "db0:keys=1,")
+			}
+		}), flags...)
+		if target.do("GET", "hold").Text != "ann" || err == nil || !strings.Contains(out, `"hold": it has gone`) {
+			t.Errorf("with %v, the hold must stay, and be listed: %v\n%s", flags, err, out)
+		}
+	}
+}
+
 // B802.
 func TestAReplicaIsASourceOnlyWhileItHearsFromItsMaster(t *testing.T) {
 	t.Parallel()
-	addr := e2e.StartRedisAs(t, valkey, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "1")
-	master := connect(t, resp.Dialer{}, addr)
-	master.run("SET seat held")
-	host, port, _ := net.SplitHostPort(addr)
-	addr = e2e.StartRedisAs(t, valkey)
-	replica := connect(t, resp.Dialer{}, addr)
-	replica.do("REPLICAOF", host, port)
-	awaitLink := func(status string) {
-		e2e.Eventually(t, func() error {
-			if !strings.Contains(replica.do("INFO").Text, "master_link_status:"+status) {
-				return fmt.Errorf("the link is not %s", status)
-			}
-			return nil
-		})
-	}
+	master, addr := startReplica(t, "SET seat held")
 	c, _ := startTarget(t, lab.Config{Nodes: 1})
-	awaitLink("up")
 	mustImport(t, c, addr, "1 keys are verified")
 	master.run("CONFIG SET requirepass rotated\nCLIENT KILL TYPE replica\nSET seat sold")
-	awaitLink("down")
+	awaitInfo(t, addr, "master_link_status:down")
 	_, err := imports(t, c, addr)
 	e2e.FailWith(t, err, "does not hear from its master")
 }
