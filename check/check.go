@@ -130,14 +130,16 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 	if result.Unfinished = c.describe(ctx, unsettled); len(unsettled) == 0 && c.cut == nil && !allCounted {
 		result.Unfinished = []Unfinished{{Reason: whyUncounted}}
 	} else if len(unsettled) == 0 {
-		c.conclude(&result)
+		c.conclude(&result, parts...)
 	}
 	return result, nil
 }
 
 // conclude is for a history all of whose operations have an order. That makes it valid only if it is whole.
-func (c *checker) conclude(r *Result) {
-	if c.cut == nil {
+func (c *checker) conclude(r *Result, parts ...provenance) {
+	if why := whyMiscounted(parts); why != "" {
+		r.Unfinished = []Unfinished{{Reason: why}}
+	} else if c.cut == nil {
 		r.Verdict, r.ValidUpTo = Valid, nil
 	} else {
 		r.Unfinished = []Unfinished{{Reason: whyUnended}}

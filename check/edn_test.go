@@ -18,6 +18,20 @@ func TestAnEventInAnEDNCommentIsRefused(t *testing.T) {
 	}
 }
 
+// B1191.
+func TestNoShapeOfCommentHidesAnEvent(t *testing.T) {
+	for text, hides := range map[string]bool{
+		"; {:process 0, :type\n;  :ok, :f :write, :value 1}\n": true,
+		"; 0 :ok :write 1\n": true,
+		"{:process 0, :type :ok, :f :write,\n; :value 1}\n; {:process 1, :type :invoke, :f :read,\n :value 1}": true,
+		`{:process 0, :type :info, :f :write, :value 1, :error "lost; :type :fail"} ; :info is unknown`:        false,
+	} {
+		if r, err := checkParts(t, ednWrite+text); (err != nil) != hides || hides && !strings.Contains(err.Error(), "commented out") {
+			t.Errorf("%s: %v, %v", text, r, err)
+		}
+	}
+}
+
 // B845.
 func TestClojuresOwnFormsAreRefusedOnlyWhereTheyMatter(t *testing.T) {
 	for _, form := range []string{`#object[a.B 0x5b "B@5b}"]`, "1/2", "#:db{:error :timeout}", "##Inf", `#"etc\d"`, `[\} 0x1]`} {

@@ -121,7 +121,7 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 	case err != nil:
 		f.result.Unfinished = append(f.result.Unfinished, Unfinished{Reason: err.Error()})
 	case len(f.result.Unfinished) == 0:
-		c.conclude(&f.result)
+		c.conclude(&f.result, f.provenance)
 	}
 	return f.result, nil
 }

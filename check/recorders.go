@@ -26,18 +26,18 @@ type sighting struct {
 
 // A provenance is what a run of lines shows about who recorded them. Its zero value is that of no lines.
 type provenance struct {
-	recorder      string   // whom the watermarks name, if anyone
-	first, latest sighting // the first watermark and the greatest
-	call          sighting // the earliest call
-	opening, sum  uint64   // a hash of the first operation, and the sum of those of all
-	ops, counted  int64    // how many operations there are, and how many the greatest watermark says that the recorder has written
+	recorder              string   // whom the watermarks name, if anyone
+	first, latest         sighting // the first watermark and the greatest
+	call                  sighting // the earliest call
+	opening, closing, sum uint64   // hashes of the first operation and the last, and the sum of those of all
+	ops, counted          int64    // how many operations there are, and how many the greatest watermark says that the recorder has written
 }
 
 func provenanceOf(entry history.Entry) provenance {
 	switch {
 	case entry.Op != nil:
 		hash := hashOf(entry.Op)
-		return provenance{call: sighting{entry.Op.Call, entry.Line}, opening: hash, sum: hash, ops: 1}
+		return provenance{call: sighting{entry.Op.Call, entry.Line}, opening: hash, closing: hash, sum: hash, ops: 1}
 	case entry.Fault != nil:
 		return provenance{}
 	}
@@ -68,7 +68,7 @@ func (p *provenance) add(file string, next provenance) error {
 		if p.marked() && next.call.time < p.latest.time {
 			return &lineError{file, next.call.line, errBelied}
 		}
-		p.opening, p.sum = cmp.Or(p.opening, next.opening), p.sum+next.sum
+		p.opening, p.closing, p.sum = cmp.Or(p.opening, next.opening), next.closing, p.sum+next.sum
 		if p.call.line == 0 || next.call.time < p.call.time {
 			p.call = next.call
 		}
@@ -88,17 +88,21 @@ func (p *provenance) add(file string, next provenance) error {
 
 func (p provenance) marked() bool { return p.first.line != 0 }
 
-// refuseCopies fails if two files have the same operations, or are by one recorder and begin alike. Those would count twice.
+// refuseCopies fails if two files have the same operations, or are by one recorder and begin or end alike. Those would count twice.
 func refuseCopies(names []string, parts []provenance) error {
 	for i, p := range parts {
 		isCopy := func(q provenance) bool {
-			return p.call.line != 0 && p.recorder == q.recorder && p.opening == q.opening && (p.sum == q.sum || p.recorder != "")
+			return p.mayRepeat(q) && p.recorder == q.recorder && (p.sum == q.sum || p.recorder != "")
 		}
 		if j := slices.IndexFunc(parts[:i], isCopy); j >= 0 {
 			return &lineError{names[i], p.call.line, fmt.Errorf("this file repeats the operations of %s; give only one of them", names[j])}
 		}
 	}
 	return nil
+}
+
+func (p provenance) mayRepeat(q provenance) bool {
+	return p.call.line != 0 && (p.opening == q.opening || p.closing == q.closing)
 }
 
 // isContinuedBy reports whether the recorder went on in the next part, as it does when its file is rotated.
@@ -109,7 +113,7 @@ func (p provenance) isContinuedBy(next provenance) bool {
 
 const whyUncounted = `one recorder's history is in several files, and nothing shows that none is left out; join them, or give its last watermark the number of its "ops"`
 
-// countRotated fails if a recorder with several files has written more operations than those have. It reports whether every such recorder has said how many.
+// countRotated fails if a recorder with several files has written more operations than those have, or fewer. It reports whether every such recorder has said how many.
 func countRotated(names []string, parts []provenance) (allCounted bool, _ error) {
 	allCounted = true
 	for i, p := range parts {
@@ -119,12 +123,23 @@ func countRotated(names []string, parts []provenance) (allCounted bool, _ error)
 				files, ops, counted = files+1, ops+q.ops, max(counted, q.counted)
 			}
 		}
-		if files > 1 && p.counted > ops {
-			return false, &lineError{names[i], p.latest.line, fmt.Errorf("this recorder wrote %d operations, but its files have %d; give all of them", p.counted, ops)}
+		if files > 1 && p.counted > 0 && counted != ops {
+			return false, &lineError{names[i], p.latest.line, fmt.Errorf("this recorder wrote %d operations, but its files have %d; give each of them once", counted, ops)}
 		}
 		allCounted = allCounted && (counted > 0 || !slices.ContainsFunc(parts, p.isContinuedBy))
 	}
 	return allCounted, nil
+}
+
+// whyMiscounted returns why a recorder's only file is not all that it wrote, or "". That may be the last of several, or have been edited.
+func whyMiscounted(parts []provenance) string {
+	for i, p := range parts {
+		isSibling := func(q provenance) bool { return p.recorder != "" && q.recorder == p.recorder }
+		if p.counted > p.ops && !slices.ContainsFunc(parts[:i], isSibling) && !slices.ContainsFunc(parts[i+1:], isSibling) {
+			return fmt.Sprintf(`the recorder wrote %d operations, but only %d are here; give all its files, or remove "ops" if some were left out on purpose`, p.counted, p.ops)
+		}
+	}
+	return ""
 }
 
 // completeUntil returns the time up to which every part is complete. A part with no watermark is taken to be whole.
@@ -143,6 +158,14 @@ func completeUntil(parts []provenance) int64 {
 // Where watermarks name no recorder, the one that wrote the first may have died with a write in flight,
 // and another may have written the rest. That write would be missing, and could explain anything later.
 func (c *checker) doubt(r *refutation, parts ...provenance) string {
+	if why := whyMiscounted(parts); why != "" {
+		return why
+	}
+	for i, p := range parts {
+		if slices.ContainsFunc(parts[:i], p.mayRepeat) {
+			return "no order explains " + r.lines() + ", but two files begin or end with the same operation, so one may repeat a part of the other"
+		}
+	}
 	_, to := r.window(r.core)
 	mayLackAWrite := func(p provenance) bool {
 		return p.recorder == "" && p.first.time < p.latest.time && to >= earlier(p.first.time, c.ClockError)

@@ -22,6 +22,10 @@ const (
 )
 
 func checkParts(t *testing.T, parts ...string) (check.Result, error) {
+	return checkPartsWith(t, check.Options{}, parts...)
+}
+
+func checkPartsWith(t *testing.T, options check.Options, parts ...string) (check.Result, error) {
 	var paths []string
 	for i, text := range parts {
 		paths = append(paths, filepath.Join(t.TempDir(), fmt.Sprint(i)))
@@ -29,7 +33,7 @@ func checkParts(t *testing.T, parts ...string) (check.Result, error) {
 			t.Fatal(err)
 		}
 	}
-	return check.Files(t.Context(), paths, check.Options{})
+	return check.Files(t.Context(), paths, options)
 }
 
 // B833.
@@ -47,6 +51,32 @@ func TestACopyOfAFileIsRefused(t *testing.T) {
 	for _, parts := range [][]string{{firstPart + lastMark, firstPart + lastMark}, {firstPart + stalePart + lastMark, firstPart}, {stalePart, stalePart}} {
 		if r, err := checkParts(t, parts...); err == nil || !strings.Contains(err.Error(), "repeats the operations") {
 			t.Errorf("%v, %v", r, err)
+		}
+	}
+}
+
+// B1192.
+func TestFilesThatOverlapBlameNoStore(t *testing.T) {
+	const take = `{"client":1,"op":"set","keys":["seat"],"values":["a"],"if":"absent","call":4,"return":5,"outcome":"ok"}` + "\n"
+	const other = `{"client":1,"op":"get","keys":["j"],"saw":[null],"call":6,"return":7,"outcome":"ok"}` + "\n"
+	for _, parts := range [][]string{
+		{firstPart + take + lastMark, take + lastMark},
+		{firstPart + take + other + countingMark(3), take + `{"recorder":"r","watermark":6}` + "\n"},
+		{take + other, take},
+		{other + take, take},
+	} {
+		if r, err := checkPartsWith(t, check.Options{OneClock: true}, parts...); err == nil && r.Verdict != check.Inconclusive {
+			t.Errorf("%q: %v", parts, r)
+		}
+	}
+}
+
+// B1193. The first file, which is left out, has the write.
+func TestTheLastOfRotatedFilesGetsNoVerdictByItself(t *testing.T) {
+	for _, read := range []string{stalePart, strings.Replace(stalePart, "null", `"a"`, 1)} {
+		r, err := checkParts(t, read+countingMark(2))
+		if err != nil || r.Verdict != check.Inconclusive {
+			t.Errorf("%s: %v, %v", read, r, err)
 		}
 	}
 }

@@ -16,7 +16,9 @@ var (
 	anyEvent  = regexp.MustCompile(`:(invoke|nemesis|process)\b`)
 
 	ednSpace    = regexp.MustCompile(`^(?:[\s,]|;.*)*`)
-	hiddenEvent = regexp.MustCompile(`;.*:type[ \t,]*:(invoke|ok|fail|info)\b`)
+	hiddenEvent = regexp.MustCompile(`(?i);.*(:type[\s,;]*:(invoke|ok|fail|info)\b|\d[ \t]+:(invoke|ok|fail|info)[ \t]+:)`)
+	// A semicolon in a string or a character begins no comment.
+	ednQuoted = regexp.MustCompile(`;.*|"(?s:\\.|[^"\\])*"|\\.`)
 	// A log can begin with a bracket too, as in "[main] INFO".
 	ednStart = regexp.MustCompile(`^(?:[{#]|[\[(](?:[\s,]|;.*)*(?:[{#\])]|$))`)
 	ednTag   = regexp.MustCompile(`^(?:#[A-Za-z][\w./-]*\s*)?`)
@@ -65,6 +67,9 @@ func (p *parser) parseEDN(text string) error {
 		if !whole {
 			return errors.New("the file is cut off")
 		}
+		if hidesEvent(form) {
+			return errors.New("a part of another event is commented out inside this one; remove the semicolons or their lines")
+		}
 		e, err := ednEvent(form)
 		if err != nil {
 			return err
@@ -81,6 +86,15 @@ func (p *parser) parseEDN(text string) error {
 		return errors.New("expected the end of the file")
 	}
 	return nil
+}
+
+func hidesEvent(form string) bool {
+	return strings.Contains(form, ";") && hiddenEvent.MatchString(ednQuoted.ReplaceAllStringFunc(form, func(quoted string) string {
+		if quoted[0] == ';' {
+			return quoted
+		}
+		return ""
+	}))
 }
 
 // ednEvent reads a map as a vector, since the library would let a repeated name pass.
