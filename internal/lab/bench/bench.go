@@ -55,6 +55,9 @@ func (o *Options) Validate() error {
 	if o.Connections < 1 || o.Processes < 1 || o.Processes > o.Connections {
 		return errors.New("there must be at least one process, and for each a connection to every node")
 	}
+	if o.Connections > 1e6 {
+		return errors.New("there may be at most a million connections to each node")
+	}
 	err := errors.Join(o.Plan.Validate(), o.Event.validate(), o.checkDriver())
 	for i := range o.Processes {
 		job := o.share(i)
@@ -92,7 +95,7 @@ type preparer func(context.Context, load.Plan, load.Store) (*load.Run, error)
 
 func run(ctx context.Context, target *Target, options Options, prepare preparer) (*Result, error) {
 	if err := options.Validate(); err != nil {
-		return nil, err
+		return nil, Misuse{err}
 	}
 	if !options.Event.suits(target) {
 		return nil, Misuse{fmt.Errorf("the event %q needs a cluster that bench starts itself", options.Event)}

@@ -36,8 +36,11 @@ type Series struct {
 
 // Run measures each of the rates. Given none, it searches for the capacity, beginning at the plan's rate.
 func (s *Series) Run(ctx context.Context, rates []float64) error {
-	if s.Options.Processes > 1 || s.Options.History != "" || !s.Options.StartAt.IsZero() {
-		return Misuse{errors.New("several rates are measured by one process, with no history and no set start")}
+	if s.Options.Processes > 1 || s.Options.History != "" || s.Options.Page != "" || !s.Options.StartAt.IsZero() {
+		return Misuse{errors.New("several rates are measured by one process, with no history, no page and no set start")}
+	}
+	if s.Limit <= 0 {
+		return Misuse{errors.New("--within must be above 0")}
 	}
 	plan := s.Options.Plan
 	for _, plan.Rate = range rates {

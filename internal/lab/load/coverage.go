@@ -2,12 +2,15 @@ package load
 
 import (
 	"fmt"
+
+	"github.com/harrowgate/tappet/history"
 )
 
 // A Tally counts the requests of one kind.
 type Tally struct {
-	Sent     int64 `json:"sent"`
-	Answered int64 `json:"answered"`
+	Sent      int64 `json:"sent"`
+	Answered  int64 `json:"answered"`
+	Succeeded int64 `json:"succeeded"` // These were not refused.
 }
 
 // A Coverage has a Tally for each action, and last one for the writes that were sent as scripts.
@@ -24,6 +27,9 @@ func (t *Tally) add(r *request) {
 	if t.Sent++; r.answered() {
 		t.Answered++
 	}
+	if r.outcome == history.OK {
+		t.Succeeded++
+	}
 }
 
 func (c *Coverage) add(r *request) {
@@ -34,7 +40,7 @@ func (c *Coverage) add(r *request) {
 
 func (c *Coverage) merge(other *Coverage) {
 	for i, t := range other {
-		c[i] = Tally{c[i].Sent + t.Sent, c[i].Answered + t.Answered}
+		c[i] = Tally{c[i].Sent + t.Sent, c[i].Answered + t.Answered, c[i].Succeeded + t.Succeeded}
 	}
 }
 
@@ -51,16 +57,17 @@ func (r *Report) Problems(plan *Plan) (problems []string) {
 			problems = append(problems, fmt.Sprintf("none of %d %s was answered", t.Sent, kindNames[kind]))
 		}
 	}
-	if r.Writes.Count()+r.HotSeat.Writes.Count() == 0 {
-		return problems
+	require := func(asked bool, count int64, problem string) {
+		if asked && count == 0 {
+			problems = append(problems, problem)
+		}
 	}
-	switch {
-	case r.Changed == 0:
-		problems = append(problems, "no write took effect")
-	case plan.Journeys > 0 && r.Journeys.Count() == 0:
-		problems = append(problems, "no journey was held")
-	case plan.Scripts > 0 && r.Coverage[asScripts].Sent == 0:
-		problems = append(problems, "no script was sent")
-	}
+	reads, writes := plan.Rate*plan.Reads, plan.Rate*(1-plan.Reads)+plan.HotRate*(1-plan.HotReads)
+	require(writes > 0, r.Changed, "no write took effect")
+	require(reads > 0, r.Reads.Answered(), "no read was answered")
+	require(plan.CoachReads > 0, r.Coverage[readCoach].Succeeded, "no coach was read")
+	require(plan.HotRate > 0, r.HotSeat.All().Answered(), "no request for the hot seat was answered")
+	require(plan.Journeys > 0, r.Journeys.Count(), "no journey was held")
+	require(plan.Scripts > 0, r.Coverage[asScripts].Succeeded, "no script took effect")
 	return problems
 }

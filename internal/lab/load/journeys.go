@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -45,10 +46,26 @@ func (run *Run) countBooking(r *request) {
 	}
 }
 
+// recordLooks writes the reads by which the desk found out why a write was refused.
+func (run *Run) recordLooks(p *page, r *request, from time.Duration) {
+	for train, looked := range r.looked {
+		if looked {
+			run.history.Write(run.describe(p, &request{
+				action: readSeat, client: r.client, seat: r.seat + uint32(train), seats: 1, other: r.found[train], call: from, returned: r.returned, outcome: history.OK,
+			}))
+		}
+	}
+}
+
 // record writes a request to the history. The release of a journey is a command for each train.
 func (run *Run) record(p *page, r *request) {
-	op := run.describe(p, r)
+	op, refusedAt := run.describe(p, r), r.call
+	defer func() { run.recordLooks(p, r, refusedAt) }()
 	if r.action != release || !run.plan.isJourney(r) {
+		if r.looked[0] {
+			refusedAt += r.wrote
+			op.Return = max(op.Call, int64(refusedAt)-1) // Equal times would overlap.
+		}
 		run.history.Write(op)
 		return
 	}

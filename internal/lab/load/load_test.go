@@ -403,7 +403,8 @@ func TestTheStreamIsTheWholeHistoryEvenOfARunCutShort(t *testing.T) {
 
 	sent := slices.DeleteFunc(run.all(first), func(r request) bool { return r.client == 0 })
 	result, err := check.Follow(t.Context(), "stream", &lines, check.Options{ClockRateError: plan.ClockRateError})
-	if want := len(sent) + plan.Seats + 1; result.Verdict != check.Valid || result.Ops != want {
+	looked := slices.DeleteFunc(slices.Clone(sent), func(r request) bool { return !r.looked[0] })
+	if want := len(sent) + len(looked) + plan.Seats + 1; result.Verdict != check.Valid || result.Ops != want {
 		t.Errorf("%d operations were made: %v\n%s", want, err, result)
 	}
 }

@@ -75,13 +75,16 @@ func Peak() Plan {
 // Validate returns what is wrong with the plan, if anything.
 func (p *Plan) Validate() error {
 	share := func(x float64) bool { return x >= 0 && x <= 1 }
+	pace := func(rate float64) bool { return rate == 0 || rate >= 1e-3 && rate <= 1e8 }
 	switch {
 	case p.OnSales < 1 || p.Seats < 1 || p.Clients < 1:
 		return errors.New("there must be at least one on-sale, one seat and one client")
 	case !(p.Rate >= 0 && p.HotRate >= 0 && p.SurgeRate >= 0 && p.Rate+p.HotRate > 0):
 		return errors.New("the rate must be above 0")
-	case max(p.Rate, p.HotRate, p.SurgeRate) > 1e8:
-		return errors.New("a rate may be at most 100 million a second")
+	case !pace(p.Rate) || !pace(p.HotRate) || !pace(p.SurgeRate):
+		return errors.New("a rate must be from 0.001 to 100 million a second")
+	case float64(p.OnSales)*float64(p.Clients) > 1e8 || p.ValueBytes > 64<<20:
+		return errors.New("there may be at most 100 million clients, and a value may have at most 64 MiB")
 	case p.Duration <= 0 || p.Timeout <= 0 || p.Hold < time.Millisecond || p.Warmup < 0 || p.MoveEvery < 0:
 		return errors.New("the duration, the timeout and the length of a hold must be above 0, and no time below it")
 	case !share(p.Reads) || !share(p.CoachReads) || !share(p.HotReads) || !share(p.LostReplies) || !share(p.Scripts) || !share(p.Journeys):

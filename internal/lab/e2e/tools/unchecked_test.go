@@ -26,6 +26,9 @@ func TestBadFlagsAreNotTakenForAFaultOfTheStore(t *testing.T) {
 	for _, args := range []string{
 		"bench --driver tapet " + addr, "bench --scripts 0.5 " + addr, "bench --event kill " + addr, "bench --capacity --processes 2 " + addr,
 		"bench --seats 64 --rate inf " + addr, "torture --groups 20000", "torture --watching 7",
+		"bench --nodes 2", "bench --binary absent", "bench --seats 64 --start-at 1 " + addr, "bench --capacity --html a.html " + addr, // B1196.
+		"bench --against-nothing --html a.html", "bench --seats 64 --capacity --within 0 " + addr,
+		"bench --clients 99999999999999 " + addr, "bench --against-nothing --connections 99999999999999", "bench --seats 64 --rate 1e-300 " + addr,
 	} {
 		cmd := exec.CommandContext(t.Context(), e2e.Binary, strings.Fields(args)...)
 		cmd.Dir = t.TempDir()
