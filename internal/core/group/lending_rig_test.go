@@ -178,7 +178,7 @@ func (w *trio) endsClean() {
 	w.keeps, w.stalled = nil, nil
 	w.pass(time.Second)
 	for i, r := range w.rigs() {
-		left := []int{len(r.state.Ledger()), len(r.reign.attempts), len(r.reign.outcomes), len(r.reign.held), len(r.letters), r.letterBytes, r.reign.borrowedBytes, r.unanswered}
+		left := []int{len(r.state.Ledger()) - len(command.DispatchesIn(r.state)), len(r.reign.attempts), len(r.reign.outcomes), len(r.reign.held), len(r.letters), r.letterBytes, r.reign.borrowedBytes, r.unanswered}
 		r.expect(slices.Max(left) == 0 && slices.Min(left) == 0, "group %d is left with %v", i+1, left)
 	}
 }

@@ -38,6 +38,13 @@ func (w *trio) published(r *rig, want string) {
 	}
 }
 
+func (w *trio) endsDelivered() {
+	w.Helper()
+	w.endsClean()
+	m := &w.B.reign.mail
+	w.B.expect(w.B.state.LedgerLen()+len(m.dispatches)+m.textBytes == 0, "%d dispatches are left", w.B.state.LedgerLen())
+}
+
 func TestMessagesThatNobodyRelaysComeOnceAndInOrder(t *testing.T) {
 	w := newTrio(t)
 	w.relay(w.sell("ann"))
@@ -51,7 +58,7 @@ func TestMessagesThatNobodyRelaysComeOnceAndInOrder(t *testing.T) {
 	w.published(w.B, "flo")
 	w.relay(late)
 	w.deliver(w.sent(command.Inquiry)...)
-	w.endsClean()
+	w.endsDelivered()
 	w.published(w.C, "")
 }
 
@@ -69,7 +76,7 @@ func TestMessagesOutlastLeadersAndLostLetters(t *testing.T) {
 			w.keep()
 			w.pass(4 * time.Second)
 			w.release()
-			w.endsClean()
+			w.endsDelivered()
 			w.published(w.C, "ann bob")
 		}
 	}
@@ -95,7 +102,7 @@ func TestAMessageWhoseLossWasReportedDoesNotFollowLaterOnes(t *testing.T) {
 	w.C.full = false
 	w.succeed(w.C)
 	w.pass(4 * time.Second)
-	w.endsClean()
+	w.endsDelivered()
 	w.published(w.C, "gap gap")
 }
 
@@ -107,7 +114,7 @@ func TestMessagesThatAreTooLongToKeepWaitForTheirRelayAndThenLeaveAGap(t *testin
 	w.pass(10 * time.Second)
 	w.relay(slow)
 	w.pass(21 * time.Second)
-	w.endsClean()
+	w.endsDelivered()
 	w.published(w.C, "ann bob gap")
 }
 
@@ -124,6 +131,6 @@ func TestMessagesForAGroupThatStaysAwayAreBounded(t *testing.T) {
 	w.B.expect(w.B.state.LedgerLen() == dispatchesMax/2+1, "the ledger has %d items", w.B.state.LedgerLen())
 	w.keep()
 	w.pass(15 * time.Second)
-	w.endsClean()
+	w.endsDelivered()
 	w.published(w.C, strings.Repeat("ann ", dispatchesMax/2)+"gap")
 }
