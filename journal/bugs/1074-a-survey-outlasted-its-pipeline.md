@@ -7,5 +7,6 @@
 **Fix.** An overdue command that asks the whole cluster is not begun. Behind a write in a pipeline of go-redis, one that has begun ends with the pipeline's 2.6 s, and no script is begun after that.
 
 **Test.** Those in `internal/forward/surveys_test.go`.
+On real processes, an `INCR` before 3,000 pairs of `KEYS` and `DBSIZE` ran four times, and now runs once.
 
 **Cost.** Such a `KEYS` gets `NOTDONE`, and such a `FLUSHALL` gets `UNCERTAIN`, even if the program has raised its timeouts.

@@ -8,6 +8,7 @@ And in a cluster with users, the login is answered before the connection reaches
 **Fix.** `info` is no longer a sign of any library. An older one is known only by a first command that is `auth` or `select`, and the login counts too. One function, `spelling.after`, replaces three fields.
 
 **Test.** `forward.TestRedisRb5IsKnownWhateverItsProgramAsksFirst`.
+On real processes, all of 16 threads ran an `INCR` twice in a stall of 1.2 s, and now none does.
 
 **Cost.** An ioredis that gives no name, password or database now gets an error after 0.85 s, where it had 1.7 s. Older libraries that log in get 1.7 s, where some had 0.85 s.
 A redis-rb 5 with no password whose program begins with its own `select` cannot be told from those. It forgets that database whenever it reconnects, as it does on Redis, so the database belongs in its URL.

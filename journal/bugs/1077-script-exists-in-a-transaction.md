@@ -7,5 +7,6 @@
 **Fix.** The forwarder puts its own answers to those two into the transaction's reply.
 
 **Test.** `forward.TestATransactionDescribesTheForwardersScripts`.
+The case shows on real processes before the fix, and not after it.
 
 **Cost.** None.
