@@ -3,8 +3,6 @@ package script
 import (
 	"strings"
 	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // The collector reads a metatable's whole __mode once for each of its tables, and cannot be interrupted.
@@ -69,7 +67,6 @@ func TestAnAssignmentReadsItsTableWhenLuaDoes(t *testing.T) {
 }
 
 func TestAnAssignmentCopiesItsTableAfterTheTargetsInBetween(t *testing.T) {
-	known.Bug(t, 1078, "the old table")
 	const script = `local old, new, other = setmetatable({}, {}), {}, {} local t = old local function f() t = new return 1 end
 		t[1], other[f()], t = 1, 1, nil return #old .. " " .. #new`
 	if got := newStore().eval(script); got != "0 1" {

@@ -9,3 +9,5 @@
 **Test.** `script.TestCheckingAnAssignmentAllocatesNothing`.
 
 **Cost.** Such an assignment still makes two calls. If another function assigns to a variable with the name of its table or key, it is as slow as before this fix.
+
+[B1078](1078-a-copy-made-before-its-key.md) later replaced this form of the check.

@@ -1,13 +1,14 @@
-# B1078: an assignment to a field and to its table stored into the wrong table
+# B1078: a rewritten script read its locals too early
 
-**Partly open.** A model that tested the fix of [B1002](1002-assignment-reads-its-table-early.md) found it among random assignments. In a script that names `setmetatable`, `t[g()], t = 1, nil` stored into the old table if `g` gave `t` a new one.
+**How it showed.** A model that tested the fix of [B1002](1002-assignment-reads-its-table-early.md) found it among random assignments. In a script that names `setmetatable`, `t[g()], t = 1, nil` stored into the old table if `g` gave `t` a new one.
 
-**Cause.** The rewriter supposed that Lua copies `t` before it works out the key. Lua does so when it reaches the later target.
+**Cause.** Lua reads a function's own local only as it carries out the operation that uses it. The rewriter passed such locals to functions before that, in three places: the check of `__mode`, a power such as `k ^ f()`, and a poll that happened to fall on the `k` of `k + f()`. Release 1.0 had the last.
 
-**Fix.** Such a target reads its table after its key. 72 such assignments gave what Valkey does.
+**What failed.** B917, B1002, B1007 and a first fix of this bug each gave the check another form, and each left a case out.
 
-**What is left.** The table is still read too early if a target between the two changes it. The same model saw `id(t)[(k)+(j)], id(t)[(k)] = id(1), f()` read `k` before `f` changed it, and we have not looked for the cause of that.
+**Fix.** There is now one form, in [assignment.go](../../internal/script/rewrite/assignment.go). It spells the assignment out in the steps that Lua's compiler takes, and checks the key just before each store. Powers read a local base last, and polls pass over a local that may be read later.
 
-**Tests.** `script.TestAnAssignmentReadsItsTableWhenLuaDoes`. `TestAnAssignmentCopiesItsTableAfterTheTargetsInBetween` is marked.
+**Tests.** `rewrite.TestARewrittenScriptReadsItsLocalsWhenLuaDoes` runs 3,000 random programs with and without rewriting. We also sent 5,000 such programs to real processes and to Valkey. Release 1.0 differed on 197, the build before this fix on 1,402, and this one on none.
+A first grammar also took the length of tables with holes, which Lua leaves undefined. Lunar often chooses another border than Redis, in all three builds.
 
-**Cost.** Each such assignment makes a closure.
+**Cost.** A checked assignment makes no call now, but takes up to three locals for each target. So a function that names `setmetatable` and has nearly Lua's 200 locals may no longer compile.

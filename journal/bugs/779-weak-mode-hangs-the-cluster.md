@@ -11,3 +11,5 @@ Three other ways would not do. A private copy of the metatable would miss later 
 **Test.** `script.TestNoMetatableGetsALongMode` tries twelve ways to set the field.
 
 **Cost.** In a script with metatables, `t[k] = v` takes two more calls, reads `k` before it computes `v`, and does not name `t` in an error.
+
+[B1078](1078-a-copy-made-before-its-key.md) later replaced this form of the check.

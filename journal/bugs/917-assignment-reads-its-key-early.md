@@ -16,3 +16,5 @@
 
 The rewriter now turns `t[k]` into `into(t)[k]`, so Lua reads the key when it always did. `commands.TestAnAssignmentReadsALocalKeyAfterItsValue` shows it.
 Each such assignment in a script that names `setmetatable` now makes one small table. The table was still read early, which became [B1002](1002-assignment-reads-its-table-early.md).
+
+[B1078](1078-a-copy-made-before-its-key.md) later replaced this form of the check.

@@ -9,22 +9,23 @@ func (r *rewriter) list() (call bool) {
 }
 
 const (
-	andLevel    = 2
-	concatLevel = 4
+	andLevel     = 2
+	concatLevel  = 4
+	productLevel = 6
 )
 
-// Arithmetic needs only one level here: all of it binds tighter than `..`.
 var levels = map[string]int{
 	"or": 1, "and": andLevel,
 	"<": 3, ">": 3, "<=": 3, ">=": 3, "==": 3, "~=": 3,
 	"..": concatLevel,
-	"+":  5, "-": 5, "*": 5, "/": 5, "%": 5,
+	"+":  5, "-": 5,
+	"*": productLevel, "/": productLevel, "%": productLevel,
 }
 
 // expr reads an expression whose operators are all above the given level.
 func (r *rewriter) expr(above int) (call bool) {
 	first := r.pos
-	for call = r.operand(); levels[r.peek()] > above; call = false {
+	for call = r.operand(above); levels[r.peek()] > above; call = false {
 		switch level := levels[r.peek()]; {
 		case level == concatLevel:
 			r.concat(first)
@@ -59,7 +60,8 @@ func (r *rewriter) concat(first int) {
 
 func isUnary(text string) bool { return text == "not" || text == "-" || text == "#" }
 
-func (r *rewriter) operand() (call bool) {
+func (r *rewriter) operand(above int) (call bool) {
+	start := r.pos
 	for isUnary(r.peek()) {
 		r.skip(1)
 	}
@@ -68,7 +70,7 @@ func (r *rewriter) operand() (call bool) {
 		r.power(first)
 		call = false
 	}
-	if r.since >= operandGap {
+	if r.since >= operandGap && !r.mayBeReadLater(start, above) {
 		r.wrap(first)
 	}
 	return call

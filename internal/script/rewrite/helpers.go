@@ -3,21 +3,19 @@ package rewrite
 // Helpers is the name of a table with the functions that take the place of those operations which Lunar gets wrong.
 const Helpers = Guard + "_helpers"
 
-// power reads the exponents of an operand, and turns a^b^c into power(a,b,c,nil). Lunar's own powers are less exact than Redis's.
-// The nil keeps a call in the last place to one value.
+// power reads the exponent of an operand, and turns a^b into power(a,b), since Lunar's own powers are less exact than Redis's.
+// If a is a local, it becomes raise(b,a), which reads that last.
 func (r *rewriter) power(first int) {
-	for r.peek() == "^" {
-		r.replace(r.pos, ",")
-		if r.skip(1); isUnary(r.peek()) {
-			r.operand()
-		} else {
-			exponent := r.pos
-			if r.primary(); r.since >= operandGap {
-				r.wrap(exponent)
-			}
-		}
+	operator := r.pos
+	r.skip(1)
+	r.operand(productLevel)
+	if base, ok := r.localAt(first, operator); ok {
+		r.erase(first, operator+1)
+		r.surround(first, " "+Helpers+".raise(", ","+base+")")
+		return
 	}
-	r.surround(first, " "+Helpers+".power(", ",nil)")
+	r.replace(operator, ",")
+	r.surround(first, " "+Helpers+".power(", ")")
 }
 
 // bounds reads those of a numeric for, any of which may be a string such as "inf".

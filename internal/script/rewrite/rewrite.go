@@ -39,9 +39,7 @@ type rewriter struct {
 	nested bool // Whether this function is inside the script's main one.
 	edits  []edit
 
-	locals       []string        // Those of this function that are in scope.
-	setByClosure map[string]bool // Some function assigns to these names, which are not its own locals.
-	fields       []field
+	locals []string // Those of this function that are in scope.
 
 	names         map[string]bool // See Script.
 	redisIsGlobal bool
@@ -59,14 +57,13 @@ func AddPolls(src string, validate func(src string) error) (Script, error) {
 	if err := validate(src); err != nil {
 		return Script{}, err
 	}
-	r := rewriter{source: src, tokens: tokens, setByClosure: map[string]bool{}}
+	r := rewriter{source: src, tokens: tokens}
 	r.noteNames()
 	r.changesLists = r.passesListsOn()
 	r.block()
 	if r.pos != len(tokens)-1 {
 		return Script{}, errors.New("unsupported syntax")
 	}
-	r.checkFields()
 	slices.SortStableFunc(r.edits, func(a, b edit) int {
 		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.cut, b.cut), cmp.Compare(a.rank, b.rank))
 	})
@@ -120,6 +117,12 @@ func (r *rewriter) replace(token int, text string) {
 	r.edits = append(r.edits, edit{at: t.start, cut: t.end - t.start, text: text})
 }
 
+func (r *rewriter) erase(first, end int) {
+	for token := first; token < end; token++ {
+		r.replace(token, " ")
+	}
+}
+
 // maybe reads code that might not run, so that its polls are not relied on.
 func (r *rewriter) maybe(read func()) {
 	before := r.since
@@ -147,6 +150,9 @@ func (r *rewriter) block() (returns bool) {
 		r.statement()
 		r.accept(";")
 	}
+	if r.accept("until") { // The condition is in the block's scope.
+		r.expr(0)
+	}
 	r.locals = outer
 	return returns
 }
@@ -166,15 +172,14 @@ func (r *rewriter) statement() {
 	case "for":
 		outer := r.locals
 		r.skip(1)
-		for r.declare(); r.accept(","); {
-			r.declare()
-		}
+		names := r.newNames()
 		if r.accept("=") {
 			r.bounds()
 		} else {
 			r.skip(1)
 			r.list()
 		}
+		r.locals = append(r.locals, names...)
 		r.loop()
 		r.locals = outer
 	case "while":
@@ -185,8 +190,6 @@ func (r *rewriter) statement() {
 		r.skip(1)
 		r.poll()
 		r.block()
-		r.skip(1) // until
-		r.expr(0)
 	case "do":
 		r.skip(1)
 		r.block()
@@ -200,20 +203,17 @@ func (r *rewriter) statement() {
 			r.function()
 			return
 		}
-		for r.declare(); r.accept(","); {
-			r.declare()
-		}
+		names := r.newNames()
 		if r.accept("=") {
 			r.list()
 		}
+		r.locals = append(r.locals, names...)
 	case "return":
 		r.ret()
 	case "break":
 		r.skip(1)
 	default:
-		if r.targets(); r.accept("=") {
-			r.list()
-		}
+		r.assignment()
 	}
 }
 
@@ -232,9 +232,10 @@ func (r *rewriter) function() {
 			r.locals = []string{"self"}
 		}
 	}
-	for ; !r.accept(")"); r.accept(",") {
-		r.declare()
+	if r.peek() != ")" {
+		r.locals = append(r.locals, r.newNames()...)
 	}
+	r.skip(1) // )
 	since, calls, nested := r.since, r.calls, r.nested
 	r.calls, r.nested = 0, true
 	r.poll()

@@ -65,7 +65,7 @@ func FuzzAddPolls(f *testing.F) {
 	})
 }
 
-var atLuasLimits = regexp.MustCompile(`nesting|too complex|registers`)
+var atLuasLimits = regexp.MustCompile(`nesting|too complex|registers|local`)
 
 // run returns a program's results, unless a poll finds that it has gone on too long or made too long a string.
 func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
@@ -82,10 +82,9 @@ func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
 	state := must(lua.New(lua.Options{Libraries: lua.LibrarySet{lua.BaseLibrary}, MaxFrames: 200}))
 	const confine = `local program, guard = ...
 		local function call(...) guard.poll() return {select("#", ...), ...} end
-		local function power(a, b, ...) if select("#", ...) > 1 then b = power(b, ...) end return a^b end
 		return setfenv(program, {redis={call=call}, ` + Call + `=call, ` + Reply + `=function(v) return v end, ` + Check + `=function() end, ` +
-		Helpers + `={power=power, number=function(v) return v end,
-			into=function(t, k) guard.key=k return t end, key=function() return guard.key end}, ` +
+		Helpers + `={power=function(a, b) return a^b end, raise=function(b, a) return a^b end,
+			number=function(v) return v end, checkMode=function() end}, ` +
 		Guard + `=guard.poll, type=type, select=select, pcall=pcall, setmetatable=setmetatable})()`
 	natives := must(state.NewTable())
 	if err := errors.Join(state.SetFunctions(natives, map[string]lua.NativeFunc{"poll": guard}), state.SetContext(ctx)); err != nil {

@@ -6,12 +6,8 @@ local getmetatable, rawget, select, tonumber, type = getmetatable, rawget, selec
 local function number(v) return type(v) == "string" and strtod(v) or v end
 box.helpers.number = number
 
--- The rewriter passes a whole chain of powers, and then nil.
-local function power(base, exponent, ...)
-  if select("#", ...) > 1 then exponent = power(exponent, ...) end
-  return tryPower(base, exponent) or base ^ exponent
-end
-box.helpers.power = power
+function box.helpers.power(base, exponent) return tryPower(base, exponent) or base ^ exponent end
+function box.helpers.raise(exponent, base) return tryPower(base, exponent) or base ^ exponent end
 
 function _G.tonumber(v, base) return tonumber(v, base) or (not base or tonumber(base) == 10) and strtod(v) or nil end
 

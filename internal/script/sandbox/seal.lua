@@ -28,30 +28,8 @@ function globals.setmetatable(t, ...)
 end
 function table.insert(t, ...) if sealed[t] then refuse() end return insert(t, ...) end
 
--- A table may get its __mode when it is a metatable already. So in a script that has any, t[k] = v goes through one of these helpers.
-local target = {}
-local checked = {__newindex = function(standIn, key, value)
-  if key == "__mode" then checkMode(value) end
-  local t = rawget(standIn, target)
-  if type(t) == "function" then t(key, value) else t[key] = value end
-end}
-function box.helpers.through(store) return setmetatable({[target] = store}, checked) end
-local function standIn(t)
-  if type(t) ~= "table" then return t end
-  return setmetatable({[target] = t}, checked)
-end
-box.helpers.standIn = standIn
-local heldKey
-function box.helpers.into(t, key)
-  heldKey = key
-  if key == "__mode" then return standIn(t) end
-  return t
-end
-function box.helpers.key()
-  local key = heldKey
-  heldKey = nil
-  return key
-end
+-- A table may get its __mode when it is a metatable already. So in a script that has any, the rewriter checks t[k] = v too.
+box.helpers.checkMode = checkMode
 
 -- In Redis, pcall gives the text of a command's error, and not the table that carries it.
 local function unwrap(ok, ...)
