@@ -35,18 +35,32 @@ func TestALateFrameDoesNotSetAPeersClockBack(t *testing.T) {
 
 func TestASilentPeersClockOutlastsAnothersStepButNotItsDrift(t *testing.T) {
 	const epoch = 1e12
+	step := func(millis int64) int64 { return millis / 20_000 * 3000 }
+	gain, lose := func(millis int64) int64 { return millis / 10 }, func(millis int64) int64 { return -millis / 10 }
 	for name, c := range map[string]struct {
-		ahead      func(millis int64) int64
-		remembered bool
+		ahead         func(millis int64) int64
+		away, untimed int64 // The live peer is silent for so long before the 20th second, and its frames are untimed for so long after.
+		remembered    bool
 	}{
-		"a step":  {func(millis int64) int64 { return millis / 20_000 * 3000 }, true},
-		"a drift": {func(millis int64) int64 { return millis / 10 }, false},
+		"a step":                     {ahead: step, remembered: true},
+		"a drift":                    {ahead: gain},
+		"a gain in a silence":        {ahead: gain, away: 19_000},
+		"a loss in a silence":        {ahead: lose, away: 19_000, untimed: 200},
+		"a freeze of this machine":   {ahead: step, untimed: 200},
+		"a silence with good clocks": {ahead: func(int64) int64 { return 0 }, away: 19_000, untimed: 200, remembered: true},
 	} {
 		e := newSwitchboard().engine
 		_ = e.Receive(3, header{wall: epoch}.append(make([]byte, 4)))
-		for millis := int64(0); millis < 30_000; millis += 100 {
+		for millis := int64(100); millis < 25_000; millis += 100 {
 			e.now = Time{time.Duration(millis) * time.Millisecond, epoch + millis}
-			_ = e.Receive(2, header{wall: e.now.Wall + c.ahead(millis)}.append(make([]byte, 4)))
+			echo := e.now.Monotonic
+			if since := millis - 20_000; since < 0 && -since < c.away {
+				continue
+			} else if since >= 0 && since < c.untimed {
+				echo = 0
+			}
+			d := wire.NewDecoder(wire.AppendUints(nil, 1, uint64(echo), 0, 0))
+			_ = e.Receive(2, header{leading: leading.DecodeHeader(&d), wall: e.now.Wall + c.ahead(millis)}.append(make([]byte, 4)))
 		}
 		e.policy.Lost(3)
 		if got := (host{Engine: e}).Health(3).Wall; (got == e.now.Wall) != c.remembered {

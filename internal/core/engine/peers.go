@@ -57,10 +57,10 @@ type peer struct {
 }
 
 type peers struct {
-	known      []*peer      // indexed by node
-	neighbours []*peer      // those that share a group with this node
-	links      []*link.Link // to all that are known
-	drift      Millis       // of their clocks from this node's, added up
+	known      []*peer       // indexed by node
+	neighbours []*peer       // those that share a group with this node
+	links      []*link.Link  // to all that are known
+	driftedAt  time.Duration // A clock that was last heard before this is forgotten.
 }
 
 func (e *Engine) peer(id placement.NodeID) *peer {
@@ -109,7 +109,9 @@ func (e *Engine) Receive(from placement.NodeID, frame []byte) error {
 	p.header = heard
 	heard.leading.Overtaken = p.link.Overtaken(head)
 	trip, transit, timed := e.policy.Hear(from, heard.leading, e.now.Monotonic)
-	p.clock.hear(heard.wall, trip, timed, e.now, &e.drift)
+	if p.clock.hear(heard.wall, trip, timed, e.now) {
+		e.driftedAt = e.now.Monotonic
+	}
 	p.link.Hear(head, len(frame), trip, transit, timed)
 	if err := e.step(p, wire.NewDecoder(p.link.Assemble(head))); err != nil {
 		return err
