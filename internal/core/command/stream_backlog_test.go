@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -116,5 +117,47 @@ func TestAReaderWithNoCountIsShownEachStreamThatHasRoom(t *testing.T) {
 				t.Errorf("%s of %d streams showed %d entries of %d", name, c.streams, entries, streams)
 			}
 		}
+	}
+}
+
+func TestAReaderWithNoCountStaysWithinTheLimitOnWork(t *testing.T) {
+	for _, c := range []struct{ streams, entries, fields, nameBytes int }{{1, 12_000, 1, 1}, {10, 1200, 1, 1}, {1500, 8, 1, 1}, {1, 6000, 200, 1}, {2, 1000, 1, 3000}} {
+		state := kv.New()
+		var r command.Reply
+		do := func(name string, args ...any) { commandtest.Run(state, commandtest.Batch(name, args...), 1e12, &r) }
+		var keys []any
+		name := strings.Repeat("n", c.nameBytes)
+		for i := range c.streams {
+			keys = append(keys, fmt.Sprint("{k}", name, i))
+			do("xgroup", "create", keys[i], name, 0, "mkstream")
+			for range c.entries {
+				do("xadd", append([]any{keys[i], "*"}, slices.Repeat([]any{"f", "v"}, c.fields)...)...)
+			}
+		}
+		readAll := func(from string, command string, options ...any) {
+			ids, seen := slices.Repeat([]any{from}, c.streams), 0
+			for before := -1; seen > before; {
+				before = seen
+				do(command, slices.Concat(options, []any{"streams"}, keys, ids)...)
+				for items, stream := r.Cursor(), 0; items.More(); {
+					switch it := items.Next(); {
+					case it.Kind == reply.Error:
+						t.Errorf("%+v: %s from %s got %s", c, command, from, it.Bytes)
+					case bytes.HasPrefix(it.Bytes, []byte("{k}")):
+						stream = slices.Index(keys, any(string(it.Bytes)))
+					case bytes.Contains(it.Bytes, []byte("-")):
+						if seen++; from != ">" {
+							ids[stream] = string(it.Bytes)
+						}
+					}
+				}
+			}
+			if seen != c.streams*c.entries {
+				t.Errorf("%+v: %s from %s showed %d entries", c, command, from, seen)
+			}
+		}
+		readAll("0", "xread")
+		readAll(">", "xreadgroup", "group", name, name)
+		readAll("0", "xreadgroup", "group", name, name)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
 // These commands read what is new in streams, or block until something is.
@@ -53,52 +52,10 @@ type readOptions struct {
 	group, consumer []byte
 
 	// A reader that gives no COUNT gets what fits, and goes on from the last id. Otherwise a long backlog would shut it out for good.
-	roomBytes int   // What is left of the reply.
-	keptBytes []int // For the first new entry of each stream, so that the backlog of one hides no other.
-}
-
-// shownBytes is the most that an entry takes of a reply.
-func shownBytes(fields []byte) int {
-	return len("18446744073709551615-18446744073709551615") + len(fields)
-}
-
-// takes reports whether the reply has room for an entry, and counts it if so.
-func (r *readOptions) takes(fields []byte) bool {
-	if r.count == math.MaxInt && shownBytes(fields) > r.roomBytes {
-		return false
-	}
-	r.roomBytes -= shownBytes(fields)
-	return true
-}
-
-// reserveFirst keeps room for the first of some entries of the reader's i'th stream, if there is room.
-func (s stream) reserveFirst(entries span, r *readOptions, i int) {
-	if r.keptBytes == nil || entries.len() == 0 {
-		return
-	}
-	for _, fields := range s.walk(entries.part(0, 1, kv.Ascending), kv.Ascending) {
-		if r.takes(fields) {
-			r.keptBytes[i] = shownBytes(fields)
-		}
-	}
-}
-
-// fitting returns the first of some entries of the reader's i'th stream, as many as it takes.
-func (s stream) fitting(entries span, r *readOptions, i int) span {
-	if r.count < math.MaxInt || entries.len() == 0 {
-		return entries.part(0, r.count, kv.Ascending)
-	}
-	if r.keptBytes != nil {
-		r.roomBytes += r.keptBytes[i]
-	}
-	n := 0
-	for _, fields := range s.walk(entries, kv.Ascending) {
-		if !r.takes(fields) {
-			break
-		}
-		n++
-	}
-	return entries.part(0, n, kv.Ascending)
+	room        portion // What is left.
+	keyBytesMax int
+	kept        []bool // Room is kept for the first new entry of each stream, so that the backlog of one hides no other.
+	took        bool   // It has some entry.
 }
 
 // parseRead also takes the word that the command has for new entries, which is ">" if it reads for a group.
@@ -125,13 +82,7 @@ func (c *Call) parseRead(args [][]byte, newEntries string) (r readOptions) {
 			r.keys, r.ids = o[:len(o)/2], o[len(o)/2:]
 		}
 	}
-	r.roomBytes = reply.BytesMax
-	for _, key := range r.keys {
-		r.roomBytes -= len(key)
-	}
-	if r.count == math.MaxInt && len(r.keys) > 1 {
-		r.keptBytes = make([]int, len(r.keys))
-	}
+	c.measureRoom(&r)
 	return r
 }
 
@@ -273,9 +224,9 @@ func (c *Call) reserveFirsts(r *readOptions) {
 		if position != lastPossibleID {
 			for name := range g.walk(g.pendingAfter(r.consumer, position, 1), kv.Ascending) {
 				fields, _ := g.entry(idAtEnd(name))
-				r.roomBytes -= shownBytes(fields)
+				r.take(r.forFirst(r.portionOf(fields, pendingEntry)))
 			}
-		} else if r.keptBytes != nil {
+		} else if r.kept != nil {
 			ofNew = append(ofNew, func() { g.reserveFirst(g.after(allEntries, g.last), r, i) })
 		}
 	}
@@ -328,7 +279,7 @@ func (g consumerGroup) deliverAgain(r *readOptions, position entryID) (ids []ent
 	for name := range g.walk(g.pendingAfter(r.consumer, position, r.count), kv.Ascending) {
 		id := idAtEnd(name)
 		fields, present := g.entry(id)
-		if len(ids) > 0 && !r.takes(fields) {
+		if len(ids) > 0 && !r.takes(r.portionOf(fields, pendingEntry)) {
 			break
 		}
 		if ids = append(ids, id); present {
