@@ -5,6 +5,10 @@ package group
 // started. The read then took effect at the moment it was taken: every write
 // acknowledged by then had been applied here, and nothing else had been seen.
 func (g *Group) read(req *Request) {
+	if g.host.Now() < g.reign.slicesRestUntil && !req.WholeGroup() { // Log time has stood still for the slices, so the state may show holds long after their end.
+		g.decide(req)
+		return
+	}
 	req.GivesWay = g.givesWay(req)
 	g.reign.runner.Read(g.state, &req.Batch, g.logTime(), g.clocksFor(req).Wall, &req.Reply)
 	req.Took = g.reign.runner.Took()

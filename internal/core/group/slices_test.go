@@ -219,3 +219,13 @@ func TestALeaderThatGoesLeavesTheSlicesToOtherGroups(t *testing.T) {
 	second.await(req)
 	second.expect(second.members() == 24_000, "it ended as %v", req.Outcome)
 }
+
+func TestAReadAfterSlicesSeesNoHoldThatEndedMeanwhile(t *testing.T) {
+	r := withBacklog(t)
+	r.await(r.submit(batchOf("set {k}hold ann px 150")))
+	r.midway(batchOf(clearBacklog))
+	r.session = 1
+	read := r.submit(batchOf("exists {k}hold"))
+	r.await(read)
+	r.expect(read.Outcome == Done && read.Reply.First().Int == 0, "it ended as %v, and saw %d", read.Outcome, read.Reply.First().Int)
+}
