@@ -17,6 +17,8 @@ const (
 	// A page of a key that is larger, or was not weighed, counts as one element of the largest size.
 	pageWeightMax = command.ValueBytesMax
 	unweighed     = math.MaxInt64
+	// noLimit is the spare memory of a source that has no maxmemory.
+	noLimit = math.MaxInt64
 )
 
 // A room bounds the replies that the source has been asked for. They count towards its maxmemory, so too many would make it evict keys.
@@ -25,12 +27,13 @@ type room struct {
 	taken *semaphore.Weighted
 	// pageBytesMax is for a page that turns out to have only the largest elements. All such pages together take half of the spare memory.
 	pageBytesMax int64
+	isLimited    bool
 }
 
 // newRoom takes a small part of the memory that the source can spare.
 func newRoom(spareBytes int64) *room {
 	bytes := min(max(spareBytes/8, 16<<10), roomBytesMax)
-	return &room{bytes, semaphore.NewWeighted(bytes), spareBytes / 2 / max(1, bytes/pageWeightMax)}
+	return &room{bytes, semaphore.NewWeighted(bytes), spareBytes / 2 / max(1, bytes/pageWeightMax), spareBytes != noLimit}
 }
 
 // elementsMax bounds the pages of a key of the given type and weight. The elements so far say nothing of how large the next are.
@@ -59,16 +62,31 @@ func (r *room) ask(ctx context.Context, weight int64, s store, key string, comma
 
 var lengthCommands = map[string]string{"string": "STRLEN", "hash": "HLEN", "set": "SCARD", "zset": "ZCARD", "list": "LLEN", "stream": "XLEN"}
 
-// weigh returns about how many bytes the key has.
+// unpacking is how many times larger a key's elements can be than its memory.
+func unpacking(kind string, elements int64) int64 {
+	switch kind {
+	case "list": // It may be compressed, and LZF can pack 264 bytes into three.
+		return 88
+	case "stream": // Its entries may all share the names of their fields.
+		return max(1, elements)
+	}
+	return 1
+}
+
+// weigh returns about how many bytes the key has. If the source may run out of memory, it is the most that the key can have.
 func (r *reading) weigh() (int64, error) {
 	length, known := lengthCommands[r.kind]
 	if !known || r.room == nil {
 		return 0, nil
 	}
 	replies, err := ask(r.ctx, r.from, r.key, words{length, r.key})
+	factor := int64(1)
 	if err == nil && r.kind != "string" {
 		if replies[0].Int > weighedElementsMax {
 			return unweighed, nil
+		}
+		if r.room.isLimited {
+			factor = unpacking(r.kind, replies[0].Int)
 		}
 		replies, err = ask(r.ctx, r.from, r.key, words{"MEMORY", "USAGE", r.key, "SAMPLES", "0"})
 	}
@@ -78,5 +96,5 @@ func (r *reading) weigh() (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return replies[0].Int, nil
+	return factor * replies[0].Int, nil
 }

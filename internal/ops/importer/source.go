@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -93,7 +92,7 @@ func (s Source) survey(ctx context.Context) (v survey, _ error) {
 		return v, err
 	}
 	defer first.close()
-	v.spareBytes = math.MaxInt64
+	v.spareBytes = noLimit
 	masters := map[string]bool{}
 	replies, err := first.do(ctx, "", words{"CLUSTER", "SLOTS"}, words{"INFO", "cluster"})
 	if err != nil {

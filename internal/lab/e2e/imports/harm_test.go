@@ -60,6 +60,24 @@ func TestLargeItemsAfterSmallOnesDoNotMakeTheSourceEvict(t *testing.T) {
 	}
 }
 
+// B1123. A list is compressed, and a stream's entries share the name of their field.
+func TestPackedItemsDoNotMakeTheSourceEvict(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey, "--maxmemory", "30mb", "--maxmemory-policy", "volatile-lru", "--list-compress-depth", "1", "--stream-node-max-bytes", "0")
+	source := connect(t, resp.Dialer{}, addr)
+	c, _ := startTarget(t, lab.Config{Nodes: 1})
+	for _, add := range []string{"'rpush', 'jobs', text", "'xadd', 'jobs', '*', text, 1"} {
+		source.run("FLUSHALL SYNC\nSET hold ann EX 5400")
+		fill := "local text = string.rep('x', ARGV[1]) for i = 1, 400 do redis.call(" + add + ") end"
+		source.do("EVAL", fill, "0", "5")
+		source.do("EVAL", fill, "0", "100000")
+		mustImport(t, c, addr, "2 keys can be copied", "--dry-run")
+		if source.do("EXISTS", "hold").Int != 1 {
+			t.Errorf("the source has evicted its hold after %s", add)
+		}
+	}
+}
+
 // B796.
 func TestTheCopyOfAnEvictedKeyStays(t *testing.T) {
 	t.Parallel()
