@@ -98,6 +98,9 @@ type Member struct {
 	lost      chan struct{}         // the cluster has given this node up
 	obstacle  atomic.Pointer[error] // the latest thing that has kept it out of a cluster
 
+	rollCall   sync.Once // decides whether the next is closed; see rollcall.go
+	rollCalled chan struct{}
+
 	unheardSince time.Time // since when group 0 has not answered its request to join
 
 	running    chan struct{} // closed once the next two are set
@@ -134,7 +137,7 @@ func Open(config Config) (*Member, error) {
 	m := &Member{
 		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
-		admitted: make(chan struct{}), running: make(chan struct{}), caller: make(chan string, 1),
+		admitted: make(chan struct{}), running: make(chan struct{}), rollCalled: make(chan struct{}), caller: make(chan string, 1),
 		twin: make(chan string, 1), dismissed: make(chan error, 1), lost: make(chan struct{}, 1), newMap: make(chan struct{}, 1),
 	}
 	if err := m.readReservation(); err != nil {
@@ -242,7 +245,7 @@ func (m *Member) followMap(ctx context.Context) error {
 		}
 		latest := m.View().Map
 		if latest.IsLost(m.admission.Self) {
-			offer(m.lost, struct{}{})
+			m.noteGivenUp()
 		} else if err := writeRecord(m.config.FS, m.config.Dir, m.admission.Self, latest); errors.Is(err, wal.ErrFatal) {
 			return err
 		} else if err != nil {

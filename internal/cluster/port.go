@@ -27,11 +27,12 @@ const (
 type purpose string
 
 const (
-	forRaft    purpose = "raft"
-	forGossip  purpose = "gossip"
-	forChange  purpose = "change"  // one request and its answer
-	forHandoff purpose = "handoff" // steps for the taker of some slots, each with its answer
-	forRelay   purpose = "relay"   // one call of an operator, and its answer
+	forRaft     purpose = "raft"
+	forGossip   purpose = "gossip"
+	forChange   purpose = "change"  // one request and its answer
+	forHandoff  purpose = "handoff" // steps for the taker of some slots, each with its answer
+	forRelay    purpose = "relay"   // one call of an operator, and its answer
+	forRollCall purpose = "roll"    // only the hello and its answer
 )
 
 type hello struct {
@@ -62,6 +63,8 @@ type answer struct {
 	Addr    string           `json:"addr,omitempty"` // the one that the node advertises
 	Map     []byte           `json:"map,omitempty"`  // after a change
 	Tip     tip              `json:"tip,omitzero"`   // for a caller with the same cluster id
+
+	CallsRoll bool `json:"calls_roll,omitempty"` // the node has yet to learn whether it was given up
 
 	Nonce    string `json:"nonce,omitempty"` // of the process, after a change
 	MayKeep  bool   `json:"may_keep,omitempty"`
@@ -101,7 +104,7 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		if err != nil {
 			a.Error, a.Refused, a.Lost = err.Error(), errors.As(err, new(controller.Refusal)), errors.Is(err, errLost)
 		}
-		a.Levels = format.Spoken
+		a.Levels, a.CallsRoll = format.Spoken, !closed(m.rollCalled)
 		if v := m.View(); v != nil && v.Map.Cluster == h.Cluster {
 			a.Tip = tipOf(v.Map)
 		}
@@ -185,6 +188,8 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			offer(m.caller, h.FromAddr)
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
+	case h.Purpose == forRollCall:
+		return answer{}, nil
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:
@@ -229,7 +234,7 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
 	if a.Lost {
-		offer(m.lost, struct{}{})
+		m.noteGivenUp()
 		err = errLost
 	} else if h.Cluster != "" && m.checkTip(a.Tip) != nil { // then its refusal is void too
 		a, err = answer{}, errOtherBranch
@@ -241,6 +246,9 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 	if err != nil {
 		conn.Close()
 		return nil, a, err
+	}
+	if h.From != 0 && !a.CallsRoll {
+		m.endRollCall()
 	}
 	return conn, a, nil
 }
@@ -286,7 +294,16 @@ func (m *Member) DialStream(ctx context.Context, to placement.NodeID) (net.Conn,
 	if a.Error != errStarting.Error() && a.Error != errNoCluster.Error() && !errors.Is(ctx.Err(), context.Canceled) {
 		m.outages.note(m.config.Log, to, addr, err)
 	}
-	return conn, err
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-m.rollCalled:
+		return conn, nil
+	case <-ctx.Done():
+		conn.Close()
+		return nil, ctx.Err()
+	}
 }
 
 // Streams is where the connections made by other nodes' DialStream arrive.

@@ -1,14 +1,18 @@
 # B970. Nodes that were given up serve until they hear from the cluster
 
-**Open. Found by:** a model that read the journal for losses of which the manual only warned.
+**Partly open. Found by:** a model that read the journal for losses of which the manual only warned.
 
 **How it shows.** Three of five nodes are lost, and `recover` gives them up. They are then started behind a cut. They elect leaders, and sell a seat that the recovered cluster has sold.
-If they can reach the others but only slowly, they serve until the first answer comes.
+If they could reach the others but only slowly, they served until the first answer came.
 
 **Cause.** They are a majority of the old groups. Only another node can tell them of the recovery.
 
-**Why there is no fix.** All that they have and hear is the same as if the other two nodes had died, and three of five must serve then. To wait for a vouch whenever a bare majority starts would cure this,
-but three nodes would then no longer come back by themselves, and three that had only been paused would still serve. To have a start wait for every peer would narrow the slow case,
-but would delay each start beside a dead machine, and the cut would remain. These were only reasoned through.
+**Fix of the slow case.** A node that starts first asks its peers whether it was given up, while it reads its disk. Until then it sends nothing for its replicas (F12 of [spec/recover.md](../../spec/recover.md)).
 
-**Test:** `open.TestGivenUpNodesServe`, which is marked as expected to fail.
+**Cost.** If all of a node's peers are starting too, and one of them is silent, it waits for up to 1.5 s. A restart beside a running node waits for nothing. The hello has one more purpose, and its answer one more field, which release 1.0 tolerates.
+
+**Why the cut has no fix.** Take two runs. In one, three nodes were stopped and given up, and start behind a cut. In the other, all five were stopped, and the other two never come back.
+The three have the same disks and get the same messages in both, so they act alike, and in the second they must serve. Any longer wait only moves the line, which is now at answers that take over 1.5 s.
+To wait for a vouch whenever a bare majority starts would give up that promise, and three that had only been paused or cut off would still serve.
+
+**Tests:** `TestANodeAsksWhetherItWasGivenUpBeforeItsReplicasSpeak`. `open.TestGivenUpNodesServe` shows the cut, and is marked as expected to fail.
