@@ -151,6 +151,12 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	}
 	d.head = read.next
 	standing := d.standing(witnessed, read)
+	// Before 1.0 a single node could move by a copy and then grow, and the witness that stayed behind saw none of that.
+	mayHaveGrown := c.Sole && who.Format < int(format.First) && standing == recovery.Sound
+	if mayHaveGrown {
+		witnessed = wal.Mark{}
+		standing = d.standing(witnessed, read)
+	}
 	if err := d.weighDamage(standing, read); err != nil {
 		return nil, nil, err
 	}
@@ -171,6 +177,13 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	}
 	if err := d.settle(standing, read.end); err != nil {
 		return nil, nil, err
+	}
+	if mayHaveGrown { // The doubt must outlast the format that shows it.
+		c.Log.Warn("this single node's directory is from before release 1.0, which could move a node and grow its cluster unnoticed; " +
+			"if the cluster has never gone on without this directory, run 'tappet node vouch'")
+		if err := d.witness.write(witnessed); err != nil {
+			return nil, nil, err
+		}
 	}
 	if who.Format != formatVersion || !slices.Equal(who.Stays, stays) {
 		who.Format, who.Stays = formatVersion, stays

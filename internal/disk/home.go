@@ -20,6 +20,8 @@ type Home struct {
 	Directory string `json:"directory"`
 	// Place stays behind, for a directory that is put there instead. That is a rollback at worst, which the witness judges.
 	Place string `json:"place,omitempty"`
+	// Hardware tells machines apart that have one Place, because they have one image and one name.
+	Hardware hardware `json:"hardware,omitempty"`
 }
 
 // inodePrefix begins a Directory that stands in for a time of birth.
@@ -29,7 +31,7 @@ func (h Home) goesByInode() bool { return strings.HasPrefix(h.Directory, inodePr
 
 // same is also true of homes that cannot be compared, as when a new kernel shows a time of birth that the old one did not.
 func (h Home) same(other Home) bool {
-	return h.goesByInode() != other.goesByInode() || h.Directory == other.Directory || h.Place != "" && h.Place == other.Place
+	return h.goesByInode() != other.goesByInode() || h.Directory == other.Directory || h.Place != "" && h.Place == other.Place && !h.Hardware.differs(other.Hardware)
 }
 
 // HomeOf returns the zero Home if the file system cannot tell a store from its copy. It goes by the store because the node
@@ -44,7 +46,7 @@ func HomeOf(store, witnessDir string) Home {
 	machine, _ := os.ReadFile("/etc/machine-id")
 	host, _ := os.Hostname()
 	place := sha256.Sum256(fmt.Appendln(nil, machine, host, directoryID(lastingParent(store)), store, witnessDir))
-	return Home{Directory: id, Place: fmt.Sprintf("%x", place[:16])}
+	return Home{Directory: id, Place: fmt.Sprintf("%x", place[:16]), Hardware: hardwareIn(os.DirFS("/sys/class/net"))}
 }
 
 // lastingParent returns a directory that stays when the store, or the node's whole directory, is put back.

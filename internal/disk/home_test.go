@@ -77,8 +77,8 @@ func TestADirectoryWithNoHomeIsAdoptedWhereItFirstStarts(t *testing.T) {
 }
 
 func TestAHomeFollowsADirectoryThatIsPutBackAndThenRenamed(t *testing.T) {
-	r := newRigAt(t, Home{"first", "here"})
-	for _, r.Home = range []Home{{"second", "here"}, {"second", "there"}} {
+	r := newRigAt(t, Home{Directory: "first", Place: "here"})
+	for _, r.Home = range []Home{{Directory: "second", Place: "here"}, {Directory: "second", Place: "there"}} {
 		r.wantStandings("1:sound 2:sound")
 	}
 }

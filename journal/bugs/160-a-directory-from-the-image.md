@@ -20,4 +20,9 @@ Four tests of copies in package `disks` passed on an ext4 image with inodes of 1
 An inode cannot be compared with a time, so a copy between the two kinds still goes unnoticed. To refuse it would also refuse a directory whose kernel has just begun to show times.
 Overlay and network file systems may renumber their files, which would stop a whole cluster. There the change time of a file that is never written might stand in, but a `chown -R` moves it. That was not tried.
 
-**Tests.** `disks.TestACopyIsNoticedInADirectoryFromTheSameImage` failed before the fix. `disk.TestAStoreThatReplacesOneSetAsideHasItsOwnHome` covers the order.
+**A third attempt** narrowed the first case. No image brings along the addresses with which a machine's network cards were made, and any user can read them on Linux. The directory now records them,
+and a machine that shares none of them is another machine. So that case is left only where no card shows, as in most containers and on macOS, or where a clone was given its original's addresses.
+It costs a machine whose cards have all been replaced, and whose files have also been put back by copying, since its last start: that is now taken for a copy. The firmware's id would need root, and the boot's id would refuse files that are put back after a reboot.
+This was tried only with a stand-in for `/sys/class/net`, and on no real clone.
+
+**Tests.** `disk.TestACopyOnALikeMachineIsToldByItsNetworkCards` covers that. `disks.TestACopyIsNoticedInADirectoryFromTheSameImage` failed before the fix. `disk.TestAStoreThatReplacesOneSetAsideHasItsOwnHome` covers the order.

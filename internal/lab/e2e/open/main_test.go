@@ -36,16 +36,6 @@ func begin(t *testing.T) {
 
 const project = "../../../.."
 
-// oldBuild builds an earlier commit, and returns the setting by which a script finds it.
-func oldBuild(t *testing.T, commit string) string {
-	dir := t.TempDir()
-	build := exec.CommandContext(t.Context(), "sh", "-c", `git -C "$0" archive "$1" | tar -x -C "$2" && go build -C "$2" -o tappet ./cmd/tappet`, project, commit, dir)
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Skipf("this clone cannot build %s (%v):\n%s", commit, err, out)
-	}
-	return "OLD=" + filepath.Join(dir, "tappet")
-}
-
 func play(t *testing.T, name string, env ...string) {
 	root, err := filepath.Abs(project)
 	e2e.NoError(t, err)

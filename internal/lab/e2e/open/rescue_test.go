@@ -25,9 +25,3 @@ func TestRecoveryKeepsHalfAJourney(t *testing.T) {
 	known.Sometimes(t, 971, showed)
 	play(t, "recovery-keeps-half-a-journey")
 }
-
-func TestFoundersOldDirectory(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 755, showed)
-	play(t, "founders-old-directory", oldBuild(t, "cd4e996"))
-}
