@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,7 @@ A cluster needs three nodes. If fewer are left, first start new ones with --join
 is interrupted, run it again.`,
 		Args: needs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			options.Backups = slices.DeleteFunc(options.Backups, func(dir string) bool { return dir == "" })
 			plan, err := rescue.MakePlan(cmd.Context(), operator(), args[0], options)
 			if err != nil {
 				return fmt.Errorf("%w (nothing was changed)", err)
@@ -51,7 +53,7 @@ is interrupted, run it again.`,
 	}
 	// This is what makes the command act. It is off because acknowledged writes can be lost. Give it once you have read the plan. See journal/recover.md.
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "carry the plan out, although it can lose acknowledged writes")
-	cmd.Flags().StringVar(&options.Backup, "backup", "", "the `directory` of a backup, for the slots of which no log has a later copy")
+	cmd.Flags().StringArrayVar(&options.Backups, "backup", nil, "the `directory` of a backup, for the slots of which no log has a later copy; may be repeated")
 	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that are gone for good, for which the command would wait")
 	root.AddCommand(cmd)
 }

@@ -1,14 +1,18 @@
 # B1048. A current but empty log was taken for one from before the restore
 
-**Found by:** a model that tested the operator's tools.
+**Partly open. Found by:** a model that tested the operator's tools.
 
 **How it showed.** A restored cluster was split, and all keys of the new groups were deleted. `recover --backup`, with the original backup, brought 88 of 300 refunded seats back.
 
 **Cause.** Such a group has no record of the restore, and the fix of B972 took it for one that an earlier split had made.
 
-**Fix.** A node that was down for the restore has no log that shows it. So the log is current if one of the group's nodes has the newest log of a restored group.
-A cell that was added after the restore, and holds only groups from later splits, still has any empty one filled again. The plan names those, and they are kept if no backup is given.
+**Fix.** A taker inherits its giver's record of the restore. At level 11, where every node does that, the restore notes it as it opens each group. An empty log with no record is then known to be from before.
 
-**Test:** `TestAnotherClustersBackupReplacesOnlyALogFromBeforeTheRestore`.
+The first fix only guessed: a log was current if one of its nodes had the newest log of a restored group. That failed for a cell that was added later, and held only the groups of later splits.
 
-**Cost.** None.
+**What is left.** That guess still serves for a cluster that release 1.0 has both restored and split. Its emptied group has the same log as one that was added before the restore, on a node that then missed it, so no rule is right for both.
+To keep both would bring back B972. The plan names the groups that it will fill, and they stay empty if the old cluster's backup is not given.
+
+**Tests:** `TestATakerInheritsTheRecordOfARestore` and `TestALogIsPlacedBeforeDuringOrAfterTheRestore`. `TestAnEmptiedGroupThatTheFirstReleaseAddedAfterARestoreStaysEmpty` shows what is left, and is marked as expected to fail.
+
+**Cost.** At level 11, an opened group records another number as its progress.

@@ -10,4 +10,9 @@
 To redo it, every group would have to keep the others' parts for as long as any replica or backup may be behind, which has no bound. Nor would that do: the part may rest on lost writes within one slot, which no other group has seen, so redoing it could make a state that never was.
 Only a copy of every write in a second cell would cure it, and both cells can be lost too. These were only reasoned through.
 
+The survivors cannot even know what to redo. Take two runs whose transactions charge the same account, but book different seats. Once the write has ended, the account's cell and the stale survivor have the same state in both, so a recovery gives both the same seat, or none.
+
+**What could be cured.** A write that was under way can have its outcome in one salvaged backup, and its loan in another. The backups that are given to one recovery now share their outcomes (`TestALoanInOneBackupIsSettledByTheOutcomeInAnother`).
+By reading, a loan in a salvaged or partial backup is still undone if only a running node has its outcome. To fetch those outcomes was not tried.
+
 **Test:** `open.TestRecoveryKeepsHalfAJourney`, which is marked as expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Another cluster's log times and tenures say nothing about this one's, so its backup was never taken for newer.
 
-**Fix.** It is newer than a log from before the restore; rule F6 of [spec/recover.md](../../spec/recover.md) says how that is told. The plan also says when such a backup is not used.
+**Fix.** It is newer than a log from before the restore; rule F7 of [spec/recover.md](../../spec/recover.md) says how that is told. The plan also says when such a backup is not used.
 
 **Test:** `TestAnotherClustersBackupReplacesOnlyALogFromBeforeTheRestore`.
 

@@ -53,7 +53,7 @@ func survey(c *Call, s Step) Verdict {
 	}
 	c.export = export{}
 	t := c.tenureIn(s)
-	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Copy: t.Copy, Parts: t.Parts, Bytes: c.bytesIn(s), Closing: c.state.Closing()}
+	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Copy: t.Copy, Parts: t.Parts, Bytes: c.bytesIn(s), Closing: c.state.Closing(), Bequest: c.Restoration().Bequest()}
 	return Agreed
 }
 

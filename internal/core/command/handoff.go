@@ -13,7 +13,7 @@ const (
 	Resume = "handoff-resume"
 	// Survey asks the giver how far the handoff has come, and ends any copy that is under way.
 	Survey = "handoff-survey"
-	// Begin has the taker stage a new copy, if it has room for N bytes.
+	// Begin has the taker stage a new copy, if it has room for N bytes. Its Data is the giver's Bequest.
 	Begin = "handoff-begin"
 	// Copy has the giver export the slots, and gather their later changes.
 	Copy = "handoff-copy"
@@ -58,6 +58,7 @@ type Shipment struct {
 	Bytes       int64  // This is the size of the slots, or after Drain that of the changes.
 	Export      kv.Export
 	Closing     []byte
+	Bequest     []byte // After Survey, this is the giver's record of a restore.
 }
 
 func init() {

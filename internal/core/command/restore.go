@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -153,7 +154,9 @@ func openGroup(c *Call, _ [][]byte) error {
 		c.Reply.Err = Restoring
 		return nil
 	}
-	r.Closed = false
+	if r.Closed = false; c.level >= format.Second {
+		r.Progress = int64(kv.Opened)
+	}
 	c.draft.SetRestoration(r)
 	c.Reply.OK()
 	return nil

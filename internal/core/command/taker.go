@@ -26,6 +26,7 @@ func beginStaging(c *Call, s Step) Verdict {
 		return CopyLost
 	case s.N == 0 || c.hasRoom == nil || c.hasRoom(int64(s.N)):
 		c.awaitCopy(s, s.Copy)
+		c.draft.Inherit(s.Data)
 		return Agreed
 	case c.tenureIn(s).Parts > 0:
 		c.awaitCopy(s, 0)

@@ -133,7 +133,7 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 		room = 0 // It is too late to refuse.
 	}
 	m.copy, m.parts, m.partBytes, m.allowed = m.Host.Random()|1, 0, m.PartBytes, 0
-	err := m.askTaker(command.Begin, room, nil)
+	err := m.askTaker(command.Begin, room, slots.Bequest)
 	if errors.Is(err, errPast) {
 		return nil
 	} else if err != nil {

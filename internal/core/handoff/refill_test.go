@@ -5,6 +5,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // Otherwise the table of slots would send the backup's older keys after them.
@@ -22,4 +23,21 @@ func TestATakerGetsNoSlotsUntilItHasBeenFilledFromABackup(t *testing.T) {
 	p.taker.run(open)
 	p.move(t)
 	want(t, p.taker.do("get seat"), "sold")
+}
+
+// Otherwise a recovery could not tell the taker's log from one that had missed the restore.
+func TestATakerInheritsTheRecordOfARestore(t *testing.T) {
+	p := newPair()
+	p.giver.state.CloseFor(3)
+	if p.mover().Run() == nil || p.taker.state.Restoration().Backup != 0 {
+		t.Fatal("a restore that is unfinished has reached the taker")
+	}
+	open := command.New[string](command.Open)
+	open.Backup = 3
+	p.giver.runner.WriteAt(format.Second)
+	p.giver.run(open)
+	p.move(t)
+	if r := p.taker.state.Restoration(); r.Backup != 3 || r.Closed || !r.ReachesTakers() {
+		t.Errorf("the taker has %+v", r)
+	}
 }

@@ -16,6 +16,8 @@ type Fitting struct {
 	// Backup is set if the group is to be closed until that has filled all of its slots but the Kept ones (F6).
 	Backup BackupID          `json:"backup,omitempty"`
 	Kept   placement.SlotSet `json:"kept,omitempty"`
+	// Record, if set, replaces a Restoration that is outdated (F7).
+	Record Restoration `json:"record,omitzero"`
 }
 
 // FitTo makes the state's tenures agree with a table of slots and the map that it follows from (F5).
@@ -27,6 +29,9 @@ func (s *State) FitTo(group placement.GroupID, f Fitting, m *placement.Map) {
 		if underWay = &m.Handoffs[i]; f.Slots.GroupOf(underWay.First) != underWay.To { // No tenure may pass for its end.
 			version = underWay.Version - 1
 		}
+	}
+	if f.Record.Backup != 0 {
+		s.force(Effect{Kind: Restore, Value: f.Record.append(nil)})
 	}
 	used := map[uint16]bool{}
 	for tx := range s.Used() {

@@ -1,6 +1,10 @@
 package kv
 
-import "github.com/harrowgate/tappet/internal/wire"
+import (
+	"math"
+
+	"github.com/harrowgate/tappet/internal/wire"
+)
 
 // A Restoration is a group's part in a restore from a backup.
 type Restoration struct {
@@ -15,6 +19,28 @@ type Restoration struct {
 type Progress int64
 
 const progressRound Progress = 1 << 32
+
+// Opened is the progress of a group that its restore has opened, and is above any other. It is recorded only from format.Second on.
+const Opened Progress = math.MaxInt64
+
+// ReachesTakers reports whether every group that has taken slots since is sure to have a record too. Release 1.0 hands none on.
+func (r Restoration) ReachesTakers() bool { return Progress(r.Progress) == Opened }
+
+// Bequest returns what a giver tells its taker of the record, which is nothing unless it has been opened.
+func (r Restoration) Bequest() []byte {
+	if r.Backup == 0 || r.Closed {
+		return nil
+	}
+	return r.append(nil)
+}
+
+// Inherit gives a group that has no record the one in a Bequest, so that its log shows itself to be from after the restore.
+func (d *Draft) Inherit(bequest []byte) {
+	in := wire.NewDecoder(bequest)
+	if r := restorationOf(in.Uint); in.Err() == nil && r.Backup != 0 && d.Restoration().Backup == 0 {
+		d.SetRestoration(Restoration{Backup: r.Backup, Progress: r.Progress})
+	}
+}
 
 // Files returns the count.
 func (p Progress) Files() int { return int(p % progressRound) }

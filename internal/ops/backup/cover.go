@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -19,14 +20,15 @@ type cover struct {
 type slotInFile struct {
 	slot uint16
 	kv.Tenure
-	keys int
+	keys  int
+	inUse bool // It has keys or feeds.
 }
 
 // note takes in a group's file, in place of any earlier one.
 func (c *cover) note(group placement.GroupID, state *kv.State) {
 	slots := []slotInFile{}
 	for tx := range state.Used() {
-		slots = append(slots, slotInFile{tx.Slot(), tx.Tenure(), tx.Count()})
+		slots = append(slots, slotInFile{tx.Slot(), tx.Tenure(), tx.Count(), tx.Count() > 0 || len(tx.Declarations().Feeds) > 0})
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -49,6 +51,40 @@ func (c *cover) latest() *latestCopies {
 		}
 	}
 	return latest
+}
+
+// tenure returns the one that a group's file has for a slot.
+func (c *cover) tenure(group placement.GroupID, slot uint16) kv.Tenure {
+	file := c.files[group]
+	if i, found := slices.BinarySearchFunc(file, slot, func(s slotInFile, slot uint16) int { return cmp.Compare(s.slot, slot) }); found {
+		return file[i].Tenure
+	}
+	return kv.Tenure{}
+}
+
+// holders returns, for each home slot, the group whose file has its latest copy, or 0 if none shows any.
+// A group is founded with one range, so it also has the empty slots between those that have never moved.
+func (c *cover) holders() []placement.GroupID {
+	latest, holders := c.latest(), make([]placement.GroupID, placement.Slots)
+	for _, group := range slices.Sorted(maps.Keys(c.files)) {
+		first, last := uint16(placement.Slots), uint16(0)
+		for _, s := range c.files[group] {
+			if home := placement.Home(s.slot); s.Recency() == 0 && s.inUse {
+				first, last = min(first, home), max(last, home)
+			}
+		}
+		for slot := first; slot <= last; slot++ {
+			if latest.has(slot, c.tenure(group, slot)) {
+				holders[slot] = cmp.Or(holders[slot], group)
+			}
+		}
+		for _, s := range c.files[group] {
+			if latest.has(s.slot, s.Tenure) && (s.inUse || s.Recency() > 0) {
+				holders[placement.Home(s.slot)] = group
+			}
+		}
+	}
+	return holders
 }
 
 // keys counts those that a restore would write.

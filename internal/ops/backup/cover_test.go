@@ -29,7 +29,7 @@ func TestEachSlotIsRestoredFromItsLatestWholeCopy(t *testing.T) {
 	} {
 		c := cover{files: map[placement.GroupID][]slotInFile{}}
 		for i, tenure := range tc.files {
-			c.files[placement.GroupID(i+1)] = []slotInFile{{7, tenure, i + 1}} // The number of keys shows which file they are from.
+			c.files[placement.GroupID(i+1)] = []slotInFile{{7, tenure, i + 1, true}} // The number of keys shows which file they are from.
 		}
 		if c.keys() != tc.source || !slices.Equal(c.lacking(), tc.lacking) {
 			t.Errorf("%s: the keys are those of file %d, and groups %v are lacking", name, c.keys(), c.lacking())

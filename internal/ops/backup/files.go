@@ -111,6 +111,7 @@ type archive struct {
 	outcomes []*command.Outcome // Those in all the files, once they have been verified.
 	times    []time.Duration    // The log time of each file, from group 1, likewise.
 	latest   *latestCopies      // once it has been verified
+	cover    *cover             // likewise
 }
 
 func open(dir string) (*archive, error) {

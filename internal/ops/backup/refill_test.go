@@ -1,10 +1,16 @@
 package backup
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
@@ -24,7 +30,7 @@ func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
 		if err := Write(dir, &Manifest{Cluster: "ours", Groups: 1}, func(w *Writer) error { return w.Add(1, kv.New().Freeze(), tc.saved) }); err != nil {
 			t.Fatal(err)
 		}
-		if r, err := OpenRefill(t.Context(), dir, nil); err != nil || r.IsNewer(0, 1, kv.Tenure{}, tc.log) != tc.newer {
+		if r, err := OpenRefill(t.Context(), nil, dir); err != nil || r.HasNewer(Copy{Cluster: "ours", Group: 1, At: tc.log}) != tc.newer {
 			t.Errorf("%+v is misjudged: %v", tc, err)
 		}
 	}
@@ -32,8 +38,92 @@ func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
 
 func TestABackupOfAGivenSlotIsAsNewAsAnyLogOfIt(t *testing.T) {
 	given, later := kv.Tenure{Stage: kv.Given, Version: 3}, kv.Tenure{Stage: kv.Given, Version: 5}
-	r := &Refill{archive: &archive{latest: &latestCopies{given.Recency()}}}
-	if at := (Moment{1, time.Hour}); !r.IsAsNew(0, 1, given, at) || r.IsAsNew(0, 1, later, at) {
+	r := &Refill{backups: []*archive{{latest: &latestCopies{given.Recency()}}}}
+	if at := (Moment{1, time.Hour}); !r.HasAsNew(Copy{"", 0, 1, given, at}) || r.HasAsNew(Copy{"", 0, 1, later, at}) {
 		t.Error("it is misjudged")
+	}
+}
+
+// saveGroups makes a backup of two groups at a term. It lacks each that has no function to fill it.
+func saveGroups(t *testing.T, cluster string, term uint64, groups ...func(*kv.Draft)) string {
+	dir, m := t.TempDir(), &Manifest{Cluster: cluster, Groups: 2}
+	if err := Write(dir, m, func(w *Writer) error {
+		for i, fill := range groups {
+			if fill == nil {
+				m.Unproven = "it lacks a group"
+				continue
+			}
+			state := kv.New()
+			overlay := kv.NewOverlay(state)
+			draft := overlay.Draft(1)
+			fill(draft)
+			draft.Admit()
+			state.Apply(overlay.Seal())
+			if err := w.Add(placement.GroupID(1+i), state.Freeze(), term); err != nil {
+				return err
+			}
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestABackupThatLacksTheTakerHasNoCopyOfAGivenSlot(t *testing.T) {
+	gave := func(d *kv.Draft) { d.Tx(7).SetTenure(kv.Tenure{Stage: kv.Dropped, Version: 3, Partner: 2}) }
+	r, err := OpenRefill(t.Context(), nil, saveGroups(t, "ours", 5, gave, nil))
+	if err != nil || r.HasNewer(Copy{Cluster: "ours", Slot: 7, Group: 1, At: Moment{Term: 4}}) {
+		t.Errorf("it would replace a log that has the slot: %v", err)
+	}
+}
+
+func TestEachSlotIsFilledFromTheBackupWithItsNewestCopy(t *testing.T) {
+	has := func(key string, slots ...uint16) func(*kv.Draft) {
+		return func(d *kv.Draft) {
+			for _, slot := range slots {
+				d.Tx(slot).Put([]byte(key), nil, kv.Never)
+			}
+		}
+	}
+	foreign := saveGroups(t, "old", 9, has("foreign", 1, 2), has("foreign", 9000, 9001))
+	whole := saveGroups(t, "ours", 2, has("whole", 1, 2, 4), has("whole", 9000))
+	first, second := saveGroups(t, "ours", 3, has("first", 1, 3), nil), saveGroups(t, "ours", 3, nil, has("second", 9000))
+	for want, dirs := range map[string][]string{
+		"1:first 3:first 9000:second":               {whole, first, second},
+		"1:first 3:first 9000:whole":                {first, whole, first},
+		"1:first 3:first 9000:foreign 9001:foreign": {foreign, first},
+		"1:whole 2:whole 4:whole 9000:whole":        {foreign, whole},
+	} {
+		r, err := OpenRefill(t.Context(), nil, dirs...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		n, all := newBusyNode(t, 0), placement.SlotSet{{Last: placement.Slots - 1}}
+		n.states[1].CloseFor(r.ID())
+		n.states[2].CloseFor(r.ID())
+		err = r.Into(t.Context(), admin.Admin{}, n.addr, placement.EvenSlots(2), []placement.GroupID{1, 2}, map[placement.GroupID]placement.SlotSet{1: all, 2: all})
+		var got []string
+		n.Lock()
+		for _, state := range n.states[1:] {
+			for item := range state.All() {
+				got = append(got, fmt.Sprintf("%d:%s", item.Slot, item.Key))
+			}
+		}
+		n.Unlock()
+		if slices.Sort(got); err != nil || strings.Join(got, " ") != want {
+			t.Errorf("the groups have %v, and not %s: %v", got, want, err)
+		}
+	}
+}
+
+func TestALoanInOneBackupIsSettledByTheOutcomeInAnother(t *testing.T) {
+	with := func(cluster string, outcomes ...*command.Outcome) *archive {
+		return &archive{Manifest: Manifest{Cluster: cluster}, outcomes: outcomes}
+	}
+	lender, committed := with("ours"), new(command.Outcome)
+	(&Refill{backups: []*archive{with("ours", committed), lender, with("old", new(command.Outcome))}}).shareOutcomes()
+	if !slices.Equal(lender.outcomes, []*command.Outcome{committed}) {
+		t.Errorf("the lender's backup has %d outcomes", len(lender.outcomes))
 	}
 }

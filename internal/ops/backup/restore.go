@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -40,7 +39,9 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
 
-	_, err = t.run(ctx, Coordinator, t.id, opOf(command.Close))
+	if slices.Contains(t.members, Coordinator) {
+		_, err = t.run(ctx, Coordinator, t.id, opOf(command.Close))
+	}
 	if errors.As(err, new(refusal)) {
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
@@ -66,7 +67,9 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 // checkEmpty keeps a restore that was aimed at the wrong cluster from closing those of its groups that are empty.
 func (t *target) checkEmpty(ctx context.Context) error {
 	_, err := t.run(ctx, Coordinator, t.id, opOf(command.Count))
-	if !errors.Is(err, refusal(command.OtherBackup)) {
+	if errors.Is(err, refusal(command.Restored)) {
+		return t.keepToClosed(ctx)
+	} else if !errors.Is(err, refusal(command.OtherBackup)) {
 		return err // this restore has begun, so the keys may be its own
 	}
 	if t.splitting {
@@ -96,8 +99,23 @@ func (t *target) checkEmpty(ctx context.Context) error {
 	return t.eachOtherGroup(ctx, check)
 }
 
-// opened stands for the progress of a group that some run has opened. It is above any other.
-const opened kv.Progress = math.MaxInt64
+// keepToClosed limits a restore that has opened its coordinator to the groups that are closed for it all the same, and fails if there is none.
+// A recovery leaves such a group if the restore ends while it runs, and that of release 1.0 did so at any later time.
+func (t *target) keepToClosed(ctx context.Context) error {
+	closed := make([]bool, 1+t.groups)
+	err := t.eachOtherGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
+		_, err := t.run(ctx, group, t.id, opOf(command.Count))
+		if closed[group] = err == nil; errors.As(err, new(refusal)) {
+			return nil
+		}
+		return err
+	})
+	t.members = slices.DeleteFunc(t.members, func(group placement.GroupID) bool { return !closed[group] })
+	if err == nil && len(t.members) == 0 {
+		return refusal(command.Restored)
+	}
+	return err
+}
 
 // closeAll returns what each group has recorded, by GroupID.
 func (t *target) closeAll(ctx context.Context) ([]kv.Progress, error) {
@@ -106,7 +124,7 @@ func (t *target) closeAll(ctx context.Context) ([]kv.Progress, error) {
 		recorded, err := t.run(ctx, group, t.id, opOf(command.Close))
 		switch progress[group] = kv.Progress(recorded); {
 		case errors.Is(err, refusal(command.Restored)):
-			progress[group] = opened
+			progress[group] = kv.Opened
 			return nil
 		case errors.Is(err, refusal(command.NotEmpty)):
 			return fmt.Errorf("a client wrote to group %d just before it could be closed, so nothing has been restored; "+

@@ -99,3 +99,27 @@ func TestAnEarlierReleaseNeitherResumesNorEndsARestoreAfterARecovery(t *testing.
 		t.Error("it may open a group that lacks some files")
 	}
 }
+
+func TestARestoreFinishesAGroupThatARecoveryHasLeftClosed(t *testing.T) {
+	n, dir := newBusyNode(t, 0), newBackup(t)
+	n.wantRestored(t, dir)
+	n.Lock()
+	n.states[2] = kv.New()
+	n.states[2].CloseFor(n.states[1].Restoration().Backup)
+	n.Unlock()
+	n.wantRestored(t, dir)
+	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, dir); !errors.Is(err, refusal(command.Restored)) {
+		t.Errorf("a further run ends with %v", err)
+	}
+}
+
+func TestAClusterWhoseCoordinatorHasLostItsRecordOfTheRestoreCanBeBackedUp(t *testing.T) {
+	n := newBusyNode(t, 0)
+	n.wantRestored(t, newBackup(t))
+	n.Lock()
+	n.states[1] = kv.New()
+	n.Unlock()
+	if _, err := Take(t.Context(), admin.Admin{}, n.addr, t.TempDir()); err != nil {
+		t.Error(err)
+	}
+}

@@ -71,7 +71,21 @@ func (c *copier) copyCluster(ctx context.Context) error {
 	for lacking := c.lacking(); err == nil && len(lacking) > 0; lacking = c.lacking() {
 		err = c.copy(ctx, lacking[0])
 	}
-	if err == nil && w.torn() {
+	if err != nil {
+		return err
+	}
+	return c.checkNotTorn(ctx)
+}
+
+// checkNotTorn fails if the coordinator has been restored since it was copied. One that was recovered from an older log may lack the record for good.
+func (c *copier) checkNotTorn(ctx context.Context) error {
+	count := batch{Cluster: c.writer.manifest.Cluster, Group: Coordinator, Backup: c.writer.missedRestore(), Ops: []op{opOf(command.Count)}}
+	if count.Backup == 0 {
+		return nil
+	}
+	var result batchResult
+	err := c.at(ctx, Coordinator, func(leader string) error { return c.Call(ctx, leader, "restore", count, &result) })
+	if err == nil && result.Refusal != command.OtherBackup {
 		return errors.New("the cluster was restored meanwhile, and some groups were copied before that")
 	}
 	return err

@@ -53,6 +53,6 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 	if err == nil && slots.keys() != backup.Keys {
 		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, slots.keys())
 	}
-	backup.latest, backup.outcomes = slots.latest(), slices.Concat(outcomes...)
+	backup.cover, backup.latest, backup.outcomes = &slots, slots.latest(), slices.Concat(outcomes...)
 	return backup, kv.Union(ran...), err
 }

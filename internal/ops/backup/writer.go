@@ -107,11 +107,16 @@ func (w *Writer) readBack(group placement.GroupID) error {
 	return nil
 }
 
-// torn reports whether the cluster was restored after its coordinator had been copied.
-func (w *Writer) torn() bool {
-	restored := func(id kv.BackupID) bool { return id != 0 && !id.IsRefill() }
-	origin, copied := w.origins[Coordinator]
-	return copied && origin == 0 && slices.ContainsFunc(slices.Collect(maps.Values(w.origins)), restored)
+// missedRestore returns the backup from which some file's group was restored, if the coordinator's file has no record of one. Otherwise it returns 0.
+func (w *Writer) missedRestore() kv.BackupID {
+	if origin, copied := w.origins[Coordinator]; copied && origin == 0 {
+		for _, id := range w.origins {
+			if id != 0 && !id.IsRefill() {
+				return id
+			}
+		}
+	}
+	return 0
 }
 
 func (w *Writer) finish() error {

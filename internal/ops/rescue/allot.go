@@ -21,20 +21,23 @@ type allotment struct {
 	stranded []placement.GroupID
 	// reclosed are the groups that begin empty and closed, for an unfinished restore to fill (F7).
 	reclosed []placement.GroupID
+	restore  restore
 }
 
-// A reserve is a backup, as far as an allotment is concerned.
+// A reserve is the backups, as far as an allotment is concerned.
 type reserve interface {
+	ID() kv.BackupID
 	IsOf(cluster string) bool
-	IsNewer(slot uint16, g placement.GroupID, tenure kv.Tenure, at backup.Moment) bool
+	HasNewer(backup.Copy) bool
 }
 
-// prefers reports whether the backup has a later copy of a slot than its holder has.
-func (s *survey) prefers(r reserve, slot uint16, t trace) bool {
-	if !r.IsOf(s.newest.Cluster) {
-		return s.missedRestore(t.holder, t.copy.Recency() != 0)
+// prefers reports whether a backup has a later copy of a slot than its holder has.
+func (s *survey) prefers(backups reserve, r restore, slot uint16, t trace) bool {
+	if !backups.IsOf(s.newest.Cluster) {
+		return s.mayHaveMissed(r, t.holder, backups.ID())
 	}
-	return r.IsNewer(slot, t.holder, t.copy, backup.Moment{Term: s.source(t.holder).Replica.End.Term, Time: s.inventories[t.holder].Now})
+	at := backup.Moment{Term: s.source(t.holder).Replica.End.Term, Time: s.inventories[t.holder].Now}
+	return backups.HasNewer(backup.Copy{Cluster: s.newest.Cluster, Slot: slot, Group: t.holder, Tenure: t.copy, At: at})
 }
 
 // allot is given the groups that have no majority, and the backup or nil.
@@ -45,10 +48,9 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 	}
 	a := &allotment{table: table, kept: map[placement.GroupID]placement.SlotSet{}, filled: map[placement.GroupID]placement.SlotSet{}}
 	isLost, behind := func(g placement.GroupID) bool { return slices.Contains(lost, g) }, s.behind(table)
-	if backup == nil || !backup.IsOf(s.newest.Cluster) { // The cluster's own is from after its restore, or of nothing.
-		a.reclosed = slices.DeleteFunc(slices.Clone(lost), func(g placement.GroupID) bool { return g == placement.Meta || !s.missedClose(g) })
-	}
-	for i, t := range s.traces(table) {
+	a.restore = s.judgeRestore(lost)
+	a.reclosed = slices.DeleteFunc(slices.Clone(lost), func(g placement.GroupID) bool { return g == placement.Meta || !a.restore.recloses(s.inventories[g]) })
+	for i, t := range s.traces(table, a.restore) {
 		slot := uint16(i)
 		listed := table.GroupOf(slot)
 		c := placement.Correction{SlotRange: placement.SlotRange{First: slot, Last: slot, Group: listed}}
@@ -62,7 +64,7 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 		case !isLost(c.Group), slices.Contains(a.reclosed, c.Group):
 		case t.holder == 0 || !isLost(t.holder) || slices.Contains(a.reclosed, t.holder):
 			a.filled[c.Group] = a.filled[c.Group].With(slot, c.Group)
-		case backup != nil && s.prefers(backup, slot, t):
+		case backup != nil && s.prefers(backup, a.restore, slot, t):
 			a.filled[c.Group] = a.filled[c.Group].With(slot, c.Group)
 		default:
 			if t.holder != c.Group {

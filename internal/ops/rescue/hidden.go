@@ -16,7 +16,7 @@ import (
 // checkNoHiddenCopy refuses a plan that would destroy such a copy.
 func (p *Plan) checkNoHiddenCopy(ctx context.Context) error {
 	s := p.survey
-	if len(p.filled) == 0 {
+	if len(p.filled) == 0 && len(p.corrections) == 0 {
 		return nil
 	}
 	for g := placement.Meta + 1; int(g) < len(s.newest.Groups); g++ {
@@ -30,7 +30,7 @@ func (p *Plan) checkNoHiddenCopy(ctx context.Context) error {
 			}
 			if p.hasBetterCopy(g, log, in) {
 				return fmt.Errorf("an older log of group %d, on %s, has the last copy of slots that the group has since given away; "+
-					"stop that node, run 'tappet salvage --accept-loss' on its directory alone, start it again, and give the result with --backup; "+
+					"stop that node, run 'tappet salvage --accept-loss' on its directory alone, start it again, and add the result as a further --backup; "+
 					"or, to do without those slots, leave it stopped", g, s.newest.Node(log.ID.Node()).Name)
 			}
 		}
@@ -38,23 +38,33 @@ func (p *Plan) checkNoHiddenCopy(ctx context.Context) error {
 	return nil
 }
 
-// hasBetterCopy reports whether a log has a slot that the plan takes from no log, and that the backup, if any, has in an earlier state.
+// hasBetterCopy reports whether a log has a later copy of some slot than the plan takes from a backup, or from an earlier owner.
 func (p *Plan) hasBetterCopy(g placement.GroupID, log consensus.Survivor, in *kv.Inventory) bool {
-	if in.Restoration.Closed || in.Keys == 0 {
+	if in.Restoration.Closed || in.Keys == 0 || p.restore.eraOf(in) == before {
 		return false
 	}
-	related := p.backup != nil && p.backup.IsOf(p.survey.newest.Cluster)
-	at := backup.Moment{Term: log.End.Term, Time: in.Now}
-	for _, slots := range p.filled {
-		for _, r := range slots {
-			for slot := r.First; slot <= r.Last; slot++ {
-				if tenure, ok := copyIn(in, slot); ok && !(related && p.backup.IsAsNew(slot, g, tenure, at)) {
-					return true
-				}
+	beats := func(r placement.SlotRange, planned func(backup.Copy) bool) bool {
+		c := backup.Copy{Cluster: p.survey.newest.Cluster, Group: g, At: backup.Moment{Term: log.End.Term, Time: in.Now}}
+		for c.Slot = r.First; c.Slot <= r.Last; c.Slot++ {
+			var whole bool
+			if c.Tenure, whole = copyIn(in, c.Slot); whole && !planned(c) {
+				return true
 			}
 		}
+		return false
 	}
-	return false
+	saved := func(c backup.Copy) bool { return p.backup != nil && p.backup.HasAsNew(c) }
+	for _, slots := range p.filled {
+		if slices.ContainsFunc(slots, func(r placement.SlotRange) bool { return beats(r, saved) }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.corrections, func(back placement.Correction) bool {
+		return back.Heir != 0 && p.survey.inventories[back.Group] != nil && beats(back.SlotRange, func(c backup.Copy) bool {
+			kept, _ := copyIn(p.survey.inventories[back.Group], c.Slot)
+			return g == back.Group || !p.kept[back.Group].Has(c.Slot) || kept.Recency() >= c.Tenure.Recency()
+		})
+	})
 }
 
 func copyIn(in *kv.Inventory, slot uint16) (_ kv.Tenure, whole bool) {

@@ -32,7 +32,7 @@ type Plan struct {
 
 // Options are what an operator adds to a plan.
 type Options struct {
-	Backup string // a directory, or "" if there is none
+	Backups []string // directories
 	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them, or they may have a later map.
 	GiveUp []string
 }
@@ -40,8 +40,8 @@ type Options struct {
 // MakePlan looks at the cluster of the node at addr.
 func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Plan, err error) {
 	p = &Plan{admin: a, addr: addr}
-	if o.Backup != "" {
-		if p.backup, err = backup.OpenRefill(ctx, o.Backup, a.Progress); err != nil {
+	if len(o.Backups) > 0 {
+		if p.backup, err = backup.OpenRefill(ctx, a.Progress, o.Backups...); err != nil {
 			return nil, err
 		}
 	}
@@ -110,6 +110,9 @@ func (p *Plan) decide() (err error) {
 	}
 	var backup reserve
 	if p.backup != nil {
+		if err := p.backup.CheckOrdered(s.newest.Cluster); err != nil {
+			return err
+		}
 		backup = p.backup
 	}
 	if p.allotment, err = s.allot(lost, backup); err != nil {
@@ -169,7 +172,7 @@ func (p *Plan) resumeRefill(g placement.GroupID) error {
 		return nil
 	}
 	if p.backup == nil || p.backup.ID() != in.Restoration.Backup {
-		return fmt.Errorf("group %d is being filled from a backup; give that one with --backup, to finish", g)
+		return fmt.Errorf("group %d is being filled from a backup; give the same --backup as before, to finish", g)
 	}
 	for _, run := range in.Tenures {
 		if !run.KeptBy(g) {
@@ -284,7 +287,12 @@ func (p *Plan) errStranded() error {
 	if len(partners) > 0 {
 		advice = fmt.Sprintf(". Groups %s wait with them, because a log that missed a split or a merge has the last copy of other groups' keys", list(partners))
 	}
-	if len(behind)+len(partners) > 0 {
+	if slices.ContainsFunc(behind, func(g placement.GroupID) bool {
+		era := p.restore.eraOf(p.survey.inventories[g])
+		return era == before || era == during
+	}) {
+		advice += ". Some logs lack the end of the cluster's restore, so give the backup from which it was restored, unless you have a later one"
+	} else if len(behind)+len(partners) > 0 {
 		advice += ". 'tappet salvage --accept-loss' can make a backup of what the survivors do have, while they are stopped"
 	}
 	return fmt.Errorf("no node that is up has %s; give a backup with --backup, or bring back one of their nodes before it is given up%s", strings.Join(lacks, ", or "), advice)
@@ -324,17 +332,8 @@ func (p *Plan) Print(out io.Writer) {
 		fmt.Fprintln(out, "\nAny write that only the lost nodes had is lost, even if it was acknowledged. Its seat can then be sold again.")
 		fmt.Fprintln(out, "A write across groups may lose only its part in these, so check for journeys that are half sold.")
 	}
-	if len(p.refilled) > 0 {
-		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and those slots lose every write since %s.\n",
-			list(p.refilled), p.backup.Cluster, p.backup.Started.Format("2006-01-02 15:04:05 MST"))
-		if !p.backup.IsOf(s.newest.Cluster) {
-			fmt.Fprintf(out, "That backup is of another cluster than this one, %s.\n", s.newest.Cluster)
-		}
-		if p.backup.Unproven != "" {
-			fmt.Fprintf(out, "That backup is unproven: %s.\n", p.backup.Unproven)
-		}
-	} else if p.backup != nil && !p.backup.IsOf(s.newest.Cluster) {
-		fmt.Fprintf(out, "The backup is not used. It is of another cluster, %s, and no log is seen to be from before a restore.\n", p.backup.Cluster)
+	if p.backup != nil {
+		p.printBackups(out)
 	}
 	if err := p.errStranded(); err != nil {
 		fmt.Fprintf(out, "Some groups stay stopped: %v.\n", err)
@@ -348,6 +347,31 @@ func (p *Plan) Print(out io.Writer) {
 			names = append(names, s.newest.Node(id).Name)
 		}
 		fmt.Fprintf(out, "These nodes are given up for good: %s. They must be destroyed or powered off, because three that run unseen are a majority.\n", list(names))
+	}
+}
+
+func (p *Plan) printBackups(out io.Writer) {
+	cluster, manifests := p.survey.newest.Cluster, p.backup.Manifests()
+	if len(p.refilled) == 0 {
+		if p.restore.unfinished {
+			fmt.Fprintln(out, "The backup is not used, because the unfinished restore will fill the groups.")
+		} else if !p.backup.IsOf(cluster) {
+			fmt.Fprintf(out, "The backup is not used. It is of another cluster, %s, and no log is seen to be from before a restore.\n", manifests[0].Cluster)
+		}
+		return
+	}
+	for _, m := range manifests {
+		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and those slots lose every write since %s.\n",
+			list(p.refilled), m.Cluster, m.Started.Format("2006-01-02 15:04:05 MST"))
+		if m.Cluster != cluster {
+			fmt.Fprintf(out, "That backup is of another cluster than this one, %s.\n", cluster)
+		}
+		if m.Unproven != "" {
+			fmt.Fprintf(out, "That backup is unproven: %s.\n", m.Unproven)
+		}
+	}
+	if len(manifests) > 1 {
+		fmt.Fprintln(out, "Each slot comes from the backup that has its newest copy.")
 	}
 }
 

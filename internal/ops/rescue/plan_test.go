@@ -115,11 +115,11 @@ func TestAGroupWaitsIfItHasTheLastCopyOfOneThatNeedsABackup(t *testing.T) {
 // takenAt is a backup that has every group as it was at a log time.
 type takenAt time.Duration
 
+func (takenAt) ID() kv.BackupID { return 2 }
+
 func (takenAt) IsOf(string) bool { return true }
 
-func (b takenAt) IsNewer(_ uint16, _ placement.GroupID, _ kv.Tenure, at backup.Moment) bool {
-	return time.Duration(b) > at.Time
-}
+func (b takenAt) HasNewer(c backup.Copy) bool { return time.Duration(b) > c.At.Time }
 
 func TestTheBackupSuppliesWhatALogHasOlderOrInPart(t *testing.T) {
 	closed, restored := kv.Restoration{Backup: 3, Closed: true}, kv.Restoration{Backup: 3}
@@ -210,6 +210,7 @@ func TestAGroupThatMissedAnUnfinishedRestoreIsClosedForIt(t *testing.T) {
 		s.survives(taker, &kv.Tenure{})
 		s.survives(giver, log)
 		s.inventories[taker].Restoration = kv.Restoration{Backup: 3, Closed: true, Progress: 1}
+		s.replicas[taker][0].Serving, s.replicas[taker][0].Margin.Commits = true, true
 		p, state := &Plan{survey: s.survey}, kv.New()
 		if err := p.decide(); err != nil || !slices.Contains(p.loss.Groups, giver) {
 			t.Fatalf("%s: groups %v wait for a backup: %v", name, p.stranded, err)

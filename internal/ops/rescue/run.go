@@ -41,11 +41,11 @@ func (p *Plan) Run(ctx context.Context) error {
 // AwaitsRestore reports whether the cluster stays closed after the plan has been carried out, until its restore is run again.
 func (p *Plan) AwaitsRestore() bool {
 	for g, in := range p.survey.inventories {
-		if in != nil && in.Restoration.Closed && !slices.Contains(p.refilled, placement.GroupID(g)) {
+		if in != nil && p.restore.eraOf(in) == during && p.survey.commits(placement.GroupID(g)) {
 			return true
 		}
 	}
-	return false
+	return p.restore.unfinished
 }
 
 func (p *Plan) refound(ctx context.Context) error {
@@ -115,7 +115,9 @@ func (p *Plan) fitting(g placement.GroupID) kv.Fitting {
 	if slices.Contains(p.refilled, g) {
 		f.Backup, f.Kept = p.backup.ID(), p.kept[g]
 	} else if slices.Contains(p.reclosed, g) {
-		f.Backup = p.survey.unfinishedRestore()
+		f.Backup = p.restore.backup
+	} else {
+		f.Record = p.restore.recordFor(p.survey.inventories[g])
 	}
 	return f
 }

@@ -40,6 +40,8 @@ type story struct {
 	undone map[[2]int]bool // the slots and values that an earlier loss has taken out of the history
 	backup *backup.Refill
 	saved  map[uint16]int // what that has
+
+	fillsLast bool // Groups stay closed until all have been founded again, and are not filled one by one.
 }
 
 type storyGroup struct {
@@ -269,7 +271,7 @@ func (s *story) takeBackup() (whole bool) {
 		}
 	}
 	dir := s.TempDir()
-	s.must(backup.Write(dir, &backup.Manifest{Cluster: "c", Groups: storyGroups}, func(w *backup.Writer) error {
+	s.must(backup.Write(dir, &backup.Manifest{Cluster: s.newest().Cluster, Groups: storyGroups}, func(w *backup.Writer) error {
 		for g := placement.GroupID(1); g <= storyGroups; g++ {
 			if s.newest().Lives(g) {
 				s.must(w.Add(g, s.groups[g].now.Freeze(), s.groups[g].term))
@@ -280,7 +282,7 @@ func (s *story) takeBackup() (whole bool) {
 	}))
 	if whole {
 		var err error
-		s.backup, err = backup.OpenRefill(s.Context(), dir, nil)
+		s.backup, err = backup.OpenRefill(s.Context(), nil, dir)
 		s.must(err)
 		s.saved = map[uint16]int{}
 		s.must(backup.Read(s.Context(), dir, func(item kv.Item) { s.saved[item.Slot], _ = strconv.Atoi(string(item.Value)) }))
@@ -387,13 +389,23 @@ func (s *story) refound(p *Plan, id placement.GroupID) {
 	}
 	order.prepare(g.now, s.newest())
 	g.lost, g.term, g.log = false, g.term+termsSkipped, nil
+	if s.fillsLast {
+		g.log = []*kv.Frozen{g.now.Freeze()}
+	} else {
+		s.refill(p, id)
+	}
+}
+
+func (s *story) refill(p *Plan, id placement.GroupID) {
 	s.commit(id, func(d *kv.Draft) {
 		for _, slot := range watched {
 			if p.filled[id].Has(slot) {
 				put(d, slot, s.saved[slot])
 			}
 		}
-		d.SetRestoration(kv.Restoration{Backup: order.Backup})
+		if slices.Contains(p.refilled, id) {
+			d.SetRestoration(kv.Restoration{Backup: p.backup.ID()})
+		}
 	})
 }
 

@@ -1,0 +1,119 @@
+package rescue
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// These are the records of a log that ended at each step of a restore.
+var (
+	justClosed, filling   = kv.Restoration{Backup: 3, Closed: true}, kv.Restoration{Backup: 3, Closed: true, Progress: 1}
+	opened, openedAtFirst = kv.Restoration{Backup: 3, Progress: int64(kv.Opened)}, kv.Restoration{Backup: 3}
+)
+
+// A restoreCase has the coordinator's log, and that of the second group, which is lost. They are on different nodes.
+type restoreCase struct {
+	coordinator, log *kv.Inventory
+	bothLost         bool
+	backup           reserve
+}
+
+func logWith(r kv.Restoration, keys int) *kv.Inventory {
+	return &kv.Inventory{Restoration: r, Keys: keys, Now: time.Minute}
+}
+
+func withSlots(stage kv.Stage, in *kv.Inventory) *kv.Inventory {
+	in.Tenures = []kv.TenureRun{{SlotRange: newScene().handoff.SlotRange, Tenure: kv.Tenure{Stage: stage, Version: 2, Partner: taker}}}
+	return in
+}
+
+func (c restoreCase) plan(t *testing.T) *Plan {
+	s, lost := newScene(), []placement.GroupID{giver}
+	if s.newest.Handoffs = nil; c.bothLost {
+		lost = append(lost, taker)
+	}
+	for g, in := range []*kv.Inventory{taker: c.coordinator, giver: c.log} {
+		if g := placement.GroupID(g); in != nil {
+			s.survives(g, &kv.Tenure{})
+			s.inventories[g], s.replicas[g][0].Replica.ID = in, membership.Founder(placement.NodeID(g))
+		}
+	}
+	a, err := s.allot(lost, c.backup)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Plan{survey: s.survey, allotment: a}
+}
+
+// fate says what becomes of the second group.
+func (c restoreCase) fate(t *testing.T) string {
+	switch p := c.plan(t); {
+	case slices.Contains(p.reclosed, giver):
+		return "emptied"
+	case slices.Contains(p.stranded, giver):
+		return "stopped"
+	case p.filled[giver] != nil:
+		return "filled"
+	}
+	return "kept"
+}
+
+func TestALogIsPlacedBeforeDuringOrAfterTheRestore(t *testing.T) {
+	var none kv.Restoration
+	refilled, old := kv.Restoration{Backup: 4}, ofAnother{}
+	for name, tc := range map[string]struct {
+		restoreCase
+		want string
+	}{
+		// B1080: the coordinator's survivor died during a restore that has long been over.
+		"a later split's group":     {restoreCase{logWith(filling, 1), withSlots(kv.Taken, logWith(none, 1)), true, nil}, "kept"},
+		"the same, with the backup": {restoreCase{logWith(filling, 1), withSlots(kv.Taken, logWith(none, 1)), true, old}, "kept"},
+		"a group refilled since":    {restoreCase{logWith(filling, 1), withSlots(kv.Taken, logWith(refilled, 1)), true, nil}, "kept"},
+		"a group whose cell is off": {restoreCase{logWith(filling, 1), nil, true, nil}, "stopped"},
+		// B1081: nothing that is current shows that the restore can be run again.
+		"only old logs are closed":   {restoreCase{logWith(filling, 1), logWith(filling, 1), true, nil}, "stopped"},
+		"the coordinator has no log": {restoreCase{nil, logWith(filling, 1), true, takenAt(0)}, "filled"},
+		"all were lost in the midst": {restoreCase{logWith(filling, 1), logWith(filling, 1), true, old}, "filled"},
+		"all were lost as it began":  {restoreCase{logWith(justClosed, 0), logWith(none, 0), true, nil}, "stopped"},
+
+		"the restore is under way":        {restoreCase{logWith(filling, 1), logWith(filling, 1), false, nil}, "kept"},
+		"the log has missed that":         {restoreCase{logWith(filling, 1), logWith(none, 0), false, takenAt(0)}, "emptied"},
+		"a client's write has stopped it": {restoreCase{logWith(justClosed, 0), logWith(none, 1), false, old}, "kept"},
+		"it has yet to close the rest":    {restoreCase{logWith(none, 0), logWith(justClosed, 0), false, old}, "kept"},
+
+		// B1048
+		"an emptied group of a later split": {restoreCase{logWith(opened, 1), withSlots(kv.Taken, logWith(opened, 0)), false, old}, "kept"},
+		"one of an earlier split":           {restoreCase{logWith(opened, 1), withSlots(kv.Taken, logWith(none, 0)), false, old}, "filled"},
+		"the same, with no backup":          {restoreCase{logWith(opened, 1), withSlots(kv.Taken, logWith(none, 0)), false, nil}, "stopped"},
+	} {
+		if got := tc.fate(t); got != tc.want {
+			t.Errorf("%s: the group is %s, and should be %s", name, got, tc.want)
+		}
+	}
+}
+
+// No backup would fill it, so nothing would ever open it.
+func TestAGroupWithNoSlotsIsNotFoundedClosedForARestoreThatIsOver(t *testing.T) {
+	p, state := restoreCase{coordinator: logWith(opened, 1), log: logWith(filling, 0)}.plan(t), kv.New()
+	p.table = p.table.After(newScene().handoff)
+	state.CloseFor(filling.Backup)
+	(&refounding{Refounding: consensus.Refounding{Group: giver}, Fitting: p.fitting(giver)}).prepare(state, p.survey.newest)
+	if state.Restoration().Closed || p.AwaitsRestore() {
+		t.Errorf("it is founded with %+v", state.Restoration())
+	}
+}
+
+// Its log is just like that of a group which was added before the restore, on a node that then missed it.
+func TestAnEmptiedGroupThatTheFirstReleaseAddedAfterARestoreStaysEmpty(t *testing.T) {
+	known.Bug(t, 1048, "the group is filled")
+	if fate := (restoreCase{logWith(openedAtFirst, 1), withSlots(kv.Taken, logWith(kv.Restoration{}, 0)), false, ofAnother{}}).fate(t); fate != "kept" {
+		t.Errorf("the group is %s", fate)
+	}
+}
