@@ -53,7 +53,7 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 			m.config.Log.Info("cannot join yet", "through", addr, "reason", err)
 		}
 	}
-	go m.callRoll(ctx, seeds)
+	m.callRoll(ctx, seeds)
 	return m.admission, m.checkStillAlone(ctx, seeds)
 }
 

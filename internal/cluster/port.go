@@ -294,16 +294,7 @@ func (m *Member) DialStream(ctx context.Context, to placement.NodeID) (net.Conn,
 	if a.Error != errStarting.Error() && a.Error != errNoCluster.Error() && !errors.Is(ctx.Err(), context.Canceled) {
 		m.outages.note(m.config.Log, to, addr, err)
 	}
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-m.rollCalled:
-		return conn, nil
-	case <-ctx.Done():
-		conn.Close()
-		return nil, ctx.Err()
-	}
+	return conn, err
 }
 
 // Streams is where the connections made by other nodes' DialStream arrive.

@@ -9,16 +9,16 @@ import (
 )
 
 // Nodes that `tappet recover` gave up may be started together, and hear each other sooner than the survivors. So a node that
-// starts sends nothing for its replicas until it has asked the others whether it was given up (F12 of spec/recover.md).
+// starts serves no client until it has asked the others whether it was given up (F12 of spec/recover.md).
 
 const (
-	// rollCallMax is three round trips of 500 ms, for TCP, TLS and the hello. The disk is read meanwhile.
+	// rollCallMax is three round trips of 500 ms, for TCP, TLS and the hello. The disk is read and leaders are elected meanwhile.
 	rollCallMax = 1500 * time.Millisecond
 	// Every survivor knows of a recovery, so a large cluster need not be asked in full.
 	rollCallNodesMax = 64
 )
 
-// callRoll ends the roll call once each peer has answered or failed to, unless one says that this node was given up.
+// callRoll begins the roll call, which ends once each peer has answered or failed to, unless one says that this node was given up.
 // A welcome from a peer that is past its own ends it sooner; see dial.
 func (m *Member) callRoll(ctx context.Context, seeds []string) {
 	var addrs []string
@@ -42,10 +42,15 @@ func (m *Member) callRoll(ctx context.Context, seeds []string) {
 			}
 		})
 	}
-	defer time.AfterFunc(rollCallMax, m.endRollCall).Stop()
-	asking.Wait()
-	m.endRollCall()
+	time.AfterFunc(rollCallMax, m.endRollCall)
+	go func() {
+		asking.Wait()
+		m.endRollCall()
+	}()
 }
+
+// MayServe returns a channel that is closed once the roll call is over.
+func (m *Member) MayServe() <-chan struct{} { return m.rollCalled }
 
 func (m *Member) endRollCall() { m.rollCall.Do(func() { close(m.rollCalled) }) }
 

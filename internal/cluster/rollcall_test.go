@@ -12,7 +12,7 @@ import (
 )
 
 // Nodes 2 and 3 answer at once, and the others as each case says.
-func TestANodeAsksWhetherItWasGivenUpBeforeItsReplicasSpeak(t *testing.T) {
+func TestANodeAsksWhetherItWasGivenUpBeforeItServes(t *testing.T) {
 	const never = time.Minute
 	starting := answer{CallsRoll: true}
 	for name, tc := range map[string]struct {
@@ -58,8 +58,12 @@ func TestANodeAsksWhetherItWasGivenUpBeforeItsReplicasSpeak(t *testing.T) {
 			if _, err := m.Admission(ctx); err != nil {
 				t.Fatal(err)
 			}
-			if _, err := m.DialStream(ctx, 2); time.Since(start) != tc.waits || (err != nil) != (tc.waits == never) {
-				t.Errorf("%s: a stream took %v: %v", name, time.Since(start), err)
+			select {
+			case <-m.MayServe():
+			case <-ctx.Done():
+			}
+			if time.Since(start) != tc.waits {
+				t.Errorf("%s: it has waited for %v", name, time.Since(start))
 			}
 			time.Sleep(never)
 		})

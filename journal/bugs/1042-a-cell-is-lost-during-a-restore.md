@@ -7,7 +7,7 @@
 **Cause.** A recovery knew of an unfinished restore only in the groups whose own logs showed it.
 
 **Fix.** If a group that has its majority is closed for a restore, a group with no log of that restore is founded empty and closed for it too.
-The first fix also believed the logs of lost groups, which caused [B1080](1080-an-old-log-reopens-the-restore.md) and [B1081](1081-closed-for-a-restore-that-is-over.md).
+The first fix also believed the logs of lost groups, which caused [B1160](1160-an-old-log-reopens-the-restore.md) and [B1161](1161-closed-for-a-restore-that-is-over.md).
 
 **Test:** `TestAGroupThatMissedAnUnfinishedRestoreIsClosedForIt`.
 

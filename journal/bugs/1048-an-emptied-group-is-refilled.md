@@ -8,7 +8,7 @@
 
 **Fix.** A taker inherits its giver's record of the restore. At level 11, where every node does that, the restore notes it as it opens each group. An empty log with no record is then known to be from before.
 
-The first fix only guessed: a log was current if one of its nodes had the newest log of a restored group. That failed for a cell that was added later, and held only the groups of later splits.
+The first fix only guessed: a log was current if one of its nodes had the newest log of a restored group. That failed for a cell that was added later, and held only the groups of later splits: 134 of 300 deleted keys came back.
 
 **What is left.** That guess still serves for a cluster that release 1.0 has both restored and split. Its emptied group has the same log as one that was added before the restore, on a node that then missed it, so no rule is right for both.
 To keep both would bring back B972. The plan names the groups that it will fill, and they stay empty if the old cluster's backup is not given.

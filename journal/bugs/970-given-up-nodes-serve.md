@@ -7,12 +7,15 @@ If they could reach the others but only slowly, they served until the first answ
 
 **Cause.** They are a majority of the old groups. Only another node can tell them of the recovery.
 
-**Fix of the slow case.** A node that starts first asks its peers whether it was given up, while it reads its disk. Until then it sends nothing for its replicas (F12 of [spec/recover.md](../../spec/recover.md)).
+**Fix of the slow case.** A node that starts first asks its peers whether it was given up, while it reads its disk. Until then it serves no client (F12 of [spec/recover.md](../../spec/recover.md)).
+At round trips of 400 ms from the survivors, the three had sold all nine seats again, and now sell none.
 
-**Cost.** If all of a node's peers are starting too, and one of them is silent, it waits for up to 1.5 s. A restart beside a running node waits for nothing. The hello has one more purpose, and its answer one more field, which release 1.0 tolerates.
+The first version held back the replicas' messages instead, so that the election came after the wait. Three nodes that started beside two silent machines then served after 4.9 s, not 3.7 s, at round trips of 400 ms.
+
+**Cost.** If all of a node's peers are starting too, and one of them is silent, it waits for up to 1.5 s. In that case three nodes served after 1.6 s, not 0.4 s, on a quick network, and after 3.9 s at round trips of 400 ms. A restart beside a running node waits for nothing. The hello has one more purpose, and its answer one more field, which release 1.0 tolerates.
 
 **Why the cut has no fix.** Take two runs. In one, three nodes were stopped and given up, and start behind a cut. In the other, all five were stopped, and the other two never come back.
 The three have the same disks and get the same messages in both, so they act alike, and in the second they must serve. Any longer wait only moves the line, which is now at answers that take over 1.5 s.
 To wait for a vouch whenever a bare majority starts would give up that promise, and three that had only been paused or cut off would still serve.
 
-**Tests:** `TestANodeAsksWhetherItWasGivenUpBeforeItsReplicasSpeak`. `open.TestGivenUpNodesServe` shows the cut, and is marked as expected to fail.
+**Tests:** `TestANodeAsksWhetherItWasGivenUpBeforeItServes`. `open.TestGivenUpNodesServe` shows the cut, and is marked as expected to fail.

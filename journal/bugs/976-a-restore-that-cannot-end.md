@@ -11,4 +11,4 @@ By reading, a group that was recovered from a log from before the restore also s
 
 **Test:** `TestAGroupThatMissedAnUnfinishedRestoreIsClosedForIt`.
 
-**Cost.** It caused [B1080](1080-an-old-log-reopens-the-restore.md) and [B1081](1081-closed-for-a-restore-that-is-over.md).
+**Cost.** It caused [B1160](1160-an-old-log-reopens-the-restore.md) and [B1161](1161-closed-for-a-restore-that-is-over.md).

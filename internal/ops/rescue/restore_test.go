@@ -72,12 +72,12 @@ func TestALogIsPlacedBeforeDuringOrAfterTheRestore(t *testing.T) {
 		restoreCase
 		want string
 	}{
-		// B1080: the coordinator's survivor died during a restore that has long been over.
+		// B1160: the coordinator's survivor died during a restore that has long been over.
 		"a later split's group":     {restoreCase{logWith(filling, 1), withSlots(kv.Taken, logWith(none, 1)), true, nil}, "kept"},
 		"the same, with the backup": {restoreCase{logWith(filling, 1), withSlots(kv.Taken, logWith(none, 1)), true, old}, "kept"},
 		"a group refilled since":    {restoreCase{logWith(filling, 1), withSlots(kv.Taken, logWith(refilled, 1)), true, nil}, "kept"},
 		"a group whose cell is off": {restoreCase{logWith(filling, 1), nil, true, nil}, "stopped"},
-		// B1081: nothing that is current shows that the restore can be run again.
+		// B1161: nothing that is current shows that the restore can be run again.
 		"only old logs are closed":   {restoreCase{logWith(filling, 1), logWith(filling, 1), true, nil}, "stopped"},
 		"the coordinator has no log": {restoreCase{nil, logWith(filling, 1), true, takenAt(0)}, "filled"},
 		"all were lost in the midst": {restoreCase{logWith(filling, 1), logWith(filling, 1), true, old}, "filled"},

@@ -1,6 +1,6 @@
-# B1161. A cluster could never be backed up once group 1 had lost its record of the restore
+# B1163. A cluster could never be backed up once group 1 had lost its record of the restore
 
-**Found by:** a model that read the backup while it fixed B1080. It was shown only in a unit test.
+**Found by:** a model that read the backup while it fixed B1160. It was shown only in a unit test.
 
 **How it showed.** Group 1 had no record of the restore, as after a recovery from an older log, and another group had one. Every backup failed with "the cluster was restored meanwhile".
 

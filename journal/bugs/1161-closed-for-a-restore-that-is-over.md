@@ -1,11 +1,11 @@
-# B1081. `recover` closed a cluster for a restore that had long been over
+# B1161. `recover` closed a cluster for a restore that had long been over
 
 **Found by:** a model that tested the fix of [B976](976-a-restore-that-cannot-end.md). Its script was lost, so the case was worked out again from the code, and may not be the very same.
 
 **How it showed.** The only survivor had died during the cluster's restore. `recover` with no backup founded every group closed, and asked for that restore to be run again. The operator had only a later backup by then.
 `restore` refused it as a different one, and `recover` found nothing to recover.
 
-**Cause.** As in [B1080](1080-an-old-log-reopens-the-restore.md), a lost group's log was believed about the present.
+**Cause.** As in [B1160](1160-an-old-log-reopens-the-restore.md), a lost group's log was believed about the present.
 
 **Fix.** Such a log has no whole copy, so its group waits for any backup. Two more ways to stay closed for good went with it:
 

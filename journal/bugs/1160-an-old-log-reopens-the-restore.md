@@ -1,9 +1,9 @@
-# B1080. An old log made `recover` empty groups that had current data
+# B1160. An old log made `recover` empty groups that had current data
 
 **Found by:** a model that tested the fix of [B976](976-a-restore-that-cannot-end.md). Its script was lost, so the case was worked out again from the code, and may not be the very same.
 
 **How it showed.** A node of group 1's cell died during a restore. The restore finished, and the cluster was split and sold more seats. That node was later its cell's only survivor, while two nodes of the other cell had current logs.
-`recover` discarded the logs of the groups that the split had added. It would also have emptied the groups of a cell that was only switched off, with no backup.
+`recover` discarded the logs of the groups that the split had added, and 240 of the 500 later sales that those nodes held were lost. It would also have emptied the groups of a cell that was only switched off, with no backup.
 
 **Cause.** Group 1's newest log was closed, so the restore passed for unfinished. Every log with no record of that restore then passed for an older one.
 Three functions each guessed part of this, from keys, tenures and neighbouring logs.
@@ -17,4 +17,4 @@ and would tell nothing once the restored groups' own logs were gone. Both were o
 **Tests:** `TestALogIsPlacedBeforeDuringOrAfterTheRestore`, and the seeded `TestEachSlotOfARestoredClusterStaysAsNewAsItsBestSurvivingCopy`.
 The latter showed that a refill can replace the last record of the restore, so keys that came from the given backup no longer count as the cluster's own.
 
-**Cost.** See [B1081](1081-closed-for-a-restore-that-is-over.md). A handoff's Begin carries a few bytes, which release 1.0 ignores.
+**Cost.** See [B1161](1161-closed-for-a-restore-that-is-over.md). A handoff's Begin carries a few bytes, which release 1.0 ignores.

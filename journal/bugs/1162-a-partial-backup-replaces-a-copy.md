@@ -1,4 +1,4 @@
-# B1160. A partial backup passed for a newer copy of slots that it lacked
+# B1162. A partial backup passed for a newer copy of slots that it lacked
 
 **Found by:** a model that read the refill while it fixed B1050. It was shown only in a unit test.
 
