@@ -58,6 +58,7 @@ type Call struct {
 	recorded   func(history.Op) // takes its end, if it is being recorded
 
 	isReceipt bool // It takes none of the PendingMax places. See acknowledge.
+	isOverdue bool // See overdue.go.
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -215,6 +216,10 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 func (c *Client) send(call *Call, now time.Time) {
 	if call.lacksRoom() {
 		call.cause = ErrOverloaded
+		c.rest(call, now.Add(backoffMin))
+		return
+	}
+	if c.overdue.holdsUp(call) {
 		c.rest(call, now.Add(backoffMin))
 		return
 	}

@@ -120,6 +120,7 @@ type Client struct {
 	reading chan struct{} // see readingMax
 
 	outboxBytes atomic.Int64 // see outboxBytesMax
+	overdue     overdue
 	losses      Losses
 
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by

@@ -10,15 +10,14 @@ import (
 
 	typed "github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // outboxBytesMax bounds the messages that a client is passing on. Beyond it, they are reported as lost.
 const outboxBytesMax = 64 << 20
 
 // passOn publishes the messages that came with a call's reply, and then ends the call. It is done, whatever becomes of them,
-// but the subscribers are told of any that may not have arrived.
-//
-// If the leader sent them, one that had been paused could do so long after a resend of the call had been answered, and so after its caller's later messages.
+// but the subscribers are told of any that may never arrive. See also overdue.go.
 func (c *Client) passOn(call *Call, outbox resp.Outbox) {
 	bytes := int64(len(outbox))
 	end := func() {
@@ -37,7 +36,9 @@ func (c *Client) passOn(call *Call, outbox resp.Outbox) {
 	left.Store(int64(len(batches)))
 	for _, batch := range batches {
 		next := &Call{Batch: batch, Caller: call.Caller, Deadline: call.deadline, Finished: func(sent *Call) {
-			if sent.Outcome != Done || hasError(&batch.Reply) {
+			if ranOut := errors.Is(sent.Err, context.DeadlineExceeded) || errors.Is(sent.Err, context.Canceled); ranOut && hasRelayID(batch) {
+				c.keepRelaying(batch)
+			} else if sent.Outcome != Done || hasError(&batch.Reply) {
 				c.losses.Report(c.ctx, batch.Slot, c.Go)
 			}
 			if left.Add(-1) == 0 {
@@ -49,6 +50,12 @@ func (c *Client) passOn(call *Call, outbox resp.Outbox) {
 			c.start(next, now)
 		}
 	}
+}
+
+// hasRelayID reports whether a batch of an outbox is safe to send again. Before format.Second, it is a plain PUBLISH.
+func hasRelayID(batch *resp.Batch) bool {
+	d := wire.NewDecoder(batch.Commands)
+	return d.Count() > 2 && string(d.Bytes()) == "relay"
 }
 
 func hasError(values *typed.Values) bool {

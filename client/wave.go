@@ -53,7 +53,7 @@ func (c *Client) GoAll(calls []*Call) {
 		switch err := c.prepare(call); {
 		case err != nil:
 			c.endings.add(func() { c.fail(call, err) })
-		case call.blocked() || call.lacksRoom() || c.over(call, now) != nil:
+		case call.blocked() || call.lacksRoom() || c.overdue.holdsUp(call) || c.over(call, now) != nil:
 			c.start(call, now)
 		default:
 			call.queuedAt = now

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,6 +149,47 @@ func TestAnUnansweredRequestsMessagesOutlastItsLeader(t *testing.T) {
 	sellAndDropTheReply(t, leader.Addr, "ann")
 	leader.Kill()
 	sub.expect("pmessage s* sales ann")
+}
+
+// A censoredConn fails the writes that its function refuses.
+type censoredConn struct {
+	net.Conn
+	refuses func(written string) bool
+}
+
+func (c censoredConn) Write(b []byte) (int, error) {
+	if c.refuses(string(b)) {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(b)
+}
+
+// B1197.
+func TestSubscriptionsOutlastARelayThatIsOverdue(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{})
+	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	ctx, giveUp := context.WithCancel(t.Context())
+	var healed atomic.Bool
+	refuses := func(written string) bool {
+		refused := !healed.Load() && strings.Contains(written, command.Relay)
+		if refused {
+			giveUp()
+		}
+		return refused
+	}
+	store, err := client.Dial(t.Context(), client.Options{Addrs: s.Addrs(), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return censoredConn{conn, refuses}, err
+	}})
+	e2e.NoError(t, err)
+	defer store.Close()
+	_, err = store.Eval(ctx, client.NewScript("redis.call('PUBLISH', 'sales', 'ann')"), []string{"seat"})
+	e2e.NoError(t, err)
+	healed.Store(true)
+	_, err = store.Send(t.Context(), "PUBLISH", "sales", "bob")
+	e2e.NoError(t, err)
+	sub.expect("message sales ann", "message sales bob")
 }
 
 // B1025.
