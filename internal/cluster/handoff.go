@@ -88,11 +88,10 @@ type sentStep struct {
 type courier struct {
 	*Member
 	handoff.Gauge
-	ctx      context.Context
-	conn     net.Conn
-	connTo   placement.NodeID
-	hint     placement.NodeID // The node that last answered has named this one as the leader.
-	silences int              // Each step that gets no answer sends the following ones by the next way.
+	ctx    context.Context
+	conn   net.Conn
+	connTo placement.NodeID
+	route  handoff.Route
 }
 
 func (c *courier) Random() uint64 { return rand.Uint64() }
@@ -111,19 +110,14 @@ func (c *courier) AskGiver(step command.Step) handoff.Answer {
 }
 
 func (c *courier) AskTaker(step command.Step) command.Verdict {
-	v := c.View()
-	leader := cmp.Or(c.hint, v.Leaders[step.To])
-	ways := waysTo(v, step.To, leader)
-	sent, first := sentStep{Step: step}, ways[c.silences%len(ways)]
+	leader, first := c.route.Next(c.View(), step.To)
+	sent := sentStep{Step: step}
 	if first != leader {
 		sent.For = leader
 	}
 	began := time.Now()
 	answer := c.exchange(first, sent)
 	c.Note(len(step.Data), time.Since(began), answer.Verdict != 0)
-	if answer.Silent {
-		c.silences++
-	}
 	if answer.Verdict != 0 {
 		if answer.Verdict == command.Agreed {
 			c.movers.noRoom.Delete(step.Group)
@@ -131,22 +125,10 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 		return answer.Verdict
 	}
 	c.hangUp()
-	if answer.Leader == 0 || c.hint != 0 {
+	if c.route.Failed(answer.Silent, answer.Leader) {
 		pause.For(c.ctx, stepPause)
 	}
-	c.hint = answer.Leader
 	return 0
-}
-
-// waysTo returns the nodes to which a step for a group's leader can be handed: that leader, and then the group's other nodes.
-func waysTo(v *placement.View, g placement.GroupID, leader placement.NodeID) []placement.NodeID {
-	ways := []placement.NodeID{leader}
-	for _, id := range v.Map.Groups[g].Holders() {
-		if leader != v.Self && id != leader && id != v.Self && !v.Peer(id).Down {
-			ways = append(ways, id)
-		}
-	}
-	return ways
 }
 
 func (c *courier) exchange(to placement.NodeID, step sentStep) (answer stepAnswer) {

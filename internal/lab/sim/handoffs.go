@@ -57,7 +57,7 @@ func handedOver(e kv.Effect) bool {
 func (s *simulation) startRoaming() { s.roamEvery(300 * ms) }
 
 func (s *simulation) roamEvery(gap time.Duration) {
-	s.roaming = roamingTags
+	s.roaming, s.slotsServed = roamingTags, slices.Repeat([]slotService{{s.now, s.now}}, len(roamingTags))
 	for _, tag := range roamingTags {
 		hint := s.machines[0]
 		s.every(s.about(callGap), func() {

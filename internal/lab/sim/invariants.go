@@ -28,6 +28,7 @@ type audit struct {
 	marks        map[string]int
 	maps         map[uint64]*placement.Map // by version
 	slotVersions map[uint16]uint64         // the latest at which each roaming slot has been served
+	slotsServed  []slotService             // by roaming tag
 	// contentSince is when the latest round of steering began that left the map as it was.
 	contentSince time.Duration
 }
@@ -230,6 +231,7 @@ func (s *simulation) auditServed(a *attempt) {
 	s.notePrompt(a)
 	if a.roams() {
 		s.auditOwner(a)
+		s.noteSlotServed(a)
 	}
 	if l := &s.ledgers[a.Group]; a.Kind == history.Get {
 		l.readAt = s.now

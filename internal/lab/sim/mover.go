@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -17,11 +18,12 @@ import (
 // runs as a coroutine, which is resumed when the step that it waits for has ended.
 type courier struct {
 	*process
+	route   handoff.Route
 	suspend func(struct{}) bool
 	resume  func() (struct{}, bool)
 }
 
-const stepTimeout, stepPause = 2 * sec, 50 * ms
+const stepTimeout, stepPause = 2500 * ms, 50 * ms
 
 // startMovers is called with each view.
 func (p *process) startMovers() {
@@ -79,7 +81,7 @@ func (c *courier) Allowance() int { return math.MaxInt }
 
 func (c *courier) AskGiver(step command.Step) (answer handoff.Answer) {
 	c.await(time.Hour, func(done func()) {
-		c.takeStep(step.Group, step, func(a handoff.Answer) { answer = a; done() })
+		c.takeStep(step.Group, step, func(req *group.Request) { answer = handoff.AnswerTo(req); done() })
 	})
 	if step.Name == command.Survey && answer.Shipment != nil && answer.Given {
 		c.sim.marks["handoff resumed after its Give"]++
@@ -91,22 +93,49 @@ func (c *courier) AskGiver(step command.Step) (answer handoff.Answer) {
 }
 
 func (c *courier) AskTaker(step command.Step) command.Verdict {
-	s, to := c.sim, c.sim.machine(c.view.Leaders[step.To])
+	s, known := c.sim, c.view.Leaders[step.To]
+	leader, first := c.route.Next(c.view, step.To)
+	to, via := s.machine(leader), s.machine(first)
 	step.Data = bytes.Clone(step.Data)
-	var verdict command.Verdict
+	var answer *group.Request
+	waiting := true
 	c.await(stepTimeout, func(done func()) {
-		s.carry(c.machine, to, func(p *process) {
-			p.takeStep(step.To, step, func(a handoff.Answer) {
-				s.carry(to, c.machine, func(*process) { verdict = a.Verdict; done() })
+		s.carryAlong(c.machine, via, to, func(p *process) {
+			p.takeStep(step.To, step, func(req *group.Request) {
+				s.carryAlong(to, via, c.machine, func(*process) { answer = req; done() })
 			})
 		})
 		s.mayRepeat(step.To, step)
+		var watchLeader func()
+		watchLeader = func() {
+			if c.view.Leaders[step.To] != known {
+				done()
+			} else if waiting && c.machine.process == c.process {
+				s.after(stepPause, watchLeader)
+			}
+		}
+		s.after(stepPause, watchLeader)
 	})
+	waiting = false
 	s.replayParts(step)
-	if verdict == 0 {
+	heard := cmp.Or(answer, new(group.Request))
+	verdict := handoff.AnswerTo(heard).Verdict
+	if verdict != 0 && via != to {
+		s.marks["step went round"]++
+	}
+	if verdict == 0 && c.route.Failed(answer == nil, heard.Leader) {
 		c.await(stepPause, func(func()) {})
 	}
 	return verdict
+}
+
+// carryAlong goes directly if via is one of the ends.
+func (s *simulation) carryAlong(from, via, to *machine, arrive func(*process)) {
+	if via == from || via == to {
+		s.carry(from, to, arrive)
+	} else {
+		s.carry(from, via, func(*process) { s.carry(via, to, arrive) })
+	}
 }
 
 // mayRepeat sometimes delivers a step again much later, as a process might that was paused.
@@ -131,12 +160,12 @@ func (s *simulation) replayParts(sent command.Step) {
 
 func (s *simulation) repeat(g placement.GroupID, step command.Step) {
 	if leader, _ := s.leader(int(g)); leader != nil {
-		leader.process.takeStep(g, step, func(handoff.Answer) {})
+		leader.process.takeStep(g, step, func(*group.Request) {})
 	}
 }
 
-func (p *process) takeStep(g placement.GroupID, step command.Step, ended func(handoff.Answer)) {
+func (p *process) takeStep(g placement.GroupID, step command.Step, ended func(*group.Request)) {
 	req := &group.Request{Group: g, Batch: step.Batch()}
-	req.Caller = answered(func() { ended(handoff.AnswerTo(req)) })
+	req.Caller = answered(func() { ended(req) })
 	p.input(func() { p.engine.Submit(req) })
 }

@@ -49,6 +49,7 @@ type survey struct {
 	copying bool                                            // a snapshot is on its way
 	moving  []bool                                          // by group
 	needs   [][]need                                        // by group
+	roamed  []placement.GroupID                             // see roamedGroups
 }
 
 // A need is one set of voters, and where those of them are that have their data.
@@ -122,6 +123,9 @@ func (l *link) sound() bool {
 
 func (s *simulation) survey() *survey {
 	v := &survey{at: s.now, steady: s.steady, needs: make([][]need, s.groups)}
+	if s.slotsServed != nil {
+		v.roamed = s.roamedGroups()
+	}
 	well := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return !m.well() || len(s.withheld) > 0 })
 	for _, m := range well {
 		if m.syncTime != s.sync {
@@ -196,22 +200,33 @@ func (s *simulation) auditExcuses(surveys []*survey, limit time.Duration, slowne
 			continue
 		}
 		if set := s.quorumIn(g, slownessMax, surveys...); set != 0 {
-			quorum := slices.DeleteFunc(s.allBut(), func(m *machine) bool { return set&m.bit() == 0 })
-			s.violated("a quorum did not serve within %v s: group %d had %v since %v\n%s", limit.Seconds(), g, quorum, surveys[0].at, s.describe())
+			s.violated("a quorum did not serve within %v s: group %d had %v since %v\n%s", limit.Seconds(), g, s.machinesIn(set), surveys[0].at, s.describe())
 		}
 	}
+	s.auditSlots(surveys, limit, slownessMax)
+}
+
+func (s *simulation) machinesIn(set nodeSet) []*machine {
+	return slices.DeleteFunc(s.allBut(), func(m *machine) bool { return set&m.bit() == 0 })
 }
 
 // quorumIn returns machines that were a quorum of the group in each survey, and have run ever since; or none.
 func (s *simulation) quorumIn(g int, slownessMax float64, surveys ...*survey) nodeSet {
+	return s.quorumOfAll([]int{g}, slownessMax, surveys...)
+}
+
+func (s *simulation) quorumOfAll(groups []int, slownessMax float64, surveys ...*survey) nodeSet {
 	var all nodeSet
 	for _, m := range s.machines {
-		if m.replica(g) != nil && m.process.runningSince <= surveys[0].at {
+		if slices.ContainsFunc(groups, func(g int) bool { return m.replica(g) != nil }) && m.process.runningSince <= surveys[0].at {
 			all |= m.bit()
 		}
 	}
 	for set := all; set != 0; set = (set - 1) & all {
-		if !slices.ContainsFunc(surveys, func(v *survey) bool { return !v.entitles(g, set) || v.slowness(set) > slownessMax }) {
+		excuses := func(v *survey) bool {
+			return slices.ContainsFunc(groups, func(g int) bool { return g >= len(v.needs) || !v.entitles(g, set) }) || v.slowness(set) > slownessMax
+		}
+		if !slices.ContainsFunc(surveys, excuses) {
 			return set
 		}
 	}
