@@ -163,7 +163,7 @@ func (s *scene) whole(ctx context.Context) error {
 		if err := m.administer(ctx, "overview", nil, &o); err != nil {
 			return err
 		}
-		groups = max(groups, len(o.Groups)) // The cluster may have split some by itself.
+		groups = max(groups, len(o.LiveGroups())) // The cluster may have split some by itself.
 		var replicas []group.Status
 		if err := m.administer(ctx, "replicas", nil, &replicas); err != nil {
 			return err

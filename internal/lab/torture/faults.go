@@ -76,6 +76,7 @@ var Faults = []Fault{
 	{"replace-node", "a node joins and another is removed, with a crash during each move", wholeScene, (*attack).replace},
 	{"more-groups", "the cluster splits into more groups, and one node or all crash meanwhile", wholeScene, (*attack).addGroups},
 	{"dead-node", "a node dies for good and is rebuilt on a newcomer unaided, while others crash", wholeScene, (*attack).dieForGood},
+	{"fewer-groups", "idle groups are merged into others, and one node or all crash meanwhile", wholeScene, (*attack).mergeGroups},
 }
 
 // Named returns the faults with these names.

@@ -3,7 +3,9 @@ package torture
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -125,28 +127,23 @@ func (a *attack) wakeReplaced() string {
 	return "the old machine ended itself"
 }
 
+// groupsAtOnce is how many groups one fault adds or merges.
+const groupsAtOnce = 6
+
 // addGroups has nodes crash while new groups are founded, and while slots move to them.
 func (a *attack) addGroups() string {
-	const more = 6
 	operator, addr := admin.Admin{Dialer: a.victim.dialer}, a.victim.Addr
 	var groups int
 	var version uint64
 	begun := a.await(a.ctx, "the split to be accepted", func() error {
 		o, err := operator.Overview(a.ctx, addr)
 		if err == nil {
-			groups = cmp.Or(groups, min(len(o.Groups)-1+more, placement.GroupsMax))
+			groups = cmp.Or(groups, min(len(o.LiveGroups())-1+groupsAtOnce, placement.GroupsMax))
 			_, version, err = operator.BeginSplit(a.ctx, addr, groups)
 		}
 		return err
 	})
-	for range 3 {
-		a.wait(a.between(0, 1500*time.Millisecond))
-		if a.random.IntN(4) == 0 {
-			a.killAll()
-		} else {
-			a.outage((*member).Kill, a.others[a.random.IntN(len(a.others))])
-		}
-	}
+	a.crashThrice()
 	a.describe("%d groups", groups)
 	over := begun && a.await(a.ctx, "the split to end", func() error {
 		o, err := operator.Overview(a.ctx, addr)
@@ -159,4 +156,60 @@ func (a *attack) addGroups() string {
 		return ""
 	}
 	return "every new group got its slots"
+}
+
+func (a *attack) crashThrice() {
+	for range 3 {
+		a.wait(a.between(0, 1500*time.Millisecond))
+		if a.random.IntN(4) == 0 {
+			a.killAll()
+		} else {
+			a.outage((*member).Kill, a.others[a.random.IntN(len(a.others))])
+		}
+	}
+}
+
+// mergeGroups has nodes crash while groups give all their slots away, and are retired. It does not bite if the load leaves no group idle.
+func (a *attack) mergeGroups() string {
+	const idleWithin = 40 * time.Second // Leaders must first have measured their load.
+	set := func(name, value string) {
+		a.await(a.ctx, name+" to be set", func() error { return a.configure(a.ctx, a.victim.Node, name, value) })
+	}
+	var states map[placement.GroupState]int // of the data groups, as last seen
+	awaitGroups := func(what string, ready func() bool) bool {
+		return a.await(a.ctx, what, func() error {
+			o, err := a.operator().Overview(a.ctx, a.victim.Addr)
+			if err != nil {
+				return err
+			}
+			states = map[placement.GroupState]int{}
+			for _, g := range o.Groups[placement.Meta+1:] {
+				states[g.State]++
+			}
+			if !ready() {
+				return fmt.Errorf("%d groups are merging, and %v", states[placement.Merging], o.Splitting)
+			}
+			return nil
+		})
+	}
+	inUse := func() int {
+		awaitGroups("the map", func() bool { return true })
+		return states[placement.InUse]
+	}
+
+	least := placement.GroupsFor(len(a.others) + 1)
+	if inUse() <= least {
+		a.addGroups()
+	}
+	before, began := inUse(), time.Now()
+	set("min-groups", strconv.Itoa(max(least, before-groupsAtOnce)))
+	set("merge-after", "1s")
+	defer set("merge-after", "default")
+	awaitGroups("a merge to begin", func() bool { return states[placement.InUse] < before || time.Since(began) > idleWithin })
+	a.crashThrice()
+	over := awaitGroups("the merges to end", func() bool { return states[placement.Merging] == 0 })
+	if a.describe("%d groups", states[placement.InUse]); !over || states[placement.InUse] >= before {
+		return ""
+	}
+	return fmt.Sprintf("%d groups were retired", before-states[placement.InUse])
 }
