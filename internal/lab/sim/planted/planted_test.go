@@ -411,11 +411,9 @@ var plantedBugs = []plantedBug{
 	{"a full link compared with idle ones",
 		"core/leading/load.go", "peer.load > 0 &&", "!BUG && peer.load > 0 &&",
 		"AWriteThatIsSlowOnEveryLinkGetsThrough/1s", "did not get through"},
-	{
-		"a handoff's steps never go round a broken link",
+	{"a handoff's steps never go round a broken link",
 		"core/handoff/route.go", "if silent {", "if silent && !BUG {",
-		"TestSlotsThatMoveOrMergeAreServedInAPartialSplit", "a moving slot was not served",
-	},
+		"SlotsThatMoveOrMergeAreServedInAPartialSplit", "a moving slot was not served"},
 	{"a hand-over that waits behind a large entry",
 		"core/leading/load.go", "p.jammed || r.Wait() >= stuck", "p.jammed || !BUG && r.Wait() >= stuck",
 		"ALeaderWithAThinDownlinkGivesWay", "still leads"},
