@@ -34,6 +34,9 @@ type call struct {
 
 	due, patience time.Duration // See setDeadline.
 
+	precedence *precedence // It is set if the call is in its connection's slotQueues, or is meant for them.
+	inQueues   bool
+
 	credentials *Credentials // as they were when the command came
 	relayedFor  string       // see Label
 
@@ -75,6 +78,9 @@ func (k *call) Answered(*group.Request) {
 	c := k.conn
 	if len(k.lacking) > 0 || k.asked != nil {
 		k.answerForScripts()
+	}
+	if k.inQueues {
+		c.leaveQueues(k)
 	}
 	k.countWeight(-1)
 	c.loop.scriptsInUse.drop(k)

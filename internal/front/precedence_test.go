@@ -1,0 +1,111 @@
+package front
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+)
+
+// holdingAll returns a plain address whose forwarder only passes its requests to the test.
+func holdingAll(t *testing.T) (*rig, chan *group.Request) {
+	r := newLoneRig(t, Config{Plain: &Plain{Cluster: func() string { return "test" }, Trouble: func() string { return "" }}})
+	forwarded := make(chan *group.Request, 1000)
+	r.setIntercept(func(req *group.Request) bool { forwarded <- req; return true })
+	return r, forwarded
+}
+
+func (r *rig) sayOK(req *group.Request) {
+	r.loop.await(func() {
+		req.Reply.OK()
+		req.Answer(group.Done, 0)
+	})
+}
+
+func nextOf(t *testing.T, forwarded chan *group.Request, mark string) *group.Request {
+	t.Helper()
+	select {
+	case req := <-forwarded:
+		if !strings.Contains(string(req.Encoded()), mark) {
+			t.Errorf("%q left in place of %s", req.Encoded(), mark)
+		}
+		return req
+	case <-time.After(20 * time.Second):
+		t.Fatalf("%s never left", mark)
+		return nil
+	}
+}
+
+func TestARequestAcrossSlotsThatWaitsHoldsUpOnlyItsOwnSlots(t *testing.T) {
+	r, forwarded := holdingAll(t)
+	u := r.dial()
+	u.send("SET a first\r\nMSET b second a 1\r\nSET b third\r\nMSET c beside d 1\r\n")
+	first, beside := nextOf(t, forwarded, "first"), nextOf(t, forwarded, "beside")
+	due, _ := first.Caller.(Sender).Deadline()
+	r.sayOK(beside)
+	time.Sleep(20 * time.Millisecond)
+	r.sayOK(first)
+	second := nextOf(t, forwarded, "second")
+	if later, _ := second.Caller.(Sender).Deadline(); later.Sub(due) < 20*time.Millisecond {
+		t.Error("its time does not count from the success before it, so a long pipeline would fail")
+	}
+	r.sayOK(second)
+	r.sayOK(nextOf(t, forwarded, "third"))
+	u.expect("OK", "OK", "OK", "OK")
+}
+
+func TestAPlainAddressKeepsTheOrderOfRequestsAcrossAnyNumberOfSlots(t *testing.T) {
+	const commands = 400
+	r, forwarded := holdingAll(t)
+	dice, u := rand.New(rand.NewPCG(1, 0)), r.dial()
+	unanswered, pipeline := map[int][]int{}, ""
+	for n := range commands {
+		unanswered[n] = dice.Perm(30)[:[]int{1, 1, 1, 1, 2, 2, 3, fewSlotsMax, fewSlotsMax + 1}[dice.IntN(9)]]
+		pipeline += "MSET"
+		for _, key := range unanswered[n] {
+			pipeline += fmt.Sprintf(" %d #%d;", key, n)
+		}
+		pipeline += "\r\n"
+	}
+	u.send(pipeline)
+	var atStore []*group.Request
+	numberOf := func(req *group.Request) (n int) {
+		_, mark, _ := strings.Cut(string(req.Encoded()), "#")
+		fmt.Sscanf(mark, "%d;", &n)
+		return n
+	}
+	for len(unanswered) > 0 {
+		for len(atStore) == 0 || len(forwarded) > 0 {
+			req := nextOf(t, forwarded, "#")
+			atStore = append(atStore, req)
+			own := unanswered[numberOf(req)]
+			for earlier, keys := range unanswered {
+				if earlier < numberOf(req) && len(keys)+len(own) > 2 && slices.ContainsFunc(keys, func(key int) bool { return slices.Contains(own, key) }) {
+					t.Errorf("command %d left before %d was answered", numberOf(req), earlier)
+				}
+			}
+		}
+		i := dice.IntN(len(atStore))
+		delete(unanswered, numberOf(atStore[i]))
+		r.sayOK(atStore[i])
+		atStore = slices.Delete(atStore, i, i+1)
+	}
+	u.expect(slices.Repeat([]string{"OK"}, commands)...)
+}
+
+func TestCallsThatWaitTheirTurnDoNotRunOnceTheirConnectionIsClosed(t *testing.T) {
+	r, forwarded := holdingAll(t)
+	r.dial().send("MSET a first b 1\r\nMSET a 2 b 2\r\nSET b 3\r\nSET c last\r\n")
+	first, last := nextOf(t, forwarded, "first"), nextOf(t, forwarded, "last")
+	r.loop.await(first.Caller.(*call).conn.close)
+	r.sayOK(first)
+	r.sayOK(last)
+	await(t, "the connection is forgotten", func() (gone bool) {
+		r.loop.await(func() { gone = r.loop.held[sockets] == 0 })
+		return gone
+	})
+}
