@@ -87,7 +87,7 @@ func (c *courier) AskGiver(step command.Step) (answer handoff.Answer) {
 		c.sim.marks["handoff resumed after its Give"]++
 	} else if step.Name == command.Drop && answer.Verdict == command.Agreed {
 		c.sim.marks["slots handed over"]++
-		c.sim.mayRepeat(step.Group, step)
+		c.mayRepeat(step.Group, step)
 	}
 	return answer
 }
@@ -105,7 +105,7 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 				s.carryAlong(to, via, c.machine, func(*process) { answer = req; done() })
 			})
 		})
-		s.mayRepeat(step.To, step)
+		c.mayRepeat(step.To, step)
 		var watchLeader func()
 		watchLeader = func() {
 			if c.view.Leaders[step.To] != known {
@@ -139,9 +139,19 @@ func (s *simulation) carryAlong(from, via, to *machine, arrive func(*process)) {
 }
 
 // mayRepeat sometimes delivers a step again much later, as a process might that was paused.
-func (s *simulation) mayRepeat(g placement.GroupID, step command.Step) {
+// The copy waits until a cut link is mended, or it would do the work of a mover that cannot get round.
+func (c *courier) mayRepeat(g placement.GroupID, step command.Step) {
+	s := c.sim
+	var deliver func()
+	deliver = func() {
+		if leader, _ := s.leader(int(g)); leader != nil && s.link(c.machine, leader).cut {
+			s.after(200*ms, deliver)
+		} else {
+			s.repeat(g, step)
+		}
+	}
 	for s.chance(0.4) {
-		s.after(s.upTo(oneOf(s.dice, 10*(s.hop+s.sync), 10*sec)), func() { s.repeat(g, step) })
+		s.after(s.upTo(oneOf(s.dice, 10*(s.hop+s.sync), 10*sec)), deliver)
 	}
 }
 

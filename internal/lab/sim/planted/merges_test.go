@@ -2,6 +2,9 @@ package planted
 
 func init() {
 	plantedBugs = append(plantedBugs, []plantedBug{
+		{"a handoff's steps never go round a broken link",
+			"core/handoff/route.go", "if silent {", "if silent && !BUG {",
+			"SlotsThatMoveOrMergeAreServedInAPartialSplit", "a moving slot was not served"},
 		{"a group retired while it has slots",
 			"core/placement/merge.go", "slots[id] == 0", "(slots[id] == 0 || BUG)",
 			"MergesInARush", "retired too soon|unusable cluster map"},
