@@ -171,7 +171,9 @@ func (a *attack) crashThrice() {
 
 // mergeGroups has nodes crash while groups give all their slots away, and are retired. It does not bite if the load leaves no group idle.
 func (a *attack) mergeGroups() string {
-	const idleWithin = 40 * time.Second // Leaders must first have measured their load.
+	const idleWithin = 50 * time.Second // No merge begins within 30 s of a backup.
+	a.backupsRest.Store(true)
+	defer a.backupsRest.Store(false)
 	set := func(name, value string) {
 		a.await(a.ctx, name+" to be set", func() error { return a.configure(a.ctx, a.victim.Node, name, value) })
 	}

@@ -132,6 +132,9 @@ func commandOf(op history.Op) client.Command {
 func (s *scene) keepBackingUp(dir string) {
 	const restMin, restFactor = 2 * time.Second, 10
 	for rest := restMin; pause.For(s.probing, rest); s.must(os.RemoveAll(dir)) {
+		if s.backupsRest.Load() {
+			continue
+		}
 		nodes, began := s.everyone(), time.Now()
 		_, err := backup.Take(s.probing, s.operator(), nodes[rand.N(len(nodes))].Addr, dir)
 		calm := !s.troubled.touch(began, time.Now()) && s.probing.Err() == nil

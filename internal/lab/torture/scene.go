@@ -32,6 +32,8 @@ type scene struct {
 	referee *judge.Judge
 	wrong   atomic.Bool // the checker has found a wrong answer
 
+	backupsRest atomic.Bool // so that groups can merge
+
 	groups []*probedGroup
 	lease  time.Duration // the longest that one lasts, if the nodes use them
 
