@@ -23,6 +23,9 @@ const (
 	lanesLast = 3 * time.Second // after a link was last held; outlasts a node's own deadline
 	lanesMax  = 64              // for a node; further groups share them
 
+	// refusalWithin outlasts the longest queue that a lender allows for a key, and leaves a forwarder time for another attempt.
+	refusalWithin = 800 * time.Millisecond
+
 	smallBytesMax = 4 << 10 // of a request
 )
 
@@ -113,4 +116,10 @@ func (l *link) waitsForOthers(call *Call) bool {
 	r, holder := &l.node.client.routes, l.sent.all()[0].slot
 	apart := r.group(call.slot) != r.group(holder) || call.Batch != nil && call.slot != holder
 	return !l.isLane && call.raw == nil && !call.request.isLarge() && apart
+}
+
+// awaitsRefusal reports whether a call that has been sent had better stay on a slow link for now. A write across slots
+// may well have been turned away, and only the reply to its first attempt can show that it is not done.
+func (l *link) awaitsRefusal(call *Call) bool {
+	return call.spans && call.writes() && !call.maybe && l.broken == nil && l.pace.silence < refusalWithin
 }

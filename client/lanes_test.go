@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // The node holds a request for one group through an election. Replies come in order.
@@ -66,6 +67,31 @@ func TestAWriteKeepsItsTokenAndItsTurnAsItChangesLanes(t *testing.T) {
 	}
 	if len(slices.Compact(tokens)) != 1 {
 		t.Errorf("each of these could apply: %q", tokens)
+	}
+}
+
+// The node holds the first write, so its refusal of the second comes late.
+func TestAWriteAcrossSlotsWaitsForItsRefusal(t *testing.T) {
+	f := startFake(t, 1, func(_ int, command string) string {
+		if command == "CLIENT UNORDERED" {
+			return "+OK"
+		}
+		return goSilent
+	})
+	c := f.dial(t, Options{Timeout: time.Minute, AttemptTimeout: time.Hour})
+	write := func(slot uint16, text string) {
+		c.Go(&Call{Batch: &resp.Batch{Slot: slot, Commands: []byte(text), Writes: true, Spans: true}, Caller: 1})
+	}
+	began := time.Now()
+	write(1, "first")
+	write(2, "second")
+	for copies := 0; copies < 2; time.Sleep(5 * time.Millisecond) {
+		if copies = strings.Count(strings.Join(f.commands(), " "), "second"); time.Since(began) > 30*time.Second {
+			t.Fatal("it never took a lane")
+		}
+	}
+	if waited := time.Since(began); waited < refusalWithin {
+		t.Errorf("it was sent again after %v, so no refusal can show that it is not done", waited)
 	}
 }
 

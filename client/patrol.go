@@ -126,9 +126,10 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 		l.noteHolder(now)
 	}
 	var laneless []uint16 // the slot of the first call that lacks one, if any does
-	withdraw := func(call *Call) bool {
-		elsewhere := trouble != nil && call.raw == nil && c.routes.target(call) != l.node
-		if !elsewhere && held && l.waitsForOthers(call) {
+	withdraw := func(call *Call, sent bool) bool {
+		stays := sent && l.awaitsRefusal(call)
+		elsewhere := !stays && trouble != nil && call.raw == nil && c.routes.target(call) != l.node
+		if !stays && !elsewhere && held && l.waitsForOthers(call) {
 			if elsewhere = l.laneFor(call, now) != nil; !elsewhere && laneless == nil {
 				laneless = []uint16{call.slot}
 			}
@@ -143,12 +144,12 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 		return true
 	}
 	for i, a := range l.sent.all() {
-		if a.call != nil && withdraw(a.call) {
+		if a.call != nil && withdraw(a.call, true) {
 			a.call.maybe = true
 			l.sent.all()[i].call = nil
 		}
 	}
-	l.unsent.deleteFunc(withdraw)
+	l.unsent.deleteFunc(func(call *Call) bool { return withdraw(call, false) })
 	if trouble != nil && l.troubledAt.IsZero() {
 		l.troubledAt = now
 	}
