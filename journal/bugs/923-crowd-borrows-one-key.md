@@ -20,8 +20,17 @@ Each row is one run of 10 s, on four cores that the simulator's tests were also 
 | 1 and 2 | 3,292 | 976 | 3,046 | once, for a node that was behind |
 | all three | 3,038 | 9,511 | 648 | never |
 
-**What is left.** The remaining `UNCERTAIN`s have not been traced. `open.TestCrowdBorrowsOneKey` shows them, and is marked as expected to fail.
+Logging why each call fell into doubt then showed two more causes, both in the Go client.
 
-**Tests.** `group.TestACrowdThatOneKeyCannotServeInTimeIsTurnedAwayEarly`, `group.TestALongWaitForALoanDoesNotMakeAGroupLookStopped` and `client.TestAContendedWriteIsNotSentAgainWithLittleTimeLeft`.
+4. A refusal waits on its link behind the writes that were let into the queue. The client took that link for stalled, and sent the write again on a lane or to a new leader. After that, no refusal can show that it is not done.
+   A write across slots now stays until its link has been silent for 800 ms.
+5. The first reply of a pipeline is a bare `TRYAGAIN`, which the third rule does not recognise.
 
-**Cost.** Part of a burst that would have been served in 0.6 to 1.8 s now gets `TRYAGAIN`.
+With the fourth, 18 of 20 runs had no `UNCERTAIN`. Before it, every run had hundreds. One of the other two had a single one, probably from the fifth cause.
+
+**What is left.** The other had 827, while the machine's load was several times its cores, and was not traced. A forwarder gives up before a node does, so a write that stays in a queue for 1.7 s is still `UNCERTAIN`.
+`/readyz` failed once or twice in some runs. Where that was timed, it was in the first second, when a new cluster hands groups over, and the control did the same. `open.TestCrowdBorrowsOneKey` stays marked.
+
+**Tests.** `group.TestACrowdThatOneKeyCannotServeInTimeIsTurnedAwayEarly`, `group.TestALongWaitForALoanDoesNotMakeAGroupLookStopped`, `client.TestAWriteAcrossSlotsWaitsForItsRefusal` and `client.TestAContendedWriteIsNotSentAgainWithLittleTimeLeft`.
+
+**Cost.** Part of a burst that would have been served in 0.6 to 1.8 s now gets `TRYAGAIN`. A write across slots leaves a silent connection up to 650 ms later.
