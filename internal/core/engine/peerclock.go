@@ -38,9 +38,9 @@ func (c *peerClock) hear(told int64, trip time.Duration, timed bool, now Time) (
 		believed = min(cmp.Or(believed, now.Wall), told+trip.Milliseconds())
 	}
 	c.last = Time{Monotonic: now.Monotonic, Wall: max(told, believed)}
-	moved := Millis(c.last.Wall - expected)
+	moved := Millis(c.last.Wall - cmp.Or(expected, now.Wall))
 	wasSet := max(moved, -moved) >= stepMin && timed && now.Monotonic-c.timedAt < unwatchedMax
-	if expected != 0 && !wasSet {
+	if !wasSet {
 		c.drift += moved
 	}
 	if timed {

@@ -42,12 +42,13 @@ func TestASilentPeersClockOutlastsAnothersStepButNotItsDrift(t *testing.T) {
 		away, untimed int64 // The live peer is silent for so long before the 20th second, and its frames are untimed for so long after.
 		remembered    bool
 	}{
-		"a step":                     {ahead: step, remembered: true},
-		"a drift":                    {ahead: gain},
-		"a gain in a silence":        {ahead: gain, away: 19_000},
-		"a loss in a silence":        {ahead: lose, away: 19_000, untimed: 200},
-		"a freeze of this machine":   {ahead: step, untimed: 200},
-		"a silence with good clocks": {ahead: func(int64) int64 { return 0 }, away: 19_000, untimed: 200, remembered: true},
+		"a step":                       {ahead: step, remembered: true},
+		"a drift":                      {ahead: gain},
+		"a gain in a silence":          {ahead: gain, away: 19_000},
+		"a gain before the first word": {ahead: func(int64) int64 { return 3000 }, away: 20_000},
+		"a loss in a silence":          {ahead: lose, away: 19_000, untimed: 200},
+		"a freeze of this machine":     {ahead: step, untimed: 200},
+		"a silence with good clocks":   {ahead: func(int64) int64 { return 0 }, away: 19_000, untimed: 200, remembered: true},
 	} {
 		e := newSwitchboard().engine
 		_ = e.Receive(3, header{wall: epoch}.append(make([]byte, 4)))
