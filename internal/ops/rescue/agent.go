@@ -5,6 +5,7 @@ package rescue
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -26,11 +27,35 @@ type Agent struct {
 // Verbs returns the administrative commands.
 func (a *Agent) Verbs() map[string]cluster.Verb {
 	return map[string]cluster.Verb{
-		"survivors": a.Member.Running(cluster.WithArg(a.survivors)),
+		"survivors": onlyBySlot(a.Member.Running(cluster.WithArg(a.survivors))),
 		"inventory": a.Member.Running(cluster.WithArg(a.inventory)),
-		"abandon":   a.Member.Running(cluster.WithArg(a.abandon)),
-		"refound":   a.Member.Running(cluster.WithArg(a.refound)),
+		"abandon":   onlyBySlot(a.Member.Running(cluster.WithArg(a.abandon))),
+		"refound":   onlyBySlot(a.Member.Running(cluster.WithArg(a.refound))),
 	}
+}
+
+// rules are part of each request that release 1.0 also makes. Its command counts on the node to refuse what would drop a last copy, which is now the plan's job.
+type rules struct {
+	BySlot bool `json:"by_slot"`
+}
+
+var (
+	ourRules          = rules{BySlot: true}
+	errEarlierCommand = errors.New("this program is too old to recover the node; use the version of tappet that the nodes run")
+)
+
+func onlyBySlot(verb cluster.Verb) cluster.Verb {
+	return func(ctx context.Context, arg []byte) (any, error) {
+		if theirs := new(rules); json.Unmarshal(arg, theirs) == nil && *theirs != ourRules {
+			return nil, errEarlierCommand
+		}
+		return verb(ctx, arg)
+	}
+}
+
+type surveyRequest struct {
+	rules
+	cluster.Addressee
 }
 
 // A report is what one node has.
@@ -70,6 +95,7 @@ func (a *Agent) inventory(ctx context.Context, req inventoryRequest) (kv.Invento
 }
 
 type abandonment struct {
+	rules
 	Cluster string `json:"cluster"`
 	placement.Loss
 }
@@ -79,6 +105,7 @@ func (a *Agent) abandon(ctx context.Context, order abandonment) (version uint64,
 }
 
 type refounding struct {
+	rules
 	cluster.Addressee
 	consensus.Refounding
 	kv.Fitting

@@ -78,7 +78,7 @@ func (p *Plan) refound(ctx context.Context) error {
 				return err
 			}
 			term := max(p.survey.heard.Groups[g].Term, s.source(g).Replica.Term) + termsSkipped
-			order := refounding{Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), term), Fitting: p.fitting(g), Map: encoded, Now: s.now()}
+			order := refounding{rules: ourRules, Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), term), Fitting: p.fitting(g), Map: encoded, Now: s.now()}
 			order.Addressee = cluster.Addressee{Cluster: s.newest.Cluster, Node: order.Source.Node()}
 			return patient.Call(ctx, s.addrOf(order.Node), "refound", order, nil)
 		})
@@ -146,7 +146,7 @@ func (p *Plan) fence(ctx context.Context) (*survey, error) {
 	}
 	var version uint64
 	p.loss.At = before.now()
-	if err := p.admin.Call(ctx, before.addrOf(informed), "abandon", abandonment{before.newest.Cluster, p.loss}, &version); err != nil {
+	if err := p.admin.Call(ctx, before.addrOf(informed), "abandon", abandonment{ourRules, before.newest.Cluster, p.loss}, &version); err != nil {
 		return nil, err
 	}
 	return p.await(ctx, mapPatience, func(s *survey) error {

@@ -91,7 +91,7 @@ func ask(ctx context.Context, a admin.Admin, clusterID string, n cluster.NodeOve
 		return nil, fmt.Errorf("%s runs, but the cluster does not hear from it; wait if it is starting, and otherwise mend the network or power it off", n.Name)
 	}
 	r := new(report)
-	if err := a.Call(ctx, n.Client, "survivors", cluster.Addressee{Cluster: clusterID, Node: n.ID}, r); err != nil {
+	if err := a.Call(ctx, n.Client, "survivors", surveyRequest{ourRules, cluster.Addressee{Cluster: clusterID, Node: n.ID}}, r); err != nil {
 		return nil, err
 	}
 	if !r.BySlot {

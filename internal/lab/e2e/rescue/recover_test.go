@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -44,7 +43,7 @@ func awaitCopied(t *testing.T, c *lab.Cluster, n *lab.Node) {
 	id, _ := clusterid.Split(c.Login.Password)
 	logEnds := func(n *lab.Node) map[placement.GroupID]uint64 {
 		var report struct{ Replicas []group.Survivor }
-		e2e.NoError(t, admin.Admin{Dialer: resp.Dialer(c.Login)}.Call(t.Context(), n.Addr, "survivors", cluster.Addressee{Cluster: id}, &report))
+		e2e.NoError(t, admin.Admin{Dialer: resp.Dialer(c.Login)}.Call(t.Context(), n.Addr, "survivors", map[string]any{"cluster": id, "by_slot": true}, &report))
 		ends := map[placement.GroupID]uint64{}
 		for _, r := range report.Replicas {
 			ends[r.Group] = r.Replica.End.Index
