@@ -1,10 +1,11 @@
-# Two false alarms of the simulator
+# Three false alarms of the simulator
 
-Both seeds fail at `eed089fb`, and pass there with these changes alone.
+These two seeds fail at `eed089fb`, and pass there with these changes alone.
 
 | Seed | The alarm | The change |
 |---|---|---|
 | 8520002099, with journeys | "a win without a quorum" | A new term is filed under the batch that has it, and not under the last batch of its turn. |
 | 8520005128, with scrubbing | "replicas did not converge" | Each group must agree at some instant of the same 10 s, with equal digests. They need not all be still at once. |
 
-Seed 9640023013, in which [a slow copy outlasts the minute for settling](audit-release.md), has had no change.
+In seed 9640023013, [a copy in parts of 2 KiB outlasts the minute for settling](audit-release.md). The minute stays, but in its second half a mover uses parts as large as a real node's.
+That seed fails at `d47b9d23`, and passes there with the same change. To allow more time instead would have been less strict.

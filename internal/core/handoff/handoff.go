@@ -94,7 +94,7 @@ type Mover struct {
 	PartBytes int
 
 	copy, parts uint64
-	partBytes   int   // the most that the present copy puts in a part
+	growth      int   // the present copy puts at most so many times PartBytes in a part
 	allowed     int64 // the sizes that its parts were allowed, added up
 	outruns     int
 }
@@ -132,7 +132,7 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 		}
 		room = 0 // It is too late to refuse.
 	}
-	m.copy, m.parts, m.partBytes, m.allowed = m.Host.Random()|1, 0, m.PartBytes, 0
+	m.copy, m.parts, m.growth, m.allowed = m.Host.Random()|1, 0, 1, 0
 	err := m.askTaker(command.Begin, room, slots.Bequest)
 	if errors.Is(err, errPast) {
 		return nil
@@ -161,9 +161,9 @@ func (m *Mover) copyAhead() error {
 			return err
 		}
 		behind := 4*changes.Bytes > 3*before
-		last := changes.Bytes <= int64(m.nextPartBytes()) || behind && m.partBytes > m.PartBytes
+		last := changes.Bytes <= int64(m.nextPartBytes()) || behind && m.growth > 1
 		if behind {
-			m.partBytes = partGrowth * m.PartBytes
+			m.growth = partGrowth
 		}
 		if err := m.send(changes.Export); err != nil || last {
 			return err
@@ -206,7 +206,7 @@ func (m *Mover) ship(step string) (*command.Shipment, error) {
 	return shipment, m.send(shipment.Export)
 }
 
-func (m *Mover) nextPartBytes() int { return min(m.partBytes, m.Host.Allowance()) }
+func (m *Mover) nextPartBytes() int { return min(m.growth*m.PartBytes, m.Host.Allowance()) }
 
 func (m *Mover) send(export kv.Export) error {
 	for part := range export.Parts(m.nextPartBytes) {
