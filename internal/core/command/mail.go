@@ -107,7 +107,7 @@ func answerInquiry(c *Call, _ [][]byte) error {
 // publishLate logs a gap instead if a relay to the slot has lately failed. That may have been this one, whose client
 // was then told of success, and may have published more.
 func (c *Call) publishLate(id kv.Token, text []byte) {
-	if id == (kv.Token{}) || !c.spendRelayID(id) || len(text) == 0 || c.lossWasReported() {
+	if id == (kv.Token{}) || !c.spendRelayID(id) || len(text) == 0 || c.lossReportedSince(c.wall-kv.RetryWindowMillis) {
 		c.Announce(kv.Missed, nil, nil)
 		return
 	}
@@ -119,7 +119,7 @@ func (c *Call) publishLate(id kv.Token, text []byte) {
 }
 
 // A report of a loss leaves a retry record, so that it moves with its slot and is forgotten in time. A slot has one for each such period.
-const lossPeriodMillis = 10_000
+const lossPeriodMillis = 1000
 
 func (c *Call) lossMark(wall int64) kv.Token {
 	return derivedToken(StandInToken(wall-wall%lossPeriodMillis, 0, 0), uint32(c.Slot()))
@@ -132,8 +132,10 @@ func (c *Call) noteReportedLoss() {
 	}
 }
 
-func (c *Call) lossWasReported() bool {
-	for at := max(0, c.wall-kv.RetryWindowMillis); at <= c.wall+lossPeriodMillis; at += lossPeriodMillis {
+// lossReportedSince may also count one from earlier in that time's period.
+func (c *Call) lossReportedSince(wall int64) bool {
+	for at := max(0, wall, c.wall-kv.RetryWindowMillis); at <= c.wall+2*lossPeriodMillis; at += lossPeriodMillis {
+		c.upkeep += readKeySteps
 		if _, noted := c.draft.Recall(c.lossMark(at)); noted {
 			return true
 		}

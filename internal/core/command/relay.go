@@ -45,6 +45,9 @@ func relay(c *Call, args [][]byte) error {
 	if len(messages) == 0 {
 		c.noteReportedLoss()
 		c.Announce(kv.Missed, nil, nil)
+	} else if c.Batch.HasToken() && c.lossReportedSince(c.Batch.Token.UnixMilli()) { // Its sender may have given it up, and gone on to later ones.
+		c.Announce(kv.Missed, nil, nil)
+		return nil
 	}
 	for m := range slices.Chunk(messages, 3) {
 		if len(m[1]) > ChannelBytesMax || placement.Slot(m[1]) != c.Slot() {

@@ -106,6 +106,26 @@ func TestAMessageWhoseLossWasReportedDoesNotFollowLaterOnes(t *testing.T) {
 	w.published(w.C, "gap gap")
 }
 
+// B1114.
+func TestARelayThatWasSentBeforeALossWasReportedPublishesNothing(t *testing.T) {
+	w := newTrio(t)
+	sendOff := func(text string) command.Batch {
+		req := w.sell(text)
+		b := command.RelaysFor(req.Reply.Messages, req.Reply.Origin)[0]
+		b.Token = command.StandInToken(w.C.AgreedWall(), 0, uint64(text[0]))
+		return b
+	}
+	stale, report := sendOff("ann"), command.New(command.Relay, "")
+	report.Slot = stale.Slot
+	w.sendBatch(report)
+	w.pass(time.Second)
+	w.sendBatch(sendOff("bob"))
+	w.sendBatch(stale)
+	w.sendBatch(sendOff("cy"))
+	w.endsDelivered()
+	w.published(w.C, "gap bob gap cy")
+}
+
 func TestMessagesThatAreTooLongToKeepWaitForTheirRelayAndThenLeaveAGap(t *testing.T) {
 	w, long := newTrio(t), strings.Repeat("x", batchTextBytesMax)
 	slow := w.sell("ann" + long)
