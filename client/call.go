@@ -311,7 +311,8 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		from.failed.Store(true)
 		c.routes.doubt(from)
 	case "TRYAGAIN", "TRYAGAIN:":
-		if r.text == typed.Contended && call.writes() && !call.maybe && time.Until(call.deadline) < contendedTime {
+		contended := r.text == typed.Contended || call.spans && detail == "" // The first reply of a pipeline has only its code.
+		if contended && call.writes() && !call.maybe && time.Until(call.deadline) < contendedTime {
 			c.fail(call, cause)
 			return
 		}

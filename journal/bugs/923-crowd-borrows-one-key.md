@@ -24,7 +24,7 @@ Logging why each call fell into doubt then showed two more causes, both in the G
 
 4. A refusal waits on its link behind the writes that were let into the queue. The client took that link for stalled, and sent the write again on a lane or to a new leader. After that, no refusal can show that it is not done.
    A write across slots now stays until its link has been silent for 800 ms.
-5. The first reply of a pipeline is a bare `TRYAGAIN`, which the third rule does not recognise.
+5. The first reply of a pipeline is a bare `TRYAGAIN`, which the third rule did not recognise. It now does.
 
 With the fourth, 18 of 20 runs had no `UNCERTAIN`. Before it, every run had hundreds. One of the other two had a single one, probably from the fifth cause.
 
