@@ -43,6 +43,9 @@ type Batch struct {
 	Letter    *Letter
 	firstRun  time.Duration // This is a log time. It is set only if the batch may wait for several loans.
 
+	waitAge     Age // It is set once the batch has had to wait for a loan.
+	reservation *reservation
+
 	scripts     []Script
 	loadedBytes int   // See CountLoaded.
 	flags       Flags // Those of all the rows together.

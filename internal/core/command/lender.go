@@ -91,6 +91,7 @@ func (c *Call) objection(letter *Letter, l *loan, t terms) *Letter {
 		default:
 			lock.lends++
 		}
+		c.reserve(t.age, l.names)
 		c.meet(lock)
 		return nil
 	}
@@ -147,6 +148,9 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 		if l := c.loans.byKey[string(k.key)]; c.binds(l) && (oldest == nil || l.age < oldest.age) {
 			oldest = &l.Lock
 		}
+	}
+	for i := 0; mindsGates && oldest == nil && i < len(wanted.keys); i++ {
+		oldest = c.loans.reservations.before(wanted.keys[i].key, wanted.age)
 	}
 	return oldest
 }

@@ -94,19 +94,27 @@ func decodeLoan(attempt Attempt, value []byte) *loan {
 	return l
 }
 
+func (l *loan) names() (keys [][]byte) {
+	for _, k := range l.keys {
+		keys = append(keys, k.key)
+	}
+	return keys
+}
+
 func (l *loan) touches(slots placement.SlotRange) bool {
 	return slices.ContainsFunc(l.keys, func(k lentKey) bool { return slots.Has(k.slot) })
 }
 
 // loans are a leader's index of those in its ledger, and of those on their way into it or out of it. The zero value is empty.
 type loans struct {
-	all       []*loan
-	byKey     map[string]*loan  // The latest loan of each key.
-	open      map[Attempt]*loan // Those that have not Ended.
-	reserved  int64
-	returning int // So many have Ended.
-	gates     []*gate
-	unlocked  bool // See Runner.Unlocked.
+	all          []*loan
+	byKey        map[string]*loan  // The latest loan of each key.
+	open         map[Attempt]*loan // Those that have not Ended.
+	reserved     int64
+	returning    int // So many have Ended.
+	gates        []*gate
+	reservations reservations
+	unlocked     bool // See Runner.Unlocked.
 }
 
 func (ls *loans) add(l *loan) {
@@ -170,6 +178,7 @@ const peeksLast = 2 * time.Second
 func (x *Runner) Tick(group placement.GroupID, now time.Duration) (overdue []*Letter) {
 	c := &x.call
 	c.loans.lapse(now)
+	c.loans.lapseReservations(now)
 	c.forgetClaims(now)
 	if now > c.peekedAt+peeksLast {
 		c.peeked.recent, c.peeked.older = nil, nil

@@ -98,6 +98,9 @@ func (c *Call) find(key []byte) kv.Tx {
 		}
 	}
 	if l := c.loans.byKey[string(key)]; c.binds(l) {
+		if c.halt == OK {
+			c.reserveOwnKeys(key)
+		}
 		c.meet(&l.Lock)
 	} else if claim := c.claimOn(key); claim != nil {
 		c.meet(claim)

@@ -99,6 +99,9 @@ func (x *Runner) run(r *Reply) {
 	} else {
 		x.runCommands(r)
 	}
+	if c.halt != Locked && c.halt != Lacking {
+		c.loans.unreserve(c.Batch.reservation, c.logTime)
+	}
 	if c.halt != OK { // That counts as a limit, so whatever the commands did has been undone.
 		r.refuse(c.halt)
 	}

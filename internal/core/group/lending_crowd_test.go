@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -41,4 +42,45 @@ func TestALongWaitForALoanDoesNotMakeAGroupLookStopped(t *testing.T) {
 	}
 	w.endsClean()
 	w.B.ended(Done, borrower, held)
+}
+
+// Each of two keys is lent again as soon as it is back, so there is no moment at which both are free.
+func TestARequestForSeveralKeysIsNotStarvedByLoansOfSingleOnes(t *testing.T) {
+	for _, text := range []string{"mset d 1 {c}0 1 {c}1 1", "mget d {c}0 {c}1", "mset {c}0 1 {c}1 1", "mget {c}0 {c}1", "mset {c}0 1 {c}1 1 d 1"} {
+		w := newTrio(t)
+		w.keeps = func(l *command.Letter) bool { return l.Kind == command.Return && l.From == 1 }
+		var several *Request
+		for i := range 60 {
+			if i == 2 {
+				several = w.send(text)
+				w.pass(consensus.TickInterval)
+			}
+			w.send(fmt.Sprintf("mset {b}%d 1 {c}%d %d", i, i%2, i))
+		}
+		for range 30 {
+			if w.pass(consensus.TickInterval); len(w.kept) > 0 {
+				w.deliver(w.kept[0])
+				w.kept = slices.DeleteFunc(w.kept[1:], func(l *command.Letter) bool { return l.Attempt == w.kept[0].Attempt })
+			}
+		}
+		if several.Outcome != Done {
+			t.Errorf("%s has outcome %d after 30 loans", text, several.Outcome)
+		}
+		w.release()
+		w.endsClean()
+	}
+}
+
+func TestKeysThatAreReservedBehindAStuckLoanAreSoonLentAgain(t *testing.T) {
+	w := newTrio(t)
+	w.keep(command.Return)
+	w.play("mset b 1 {c}0 1", "OK", "mset d 1 {c}1 1", "OK")
+	several := w.send("mset {c}0 2 {c}1 2")
+	w.keeps = func(l *command.Letter) bool { return l.Kind == command.Return && l.From == 3 }
+	w.pass(2 * returnsEvery)
+	later := w.send("mset b 3 {c}0 3")
+	w.waiting(several, later)
+	w.pass(command.GiveWayMax)
+	w.replied(later, "OK")
+	w.endsClean()
 }
