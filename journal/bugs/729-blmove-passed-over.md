@@ -20,7 +20,7 @@ To make a woken move the oldest borrower would let a stream of them starve every
 **What is left.** Later commands pass a move whose loan takes over 500 ms, as they pass any blocked client after 50 ms of waking. The move then waits on, and nothing is lost.
 After the rest of such a pipeline of pushes, a move finds all of its items and not only the first, and the lengths in the pushes' replies still count the item.
 
-**Tests.** Those of `internal/core/group/lending_blocked_test.go`, of which four failed before the fix, and `open.TestBlmovePassedOver`.
+**Tests.** Those of `internal/core/group/lending_blocked_test.go`, of which four failed before the fix.
 `TestAMoveThatBlocksAcrossGroupsHoldsNoLoanWhileItWaits` had required that an `LPOP` takes a woken move's item at once. It now lets the claim lapse first.
 
 **Cost.** A command on a list waits while a woken move borrows, which is about one commit for each such move, and up to about 1 s in all if the lender is down. A short pipeline that wakes one takes a round trip for each command.

@@ -12,6 +12,6 @@ If even that is too long, its leader remembers the read, and the next copy of it
 
 **What was not chosen.** To borrow whenever the links are slow would be quicker. But a loan is exclusive, so readers of the same quiet keys would then queue behind each other, and fail where they now succeed.
 
-**Tests.** `group.TestAReadOverSlowLinksBorrowsBeforeItsTimeIsUp`, `group.TestAReadThatHadNoTimeToBorrowDoesSoAtOnceWhenItComesAgain` and `open.TestReadAcrossGroupsStarves`.
+**Tests.** `group.TestAReadOverSlowLinksBorrowsBeforeItsTimeIsUp`, `group.TestAReadThatHadNoTimeToBorrowDoesSoAtOnceWhenItComesAgain`.
 
 **Cost.** On slow links, reads of busy keys lock them sooner. Beyond round trips of about 220 ms, such a read gets `TRYAGAIN` once.

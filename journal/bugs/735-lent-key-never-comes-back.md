@@ -9,6 +9,6 @@
 **Fix.** Any node passes a letter on, and a letter may be passed on twice, which allows for a member of each group. A leader that has heard nothing from a group for 200 ms sends a repeated letter to all the members of both groups.
 Each node then answers through the one that brought it the latest letter. The count of relays travels in a field that the last release ignores, and its nodes pass letters on as they did.
 
-**Tests.** `sim.TestALeaderThatIsCutOffFromAnotherCellStillBorrowsThere` and `open.TestLentKeyNeverComesBack`.
+**Tests.** `sim.TestALeaderThatIsCutOffFromAnotherCellStillBorrowsThere`.
 
 **Cost.** While a group is silent, each node that has letters for it makes up to 20 searches a second, of about 25 messages each. A large letter makes the next search wait longer.

@@ -10,6 +10,6 @@ A script with `local key = KEYS[1]`, and also a loop variable or a parameter nam
 **Fix.** If the turn is used up, the script rests until the next tick, and then starts with the keys that it has found.
 `namesOfKeys` strikes out the names of loops, of parameters and of assignments to several variables, and reads an expression that goes on in the next line.
 
-**Tests.** `group.TestASlowScriptRunsWithAnUndeclaredKeyOfItsOwnGroup`, `script.TestOnlyAPlainScriptIsTakenToKeepToItsKeys` and `open.TestScriptNeverRuns`.
+**Tests.** `group.TestASlowScriptRunsWithAnUndeclaredKeyOfItsOwnGroup`, `script.TestOnlyAPlainScriptIsTakenToKeepToItsKeys`.
 
 **Cost.** A few more scripts count as using any slot, and so run alone on their connections.

@@ -8,6 +8,6 @@
 
 **Fix.** A node remembers which one brought it a group's latest letter, and writes back that way too. It finds the first way by the search that B735 describes.
 
-**Tests.** `sim.TestTwoLeadersLendThroughTheOneNodeThatReachesBoth` and `open.TestJourneysInAPartialSplit`.
+**Tests.** `sim.TestTwoLeadersLendThroughTheOneNodeThatReachesBoth`.
 
 **Cost.** While two leaders are cut off from each other, a letter is sent three times and not twice.

@@ -9,6 +9,6 @@
 **Fix.** The gate belongs to the slots, and stays closed for 2.2 s after each time that a request finds them with loans, which is until its resend has come. The mover tries its Pause three times.
 A loan whose home is down would keep such a gate closed for good, so none is closed or renewed while the slots have a loan that is over 4 s old.
 
-**Tests.** `group.TestNoLoanIsMadeWhileAPauseWaitsForASlowOne`, `group.TestAPauseThatWaitsForAStuckLoanKeepsOthersOutOnlyForAWhile` and `open.TestJourneysStarveSplit`.
+**Tests.** `group.TestNoLoanIsMadeWhileAPauseWaitsForASlowOne`, `group.TestAPauseThatWaitsForAStuckLoanKeepsOthersOutOnlyForAWhile`.
 
 **Cost.** If a loan sticks just as its slot is to move or be flushed, other requests cannot borrow from that range for up to about 6 s. Before, they waited for 1 s in every 2 for as long as the loan lasted.
