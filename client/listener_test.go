@@ -111,7 +111,7 @@ func TestASubscriptionThatMeetsAFailoverGetsWhatTheNewLeaderHadFirst(t *testing.
 	})
 }
 
-// B799, B1024 and B1025.
+// B799, B1024, B1025 and B1125.
 func TestWhereSubscriptionsMayGoOn(t *testing.T) {
 	leader, plain := new(node), new(node)
 	plain.isPlain.Store(true)
@@ -123,6 +123,8 @@ func TestWhereSubscriptionsMayGoOn(t *testing.T) {
 		"the same node, which logs them":       {source{tap: &tap{node: leader}, assured: true}, true},
 		"the same node, which logs none":       {source{tap: &tap{node: leader}}, false},
 		"the same node, which never took them": {source{tap: &tap{node: leader}, version: 1, assured: true}, false},
+		"the same node, which hung up on them": {source{tap: &tap{node: leader, heardAt: time.Now().Add(time.Hour)}, version: 1, assured: true}, false},
+		"the same node, which had been silent": {source{tap: &tap{node: leader, heardAt: time.Now().Add(-tapSilenceMax)}, version: 1, assured: true}, true},
 		"a plain address":                      {source{tap: &tap{node: plain}}, false},
 	} {
 		if c.old.mayPassTo(&tap{node: leader}) != c.may {

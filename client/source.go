@@ -34,7 +34,8 @@ func (s *source) delivers(slot uint16) bool { return s.sound(slot) || s.standsIn
 // mayPassTo reports whether the subscriptions may go on at another tap, with what that repeats.
 func (s *source) mayPassTo(p *tap) bool {
 	if s.tap.node == p.node { // If it hung up before it had taken them, it may do so because of them, and for ever.
-		return s.assured && s.tap.confirmed >= s.version
+		wasCutOff := !s.tap.heardAt.IsZero() && !s.spokeLately()
+		return s.assured && (s.tap.confirmed >= s.version || wasCutOff)
 	}
 	// Before format.Second nothing shows whether a message has gone with its leader. To close subscribers on a guess would lose more.
 	return !s.tap.node.isPlain.Load()
