@@ -16,6 +16,7 @@
 **The choice.** `internal/front/patience.go` owns the rule, and [the manual](../docs/clients.md#how-long-it-waits) has its table.
 Only go-redis has one timeout for a whole pipeline, so only its pipelines of writes end 2.6 s after their first byte. Otherwise the clock starts again at each success.
 That limit was 1.7 s at first, which refused healthy pipelines that go-redis would have waited for ([B940](bugs/940-a-healthy-pipeline-was-cut-short.md)).
+Work that is not one request to one leader, such as a `KEYS`, ends at `cutAt`, which is when its client would resend a write ([B1141](bugs/1141-a-survey-outlasted-redis-rb.md)).
 
 We hoped that `CLIENT SETINFO` would name each library. But redis-rb 5 and redis-py 4 give no name, and they need the shortest and the longest wait.
 They differ in that redis-rb spells its commands in lower case. That is a weak sign, and the only one that we found.

@@ -76,9 +76,9 @@ func (l *Logins) start(who front.Credentials, calls ...*client.Call) {
 }
 
 // forward sends a batch that belongs to no stream, and waits for its reply.
-func (l *Logins) forward(who front.Credentials, batch *resp.Batch) error {
+func (l *Logins) forward(who front.Credentials, batch *resp.Batch, deadline time.Time) error {
 	done := make(chan struct{})
-	call := &client.Call{Batch: batch, Caller: surveyor, Deadline: time.Now().Add(patience), Finished: func(*client.Call) { close(done) }}
+	call := &client.Call{Batch: batch, Caller: surveyor, Deadline: deadline, Finished: func(*client.Call) { close(done) }}
 	l.start(who, call)
 	<-done
 	if call.Outcome != client.Done {

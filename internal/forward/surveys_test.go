@@ -2,11 +2,14 @@ package forward
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 const asGoRedis = "CLIENT SETINFO lib-name go-redis(,go1.26)"
@@ -67,4 +70,60 @@ func TestAScriptWithNoKeysIsNotBegunOnceAPipelineIsCutShort(t *testing.T) {
 	r := surveyRig(t, func() { time.Sleep(100 * time.Millisecond) })
 	u := r.send(slices.Concat([]string{asGoRedis, "SET k v"}, slices.Repeat([]string{"DBSIZE"}, surveys), []string{"EVAL return 0"})...)
 	u.expect(append(make([]string, 2+surveys), "NOTDONE")...)
+}
+
+// slowKeyspace has 40 ranges, each of which takes a tenth of a second to count.
+func slowKeyspace(t *testing.T) *rig {
+	var steps atomic.Int64
+	return newRig(t, func(a attempt) string {
+		if a.commands != "COUNTKEYS" {
+			return "+OK\r\n"
+		}
+		time.Sleep(100 * time.Millisecond)
+		return fmt.Sprintf("*2\r\n:%d\r\n:0\r\n", steps.Add(1)%40)
+	})
+}
+
+func TestASurveyEndsBeforeRubyResendsItsPipeline(t *testing.T) {
+	t.Parallel()
+	slowKeyspace(t).send("incr k", "dbsize").expect("OK", "NOTDONE")
+}
+
+func TestALoneSurveyOfRubyLastsWhileItsStepsSucceed(t *testing.T) {
+	t.Parallel()
+	u := slowKeyspace(t).send("get k", "dbsize")
+	u.expect("OK")
+	if v, err := u.Replies.Read(); err != nil || v.Kind == resp.Error {
+		t.Fatalf("the survey got %+v, %v", v, err)
+	}
+}
+
+func TestAFlushEndsBeforeItsClientResendsIt(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{asGoRedis, "get k"} {
+		slowKeyspace(t).send(first, "flushdb").expect("OK", "UNCERTAIN")
+	}
+}
+
+func TestAFlushEndsOnceItsClientHasGivenUp(t *testing.T) {
+	t.Parallel()
+	for _, commands := range [][]string{{"FLUSHDB"}, {"FLUSHALL", "PING"}} {
+		u := slowKeyspace(t).send(commands...)
+		u.Conn.Conn.(*net.TCPConn).CloseWrite()
+		u.expect("UNCERTAIN")
+	}
+}
+
+func TestAQuickFlushOutlivesTheEndOfItsClientsInput(t *testing.T) {
+	t.Parallel()
+	u := surveyRig(t, func() {}).send("FLUSHALL")
+	u.Conn.Conn.(*net.TCPConn).CloseWrite()
+	u.expect("OK")
+}
+
+func TestAWriteIsNotBegunBehindASurveyThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	u := slowKeyspace(t).send("DBSIZE", "INCR k")
+	u.Conn.Conn.(*net.TCPConn).CloseWrite()
+	u.expect("", "NOTDONE")
 }

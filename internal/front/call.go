@@ -24,6 +24,7 @@ type call struct {
 	done        bool
 	large       bool // which window it is in
 	alone       bool // the connection runs nothing else meanwhile
+	isTask      bool // see spawn
 	relayed     bool // a cluster address has given it to its forwarder
 	unordered   bool // as its connection was when it left for a forwarder
 	cameRound   bool // likewise
@@ -32,7 +33,7 @@ type call struct {
 	command     uint16 // the Number of its row, if it is to be counted
 	text        []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
-	due, patience time.Duration // See setDeadline.
+	due, patience time.Duration // See setDeadline and admitTask.
 
 	precedence *precedence // It is set if the call is in its connection's slotQueues, or is meant for them.
 	inQueues   bool
@@ -45,8 +46,7 @@ type call struct {
 	passable bool // a write to another slot came while it was the oldest, and no bar holds that back
 	sent     int  // bytes of commands that came while it was the oldest, itself included
 
-	lacking []int                    // These places of a transaction's reply are those of scripts that the forwarder lacks.
-	asked   map[int][]command.Script // These are those of SCRIPT EXISTS. A script is nil if the forwarder lacks it.
+	asked map[int]scriptQuestion // The connection answers for these places of a transaction's reply.
 
 	unshown reply.Cursor // the rest of a reply that takes several turns to write
 
@@ -76,8 +76,8 @@ func (k *call) Answered(*group.Request) {
 		return
 	}
 	c := k.conn
-	if len(k.lacking) > 0 || k.asked != nil {
-		k.answerForScripts()
+	if k.asked != nil {
+		k.answerForScripts(&k.Reply)
 	}
 	if k.inQueues {
 		c.leaveQueues(k)
@@ -113,8 +113,11 @@ func (k *call) Answered(*group.Request) {
 	}
 }
 
-// succeeded reports whether the call had to be waited for, and was not refused.
+// succeeded reports whether the call had to be waited for, and was not refused. A task can outlast its client, which makes it no success.
 func (k *call) succeeded() bool {
+	if k.isTask && k.IsAbandoned(time.Now()) {
+		return false
+	}
 	return (k.Outcome == group.Done || k.alone || k.Flags()&command.Scripted != 0) && !bytes.HasPrefix(k.text, []byte("-"))
 }
 

@@ -286,7 +286,7 @@ func (c *conn) submit(k *call, keys int) {
 	case needsPreparing(&k.Batch, keys):
 		c.prepare(k, keys)
 	case k.Stateless():
-		text, _ := c.server.appendStateless(c.loop.out[:0], &k.Batch, k.version, nil) // It is no larger than the commands.
+		text, _ := k.appendStateless(c.loop.out[:0], &k.Batch, nil) // It is no larger than the commands.
 		c.say(text)
 		k.release()
 	default:
@@ -358,7 +358,8 @@ func (c *conn) enrol(k *call) {
 }
 
 // appendStateless runs a batch with no store, and appends its reply. If a script needs one after all, it sets the batch's Slot and returns nil.
-func (s *Server) appendStateless(out []byte, b *command.Batch, version resp.Version, budget reply.Budget) (_ []byte, hadRoom bool) {
+func (k *call) appendStateless(out []byte, b *command.Batch, budget reply.Budget) (_ []byte, hadRoom bool) {
+	s, version := k.conn.server, k.version
 	var runner command.Runner
 	r := command.Reply{RESP3: version == resp.V3}
 	r.Budget = budget
@@ -369,6 +370,9 @@ func (s *Server) appendStateless(out []byte, b *command.Batch, version resp.Vers
 	}
 	if r.Err != command.OK {
 		return resp.AppendError(out, r.Err.String()), true
+	}
+	if k.asked != nil {
+		k.answerForScripts(&r)
 	}
 	for items := r.Cursor(); items.More(); {
 		out = version.AppendItem(out, items.Next())

@@ -88,6 +88,9 @@ func (l localKeys) count(from uint16) (int64, uint16, error) {
 	return l.tally(command.CountSlots, from)
 }
 func (l localKeys) flush(from uint16) (int64, uint16, error) {
+	if l.timeForStep() <= 0 {
+		return 0, 0, resp.ServerError(errOverdue)
+	}
 	return l.tally(command.FlushSlots, from)
 }
 

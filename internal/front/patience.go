@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -139,16 +140,25 @@ func (c *conn) neverTimesOut() bool {
 }
 
 // dueAfter returns by when the connection's next command is to be answered, wherever that has waited so far. A pipeline may last while its commands succeed.
-// But go-redis has one timeout for a whole pipeline, after which it sends the writes again.
 func (c *conn) dueAfter(patience time.Duration, writes bool) time.Duration {
 	if !c.uses("go-redis") {
 		return max(c.inAt, c.servedAt) + patience
 	}
 	due := max(c.pipelineAt, c.servedAt) + patience
 	if writes {
-		due = min(due, c.pipelineAt+max(patience, pipelinePatience))
+		due = min(due, max(c.pipelineAt+patience, c.pipelineEnd(true)))
 	}
 	return due
+}
+
+const never time.Duration = math.MaxInt64
+
+// pipelineEnd returns the limit that no success puts off. go-redis has one timeout for a whole pipeline, after which it sends the writes again.
+func (c *conn) pipelineEnd(writes bool) time.Duration {
+	if writes && c.uses("go-redis") {
+		return c.pipelineAt + pipelinePatience
+	}
+	return never
 }
 
 // timeToBegin returns how much longer the connection's next command may wait to be taken.
@@ -182,29 +192,49 @@ func (c *conn) mayBegin(due time.Duration) bool {
 	return due-timeLeftMin > c.loop.now && !c.hasNoPlace && !c.gaveUp
 }
 
-// cutAt returns when work that has no deadline of its own must end, because go-redis would resend an earlier write of its pipeline. It is zero for never.
-func (c *conn) cutAt() time.Time {
-	if !c.server.isPlain() || !c.uses("go-redis") || !c.pipelineWrites() {
-		return time.Time{}
+// cutAt returns when the connection's next reply must leave, because its client would otherwise resend a write.
+// All work that has no deadline from setDeadline obeys it: tasks, scripts that wait for a core, and replies that wait for their messages.
+func (c *conn) cutAt() time.Duration {
+	switch {
+	case !c.server.isPlain() || !c.pipelineWrites():
+		return never
+	case c.patience(new(command.Batch)) == shortPatience:
+		return c.dueAfter(shortPatience, true)
 	}
-	return c.server.started.Add(c.pipelineAt + pipelinePatience)
+	return c.pipelineEnd(true)
 }
 
 // isCut reports whether it is too late to begin such work.
-func (c *conn) isCut() bool {
-	at := c.cutAt()
-	return !at.IsZero() && time.Until(at) < timeLeftMin
-}
+func (c *conn) isCut() bool { return c.server.until(c.cutAt()) < timeLeftMin }
+
+// until takes a time by the loop's clock. Any goroutine may ask.
+func (s *Server) until(at time.Duration) time.Duration { return at - time.Since(s.started) }
 
 // admitTask is setDeadline for a command that asks the whole cluster, step by step. Once begun, that may take until cutAt, as long as its steps succeed.
-func (c *conn) admitTask(cmd *row) bool {
+func (k *call) admitTask(cmd *row) bool {
+	c := k.conn
+	if flushes(cmd) {
+		c.noteWrite()
+	}
+	patience := c.patience(new(command.Batch))
+	k.patience = min(patience, UsualPatience) // This is for each step.
+	k.due = c.loop.now + k.patience
 	switch {
 	case !c.server.isPlain() || cmd.Row == nil: // A question about a login has no Row.
 		return true
 	case cmd.ofProcess: // It is of most use when the cluster is in trouble.
 		return !c.isCut()
 	}
-	return c.mayBegin(c.dueAfter(c.patience(new(command.Batch)), c.pipelineWrites() || flushes(cmd)))
+	return c.mayBegin(c.dueAfter(patience, c.pipelineWrites()))
+}
+
+// timeForStep returns how long a task's next step may take. A flush gets no more time once its client has given up,
+// since that may have flushed again elsewhere, and written since.
+func (t task) timeForStep() time.Duration {
+	if t.flushes && t.call.IsAbandoned(time.Now()) {
+		return 0
+	}
+	return min(t.call.patience, t.until(t.cutAt))
 }
 
 func (c *conn) refuseAsOverdue(k *call) {
@@ -228,7 +258,7 @@ func (k *call) WaitsOutTrouble() bool { return k.patience == longPatience }
 
 // IsAbandoned is part of Sender.
 func (k *call) IsAbandoned(now time.Time) bool {
-	return k.conn.leaving.Load() && now.Sub(k.conn.server.started) > k.due-k.patience+UsualPatience
+	return k.conn.leaving.Load() && now.Sub(k.conn.server.started) > k.due-k.patience+min(k.patience, UsualPatience)
 }
 
 // StaysPatient is part of Sender.

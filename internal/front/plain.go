@@ -21,8 +21,8 @@ type Plain struct {
 	Cluster func() string
 	// Trouble returns the error that health checks are to get now, or "".
 	Trouble func() string
-	// Forward sends one step of a SCAN or its like, and waits for the reply.
-	Forward func(Credentials, *resp.Batch) error
+	// Forward sends one step of a SCAN or its like, and waits for the reply until the deadline.
+	Forward func(_ Credentials, _ *resp.Batch, deadline time.Time) error
 	// AskLeaders yields the answers of the nodes that lead to a question, until the context's deadline.
 	AskLeaders func(_ context.Context, _ Credentials, words ...string) iter.Seq[resp.Value]
 	// LearnLogin, if set, asks the cluster about a login that Config.Users lacks, and adds it there if it is right.
@@ -52,7 +52,7 @@ type Sender interface {
 	WaitsOutTrouble() bool
 	// StaysPatient reports whether such a client is still there, and has no better place to go. Any goroutine may ask, until the request ends.
 	StaysPatient() bool
-	// IsAbandoned reports whether its connection is ending, and the request has had the usual patience. Any goroutine may ask that too.
+	// IsAbandoned reports whether its connection is ending, and the request has had its patience, or the usual one. Any goroutine may ask that too.
 	IsAbandoned(now time.Time) bool
 	// MayTake reports whether the request's reply may be the only copy of data that it removes.
 	MayTake() bool

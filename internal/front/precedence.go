@@ -22,8 +22,8 @@ type slotQueue struct {
 // A precedence is a call's place in those queues.
 type precedence struct {
 	slots   []uint16
-	awaited int       // So many of the queues have yet to admit it.
-	cutAt   time.Time // See conn.cutAt.
+	awaited int           // So many of the queues have yet to admit it.
+	end     time.Duration // See conn.pipelineEnd.
 }
 
 // fewSlots returns each of the slots once, or nil if their request is not for the queues.
@@ -65,7 +65,7 @@ func (c *conn) joinQueues(k *call) {
 		k.precedence = &precedence{slots: []uint16{k.Slot}}
 	}
 	p := k.precedence
-	p.cutAt, k.inQueues = c.cutAt(), true
+	p.end, k.inQueues = c.pipelineEnd(c.pipelineWrites()), true
 	for _, slot := range p.slots {
 		q := c.slotQueues[slot]
 		if q == nil {
@@ -122,10 +122,7 @@ func (c *conn) forwardFreed(freed []*call, afterSuccess bool) {
 		servedAt = l.now
 	}
 	for _, k := range freed {
-		due := servedAt + k.patience
-		if cutAt := k.precedence.cutAt; !cutAt.IsZero() {
-			due = min(due, cutAt.Sub(c.server.started))
-		}
+		due := min(servedAt+k.patience, k.precedence.end)
 		if !k.Blocking.InTries {
 			due += k.Timeout()
 		}

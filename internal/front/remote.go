@@ -26,21 +26,21 @@ func (c clusterKeys) ask(slot uint16, words ...string) (reply.Cursor, error) {
 	return items, nil
 }
 
-// forward sends one step, and waits until cutAt at most. After an error the batch may still be in use, and a write may yet run.
+// forward sends one step. After an error, a write may yet run.
 func (t task) forward(b *resp.Batch) error {
-	if t.cutAt.IsZero() {
-		return t.config.Plain.Forward(*t.credentials, b)
-	}
-	answered := make(chan error, 1)
-	if time.Now().Before(t.cutAt) {
-		go func() { answered <- t.config.Plain.Forward(*t.credentials, b) }()
-	}
-	select {
-	case err := <-answered:
-		return err
-	case <-time.After(time.Until(t.cutAt)):
+	left := t.timeForStep()
+	if left <= 0 {
 		return resp.ServerError(errOverdue)
 	}
+	if t.flushes {
+		b.IsAbandoned = t.call.IsAbandoned
+	}
+	deadline := time.Now().Add(left)
+	err := t.config.Plain.Forward(*t.credentials, b, deadline)
+	if err == nil && t.flushes && time.Now().After(deadline) { // This process was stalled, and may have yet to notice that the client has left.
+		return resp.ServerError(errOverdue)
+	}
+	return err
 }
 
 func (c clusterKeys) scan(from cursor, q *scanQuery) (scanPage, error) {

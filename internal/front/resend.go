@@ -90,7 +90,10 @@ func (k *call) hasWaited(long time.Duration) bool {
 func (k *call) isLate() bool { return k.hasWaited(UsualPatience) }
 
 // mayGiveUp reports whether the connection must be read even if it can take no command, to notice in time that its client has left.
-func (c *conn) mayGiveUp() bool { return c.head != nil && c.head.hasWaited(UsualPatience-noticeWithin) }
+func (c *conn) mayGiveUp() bool {
+	k := c.head
+	return k != nil && (k.hasWaited(UsualPatience-noticeWithin) || k.isTask && c.loop.now > k.due-noticeWithin)
+}
 
 // noteReply is for a call whose reply is being sent.
 func (c *conn) noteReply(k *call) {
@@ -121,7 +124,7 @@ func (c *conn) noteLeaving(reset bool) {
 	}
 	ids, writes := v.answered, len(v.answered) > 0 || v.id != (writeID{})
 	for k := c.head; k != nil; k = k.next {
-		if k.patience > 0 { // It was for the forwarder.
+		if k.patience > 0 && !k.isTask { // It was for the forwarder.
 			ids, writes = append(ids, k.writeID()), writes || k.mayBeCopied()
 		}
 	}

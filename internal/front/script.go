@@ -107,13 +107,16 @@ func compilerFor(b *command.Batch) core {
 }
 
 // run reports whether the work had its turn.
-func (c core) run(work func()) bool {
+func (c core) run(work func()) bool { return c.runWithin(coreWaitMax, work) }
+
+// runWithin may wait for less long.
+func (c core) runWithin(wait time.Duration, work func()) bool {
 	select {
 	case c <- struct{}{}:
 		work()
 		<-c
 		return true
-	case <-time.After(coreWaitMax):
+	case <-time.After(min(wait, coreWaitMax)):
 		return false
 	}
 }
@@ -130,21 +133,22 @@ func needsPreparing(b *command.Batch, keys int) bool {
 func (c *conn) prepare(k *call, keys int) {
 	k.alone, k.bytes = true, k.SourceBytes()
 	c.push(k)
-	batch, version, mayCompile := k.Batch, k.version, !c.loop.scriptsInUse.isFull()
+	batch, mayCompile := k.Batch, !c.loop.scriptsInUse.isFull()
+	cutAt := c.cutAt()
 	go func() {
-		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || mayCompile && compilerFor(&batch).run(func() {
+		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || mayCompile && compilerFor(&batch).runWithin(c.server.until(cutAt), func() {
 			for _, s := range batch.Scripts() {
 				_ = s.Compile() // Running the script gives the error.
 			}
 		})
 		var text []byte
 		hadRoom := true
-		run := func() { text, hadRoom = c.server.appendStateless(nil, &batch, version, k) }
+		run := func() { text, hadRoom = k.appendStateless(nil, &batch, k) }
 		switch {
 		case ready && batch.Stateless():
-			ready = describer.run(run)
+			ready = describer.runWithin(c.server.until(cutAt), run)
 		case ready && keys == 0 && batch.OnlyScriptsUseData():
-			ready = interpreter.run(run)
+			ready = interpreter.runWithin(c.server.until(cutAt), run)
 			keys = 1
 		}
 		c.loop.post(func(in *inbox) {

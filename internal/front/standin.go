@@ -1,7 +1,6 @@
 package front
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -15,20 +14,61 @@ import (
 
 const standIn = "return nil"
 
-// standInForScripts is for a transaction that a plain address is about to forward.
-func (k *call) standInForScripts() error {
-	if k.Flags()&command.Scripted == 0 || k.HasToken() {
-		return nil
+// A scriptQuestion is a command of a transaction whose answer depends on which scripts its connection's own address had when it was queued.
+type scriptQuestion struct {
+	verb    string           // It is "exists" or "show", or empty for an EVALSHA that has a stand-in.
+	scripts []command.Script // Those that were lacking are nil.
+}
+
+func (k *call) getsForwardersToken() bool { return k.conn.server.isPlain() && !k.HasToken() }
+
+func (k *call) needsStandIns() bool { return k.asked != nil && k.getsForwardersToken() }
+
+// noteScriptsAsked takes transaction.known.
+func (k *call) noteScriptsAsked(known []int32) {
+	if len(known) == 0 {
+		return
 	}
+	place := -1
+	for row, args := range k.Commands(new([][]byte)) {
+		if row.Name != command.WatchSince {
+			place++
+		}
+		if row.Flags&command.Scripted == 0 {
+			continue
+		}
+		had := k.Scripts()[:known[0]]
+		known = known[1:]
+		q := scriptQuestion{verb: scriptVerb(row, args)}
+		if q.verb == "exists" || q.verb == "show" {
+			for _, sha := range args[2:] {
+				q.scripts = append(q.scripts, findScript(had, sha))
+			}
+		} else if !strings.HasPrefix(row.Name, "evalsha") || !k.getsForwardersToken() || findScript(had, args[1]) != nil {
+			continue
+		}
+		if k.asked == nil {
+			k.asked = map[int]scriptQuestion{}
+		}
+		k.asked[place] = q
+	}
+}
+
+// standInForScripts leaves no command in the transaction that could fail for want of a script at the leader.
+func (k *call) standInForScripts() error {
 	b := command.Batch{Transaction: true, Slot: k.Slot, First: k.First}
 	for _, s := range k.Scripts() {
 		_ = b.Attach(s) // They have fitted before.
 	}
 	place := 0
 	for row, args := range k.Commands(new([][]byte)) {
-		if sha := neededScript(row, args); sha != nil && k.attached(*sha) == nil {
-			*sha, k.lacking = []byte(standIn), append(k.lacking, place)
-			if err := k.conn.loop.attachBySource(&b, sha); err != nil {
+		switch q, asked := k.asked[place]; {
+		case !asked || row.Name == command.WatchSince:
+		case q.verb == "show":
+			args[1] = []byte("exists")
+		case q.verb == "":
+			args[1] = []byte(standIn)
+			if err := k.conn.loop.attachBySource(&b, &args[1]); err != nil {
 				return err
 			}
 		}
@@ -39,20 +79,7 @@ func (k *call) standInForScripts() error {
 	if k.Spans() {
 		b.Span()
 	}
-	if len(k.lacking) > 0 {
-		k.Batch = b
-	}
-	return nil
-}
-
-// neededScript returns the argument that names a script without which the command fails, if there is one.
-func neededScript(row *command.Row, args [][]byte) *[]byte {
-	switch {
-	case strings.HasPrefix(row.Name, "evalsha"):
-		return &args[1]
-	case scriptVerb(row, args) == "show":
-		return &args[2]
-	}
+	k.Batch = b
 	return nil
 }
 
@@ -63,8 +90,8 @@ func scriptVerb(row *command.Row, args [][]byte) (verb string) {
 	return verb
 }
 
-func (k *call) attached(sha []byte) command.Script {
-	for _, s := range k.Scripts() {
+func findScript(scripts []command.Script, sha []byte) command.Script {
+	for _, s := range scripts {
 		if s.SHA() == string(sha) {
 			return s
 		}
@@ -72,49 +99,37 @@ func (k *call) attached(sha []byte) command.Script {
 	return nil
 }
 
-// noteScriptsAsked prepares a plain address's own answers to SCRIPT EXISTS in a transaction, since the leader has other scripts.
-func (k *call) noteScriptsAsked() {
-	if k.Flags()&command.Scripted == 0 {
+// answerForScripts puts the answers to those questions into the transaction's reply.
+func (k *call) answerForScripts(r *command.Reply) {
+	if r.Withheld || r.Len() == 0 || r.First().Kind != reply.Array {
 		return
 	}
-	place := 0
-	for row, args := range k.Commands(new([][]byte)) {
-		if scriptVerb(row, args) == "exists" {
-			if k.asked == nil {
-				k.asked = map[int][]command.Script{}
-			}
-			for _, sha := range args[2:] {
-				k.asked[place] = append(k.asked[place], k.attached(sha))
-			}
-		}
-		if row.Name != command.WatchSince {
-			place++
-		}
-	}
-}
-
-// answerForScripts puts those answers into the reply, and NOSCRIPT in place of each stand-in's.
-func (k *call) answerForScripts() {
-	if k.Reply.Withheld || k.Reply.Len() == 0 || k.Reply.First().Kind != reply.Array {
-		return
-	}
+	exists := func(s command.Script) bool { return s != nil && s.Compile() == nil } // It was compiled before it ran.
 	var patched reply.Values
-	items := k.Reply.Cursor()
+	items := r.Cursor()
 	patched.Add(items.Next())
 	for place := 0; items.More(); place++ {
-		asked := k.asked[place]
+		q, asked := k.asked[place]
 		for due := int64(1); due > 0; due-- {
 			item := items.Next()
-			if _, lacks := slices.BinarySearch(k.lacking, place); lacks && (item.Kind == reply.Null || item.Kind == reply.Bulk) {
-				patched.Fail(command.NoSuchScript.String())
-			} else if len(asked) > 0 && item.Kind == reply.Int {
-				patched.Int(int64(wire.Bit(asked[0] != nil && asked[0].Compile() == nil))) // It was compiled before it left.
-				asked = asked[1:]
-			} else {
-				patched.Add(item)
-			}
 			due += item.Children()
+			switch {
+			case asked && q.verb == "" && item.Kind == reply.Null:
+				patched.Fail(command.NoSuchScript.String())
+			case q.verb == "exists" && item.Kind == reply.Int && len(q.scripts) > 0:
+				patched.Int(int64(wire.Bit(exists(q.scripts[0]))))
+				q.scripts = q.scripts[1:]
+			case q.verb != "show":
+				patched.Add(item)
+			case due > 1: // Its stand-in replies with an array.
+			case !exists(q.scripts[0]):
+				patched.Fail(command.NoSuchScript.String())
+			case item.Kind == reply.Bulk || k.Spend(len(q.scripts[0].Source())):
+				patched.Bulk([]byte(q.scripts[0].Source()))
+			default:
+				patched.Fail(errRepliesWaiting)
+			}
 		}
 	}
-	k.Reply.Values = patched
+	r.Values = patched
 }

@@ -23,22 +23,24 @@ type task struct {
 	login       security.Login
 	role        security.Role
 	version     resp.Version
-	cameRound   bool      // See Sender.
-	cutAt       time.Time // See conn.cutAt.
+	cameRound   bool          // See Sender.
+	cutAt       time.Duration // See conn.cutAt.
+	flushes     bool
+	call        *call // Only its patience and IsAbandoned may be used.
 }
 
 func (c *conn) spawn(cmd *row, args [][]byte) {
-	t := task{Server: c.server, session: c.session, credentials: c.credentials, login: c.login, role: c.role, version: c.version, cameRound: c.isFromNode(), cutAt: c.cutAt()}
-	if !c.admitTask(cmd) {
-		c.refuseAsOverdue(c.newCall())
+	k := c.newCall()
+	if !k.admitTask(cmd) {
+		c.refuseAsOverdue(k)
 		return
 	}
-	if flushes(cmd) {
-		c.noteWrite()
+	t := task{
+		Server: c.server, session: c.session, credentials: c.credentials, login: c.login, role: c.role, version: c.version,
+		cameRound: c.isFromNode(), cutAt: c.cutAt(), flushes: flushes(cmd), call: k,
 	}
 	args = slices.Clone(args)
-	k := c.newCall()
-	k.alone = true
+	k.alone, k.isTask = true, true
 	for i, arg := range args {
 		args[i] = bytes.Clone(arg)
 		k.bytes += len(arg)

@@ -21,6 +21,8 @@ type transaction struct {
 	doomed          bool // A command was refused, so EXEC will run none.
 	roams           bool // See conn.roams.
 
+	known []int32 // For each command about scripts, how many were attached once it was queued.
+
 	watching    bool     // WATCH was used, so the client cannot send the watches again.
 	failedWatch *slotSet // The slots of the WATCHes that the store turned away, if any.
 }
@@ -83,6 +85,9 @@ func (c *conn) queue(p *command.Parsed) error {
 			return err
 		}
 		t.arguments += len(p.Args)
+		if p.Row.Flags&command.Scripted != 0 {
+			t.known = append(t.known, int32(len(t.Scripts())))
+		}
 	}
 	if t.Bytes() > transactionBytesMax || t.arguments > transactionArgumentsMax {
 		return errTransactionSize
@@ -141,10 +146,8 @@ func (c *conn) exec(p *command.Parsed) error {
 		k.release()
 		return nil
 	}
-	if c.server.isPlain() {
-		k.noteScriptsAsked()
-	}
-	if c.server.isPlain() && t.keys > 0 {
+	k.noteScriptsAsked(t.known)
+	if k.needsStandIns() {
 		if err := k.standInForScripts(); err != nil {
 			k.release()
 			return err

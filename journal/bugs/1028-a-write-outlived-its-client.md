@@ -6,7 +6,15 @@
 
 **Fix.** The long patience lasts only while the connection is being served. Once that is ending, for whatever reason, a request ends as soon as it has had the usual patience. That rule is `IsAbandoned`, and it cures B1029 too.
 
-**What is left.** If the first copy has reached a leader, or is still in the network, a resend at another address runs as well. Only the usual patience for every client would prevent that, and B711 would then harm job queues that have their default settings.
+**What is left.** If the first copy has reached a leader, or is still in the network, a resend at another address runs as well.
+
+**Why neither forwarder can prevent that.** Suppose that the first copy has run, and its forwarder is then cut off.
+
+- The second forwarder and the group see the same bytes as if the client had had its reply and sent another `INCR`, which must run. Only the first forwarder knows better, and it cannot be asked.
+  To wait for it would let one lost machine stop all equal writes. To answer `UNCERTAIN` would give a job queue the error of [B711](711-errors-harmed-job-queues.md) for a write that nobody resent.
+- The first forwarder could prevent the resend by an error before the client's timeout. But no library sends its timeout, so until it leaves, that client looks like one with the defaults, for which the error is B711 again.
+
+So every rule fails one of two clients that look alike. We chose to serve the one with the defaults. The other can remove its timeout, keep to one address, or give its writes tokens.
 
 **Test.** `forward.TestALateWriteIsDroppedOnceItsClientHasLeft`. `TestAWriteThatIsResentAtAnotherAddressRunsOnce` shows what is left, and is marked as expected to fail.
 

@@ -9,8 +9,15 @@ That time is renewed for as long as the client stays, unless its node cannot ser
 
 **What is left.** A write that fell into doubt as the outage began gets `UNCERTAIN` if that lasts for over 30 s, because the leader no longer knows whether its token has run. To close that connection too would make ioredis resend the write.
 
-If the group went on serving others, it has forgotten the record, and no answer but `UNCERTAIN` is true. If the whole group was down, its log time stood still, so it does have its records: a write that ran gets its reply, and only one that never ran is refused.
-To run that one late was considered, and not built. A recovery closes only the last minute of tokens (`SpendUntil`), and relayed messages have the same window. Both rely on older tokens being refused, so it could run a write twice.
+There are two cases.
+
+**If the group went on serving others, no fix is possible with bounded memory.** A group cannot tell a forwarder that is cut off from one that is gone for good, so it must forget its records after some time.
+From then on, a write whose request was lost looks like one whose reply was lost, to the forwarder and to the group. The keys do not tell either, since a worker may have taken the job.
+To run the write may double it, to report success may lose it, and never to answer hangs the client for good. Only `UNCERTAIN` is true. Longer records would move the limit, at a cost in memory for every write, but not remove it.
+
+**If the whole group was down, a fix may be possible, and has not been built.** Its log time stood still, so it does have its records: a write that ran gets its reply, and only one that never ran is refused.
+Simply to run that one late is unsafe. A recovery closes only the last minute of tokens (`SpendUntil`), and relayed messages have the same window. Both rely on older tokens being refused.
+Left to try: each slot keeps the time since which it has lost no record, through expiry, moves and recovery. For an expired token from after that time, the leader could say that it never ran, and the forwarder could take a new token. That changes the stored format and the spec.
 
 **Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
 

@@ -1,0 +1,14 @@
+# B1150: a flush that was given up deleted later writes
+
+**How it showed.** A model suspected it from the code, and another reproduced it on real processes. A proxy was starved of CPU during a `FLUSHALL`. Its client left after 2 s,
+flushed at another address, and wrote 100 keys. The first flush then deleted most of them.
+
+**Cause.** A flush empties one group after another, each with a new deadline, and never looked whether its client was still there. A lone flush also escaped the limit for go-redis's writes.
+
+**Fix.** A flush that has had its client's patience sends no further step or attempt once that client has left, at any address. A forwarder's flush also ends if the process was stalled past a step's deadline,
+since it may not yet have read the end of the connection. For go-redis and redis-rb, a flush ends before they would resend it.
+To stop as soon as the input ends would break `echo FLUSHALL | nc`. So, like any write with no reply, a flush may still run during its first 1.7 s, and so may a step that has been sent.
+
+**Test.** `forward.TestAFlushEndsOnceItsClientHasGivenUp` and `TestAFlushEndsBeforeItsClientResendsIt`.
+
+**Cost.** A flush gets `UNCERTAIN` after 2.6 s for go-redis, 0.85 s for redis-rb, and 1.7 s for a client that has half-closed its connection.
