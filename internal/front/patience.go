@@ -231,10 +231,25 @@ func (k *call) admitTask(cmd *row) bool {
 // timeForStep returns how long a task's next step may take. A flush gets no more time once its client has given up,
 // since that may have flushed again elsewhere, and written since.
 func (t task) timeForStep() time.Duration {
-	if t.flushes && t.call.IsAbandoned(time.Now()) {
+	if t.flushes && t.isAbandoned() {
 		return 0
 	}
 	return min(t.call.patience, t.until(t.cutAt))
+}
+
+// isAbandoned has the loop ask the kernel, since the end of the connection may be unread, as it is behind a pipeline or after a stall.
+func (t task) isAbandoned() bool {
+	if t.until(t.call.due) > 0 {
+		return false
+	}
+	c, left := t.call.conn, make(chan bool, 1)
+	c.loop.soon(func() { left <- c.leaving.Load() || c.socket.PeerHasEnded() })
+	select {
+	case hasLeft := <-left:
+		return hasLeft
+	case <-time.After(t.call.patience): // The loop may have stopped.
+		return true
+	}
 }
 
 func (c *conn) refuseAsOverdue(k *call) {

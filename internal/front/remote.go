@@ -28,19 +28,14 @@ func (c clusterKeys) ask(slot uint16, words ...string) (reply.Cursor, error) {
 
 // forward sends one step. After an error, a write may yet run.
 func (t task) forward(b *resp.Batch) error {
-	left := t.timeForStep()
+	began, left := time.Now(), t.timeForStep()
 	if left <= 0 {
 		return resp.ServerError(errOverdue)
 	}
 	if t.flushes {
 		b.IsAbandoned = t.call.IsAbandoned
 	}
-	deadline := time.Now().Add(left)
-	err := t.config.Plain.Forward(*t.credentials, b, deadline)
-	if err == nil && t.flushes && time.Now().After(deadline) { // This process was stalled, and may have yet to notice that the client has left.
-		return resp.ServerError(errOverdue)
-	}
-	return err
+	return t.config.Plain.Forward(*t.credentials, b, began.Add(left))
 }
 
 func (c clusterKeys) scan(from cursor, q *scanQuery) (scanPage, error) {

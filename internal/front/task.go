@@ -26,7 +26,7 @@ type task struct {
 	cameRound   bool          // See Sender.
 	cutAt       time.Duration // See conn.cutAt.
 	flushes     bool
-	call        *call // Only its patience and IsAbandoned may be used.
+	call        *call // It is only for learning whether the client still waits.
 }
 
 func (c *conn) spawn(cmd *row, args [][]byte) {

@@ -5,8 +5,8 @@ flushed at another address, and wrote 100 keys. The first flush then deleted mos
 
 **Cause.** A flush empties one group after another, each with a new deadline, and never looked whether its client was still there. A lone flush also escaped the limit for go-redis's writes.
 
-**Fix.** A flush that has had its client's patience sends no further step or attempt once that client has left, at any address. A forwarder's flush also ends if the process was stalled past a step's deadline,
-since it may not yet have read the end of the connection. For go-redis and redis-rb, a flush ends before they would resend it.
+**Fix.** A flush that has had its client's patience sends no further step or attempt once that client has left, at any address.
+It asks the kernel before each step. A first version went by what the loop had read, which can be a second late behind a pipeline, and still lost keys in one run of six. For go-redis and redis-rb, a flush ends before they would resend it.
 To stop as soon as the input ends would break `echo FLUSHALL | nc`. So, like any write with no reply, a flush may still run during its first 1.7 s, and so may a step that has been sent.
 
 **Test.** `forward.TestAFlushEndsOnceItsClientHasGivenUp` and `TestAFlushEndsBeforeItsClientResendsIt`.

@@ -136,3 +136,13 @@ func transfer(call uintptr, fd int, p []byte) (int, error) {
 	}
 	return int(n), nil
 }
+
+// PeerHasEnded reports whether the peer will send no more, even if its input has yet to be read.
+func (s *Socket) PeerHasEnded() bool {
+	for {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLRDHUP}}, 0)
+		if err != unix.EINTR {
+			return n > 0
+		}
+	}
+}

@@ -64,3 +64,6 @@ func (s *set) close() {
 
 func read(fd int, p []byte) (int, error)  { return unix.Read(fd, p) }
 func write(fd int, p []byte) (int, error) { return unix.Write(fd, p) }
+
+// PeerHasEnded is false here, where only reading shows the end of the input.
+func (s *Socket) PeerHasEnded() bool { return false }
