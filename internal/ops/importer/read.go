@@ -177,9 +177,10 @@ func (r *reading) read() (err error) {
 }
 
 // page asks for a part of the key, and notes its expiry as of then. It sizes the next page by this one's bytes.
+// The source's user need not have MULTI, so others may write between the commands. That is why the expiry is read on both sides of the page.
 func (r *reading) page(commandFor func(size int) words) (resp.Value, error) {
 	sent := nowMillis()
-	replies, err := r.room.ask(r.ctx, r.pageWeight, r.from, r.key, commandFor(r.pageSize), words{"PTTL", r.key})
+	replies, err := r.room.ask(r.ctx, r.pageWeight, r.from, r.key, words{"PTTL", r.key}, commandFor(r.pageSize), words{"PTTL", r.key})
 	if _, refused := err.(refusal); refused && r.pageSize > 1 { // The reply may have been too large.
 		r.pageSize = 1
 		return r.page(commandFor)
@@ -187,17 +188,18 @@ func (r *reading) page(commandFor func(size int) words) (resp.Value, error) {
 	if err != nil {
 		return resp.Value{}, err
 	}
-	switch ttl := min(replies[1].Int, 1<<62); ttl {
-	case -2:
-		return resp.Value{}, errChanged
-	case -1:
+	ttlBefore, page, ttl := min(replies[0].Int, 1<<62), replies[1], min(replies[2].Int, 1<<62)
+	switch {
+	case ttlBefore == -1 && ttl == -1:
 		r.earliest, r.latest = 0, 0
+	case ttl < 0 || ttl > ttlBefore || ttlBefore-ttl > nowMillis()-sent+1:
+		return resp.Value{}, errChanged
 	default:
 		r.earliest, r.latest = sent+ttl, nowMillis()+ttl+1
 	}
 	r.pages++
-	r.pageSize = max(1, min(4*r.pageSize, r.elementsMax, r.pageSize*pageBytes/(1+bytesOf(replies[0]))))
-	return replies[0], nil
+	r.pageSize = max(1, min(4*r.pageSize, r.elementsMax, r.pageSize*pageBytes/(1+bytesOf(page))))
+	return page, nil
 }
 
 func bytesOf(v resp.Value) int {
@@ -241,8 +243,15 @@ func (r *reading) add(name string, args ...string) error {
 
 func (r *reading) readString() error {
 	v, err := r.page(func(int) words { return words{"GETRANGE", r.key, "0", strconv.Itoa(command.ValueBytesMax)} })
+	if err == nil && v.Text == "" { // GETRANGE says that of an absent key too.
+		v, err = r.page(func(int) words { return words{"GET", r.key} })
+		r.pages = 1
+	}
 	if err != nil {
 		return err
+	}
+	if v.Kind == resp.Null {
+		return errChanged
 	}
 	r.isHyperLogLog = len(v.Text) >= 16 && strings.HasPrefix(v.Text, "HYLL") && v.Text[4] <= 1
 	return r.add("SET", v.Text)
