@@ -93,7 +93,7 @@ func (im Import) Run(ctx context.Context) (Result, error) {
 	if err == nil {
 		err = r.pass(ctx, "checked", before, job.check)
 	}
-	if err == nil { // Only the sweep deletes, and it must not take a key that was evicted or moved for one that was deleted.
+	if err == nil { // Only the sweep deletes, and it must not take a key that was evicted, lost or moved for one that was deleted.
 		_, err = r.surveySince(ctx, first, before)
 	}
 	if err == nil {
@@ -113,13 +113,15 @@ func (r *run) survey(ctx context.Context) (survey, error) {
 	return v, err
 }
 
-// surveySince fails if the source has evicted keys since the import began, or has moved slots since the check did.
+// surveySince fails if the source has restarted or evicted keys since the import began, or has moved slots since the check did.
 func (r *run) surveySince(ctx context.Context, first, beforeCheck survey) (survey, error) {
 	v, err := r.survey(ctx)
 	switch {
 	case err != nil:
 	case !slices.Equal(v.slots, beforeCheck.slots):
 		err = errResharded
+	case v.hasRestartedSince(first) || v.hasRestartedSince(beforeCheck):
+		err = errRestarted
 	case v.evictions != first.evictions:
 		err = errEvicted
 	}

@@ -26,6 +26,8 @@ const sourcePatience = 30 * time.Second
 
 var errStaleReplica = errors.New("the source is a replica that does not hear from its master, so its keys may be old; mend that link, or import from the master")
 
+var errRestarted = errors.New("the source has restarted meanwhile, and may have lost keys; their copies have stayed, but --prune would now delete them; check the source's data, and import again")
+
 // A Source says how to reach a Redis or a Valkey, or any node of a cluster of them.
 type Source struct {
 	Addr               string
@@ -66,6 +68,7 @@ type shard struct {
 	addr     string
 	database int
 	keys     int64
+	process  string // If it is set, the server must still have this run_id.
 }
 
 type slotRange struct {
@@ -76,9 +79,10 @@ type slotRange struct {
 // A survey is what the source says of itself at one moment.
 type survey struct {
 	shards        []shard
-	slots         []slotRange // Only a cluster has any.
-	changes       string      // This differs after a write.
-	version       int         // This is the oldest master's major version.
+	slots         []slotRange       // Only a cluster has any.
+	processes     map[string]string // This is the run_id of each master.
+	changes       string            // This differs after a write.
+	version       int               // This is the oldest master's major version.
 	hasFunctions  bool
 	fieldsExpire  bool // The fields of a hash may have expiries.
 	evictions     int64
@@ -92,7 +96,7 @@ func (s Source) survey(ctx context.Context) (v survey, _ error) {
 		return v, err
 	}
 	defer first.close()
-	v.spareBytes = noLimit
+	v.spareBytes, v.processes = noLimit, map[string]string{}
 	masters := map[string]bool{}
 	replies, err := first.do(ctx, "", words{"CLUSTER", "SLOTS"}, words{"INFO", "cluster"})
 	if err != nil {
@@ -137,11 +141,12 @@ func (v *survey) addMaster(ctx context.Context, s Source, addr string) error {
 	}
 	v.hasFunctions = v.hasFunctions || len(replies[1].Items) > 0
 	v.fieldsExpire = v.fieldsExpire || !strings.Contains(replies[2].Text, "unknown command")
+	v.processes[addr] = processIn(info.Text)
 	fields := map[string]string{}
 	for line := range strings.FieldsSeq(info.Text) {
 		name, value, _ := strings.Cut(line, ":")
 		fields[name] = value
-		found, version := shard{addr: addr}, 0
+		found, version := shard{addr: addr, process: v.processes[addr]}, 0
 		if _, err := fmt.Sscanf(line, "db%d:keys=%d", &found.database, &found.keys); err == nil {
 			v.shards = append(v.shards, found)
 		} else if _, err := fmt.Sscanf(line, "redis_version:%d", &version); err == nil {
@@ -167,6 +172,21 @@ func (v *survey) addMaster(ctx context.Context, s Source, addr string) error {
 	return nil
 }
 
+func (v survey) hasRestartedSince(earlier survey) bool {
+	for addr, process := range v.processes {
+		if was, known := earlier.processes[addr]; known && was != process {
+			return true
+		}
+	}
+	return false
+}
+
+func processIn(info string) string {
+	_, rest, _ := strings.Cut(info, "\nrun_id:")
+	id, _, _ := strings.Cut(rest, "\r")
+	return id
+}
+
 // A pipe is a connection to a shard, on which the commands of many goroutines are pipelined.
 type pipe struct {
 	asked  chan *question
@@ -189,6 +209,13 @@ func (s Source) open(ctx context.Context, at shard) (*pipe, error) {
 	}
 	if s.Password != "" {
 		_, err = conn.Do(dialing, slices.DeleteFunc(words{"AUTH", s.Username, s.Password}, func(w string) bool { return w == "" })...)
+	}
+	if err == nil && at.process != "" { // A later restart breaks the connection.
+		var info resp.Value
+		if info, err = conn.Do(dialing, "INFO"); err == nil && processIn(info.Text) != at.process {
+			conn.Close()
+			return nil, errRestarted
+		}
 	}
 	if err == nil && at.database != 0 {
 		_, err = conn.Do(dialing, "SELECT", strconv.Itoa(at.database))
@@ -293,7 +320,7 @@ func (r *router) pipeFor(key string) (p *pipe, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p = r.pipes[addr]; p == nil {
-		if p, err = r.source.open(r.ctx, shard{addr: addr, database: r.database}); err == nil {
+		if p, err = r.source.open(r.ctx, shard{addr: addr, database: r.database, process: r.survey.processes[addr]}); err == nil {
 			r.pipes[addr] = p
 		}
 	}

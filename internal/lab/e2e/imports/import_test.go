@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -244,21 +245,61 @@ func TestAnImportOutlivesANodeAndCanBeInterrupted(t *testing.T) {
 	wantSame(t, source.dump(), copied)
 }
 
-func TestAClusterIsCopiedFromAnyOfItsNodes(t *testing.T) {
-	t.Parallel()
-	var nodes []side
-	var addrs, buses []string
+// startShards starts a source that is a cluster of two masters, with three keys.
+func startShards(t *testing.T) (nodes []side, addrs []string) {
+	var buses []string
 	for _, slots := range []string{"0 8000", "8001 16383"} {
 		bus, err := lab.FreeAddr(0)
 		e2e.NoError(t, err)
 		_, port, _ := net.SplitHostPort(bus)
-		addr := e2e.StartRedisAs(t, valkey, "--cluster-enabled", "yes", "--cluster-port", port)
+		addr := e2e.StartRedisAs(t, valkey, "--cluster-enabled", "yes", "--cluster-port", port, "--enable-debug-command", "yes")
 		nodes, addrs, buses = append(nodes, connect(t, resp.Dialer{}, addr)), append(addrs, addr), append(buses, port)
 		nodes[len(nodes)-1].run("CONFIG SET requirepass p@ss\nAUTH p@ss\nCLUSTER ADDSLOTSRANGE " + slots)
 	}
 	nodes[0].run("CLUSTER MEET " + strings.Replace(addrs[1], ":", " ", 1) + " " + buses[1])
 	nodes[0].run("SET {b}seat ann\nSADD {b}party ann") // These wait until the cluster is up.
 	nodes[1].run("RPUSH {a}queue 1 2")
+	return nodes, addrs
+}
+
+func TestAShardThatRestartsEmptyDoesNotTakeItsCopiesWithIt(t *testing.T) {
+	t.Parallel()
+	nodes, addrs := startShards(t)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	var surveys atomic.Int32
+	copied, done := make(chan struct{}), make(chan struct{})
+	restarting, restarted := context.WithCancel(t.Context())
+	defer restarted()
+	relay := e2e.RelayTo(t, addrs[0], func(args []string) {
+		if args[0] == "CLUSTER" && surveys.Add(1) == 2 {
+			close(copied)
+			<-restarting.Done()
+		}
+	})
+	var out string
+	var err error
+	go func() {
+		defer close(done)
+		out, err = imports(t, c, "redis://:p%40ss@"+relay)
+	}()
+	select {
+	case <-copied:
+	case <-done:
+		t.Fatal(out, err)
+	}
+	nodes[1].Do(t.Context(), "DEBUG", "CRASH-AND-RECOVER")
+	e2e.Eventually(t, func() error { return e2e.Attempt(t.Context(), resp.Dialer{}, addrs[1], "TYPE", "{a}queue") })
+	connect(t, resp.Dialer{}, addrs[1]).run("CONFIG SET requirepass p@ss")
+	restarted()
+	<-done
+	if n := target.do("LLEN", "{a}queue").Int; n != 2 || !strings.Contains(fmt.Sprint(out, err), "has restarted") {
+		t.Errorf("the target has %d items after %v:\n%s", n, err, out)
+	}
+}
+
+func TestAClusterIsCopiedFromAnyOfItsNodes(t *testing.T) {
+	t.Parallel()
+	nodes, addrs := startShards(t)
 	c, target := startTarget(t, lab.Config{Nodes: 1})
 	target.run("SET {a}stale v\nSET {b}stale v")
 
