@@ -48,7 +48,7 @@ var layers = [][]string{
 	{"front/resp", "script/rewrite", "script/libm", "traffic"},
 	{"core/reply"},
 	{"core/placement", "core/kv/tree", "clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "pause", "history", "lab/forms", "lab/known", "lab/heavy", "lab/relay"},
-	{"fifo", "format", "glob", "inturn", "prefetch", "release", "typed"},
+	{"fifo", "format", "glob", "inturn", "prefetch", "release", "shrink", "typed"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
@@ -59,7 +59,7 @@ var (
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "client/feed", "format", "prefetch", "history", "pause", "clusterid", "typed", "typed/address", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "client/feed", "format", "prefetch", "shrink", "history", "pause", "clusterid", "typed", "typed/address", "core/placement", "core/reply", "front/resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

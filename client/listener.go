@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/shrink"
 )
 
 const (
@@ -44,6 +45,11 @@ type Listener struct {
 	unconfirmed map[resp.Topic]*setWaiter // These are the topics of the waiters.
 	heldBytes   int                       // This is what the waiters hold.
 	early       map[resp.Topic]*setWaiter // These were confirmed before their leaders knew.
+
+	deletions struct { // See shrink.Delete.
+		topics, patterns, unconfirmed, early int
+		bySlot                               [placement.Slots]int
+	}
 }
 
 // NewListener returns one that works until ctx ends. It calls connect for a client, and again whenever that has been closed.
@@ -128,10 +134,15 @@ func (l *Listener) note(t resp.Topic, n int, slot uint16, hasSlot bool) {
 	if l.topics[t], set[t] = n, struct{}{}; n > 0 {
 		return
 	}
-	delete(l.topics, t)
-	delete(l.early, t)
-	delete(l.unconfirmed, t)
-	if delete(set, t); hasSlot && len(set) == 0 {
+	shrink.Delete(&l.topics, t, &l.deletions.topics)
+	shrink.Delete(&l.early, t, &l.deletions.early)
+	shrink.Delete(&l.unconfirmed, t, &l.deletions.unconfirmed)
+	if !hasSlot {
+		shrink.Delete(&l.patterns, t, &l.deletions.patterns)
+		return
+	}
+	shrink.Delete(&set, t, &l.deletions.bySlot[slot])
+	if l.bySlot[slot] = set; len(set) == 0 {
 		delete(l.bySlot, slot)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/shrink"
 )
 
 const (
@@ -30,6 +31,7 @@ type tap struct {
 
 	// The listener's lock guards these.
 	topics                   map[resp.Topic]struct{} // The node has these, or is about to.
+	ended                    int                     // See shrink.Delete.
 	changes                  map[resp.Topic]int      // These are for the next round.
 	missed                   *resp.SlotSet           // The next round asks for the recent messages of these slots, which have had another source.
 	version, sent, confirmed uint64                  // Every change makes a version, and a round sends and confirms the latest.
@@ -58,7 +60,7 @@ func (p *tap) set(t resp.Topic, subscribers int) uint64 {
 		return 0
 	}
 	if p.changes[t], p.topics[t] = subscribers, struct{}{}; subscribers == 0 {
-		delete(p.topics, t)
+		shrink.Delete(&p.topics, t, &p.ended)
 	}
 	return p.advance()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/shrink"
 )
 
 // A setWaiter holds back the confirmation of a change to the subscriptions, until the leaders know of it.
@@ -35,7 +36,7 @@ func (l *Listener) release() {
 		}
 		for _, t := range w.topics {
 			if l.unconfirmed[t] == w {
-				delete(l.unconfirmed, t)
+				shrink.Delete(&l.unconfirmed, t, &l.deletions.unconfirmed)
 			}
 		}
 		held = append(held, l.takeHeld(w)...)
@@ -85,7 +86,7 @@ func (l *Listener) interruptEarly() {
 		}
 		if known[w] {
 			topics = append(topics, t)
-			delete(l.early, t)
+			shrink.Delete(&l.early, t, &l.deletions.early)
 		}
 	}
 	if len(topics) > 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/glob"
+	"github.com/harrowgate/tappet/internal/shrink"
 )
 
 // An audience is a table of subscriptions. A message passes through two of them:
@@ -22,17 +23,23 @@ type audience struct {
 	mu     sync.RWMutex // Only the loop changes the table, so it reads without the lock.
 	topics map[resp.Topic]*topic
 	// patterns goes by the text before a pattern's first wildcard, so that a message is tried only against those that it may fit.
-	patterns      map[string]map[*topic]struct{}
-	patternBytes  map[string]int                // This is the length of each of those sets, after the prefix.
-	prefixLengths [glob.PatternBytesMax + 1]int // How many keys of patterns have each length.
-	removals      int                           // See shrunk.
+	patterns      map[string]alike
+	prefixLengths [glob.PatternBytesMax + 1]int  // How many keys of patterns have each length.
+	removals      struct{ topics, patterns int } // See shrink.Delete.
+}
+
+// alike has the patterns with one prefix.
+type alike struct {
+	topics   map[*topic]struct{}
+	bytes    int // This is their length, after the prefix.
+	removals int // See shrink.Delete.
 }
 
 type topic struct {
 	resp.Topic
 	subscribers int                // This counts each client of a forwarder, and counts a change before it is confirmed.
 	conns       map[*conn]struct{} // These get its messages now.
-	departures  int                // See shrunk.
+	departures  int                // See shrink.Delete.
 }
 
 // A Listener subscribes at the leaders for one audience. See client.Listener.
@@ -41,7 +48,7 @@ type Listener interface {
 }
 
 func newAudience() *audience {
-	return &audience{topics: map[resp.Topic]*topic{}, patterns: map[string]map[*topic]struct{}{}, patternBytes: map[string]int{}}
+	return &audience{topics: map[resp.Topic]*topic{}, patterns: map[string]alike{}}
 }
 
 // alikeBytesMax bounds one user's patterns with one prefix, since each is tried on every message that has the prefix.
@@ -52,7 +59,7 @@ func (a *audience) hasRoomFor(topics []resp.Topic) bool {
 	for _, t := range topics {
 		if t.Kind == resp.Pattern && a.topics[t] == nil {
 			prefix := literalPrefix(t.Name)
-			if more[prefix] += len(t.Name) - len(prefix); a.patternBytes[prefix]+more[prefix] > alikeBytesMax {
+			if more[prefix] += len(t.Name) - len(prefix); a.patterns[prefix].bytes+more[prefix] > alikeBytesMax {
 				return false
 			}
 		}
@@ -85,12 +92,14 @@ func (a *audience) add(t *topic) {
 		return
 	}
 	prefix := literalPrefix(t.Name)
-	if a.patterns[prefix] == nil {
-		a.patterns[prefix] = map[*topic]struct{}{}
+	set := a.patterns[prefix]
+	if set.topics == nil {
+		set.topics = map[*topic]struct{}{}
 		a.prefixLengths[len(prefix)]++
 	}
-	a.patterns[prefix][t] = struct{}{}
-	a.patternBytes[prefix] += len(t.Name) - len(prefix)
+	set.topics[t] = struct{}{}
+	set.bytes += len(t.Name) - len(prefix)
+	a.patterns[prefix] = set
 }
 
 // seat starts or stops the sending of a topic's messages to a connection that has been counted in or out.
@@ -101,8 +110,7 @@ func (a *audience) seat(c *conn, name resp.Topic, subscribed bool) {
 	case subscribed:
 		t.conns[c] = struct{}{}
 	default:
-		delete(t.conns, c)
-		if t.conns = shrunk(t.conns, &t.departures); t.subscribers == 0 && len(t.conns) == 0 {
+		if shrink.Delete(&t.conns, c, &t.departures); t.subscribers == 0 && len(t.conns) == 0 {
 			a.remove(t)
 		}
 	}
@@ -111,15 +119,15 @@ func (a *audience) seat(c *conn, name resp.Topic, subscribed bool) {
 func (a *audience) remove(t *topic) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	delete(a.topics, t.Topic)
-	if a.topics = shrunk(a.topics, &a.removals); t.Kind != resp.Pattern {
+	if shrink.Delete(&a.topics, t.Topic, &a.removals.topics); t.Kind != resp.Pattern {
 		return
 	}
 	prefix := literalPrefix(t.Name)
-	a.patternBytes[prefix] -= len(t.Name) - len(prefix)
-	if delete(a.patterns[prefix], t); len(a.patterns[prefix]) == 0 {
-		delete(a.patterns, prefix)
-		delete(a.patternBytes, prefix)
+	set := a.patterns[prefix]
+	set.bytes -= len(t.Name) - len(prefix)
+	shrink.Delete(&set.topics, t, &set.removals)
+	if a.patterns[prefix] = set; len(set.topics) == 0 {
+		shrink.Delete(&a.patterns, prefix, &a.removals.patterns)
 		a.prefixLengths[len(prefix)]--
 	}
 }
@@ -143,7 +151,7 @@ func (a *audience) match(m command.Message, comparedMax int, visit func(*topic))
 		if prefixes == 0 {
 			continue
 		}
-		for t := range a.patterns[own.Name[:n]] {
+		for t := range a.patterns[own.Name[:n]].topics {
 			if compared += tryCost; compared > comparedMax {
 				return compared
 			}

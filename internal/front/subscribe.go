@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/glob"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/shrink"
 )
 
 const (
@@ -31,7 +32,7 @@ type subscriber struct {
 	login    security.Login // The audience is this user's.
 	listens  bool           // It is a forwarder, which has sent LISTEN.
 	topics   map[resp.Topic]int
-	ended    int // See shrunk.
+	ended    int // See shrink.Delete.
 	counts   [resp.TopicKinds]int
 	bytes    int
 	backlog
@@ -265,8 +266,7 @@ func (s *subscriber) set(t resp.Topic, n int, changed map[resp.Topic]int) {
 	s.counts[t.Kind] += more
 	s.bytes += more * (subscriptionBytes + len(t.Name))
 	if s.topics[t] = n; n == 0 {
-		delete(s.topics, t)
-		s.topics = shrunk(s.topics, &s.ended)
+		shrink.Delete(&s.topics, t, &s.ended)
 	}
 	changed[t] = s.audience.count(t, n-before)
 }

@@ -51,6 +51,23 @@ func TestEndedSubscriptionsKeepNoMemory(t *testing.T) {
 	runtime.KeepAlive(subscribers)
 }
 
+func TestEndedPatternsKeepNoMemory(t *testing.T) {
+	s, before := &subscriber{audience: newAudience(), topics: map[resp.Topic]int{}}, liveBytes()
+	for prefix := range 60 {
+		for kept, n := range []int{1, 0} {
+			for i := kept; i < 8000; i++ {
+				pattern := resp.Topic{Kind: resp.Pattern, Name: fmt.Sprint(prefix, "*", i)}
+				s.set(pattern, n, map[resp.Topic]int{})
+				s.audience.seat(nil, pattern, n > 0)
+			}
+		}
+	}
+	if grown := liveBytes() - before; grown > 4<<20 {
+		t.Errorf("60 patterns keep %d MiB", grown>>20)
+	}
+	runtime.KeepAlive(s)
+}
+
 func TestScansAndSearchesOfChannelsDoNotWaitForEachOther(t *testing.T) {
 	r := newRig(t, Config{})
 	r.matching.Lock()
