@@ -4,6 +4,8 @@
 
 **Cause.** Both the relay and the report of its loss went under the publisher's login, which no longer worked.
 
-**Fix and test.** They are those of [B955](955-messages-of-an-unanswered-request.md): the leader delivers what nobody has relayed, and needs no login. The script that found it then lost nothing.
+**Fix.** It is that of [B955](955-messages-of-an-unanswered-request.md): the leader delivers what nobody has relayed, and needs no login. The script that found it then lost nothing.
+
+**Test.** `publishing.TestMessagesOutlastTheirPublishersLogin`.
 
 **Cost.** Such messages come about 3 s late, so they may follow those that are published under the new password.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -26,14 +25,10 @@ func init() {
 	register(Row{Name: Relay, Arity: -2, Flags: Write | Internal | NoScript, Run: relay})
 }
 
-const errNoRelay Failure = "ERR the cluster's format level has no RELAY"
-
+// relay needs format.Second, which the leader sees to.
 func relay(c *Call, args [][]byte) error {
 	id, messages := args[1], args[2:]
-	switch {
-	case c.level < format.Second:
-		return errNoRelay
-	case len(id) != 0 && len(id) != len(kv.Token{}) || len(messages)%3 != 0 || c.Batch.Database() != 0:
+	if len(id) != 0 && len(id) != len(kv.Token{}) || len(messages)%3 != 0 || c.Batch.Database() != 0 {
 		return ErrSyntax
 	}
 	c.Reply.OK()
@@ -77,7 +72,7 @@ func noticeKind(sharded bool) kv.NoticeKind {
 }
 
 // Relays reports whether the batch brings messages that another has committed.
-func (b *Batch) Relays() bool { return slices.Contains(b.rows, table[Relay]) }
+func (b *Batch) Relays() bool { return b.flags&Internal != 0 && slices.Contains(b.rows, table[Relay]) }
 
 // ReportsLoss reports whether it is a Relay that has neither an id nor a message.
 func (b *Batch) ReportsLoss() bool { return string(b.args) == "\x02\x05"+Relay+"\x00" }

@@ -6,6 +6,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // The leader decides each write at once, against its state and its overlay of uncommitted effects, and
@@ -26,6 +27,10 @@ func (g *Group) decide(req *Request) {
 	// More could only pile up, in the memory of every replica that is well.
 	if g.replica.Stalled() || req.Writes() && reign.overlay.Memory() > overlayBytesMax || req.errand != nil && g.crowdsOut(req.errand.subject) {
 		g.answer(req, g.backedUp())
+		return
+	}
+	if req.Relays() && g.host.Level() < format.Second { // The map that has raised the level is on its way.
+		g.answer(req, Busy)
 		return
 	}
 	draft := reign.overlay.Draft(g.logTime())

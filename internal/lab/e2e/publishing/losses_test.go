@@ -22,6 +22,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 func (s session) expectClosed() {
@@ -190,6 +191,20 @@ func TestSubscriptionsOutlastARelayThatIsOverdue(t *testing.T) {
 	_, err = store.Send(t.Context(), "PUBLISH", "sales", "bob")
 	e2e.NoError(t, err)
 	sub.expect("message sales ann", "message sales bob")
+}
+
+// B1133. The password changes between the commit and the relay.
+func TestMessagesOutlastTheirPublishersLogin(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{Secure: true})
+	addr, app := s.Nodes[0].Addr, e2e.LoginOf(t, s.Credentials, "app")
+	sub := connectAs(t, e2e.LoginOf(t, s.Credentials, "admin"), addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	batch, pub := command.New("eval", "redis.call('SET', KEYS[1], 'sold') redis.call('PUBLISH', 'sales', 'ann')", "1", "seat"), connectAs(t, app, addr)
+	_, err := pub.Write(resp.AppendCommand(nil, "BATCH", "seat", "0", string(batch.Encoded())))
+	e2e.NoError(t, err)
+	connectAs(t, app, addr).await("GET seat", "sold")
+	e2e.NoError(t, s.Credentials.AddUser("app", security.ReadOnly))
+	sub.expect("message sales ann")
 }
 
 // B1025.

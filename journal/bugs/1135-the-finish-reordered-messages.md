@@ -1,0 +1,7 @@
+# B1135: `upgrade finish` reordered one publisher's messages
+
+**How it showed.** Found by a model that tested the fix of B955. A confirmed message 55 came after message 120.
+
+**Cause.** That fix delivered late what B1130 had lost.
+
+**Fix and test.** They are those of [B1130](1130-the-finish-lost-messages.md).
