@@ -76,6 +76,7 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := &setWaiter{versions: map[*tap]uint64{}, deadline: time.Now().Add(setWaitMax), done: done}
+	w.since = time.Now()
 	everywhere := false
 	for t, n := range subscribers {
 		slot, hasSlot := slotOf(t)
@@ -87,6 +88,8 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, done func()) {
 				l.resume(allSlots()...)
 			}
 			l.unconfirmed[t] = w
+		} else if n > l.topics[t] && (l.unconfirmed[t] != nil || l.early[t] != nil) {
+			w.joined = append(w.joined, t)
 		}
 		l.note(t, n, slot, hasSlot)
 		taps := []*tap{l.sources[slot].tap}
@@ -104,7 +107,7 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, done func()) {
 	if everywhere {
 		w.slots = allSlots()
 	}
-	if l.knows(w) {
+	if l.knows(w) && !l.followsAnother(w) {
 		done()
 	} else {
 		l.waiters = append(l.waiters, w)
@@ -252,10 +255,7 @@ func (l *Listener) adopt(p *tap, slot uint16, standsIn bool, broken []uint16) []
 	switch {
 	case s.tap == nil:
 	case s.mayPassTo(p):
-		if p.missed == nil {
-			p.missed = new(resp.SlotSet)
-		}
-		p.missed.Add(slot)
+		p.askToRepeat(slot)
 	default:
 		broken, s.assured = append(broken, slot), false
 	}
@@ -274,7 +274,7 @@ func (l *Listener) pass(p *tap, messages []resp.Message) {
 		case resp.Progress:
 			p.progress = m.Extents()
 		default:
-			return !l.sources[placement.Slot([]byte(m.Channel))].accepts(p, &m) || l.hold(p, m)
+			return l.holdMissed(p, m) || !l.sources[placement.Slot([]byte(m.Channel))].accepts(p, &m) || l.hold(p, m)
 		}
 		return true
 	})

@@ -33,7 +33,7 @@ type tap struct {
 	topics                   map[resp.Topic]struct{} // The node has these, or is about to.
 	ended                    int                     // See shrink.Delete.
 	changes                  map[resp.Topic]int      // These are for the next round.
-	missed                   *resp.SlotSet           // The next round asks for the recent messages of these slots, which have had another source.
+	missed                   *resp.SlotSet           // The next round asks for the recent messages of these slots.
 	version, sent, confirmed uint64                  // Every change makes a version, and a round sends and confirms the latest.
 	claim                    resp.Claim
 	progress                 resp.Extents // This came with the claim.
@@ -62,6 +62,15 @@ func (p *tap) set(t resp.Topic, subscribers int) uint64 {
 	if p.changes[t], p.topics[t] = subscribers, struct{}{}; subscribers == 0 {
 		shrink.Delete(&p.topics, t, &p.ended)
 	}
+	return p.advance()
+}
+
+// askToRepeat returns the version whose round brings the slot's recent messages.
+func (p *tap) askToRepeat(slot uint16) uint64 {
+	if p.missed == nil {
+		p.missed = new(resp.SlotSet)
+	}
+	p.missed.Add(slot)
 	return p.advance()
 }
 
@@ -236,6 +245,9 @@ func (r *reply) message() (m resp.Message, ok bool) {
 	m.Place.Reign, m.Replayed = resp.Reign{Handoff: uint64(f[4].number), Term: uint64(f[5].number)}, f[6].number != 0
 	if len(f) >= 9 {
 		m.Place.Stamp, m.Place.Number = uint64(f[7].number), uint64(f[8].number)
+	}
+	if len(f) >= 10 {
+		m.Age = time.Duration(f[9].number)
 	}
 	return m, true
 }

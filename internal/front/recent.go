@@ -97,6 +97,7 @@ func (l *loop) trimRecent() {
 // appendReplay appends those recent messages of some slots that fit the connection's topics. Before them, it says which it cannot repeat.
 func (c *conn) appendReplay(b []byte, slots *resp.SlotSet) []byte {
 	l, compared := c.loop, 0
+	l.readClock()
 	var messages []byte
 	leftOut := map[uint16]resp.Place{}
 	for _, m := range l.recent.messages {
@@ -106,7 +107,7 @@ func (c *conn) appendReplay(b []byte, slots *resp.SlotSet) []byte {
 		compared += l.hub.match(m.Message, command.ComparedMax-compared, func(t *topic) {
 			if c.subscriber.topics[t.Topic] > 0 && len(messages) < 2*recentBytesMax {
 				again := m.to(t)
-				again.Replayed = true
+				again.Replayed, again.Age = true, l.now-m.at
 				messages = resp.Exact.AppendMessage(messages, again)
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -37,6 +38,7 @@ type Message struct {
 	// Only forwarders get these.
 	Place    Place
 	Replayed bool
+	Age      time.Duration // If it is Replayed, the node has had it for so long.
 }
 
 // A Recipient takes what a forwarder hears from the leaders. Its methods are called from any goroutine, and must not block.
@@ -59,9 +61,9 @@ func (r Reign) After(earlier Reign) bool {
 func (v Version) AppendMessage(b []byte, m Message) []byte {
 	switch {
 	case v == Exact:
-		b = AppendBulk(AppendBulk(AppendBulk(AppendInt(AppendArray(b, 9), int64(m.Kind)), m.Name), m.Channel), m.Payload)
+		b = AppendBulk(AppendBulk(AppendBulk(AppendInt(AppendArray(b, 10), int64(m.Kind)), m.Name), m.Channel), m.Payload)
 		b = AppendInt(AppendInt(AppendInt(b, int64(m.Place.Handoff)), int64(m.Place.Term)), int64(wire.Bit(m.Replayed)))
-		return AppendInt(AppendInt(b, int64(m.Place.Stamp)), int64(m.Place.Number))
+		return AppendInt(AppendInt(AppendInt(b, int64(m.Place.Stamp)), int64(m.Place.Number)), int64(m.Age))
 	case m.Kind == Pattern:
 		b = AppendBulk(AppendBulk(v.AppendPush(b, 4), "pmessage"), m.Name)
 	case m.Kind == ShardChannel:

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+// Clients such as Celery cause a message without waiting for their subscription to be confirmed. If the leader was slow to learn of a topic,
+// that message may have come first. So the listener has it repeat its recent ones, and keeps those that are younger than the subscription.
+
+// catchUpAfter spares a prompt subscription that further round.
+const catchUpAfter = 10 * time.Millisecond
+
+// A catchUp is a setWaiter's part in that.
+type catchUp struct {
+	since, askedAt time.Time
+	repeats        map[*tap]uint64 // These versions end the repeating.
+}
+
+// hasCaughtUp is for a waiter whose leaders know of it. It leaves out patterns that need every slot, since those could have all messages repeated.
+func (l *Listener) hasCaughtUp(w *setWaiter, now time.Time) bool {
+	if w.repeats == nil && now.Sub(w.since) > catchUpAfter {
+		w.repeats, w.askedAt = map[*tap]uint64{}, now
+		for _, t := range w.topics {
+			slot, hasSlot := slotOf(t)
+			if s := &l.sources[slot]; hasSlot && s.assured {
+				w.repeats[s.tap] = s.tap.askToRepeat(slot)
+			}
+		}
+	}
+	return areConfirmed(w.repeats)
+}
+
+// holdMissed reports whether a message was repeated for a waiter, and keeps it if it is young enough. It stays marked as Replayed.
+func (l *Listener) holdMissed(from *tap, m resp.Message) bool {
+	w := l.unconfirmed[m.Topic]
+	if !m.Replayed || w == nil || w.repeats[from] == 0 || from.sent < w.repeats[from] || from.confirmed >= w.repeats[from] {
+		return false
+	}
+	slot, hasSlot := slotOf(m.Topic)
+	if s := &l.sources[slot]; !hasSlot || s.tap != from || from.confirmed < s.version {
+		return false
+	}
+	if m.Age <= w.askedAt.Sub(w.since) {
+		l.keep(w, m)
+	}
+	return true
+}
+
+// missedFirst puts a waiter's messages in order, and drops the repeats of those that had come anyway.
+func missedFirst(held []resp.Message) (all []resp.Message) {
+	heardFrom := map[resp.Topic]resp.Place{}
+	for _, m := range slices.Backward(held) {
+		if !m.Replayed {
+			heardFrom[m.Topic] = m.Place
+		}
+	}
+	for _, m := range held {
+		if first, heard := heardFrom[m.Topic]; m.Replayed && (!heard || first.After(m.Place)) {
+			m.Replayed = false
+			all = append(all, m)
+		}
+	}
+	return append(all, slices.DeleteFunc(held, func(m resp.Message) bool { return m.Replayed })...)
+}

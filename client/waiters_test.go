@@ -1,0 +1,115 @@
+package client
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+var topicA, topicB = resp.Topic{Kind: resp.Channel, Name: "a"}, resp.Topic{Kind: resp.Channel, Name: "b"}
+
+// A listening is a Listener whose nodes the test plays.
+type listening struct {
+	*Listener
+	got *notingRecipient
+}
+
+func newListening(t *testing.T) listening {
+	got := new(notingRecipient)
+	l := NewListener(t.Context(), nil, got)
+	l.running = true
+	return listening{l, got}
+}
+
+func placeAt(stamp uint64) resp.Place {
+	return resp.Place{Reign: resp.Reign{Term: 1}, Stamp: stamp, Number: 1}
+}
+
+// findLeader gives the topic's slot a source, which answers at once.
+func (l listening) findLeader(t resp.Topic, stamp uint64) *tap {
+	slot, _ := slotOf(t)
+	p := &tap{listener: l.Listener, node: new(node), topics: map[resp.Topic]struct{}{}, changes: map[resp.Topic]int{}}
+	l.taps[p.node] = p
+	l.adopt(p, slot, false, nil)
+	l.answer(p, t, stamp)
+	return p
+}
+
+// answer plays a round. The recent messages are repeated only if that is asked for.
+func (l listening) answer(p *tap, t resp.Topic, stamp uint64, recent ...resp.Message) {
+	slot, _ := slotOf(t)
+	if p.missed == nil {
+		recent = nil
+	}
+	p.sent, p.missed = p.version, nil
+	l.pass(p, append(recent, resp.Extents{}.With(slot, placeAt(stamp)).As(resp.Progress)))
+	p.confirm(p.sent, resp.Claim{}.With(slot, slot))
+}
+
+func messageOn(t resp.Topic, stamp uint64, text string) resp.Message {
+	return resp.Message{Topic: t, Channel: t.Name, Payload: text, Place: placeAt(stamp)}
+}
+
+// B1120.
+func TestNoMessageIsKeptFromAConfirmedSubscriber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, confirmed := newListening(t), false
+		p := l.findLeader(topicA, 1)
+		l.Set(map[resp.Topic]int{topicA: 1, topicB: 1}, func() {})
+		l.Set(map[resp.Topic]int{topicA: 2}, func() { confirmed = true })
+		l.answer(p, topicA, 1)
+		l.pass(p, []resp.Message{messageOn(topicA, 2, strings.Repeat("x", heldBytesMax))})
+		if confirmed && len(l.got.messages) == 0 {
+			t.Error("it is confirmed, and has missed a message")
+		}
+		if l.findLeader(topicB, 1); !confirmed {
+			t.Error("it was never confirmed")
+		}
+	})
+}
+
+// B1122.
+func TestEachEarlySubscriptionEndsWhenItsOwnLeaderKnows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, all := newListening(t), resp.Topic{Kind: resp.Pattern, Name: "*"}
+		l.Set(map[resp.Topic]int{topicA: 1, topicB: 1, all: 1}, func() {})
+		time.Sleep(2 * setWaitMax)
+		l.release()
+		l.findLeader(topicA, 1)
+		if got := l.got.topics; len(got) != 2 || slices.Contains(got, topicB) {
+			t.Errorf("it has interrupted %v", got)
+		}
+	})
+}
+
+// B1121 and B1126.
+func TestASlowSubscriptionGetsWhatWasPublishedSinceItWasAskedFor(t *testing.T) {
+	for _, hadTap := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newListening(t)
+			var p *tap
+			if hadTap {
+				p = l.findLeader(topicA, 1)
+			}
+			l.Set(map[resp.Topic]int{topicA: 1}, func() { l.got.messages = nil })
+			if time.Sleep(time.Second); hadTap {
+				l.answer(p, topicA, 4)
+			} else {
+				p = l.findLeader(topicA, 4)
+			}
+			recent := []resp.Message{messageOn(topicA, 2, "older"), messageOn(topicA, 3, "missed"), messageOn(topicA, 5, "heard")}
+			l.pass(p, slices.Clone(recent[2:]))
+			for i, age := range []time.Duration{1001, 999, 0} {
+				recent[i].Replayed, recent[i].Age = true, age*time.Millisecond
+			}
+			l.answer(p, topicA, 6, recent...)
+			if got := l.got.messages; len(got) != 2 || got[0].Payload != "missed" || got[1].Payload != "heard" || got[0].Replayed || len(l.got.topics) > 0 {
+				t.Errorf("it delivered %v, and interrupted %v", got, l.got.topics)
+			}
+		})
+	}
+}
