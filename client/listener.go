@@ -72,11 +72,12 @@ func slotOf(t resp.Topic) (slot uint16, ok bool) {
 
 // Set says how many subscribers some topics now have. It calls done once their leaders know, and all that those sent before has
 // been taken. If one is out of reach, it calls done after setWaitMax, and tells that leader when it can. Neither may block.
-func (l *Listener) Set(subscribers map[resp.Topic]int, done func()) {
+// The command has already waited so long, behind others of its connection.
+func (l *Listener) Set(subscribers map[resp.Topic]int, waited time.Duration, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := &setWaiter{versions: map[*tap]uint64{}, deadline: time.Now().Add(setWaitMax), done: done}
-	w.since = time.Now()
+	w.since = time.Now().Add(-waited)
 	everywhere := false
 	for t, n := range subscribers {
 		slot, hasSlot := slotOf(t)

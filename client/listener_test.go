@@ -93,7 +93,7 @@ func TestASubscriptionThatMeetsAFailoverGetsWhatTheNewLeaderHadFirst(t *testing.
 		l.running = true
 		dead := &tap{listener: l, node: new(node), doubted: true, heardAt: time.Now(), progress: resp.Extents{}.With(slot, resp.Place{Reign: resp.Reign{Term: 1}, Stamp: 1})}
 		l.sources[slot].tap = dead
-		l.Set(map[resp.Topic]int{sales: 1}, func() { to.messages = nil })
+		l.Set(map[resp.Topic]int{sales: 1}, 0, func() { to.messages = nil })
 
 		next := &tap{listener: l, node: new(node), topics: map[resp.Topic]struct{}{}, changes: map[resp.Topic]int{}, progress: dead.progress}
 		l.taps[next.node] = next

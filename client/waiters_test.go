@@ -59,8 +59,8 @@ func TestNoMessageIsKeptFromAConfirmedSubscriber(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, confirmed := newListening(t), false
 		p := l.findLeader(topicA, 1)
-		l.Set(map[resp.Topic]int{topicA: 1, topicB: 1}, func() {})
-		l.Set(map[resp.Topic]int{topicA: 2}, func() { confirmed = true })
+		l.Set(map[resp.Topic]int{topicA: 1, topicB: 1}, 0, func() {})
+		l.Set(map[resp.Topic]int{topicA: 2}, 0, func() { confirmed = true })
 		l.answer(p, topicA, 1)
 		l.pass(p, []resp.Message{messageOn(topicA, 2, strings.Repeat("x", heldBytesMax))})
 		if confirmed && len(l.got.messages) == 0 {
@@ -76,7 +76,7 @@ func TestNoMessageIsKeptFromAConfirmedSubscriber(t *testing.T) {
 func TestEachEarlySubscriptionEndsWhenItsOwnLeaderKnows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, all := newListening(t), resp.Topic{Kind: resp.Pattern, Name: "*"}
-		l.Set(map[resp.Topic]int{topicA: 1, topicB: 1, all: 1}, func() {})
+		l.Set(map[resp.Topic]int{topicA: 1, topicB: 1, all: 1}, 0, func() {})
 		time.Sleep(2 * setWaitMax)
 		l.release()
 		l.findLeader(topicA, 1)
@@ -95,8 +95,8 @@ func TestASlowSubscriptionGetsWhatWasPublishedSinceItWasAskedFor(t *testing.T) {
 			if hadTap {
 				p = l.findLeader(topicA, 1)
 			}
-			l.Set(map[resp.Topic]int{topicA: 1}, func() { l.got.messages = nil })
-			if time.Sleep(time.Second); hadTap {
+			l.Set(map[resp.Topic]int{topicA: 1}, time.Second/2, func() { l.got.messages = nil })
+			if time.Sleep(time.Second / 2); hadTap {
 				l.answer(p, topicA, 4)
 			} else {
 				p = l.findLeader(topicA, 4)

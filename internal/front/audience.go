@@ -3,6 +3,7 @@ package front
 import (
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -44,7 +45,7 @@ type topic struct {
 
 // A Listener subscribes at the leaders for one audience. See client.Listener.
 type Listener interface {
-	Set(subscribers map[resp.Topic]int, done func())
+	Set(subscribers map[resp.Topic]int, waited time.Duration, done func())
 }
 
 func newAudience() *audience {

@@ -287,7 +287,12 @@ func (c *conn) confirm(changed map[resp.Topic]int, replies []byte) {
 		finish()
 		return
 	}
-	a.listener.Set(changed, func() { c.loop.soon(finish) })
+	var waited time.Duration
+	if c.route == 0 { // Otherwise it may have waited behind its own PUBLISH, which it must not hear.
+		c.loop.readClock()
+		waited = c.loop.now - k.arrived
+	}
+	a.listener.Set(changed, waited, func() { c.loop.soon(finish) })
 }
 
 // unsubscribeAll ends the connection's subscriptions, and does not tell the client.
@@ -306,6 +311,6 @@ func (c *conn) unsubscribeAll() {
 		s.audience.seat(c, t, false)
 	}
 	if s.topics = nil; s.audience.listener != nil {
-		s.audience.listener.Set(changed, func() {})
+		s.audience.listener.Set(changed, 0, func() {})
 	}
 }
