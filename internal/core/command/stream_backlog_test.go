@@ -161,3 +161,31 @@ func TestAReaderWithNoCountStaysWithinTheLimitOnWork(t *testing.T) {
 		readAll("0", "xreadgroup", "group", name, name)
 	}
 }
+
+func TestAReaderWithNoCountIsShownEachOfThousandsOfStreams(t *testing.T) {
+	for _, c := range []struct {
+		streams       int
+		command, from string
+		options       []any
+	}{{12_000, "xread", "+", nil}, {3000, "xreadgroup", ">", []any{"group", "g", "c"}}} {
+		state := kv.New()
+		var r command.Reply
+		do := func(name string, args ...any) { commandtest.Run(state, commandtest.Batch(name, args...), 1e12, &r) }
+		var keys []any
+		for i := range c.streams {
+			keys = append(keys, fmt.Sprint("{k}", i))
+			do("xgroup", "create", keys[i], "g", 0, "mkstream")
+			do("xadd", keys[i], "*", "f", "v")
+		}
+		do(c.command, slices.Concat(c.options, []any{"streams"}, keys, slices.Repeat([]any{c.from}, c.streams))...)
+		shown := 0
+		for items := r.Cursor(); items.More(); {
+			if bytes.HasPrefix(items.Next().Bytes, []byte("{k}")) {
+				shown++
+			}
+		}
+		if shown != c.streams {
+			t.Errorf("%s showed %d streams of %d", c.command, shown, c.streams)
+		}
+	}
+}

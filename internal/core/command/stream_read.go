@@ -218,6 +218,7 @@ func (c *Call) groupToRead(r *readOptions, i int) (consumerGroup, entryID) {
 
 // reserveFirsts keeps room in the reply for an entry of each stream. Pending ones have it come what may, since to show none says that there are none.
 func (c *Call) reserveFirsts(r *readOptions) {
+	defer c.measuring()()
 	var ofNew []func()
 	for i := range r.keys {
 		g, position := c.groupToRead(r, i)

@@ -78,20 +78,31 @@ func (r *readOptions) take(p portion) { r.room, r.took = r.room.plus(-1, p), tru
 
 // takes reports whether there is room for an entry, and counts it if so. There always is for the first, since an empty reply says that nothing is new.
 func (r *readOptions) takes(p portion) bool {
-	if left := r.room.plus(-1, p); r.count == math.MaxInt && r.took && min(left.shownBytes, left.writtenBytes, left.steps) < 0 {
+	left := r.room.plus(-1, p)
+	if fits := min(left.shownBytes, left.writtenBytes) >= 0 && (left.steps >= 0 || p.steps == 0); r.count == math.MaxInt && r.took && !fits {
 		return false
 	}
 	r.take(p)
 	return true
 }
 
-// reserveFirst keeps room for the first of some entries of the reader's i'th stream, if there is room.
+// measuring counts the work until its end as upkeep, so that a read which is within the limit is not refused for having been measured.
+func (c *Call) measuring() (end func()) {
+	before := c.steps
+	return func() { c.steps, c.upkeep = before, c.upkeep+c.steps-before }
+}
+
+// reserveFirst keeps room for the first of some entries of the reader's i'th stream, if there is room for its bytes.
+// Work leaves no stream out, since the same ones would look empty at every try.
 func (s stream) reserveFirst(entries span, r *readOptions, i int) {
 	if r.kept == nil || entries.len() == 0 {
 		return
 	}
+	defer s.c.measuring()()
 	for _, fields := range s.walk(entries.part(0, 1, kv.Ascending), kv.Ascending) {
-		r.kept[i] = r.takes(r.forFirst(r.portionOfNew(fields)))
+		first := r.forFirst(r.portionOfNew(fields))
+		r.room.steps -= first.steps
+		r.kept[i] = r.takes(portion{first.shownBytes, first.writtenBytes, 0})
 	}
 }
 
@@ -103,6 +114,7 @@ func (s stream) fitting(entries span, r *readOptions, i int) span {
 	case r.kept != nil && !r.kept[i]:
 		return span{}
 	}
+	defer s.c.measuring()()
 	n := 0
 	for _, fields := range s.walk(entries, kv.Ascending) {
 		if isKept := n == 0 && r.kept != nil; !isKept && !r.takes(r.portionOfNew(fields)) {
