@@ -15,7 +15,7 @@ const fewSlotsMax = 8
 // A slotQueue is a connection's unanswered calls on one slot. Those of one slot go side by side, since the forwarder keeps their order.
 type slotQueue struct {
 	admitted int
-	spanning bool // The one that is admitted spans slots.
+	spanning bool // One that is admitted spans slots.
 	waiting  []*call
 }
 
@@ -52,15 +52,15 @@ func (c *conn) waitsItsTurn(k *call) bool {
 		c.slotQueues = map[uint16]*slotQueue{}
 		for earlier := c.head; earlier != k; earlier = earlier.next {
 			if !earlier.done && earlier.Caller != nil {
-				c.joinQueues(earlier)
+				c.joinQueues(earlier, true)
 			}
 		}
 	}
-	c.joinQueues(k)
+	c.joinQueues(k, false)
 	return k.precedence.awaited > 0
 }
 
-func (c *conn) joinQueues(k *call) {
+func (c *conn) joinQueues(k *call, hasLeft bool) {
 	if k.precedence == nil {
 		k.precedence = &precedence{slots: []uint16{k.Slot}}
 	}
@@ -72,7 +72,9 @@ func (c *conn) joinQueues(k *call) {
 			q = new(slotQueue)
 			c.slotQueues[slot] = q
 		}
-		if len(q.waiting) > 0 || !q.admit(k) {
+		if hasLeft {
+			q.count(k)
+		} else if len(q.waiting) > 0 || !q.admit(k) {
 			q.waiting = append(q.waiting, k)
 			p.awaited++
 		}
@@ -86,8 +88,13 @@ func (q *slotQueue) admit(k *call) bool {
 	if q.admitted > 0 && (q.spanning || k.Spans()) {
 		return false
 	}
-	q.admitted, q.spanning = q.admitted+1, k.Spans()
+	q.count(k)
 	return true
+}
+
+func (q *slotQueue) count(admitted *call) {
+	q.spanning = q.admitted > 0 && q.spanning || admitted.Spans()
+	q.admitted++
 }
 
 // leaveQueues is for a call that has been answered.

@@ -109,3 +109,22 @@ func TestCallsThatWaitTheirTurnDoNotRunOnceTheirConnectionIsClosed(t *testing.T)
 		return gone
 	})
 }
+
+// A command with no keys leaves beside a wide request, even on that one's slot.
+func TestACallThatHasLeftDoesNotLeaveAgain(t *testing.T) {
+	r, forwarded := holdingAll(t)
+	u := r.dial()
+	u.send("MSET 0 wide 1 1 2 1 3 1 4 1 5 1 6 1 7 1 8 1 9 1\r\nPUBLISH 0 keyless\r\nMSET a narrow b 1\r\n")
+	wide, keyless, narrow := nextOf(t, forwarded, "wide"), nextOf(t, forwarded, "keyless"), nextOf(t, forwarded, "narrow")
+	r.sayOK(wide)
+	u.expect("OK")
+	u.send("SET c last\r\n")
+	last := nextOf(t, forwarded, "last")
+	if t.Failed() {
+		return
+	}
+	for _, req := range []*group.Request{keyless, narrow, last} {
+		r.sayOK(req)
+	}
+	u.expect("OK", "OK", "OK")
+}
