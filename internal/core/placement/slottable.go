@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -72,6 +73,18 @@ func EvenSlots(groups int) *SlotTable {
 		panic(err)
 	}
 	return t
+}
+
+// FoundingTables returns the smallest and the largest table, of least to most groups, with which a cluster can have been founded.
+// It is given slots that are known to have begun in their groups. Both are nil if no table fits.
+func FoundingTables(least, most int, native []SlotRange) (smallest, largest *SlotTable) {
+	for groups := least; groups <= min(most, GroupsMax); groups++ {
+		t := EvenSlots(groups)
+		if !slices.ContainsFunc(native, func(r SlotRange) bool { return t.GroupOf(r.First) != r.Group || t.GroupOf(r.Last) != r.Group }) {
+			smallest, largest = cmp.Or(smallest, t), t
+		}
+	}
+	return smallest, largest
 }
 
 // GroupOf returns the group that owns the slot.

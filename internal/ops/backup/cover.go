@@ -63,21 +63,9 @@ func (c *cover) tenure(group placement.GroupID, slot uint16) kv.Tenure {
 }
 
 // holders returns, for each home slot, the group whose file has its latest copy, or 0 if none shows any.
-// A group is founded with one range, so it also has the empty slots between those that have never moved.
 func (c *cover) holders() []placement.GroupID {
 	latest, holders := c.latest(), make([]placement.GroupID, placement.Slots)
 	for _, group := range slices.Sorted(maps.Keys(c.files)) {
-		first, last := uint16(placement.Slots), uint16(0)
-		for _, s := range c.files[group] {
-			if home := placement.Home(s.slot); s.Recency() == 0 && s.inUse {
-				first, last = min(first, home), max(last, home)
-			}
-		}
-		for slot := first; slot <= last; slot++ {
-			if latest.has(slot, c.tenure(group, slot)) {
-				holders[slot] = cmp.Or(holders[slot], group)
-			}
-		}
 		for _, s := range c.files[group] {
 			if latest.has(s.slot, s.Tenure) && (s.inUse || s.Recency() > 0) {
 				holders[placement.Home(s.slot)] = group

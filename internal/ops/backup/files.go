@@ -112,6 +112,7 @@ type archive struct {
 	times    []time.Duration    // The log time of each file, from group 1, likewise.
 	latest   *latestCopies      // once it has been verified
 	cover    *cover             // likewise
+	contents                    // only if it is one of several in a Refill
 }
 
 func open(dir string) (*archive, error) {

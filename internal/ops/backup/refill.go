@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 type Refill struct {
 	backups []*archive // in order of their ids
 	tokens  kv.Spans
+	sources []source // of each home slot, once Choose has run
 }
 
 // OpenRefill reads all of each backup, and fails if one is damaged.
@@ -33,6 +33,14 @@ func OpenRefill(ctx context.Context, progress func(string), dirs ...string) (*Re
 	slices.SortFunc(r.backups, func(a, b *archive) int { return cmp.Compare(a.id(), b.id()) })
 	r.backups = slices.CompactFunc(r.backups, func(a, b *archive) bool { return a.id() == b.id() })
 	r.shareOutcomes()
+	if len(r.backups) == 1 {
+		return r, nil
+	}
+	for _, b := range r.backups {
+		if err := b.readContents(ctx, progress); err != nil {
+			return nil, err
+		}
+	}
 	return r, nil
 }
 
@@ -61,31 +69,6 @@ func (r *Refill) Manifests() (all []Manifest) {
 		all = append(all, b.Manifest)
 	}
 	return all
-}
-
-// of divides the backups into those that were taken of the cluster, and the rest.
-func (r *Refill) of(cluster string) (own, foreign []*archive) {
-	for _, b := range r.backups {
-		if b.Cluster == cluster {
-			own = append(own, b)
-		} else {
-			foreign = append(foreign, b)
-		}
-	}
-	return own, foreign
-}
-
-// CheckOrdered fails if it cannot be told which of the backups is the newer for the cluster.
-func (r *Refill) CheckOrdered(cluster string) error {
-	if _, foreign := r.of(cluster); len(foreign) > 1 {
-		return fmt.Errorf("neither %s nor %s is of this cluster; give only the one from which it was restored", foreign[0].dir, foreign[1].dir)
-	}
-	return nil
-}
-
-// IsOf reports whether any of the backups was taken of the cluster.
-func (r *Refill) IsOf(cluster string) bool {
-	return slices.ContainsFunc(r.backups, func(b *archive) bool { return b.Cluster == cluster })
 }
 
 // A Moment is how far a group's history had come.
@@ -146,41 +129,17 @@ func (a *archive) momentOf(g placement.GroupID) Moment {
 	return at
 }
 
-// sources returns the backup that is to supply each slot of the cluster, or nil. Another cluster's supplies only what no other has.
-func (r *Refill) sources(cluster string) []*archive {
-	own, foreign := r.of(cluster)
-	sources, newest := make([]*archive, placement.Slots), make([]Copy, placement.Slots)
-	for _, b := range own {
-		for slot, g := range b.cover.holders() {
-			if g != 0 && (sources[slot] == nil || b.hasNewer(newest[slot])) {
-				sources[slot], newest[slot] = b, Copy{cluster, uint16(slot), g, b.cover.tenure(g, uint16(slot)), b.momentOf(g)}
-			}
-		}
-	}
-	whole := slices.ContainsFunc(own, func(b *archive) bool { return b.Unproven == "" })
-	for slot, source := range sources {
-		// A slot that has been emptied since leaves no trace in its file.
-		if i := slices.IndexFunc(own, func(b *archive) bool { return source != nil && b.hasNewer(newest[slot]) }); i >= 0 {
-			sources[slot] = own[i]
-		} else if source == nil && !whole && len(foreign) > 0 {
-			sources[slot] = foreign[0]
-		}
-	}
-	return sources
-}
-
-// Into fills some slots of each of the groups, which the table gives to it, and opens the groups. It may be repeated.
+// Into fills some slots of each of the groups, which the table gives to it, and opens the groups. It follows Choose, and may be repeated.
 func (r *Refill) Into(ctx context.Context, a admin.Admin, addr string, table *placement.SlotTable, groups []placement.GroupID, slots map[placement.GroupID]placement.SlotSet) error {
 	t, err := findTarget(ctx, a, addr, r.backups[0])
 	if err != nil {
 		return err
 	}
 	t.id, t.slots, t.members = r.ID(), table, groups
-	sources := r.sources(t.cluster)
 	for _, b := range r.backups {
 		t.backup = b
 		wanted := func(slot uint16) bool {
-			return sources[placement.Home(slot)] == b && slots[table.GroupOf(slot)].Has(slot)
+			return r.sources[placement.Home(slot)].backup == b && slots[table.GroupOf(slot)].Has(slot)
 		}
 		if err := t.fill(ctx, 1, b.Groups, wanted, nil); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -78,14 +80,40 @@ func TestABackupThatLacksTheTakerHasNoCopyOfAGivenSlot(t *testing.T) {
 	}
 }
 
-func TestEachSlotIsFilledFromTheBackupWithItsNewestCopy(t *testing.T) {
-	has := func(key string, slots ...uint16) func(*kv.Draft) {
-		return func(d *kv.Draft) {
-			for _, slot := range slots {
-				d.Tx(slot).Put([]byte(key), nil, kv.Never)
-			}
+func has(key string, slots ...uint16) func(*kv.Draft) {
+	return func(d *kv.Draft) {
+		for _, slot := range slots {
+			d.Tx(slot).Put([]byte(key), nil, kv.Never)
 		}
 	}
+}
+
+// refilled fills two groups from the backups, and lists their keys.
+func refilled(t *testing.T, groupsMin int, dirs ...string) (string, error) {
+	r, err := OpenRefill(t.Context(), nil, dirs...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n, all := newBusyNode(t, 0), placement.SlotSet{{Last: placement.Slots - 1}}
+	if err := errors.Join(r.Choose("ours", groupsMin, noneOutdated), r.CheckOrdered(all)); err != nil {
+		return "", err
+	}
+	n.states[1].CloseFor(r.ID())
+	n.states[2].CloseFor(r.ID())
+	err = r.Into(t.Context(), admin.Admin{}, n.addr, placement.EvenSlots(2), []placement.GroupID{1, 2}, map[placement.GroupID]placement.SlotSet{1: all, 2: all})
+	var got []string
+	n.Lock()
+	defer n.Unlock()
+	for _, state := range n.states[1:] {
+		for item := range state.All() {
+			got = append(got, fmt.Sprintf("%d:%s", item.Slot, item.Key))
+		}
+	}
+	slices.Sort(got)
+	return strings.Join(got, " "), err
+}
+
+func TestEachSlotIsFilledFromTheBackupWithItsNewestCopy(t *testing.T) {
 	foreign := saveGroups(t, "old", 9, has("foreign", 1, 2), has("foreign", 9000, 9001))
 	whole := saveGroups(t, "ours", 2, has("whole", 1, 2, 4), has("whole", 9000))
 	first, second := saveGroups(t, "ours", 3, has("first", 1, 3), nil), saveGroups(t, "ours", 3, nil, has("second", 9000))
@@ -95,24 +123,55 @@ func TestEachSlotIsFilledFromTheBackupWithItsNewestCopy(t *testing.T) {
 		"1:first 3:first 9000:foreign 9001:foreign": {foreign, first},
 		"1:whole 2:whole 4:whole 9000:whole":        {foreign, whole},
 	} {
-		r, err := OpenRefill(t.Context(), nil, dirs...)
-		if err != nil {
-			t.Fatal(err)
+		if got, err := refilled(t, 2, dirs...); err != nil || got != want {
+			t.Errorf("the groups have %s, and not %s: %v", got, want, err)
 		}
-		n, all := newBusyNode(t, 0), placement.SlotSet{{Last: placement.Slots - 1}}
-		n.states[1].CloseFor(r.ID())
-		n.states[2].CloseFor(r.ID())
-		err = r.Into(t.Context(), admin.Admin{}, n.addr, placement.EvenSlots(2), []placement.GroupID{1, 2}, map[placement.GroupID]placement.SlotSet{1: all, 2: all})
-		var got []string
-		n.Lock()
-		for _, state := range n.states[1:] {
-			for item := range state.All() {
-				got = append(got, fmt.Sprintf("%d:%s", item.Slot, item.Key))
-			}
+	}
+}
+
+func TestKeysThatWereDeletedAfterTheRestoreStayDeleted(t *testing.T) {
+	emptied := func(d *kv.Draft) { d.SetRestoration(kv.Restoration{Backup: 3}) }
+	foreign := saveGroups(t, "old", 9, has("foreign", 1, 2), has("foreign", 9000, 9001))
+	for want, own := range map[string]string{
+		"1:foreign 2:foreign":          saveGroups(t, "ours", 3, nil, emptied),
+		"1:foreign 2:foreign 9000:own": saveGroups(t, "ours", 3, nil, has("own", 9000)),
+	} {
+		if got, err := refilled(t, 1, foreign, own); err != nil || got != want {
+			t.Errorf("the groups have %s, and not %s: %v", got, want, err)
 		}
-		n.Unlock()
-		if slices.Sort(got); err != nil || strings.Join(got, " ") != want {
-			t.Errorf("the groups have %v, and not %s: %v", got, want, err)
+	}
+	// Group 1 may have had every slot, before a split that its log has missed.
+	if got, err := refilled(t, 1, foreign, saveGroups(t, "ours", 3, emptied, nil)); err == nil {
+		t.Errorf("the groups have %s, which is a guess", got)
+	}
+}
+
+func TestASlotIsFilledThoughItsOnlyKeyIsStillOnLoan(t *testing.T) {
+	home, lender := kv.New(), kv.New()
+	mset := commandtest.Batch("mset", "b", "new", "a", "new")
+	mset.Borrowing = command.NewBorrowing(&mset, 1)
+	mset.Borrowing.Plan(command.Attempt{Home: 1}, placement.EvenSlots(2), kv.NewOverlay(home))
+	var granted command.Reply
+	commandtest.Run(lender, mset.Borrowing.Ask(command.Lend, 0)[0].Batch(), 0, &granted)
+	mset.Borrowing.Hear(granted.Letter, 0)
+	overlay := kv.NewOverlay(home)
+	draft := overlay.Draft(1)
+	new(command.Runner).Run(draft, &mset, command.Clocks{}, new(command.Reply))
+	mset.Borrowing.Conclude(draft)
+	draft.Admit()
+	home.Apply(overlay.Seal())
+
+	salvaged := t.TempDir()
+	if err := Write(salvaged, &Manifest{Cluster: "ours", Groups: 2}, func(w *Writer) error {
+		return errors.Join(w.Add(1, home.Freeze(), 3), w.Add(2, lender.Freeze(), 3))
+	}); err != nil {
+		t.Fatal(err)
+	}
+	older := saveGroups(t, "ours", 2, has("older", 1), has("older"))
+	later := saveGroups(t, "ours", 4, has("b", 3300), nil)
+	for _, dirs := range [][]string{{salvaged}, {salvaged, older}, {salvaged, later}} {
+		if got, err := refilled(t, 2, dirs...); err != nil || got != "15495:a 3300:b" {
+			t.Errorf("from %d backups, the groups have %s: %v", len(dirs), got, err)
 		}
 	}
 }
@@ -126,4 +185,8 @@ func TestALoanInOneBackupIsSettledByTheOutcomeInAnother(t *testing.T) {
 	if !slices.Equal(lender.outcomes, []*command.Outcome{committed}) {
 		t.Errorf("the lender's backup has %d outcomes", len(lender.outcomes))
 	}
+}
+
+func noneOutdated(_ string, files, _ []*kv.Inventory) ([]bool, error) {
+	return make([]bool, len(files)), nil
 }

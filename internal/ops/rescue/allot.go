@@ -27,14 +27,14 @@ type allotment struct {
 // A reserve is the backups, as far as an allotment is concerned.
 type reserve interface {
 	ID() kv.BackupID
-	IsOf(cluster string) bool
+	IsForeign(cluster string, slot uint16) bool
 	HasNewer(backup.Copy) bool
 }
 
 // prefers reports whether a backup has a later copy of a slot than its holder has.
 func (s *survey) prefers(backups reserve, r restore, slot uint16, t trace) bool {
-	if !backups.IsOf(s.newest.Cluster) {
-		return s.mayHaveMissed(r, t.holder, backups.ID())
+	if backups.IsForeign(s.newest.Cluster, slot) && s.mayHaveMissed(r, t.holder, backups.ID()) {
+		return true
 	}
 	at := backup.Moment{Term: s.source(t.holder).Replica.End.Term, Time: s.inventories[t.holder].Now}
 	return backups.HasNewer(backup.Copy{Cluster: s.newest.Cluster, Slot: slot, Group: t.holder, Tenure: t.copy, At: at})

@@ -1,7 +1,6 @@
 package rescue
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -100,15 +99,7 @@ func (s *survey) founders() func(slot uint16) placement.GroupID {
 			native = append(native, placement.SlotRange{First: in.Native.First, Last: in.Native.Last, Group: placement.GroupID(g)})
 		}
 	}
-	var fewest, most *placement.SlotTable
-	for groups := 1; groups < min(len(s.inventories), placement.GroupsMax+1); groups++ {
-		first := placement.EvenSlots(groups)
-		if !slices.ContainsFunc(native, func(r placement.SlotRange) bool {
-			return first.GroupOf(r.First) != r.Group || first.GroupOf(r.Last) != r.Group
-		}) {
-			fewest, most = cmp.Or(fewest, first), first
-		}
-	}
+	fewest, most := placement.FoundingTables(1, len(s.inventories)-1, native)
 	return func(slot uint16) placement.GroupID {
 		if fewest != nil && fewest.GroupOf(slot) == most.GroupOf(slot) {
 			return fewest.GroupOf(slot)
@@ -118,4 +109,14 @@ func (s *survey) founders() func(slot uint16) placement.GroupID {
 		}
 		return 0
 	}
+}
+
+// foundersMin returns how many groups the cluster began with at least. A group that has slots and has taken none was one of them.
+func (s *survey) foundersMin() (groups int) {
+	for _, r := range s.newest.Slots.Ranges() {
+		if s.newest.Groups[r.Group].Took == 0 {
+			groups = max(groups, int(r.Group))
+		}
+	}
+	return groups
 }

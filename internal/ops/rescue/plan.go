@@ -110,7 +110,7 @@ func (p *Plan) decide() (err error) {
 	}
 	var backup reserve
 	if p.backup != nil {
-		if err := p.backup.CheckOrdered(s.newest.Cluster); err != nil {
+		if err := p.backup.Choose(s.newest.Cluster, s.foundersMin(), s.judgeRestore(lost).outdatedFiles); err != nil {
 			return err
 		}
 		backup = p.backup
@@ -127,6 +127,9 @@ func (p *Plan) decide() (err error) {
 		case slices.Contains(p.stranded, g), !s.newest.Lives(g) && p.kept[g] == nil:
 		default:
 			if p.filled[g] != nil {
+				if err := p.backup.CheckOrdered(p.filled[g]); err != nil {
+					return err
+				}
 				p.refilled = append(p.refilled, g)
 			}
 			missed, _ := consensus.Missed(s.survivors(g))
@@ -355,7 +358,7 @@ func (p *Plan) printBackups(out io.Writer) {
 	if len(p.refilled) == 0 {
 		if p.restore.unfinished {
 			fmt.Fprintln(out, "The backup is not used, because the unfinished restore will fill the groups.")
-		} else if !p.backup.IsOf(cluster) {
+		} else if len(manifests) == 1 && manifests[0].Cluster != cluster {
 			fmt.Fprintf(out, "The backup is not used. It is of another cluster, %s, and no log is seen to be from before a restore.\n", manifests[0].Cluster)
 		}
 		return

@@ -117,7 +117,7 @@ type takenAt time.Duration
 
 func (takenAt) ID() kv.BackupID { return 2 }
 
-func (takenAt) IsOf(string) bool { return true }
+func (takenAt) IsForeign(string, uint16) bool { return false }
 
 func (b takenAt) HasNewer(c backup.Copy) bool { return time.Duration(b) > c.At.Time }
 
@@ -175,7 +175,9 @@ func TestNoGroupIsFoundedOnVotersThatCouldNotElect(t *testing.T) {
 // ofAnother is a backup of another cluster.
 type ofAnother struct{ takenAt }
 
-func (ofAnother) IsOf(string) bool { return false }
+func (ofAnother) IsForeign(string, uint16) bool { return true }
+
+func (ofAnother) HasNewer(backup.Copy) bool { return false }
 
 func TestAnotherClustersBackupReplacesOnlyALogFromBeforeTheRestore(t *testing.T) {
 	restored := kv.Restoration{Backup: 3}

@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -10,7 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/ops/backup"
 )
 
-// This file alone judges whether the cluster's restore is over, and whether a log ended before, during or after it (F7).
+// This file alone judges whether the cluster's restore is over, and whether a log, or a file of a backup, ended before, during or after it (F7).
 
 // A restore is what the logs show of the one that a cluster can have.
 type restore struct {
@@ -21,14 +22,11 @@ type restore struct {
 	unfinished bool
 }
 
-func (s *survey) judgeRestore(lost []placement.GroupID) (r restore) {
-	var current []*kv.Inventory
-	for i, in := range s.inventories {
+// restoreIn returns what the records of some logs or files show.
+func restoreIn(inventories []*kv.Inventory) (r restore) {
+	for _, in := range inventories {
 		if in == nil {
 			continue
-		}
-		if g := placement.GroupID(i); s.newest.Lives(g) && !slices.Contains(lost, g) {
-			current = append(current, in)
 		}
 		if its := in.Restoration; its.Backup != 0 && !its.Backup.IsRefill() {
 			r.backup, r.closedAll = its.Backup, r.closedAll || !its.Closed || kv.Progress(its.Progress).Files() > 0
@@ -37,8 +35,19 @@ func (s *survey) judgeRestore(lost []placement.GroupID) (r restore) {
 			}
 		}
 	}
+	return r
+}
+
+func (s *survey) judgeRestore(lost []placement.GroupID) restore {
+	r := restoreIn(s.inventories)
 	if r.backup == 0 {
 		return r
+	}
+	var current []*kv.Inventory
+	for i, in := range s.inventories {
+		if g := placement.GroupID(i); in != nil && s.newest.Lives(g) && !slices.Contains(lost, g) {
+			current = append(current, in)
+		}
 	}
 	// Release 1.0 could leave a recovered group closed in a cluster that has served since.
 	last := s.inventories[backup.Coordinator]
@@ -72,6 +81,20 @@ func (r restore) eraOf(in *kv.Inventory) era {
 		return unknown
 	}
 	return before
+}
+
+// outdatedFiles says which files of one of the cluster's own backups are from before the restore, given the files of all of them.
+// The logs can only refuse a backup: a recovery replaces them, and a run that continues it must choose alike.
+func (r restore) outdatedFiles(dir string, files, all []*kv.Inventory) ([]bool, error) {
+	blank := !slices.ContainsFunc(files, func(in *kv.Inventory) bool { return in.Keys > 0 || in.Restoration.Backup != 0 })
+	shown, outdated := restoreIn(all), make([]bool, len(files))
+	for i, in := range files {
+		outdated[i] = blank || shown.eraOf(in) == before
+		if !outdated[i] && in.Keys > 0 && r.eraOf(in) == before {
+			return nil, fmt.Errorf("%s is from before this cluster was restored; leave it out", dir)
+		}
+	}
+	return outdated, nil
 }
 
 // tookSlots counts a Give too, which hides the Take of the same slots.

@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/ops/backup"
 )
 
 // These are the records of a log that ended at each step of a restore.
@@ -115,5 +116,55 @@ func TestAnEmptiedGroupThatTheFirstReleaseAddedAfterARestoreStaysEmpty(t *testin
 	known.Bug(t, 1048, "the group is filled")
 	if fate := (restoreCase{logWith(openedAtFirst, 1), withSlots(kv.Taken, logWith(kv.Restoration{}, 0)), false, ofAnother{}}).fate(t); fate != "kept" {
 		t.Errorf("the group is %s", fate)
+	}
+}
+
+// saveBoth makes a backup of the scene's groups. Each has the record, and perhaps a key.
+func saveBoth(t *testing.T, cluster string, record kv.Restoration, keys bool) string {
+	dir := t.TempDir()
+	if err := backup.Write(dir, &backup.Manifest{Cluster: cluster, Groups: 2}, func(w *backup.Writer) error {
+		for _, r := range placement.EvenSlots(2).Ranges() {
+			state := kv.New()
+			overlay := kv.NewOverlay(state)
+			draft := overlay.Draft(1)
+			if draft.SetRestoration(record); keys {
+				draft.Tx(r.Last).Put([]byte("seat"), nil, kv.Never)
+			}
+			draft.Admit()
+			state.Apply(overlay.Seal())
+			if err := w.Add(r.Group, state.Freeze(), 1); err != nil {
+				return err
+			}
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestABackupFromBeforeTheRestoreDoesNotOutrankTheRestoredOne(t *testing.T) {
+	original, restored := saveBoth(t, "old", kv.Restoration{}, true), kv.Restoration{Backup: 3}
+	for want, own := range map[string]string{
+		"original": saveBoth(t, "ours", kv.Restoration{}, false),
+		"refused":  saveBoth(t, "ours", kv.Restoration{}, true),
+		"own":      saveBoth(t, "ours", restored, false),
+	} {
+		s := newScene()
+		s.survives(taker, &kv.Tenure{})
+		s.newest.Cluster, s.inventories[taker].Restoration = "ours", restored
+		backups, err := backup.OpenRefill(t.Context(), nil, original, own)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := "own"
+		if err = (&Plan{survey: s.survey, backup: backups}).decide(); err != nil {
+			got = "refused"
+		} else if backups.IsForeign("ours", placement.Slots-1) {
+			got = "original"
+		}
+		if got != want {
+			t.Errorf("got %s, and not %s: %v", got, want, err)
+		}
 	}
 }
