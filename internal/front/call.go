@@ -35,9 +35,6 @@ type call struct {
 
 	due, patience time.Duration // See setDeadline and admitTask.
 
-	precedence *precedence // It is set if the call is in its connection's slotQueues, or is meant for them.
-	inQueues   bool
-
 	credentials *Credentials // as they were when the command came
 	relayedFor  string       // see Label
 
@@ -78,9 +75,6 @@ func (k *call) Answered(*group.Request) {
 	c := k.conn
 	if k.asked != nil {
 		k.answerForScripts(&k.Reply)
-	}
-	if k.inQueues {
-		c.leaveQueues(k)
 	}
 	k.countWeight(-1)
 	c.loop.scriptsInUse.drop(k)

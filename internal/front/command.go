@@ -337,7 +337,7 @@ func (c *conn) dispatch(k *call, keys int) {
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
 	if k.relayed {
 		l.relayed = append(l.relayed, &k.Request)
-	} else if !c.waitsItsTurn(k) {
+	} else {
 		l.batch = append(l.batch, &k.Request)
 	}
 }

@@ -90,12 +90,11 @@ type conn struct {
 	route      route         // It is that of the latest command that may have published.
 
 	database        placement.Database
-	credentials     *Credentials          // They are for forwarding.
-	spanned         *slotSet              // These are the slots of its requests across slots, since it last owed no reply.
-	slotQueues      map[uint16]*slotQueue // See precedence.go.
-	unordered       bool                  // It has sent CLIENT UNORDERED.
-	askedAboutLogin bool                  // The cluster was asked about the login in the next command.
-	loginUnchecked  error                 // It is why that had no answer.
+	credentials     *Credentials // They are for forwarding.
+	spanned         *slotSet     // These are the slots of its requests across slots, since it last owed no reply.
+	unordered       bool         // It has sent CLIENT UNORDERED.
+	askedAboutLogin bool         // The cluster was asked about the login in the next command.
+	loginUnchecked  error        // It is why that had no answer.
 
 	cluster        string // the id that its password names, if any
 	clusterChecked bool   // the node's cluster has been found to be one that may serve it

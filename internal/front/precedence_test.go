@@ -40,31 +40,13 @@ func nextOf(t *testing.T, forwarded chan *group.Request, mark string) *group.Req
 	}
 }
 
-func TestARequestAcrossSlotsThatWaitsHoldsUpOnlyItsOwnSlots(t *testing.T) {
-	r, forwarded := holdingAll(t)
-	u := r.dial()
-	u.send("SET a first\r\nMSET b second a 1\r\nSET b third\r\nMSET c beside d 1\r\n")
-	first, beside := nextOf(t, forwarded, "first"), nextOf(t, forwarded, "beside")
-	due, _ := first.Caller.(Sender).Deadline()
-	r.sayOK(beside)
-	time.Sleep(20 * time.Millisecond)
-	r.sayOK(first)
-	second := nextOf(t, forwarded, "second")
-	if later, _ := second.Caller.(Sender).Deadline(); later.Sub(due) < 20*time.Millisecond {
-		t.Error("its time does not count from the success before it, so a long pipeline would fail")
-	}
-	r.sayOK(second)
-	r.sayOK(nextOf(t, forwarded, "third"))
-	u.expect("OK", "OK", "OK", "OK")
-}
-
 func TestAPlainAddressKeepsTheOrderOfRequestsAcrossAnyNumberOfSlots(t *testing.T) {
 	const commands = 400
 	r, forwarded := holdingAll(t)
 	dice, u := rand.New(rand.NewPCG(1, 0)), r.dial()
 	unanswered, pipeline := map[int][]int{}, ""
 	for n := range commands {
-		unanswered[n] = dice.Perm(30)[:[]int{1, 1, 1, 1, 2, 2, 3, fewSlotsMax, fewSlotsMax + 1}[dice.IntN(9)]]
+		unanswered[n] = dice.Perm(30)[:[]int{1, 1, 1, 1, 2, 2, 3, 8, 9}[dice.IntN(9)]]
 		pipeline += "MSET"
 		for _, key := range unanswered[n] {
 			pipeline += fmt.Sprintf(" %d #%d;", key, n)
@@ -95,19 +77,6 @@ func TestAPlainAddressKeepsTheOrderOfRequestsAcrossAnyNumberOfSlots(t *testing.T
 		atStore = slices.Delete(atStore, i, i+1)
 	}
 	u.expect(slices.Repeat([]string{"OK"}, commands)...)
-}
-
-func TestCallsThatWaitTheirTurnDoNotRunOnceTheirConnectionIsClosed(t *testing.T) {
-	r, forwarded := holdingAll(t)
-	r.dial().send("MSET a first b 1\r\nMSET a 2 b 2\r\nSET b 3\r\nSET c last\r\n")
-	first, last := nextOf(t, forwarded, "first"), nextOf(t, forwarded, "last")
-	r.loop.await(first.Caller.(*call).conn.close)
-	r.sayOK(first)
-	r.sayOK(last)
-	await(t, "the connection is forgotten", func() (gone bool) {
-		r.loop.await(func() { gone = r.loop.held[sockets] == 0 })
-		return gone
-	})
 }
 
 // A command with no keys leaves beside a wide request, even on that one's slot.

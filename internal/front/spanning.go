@@ -15,7 +15,6 @@ import (
 
 // A request across slots reaches most of its keys by way of another group, so no group can keep its place in a pipeline.
 // Instead it waits here for the connection's earlier requests on any of its slots, and later ones on those slots wait for it.
-// Unless precedence.go takes care of that, the connection takes nothing more meanwhile.
 
 // A slotSet has a bit for each slot.
 type slotSet [(placement.AllSlots + 63) / 64]uint64
@@ -62,10 +61,6 @@ func (c *conn) keepsPlace(k *call) bool {
 	if c.unordered || k.version == resp.Exact {
 		return false
 	}
-	if slots := c.fewSlots(k.Slots()); slots != nil {
-		k.precedence = &precedence{slots: slots}
-		return true
-	}
 	if c.spanned == nil {
 		c.spanned = new(slotSet)
 	}
@@ -89,11 +84,11 @@ func (c *conn) mayOvertake(p *command.Parsed, roams bool) bool {
 			return true
 		}
 	}
-	if !c.wouldSpan(p) || c.fewSlots(c.slotsOf(p)) != nil {
+	if !c.wouldSpan(p) {
 		return false
 	}
 	for k := c.head; k != nil; k = k.next {
-		if !k.done && (own.has(k.Slot) || k.inQueues && slices.ContainsFunc(k.precedence.slots, own.has)) {
+		if !k.done && own.has(k.Slot) {
 			return true
 		}
 	}

@@ -5,8 +5,8 @@ Torture with journeys through the proxy failed on this three times, and it was t
 **Causes.** If two requests of a connection shared a slot and one of them spanned slots, the later waited for every earlier reply, and the connection took nothing more meanwhile.
 Apart from that, a connection's journeys on one slot run one after another, and its replies come in order. So the hottest train's queue delays every reply, and a client that bounds its calls in flight then sends less.
 
-**Fix, of the first cause.** A plain address now takes such a request, and keeps a queue for each of the connection's slots (`precedence.go` in package `front`). Only calls that share a slot wait for one another.
-A call's time still counts from the last success before it, so a long pipeline of journeys works as it did. A request across more than eight slots, or at a cluster address, still stops its connection.
+**An attempt at the first cause, which was undone.** In `38ef6381` a plain address took such a request, and kept a queue for each of the connection's slots. Only calls that shared a slot waited for one another.
+That caused [B1220](1220-a-call-left-twice.md) and [B1223](1223-a-freed-call-was-overtaken.md), which are worse than this bug, and did not cure it.
 
 Each figure is one run of that torture, on four cores of a very busy machine. It needs 80%.
 
@@ -18,9 +18,7 @@ Each figure is one run of that torture, on four cores of a very busy machine. It
 
 Refusing gained nothing clear, and would fail long pipelines, so it was dropped. Counters in the proxy showed that it no longer stopped reading, and failed under 1% of what reached it.
 
-**What is left.** The second cause. A cure would join one connection's waiting requests on several slots into one batch. That has not been tried.
+**What is left.** Both causes. A cure for the second would join one connection's waiting requests on several slots into one batch. That has not been tried.
 Such a batch would have to let blocked clients go between its requests, and it would always borrow, where a lender now refuses a failed condition without a loan.
 
-**Tests.** `front.TestARequestAcrossSlotsThatWaitsHoldsUpOnlyItsOwnSlots` and the two beside it. `open.TestJourneysShareAConnection` is the run that failed, and is still marked as expected to fail.
-
-**Cost.** While a connection has a request across slots unanswered, each of its calls takes about 100 bytes more for each slot.
+**Test.** `open.TestJourneysShareAConnection` is the run that failed, and is marked as expected to fail.
