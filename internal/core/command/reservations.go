@@ -69,6 +69,9 @@ func (rs *reservations) before(key []byte, age Age) *Lock {
 	return nil
 }
 
+// Unreserve is for a batch that will not run again.
+func (x *Runner) Unreserve(b *Batch) { x.call.loans.unreserve(b.reservation, x.call.logTime) }
+
 func (ls *loans) unreserve(r *reservation, now time.Duration) {
 	if r != nil && !r.Ended() {
 		r.endedAt, ls.unlocked = now, true

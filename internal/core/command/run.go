@@ -100,7 +100,7 @@ func (x *Runner) run(r *Reply) {
 		x.runCommands(r)
 	}
 	if c.halt != Locked && c.halt != Lacking {
-		c.loans.unreserve(c.Batch.reservation, c.logTime)
+		x.Unreserve(c.Batch)
 	}
 	if c.halt != OK { // That counts as a limit, so whatever the commands did has been undone.
 		r.refuse(c.halt)

@@ -62,3 +62,9 @@ func (r *reign) takeHeld() []heldRequest {
 	}
 	return all
 }
+
+func (g *Group) unreserve(req *Request) {
+	if g.reign != nil {
+		g.reign.runner.Unreserve(&req.Batch)
+	}
+}

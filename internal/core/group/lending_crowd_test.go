@@ -84,3 +84,27 @@ func TestKeysThatAreReservedBehindAStuckLoanAreSoonLentAgain(t *testing.T) {
 	w.replied(later, "OK")
 	w.endsClean()
 }
+
+func TestALoanThatIsCalledOffEndsItsReservation(t *testing.T) {
+	w := newTrio(t)
+	w.keep(command.Return)
+	w.play("mset b 1 {c}0 1", "OK")
+	w.pass(consensus.TickInterval)
+	w.play("mset d 1 {c}1 1", "OK")
+	var lend command.Letter
+	w.keeps = func(l *command.Letter) bool {
+		if l.Kind == command.Lend {
+			lend = *l
+		}
+		return l.Kind == command.Return
+	}
+	w.send("mset {b}2 2 {c}0 2 {c}1 2")
+	w.pass(consensus.TickInterval)
+	w.keeps = func(l *command.Letter) bool { return l.Kind == command.Return && l.From == 3 }
+	w.pass(2 * returnsEvery)
+	later := w.send("mset d 3 {c}0 3")
+	w.waiting(later)
+	w.deliver(&command.Letter{Kind: command.Aborted, From: lend.From, To: lend.To, Attempt: lend.Attempt})
+	w.pass(2 * consensus.TickInterval)
+	w.replied(later, "OK")
+}

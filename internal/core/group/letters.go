@@ -69,6 +69,7 @@ func (g *Group) submitLetter(l *command.Letter) {
 		return
 	}
 	if lend := g.letters[subject{command.Lend, l.Attempt}]; lend != nil && l.Kind == command.Aborted {
+		g.unreserve(lend)
 		lend.Batch = l.Batch() // If it is held, it now locks nothing when its turn comes.
 	}
 	req := &Request{Group: l.To, Batch: l.Batch(), errand: &errand{subject: about}, deadline: g.host.Now() + Deadline}

@@ -97,6 +97,7 @@ func (g *Group) end(req *Request, outcome Outcome, leader placement.NodeID) {
 func (g *Group) giveBack(req *Request) {
 	g.unanswered--
 	g.endAttempt(req)
+	g.unreserve(req)
 	if req.errand != nil {
 		g.endLetter(req)
 	} else {
