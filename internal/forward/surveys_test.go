@@ -98,10 +98,17 @@ func TestALoneSurveyOfRubyLastsWhileItsStepsSucceed(t *testing.T) {
 	}
 }
 
-func TestAFlushEndsBeforeItsClientResendsIt(t *testing.T) {
+func TestAFlushEndsBeforeItsClientResendsAnEarlierWrite(t *testing.T) {
 	t.Parallel()
 	for _, first := range []string{asGoRedis, "get k"} {
-		slowKeyspace(t).send(first, "flushdb").expect("OK", "UNCERTAIN")
+		slowKeyspace(t).send(first, "incr n", "flushdb").expect("OK", "OK", "UNCERTAIN")
+	}
+}
+
+func TestALoneFlushLastsWhileItsClientWaits(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{asGoRedis, "get k"} {
+		slowKeyspace(t).send(first, "flushdb").expect("OK", "OK")
 	}
 }
 

@@ -213,9 +213,6 @@ func (s *Server) until(at time.Duration) time.Duration { return at - time.Since(
 // admitTask is setDeadline for a command that asks the whole cluster, step by step. Once begun, that may take until cutAt, as long as its steps succeed.
 func (k *call) admitTask(cmd *row) bool {
 	c := k.conn
-	if flushes(cmd) {
-		c.noteWrite()
-	}
 	patience := c.patience(new(command.Batch))
 	k.patience = min(patience, UsualPatience) // This is for each step.
 	k.due = c.loop.now + k.patience

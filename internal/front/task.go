@@ -39,6 +39,9 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 		Server: c.server, session: c.session, credentials: c.credentials, login: c.login, role: c.role, version: c.version,
 		cameRound: c.isFromNode(), cutAt: c.cutAt(), flushes: flushes(cmd), call: k,
 	}
+	if t.flushes { // It counts only for later commands, since it stops by itself if its client resends it.
+		c.noteWrite()
+	}
 	args = slices.Clone(args)
 	k.alone, k.isTask = true, true
 	for i, arg := range args {
