@@ -20,3 +20,18 @@ Both builds served the peak with a valid history in every run, and their ranges 
 
 At 1.5M a second the new build was worse in all three pairs. That rate is at this machine's limit, where a few percent of CPU decide whether a queue builds up, and both builds fell behind twice.
 In the one pair in which both kept up, the fixes cost 3% of CPU and 1.2 ms of p99, which took the new build past the target of 10 ms. Which fix costs that was not traced.
+
+## With the later fixes
+
+The same comparison was made for `d3a75244`, on another such machine.
+
+| Load | Figure | `0d1a02ad` | `d3a75244` |
+|---|---|---|---|
+| The peak | Servers' CPU for an operation, in µs | 34.1, 32.7, 29.7 | 30.5, 29.7, 29.9 |
+| | Writes' p99, in ms | 7.3, 7.8, 5.9 | 6.4, 5.9, 7.0 |
+| 1.5M a second, with tokens | Servers' CPU for an operation, in µs | 8.05, 6.66, 6.80 | 8.32, 7.48, 7.18 |
+| | Writes' p50, in ms | 8.4, 4.4, 4.4 | 6.8, 5.0, 4.7 |
+| | Writes' p99, in ms | 34.3, 9.5, 9.0 | 52.5, 10.6, 9.0 |
+| | Steal time | 8.9%, 0.1%, 0.1% | 0.7%, 0.7%, 0.2% |
+
+The peak again shows no cost, and every history was valid. At 1.5M a second the fixes took 3% to 12% more CPU, and the new build met the 10 ms in one run of three, against two.
