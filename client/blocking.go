@@ -51,7 +51,7 @@ func (call *Call) isForwardedPop() bool {
 	return call.Batch != nil && call.ctx != nil && call.writes() && !call.hasOwnToken()
 }
 
-// leaveUnheard is for a try during which its node fell silent. A leader that
+// leaveUnheard is for an attempt during which its node fell silent, or stopped hearing from its followers. A leader that
 // cannot be heard may be well, and goes on giving items to the pops that it has. So those get longer to fetch them.
 func (call *Call) leaveUnheard() {
 	if call.isForwardedPop() && !call.unheard {

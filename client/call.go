@@ -50,7 +50,7 @@ type Call struct {
 	setbacks   int              // attempts that ended without an answer to the command
 	restTill   time.Time        // while resting
 	maybe      bool             // some attempt, or a copy of one, may have been applied or may yet be
-	unheard    bool             // a node fell silent during a try with the present token
+	unheard    bool             // an attempt with the present token met a silence; see leaveUnheard
 	cause      error            // of the last setback
 	answeredBy *node            // once it is done
 	outbox     resp.Outbox      // came with a reply, and is passed on before the call ends
@@ -308,6 +308,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		c.routes.doubt(from)
 	case "UNCERTAIN":
 		call.maybe = true
+		call.leaveUnheard()
 		from.failed.Store(true)
 		c.routes.doubt(from)
 	case "TRYAGAIN", "TRYAGAIN:":

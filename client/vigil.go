@@ -17,11 +17,13 @@ const vigilPace = 200 * time.Millisecond
 
 // A vigil looks after the tries at one node. Their own connections are silent whether the node is well or not. So it
 // pings the node for all of them, which has the patrol ask for routes if it fails, and ends those that belong elsewhere.
+// It pings too while a shared link is slow to answer a forwarder's pop.
 type vigil struct {
 	mu      sync.Mutex
 	tries   map[*Call]context.CancelFunc
 	idle    []idleConnection // The oldest is first.
 	running bool
+	askedAt time.Time // This is when watch was last called.
 
 	silentAt atomic.Pointer[time.Time] // This is when the node was last found not to answer pings.
 }
@@ -29,6 +31,14 @@ type vigil struct {
 func (v *vigil) wasSilentSince(t time.Time) bool {
 	at := v.silentAt.Load()
 	return at != nil && at.After(t)
+}
+
+// watch has the node pinged for a little longer, even if it has no tries.
+func (v *vigil) watch(n *node) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.start(n)
+	v.askedAt = time.Now()
 }
 
 type idleConnection struct {
@@ -141,9 +151,9 @@ func (v *vigil) run(n *node) {
 		} else {
 			v.closeIdle(time.Now())
 		}
-		var tries int
-		tries, running = v.review(n)
-		if tries == 0 || n.client.closed.Load() {
+		var pings bool
+		pings, running = v.review(n)
+		if !pings || n.client.closed.Load() {
 			continue
 		}
 		if time.Duration(unanswered.Add(1))*vigilPace > detourAfter {
@@ -158,8 +168,8 @@ func (v *vigil) run(n *node) {
 	}
 }
 
-// review ends the tries that belong elsewhere, and returns how many there are in all.
-func (v *vigil) review(n *node) (tries int, running bool) {
+// review ends the tries that belong elsewhere, and reports whether the node is to be pinged.
+func (v *vigil) review(n *node) (pings, running bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if n.inDoubt(time.Now()) {
@@ -169,6 +179,7 @@ func (v *vigil) review(n *node) (tries int, running bool) {
 			}
 		}
 	}
-	v.running = len(v.tries)+len(v.idle) > 0
-	return len(v.tries), v.running
+	pings = len(v.tries) > 0 || time.Since(v.askedAt) < 2*patrolIntervalMax
+	v.running = pings || len(v.idle) > 0
+	return pings, v.running
 }

@@ -3,6 +3,7 @@ package forward
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -65,13 +66,13 @@ func TestAWaitIsAnsweredSoonAfterItsTimeoutThoughItsLeaderIsSilent(t *testing.T)
 	u.expect("UNCERTAIN")
 }
 
-// popInSilence sends a pop whose leader gives it a job, and is not heard for 12 s.
-func popInSilence(t *testing.T, timeout time.Duration) (*rig, user) {
+// popInSilence sends a pop whose leader gives it a job, and is not heard for 12 s. It does so at once, or once the pop waits.
+func popInSilence(t *testing.T, timeout time.Duration, waits bool) (*rig, user) {
 	var token atomic.Value
 	taken := make(chan struct{})
 	r := newRig(t, func(a attempt) string {
 		switch {
-		case a.waits && token.CompareAndSwap(nil, a.token):
+		case a.token != "" && a.waits == waits && token.CompareAndSwap(nil, a.token):
 			close(taken)
 			return silence
 		case a.token != token.Load():
@@ -88,13 +89,36 @@ func popInSilence(t *testing.T, timeout time.Duration) (*rig, user) {
 
 func TestAPopThatTimesOutInASilenceGetsWhatItTook(t *testing.T) {
 	t.Parallel()
-	_, u := popInSilence(t, 3*time.Second)
+	_, u := popInSilence(t, 3*time.Second, true)
 	u.expect("job")
+}
+
+func TestAPopWhoseFirstAttemptMeetsASilenceGetsWhatItTook(t *testing.T) {
+	t.Parallel()
+	_, u := popInSilence(t, 3*time.Second, false)
+	u.expect("job")
+}
+
+func TestAPopWhoseLeaderIsCutOffGetsWhatItTook(t *testing.T) {
+	t.Parallel()
+	healedAt := sync.OnceValue(func() time.Time { return time.Now().Add(8 * time.Second) })
+	var taken atomic.Bool
+	newRig(t, func(a attempt) string {
+		switch {
+		case !a.waits:
+			return pending(3 * time.Second)
+		case !taken.Swap(true):
+			return "-UNCERTAIN the write may or may not take effect\r\n"
+		case time.Now().Before(healedAt()):
+			return "-CLUSTERDOWN there is no leader\r\n"
+		}
+		return bulk("job")
+	}).send("BLPOP q 3").expect("job")
 }
 
 func TestAPopThatIsRecalledInASilenceGetsWhatItTook(t *testing.T) {
 	t.Parallel()
-	r, u := popInSilence(t, time.Hour)
+	r, u := popInSilence(t, time.Hour, true)
 	r.trouble.Store("CLUSTERDOWN this node is cut off")
 	u.expect("job")
 }
