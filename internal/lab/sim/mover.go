@@ -18,7 +18,6 @@ import (
 // runs as a coroutine, which is resumed when the step that it waits for has ended.
 type courier struct {
 	*process
-	mover   *handoff.Mover
 	route   handoff.Route
 	suspend func(struct{}) bool
 	resume  func() (struct{}, bool)
@@ -43,14 +42,11 @@ func (p *process) startMovers() {
 	}
 }
 
-// smallPartsFor is how much of the time for settling may go on parts that are smaller than a real node's.
-const smallPartsFor = 30 * sec
-
 // move uses parts so small that the few keys here take many.
 func (c *courier) move(h placement.Handoff) {
-	c.mover = &handoff.Mover{Host: c, Handoff: h, PartBytes: oneOf(c.sim.dice, 2<<10, 8<<10, handoff.PartBytes)}
+	mover := handoff.Mover{Host: c, Handoff: h, PartBytes: oneOf(c.sim.dice, 2<<10, 8<<10, handoff.PartBytes)}
 	for c.view.HasDuty(h) && c.await(stepPause, func(func()) {}) {
-		err := c.mover.Run()
+		err := mover.Run()
 		if c.sim.ended {
 			return
 		}
@@ -100,9 +96,6 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 	s, known := c.sim, c.view.Leaders[step.To]
 	leader, first := c.route.Next(c.view, step.To)
 	to, via := s.machine(leader), s.machine(first)
-	if s.settling && s.now-s.settlingSince > smallPartsFor {
-		c.mover.PartBytes = handoff.PartBytes
-	}
 	step.Data = bytes.Clone(step.Data)
 	var answer *group.Request
 	waiting := true

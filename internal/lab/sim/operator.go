@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -19,8 +18,6 @@ type operator struct {
 	homes       [][]placement.NodeID // by group: its members before they last changed
 	mergesFrom  int                  // the first group that may be merged, or 0
 	settling    bool                 // they order no handoffs meanwhile
-
-	settlingSince time.Duration
 
 	claimedLimits map[placement.NodeID]int64 // the memory limits that nodes report, though they have none
 }

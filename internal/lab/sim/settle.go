@@ -15,7 +15,7 @@ import (
 func (s *simulation) awaitSettled() {
 	const limit, vouchAfter = 60 * sec, 8 * sec
 	start := s.now
-	s.settling, s.settlingSince = true, start
+	s.settling = true
 	defer func() { s.settling = false }()
 	if !s.within(limit, 100*ms, func() bool {
 		if s.now-start > vouchAfter && s.needsOperator() {
