@@ -153,7 +153,10 @@ func eachGoFile(t *testing.T, visit func(name string, text []byte)) {
 
 func eachFile(t *testing.T, suffix string, visit func(name string, text []byte)) {
 	err := filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bin", "node_modules", "testdata"}, entry.Name()) {
+		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bin", "node_modules"}, entry.Name()) {
+			return fs.SkipDir
+		}
+		if err == nil && entry.IsDir() && entry.Name() == "testdata" && suffix == ".go" { // Go ignores those too.
 			return fs.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(name, suffix) {

@@ -3,12 +3,16 @@ package front
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	goclient "github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
@@ -49,5 +53,16 @@ func TestAReadOnlyUserMayResendAScriptAndMayWriteOncePromoted(t *testing.T) {
 		if got.Err == nil || time.Since(began) > time.Minute {
 			t.Fatalf("after the promotion, it got %+v, %v", got, err)
 		}
+	}
+}
+
+// Its user may have been allowed to write at the first attempt, whose record a read would ignore.
+func TestAReadOnlyUsersResendIsRefusedUnlessItIsMarked(t *testing.T) {
+	var users security.Users
+	reader := resp.Dialer{Username: "r", Password: users.Add("r", security.ReadOnly)}
+	c := newRig(t, Config{Users: func() *security.Users { return &users }}).dialWith(reader)
+	c.send(encode("ONCE", "k", uuid.Must(uuid.NewV7()).String(), "BATCH", "k", "0", packed("eval return(7) 1 k")))
+	if got := c.reply(); !strings.HasPrefix(got, "NOPERM") {
+		t.Fatal(got)
 	}
 }

@@ -65,7 +65,7 @@ func FuzzAddPolls(f *testing.F) {
 	})
 }
 
-var atLuasLimits = regexp.MustCompile(`nesting|too complex|registers|local`)
+var atLuasLimits = regexp.MustCompile(`nesting|too complex|registers|active locals`)
 
 // run returns a program's results, unless a poll finds that it has gone on too long or made too long a string.
 func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
