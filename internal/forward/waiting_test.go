@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func pending(left time.Duration) string {
@@ -66,8 +67,8 @@ func TestAWaitIsAnsweredSoonAfterItsTimeoutThoughItsLeaderIsSilent(t *testing.T)
 	u.expect("UNCERTAIN")
 }
 
-// popInSilence sends a pop whose leader gives it a job, and is not heard for 12 s. It does so at once, or once the pop waits.
-func popInSilence(t *testing.T, timeout time.Duration, waits bool) (*rig, user) {
+// popInSilence sends a pop whose leader gives it a job, and is not heard for a while. It does so at once, or once the pop waits.
+func popInSilence(t *testing.T, timeout time.Duration, waits bool, silentFor time.Duration) (*rig, user) {
 	var token atomic.Value
 	taken := make(chan struct{})
 	r := newRig(t, func(a attempt) string {
@@ -83,42 +84,59 @@ func popInSilence(t *testing.T, timeout time.Duration, waits bool) (*rig, user) 
 	u := r.send(fmt.Sprint("BLPOP q ", timeout.Seconds()))
 	<-taken
 	r.unheard.Lock()
-	time.AfterFunc(12*time.Second, r.unheard.Unlock)
+	time.AfterFunc(silentFor, r.unheard.Unlock)
 	return r, u
 }
 
 func TestAPopThatTimesOutInASilenceGetsWhatItTook(t *testing.T) {
 	t.Parallel()
-	_, u := popInSilence(t, 3*time.Second, true)
+	_, u := popInSilence(t, 3*time.Second, true, 12*time.Second)
 	u.expect("job")
 }
 
 func TestAPopWhoseFirstAttemptMeetsASilenceGetsWhatItTook(t *testing.T) {
 	t.Parallel()
-	_, u := popInSilence(t, 3*time.Second, false)
+	_, u := popInSilence(t, 100*time.Millisecond, false, 12*time.Second)
 	u.expect("job")
 }
 
-func TestAPopWhoseLeaderIsCutOffGetsWhatItTook(t *testing.T) {
+func TestAPopThatTimesOutInALongSilenceGetsWhatItTook(t *testing.T) {
 	t.Parallel()
+	_, u := popInSilence(t, 100*time.Millisecond, true, 20*time.Second)
+	u.expect("job")
+}
+
+// popInOutage sends a pop whose try takes a job but gets another answer. Its group is then down for 8 s.
+func popInOutage(t *testing.T, answer string) user {
 	healedAt := sync.OnceValue(func() time.Time { return time.Now().Add(8 * time.Second) })
 	var taken atomic.Bool
-	newRig(t, func(a attempt) string {
+	return newRig(t, func(a attempt) string {
 		switch {
 		case !a.waits:
 			return pending(3 * time.Second)
 		case !taken.Swap(true):
-			return "-UNCERTAIN the write may or may not take effect\r\n"
+			return answer
 		case time.Now().Before(healedAt()):
 			return "-CLUSTERDOWN there is no leader\r\n"
 		}
 		return bulk("job")
-	}).send("BLPOP q 3").expect("job")
+	}).send("BLPOP q 3")
+}
+
+func TestAPopWhoseLeaderIsCutOffGetsWhatItTook(t *testing.T) {
+	t.Parallel()
+	popInOutage(t, "-UNCERTAIN the write may or may not take effect\r\n").expect("job")
+}
+
+func TestAPopWhoseLeaderDiesGetsWhatItTook(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1181, "UNCERTAIN")
+	popInOutage(t, "this breaks the connection\r\n").expect("job")
 }
 
 func TestAPopThatIsRecalledInASilenceGetsWhatItTook(t *testing.T) {
 	t.Parallel()
-	r, u := popInSilence(t, time.Hour, true)
+	r, u := popInSilence(t, time.Hour, true, 12*time.Second)
 	r.trouble.Store("CLUSTERDOWN this node is cut off")
 	u.expect("job")
 }
