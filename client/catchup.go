@@ -1,6 +1,7 @@
 package client
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ func (l *Listener) hasCaughtUp(w *setWaiter, now time.Time) bool {
 		for _, t := range w.topics {
 			slot, hasSlot := slotOf(t)
 			if s := &l.sources[slot]; hasSlot && s.assured {
-				w.repeats[s.tap] = s.tap.askToRepeat(slot)
+				w.repeats[s.tap] = s.tap.askToRepeatTopic(t, now.Sub(w.since))
 			}
 		}
 	}
@@ -43,10 +44,41 @@ func (l *Listener) holdMissed(from *tap, m resp.Message) bool {
 	if s := &l.sources[slot]; !hasSlot || s.tap != from || from.confirmed < s.version {
 		return false
 	}
-	if m.Age <= w.askedAt.Sub(w.since) {
+	if m.Age <= w.askedAt.Sub(w.since) && l.followsEnding(m, slot) {
 		l.keep(w, m)
 	}
 	return true
+}
+
+// An ending is how far a slot had got when one of its topics lost its last subscriber. That one may come back, and must get nothing twice.
+type ending struct {
+	slot uint16
+	at   resp.Place
+}
+
+// endingsMax bounds those that are kept by topic. Older ones count for their whole slots.
+const endingsMax = 4096
+
+var topicSeed = maphash.MakeSeed()
+
+func (l *Listener) noteEndings(topics []resp.Topic) {
+	for _, t := range topics {
+		if len(l.endings) == endingsMax {
+			for _, e := range l.endings {
+				if s := &l.sources[e.slot]; e.at.After(s.ended) {
+					s.ended = e.at
+				}
+			}
+			clear(l.endings)
+		}
+		if slot, hasSlot := slotOf(t); hasSlot {
+			l.endings[maphash.Comparable(topicSeed, t)] = ending{slot, l.sources[slot].heard}
+		}
+	}
+}
+
+func (l *Listener) followsEnding(m resp.Message, slot uint16) bool {
+	return m.Place.After(l.sources[slot].ended) && m.Place.After(l.endings[maphash.Comparable(topicSeed, m.Topic)].at)
 }
 
 // missedFirst puts a waiter's messages in order, and drops the repeats of those that had come anyway.

@@ -45,6 +45,7 @@ type Listener struct {
 	unconfirmed map[resp.Topic]*setWaiter // These are the topics of the waiters.
 	heldBytes   int                       // This is what the waiters hold.
 	early       map[resp.Topic]*setWaiter // These were confirmed before their leaders knew.
+	endings     map[uint64]ending         // It goes by the hash of a topic.
 
 	deletions struct { // See shrink.Delete.
 		topics, patterns, unconfirmed, early int
@@ -57,7 +58,7 @@ func NewListener(ctx context.Context, connect func() (*Client, error), to resp.R
 	return &Listener{
 		ctx: ctx, connect: connect, to: to, topics: map[resp.Topic]int{}, bySlot: map[uint16]map[resp.Topic]struct{}{},
 		patterns: map[resp.Topic]struct{}{}, taps: map[*node]*tap{}, probing: map[uint16]bool{},
-		early: map[resp.Topic]*setWaiter{}, unconfirmed: map[resp.Topic]*setWaiter{},
+		early: map[resp.Topic]*setWaiter{}, unconfirmed: map[resp.Topic]*setWaiter{}, endings: map[uint64]ending{},
 	}
 }
 
@@ -91,6 +92,8 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, waited time.Duration, don
 			l.unconfirmed[t] = w
 		} else if n > l.topics[t] && (l.unconfirmed[t] != nil || l.early[t] != nil) {
 			w.joined = append(w.joined, t)
+		} else if n == 0 {
+			w.ended = append(w.ended, t)
 		}
 		l.note(t, n, slot, hasSlot)
 		taps := []*tap{l.sources[slot].tap}
@@ -109,6 +112,7 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, waited time.Duration, don
 		w.slots = allSlots()
 	}
 	if l.knows(w) && !l.followsAnother(w) {
+		l.noteEndings(w.ended)
 		done()
 	} else {
 		l.waiters = append(l.waiters, w)

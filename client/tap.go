@@ -30,11 +30,12 @@ type tap struct {
 	reads    atomic.Int64 // This rises whenever something has come.
 
 	// The listener's lock guards these.
-	topics                   map[resp.Topic]struct{} // The node has these, or is about to.
-	ended                    int                     // See shrink.Delete.
-	changes                  map[resp.Topic]int      // These are for the next round.
-	missed                   *resp.SlotSet           // The next round asks for the recent messages of these slots.
-	version, sent, confirmed uint64                  // Every change makes a version, and a round sends and confirms the latest.
+	topics                   map[resp.Topic]struct{}      // The node has these, or is about to.
+	ended                    int                          // See shrink.Delete.
+	changes                  map[resp.Topic]int           // These are for the next round.
+	missed                   *resp.SlotSet                // The next round asks for the recent messages of these slots.
+	repeats                  map[resp.Topic]time.Duration // It also asks for those of these topics, up to such an age.
+	version, sent, confirmed uint64                       // Every change makes a version, and a round sends and confirms the latest.
 	claim                    resp.Claim
 	progress                 resp.Extents // This came with the claim.
 	heardAt                  time.Time    // This is when those came.
@@ -65,12 +66,20 @@ func (p *tap) set(t resp.Topic, subscribers int) uint64 {
 	return p.advance()
 }
 
-// askToRepeat returns the version whose round brings the slot's recent messages.
-func (p *tap) askToRepeat(slot uint16) uint64 {
+// askToRepeat has the next round bring the slot's recent messages.
+func (p *tap) askToRepeat(slot uint16) {
 	if p.missed == nil {
 		p.missed = new(resp.SlotSet)
 	}
 	p.missed.Add(slot)
+}
+
+// askToRepeatTopic returns the version whose round brings the topic's messages, up to an age.
+func (p *tap) askToRepeatTopic(t resp.Topic, age time.Duration) uint64 {
+	if p.repeats == nil {
+		p.repeats = map[resp.Topic]time.Duration{}
+	}
+	p.repeats[t] = age
 	return p.advance()
 }
 
@@ -149,8 +158,8 @@ func (p *tap) nextRound(busyAt *time.Time) (commands []byte, r round) {
 		p.retire()
 		return nil, round{}
 	}
-	changes, missed := p.changes, p.missed
-	p.changes, p.missed, p.sent, r.version = map[resp.Topic]int{}, nil, p.version, p.version
+	changes, missed, repeats := p.changes, p.missed, p.repeats
+	p.changes, p.missed, p.repeats, p.sent, r.version = map[resp.Topic]int{}, nil, nil, p.version, p.version
 	p.listener.mu.Unlock()
 
 	for topics := slices.Collect(maps.Keys(changes)); len(topics) > 0 || r.commands == 0; r.commands++ {
@@ -162,6 +171,18 @@ func (p *tap) nextRound(busyAt *time.Time) (commands []byte, r round) {
 	}
 	if missed != nil {
 		commands = resp.AppendCommand(commands, resp.Listen, string(missed[:]))
+		r.commands++
+		maps.DeleteFunc(repeats, func(t resp.Topic, _ time.Duration) bool { // They would come twice.
+			slot, _ := slotOf(t)
+			return missed.Has(slot)
+		})
+	}
+	for topics := range slices.Chunk(slices.Collect(maps.Keys(repeats)), listenTopicsMax) {
+		words := []string{resp.Listen, resp.Repeat}
+		for _, t := range topics {
+			words = append(words, strconv.Itoa(int(t.Kind)), t.Name, strconv.FormatInt(int64(repeats[t]), 10))
+		}
+		commands = resp.AppendCommand(commands, words...)
 		r.commands++
 	}
 	return commands, r

@@ -14,6 +14,7 @@ type setWaiter struct {
 	slots    []uint16     // These are the ones that it needs. After an early confirmation, they are those that it lacked.
 	topics   []resp.Topic // These are the ones that had no subscribers before.
 	joined   []resp.Topic // These have gained a subscriber before their leaders were known to have the first.
+	ended    []resp.Topic // These have no subscribers any more.
 	versions map[*tap]uint64
 	deadline time.Time
 	done     func()
@@ -39,6 +40,7 @@ func (l *Listener) release() {
 				shrink.Delete(&l.unconfirmed, t, &l.deletions.unconfirmed)
 			}
 		}
+		l.noteEndings(w.ended)
 		w.done()
 		return true
 	})

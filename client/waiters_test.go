@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -42,10 +43,10 @@ func (l listening) findLeader(t resp.Topic, stamp uint64) *tap {
 // answer plays a round. The recent messages are repeated only if that is asked for.
 func (l listening) answer(p *tap, t resp.Topic, stamp uint64, recent ...resp.Message) {
 	slot, _ := slotOf(t)
-	if p.missed == nil {
+	if p.missed == nil && p.repeats[t] == 0 {
 		recent = nil
 	}
-	p.sent, p.missed = p.version, nil
+	p.sent, p.missed, p.repeats = p.version, nil, nil
 	l.pass(p, append(recent, resp.Extents{}.With(slot, placeAt(stamp)).As(resp.Progress)))
 	p.confirm(p.sent, resp.Claim{}.With(slot, slot))
 }
@@ -112,4 +113,45 @@ func TestASlowSubscriptionGetsWhatWasPublishedSinceItWasAskedFor(t *testing.T) {
 			}
 		})
 	}
+}
+
+// B1210.
+func TestASubscriberThatComesBackGetsNothingTwice(t *testing.T) {
+	for _, others := range []int{0, endingsMax} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newListening(t)
+			p := l.findLeader(topicA, 1)
+			recent := []resp.Message{messageOn(topicA, 2, "heard"), messageOn(topicA, 3, "missed")}
+			l.Set(map[resp.Topic]int{topicA: 1}, 0, func() {})
+			l.answer(p, topicA, 1)
+			l.Set(map[resp.Topic]int{topicA: 0}, 0, func() {})
+			l.pass(p, slices.Clone(recent[:1]))
+			l.answer(p, topicA, 2)
+			for i := range others {
+				l.noteEndings([]resp.Topic{{Name: strconv.Itoa(i)}})
+			}
+			l.Set(map[resp.Topic]int{topicA: 1}, time.Second, func() {})
+			l.answer(p, topicA, 3)
+			recent[0].Replayed, recent[1].Replayed = true, true
+			l.answer(p, topicA, 3, recent...)
+			if got := l.got.messages; len(got) != 2 || got[1].Payload != "missed" {
+				t.Errorf("it delivered %v", got)
+			}
+		})
+	}
+}
+
+// B1211.
+func TestASlowSubscriptionAsksOnlyForItsOwnMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newListening(t)
+		p := l.findLeader(topicA, 1)
+		l.Set(map[resp.Topic]int{topicA: 1}, time.Second, func() {})
+		l.answer(p, topicA, 1)
+		clear(p.changes)
+		want := resp.AppendCommand(resp.AppendCommand(nil, resp.Listen), resp.Listen, resp.Repeat, strconv.Itoa(int(resp.Channel)), "a", "1000000000")
+		if got, _ := p.nextRound(new(time.Time)); !slices.Equal(got, want) {
+			t.Errorf("it sent %.100q", got)
+		}
+	})
 }

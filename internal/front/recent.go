@@ -94,6 +94,37 @@ func (l *loop) trimRecent() {
 	}
 }
 
+// appendRepeats appends the recent messages of some topics, each up to its age.
+func (c *conn) appendRepeats(b []byte, ages map[resp.Topic]time.Duration) []byte {
+	l, compared := c.loop, 0
+	l.readClock()
+	var ageMax time.Duration
+	for _, age := range ages {
+		ageMax = max(ageMax, age)
+	}
+	scanned := len(l.recent.messages)
+	for i := 0; i < len(l.recent.messages) && compared <= command.ComparedMax; i++ {
+		m := &l.recent.messages[i]
+		if l.now-m.at > ageMax {
+			continue
+		}
+		scanned += m.bytes()
+		compared += l.hub.match(m.Message, command.ComparedMax-compared, func(t *topic) {
+			if age, asked := ages[t.Topic]; asked && l.now-m.at <= age && len(b) < 2*recentBytesMax {
+				b = m.appendAgain(b, t, l.now)
+			}
+		})
+	}
+	c.charge(command.TimeToCompare(compared) + time.Duration(scanned)*byteTime)
+	return b
+}
+
+func (m *recentMessage) appendAgain(b []byte, t *topic, now time.Duration) []byte {
+	again := m.to(t)
+	again.Replayed, again.Age = true, now-m.at
+	return resp.Exact.AppendMessage(b, again)
+}
+
 // appendReplay appends those recent messages of some slots that fit the connection's topics. Before them, it says which it cannot repeat.
 func (c *conn) appendReplay(b []byte, slots *resp.SlotSet) []byte {
 	l, compared := c.loop, 0
@@ -106,9 +137,7 @@ func (c *conn) appendReplay(b []byte, slots *resp.SlotSet) []byte {
 		}
 		compared += l.hub.match(m.Message, command.ComparedMax-compared, func(t *topic) {
 			if c.subscriber.topics[t.Topic] > 0 && len(messages) < 2*recentBytesMax {
-				again := m.to(t)
-				again.Replayed, again.Age = true, l.now-m.at
-				messages = resp.Exact.AppendMessage(messages, again)
+				messages = m.appendAgain(messages, t, l.now)
 			}
 		})
 		if compared > command.ComparedMax || len(messages) >= 2*recentBytesMax {

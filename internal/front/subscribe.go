@@ -3,6 +3,7 @@ package front
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -162,7 +163,7 @@ func (c *conn) listen(args [][]byte) error {
 	if c.server.isPlain() {
 		to = c.loop.audienceOf(c.credentials)
 	}
-	s, counts := c.asSubscriber(to, true), map[resp.Topic]int{}
+	s := c.asSubscriber(to, true)
 	if !s.listens {
 		return errListenMixed
 	}
@@ -172,17 +173,16 @@ func (c *conn) listen(args [][]byte) error {
 		c.confirm(nil, c.loop.appendClaim(c.appendReplay(nil, (*resp.SlotSet)(args[1]))))
 		return nil
 	}
-	for words := range slices.Chunk(args[1:], 3) {
-		kind, isKind := resp.ParseInt(words[0])
-		n, isCount := resp.ParseInt(words[len(words)-1])
-		if len(words) < 3 || !isKind || !isCount || uint64(kind) >= uint64(resp.TopicKinds) || uint64(n) > resp.SubscribersMax {
-			return command.ErrSyntax
+	if len(args) > 1 && string(args[1]) == resp.Repeat {
+		ages, err := parseTopics[time.Duration](args[2:], math.MaxInt64)
+		if err == nil {
+			c.confirm(nil, c.loop.appendClaim(c.appendRepeats(nil, ages)))
 		}
-		t := resp.Topic{Kind: resp.TopicKind(kind), Name: string(words[1])}
-		if err := checkTopic(t); err != nil {
-			return err
-		}
-		counts[t] = int(n)
+		return err
+	}
+	counts, err := parseTopics[int](args[1:], resp.SubscribersMax)
+	if err != nil {
+		return err
 	}
 	if to != c.loop.hub && !to.hasRoomFor(slices.Collect(maps.Keys(counts))) {
 		return errPatternsAlike
@@ -193,6 +193,24 @@ func (c *conn) listen(args [][]byte) error {
 	}
 	c.confirm(changed, c.loop.appendClaim(nil))
 	return nil
+}
+
+// parseTopics reads a kind, a name and a number for each.
+func parseTopics[N int | time.Duration](args [][]byte, numberMax uint64) (map[resp.Topic]N, error) {
+	numbers := map[resp.Topic]N{}
+	for words := range slices.Chunk(args, 3) {
+		kind, isKind := resp.ParseInt(words[0])
+		n, isNumber := resp.ParseInt(words[len(words)-1])
+		if len(words) < 3 || !isKind || !isNumber || uint64(kind) >= uint64(resp.TopicKinds) || uint64(n) > numberMax {
+			return nil, command.ErrSyntax
+		}
+		t := resp.Topic{Kind: resp.TopicKind(kind), Name: string(words[1])}
+		if err := checkTopic(t); err != nil {
+			return nil, err
+		}
+		numbers[t] = N(n)
+	}
+	return numbers, nil
 }
 
 // appendClaim appends the reply to LISTEN.

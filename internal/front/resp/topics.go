@@ -41,6 +41,10 @@ type Message struct {
 	Age      time.Duration // If it is Replayed, the node has had it for so long.
 }
 
+// Repeat follows Listen to ask for the recent messages of some topics. Each has a kind, a name and the greatest age, in nanoseconds.
+// It is only for a node that tells its progress.
+const Repeat = "REPEAT"
+
 // A Recipient takes what a forwarder hears from the leaders. Its methods are called from any goroutine, and must not block.
 type Recipient interface {
 	// Deliver is given one leader's messages. No more are read from it until these have been taken.
@@ -86,10 +90,11 @@ func (v Version) AppendPush(b []byte, n int) []byte {
 //
 //	LISTEN [kind name subscribers]...
 //	LISTEN slots
+//	LISTEN REPEAT [kind name age]...
 //
 // The first says how many subscribers each topic now has, and zero unsubscribes. The node then sends the messages that it publishes.
 // The second has it repeat its recent messages for a SlotSet, just before the reply. That is a string with the node's Claim,
-// which follows its Progress.
+// which follows its Progress. For the third, see Repeat.
 const Listen = "listen"
 
 // SubscribersMax is the most that LISTEN may give for one topic.
