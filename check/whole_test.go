@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const (
@@ -68,6 +69,16 @@ func TestFilesThatOverlapBlameNoStore(t *testing.T) {
 		if r, err := checkPartsWith(t, check.Options{OneClock: true}, parts...); err == nil && r.Verdict != check.Inconclusive {
 			t.Errorf("%q: %v", parts, r)
 		}
+	}
+}
+
+func TestAnExcerptBesideItsHistoryBlamesNoStore(t *testing.T) {
+	known.Bug(t, 1192, "the store is blamed")
+	const get = `{"client":1,"op":"get","keys":["j"],"saw":[null],"call":%d,"return":%[1]d,"outcome":"ok"}` + "\n"
+	const take = `{"client":1,"op":"set","keys":["seat"],"values":["a"],"if":"absent","call":4,"return":5,"outcome":"ok"}` + "\n"
+	r, err := checkPartsWith(t, check.Options{OneClock: true}, fmt.Sprintf(get, 1)+take+fmt.Sprintf(get, 7), take)
+	if err == nil && r.Verdict == check.Invalid {
+		t.Error("the store is blamed")
 	}
 }
 

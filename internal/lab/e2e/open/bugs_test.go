@@ -33,3 +33,9 @@ func TestSlowReadersAtManyAddresses(t *testing.T) {
 	begin(t)
 	play(t, "slow-readers-at-many-addresses")
 }
+
+func TestFarRestartServesLate(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 1204, showed)
+	play(t, "far-restart-serves-late")
+}
