@@ -46,6 +46,7 @@ func (l *Listener) holdMissed(from *tap, m resp.Message) bool {
 	}
 	if m.Age <= w.askedAt.Sub(w.since) && l.followsEnding(m, slot) {
 		l.keep(w, m)
+		l.sources[slot].repeated = later(l.sources[slot].repeated, m.Place)
 	}
 	return true
 }
@@ -65,16 +66,21 @@ func (l *Listener) noteEndings(topics []resp.Topic) {
 	for _, t := range topics {
 		if len(l.endings) == endingsMax {
 			for _, e := range l.endings {
-				if s := &l.sources[e.slot]; e.at.After(s.ended) {
-					s.ended = e.at
-				}
+				l.sources[e.slot].ended = later(l.sources[e.slot].ended, e.at)
 			}
 			clear(l.endings)
 		}
 		if slot, hasSlot := slotOf(t); hasSlot {
-			l.endings[maphash.Comparable(topicSeed, t)] = ending{slot, l.sources[slot].heard}
+			l.endings[maphash.Comparable(topicSeed, t)] = ending{slot, later(l.sources[slot].heard, l.sources[slot].repeated)}
 		}
 	}
+}
+
+func later(a, b resp.Place) resp.Place {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 func (l *Listener) followsEnding(m resp.Message, slot uint16) bool {

@@ -16,10 +16,11 @@ type source struct {
 	tap     *tap
 	version uint64
 
-	heard   resp.Place   // This is that of the latest message, gap or progress.
-	reached []resp.Topic // If it is a message's, these are the topics for which that has come.
-	before  resp.Place   // This is what heard was under the previous source, until this one's progress passes it.
-	ended   resp.Place   // See endingsMax.
+	heard    resp.Place   // This is that of the latest message, gap or progress.
+	reached  []resp.Topic // If it is a message's, these are the topics for which that has come.
+	before   resp.Place   // This is what heard was under the previous source, until this one's progress passes it.
+	ended    resp.Place   // See endingsMax.
+	repeated resp.Place   // The latest message that was repeated for a new subscription. It may be ahead of heard.
 	// assured says that nothing is missing up to heard. It takes a node that tells its progress, which none does before format.Second.
 	assured  bool
 	standsIn bool  // See Listener.standIn.

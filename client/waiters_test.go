@@ -141,6 +141,26 @@ func TestASubscriberThatComesBackGetsNothingTwice(t *testing.T) {
 	}
 }
 
+// B1212. The repeat is ahead of the leader's last word on its progress.
+func TestARepeatedMessageIsNotRepeatedForTheNextSubscription(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newListening(t)
+		p := l.findLeader(topicA, 1)
+		missed := messageOn(topicA, 2, "missed")
+		missed.Replayed = true
+		for range 2 {
+			l.Set(map[resp.Topic]int{topicA: 1}, time.Second, func() {})
+			l.answer(p, topicA, 1)
+			l.answer(p, topicA, 1, missed)
+			l.Set(map[resp.Topic]int{topicA: 0}, 0, func() {})
+			l.answer(p, topicA, 1)
+		}
+		if got := l.got.messages; len(got) != 1 {
+			t.Errorf("it delivered %v", got)
+		}
+	})
+}
+
 // B1211.
 func TestASlowSubscriptionAsksOnlyForItsOwnMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
