@@ -42,7 +42,7 @@ func (routes *scriptRoutes) choose(use scriptUse) int {
 		switch {
 		case r.batches == 0:
 			idle++
-		case r.scriptUse == use:
+		case r.kind.sha == use.kind.sha && r.session == use.session: // A pipeline's calls can leave alone too.
 			return i
 		case r.kind == use.kind || r.session == use.session:
 			if r.kind == use.kind {

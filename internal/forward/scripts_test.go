@@ -15,6 +15,7 @@ func TestAFloodOfScriptsLeavesAnIdleRouteForAnotherClient(t *testing.T) {
 	}{
 		"eight connections send the same script":   {func(n int) scriptUse { return scriptUse{scriptKind{sha: "a"}, uint64(n % 8)} }, "a"},
 		"eight connections send ever new scripts":  {func(n int) scriptUse { return scriptUse{scriptKind{sha: fmt.Sprint(n)}, uint64(n % 8)} }, "a"},
+		"eight connections send it in both ways":   {func(n int) scriptUse { return scriptUse{scriptKind{"a", n%16 < 8}, uint64(n % 8)} }, "a"},
 		"any number send another script":           {func(n int) scriptUse { return scriptUse{scriptKind{sha: "b"}, uint64(n)} }, "a"},
 		"any number send pipelines of that script": {func(n int) scriptUse { return scriptUse{scriptKind{"a", true}, uint64(n)} }, "a"},
 	} {
