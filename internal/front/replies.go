@@ -58,10 +58,16 @@ func (b keeper) Spend(n int) bool {
 	return true
 }
 
+// Refund makes a call a reply.Refunder.
+func (k *call) Refund() {
+	k.conn.holdReplies(-k.replyBytes)
+	k.replyBytes = 0
+}
+
 // KeepReply is part of Sender.
 func (k *call) KeepReply() {
-	k.conn.holdReplies(-k.replyBytes)
-	k.replyBytes, k.Reply.Budget = 0, keeper{k}
+	k.Refund()
+	k.Reply.Budget = keeper{k}
 }
 
 // mayOverdraw leaves a part of the overdraft to connections that hold less. A pop's reply is always kept: it has only

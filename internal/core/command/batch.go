@@ -49,6 +49,7 @@ type Batch struct {
 	scripts     []Script
 	loadedBytes int   // See CountLoaded.
 	flags       Flags // Those of all the rows together.
+	begun       bool  // It has been run before.
 	blocks      bool  // One of the commands asks to block.
 	rows        []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a

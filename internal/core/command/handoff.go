@@ -35,10 +35,21 @@ const (
 type Step struct {
 	Name string
 	placement.Handoff
-	Copy uint64 // This random number names one attempt to copy the slots.
+	Copy uint64 // This names one attempt to copy the slots. It is a RankedCopy, or any odd random number.
 	N    uint64
 	Data []byte
 }
+
+// A ranked copy's name has its leader's term above so many bits, which tell apart the copies of one term.
+const copyRandomBits = 44
+
+// RankedCopy names a copy whose Begin does not replace a ranked copy of a later term. The name is even.
+func RankedCopy(term, random uint64) uint64 {
+	return term<<copyRandomBits | random%(1<<copyRandomBits)&^1 | 2
+}
+
+// outranks is false for an odd name, which replaces any other copy, and is replaced by any.
+func outranks(a, b uint64) bool { return (a|b)&1 == 0 && a>>copyRandomBits > b>>copyRandomBits }
 
 // A Verdict is a group's reply to a Step.
 type Verdict int64

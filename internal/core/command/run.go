@@ -82,7 +82,12 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
 	x.call.outbox, x.call.told = outbox{budget: r.Budget}, false
-	r.Reset()
+	if r.Reset(); b.begun { // Nothing is left of the last run's reply, or of its messages.
+		if budget, refunds := r.Budget.(reply.Refunder); refunds {
+			budget.Refund()
+		}
+	}
+	b.begun = true
 	if b.WellFormed() {
 		r.Err = admit(tx.Restoration(), b)
 	} else {

@@ -22,6 +22,8 @@ func beginStaging(c *Call, s Step) Verdict {
 		return Past
 	case c.stages(s):
 		return Agreed
+	case c.tenureIn(s).Stage == kv.Staged && outranks(c.tenureIn(s).Copy, s.Copy): // Clients may be waiting for that one's Take.
+		return CopyLost
 	case c.Restoration().Closed && c.Restoration().Backup.IsRefill(): // The backup would overwrite the giver's newer keys.
 		return CopyLost
 	case s.N == 0 || c.hasRoom == nil || c.hasRoom(int64(s.N)):

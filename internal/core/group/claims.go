@@ -19,10 +19,11 @@ type claimedKey struct {
 }
 
 // claim is for a waiter that has run, and is neither decided nor blocked again.
+// If it has just sat out another's claim, it makes none, or those behind it would wait that long for each one before them.
 func (g *Group) claim(w *waiter) {
 	c, runner := &claim{until: g.host.Now() + command.GiveWayMax}, &g.reign.runner
 	for _, l := range w.lines {
-		if !runner.Claimed(l.Key) {
+		if !runner.Claimed(l.Key) && l.ofKey.lapsedAt != g.host.Now() {
 			c.keys = append(c.keys, claimedKey{l.Key, runner.Claim(l.Key)})
 		}
 	}
@@ -61,6 +62,11 @@ func (g *Group) endClaim(c *claim) {
 func (g *Group) lapseClaims() {
 	r, due := g.reign, 0
 	for ; due < len(r.claims) && r.claims[due].until <= g.host.Now(); due++ {
+		for _, k := range r.claims[due].keys {
+			if lines := r.blocked.byKey[k.key]; lines != nil {
+				lines.lapsedAt = g.host.Now()
+			}
+		}
 		g.endClaim(r.claims[due])
 	}
 	r.claims = slices.Delete(r.claims, 0, due)

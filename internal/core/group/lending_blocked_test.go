@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestAMoveTakesNothingIfItsClientHasGoneWhileItBorrowed(t *testing.T) {
@@ -133,4 +134,29 @@ func TestALaterTryOfABlockedPopStillGivesWay(t *testing.T) {
 	w.release()
 	w.replied(move, "'job'")
 	w.waiting(try)
+}
+
+// B1361.
+func TestAPopBehindManyMovesWaitsForTheirSilentLenderOnlyOnce(t *testing.T) {
+	w := newTrio(t)
+	for range 20 {
+		w.send("blmove b c left right 0")
+	}
+	pop := w.send("blpop b 0")
+	w.keep(command.Lend)
+	w.play("rpush b job", "1")
+	w.pass(2 * command.GiveWayMax)
+	w.replied(pop, "['b' 'job']")
+}
+
+func TestAWokenMoveKeepsItsItemThroughASlowLoan(t *testing.T) {
+	known.Bug(t, 1360, "was overtaken")
+	w := newTrio(t)
+	move, younger := w.send("blmove b c left right 0"), w.send("blpop b 0")
+	w.keep(command.Granted)
+	w.play("rpush b job", "1")
+	w.pass(time.Second)
+	w.release()
+	w.B.expect(younger.Outcome == 0, "the oldest blocked client was overtaken")
+	w.replied(move, "'job'")
 }

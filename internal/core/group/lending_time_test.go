@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply/replytest"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // addsTime is a script that makes its TIME a member of the set c.
@@ -68,5 +69,21 @@ func TestNoChangeOfLeadersRepeatsATimeForOneKey(t *testing.T) {
 				w.C.expect(w.sendBatch(b).Reply.First().Int == 1, "home %s gave the TIME that %s had given", second, first)
 			}
 		}
+	}
+}
+
+func TestScriptsThatWriteOneKeyGetDifferentTimesWhateverTheClocksSay(t *testing.T) {
+	known.Bug(t, 1362, "was given before")
+	w := newTrio(t)
+	for node := range w.B.walls {
+		w.B.walls[node] += 2000
+	}
+	for _, home := range []string{"b", "c"} {
+		b := batchOf("evalsha sha 2 " + home + " c")
+		_ = b.Attach(addsTime{})
+		for range 3 {
+			w.C.expect(w.sendBatch(b).Reply.First().Int == 1, "a TIME at home %s was given before", home)
+		}
+		w.pass(2 * time.Second)
 	}
 }

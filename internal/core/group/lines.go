@@ -41,6 +41,8 @@ type keyLines struct {
 	all       []*line
 	stirred   bool // So is every one of them.
 	borrowers int  // So many of their waiters will borrow.
+
+	lapsedAt time.Duration // A claim of the key last ran out of time then.
 }
 
 func (l *line) calm() { l.stirred, l.ofKey.stirred = false, false }

@@ -65,3 +65,23 @@ func TestATokenRemembersTheEntriesThatWereReadWithNoAck(t *testing.T) {
 	again := shown(&w.sendBatch(once("xreadgroup group g ann noack streams b >")).Reply)
 	w.B.expect(strings.Contains(first, item) && again == first, "the repeat got %.100s", again)
 }
+
+// A purse is a budget of so many bytes.
+type purse struct{ spent, most int }
+
+func (p *purse) Spend(bytes int) bool { p.spent += bytes; return p.spent <= p.most }
+func (p *purse) Refund()              { p.spent = 0 }
+
+// B1364. Each runs once to learn that it lacks c, and again when it has that.
+func TestARequestThatRunsAgainPaysForOneReply(t *testing.T) {
+	w, value := newTrio(t), strings.Repeat("v", 10_000)
+	w.play("set b "+value, "OK")
+	for _, b := range []command.Batch{batchOf("mget b c"), batchOf("get b; incr c"), once("publish news " + value + "; incr b; incr c")} {
+		req := &Request{Batch: b, Caller: make(Signal, 1)}
+		req.Reply.Budget = &purse{most: 15_000}
+		w.B.Submit(req)
+		w.settle()
+		w.B.expect(!req.Reply.Withheld, "%.20q found no room for its reply", b.Encoded())
+		w.replied(req, "[…")
+	}
+}

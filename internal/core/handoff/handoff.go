@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // PartBytes is small enough that staging a part holds up the taker's other requests for about a millisecond.
@@ -49,6 +50,7 @@ var (
 type Answer struct {
 	Verdict command.Verdict
 	*command.Shipment
+	Term uint64 // After a step that writes, this is the term of the leader that ran it.
 }
 
 // AnswerTo reads a request for a step, once that has ended.
@@ -56,7 +58,8 @@ func AnswerTo(req *group.Request) Answer {
 	if req.Outcome != group.Done || req.Reply.Err != command.OK {
 		return Answer{}
 	}
-	return Answer{command.Verdict(req.Reply.First().Int), req.Reply.Shipment}
+	term, _, _ := req.Logged()
+	return Answer{command.Verdict(req.Reply.First().Int), req.Reply.Shipment, term}
 }
 
 func (a Answer) err(step string) error {
@@ -97,11 +100,15 @@ type Mover struct {
 	growth      int   // the present copy puts at most so many times PartBytes in a part
 	allowed     int64 // the sizes that its parts were allowed, added up
 	outruns     int
+	outranked   bool // the last run's Begin was refused
 }
 
 // Run returns nil once the giver has dropped the slots. After an error it can be called again.
 func (m *Mover) Run() error {
-	if _, err := m.askGiver(command.Resume); err != nil {
+	insists := m.outranked
+	m.outranked = false
+	resumed := m.Host.AskGiver(command.Step{Name: command.Resume, Handoff: m.Handoff})
+	if err := resumed.err(command.Resume); err != nil {
 		return err
 	}
 	slots, err := m.askGiver(command.Survey)
@@ -110,7 +117,7 @@ func (m *Mover) Run() error {
 	} else if err != nil {
 		return err
 	}
-	switch err := m.deliver(slots); {
+	switch err := m.deliver(slots, resumed.Term, insists); {
 	case errors.Is(err, errOutrun):
 		m.outruns++
 		return err
@@ -123,7 +130,9 @@ func (m *Mover) Run() error {
 }
 
 // deliver returns nil only if the taker has committed its Take.
-func (m *Mover) deliver(slots *command.Shipment) error {
+//
+// A mover insists if it still leads after its Begin was outranked. Terms have then gone back, as they may in a recovery.
+func (m *Mover) deliver(slots *command.Shipment, term uint64, insists bool) error {
 	room := uint64(slots.Bytes)
 	if slots.Given {
 		m.copy, m.parts = slots.Copy, slots.Parts
@@ -132,9 +141,9 @@ func (m *Mover) deliver(slots *command.Shipment) error {
 		}
 		room = 0 // It is too late to refuse.
 	}
-	m.copy, m.parts, m.growth, m.allowed = m.Host.Random()|1, 0, 1, 0
+	m.copy, m.parts, m.growth, m.allowed = command.RankedCopy(term, m.Host.Random())|wire.Bit(insists), 0, 1, 0
 	err := m.askTaker(command.Begin, room, slots.Bequest)
-	if errors.Is(err, errPast) {
+	if m.outranked = errors.Is(err, errCopyLost); errors.Is(err, errPast) {
 		return nil
 	} else if err != nil {
 		return err

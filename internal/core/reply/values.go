@@ -22,6 +22,9 @@ const (
 // A Budget keeps a few bytes of requests from costing gigabytes of replies.
 type Budget interface{ Spend(bytes int) bool }
 
+// A Refunder is a Budget that can give back all that it has spent.
+type Refunder interface{ Refund() }
+
 // Values is a reply that is being built or read. The zero value is empty.
 type Values struct {
 	// Budget, if set, must agree before a large reply takes in an item. If it does not, that item and all later
