@@ -118,6 +118,7 @@ type Member struct {
 	relayed map[string]Verb // see AcceptRelayed
 
 	backupUntil  atomic.Int64 // see NoteBackup
+	outage       outage
 	peersChanged atomic.Int64 // see Steady
 
 	applicants applicants

@@ -50,6 +50,7 @@ func (m *Member) watch(ctx context.Context) error {
 		}
 		m.gossip.SetRoom(status.Memory, disk.takesNoGroup(status, now))
 		m.gossip.Report(claims)
+		m.outage.count(now, m.Conditions)
 		m.startMovers(ctx, v)
 		retired := func(r group.Status) bool { return !v.Map.Lives(r.Group) }
 		if needed := !slices.ContainsFunc(replicas, retired) || !m.allSlotsLive(); needed != spares {

@@ -87,7 +87,7 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 	case "nodes":
 		return c.version.AppendText(b, clusterNodes(view))
 	case "info":
-		return c.version.AppendText(b, clusterInfo(view, c.loop.server.config.Conditions()))
+		return c.version.AppendText(b, clusterInfo(view, c.loop.server.config.Conditions(), c.loop.server.config.Failed()))
 	}
 	return appendUnknownSubcommand(b, args, "COUNTKEYS, COUNTKEYSINSLOT, FEEDS, FLUSHKEYS, GETKEYSINSLOT, INFO, KEYSLOT, MYID, NODES, SCAN, SHARDS and SLOTS")
 }
@@ -145,16 +145,19 @@ func clusterNodes(view *placement.View) string {
 // clusterInfo counts a slot as ok only if its leader says that it commits. The rest have possibly
 // failed, which is Redis's term for what one node believes. The state is ok while any slot is, as on a Redis that does not require
 // full coverage: ioredis sends nothing at all to a cluster that says otherwise, and one group's trouble is not the others'.
-func clusterInfo(view *placement.View, conditions []group.Condition) string {
+func clusterInfo(view *placement.View, conditions []group.Condition, failed bool) string {
 	masters := mastersOf(view)
 	size := 0
 	for _, m := range masters {
 		size += min(len(m.ranges), 1)
 	}
-	state, ok := "fail", 0
+	state, ok := "ok", 0
+	if failed {
+		state = "fail"
+	}
 	for _, r := range view.Slots.Ranges() {
 		if c := &conditions[r.Group]; c.Commits && !c.Restoring {
-			state, ok = "ok", ok+int(r.Last-r.First)+1
+			ok += int(r.Last-r.First) + 1
 		}
 	}
 	return fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:%d\r\n"+

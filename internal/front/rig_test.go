@@ -54,6 +54,7 @@ func newRig(t testing.TB, config Config) *rig {
 		}
 		return conditions
 	}
+	config.Failed = func() bool { return false }
 	r = newLoneRig(t, config)
 	r.Attach(r, func() *placement.View { return r.view })
 	return r

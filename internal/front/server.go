@@ -46,6 +46,8 @@ type Config struct {
 	DataBytes func() int64
 	// Conditions returns at once what each group's leader says of it, by GroupID. It is called only after Attach.
 	Conditions func() []group.Condition
+	// Failed reports at once whether clients should be told that the whole cluster has failed. It too is called only after Attach.
+	Failed func() bool
 	// AgreedTime returns the cluster's time. The default is this machine's.
 	AgreedTime func() time.Time
 	// TokenTime returns the time by which forwarders should date their tokens. The default is AgreedTime.

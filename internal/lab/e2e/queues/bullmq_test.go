@@ -3,10 +3,12 @@ package queues
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
@@ -44,5 +46,32 @@ func TestBullMQRunsEveryJobThroughAKilledLeader(t *testing.T) {
 		if !strings.Contains(report, "and 0 never ran") {
 			t.Fail()
 		}
+	}
+}
+
+// If ioredis reads that a cluster has failed while it reconnects, its connect() never returns, and a BullMQ worker stops for good (B1440).
+func TestNoNodeCallsItsClusterFailedDuringAFailover(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	leader := s.leader()
+	follower := s.Nodes[slices.IndexFunc(s.Nodes, func(n *lab.Node) bool { return n != leader })]
+	awaitInfo := func(line string) (text string) {
+		e2e.Eventually(t, func() error {
+			info, err := e2e.AskNode(t, follower.Addr, "CLUSTER", "INFO")
+			if text = info.Text; !strings.Contains(text, line+"\r\n") {
+				return fmt.Errorf("the follower says %q (%v)", text, err)
+			}
+			return nil
+		})
+		return text
+	}
+	awaitInfo("cluster_state:ok")
+	for _, n := range s.Nodes { // With both gone, the election cannot end between two questions.
+		if n != follower {
+			n.Kill()
+		}
+	}
+	if text := awaitInfo("cluster_slots_ok:0"); !strings.Contains(text, "cluster_state:ok") {
+		t.Fatalf("a follower that has just lost its leader says %q", text)
 	}
 }

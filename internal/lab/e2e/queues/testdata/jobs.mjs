@@ -6,8 +6,7 @@ import { Cluster, Redis } from "ioredis";
 
 const [mode, addr] = process.argv.slice(2);
 const redisOptions = { maxRetriesPerRequest: null }; // BullMQ requires this.
-// If ioredis's ready check meets an election, its connect() never returns, and a worker that awaits it stops for good.
-const connection = mode === "cluster" ? new Cluster(addr.split(","), { redisOptions, enableReadyCheck: false }) : new Redis(addr, redisOptions);
+const connection = mode === "cluster" ? new Cluster(addr.split(","), { redisOptions }) : new Redis(addr, redisOptions);
 const options = mode === "database" ? { connection } : { connection, prefix: "{q}" };
 
 const added = new Set(), ran = new Set(), announced = new Set();
