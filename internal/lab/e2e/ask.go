@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -41,18 +40,19 @@ func DialStore(t testing.TB, c *lab.Cluster, options client.Options) *client.Cli
 	return store
 }
 
-// LeaderOf waits out any change of leader.
-func LeaderOf(t testing.TB, c *lab.Cluster, key string) (leader *lab.Node) {
+// LeaderOf waits out a change of leader, for the 5 s that are promised. The last round of questions begins after them.
+func LeaderOf(t testing.TB, c *lab.Cluster, key string) *lab.Node {
 	t.Helper()
-	Eventually(t, func() error {
-		for _, leader = range c.Nodes {
-			if Attempt(t.Context(), resp.Dialer(c.Login), leader.Addr, "EXISTS", key) == nil {
-				return nil
+	for start, late := time.Now(), false; !late; time.Sleep(20 * time.Millisecond) {
+		late = time.Since(start) > 5*time.Second
+		for _, n := range c.Nodes {
+			if Attempt(t.Context(), resp.Dialer(c.Login), n.Addr, "EXISTS", key) == nil {
+				return n
 			}
 		}
-		return errors.New("no node serves " + key)
-	})
-	return leader
+	}
+	t.Fatal("no node has served " + key + " for 5 s")
+	return nil
 }
 
 func AskNode(t *testing.T, addr string, args ...string) (resp.Value, error) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,52 +43,26 @@ func compareFamilies(t *testing.T, server string, families map[string]string) {
 	}
 }
 
-// A site is a cluster of one group, and the node that led it when we last looked.
-type site struct {
-	*lab.Cluster
-	leader  *lab.Node
-	plain   bool
-	changes int // of leader
-}
+// A site is the addresses of the leader of a cluster of one group, which the seeds use by turns.
+type site []string
 
-func startSite(t *testing.T, config lab.Config) *site {
-	c := e2e.StartSteadyCluster(t, config)
-	return &site{Cluster: c, leader: e2e.LeaderOf(t, c, "{t}"), plain: config.Plain}
-}
-
-func (s *site) addrFor(seed uint64) string {
-	if s.plain && seed%3 == 2 {
-		return s.leader.Plain
+func startSite(t *testing.T, config lab.Config) site {
+	leader := e2e.LeaderOf(t, e2e.StartSteadyCluster(t, config), "{t}")
+	if config.Plain {
+		return site{leader.Addr, leader.Addr, leader.Plain}
 	}
-	return s.leader.Addr
+	return site{leader.Addr}
 }
 
-// followLeader reports whether there is a new one. A leader that is short of CPU hands its group over.
-// That is rare, so a third change is put down to the commands.
-func (s *site) followLeader(t *testing.T) bool {
-	former := s.leader
-	s.leader = e2e.LeaderOf(t, s.Cluster, "{t}")
-	s.changes++
-	return s.leader != former && s.changes <= 2
-}
-
-var leaderLost = regexp.MustCompile(`^(MOVED|CLUSTERDOWN|TRYAGAIN|UNCERTAIN|NOTDONE) `)
-
-// compareScript begins again only if the first difference is an error from a node that has stopped leading.
-func compareScript(t *testing.T, ours *site, theirs string, seed uint64, script [][]string) {
-	got, want := converse(t, ours.addrFor(seed), seed, script), converse(t, theirs, seed, script)
+func compareScript(t *testing.T, ours site, theirs string, seed uint64, script [][]string) {
+	got, want := converse(t, ours[seed%uint64(len(ours))], seed, script), converse(t, theirs, seed, script)
 	var queued [][]string
 	for i, command := range script {
-		if !sameReply(command, queued, got[i], want[i]) {
-			if got[i].kind == '-' && leaderLost.MatchString(got[i].text) && ours.followLeader(t) {
-				t.Logf("seed %d: %s leads now, after %v", seed, ours.leader.Name, got[i])
-				compareScript(t, ours, theirs, seed, script)
-				return
-			}
+		if !sameReply(withoutLua(command), queued, got[i], want[i]) {
 			t.Fatalf("seed %d: %q got\n%v, and not\n%v, after\n%s", seed, command, got[i], want[i], lines(script[:i]))
 		}
 		if want[i].text == "QUEUED" {
-			queued = append(queued, command)
+			queued = append(queued, withoutLua(command))
 		} else {
 			queued = nil
 		}

@@ -46,27 +46,42 @@ func TestLuaGivesTheSameRepliesAsInValkey(t *testing.T) {
 	})
 }
 
-// leftOpen matches the commands whose replies sameReply has to interpret, or that no script may send.
-var leftOpen = regexp.MustCompile(`^(MULTI|EXEC|DISCARD|.*WATCH|DBSIZE|.?SCAN|P?TTL|P?EXPIRETIME|XINFO|XPENDING|HKEYS|HVALS|HGETALL|.RAND.*|S(MEMBERS|UNION|INTER|DIFF|POP|ORT.*))$`)
+// leftOpen matches the commands whose replies have no order or count down, and those that no script may send.
+var leftOpen = regexp.MustCompile(`^(MULTI|EXEC|DISCARD|.*WATCH|DBSIZE|.?SCAN|P?TTL|P?EXPIRETIME|HKEYS|HVALS|HGETALL|.RAND.*|S(MEMBERS|UNION|INTER|DIFF|POP|ORT.*))$`)
+
+// relaySource sends a command in the version of the protocol that its first argument gives.
+// Tappet has no negative zero among its scores, and a Lua table does not keep the order of a map.
+const relaySource = `redis.setresp(tonumber(ARGV[1]))
+local function comparable(v)
+	if type(v) ~= "table" then return v == "-0" and "0" or v == 0 and 0 or v end
+	if v.map then
+		local names, sorted = {}, {"a map of"}
+		for name in pairs(v.map) do names[#names+1] = name end
+		table.sort(names)
+		for i, name in ipairs(names) do sorted[2*i], sorted[2*i+1] = name, v.map[name] end
+		v = sorted
+	end
+	for k, item in pairs(v) do v[k] = comparable(item) end
+	return v
+end
+return comparable(redis.pcall(unpack(ARGV, 2)))`
 
 // throughLua has scripts send the commands, in each version of the protocol by turns.
 func throughLua(commands [][]string) [][]string {
-	const source = `redis.setresp(%d)
-		local function unsigned(v) -- Tappet has no negative zero among its scores.
-			if type(v) == "table" then for k, item in pairs(v) do v[k] = unsigned(item) end end
-			return v == "-0" and "0" or v == 0 and 0 or v
-		end
-		return unsigned(redis.pcall(unpack(ARGV)))`
 	for i, command := range commands {
-		version := 2 + i%2
-		if strings.HasPrefix(command[0], "XREAD") {
-			version = 2 // In RESP3 the reply is a map, whose order a Lua table does not keep.
-		}
 		if !leftOpen.MatchString(command[0]) {
-			commands[i] = append([]string{"EVAL", fmt.Sprintf(source, version), "1", "{t}a"}, command...)
+			commands[i] = append([]string{"EVAL", relaySource, "1", "{t}a", fmt.Sprint(2 + i%2)}, command...)
 		}
 	}
 	return commands
+}
+
+// withoutLua undoes throughLua.
+func withoutLua(command []string) []string {
+	if len(command) > 5 && command[1] == relaySource {
+		return command[5:]
+	}
+	return command
 }
 
 // Lua words some of its own errors differently, so try shows only that there was one. A NaN has a sign only in C.
