@@ -189,3 +189,31 @@ func TestAReaderWithNoCountIsShownEachOfThousandsOfStreams(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadOfThousandsOfStreamsThatFitsIsNotCut(t *testing.T) {
+	for _, c := range []struct{ streams, busy, entries int }{{33_000, 1, 100}, {6000, 6000, 10}} {
+		state := kv.New()
+		var r command.Reply
+		do := func(name string, args ...any) { commandtest.Run(state, commandtest.Batch(name, args...), 1e12, &r) }
+		var keys []any
+		for i := range c.streams {
+			keys = append(keys, fmt.Sprint("{k}", i))
+			do("xadd", keys[i], "1-1", "f", "v")
+		}
+		for _, key := range keys[c.streams-c.busy:] {
+			for range c.entries {
+				do("xadd", key, "*", "f", "new")
+			}
+		}
+		do("xread", slices.Concat([]any{"streams"}, keys, slices.Repeat([]any{"1-1"}, c.streams))...)
+		shown := 0
+		for items := r.Cursor(); items.More(); {
+			if string(items.Next().Bytes) == "new" {
+				shown++
+			}
+		}
+		if shown != c.busy*c.entries {
+			t.Errorf("%+v: it showed %d entries", c, shown)
+		}
+	}
+}

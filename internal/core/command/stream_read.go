@@ -126,6 +126,7 @@ func xread(c *Call, args [][]byte) error {
 	}
 	var backlogs []backlog
 	var positions []entryID
+	spare := c.stepsToSpare()
 	for i, key := range r.keys {
 		var position entryID
 		if c.offers(key, kv.Stream) {
@@ -140,6 +141,7 @@ func xread(c *Call, args [][]byte) error {
 		}
 		positions = append(positions, position)
 	}
+	r.room.steps -= spare - c.stepsToSpare() // That is what the searches have cost.
 	var found []finding
 	for _, b := range backlogs {
 		if entries := b.fitting(b.entries, &r, b.index); entries.len() > 0 {

@@ -21,9 +21,8 @@ type touches struct{ lookups, changes int }
 var (
 	newEntry     = touches{3, 2} // It is delivered to a consumer, which must acknowledge it.
 	pendingEntry = touches{5, 1}
-	idleStream   = touches{4, 0} // Every stream costs this or the next, even if it has nothing to show.
-	idleGroup    = touches{9, 1}
-	firstEntry   = touches{12, 1} // A stream that has something costs this much more.
+	idleGroup    = touches{9, 1}  // Every stream of a consumer costs this, even if it has nothing to show.
+	firstEntry   = touches{12, 1} // One that has something costs this much more.
 )
 
 func (r *readOptions) costOf(t touches) portion {
@@ -36,18 +35,18 @@ func (r *readOptions) costOf(t touches) portion {
 	return portion{0, t.changes * (nameBytes + prefixBytes), steps}
 }
 
-// measureRoom leaves a little to the later commands of a transaction.
+// stepsToSpare and measureRoom leave a little to the later commands of a transaction.
+func (c *Call) stepsToSpare() int { return stepsMax/32*31 - c.steps + c.excused }
+
 func (c *Call) measureRoom(r *readOptions) {
-	r.room = portion{reply.BytesMax, WrittenBytesMax/32*31 - c.Written(), stepsMax/32*31 - c.steps + c.excused}
+	r.room = portion{reply.BytesMax, WrittenBytesMax/32*31 - c.Written(), c.stepsToSpare()}
 	for _, key := range r.keys {
 		r.room.shownBytes -= len(key)
 		r.keyBytesMax = max(r.keyBytesMax, len(key))
 	}
-	each := idleStream
 	if r.grouped {
-		each = idleGroup
+		r.room = r.room.plus(-len(r.keys), r.costOf(idleGroup))
 	}
-	r.room = r.room.plus(-len(r.keys), r.costOf(each))
 	if r.count == math.MaxInt && len(r.keys) > 1 {
 		r.kept = make([]bool, len(r.keys))
 	}
@@ -72,7 +71,12 @@ func (r *readOptions) portionOfNew(fields []byte) portion {
 	return r.portionOf(fields, newEntry)
 }
 
-func (r *readOptions) forFirst(p portion) portion { return p.plus(1, r.costOf(firstEntry)) }
+func (r *readOptions) forFirst(p portion) portion {
+	if !r.grouped { // The stream has been searched already, and only the walk is left.
+		return p.plus(1, r.costOf(touches{lookups: 1}))
+	}
+	return p.plus(1, r.costOf(firstEntry))
+}
 
 func (r *readOptions) take(p portion) { r.room, r.took = r.room.plus(-1, p), true }
 
