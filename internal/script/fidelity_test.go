@@ -1,6 +1,9 @@
 package script
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // The replies that these tests want are Valkey's.
 
@@ -72,4 +75,11 @@ func TestArgumentsShowNothingOfEarlierScripts(t *testing.T) {
 			return tostring((pcall(next, ARGV, "secret"))) -> false
 			return ARGV["secret"] -> nil`)
 	}
+}
+
+func TestALongChainOfPowersCompiles(t *testing.T) {
+	for _, base := range []string{"1", "one", "t[1]"} {
+		newStore().play(t, "local one, t = 1, {1} return 2^3^"+strings.Repeat(base+"^", 180)+"unpack({7, 0}) -> 8")
+	}
+	newStore().play(t, `local two = 2 return {2^1^two^3^-1^2, 2^3^unpack({2, 0}), 2^two^3^1} -> *3 2 512 256`)
 }

@@ -67,13 +67,34 @@ func (r *rewriter) checkStores(targets []target) {
 		if r.mayBeMode(t) {
 			fmt.Fprintf(&stores, ` if %s=="__mode"then %s.checkMode(%s)end`, keys[i], Helpers, values[i])
 		}
-		if t.isName() {
+		switch {
+		case t.isName():
 			fmt.Fprintf(&stores, " %s=%s", r.textAt(t.first), values[i])
-		} else {
+		case strings.HasPrefix(tables[i], Guard):
+			fmt.Fprintf(&stores, ` %s.indexed(%s,"%s")[%s]=%s`, Helpers, tables[i], r.nameOfTable(t), keys[i], values[i])
+		default:
 			fmt.Fprintf(&stores, " %s[%s]=%s", tables[i], keys[i], values[i])
 		}
 	}
 	r.surround(targets[0].first, " do ", stores.String()+" end ")
+}
+
+// nameOfTable returns what an error calls the table of a target, if anything.
+func (r *rewriter) nameOfTable(t target) string {
+	last, kind := r.textAt(t.suffix-1), "global"
+	switch {
+	case last == "]":
+		last, kind = "?", "field"
+	case r.textAt(t.suffix-2) == ".":
+		kind = "field"
+	case t.suffix > t.first+1:
+		return ""
+	case slices.Contains(r.locals, last):
+		kind = "local"
+	case r.nested:
+		kind = "upvalue"
+	}
+	return kind + " '" + last + "'"
 }
 
 // hold returns a name for the expression in tokens[first:end]. That is the temporary, unless the expression is a local.

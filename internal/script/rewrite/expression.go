@@ -66,14 +66,19 @@ func (r *rewriter) operand(above int) (call bool) {
 		r.skip(1)
 	}
 	first := r.pos
-	if call = r.primary(); r.peek() == "^" {
+	call = r.primary() && r.peek() != "^"
+	r.endOperand(start, first, above)
+	return call
+}
+
+// endOperand follows a primary that began at first, after the unary operators from start.
+func (r *rewriter) endOperand(start, first, above int) {
+	if r.peek() == "^" {
 		r.power(first)
-		call = false
 	}
 	if r.since >= operandGap && !r.mayBeReadLater(start, above) {
 		r.wrap(first)
 	}
-	return call
 }
 
 func (r *rewriter) primary() (call bool) {

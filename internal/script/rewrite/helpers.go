@@ -1,21 +1,43 @@
 package rewrite
 
+import "fmt"
+
 // Helpers is the name of a table with the functions that take the place of those operations which Lunar gets wrong.
 const Helpers = Guard + "_helpers"
 
 // power reads the exponent of an operand, and turns a^b into power(a,b), since Lunar's own powers are less exact than Redis's.
 // If a is a local, it becomes raise(b,a), which reads that last.
+// A chain becomes one call, as in powers(3,a,b,c), because nested calls would take twice as many of Lua's registers.
 func (r *rewriter) power(first int) {
-	operator := r.pos
-	r.skip(1)
-	r.operand(productLevel)
-	if base, ok := r.localAt(first, operator); ok {
-		r.erase(first, operator+1)
+	if base, ok := r.localAt(first, r.pos); ok {
+		r.skip(1)
+		r.erase(first, r.pos)
+		r.operand(productLevel)
 		r.surround(first, " "+Helpers+".raise(", ","+base+")")
-		return
+	} else if n := r.exponents(); n == 1 {
+		r.surround(first, " "+Helpers+".power(", ")")
+	} else {
+		r.surround(first, fmt.Sprintf(" %s.powers(%d,", Helpers, 1+n), ")")
 	}
-	r.replace(operator, ",")
-	r.surround(first, " "+Helpers+".power(", ")")
+}
+
+// exponents reads the rest of a chain of powers as a list, and returns its length.
+func (r *rewriter) exponents() (n int) {
+	for {
+		r.replace(r.pos, ",")
+		r.skip(1)
+		n++
+		if isUnary(r.peek()) {
+			r.operand(productLevel)
+			return n
+		}
+		first := r.pos
+		r.primary()
+		if _, isLocal := r.localAt(first, r.pos); isLocal || r.peek() != "^" {
+			r.endOperand(first, first, productLevel)
+			return n
+		}
+	}
 }
 
 // bounds reads those of a numeric for, any of which may be a string such as "inf".

@@ -84,7 +84,8 @@ func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
 		local function call(...) guard.poll() return {select("#", ...), ...} end
 		return setfenv(program, {redis={call=call}, ` + Call + `=call, ` + Reply + `=function(v) return v end, ` + Check + `=function() end, ` +
 		Helpers + `={power=function(a, b) return a^b end, raise=function(b, a) return a^b end,
-			number=function(v) return v end, checkMode=function() end}, ` +
+		powers=function(n, ...) local p = select(n, ...) for i = n - 1, 1, -1 do p = select(i, ...)^p end return p end,
+			number=function(v) return v end, indexed=function(t) return t end, checkMode=function() end}, ` +
 		Guard + `=guard.poll, type=type, select=select, pcall=pcall, setmetatable=setmetatable})()`
 	natives := must(state.NewTable())
 	if err := errors.Join(state.SetFunctions(natives, map[string]lua.NativeFunc{"poll": guard}), state.SetContext(ctx)); err != nil {

@@ -8,6 +8,11 @@ box.helpers.number = number
 
 function box.helpers.power(base, exponent) return tryPower(base, exponent) or base ^ exponent end
 function box.helpers.raise(exponent, base) return tryPower(base, exponent) or base ^ exponent end
+function box.helpers.powers(n, ...)
+  local result = select(n, ...)
+  for i = n - 1, 1, -1 do result = box.helpers.power((select(i, ...)), result) end
+  return result
+end
 
 function _G.tonumber(v, base) return tonumber(v, base) or (not base or tonumber(base) == 10) and strtod(v) or nil end
 
