@@ -157,6 +157,7 @@ func (c *conn) expectInput() {
 
 // serve gives the connection one go: it writes, and then takes commands, until about the given time.
 func (c *conn) serve(until time.Duration) {
+	defer c.closeIfPanicked()
 	barred := c.pipeline.Barred()
 	if barred { // what has arrived before an error leaves is no answer to it
 		c.expectInput()

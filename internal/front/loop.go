@@ -102,6 +102,7 @@ func newLoop(s *Server) *loop {
 		givenUp: map[writeID]time.Duration{}, hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{},
 	}
 	l.joinPair(s.config.Beside)
+	command.SurvivePanics(s.reportPanic)
 	return l
 }
 

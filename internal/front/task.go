@@ -51,7 +51,7 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 	c.push(k)
 	c.loop.chargeBytes(max(0, surveyWeight-cmd.weight)) // Its work is off the loop, and would be free if it has no weight.
 	go func() {
-		text, err := cmd.slow(t, args)
+		text, err := t.run(cmd, args)
 		switch {
 		case err != nil:
 			text = resp.AppendError(nil, err.Error())

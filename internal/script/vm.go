@@ -66,7 +66,7 @@ func takeVM() *vm {
 
 var errEngine = errors.New("ERR the Lua engine failed, and the script changed nothing; see the node's log")
 
-// run lets a fault in the Lua engine cost only the script that met it. A fault in the store must end the process.
+// run lets a fault in the Lua engine cost only the script that met it. A fault in a command is left to its runner, which undoes the whole request.
 func (m *vm) run(s *Script, e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
 	m.running = running{script: s, eval: e}
 	returned := false

@@ -99,16 +99,22 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 // run runs the batch, or leaves no trace of it if it has to wait.
 func (x *Runner) run(r *Reply) {
 	c := &x.call
-	if c.Batch.Spans() && c.Batch.Borrowing != nil {
-		x.runAcross(r)
-	} else {
-		x.runCommands(r)
-	}
+	x.runGuarded(r)
 	if c.halt != Locked && c.halt != Lacking {
 		x.Unreserve(c.Batch)
 	}
 	if c.halt != OK { // That counts as a limit, so whatever the commands did has been undone.
 		r.refuse(c.halt)
+	}
+}
+
+func (x *Runner) runGuarded(r *Reply) {
+	c, start := &x.call, x.call.Savepoint()
+	defer c.survivePanic(&start, r)
+	if c.Batch.Spans() && c.Batch.Borrowing != nil {
+		x.runAcross(r)
+	} else {
+		x.runCommands(r)
 	}
 }
 
