@@ -84,6 +84,8 @@ type conn struct {
 	caching bool         // See wouldCache.
 
 	bufferedReplies int // So many bytes of its replies count among the loop's buffers, and not among its replies.
+	pace            readingPace
+	sentWrite       bool // Unlike wrote, this counts one that was not forwarded too.
 
 	subscriber *subscriber
 	relayedAt  time.Duration // See relayWait.
@@ -187,7 +189,7 @@ func (c *conn) drain() error {
 	}
 	c.writable = false
 	sent, err := c.socket.Drain()
-	if sent > 0 {
+	if c.pace.bytes += sent; sent > 0 {
 		c.movedAt, c.servedAt = c.loop.ticks, c.loop.now
 	}
 	return err
@@ -319,7 +321,9 @@ func (c *conn) write(out []byte) error {
 	if l.written++; l.written+c.writesAhead() > ownWritesMax && len(out) <= deferredBytesMax && !c.pipeline.Barred() {
 		l.poller.Defer(c.socket)
 	}
+	unsent := len(c.socket.Unsent())
 	_, err := c.stream.Write(out)
+	c.pace.bytes += unsent + len(out) - len(c.socket.Unsent())
 	return err
 }
 
@@ -425,7 +429,7 @@ func (c *conn) push(k *call) {
 	} else {
 		c.tail.next = k
 	}
-	c.tail = k
+	c.tail, c.sentWrite = k, c.sentWrite || k.Flags()&(command.Write|command.Publishes) != 0
 	k.bytes = max(k.bytes+k.Bytes()+len(k.text), callBytesMin)
 	c.hold(calls, k.bytes)
 }

@@ -36,6 +36,7 @@ type loop struct {
 
 	side
 	share
+	laggards
 	overdrawn   replyAccount // See holdForUser.
 	clients     map[origin]*share
 	clientsSeen int
@@ -101,6 +102,7 @@ func newLoop(s *Server) *loop {
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
 		givenUp: map[writeID]time.Duration{}, hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{},
 	}
+	l.laggedAt = map[origin]int{}
 	l.joinPair(s.config.Beside)
 	command.SurvivePanics(s.reportPanic)
 	return l
@@ -210,6 +212,7 @@ func (l *loop) tick() {
 		}
 		c.checkProgress()
 	}
+	l.shedLaggards()
 	maps.DeleteFunc(l.clients, func(_ origin, client *share) bool {
 		client.keyBytes /= 2
 		return client.held == [pools]int{}

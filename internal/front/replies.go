@@ -33,6 +33,7 @@ func (k *call) Spend(n int) bool {
 	own, client, free := c.replies.bytes()+n, c.parent.replies.bytes()+n, replyPoolBytes-c.loop.replies.bytes()-n
 	modest := client <= replyFloorBytes && free+c.loop.overdrawn.bytes()+replyReserveBytes >= 0
 	if hasRoom := own <= connReplyBytesMax && (modest || c.poolHasRoom(n, client, own) && !c.parent.heldBack.Load()); !hasRoom && !k.mayOverdraw(free, own) {
+		c.loop.noteRefusal(client)
 		return false
 	}
 	return keeper{k}.Spend(n)
@@ -45,8 +46,12 @@ func (c *conn) poolHasRoom(n, client, own int) bool {
 	if accounts := c.parent.ofUser; accounts != nil {
 		user = accounts[l.index].bytes() + takenBeside(accounts[1-l.index].Load(), replyPoolBytes) + n
 	}
-	free := replyPoolBytes - l.repliesBeside() - l.replies.bytes() + l.overdrawn.bytes() - n
-	return fits(free, client, own) && fits(free, user, 0)
+	free := l.freeReplies() - n
+	return fits(free, client, own) && fits(free, user, 0) && (free >= replyPoolBytes/2 || !c.parent.lagged.Load())
+}
+
+func (l *loop) freeReplies() int {
+	return replyPoolBytes - l.repliesBeside() - l.replies.bytes() + l.overdrawn.bytes()
 }
 
 // A keeper is the reply.Budget of a call whose reply is counted, but never refused.

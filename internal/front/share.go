@@ -37,6 +37,7 @@ type share struct {
 	ofUser  *userReplies // if it is a client's, and there are logins
 	// heldBack marks a client whose connections are to take no more memory, since they cannot be closed. See shed.
 	heldBack atomic.Bool
+	lagged   atomic.Bool // See shedLaggards.
 	// keyBytes is the most that a client's wide reads have got for each key. It halves in each tick.
 	keyBytes int
 
@@ -54,6 +55,8 @@ func (l *loop) open(c *conn) {
 	if l.clients[c.origin] == nil {
 		l.clientsSeen++
 		l.clients[c.origin] = &share{number: l.clientsSeen, ofUser: l.repliesOfUser(c)}
+		_, lagged := l.laggedAt[c.origin]
+		l.clients[c.origin].lagged.Store(lagged)
 		l.admit(l.clients[c.origin])
 	}
 	l.clients[c.origin].admit(&c.share)

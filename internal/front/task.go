@@ -41,6 +41,7 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 	}
 	if t.flushes { // It counts only for later commands, since it stops by itself if its client resends it.
 		c.noteWrite()
+		c.sentWrite = true
 	}
 	args = slices.Clone(args)
 	k.alone, k.isTask = true, true

@@ -26,6 +26,18 @@ The others are `front.TestAUsersSlowReadersLeaveAnotherUserALargeReply` and `Tes
 
 **Cost.** Where there are logins, one user's clients meet `TRYAGAIN` at 75 MiB of waiting replies, where they had 112.
 
-**Still open.** Slow readers can still have the large replies of their own user refused, and without logins that is everybody. Several users' readers together leave a third as much for each further user.
-`front.TestSlowReadersLeaveAnotherALargeReply` keeps its mark. It asks for 1 MiB beside 200 like clients, none of which may be closed, so it needs a node that takes back replies which it has not begun to write.
-Even that would not be enough: a reader can keep each reply partly written, and only closing frees those. A forwarder cannot close a connection that has written, since its client would write again.
+## Slow readers now give the pool up
+
+Slow readers could still have the large replies of their own user refused, and without logins that is everybody. A reader can keep each reply partly written, so only closing frees them.
+
+A connection now *lags* if, at its pace over the last 2 s, it would need over 10 s to read the replies that it holds ([laggards.go](../../internal/front/laggards.go)). That costs it nothing until a client that asks for at most 16 MiB is refused.
+Then the largest laggards are closed until half of the pool is free. For ten minutes their clients can have only what leaves half of it free, so to connect again gains them nothing.
+The first attempt above closed honest readers because it judged them by what they held in one instant. This one goes by their pace.
+
+**Tests.** `front.TestSlowReadersGiveUpThePoolOfRepliesAndCannotTakeItAgain` and `TestASlowReaderThatHasWrittenKeepsItsConnection`.
+
+**Cost.** While the pool is used up, a slow reader that has never written on its connection can lose that connection.
+
+**Still open.** A connection that has written is not closed, because its client might write again, or lose an item that it has popped. That would trade a refusal for a wrong answer.
+So users who may write can still keep the pool from their own user, as they can fill the store. And every few addresses that are new to the node keep it for about 3 s, since nothing tells them from honest ones sooner.
+`front.TestSlowReadersLeaveAnotherALargeReply` allows neither a wait nor a closing, and keeps its mark.

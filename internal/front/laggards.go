@@ -1,0 +1,76 @@
+package front
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// A reply cannot be taken back, so enough slow readers could keep the whole pool of replies for as long as they liked. They are left alone
+// until some client is refused for want of it. Then the largest lose their connections, and all of them are kept to half of the pool for a while.
+const (
+	// A connection lags if, at its pace over so many ticks, it would need more than patienceTicks to read the replies that it holds.
+	paceTicks = 2
+	// A laggard is remembered for so many ticks, or it would only connect again and take as much.
+	laggardTicks = 600
+	laggardsMax  = 16 << 10
+)
+
+// laggards are what a loop knows of its slow readers.
+type laggards struct {
+	repliesWanted atomic.Bool    // A client that asks little has been refused in this tick.
+	laggedAt      map[origin]int // in ticks
+}
+
+// readingPace is how a connection has got on with a backlog of replies.
+type readingPace struct {
+	ticks, bytes int
+	lags         bool
+}
+
+// noteRefusal is for a client that would have held so many bytes of replies. Any goroutine may call it.
+func (l *loop) noteRefusal(clientBytes int) {
+	for i := range l.pair.loops {
+		if each := l.pair.loops[i].Load(); each != nil && clientBytes <= reply.BytesMax {
+			each.repliesWanted.Store(true)
+		}
+	}
+}
+
+func (c *conn) pooledReplies() int { return c.replies.bytes() - c.bufferedReplies }
+
+func (c *conn) checkPace() {
+	if len(c.socket.Unsent()) == 0 || c.pooledReplies() <= 0 {
+		c.pace = readingPace{}
+	} else if c.pace.ticks++; c.pace.ticks > paceTicks { // The first tick only starts the count.
+		c.pace = readingPace{ticks: 1, lags: c.pace.bytes*(patienceTicks/paceTicks) < c.pooledReplies()}
+	}
+}
+
+// shedLaggards runs in each tick. It closes no connection that has written: its client might write again, or lose an item that it has popped.
+func (l *loop) shedLaggards() {
+	maps.DeleteFunc(l.laggedAt, func(_ origin, at int) bool { return l.ticks-at > laggardTicks })
+	wanted := l.repliesWanted.Swap(false)
+	var lagging []*conn
+	for c := range l.conns {
+		if c.checkPace(); wanted && c.pace.lags {
+			lagging = append(lagging, c)
+		}
+	}
+	slices.SortFunc(lagging, func(a, b *conn) int { return b.pooledReplies() - a.pooledReplies() })
+	for _, c := range lagging {
+		if len(l.laggedAt) < laggardsMax {
+			l.laggedAt[c.origin] = l.ticks
+		}
+		if !c.sentWrite && l.freeReplies() < replyPoolBytes/2 {
+			l.warn(c, "others need the memory for replies, and this client reads its own too slowly")
+			c.close()
+		}
+	}
+	for origin, client := range l.clients {
+		_, lagged := l.laggedAt[origin]
+		client.lagged.Store(lagged)
+	}
+}

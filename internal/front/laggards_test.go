@@ -1,0 +1,85 @@
+package front
+
+import (
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+)
+
+// hoard has many addresses ask for all the replies that they can have, and read none.
+func (r *rig) hoard(first string) {
+	before := r.Stats().Commands
+	for host := range byte(40) {
+		u := r.dialFrom(100 + host)
+		u.Conn.Conn.(*net.TCPConn).SetReadBuffer(4 << 10)
+		io.WriteString(u, first+strings.Repeat("GET part\r\n", 400))
+		await(r.t, "its commands are taken", func() bool { return r.Stats().Commands > before })
+		r.settleDown()
+		before = r.Stats().Commands
+	}
+}
+
+func (r *rig) onLoop(errand func()) {
+	done := make(chan bool)
+	r.loop.soon(func() { errand(); close(done) })
+	<-done
+}
+
+func (r *rig) settleDown() {
+	for idle := 0; idle < 3; {
+		r.onLoop(func() {
+			if idle++; len(r.loop.ready) > 0 {
+				idle = 0
+			}
+		})
+	}
+}
+
+// servedWithin asks for a large reply in each tick, and reports whether one had room.
+func (r *rig) servedWithin(ticks int) (served bool) {
+	for ; !served && ticks >= 0; ticks-- {
+		r.onLoop(func() {
+			c := r.loop.arrive(1)
+			c.dequeue()
+			k := c.newCall()
+			served = k.Spend(8 << 20)
+			k.release()
+			c.hold(sockets, -1)
+			r.loop.tick()
+		})
+		r.settleDown()
+	}
+	return served
+}
+
+func newHoardedRig(t *testing.T, first string) *rig {
+	r := newRig(t, Config{tick: time.Hour})
+	u := r.dial()
+	u.send(encode("SET", "part", bigValue[:256<<10]))
+	u.expect("OK")
+	r.hoard(first)
+	return r
+}
+
+func TestSlowReadersGiveUpThePoolOfRepliesAndCannotTakeItAgain(t *testing.T) {
+	r := newHoardedRig(t, "")
+	if !r.servedWithin(2*paceTicks + 1) { // The kernel may still take some in the first stretch.
+		t.Fatal("slow readers keep the pool")
+	}
+	for range 20 { // Those that had got nothing have yet to show that they are slow, and a few do in each round.
+		if r.hoard(""); r.servedWithin(0) {
+			return
+		}
+		r.servedWithin(paceTicks + 1)
+	}
+	t.Error("they take the pool again whenever they connect")
+}
+
+func TestASlowReaderThatHasWrittenKeepsItsConnection(t *testing.T) {
+	r := newHoardedRig(t, "SET k v\r\n")
+	if r.servedWithin(paceTicks + 1); r.Stats().Dropped > 0 {
+		t.Errorf("%d were closed", r.Stats().Dropped)
+	}
+}
