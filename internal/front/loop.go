@@ -104,7 +104,7 @@ func newLoop(s *Server) *loop {
 	}
 	l.laggedAt = map[origin]int{}
 	l.joinPair(s.config.Beside)
-	command.SurvivePanics(s.reportPanic)
+	latestServer.Store(s)
 	return l
 }
 

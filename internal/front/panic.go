@@ -2,6 +2,7 @@ package front
 
 import (
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,6 +16,18 @@ const errTaskPanicked command.Failure = "UNCERTAIN this request met a bug in Tap
 
 // panicLog keeps a request that is sent again and again from filling the disk.
 var panicLog = rate.Sometimes{First: 10, Interval: 10 * time.Second}
+
+// latestServer has the log of this process, if that serves clients.
+var latestServer atomic.Pointer[Server]
+
+func init() {
+	command.SurvivePanics(func(fault any) {
+		if latestServer.Load() == nil {
+			panic(fault)
+		}
+		latestServer.Load().reportPanic(fault)
+	})
+}
 
 // reportPanic must run on the stack that has panicked.
 func (s *Server) reportPanic(fault any) {

@@ -1,33 +1,28 @@
 package command
 
-import (
-	"sync/atomic"
-
-	"github.com/harrowgate/tappet/internal/core/kv"
-)
+import "github.com/harrowgate/tappet/internal/core/kv"
 
 // Clients resend a request whose leader has died. So if a command's panic ended its process, it would end each leader's in turn.
 
 const errPanicked Failure = "ERR this request met a bug in Tappet, and nothing was done; please report it, with the node's log"
 
-var panicReporter atomic.Pointer[func(fault any)]
+var reportPanic func(fault any)
 
 // SurvivePanics has a batch that panics undone and refused, anywhere in this process. Report runs on the stack that has panicked.
-// Only a server calls it, so that a panic still fails the simulator and the tests of commands.
-func SurvivePanics(report func(fault any)) { panicReporter.Store(&report) }
+// It is for the init of a server's package. Without that, a panic still fails the simulator and the tests of commands.
+func SurvivePanics(report func(fault any)) { reportPanic = report }
 
 // survivePanic must be deferred. It leaves out letters and the steps of handoffs, which nodes send to each other.
 // Those also change the leader's own memory, such as its locks, and no rollback would mend that.
 func (c *Call) survivePanic(start *kv.Savepoint, r *Reply) {
-	report := panicReporter.Load()
-	if report == nil || c.Batch.flags&(Lends|HandsOff) != 0 {
+	if reportPanic == nil || c.Batch.flags&(Lends|HandsOff) != 0 {
 		return
 	}
 	fault := recover()
 	if fault == nil {
 		return
 	}
-	(*report)(fault)
+	reportPanic(fault)
 	c.Rollback(*start)
 	if c.Batch.Borrowing != nil {
 		c.Batch.Borrowing.clearReturns()
