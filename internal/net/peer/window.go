@@ -15,25 +15,48 @@ const (
 	queueTimeMax    = 25 * time.Millisecond
 	baselineLife    = time.Minute // the route may change, but only an empty link can be timed anew
 
+	// Jitter makes the longest trips about four usual swings longer than the quickest, as TCP's timeout assumes too.
+	// Other senders' queues can pass for jitter, so it is believed only up to a few of the quickest trips, and never beyond jitterMax.
+	jitterSwings, jitterTrips = 4, 3
+	jitterMax                 = 250 * time.Millisecond
+	swingsAveraged            = 16
+
 	// What the receiver sends back.
 	chunkReceived, bulkAccepted, pulse = 0, 1, 2
 )
 
 // A baseline is the quickest recent round trip to a peer: that with no queue.
 type baseline struct {
-	mu   sync.Mutex
-	trip time.Duration
-	at   time.Time
+	mu    sync.Mutex
+	trip  time.Duration
+	at    time.Time
+	swing time.Duration // how much jitter usually makes two trips differ
 }
 
-// with returns the baseline, once it has taken in the round trip of a chunk, which may have flown alone.
+// with returns the longest trip that needs no queue, once it has taken in the round trip of a chunk, which may have flown alone.
 func (b *baseline) with(trip time.Duration, alone bool) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if trip < b.trip || alone && time.Since(b.at) > baselineLife {
 		b.trip, b.at = trip, time.Now()
 	}
-	return b.trip
+	return b.trip + min(jitterSwings*b.swing, jitterTrips*b.trip, jitterMax)
+}
+
+// compare takes in two successive round trips. Their difference is jitter only if no queue explains it. The sender's own
+// grows and shrinks with its window, and one that several senders keep up leaves even the shorter trip long.
+func (b *baseline) compare(earlier, later flight) {
+	longer := later.trip - earlier.trip
+	if longer*time.Duration(later.chunks-earlier.chunks) > 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	swing := longer.Abs()
+	if min(earlier.trip, later.trip) > b.trip+swing {
+		swing = 0
+	}
+	b.swing += (swing - b.swing) / swingsAveraged
 }
 
 // A window is the sender's end.
@@ -42,12 +65,14 @@ type window struct {
 	baseline *baseline
 	chunks   int // that may be in flight as the next is sent
 	inFlight []flight
-	filled   int // bytes of the next
+	filled   int    // bytes of the next
+	sample   flight // the latest that was compared; there is one in each round trip
 }
 
 type flight struct {
 	sentAt time.Time
 	chunks int // in flight then, itself included
+	trip   time.Duration
 }
 
 func (w *window) Write(p []byte) (written int, err error) {
@@ -56,7 +81,7 @@ func (w *window) Write(p []byte) (written int, err error) {
 		n, err = w.conn.Write(p[written:min(len(p), written+chunkBytes-w.filled)])
 		written, w.filled = written+n, (w.filled+n)%chunkBytes
 		if w.filled == 0 {
-			w.inFlight = append(w.inFlight, flight{time.Now(), len(w.inFlight) + 1})
+			w.inFlight = append(w.inFlight, flight{sentAt: time.Now(), chunks: len(w.inFlight) + 1})
 		}
 		for len(w.inFlight) > w.chunks && err == nil {
 			err = w.awaitChunk()
@@ -69,9 +94,14 @@ func (w *window) awaitChunk() error {
 	if _, err := io.ReadFull(w.conn, make([]byte, 1)); err != nil {
 		return err
 	}
+	landed := w.inFlight[0]
+	landed.trip = max(1, time.Since(landed.sentAt))
+	if !landed.sentAt.Before(w.sample.sentAt.Add(w.sample.trip)) {
+		w.baseline.compare(w.sample, landed)
+		w.sample = landed
+	}
 	// The link carried so many chunks in that trip, and so this many in the longest that is wanted.
-	trip := max(1, time.Since(w.inFlight[0].sentAt))
-	carried := time.Duration(w.inFlight[0].chunks) * (w.baseline.with(trip, w.inFlight[0].chunks == 1) + queueTimeMax) / trip
+	carried := time.Duration(landed.chunks) * (w.baseline.with(landed.trip, landed.chunks == 1) + queueTimeMax) / landed.trip
 	w.chunks = min(w.chunks+1, int(carried), windowChunksMax)
 	w.inFlight = w.inFlight[1:]
 	return nil

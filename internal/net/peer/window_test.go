@@ -2,11 +2,10 @@ package peer
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A bottleneck is a link with an endless buffer, and a receiver behind it. Each write must be a whole chunk.
@@ -65,7 +64,6 @@ func TestBulkFillsTheLinkAgainAfterTheRouteGetsLonger(t *testing.T) {
 
 // Both links are wide. Each way, one takes 100 ms, and the other from 20 to 100, drawn anew every 20 ms.
 func TestJitterCostsNoMoreThanItsLongestDelay(t *testing.T) {
-	known.Bug(t, 121, `with jitter`)
 	const ms = time.Millisecond
 	copyOver := func(delay func() time.Duration) (took time.Duration) {
 		synctest.Test(t, func(*testing.T) {
@@ -86,4 +84,42 @@ func TestJitterCostsNoMoreThanItsLongestDelay(t *testing.T) {
 	if took := copyOver(func() time.Duration { return time.Duration(20+random.IntN(81)) * ms }); took > 2*steady {
 		t.Errorf("32 MB take %v with jitter, and %v without", took, steady)
 	}
+}
+
+// A sharer is one sender's connection through a bottleneck that others use too.
+type sharer struct {
+	bottleneck // for its own acknowledgements
+	mu         *sync.Mutex
+	shared     *bottleneck
+}
+
+func (s *sharer) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n, err := s.shared.Write(p)
+	s.acknowledgedAt, s.shared.acknowledgedAt = append(s.acknowledgedAt, s.shared.acknowledgedAt...), nil
+	return n, err
+}
+
+func TestSendersDoNotTakeEachOthersQueueForJitter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		link, mu, chunk := bottleneck{perChunk: 2 * ms, roundTrip: 100 * ms}, new(sync.Mutex), make([]byte, chunkBytes)
+		var senders sync.WaitGroup
+		for i := range time.Duration(8) {
+			senders.Go(func() {
+				time.Sleep(i * 370_100 * time.Microsecond) // so that no two ever act at one instant
+				known := new(baseline)
+				for range 10 {
+					w := &window{conn: &sharer{mu: mu, shared: &link}, baseline: known}
+					for range 400 {
+						_, _ = w.Write(chunk)
+					}
+				}
+			})
+		}
+		if senders.Wait(); link.longestQueue > 150*ms {
+			t.Errorf("chunks queued for up to %v", link.longestQueue)
+		}
+	})
 }
