@@ -91,7 +91,9 @@ func (r *Replica) Stalled() bool {
 
 func (r *Replica) late(id membership.ID) bool {
 	d := &r.lead.demands
-	return r.tracked(id).Match < d.ends[d.allowedTicks/noteTicks]
+	// A voter that is farther than the others gets a busy group's entries once in each of its round trips.
+	far := min(dueTicks+int(r.host.Health(id.Node()).Distance/TickInterval), dueTicksMax)
+	return r.tracked(id).Match < d.ends[max(d.allowedTicks, far)/noteTicks]
 }
 
 func (r *Replica) margin() Margin {

@@ -103,6 +103,7 @@ func (h host) Health(node placement.NodeID) consensus.Health {
 		return its
 	}
 	p := h.peer(node)
+	its.RoomBytes, its.Distance = p.roomBytes, p.distance
 	if its.Leases = p.leases; its.Linked || p.clock.last.Monotonic >= h.driftedAt {
 		its.Wall = p.clock.at(h.now)
 	}

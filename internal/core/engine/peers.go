@@ -54,6 +54,9 @@ type peer struct {
 	clock     peerClock
 	transfers []transfer
 	link      *link.Link
+	// These are the link's as of the last tick, since a task may be filling its frame.
+	roomBytes int
+	distance  time.Duration
 }
 
 type peers struct {
@@ -170,7 +173,11 @@ func (h host) Send(m *consensus.Message) {
 // tickLinks does not wait to hear a node that it does not greet: only hanging up would open that window again after a loss.
 func (e *Engine) tickLinks() {
 	for _, p := range e.known {
-		if p != nil && p.link.Tick(e.policy.Hears(p.id) || !slices.Contains(e.neighbours, p)) {
+		if p == nil {
+			continue
+		}
+		p.roomBytes, p.distance = p.link.Room(), p.link.Baseline()
+		if p.link.Tick(e.policy.Hears(p.id) || !slices.Contains(e.neighbours, p)) {
 			host{e}.Hangup(p.id)
 		}
 	}

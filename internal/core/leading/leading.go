@@ -9,7 +9,7 @@
 //  2. A leader that has a rival resigns if no hand-over would get through: it has stalled, or its links have, or are full.
 //     Full links are compared with links under the same load (load.go).
 //  3. A node that has lost a group while it had a rival rests, however the group went, and then takes its groups back bit by bit.
-//     Any other loss against its will begins only that probation. Only a minority rests. One that has lost its last group hangs up.
+//     Any other loss against its will begins only that probation. Only a minority rests. One that has lost its last group hangs up, unless it is needed.
 //  4. A follower that could do without its leader ignores frames from it that come far too late.
 //  5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
 //
@@ -185,11 +185,19 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 		}
 	}
 	// Old heartbeats in its queues would keep followers loyal. A closed connection tells them that it has gone.
-	if lost && !leads {
+	// But a new one takes round trips to open, so that is only for followers that could go on meanwhile.
+	if lost && !leads && slices.ContainsFunc(replicas, p.dispensable) {
 		for _, peer := range p.neighbours {
 			p.host.Hangup(peer.id)
 		}
 	}
+}
+
+// dispensable reports whether some peer could commit without this node, for all that it hears.
+func (p *Policy) dispensable(r Replica) bool {
+	return !slices.ContainsFunc(p.neighbours, (*peer).linked) || slices.ContainsFunc(p.neighbours, func(peer *peer) bool {
+		return peer.heard() && peer.toMajority(peer.id, r.Config(), p.self) < never
+	})
 }
 
 // outdone reports whether the node has a rival, and has had one in most of the latest stretches of time. One bad moment costs nothing.

@@ -121,7 +121,7 @@ func (p *Policy) diskWait() time.Duration {
 	pending := p.Unsynced
 	if p.probing {
 		pending = max(pending, p.Now-p.syncedAt)
-	} else if pending == 0 && (p.syncedAt == 0 || p.Now >= p.syncedAt+probeTime) {
+	} else if pending == 0 && (p.syncedAt == 0 || p.Now >= p.syncedAt+p.probePause()) {
 		p.probing, p.syncedAt = true, p.Now
 		p.host.Probe()
 	}
@@ -131,6 +131,14 @@ func (p *Policy) diskWait() time.Duration {
 		return never
 	}
 	return max(pending, usual)
+}
+
+// probePause is short while the node's last syncs are counted against it. Otherwise two slow ones would count in every stretch until the next.
+func (p *Policy) probePause() time.Duration {
+	if p.rivalledTicks > 0 {
+		return sampleTime / 2
+	}
+	return probeTime
 }
 
 // middleWait is the wait in the middle one of the groups that the node leads. One group may have troubles of its own.

@@ -213,6 +213,12 @@ func (l *Link) Unanswered() time.Duration {
 // Rate is how many bytes a second the peer has just acknowledged. The link may well carry more.
 func (l *Link) Rate() int { return int(time.Duration(l.carried) * time.Second / l.horizon()) }
 
+// Room is how many bytes each group may have in flight, if those that wait share the window evenly.
+func (l *Link) Room() int { return l.size() / max(1, len(l.lanes)) }
+
+// Baseline is the round trip of the empty link.
+func (l *Link) Baseline() time.Duration { return l.baseline }
+
 // Saturated reports whether the link carries all that it can, as it does not while its window is still opening.
 func (l *Link) Saturated() bool { return l.full || beyond(l.trip-l.queueBack, l.baseline) }
 

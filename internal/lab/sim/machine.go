@@ -133,6 +133,10 @@ func (m *machine) launch(found bool) {
 		Leases: m.leases, LogBytesMin: s.logBytes, ParallelRequestsMin: 2, Random: s.rand.Uint64, Log: d.Log,
 		Watch: func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
 	}, m.clock.read(s.now))
+	for _, peer := range s.machines {
+		s.redial(m, peer)
+		s.redial(peer, m)
+	}
 	p.reviewMemory()
 	s.guardStart(p)
 	p.wake()

@@ -19,6 +19,7 @@ type link struct {
 	straggle        float64 // the share of frames that are seconds late
 	timeout         float64 // the share that TCP loses, and resends only after a timeout, with all that follow waiting
 	lastArrival     time.Duration
+	dials           bool // a new connection takes two round trips to open, as a real one does
 
 	bytesPerSecond int           // 0 for no limit
 	busyUntil      time.Duration // with what is queued
@@ -142,6 +143,13 @@ func (s *simulation) replay(t *tape, to *machine) {
 	}
 }
 
+// redial keeps a link's frames waiting until it has a new connection.
+func (s *simulation) redial(from, to *machine) {
+	if l := s.link(from, to); l.dials {
+		l.lastArrival = max(l.lastArrival, s.now+5*(s.hop+l.delay))
+	}
+}
+
 // hangUp tells a peer that a machine's connection has closed.
 func (s *simulation) hangUp(m, peer *machine) {
 	if peer != m {
@@ -149,6 +157,7 @@ func (s *simulation) hangUp(m, peer *machine) {
 			p.linkedUntil[m.id] = 0
 			p.input(func() { p.engine.Lost(m.id) })
 		})
+		s.redial(m, peer)
 	}
 }
 
