@@ -175,7 +175,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B118](bugs/118-a-backup-waits-for-itself.md) | A backup gave up while it waited for its own copy |
 | [B119](bugs/119-a-rush-at-a-starved-node.md) | A node that is short of CPU keeps a rush of new connections waiting (open) |
 | [B120](bugs/120-a-snapshot-on-a-dead-connection.md) | A snapshot on a dead connection stopped its group for 10 s |
-| [B121](bugs/121-jitter-and-snapshots.md) | Jitter shrinks a snapshot's window (open) |
+| [B121](bugs/121-jitter-and-snapshots.md) | Jitter shrinks a snapshot's window |
 | [B122](bugs/122-the-examples-tokens.md) | One leap of its clock stopped the writes of the go-redis and ioredis examples |
 | [B123](bugs/123-swapped-addresses.md) | Nodes that had swapped addresses did not find each other |
 | [B124](bugs/124-hand-overs-and-holds.md) | Hand-overs made holds end late |

@@ -16,6 +16,6 @@ in a round trip, while the group still commits 256 KiB. The link's own window st
 
 **Cost.** A leader keeps copies of up to 2 MiB of a group for a follower that is behind, and never more than the log that it has kept.
 
-**What is left.** A follower whose link or disk is no faster than the group's writes, or whose round trips take eight times as long as the majority's, still stays behind. To slow the writes for it would let a slow minority slow its group.
+**What is left.** A follower whose link or disk is no faster than the group's writes still stays behind. One that is only far from the others [has since been mended](1382-a-far-follower-never-catches-up.md). To slow the writes for it would let a slow minority slow its group.
 
 **Test.** `sim.TestAFollowerCatchesUpInAGroupAtItsLimit`, unchanged but for its mark.

@@ -109,7 +109,7 @@ func keepLogs(t testing.TB, c *lab.Cluster) {
 }
 
 // StartSteadyCluster is for tests that no change of leader may disturb. A node that
-// starts first may miss its turn to stand, and its groups are handed to it seconds later.
+// starts over a second late may miss its turn to stand, and its groups are handed to it seconds later.
 func StartSteadyCluster(t testing.TB, config lab.Config) *lab.Cluster {
 	t.Helper()
 	c := StartCluster(t, config)

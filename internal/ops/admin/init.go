@@ -51,7 +51,25 @@ func (a Admin) Init(ctx context.Context, addrs []string, f Founding) (*placement
 	if err := a.found(ctx, addrs, m, f.Record); err != nil {
 		return nil, err
 	}
-	return m, a.awaitGroups(ctx, id, addrs)
+	if err := a.awaitGroups(ctx, id, addrs); err != nil {
+		return m, err
+	}
+	a.awaitNews(ctx, addrs)
+	return m, nil
+}
+
+// awaitNews gives each node a moment to hear that all its groups count on it, so that it is ready when init ends.
+func (a Admin) awaitNews(ctx context.Context, addrs []string) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // A node may have failed since it was reserved.
+	defer cancel()
+	unsettled := func(g cluster.GroupOverview) bool { return !g.Commits || len(g.Lacks) > 0 }
+	_ = each(len(addrs), func(i int) error {
+		o, err := a.Overview(ctx, addrs[i])
+		for err == nil && slices.ContainsFunc(o.Groups, unsettled) && pause.For(ctx, pollEvery) {
+			o, err = a.Overview(ctx, addrs[i])
+		}
+		return err
+	})
 }
 
 // Confirm is Init for a cluster that has been founded already. It changes nothing. If one of the nodes belongs to

@@ -36,6 +36,5 @@ func TestSlowReadersAtManyAddresses(t *testing.T) {
 
 func TestFarRestartServesLate(t *testing.T) {
 	begin(t)
-	known.Sometimes(t, 1204, showed)
 	play(t, "far-restart-serves-late")
 }

@@ -379,7 +379,7 @@ var plantedBugs = []plantedBug{
 		"core/leading/leading.go", "!p.sluggish(wait)", "(BUG || !p.sluggish(wait))",
 		"ASlowDiskIsNoticedHoweverFarApartTheNodesAre/0s", "still leads"},
 	{neverHangsUp,
-		"core/leading/leading.go", "if lost && !leads {", "if lost && !leads && !BUG {",
+		"core/leading/leading.go", "if lost && !leads &&", "if lost && !leads && !BUG &&",
 		"FollowersLeaveALeaderWhoseLinksShrankUnderAWideWindow/it_goes_deaf", "acknowledged no write"},
 	{neverResigns,
 		"core/leading/leading.go", "r.Leads() && p.resigns(", "r.Leads() && !BUG && p.resigns(",
