@@ -22,11 +22,13 @@ func (c *Client) resume(call *Call, pending *reply) {
 		call.request.replaceCommands(next.Commands)
 	}
 	if call.Batch != nil {
-		call.ctx, call.deadline = call.Batch.Interest, now.Add(next.Left+call.Batch.Patience)
+		call.deadline = now.Add(next.Left + call.Batch.Patience)
 	} else if call.Deadline.IsZero() {
 		call.deadline = now.Add(next.Left + c.options.Timeout)
 	}
-	call.maybe, call.unheard = call.maybe && call.hasOwnToken(), false
+	if !call.hasOwnToken() {
+		call.endDoubt()
+	}
 	cutShort := call.blocked() && now.Sub(call.queuedAt) < backoffMax
 	if cutShort { // A clock that is far behind makes tokens that are too old to wait.
 		c.retry(call, nil)
@@ -43,33 +45,6 @@ func (call *Call) hasFirstChance(now time.Time) bool {
 	return call.Batch != nil && call.Batch.Interest != nil && !call.blocked() && call.setbacks == 0 && now.Sub(call.queuedAt) < stallAfter
 }
 
-// settlePatience is how long a pop that may have taken an item goes on asking for it. After a token's life, there is no reply to fetch.
-const settlePatience = 25 * time.Second
-
-// isForwardedPop reports whether the call may wait for an item, which only the forwarder's token can fetch again.
-func (call *Call) isForwardedPop() bool {
-	return call.Batch != nil && call.ctx != nil && call.writes() && !call.hasOwnToken()
-}
-
-// leaveUnheard is for an attempt during which its node fell silent, or stopped hearing from its followers. A leader that
-// cannot be heard may be well, and goes on giving items to the pops that it has. So those get longer to fetch them.
-func (call *Call) leaveUnheard() {
-	if call.isForwardedPop() && !call.unheard {
-		call.deadline = call.deadline.Add(max(0, settlePatience-call.Batch.Patience))
-	}
-	call.unheard = true
-}
-
-// settleIfRecalled turns a recalled wait whose last try is in doubt into an attempt that cannot wait. That has
-// the try's token, so it gets what the try took, or else a Pending after which the try can take nothing.
-func (call *Call) settleIfRecalled(now time.Time) {
-	if call.maybe && call.isForwardedPop() && context.Cause(call.ctx) == resp.ErrRecalled {
-		patience := max(call.Batch.Patience, min(call.deadline.Sub(now), settlePatience))
-		call.ctx, call.blockedAt, call.deadline = nil, time.Time{}, now.Add(patience)
-		call.request.dropElapsed()
-	}
-}
-
 // readingMax is how many replies to a forwarder's tries may be read, or wait for room, at one time. One write can wake thousands.
 const readingMax = 4
 
@@ -82,7 +57,8 @@ func (n *node) try(call *Call) {
 		n.tryFailed(call, err)
 		return
 	}
-	disarm := context.AfterFunc(ctx, func() { conn.Close() }) // That is what ends the wait at the node.
+	isPop, interest := call.isForwardedPop(), call.ctx
+	disarm := context.AfterFunc(ctx, func() { conn.endWait(isPop && context.Cause(interest) == resp.ErrRecalled) })
 	r, done, err := n.client.sendTry(conn, call)
 	defer done()
 	if disarm() && err == nil && r.kind != '-' {
@@ -92,13 +68,21 @@ func (n *node) try(call *Call) {
 	}
 	end()
 	if err != nil {
-		if call.maybe = true; n.vigil.wasSilentSince(call.queuedAt) {
-			call.leaveUnheard()
-		}
+		call.maybe = true
 		n.tryFailed(call, err)
 		return
 	}
 	n.client.answered(call, n, &r)
+}
+
+// endWait ends the connection's output, which is what ends a wait at the node. The node still replies.
+func (conn *connection) endWait(wantsReply bool) {
+	if half, ok := conn.Conn.(interface{ CloseWrite() error }); ok && wantsReply {
+		time.AfterFunc(lastReplyPatience, func() { conn.Close() })
+		_ = half.CloseWrite() // If it fails, so does the read.
+	} else {
+		conn.Close()
+	}
 }
 
 // sendTry waits for the reply. The caller must call done once it has passed that on.

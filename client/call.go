@@ -50,14 +50,14 @@ type Call struct {
 	setbacks   int              // attempts that ended without an answer to the command
 	restTill   time.Time        // while resting
 	maybe      bool             // some attempt, or a copy of one, may have been applied or may yet be
-	unheard    bool             // an attempt with the present token met a silence; see leaveUnheard
+	settling   bool             // it is a pop in doubt that has been given more time; see doubt.go
 	cause      error            // of the last setback
 	answeredBy *node            // once it is done
 	outbox     resp.Outbox      // came with a reply, and is passed on before the call ends
 	turn       *turn            // only under Session.Go
 	recorded   func(history.Op) // takes its end, if it is being recorded
 
-	isReceipt bool // It takes none of the PendingMax places. See acknowledge.
+	isOwn     bool // See startOwn.
 	isOverdue bool // See overdue.go.
 
 	// raw marks a question of the client's own to one node. It is never retried.
@@ -87,7 +87,7 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 
 func (call *Call) reset(now time.Time, timeout time.Duration) {
 	call.Result, call.queuedAt = Result{Saw: call.Saw[:0]}, now
-	call.setbacks, call.maybe, call.unheard, call.cause, call.blockedAt, call.spans = 0, false, false, nil, time.Time{}, false
+	call.setbacks, call.maybe, call.settling, call.cause, call.blockedAt, call.spans = 0, false, false, nil, time.Time{}, false
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(timeout)
 	}
@@ -308,7 +308,6 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		c.routes.doubt(from)
 	case "UNCERTAIN":
 		call.maybe = true
-		call.leaveUnheard()
 		from.failed.Store(true)
 		c.routes.doubt(from)
 	case "TRYAGAIN", "TRYAGAIN:":
@@ -403,7 +402,7 @@ func (c *Client) end(call *Call) {
 	if call.turn != nil {
 		freed = call.turn.end(call)
 	}
-	if !call.isReceipt {
+	if !call.isOwn {
 		c.admitted.Add(-1) // so that Finished can start a call in its place
 	}
 	if call.Finished != nil {

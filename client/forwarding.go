@@ -66,19 +66,6 @@ func (call *Call) lacksRoom() bool {
 	return call.Batch != nil && call.Batch.HasRoom != nil && !call.maybe && !call.Batch.HasRoom()
 }
 
-// renewDeadline reports whether a call that has run out of time was given more.
-func (call *Call) renewDeadline(now time.Time) bool {
-	if b := call.Batch; b != nil && b.Persists != nil && b.Persists() {
-		call.deadline = now.Add(b.Patience)
-		return true
-	}
-	return false
-}
-
-func (call *Call) isAbandoned(now time.Time) bool {
-	return call.Batch != nil && call.Batch.IsAbandoned != nil && call.Batch.IsAbandoned(now)
-}
-
 // takeReply gives a batch its reply, unless there is no room for that.
 func (call *Call) takeReply(r *reply) error {
 	b := call.Batch
@@ -107,6 +94,8 @@ func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 	switch {
 	case call.Batch == nil && !call.blocked() || !strings.HasPrefix(detail, "this token "):
 		return false
+	case call.maybe && !call.hasOwnToken() && call.Batch != nil && call.Batch.Stays != nil && strings.HasPrefix(detail, "this token is too old"):
+		c.voidToken(call, cause)
 	case call.maybe || call.hasOwnToken(): // Every later attempt would get the same error.
 		call.maybe = call.maybe || code == "UNCERTAIN"
 		c.fail(call, cause)

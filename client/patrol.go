@@ -126,13 +126,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 		l.noteHolder(now)
 	}
 	var laneless []uint16 // the slot of the first call that lacks one, if any does
-	owesPop := false
 	withdraw := func(call *Call, sent bool) bool {
-		if trouble != nil && l.broken == nil && (sent || call.maybe) && call.isForwardedPop() {
-			if owesPop = true; l.node.vigil.wasSilentSince(call.queuedAt) {
-				call.leaveUnheard()
-			}
-		}
 		stays := sent && l.awaitsRefusal(call)
 		elsewhere := !stays && trouble != nil && call.raw == nil && c.routes.target(call) != l.node
 		if !stays && !elsewhere && held && l.waitsForOthers(call) {
@@ -140,7 +134,8 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 				laneless = []uint16{call.slot}
 			}
 		}
-		if !elsewhere && c.over(call, now) == nil && (call.raw == nil || l.broken == nil) {
+		goesOn := c.over(call, now) == nil || sent && call.isRecalledPop() && now.Sub(call.queuedAt) < lastReplyPatience
+		if !elsewhere && goesOn && (call.raw == nil || l.broken == nil) {
 			return false
 		}
 		if trouble != nil {
@@ -168,9 +163,6 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	}
 	if trouble != nil {
 		c.routes.doubt(l.node)
-	}
-	if owesPop {
-		l.node.vigil.watch(l.node)
 	}
 	if stranded {
 		c.routes.stranded(l.node)

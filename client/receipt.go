@@ -23,13 +23,24 @@ func (c *Client) acknowledge(call *Call, replyBytes int) {
 	if own := c.pending.Load() - c.admitted.Load(); own >= receiptsMax {
 		return
 	}
-	token, now := uuid.MustParse(string(call.request.body[call.request.tokenAt:][:tokenTextBytes])), time.Now()
-	received := wire.AppendBytes(wire.AppendBytes(wire.AppendUints(nil, 2), []byte("token-received")), token[:]) // It has two words.
-	receipt := &Call{Batch: &resp.Batch{Slot: call.slot, Commands: received}, Caller: call.Caller, isReceipt: true}
-	receipt.reset(now, c.options.Timeout)
-	_ = c.prepare(receipt) // It is not too large.
+	c.startOwn(call.aboutToken("token-received"))
+}
+
+// aboutToken returns a call whose command takes this one's token. It is harmless to repeat, and so needs none of its own.
+func (call *Call) aboutToken(name string) *Call {
+	token := uuid.MustParse(string(call.request.body[call.request.tokenAt:][:tokenTextBytes]))
+	command := wire.AppendBytes(wire.AppendBytes(wire.AppendUints(nil, 2), []byte(name)), token[:]) // It has two words.
+	return &Call{Batch: &resp.Batch{Slot: call.slot, Commands: command}, Caller: call.Caller}
+}
+
+// startOwn starts such a call. It takes none of the PendingMax places.
+func (c *Client) startOwn(call *Call) {
+	now := time.Now()
+	call.isOwn = true
+	call.reset(now, c.options.Timeout)
+	_ = c.prepare(call) // It is not too large.
 	c.addPending(1)
-	c.start(receipt, now)
+	c.start(call, now)
 }
 
 // size returns no more than a retry record would need for the reply.

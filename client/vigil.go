@@ -17,28 +17,11 @@ const vigilPace = 200 * time.Millisecond
 
 // A vigil looks after the tries at one node. Their own connections are silent whether the node is well or not. So it
 // pings the node for all of them, which has the patrol ask for routes if it fails, and ends those that belong elsewhere.
-// It pings too while a shared link is slow to answer a forwarder's pop.
 type vigil struct {
 	mu      sync.Mutex
 	tries   map[*Call]context.CancelFunc
 	idle    []idleConnection // The oldest is first.
 	running bool
-	askedAt time.Time // This is when watch was last called.
-
-	silentAt atomic.Pointer[time.Time] // This is when the node was last found not to answer pings.
-}
-
-func (v *vigil) wasSilentSince(t time.Time) bool {
-	at := v.silentAt.Load()
-	return at != nil && at.After(t)
-}
-
-// watch has the node pinged for a little longer, even if it has no tries.
-func (v *vigil) watch(n *node) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.start(n)
-	v.askedAt = time.Now()
 }
 
 type idleConnection struct {
@@ -157,7 +140,6 @@ func (v *vigil) run(n *node) {
 			continue
 		}
 		if time.Duration(unanswered.Add(1))*vigilPace > detourAfter {
-			v.silentAt.Store(new(time.Now()))
 			n.client.routes.stranded(n)
 		}
 		n.probeLink().ask(time.Now(), func(_ *reply, err error) {
@@ -179,7 +161,7 @@ func (v *vigil) review(n *node) (pings, running bool) {
 			}
 		}
 	}
-	pings = len(v.tries) > 0 || time.Since(v.askedAt) < 2*patrolIntervalMax
+	pings = len(v.tries) > 0
 	v.running = pings || len(v.idle) > 0
 	return pings, v.running
 }

@@ -28,6 +28,8 @@ const (
 	surveyor = clientsApart + scriptsApart + 1
 	// recheckEvery is how soon a change to the cluster's users is noticed.
 	recheckEvery = time.Second
+	// lastRepliesTime lets the requests of a user who has been removed end by themselves. Their replies may hold items.
+	lastRepliesTime = 5 * time.Second
 )
 
 // Logins holds a client of the cluster for each user, so that a request reaches its leader under its sender's own identity.
@@ -146,6 +148,7 @@ func (l *Logins) watch(who front.Credentials, c *client.Client) {
 		if errors.Is(l.greet(who, c), client.ErrDenied) {
 			l.setRole(who, security.Nobody)
 			l.clients.Delete(who)
+			pause.For(l.ctx, lastRepliesTime)
 			return
 		}
 	}

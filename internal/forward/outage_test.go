@@ -29,8 +29,11 @@ func TestAJobQueueWaitsOutALongOutage(t *testing.T) {
 	worker.expect("OK", "done")
 }
 
-// outliveToken answers as a group does that was lost with a first attempt, and has come back after 30 s.
+// outliveToken answers as a group does that was lost with a first attempt, and has served others for 30 s since.
 func outliveToken(a attempt) string {
+	if strings.Contains(a.commands, command.Void) {
+		return ":0\r\n"
+	}
 	if a.first {
 		return "-UNCERTAIN the leader was lost\r\n"
 	}
@@ -50,6 +53,23 @@ func TestAJobQueuesWriteThatOutlivesItsTokenGetsNoError(t *testing.T) {
 	u.expect("OK")
 	if v, _ := u.Replies.Read(); v.Kind == resp.Error {
 		t.Fatal(v.Text)
+	}
+}
+
+func TestAWriteThatNeverRanTakesANewTokenAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	for _, commands := range [][]string{{"SELECT 1", "LPUSH q job"}, {"SELECT 0", "BRPOP q 1"}} {
+		var voided atomic.Bool
+		newRig(t, func(a attempt) string {
+			switch {
+			case strings.Contains(a.commands, command.Void):
+				voided.Store(true)
+				return ":1\r\n"
+			case a.first && voided.Load():
+				return "+done\r\n"
+			}
+			return outliveToken(a)
+		}).send(commands...).expect("OK", "done")
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 
 func TestAProxyAdmitsANewLoginAfterItsFirstNodesHaveGone(t *testing.T) {
 	t.Parallel()
-	successor := startLeader(t, new(sync.RWMutex), func(attempt) string { return "+OK\r\n" })
-	first := startLeader(t, new(sync.RWMutex), func(attempt) string { return "-MOVED 0 " + successor.Addr().String() + "\r\n" })
+	successor := startLeader(t, new(leaderState), func(attempt) string { return "+OK\r\n" })
+	first := startLeader(t, new(leaderState), func(attempt) string { return "-MOVED 0 " + successor.Addr().String() + "\r\n" })
 	proxy, port := Proxy{Cluster: client.Options{Addrs: []string{first.Addr().String()}}, Log: slog.New(slog.DiscardHandler)}, tcptest.Listen(t)
 	var serving sync.WaitGroup
 	serving.Go(func() { proxy.Serve(t.Context(), port) })

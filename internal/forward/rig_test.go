@@ -27,7 +27,12 @@ type rig struct {
 	stop    func() // It only begins the stop.
 	trouble atomic.Value
 	cluster atomic.Value
-	unheard *sync.RWMutex // While it is locked, the leader answers nothing, not even a PING.
+	*leaderState
+}
+
+type leaderState struct {
+	unheard sync.RWMutex // While it is locked, the leader answers nothing, not even a PING.
+	denies  atomic.Bool  // The forwarder's user has been removed.
 }
 
 // An attempt is a batch as the leader gets it.
@@ -44,10 +49,10 @@ var clusterID = strings.Repeat("a", 26)
 func newRig(t *testing.T, answer func(attempt) string) *rig { return newRigFor(t, nil, answer) }
 
 func newRigFor(t *testing.T, users func() *security.Users, answer func(attempt) string) *rig {
-	unheard := new(sync.RWMutex)
-	leader, port := startLeader(t, unheard, answer), tcptest.Listen(t)
+	state := new(leaderState)
+	leader, port := startLeader(t, state, answer), tcptest.Listen(t)
 	ctx, stop := context.WithCancel(t.Context())
-	r := &rig{t: t, addr: port.Addr().String(), stop: stop, unheard: unheard}
+	r := &rig{t: t, addr: port.Addr().String(), stop: stop, leaderState: state}
 	r.trouble.Store("")
 	r.cluster.Store("test")
 	plain := &front.Plain{Cluster: func() string { return r.cluster.Load().(string) }, Trouble: func() string { return r.trouble.Load().(string) }}
@@ -63,29 +68,29 @@ func newRigFor(t *testing.T, users func() *security.Users, answer func(attempt) 
 	return r
 }
 
-func startLeader(t *testing.T, unheard *sync.RWMutex, answer func(attempt) string) net.Listener {
+func startLeader(t *testing.T, state *leaderState, answer func(attempt) string) net.Listener {
 	leader := tcptest.Listen(t)
 	go func() {
 		for conn, err := leader.Accept(); err == nil; conn, err = leader.Accept() {
-			go lead(conn, answer, unheard)
+			go lead(conn, answer, state)
 		}
 	}()
 	return leader
 }
 
-func lead(conn net.Conn, answer func(attempt) string, unheard *sync.RWMutex) {
+func lead(conn net.Conn, answer func(attempt) string, state *leaderState) {
 	defer conn.Close()
 	for commands := resp.NewReader(conn); ; {
 		command, err := commands.Read()
 		if err != nil {
 			return
 		}
-		unheard.RLock()
+		state.unheard.RLock()
 		var words []string
 		for _, item := range command.Items {
 			words = append(words, item.Text)
 		}
-		unheard.RUnlock()
+		state.unheard.RUnlock()
 		switch strings.Join(words[:min(2, len(words))], " ") {
 		case "CLUSTER SLOTS":
 			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:%d\r\n", conn.LocalAddr().(*net.TCPAddr).Port)
@@ -94,6 +99,10 @@ func lead(conn net.Conn, answer func(attempt) string, unheard *sync.RWMutex) {
 		case "CLIENT TICKET":
 			io.WriteString(conn, bulk("x"+resp.OpenTicket))
 		case "CLIENT GREETING":
+			if state.denies.Load() {
+				io.WriteString(conn, "-WRONGPASS there is no such user\r\n")
+				continue
+			}
 			conn.Write(resp.Greeting{Cluster: clusterID, Role: "admin", UnixMilli: time.Now().UnixMilli()}.Append(nil))
 		case "AUTH app", "CLUSTER NODES", "CLIENT UNORDERED", "PING":
 			io.WriteString(conn, "$1\r\nx\r\n")

@@ -92,8 +92,8 @@ func (st *stream) sendNext() {
 	credentials, caller := senderOf(head.Request).Identity()
 	st.batch.Label, st.batch.CameRound = senderOf(head.Request).Label(), senderOf(head.Request).CameRound()
 	st.batch.Spans = head.Spans() && len(head.Scripts()) == 0 // Scripts have connections of their own.
-	if sender := senderOf(head.Request); sender.WaitsOutTrouble() {
-		st.batch.Persists, st.batch.Patience = sender.StaysPatient, head.patience
+	if sender := senderOf(head.Request); sender.WaitsOutTrouble() || sender.WaitsForItem() {
+		st.batch.Stays, st.batch.WaitsOutTrouble = sender.StaysPatient, sender.WaitsOutTrouble()
 		if !head.MayBlock() { // A wait ends with its Interest.
 			st.batch.IsAbandoned = sender.IsAbandoned
 		}

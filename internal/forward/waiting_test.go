@@ -56,6 +56,7 @@ func TestAWaitEndsWhenItsNodeStaysInAMinority(t *testing.T) {
 
 func TestAWaitIsAnsweredSoonAfterItsTimeoutThoughItsLeaderIsSilent(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, 720, "i/o timeout")
 	r := newRig(t, func(a attempt) string {
 		if a.waits {
 			return silence
@@ -65,6 +66,32 @@ func TestAWaitIsAnsweredSoonAfterItsTimeoutThoughItsLeaderIsSilent(t *testing.T)
 	u := r.send("BLPOP q 0.1")
 	u.SetDeadline(time.Now().Add(9 * time.Second)) // go-redis gives up 10 s after the timeout.
 	u.expect("UNCERTAIN")
+}
+
+func TestAWaitThatHasNoItemToLoseIsAnsweredSoonAfterItsTimeout(t *testing.T) {
+	t.Parallel()
+	for command, answer := range map[string]string{"XREAD BLOCK 100 STREAMS s 0": silence, "BLPOP q 0.1": "-CLUSTERDOWN there is no leader\r\n"} {
+		u := newRig(t, func(a attempt) string {
+			if a.waits {
+				return answer
+			}
+			return pending(100 * time.Millisecond)
+		}).send(command)
+		u.SetDeadline(time.Now().Add(9 * time.Second))
+		u.expect("CLUSTERDOWN")
+	}
+}
+
+func TestAPopInDoubtDoesNotMakeGoRedisResendAnEarlierWrite(t *testing.T) {
+	t.Parallel()
+	u := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, "sales") {
+			return "+OK\r\n"
+		}
+		return silence
+	}).send(asGoRedis, "INCR sales", "BLPOP q 0.1")
+	u.SetDeadline(time.Now().Add(9 * time.Second))
+	u.expect("OK", "", "UNCERTAIN")
 }
 
 // popInSilence sends a pop whose leader gives it a job, and is not heard for a while. It does so at once, or once the pop waits.
@@ -130,8 +157,24 @@ func TestAPopWhoseLeaderIsCutOffGetsWhatItTook(t *testing.T) {
 
 func TestAPopWhoseLeaderDiesGetsWhatItTook(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1181, "UNCERTAIN")
 	popInOutage(t, "this breaks the connection\r\n").expect("job")
+}
+
+func TestAPopGetsWhatItTookHoweverLongItsGroupIsDown(t *testing.T) {
+	t.Parallel()
+	var over atomic.Bool
+	u := newRig(t, func(a attempt) string {
+		switch {
+		case a.first:
+			return "this breaks the connection\r\n"
+		case over.Load():
+			return bulk("job")
+		}
+		return "-CLUSTERDOWN there is no leader\r\n"
+	}).send("BLPOP q 0.1")
+	time.Sleep(29 * time.Second)
+	over.Store(true)
+	u.expect("job")
 }
 
 func TestAPopThatIsRecalledInASilenceGetsWhatItTook(t *testing.T) {

@@ -29,6 +29,7 @@ type call struct {
 	unordered   bool // as its connection was when it left for a forwarder
 	cameRound   bool // likewise
 	usesScripts bool // see scriptsInUse
+	awaitsItem  bool // see WaitsForItem
 	watch       watchRole
 	command     uint16 // the Number of its row, if it is to be counted
 	text        []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it

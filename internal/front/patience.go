@@ -174,6 +174,7 @@ func (k *call) setDeadline() bool {
 	c := k.conn
 	k.patience = c.patience(&k.Batch)
 	if k.Writes() {
+		k.awaitsItem = k.MayWait() && c.pipelineEnd(c.pipelineWrites()) == never
 		c.noteWrite()
 	}
 	k.due = c.dueAfter(k.patience, c.pipelineWrites())
@@ -267,6 +268,9 @@ func (k *call) Deadline() (_ time.Time, patience time.Duration) {
 
 // WaitsOutTrouble is part of Sender.
 func (k *call) WaitsOutTrouble() bool { return k.patience == longPatience }
+
+// WaitsForItem is part of Sender.
+func (k *call) WaitsForItem() bool { return k.awaitsItem }
 
 // IsAbandoned is part of Sender.
 func (k *call) IsAbandoned(now time.Time) bool {

@@ -50,6 +50,8 @@ type Sender interface {
 	Deadline() (_ time.Time, patience time.Duration)
 	// WaitsOutTrouble reports whether the client is better served by a long wait than by an error.
 	WaitsOutTrouble() bool
+	// WaitsForItem reports whether that is so once the request may have taken an item.
+	WaitsForItem() bool
 	// StaysPatient reports whether such a client is still there, and has no better place to go. Any goroutine may ask, until the request ends.
 	StaysPatient() bool
 	// IsAbandoned reports whether its connection is ending, and the request has had its patience, or the usual one. Any goroutine may ask that too.

@@ -43,10 +43,12 @@ type Batch struct {
 
 	// Interest ends when the client of a command that blocks has left.
 	Interest context.Context
-	// Patience is how long to go on asking for the outcome of a wait, once that has timed out or been recalled.
+	// Patience is how long a wait has for its answer, once it has timed out or been recalled.
 	Patience time.Duration
-	// Persists, if set, is asked whenever the deadline passes. If it agrees, the batch gets its Patience anew.
-	Persists func() bool
+	// Stays, if set, reports whether the client is still there, and has no better place to go. While it is, a pop that is in doubt has no deadline.
+	Stays func() bool
+	// WaitsOutTrouble says that the same goes for this batch, whatever it is. It needs Stays.
+	WaitsOutTrouble bool
 	// IsAbandoned, if set, can end the batch before its deadline.
 	IsAbandoned func(now time.Time) bool
 	// First says that Token came with FIRST, so that nobody else sends it while its client still waits for this reply.

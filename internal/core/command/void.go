@@ -1,0 +1,31 @@
+package command
+
+import (
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/wire"
+)
+
+// Void takes the 16 bytes of a token. It replies with 1 if that has never run, and never will, so that its
+// write may be sent under another. It replies with 0 if the token has run, or may have. See spec/void.murphi.
+const Void = "token-void"
+
+// voidRecord is no fingerprint, so a late copy of the token's write is refused.
+const voidRecord = "void"
+
+func init() { register(Row{Name: Void, Arity: 2, Flags: Write | Internal, Run: void}) }
+
+func void(c *Call, args [][]byte) error {
+	if len(args[1]) != len(kv.Token{}) {
+		return ErrSyntax
+	}
+	token := kv.Token(args[1])
+	record, found := c.draft.Recall(token)
+	isVoid := string(record.Small) == voidRecord
+	if !found && c.draft.RemembersSince(token.UnixMilli()) && c.level >= format.Second && token.UnixMilli() < c.wall {
+		c.draft.Remember(kv.Record{Token: token, Slot: c.Slot(), Expiry: recordExpiry(c.draft, 0), Reply: kv.Value{Small: []byte(voidRecord)}})
+		isVoid = true
+	}
+	c.Reply.Int(int64(wire.Bit(isVoid)))
+	return nil
+}
