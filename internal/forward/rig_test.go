@@ -14,6 +14,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -33,6 +34,7 @@ type rig struct {
 type leaderState struct {
 	unheard sync.RWMutex // While it is locked, the leader answers nothing, not even a PING.
 	denies  atomic.Bool  // The forwarder's user has been removed.
+	splits atomic.Int64 // Each one doubles the ranges in its table of slots.
 }
 
 // An attempt is a batch as the leader gets it.
@@ -93,7 +95,11 @@ func lead(conn net.Conn, answer func(attempt) string, state *leaderState) {
 		state.unheard.RUnlock()
 		switch strings.Join(words[:min(2, len(words))], " ") {
 		case "CLUSTER SLOTS":
-			fmt.Fprintf(conn, "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:%d\r\n", conn.LocalAddr().(*net.TCPAddr).Port)
+			width := placement.Slots >> state.splits.Load()
+			fmt.Fprintf(conn, "*%d\r\n", placement.Slots/width)
+			for first := 0; first < placement.Slots; first += width {
+				fmt.Fprintf(conn, "*3\r\n:%d\r\n:%d\r\n*2\r\n$0\r\n\r\n:%d\r\n", first, first+width-1, conn.LocalAddr().(*net.TCPAddr).Port)
+			}
 		case "CLUSTER MYID":
 			fmt.Fprintf(conn, "$40\r\n%08x%s\r\n", 1, clusterid.Mark(clusterID))
 		case "CLIENT TICKET":

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -133,4 +134,23 @@ func TestAWriteIsNotBegunBehindASurveyThatWasGivenUp(t *testing.T) {
 	u := slowKeyspace(t).send("DBSIZE", "INCR k")
 	u.Conn.Conn.(*net.TCPConn).CloseWrite()
 	u.expect("", "NOTDONE")
+}
+
+// Its client may have gone with no sign, so it must not spread its writes over a longer time than one takes.
+func TestAFlushDoesNotGoFromGroupToGroup(t *testing.T) {
+	t.Parallel()
+	var steps, flushed atomic.Int64
+	r := newRig(t, func(a attempt) string {
+		if a.commands == "COUNTKEYS" {
+			time.Sleep(100 * time.Millisecond)
+			return fmt.Sprintf("*2\r\n:%d\r\n:0\r\n", steps.Add(1)%64*256)
+		}
+		flushed.Add(int64(strings.Count(a.commands, command.FlushSlots)))
+		return "+OK\r\n"
+	})
+	r.splits.Store(6)
+	r.send(asGoRedis, "incr n", "flushall").expect("OK", "OK", "OK")
+	if n := flushed.Load(); n < 64 {
+		t.Fatalf("only %d ranges were flushed", n)
+	}
 }

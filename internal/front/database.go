@@ -3,7 +3,6 @@ package front
 import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
 // Only a plain address has databases beside 0, as only a standalone Redis does.
@@ -45,14 +44,4 @@ func (r *row) in(database placement.Database) *row {
 		return r.inDatabase
 	}
 	return r
-}
-
-// flushAll is FLUSHDB for each database that the address has.
-func flushAll(t task, args [][]byte) ([]byte, error) {
-	reply, err := survey(flushKeyspace).onNode(t, args)
-	flush := command.New[string]("flushdb")
-	for d := placement.Database(1); err == nil && int(d) < t.databases(); d++ {
-		err = flushFailed(t.forward(&resp.Batch{Slot: d.Slot(nil), Commands: flush.Encoded(), Writes: true}))
-	}
-	return reply, err
 }

@@ -17,6 +17,8 @@ type keyspace interface {
 	scan(from cursor, q *scanQuery) (scanPage, error)
 	count(from uint16) (keys int64, next uint16, err error)
 	flush(from uint16) (keys int64, next uint16, err error)
+
+	flushWhole() error // This one covers every range.
 }
 
 // localKeys is a keyspace that this node answers for by itself.

@@ -1,11 +1,9 @@
 package front
 
 import (
-	"fmt"
 	"iter"
 	"math/rand/v2"
 	"strconv"
-	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -61,24 +59,6 @@ func (t task) keysFrom(arg []byte) (keyspace, uint16, error) {
 func dbsize(space keyspace, _ [][]byte) ([]byte, error) {
 	keys, err := tally(keyspace.count).sum(space)
 	return resp.AppendInt(nil, keys), err
-}
-
-// flushKeyspace is FLUSHDB.
-func flushKeyspace(space keyspace, args [][]byte) ([]byte, error) {
-	if err := command.CheckFlush(args); err != nil {
-		return nil, err
-	}
-	_, err := tally(keyspace.flush).sum(space)
-	return []byte(ok), flushFailed(err)
-}
-
-// flushFailed turns the error of one step of a flush, if there is one, into that of the whole.
-func flushFailed(err error) error {
-	if err == nil {
-		return nil
-	}
-	code, _, _ := strings.Cut(err.Error(), " ")
-	return fmt.Errorf("UNCERTAIN one group answered %s or changed its leader, so some keys may be left; send it again", code)
 }
 
 // pages yields the matching keys from a cursor on, until it meets an error.
