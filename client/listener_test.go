@@ -5,7 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestASourceTakesNoMessageTwiceOrOutOfOrder(t *testing.T) {
@@ -130,5 +132,28 @@ func TestWhereSubscriptionsMayGoOn(t *testing.T) {
 		if c.old.mayPassTo(&tap{node: leader}) != c.may {
 			t.Errorf("after %s, they should go on: %v", what, c.may)
 		}
+	}
+}
+
+// changeUnloggedLeader reports whether a subscription is interrupted when it passes from a node that logs no messages, and last had the given claim.
+func changeUnloggedLeader(t *testing.T, claim resp.Claim) bool {
+	sales, to := resp.Topic{Kind: resp.Channel, Name: "sales"}, new(notingRecipient)
+	slot, _ := slotOf(sales)
+	l := NewListener(t.Context(), nil, to)
+	l.note(sales, 1, slot, true)
+	l.sources[slot].tap = &tap{listener: l, node: new(node), doubted: claim.Has(slot), claim: claim}
+	return len(l.adopt(&tap{listener: l, node: new(node)}, slot, false, nil)) > 0
+}
+
+func TestSubscribersAreClosedIfALeaderFailsThatLogsNoMessages(t *testing.T) {
+	if !changeUnloggedLeader(t, resp.Claim{}.With(0, placement.Slots-1)) {
+		t.Fatal("the subscription goes on")
+	}
+}
+
+func TestSubscribersAreClosedIfALeaderStepsDownThatLogsNoMessages(t *testing.T) {
+	known.Bug(t, 1301, "goes on")
+	if !changeUnloggedLeader(t, resp.Claim{}) {
+		t.Fatal("the subscription goes on")
 	}
 }
