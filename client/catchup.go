@@ -18,6 +18,7 @@ const catchUpAfter = 10 * time.Millisecond
 type catchUp struct {
 	since, askedAt time.Time
 	repeats        map[*tap]uint64 // These versions end the repeating.
+	lacking        []resp.Topic    // Their leaders could not repeat all.
 }
 
 // hasCaughtUp is for a waiter whose leaders know of it. It leaves out patterns that need every slot, since those could have all messages repeated.
@@ -44,7 +45,9 @@ func (l *Listener) holdMissed(from *tap, m resp.Message) bool {
 	if s := &l.sources[slot]; !hasSlot || s.tap != from || from.confirmed < s.version {
 		return false
 	}
-	if m.Age <= w.askedAt.Sub(w.since) && l.followsEnding(m, slot) {
+	if m.Place == (resp.Place{}) {
+		w.lacking = append(w.lacking, m.Topic)
+	} else if m.Age <= w.askedAt.Sub(w.since) && l.followsEnding(m, slot) {
 		l.keep(w, m)
 		l.sources[slot].repeated = later(l.sources[slot].repeated, m.Place)
 	}

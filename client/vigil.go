@@ -84,7 +84,7 @@ func (v *vigil) keep(n *node, conn *connection) {
 // closeIdle closes the connections that have not been used since the given time.
 func (v *vigil) closeIdle(since time.Time) { v.closeIdleBeyond(0, since) }
 
-// sparesMax bounds the idle connections that are kept for long. Each takes a file that no limit counts.
+// sparesMax bounds the idle connections that are kept for over a vigilPace. Each takes a file that no limit counts.
 const sparesMax = 32
 
 // giveUpSpare closes an idle connection for one that is about to be made, unless few are idle at all nodes together.
@@ -129,7 +129,7 @@ func (v *vigil) run(n *node) {
 	var unanswered atomic.Int64 // pings, in a row
 	for running := true; running; {
 		if pause.For(n.client.ctx, vigilPace) {
-			v.closeIdle(time.Now().Add(-idleMax))
+			v.closeIdle(time.Now().Add(-staleAfter)) // A firewall may have forgotten an older one.
 			v.closeIdleBeyond(sparesMax, time.Now().Add(-vigilPace))
 		} else {
 			v.closeIdle(time.Now())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -22,4 +23,17 @@ func TestANewConnectionForAWaitReplacesAnIdleOneElsewhere(t *testing.T) {
 			t.Fatalf("after %d waits have moved, %d connections are idle", moved, idle)
 		}
 	}
+}
+
+func TestAWaitGetsNoConnectionThatHasLongBeenIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{ctx: t.Context(), options: Options{Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }}}
+		n := &node{client: c, addr: "n:1"}
+		conn, _ := net.Pipe()
+		n.vigil.keep(n, &connection{Conn: conn})
+		time.Sleep(2 * staleAfter)
+		if _, err := n.vigil.connection(t.Context(), n); err == nil {
+			t.Fatal("it got one that a firewall may have forgotten")
+		}
+	})
 }

@@ -41,7 +41,9 @@ func (l *Listener) release() {
 			}
 		}
 		l.noteEndings(w.ended)
-		w.done()
+		if w.done(); len(w.lacking) > 0 {
+			l.to.Interrupt(w.lacking)
+		}
 		return true
 	})
 	if len(held) > 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 var topicA, topicB = resp.Topic{Kind: resp.Channel, Name: "a"}, resp.Topic{Kind: resp.Channel, Name: "b"}
@@ -172,6 +173,33 @@ func TestASlowSubscriptionAsksOnlyForItsOwnMessages(t *testing.T) {
 		want := resp.AppendCommand(resp.AppendCommand(nil, resp.Listen), resp.Listen, resp.Repeat, strconv.Itoa(int(resp.Channel)), "a", "1000000000")
 		if got, _ := p.nextRound(new(time.Time)); !slices.Equal(got, want) {
 			t.Errorf("it sent %.100q", got)
+		}
+	})
+}
+
+func TestASlowSubscriptionEndsIfItsLeaderCannotRepeatAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newListening(t)
+		p := l.findLeader(topicA, 1)
+		l.Set(map[resp.Topic]int{topicA: 1}, time.Second, func() {})
+		l.answer(p, topicA, 1)
+		l.answer(p, topicA, 1, resp.Message{Topic: topicA, Channel: topicA.Name, Replayed: true})
+		if len(l.got.topics) != 1 || len(l.got.messages) > 0 {
+			t.Errorf("it delivered %v, and interrupted %v", l.got.messages, l.got.topics)
+		}
+	})
+}
+
+func TestASlowSubscriptionCatchesUpThoughItsChannelHasAnother(t *testing.T) {
+	known.Bug(t, 1411, "asked for nothing")
+	synctest.Test(t, func(t *testing.T) {
+		l := newListening(t)
+		p := l.findLeader(topicA, 1)
+		l.Set(map[resp.Topic]int{topicA: 1}, 0, func() {})
+		l.answer(p, topicA, 1)
+		l.Set(map[resp.Topic]int{topicA: 2}, time.Second, func() {})
+		if l.answer(p, topicA, 2); p.repeats[topicA] == 0 {
+			t.Error("it asked for nothing to be repeated")
 		}
 	})
 }

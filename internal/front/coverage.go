@@ -75,6 +75,7 @@ type slotCoverage struct {
 	handoff uint64            // This is the latest that the node's replicas have seen.
 	group   placement.GroupID // That handoff has brought the slot to this one, or it is 0 if the slot has only left.
 	lacked  resp.Place        // The hub cannot repeat all the messages up to here.
+	trimmed time.Duration     // The latest message that it has dropped had come at this time.
 }
 
 func (v *coverage) of(slot uint16) *slotCoverage {

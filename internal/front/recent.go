@@ -85,7 +85,9 @@ func (l *loop) finishAnnouncing() {
 func (l *loop) trimRecent() {
 	r := &l.recent
 	for len(r.messages) > 0 && (r.bytes > recentBytesMax || l.now-r.messages[0].at > recentAgeMax) {
-		l.coverage.of(r.messages[0].Slot).lack(r.messages[0].place)
+		s := l.coverage.of(r.messages[0].Slot)
+		s.lack(r.messages[0].place)
+		s.trimmed = r.messages[0].at
 		r.bytes -= r.messages[0].bytes()
 		r.messages[0], r.messages = recentMessage{}, r.messages[1:]
 	}
@@ -94,13 +96,16 @@ func (l *loop) trimRecent() {
 	}
 }
 
-// appendRepeats appends the recent messages of some topics, each up to its age.
+// appendRepeats appends the recent messages of some topics, each up to its age. One with no place stands for those that may have been dropped.
 func (c *conn) appendRepeats(b []byte, ages map[resp.Topic]time.Duration) []byte {
 	l, compared := c.loop, 0
 	l.readClock()
 	var ageMax time.Duration
-	for _, age := range ages {
+	for t, age := range ages {
 		ageMax = max(ageMax, age)
+		if at := l.coverage.of(placement.Slot([]byte(t.Name))).trimmed; t.Kind != resp.Pattern && at > 0 && l.now-at <= age {
+			b = resp.Exact.AppendMessage(b, resp.Message{Topic: t, Channel: t.Name, Replayed: true, Age: l.now - at})
+		}
 	}
 	scanned := len(l.recent.messages)
 	for i := 0; i < len(l.recent.messages) && compared <= command.ComparedMax; i++ {

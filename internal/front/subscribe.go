@@ -37,6 +37,8 @@ type subscriber struct {
 	counts   [resp.TopicKinds]int
 	bytes    int
 	backlog
+
+	publishedBy time.Duration // The connection's own messages were out by then. A subscription that waited behind them must not hear them.
 }
 
 func subscriptionRows() (rows []row) {
@@ -176,6 +178,7 @@ func (c *conn) listen(args [][]byte) error {
 	if len(args) > 1 && string(args[1]) == resp.Repeat {
 		ages, err := parseTopics[time.Duration](args[2:], math.MaxInt64)
 		if err == nil {
+			c.loop.claimUntil = 0 // The progress must cover what is repeated, or the next leader would repeat that too.
 			c.confirm(nil, c.loop.appendClaim(c.appendRepeats(nil, ages)))
 		}
 		return err
@@ -305,12 +308,11 @@ func (c *conn) confirm(changed map[resp.Topic]int, replies []byte) {
 		finish()
 		return
 	}
-	var waited time.Duration
-	if c.route == 0 { // Otherwise it may have waited behind its own PUBLISH, which it must not hear.
-		c.loop.readClock()
-		waited = c.loop.now - k.arrived
+	if c.route != 0 {
+		c.route, s.publishedBy = 0, c.servedAt
 	}
-	a.listener.Set(changed, waited, func() { c.loop.soon(finish) })
+	c.loop.readClock()
+	a.listener.Set(changed, c.loop.now-max(k.arrived, s.publishedBy), func() { c.loop.soon(finish) })
 }
 
 // unsubscribeAll ends the connection's subscriptions, and does not tell the client.

@@ -30,8 +30,6 @@ type Call struct {
 	wish   wish
 	outbox outbox
 
-	published *channelTimes
-
 	lending
 	wary   bool  // Some key may be lent, or lie outside the batch's slot.
 	halt   Error // If this is not OK, the batch cannot run yet.

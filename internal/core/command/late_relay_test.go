@@ -19,6 +19,7 @@ func TestALateMessageThatHasBeenOvertakenBecomesAGap(t *testing.T) {
 		b := New(name, args...)
 		b.Slot = placement.Slot([]byte("sales"))
 		do(s, b)
+		s.runner.Shed()
 		for _, n := range s.TakeNotices() {
 			heard = append(heard, map[bool]string{false: string(n.Payload), true: "a gap"}[n.Kind == kv.Missed])
 		}

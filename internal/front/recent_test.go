@@ -1,0 +1,69 @@
+package front
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/front/resp"
+)
+
+var salesSlot = placement.Slot([]byte("sales"))
+
+func (r *rig) announceSale(stamp time.Duration, bytes int) {
+	sale := kv.Notice{Slot: salesSlot, Channel: []byte("sales"), Payload: make([]byte, bytes), Stamp: stamp, Number: 1}
+	r.Announce(group.Bulletin{Group: r.view.Slots.GroupOf(salesSlot), Term: 1, Stamp: stamp, Notices: []kv.Notice{sale}})
+}
+
+// listen returns the messages that come before the reply.
+func (u user) listen(args ...string) (messages []resp.Message) {
+	_, err := u.Write(resp.AppendCommand(nil, append([]string{resp.Listen}, args...)...))
+	must(u.t, err)
+	for {
+		v, err := u.Replies.Read()
+		if must(u.t, err); len(v.Items) == 0 {
+			return messages
+		}
+		f := v.Items
+		m := resp.Message{Topic: resp.Topic{Kind: resp.TopicKind(f[0].Int), Name: f[1].Text}, Channel: f[2].Text, Payload: f[3].Text, Replayed: f[6].Int != 0}
+		m.Place.Stamp = uint64(f[7].Int)
+		messages = append(messages, m)
+	}
+}
+
+func TestAHubsProgressCoversWhatItRepeats(t *testing.T) {
+	r := newRig(t, Config{})
+	r.loop.soon(func() { r.view.Map.Level = format.Second })
+	u := r.dial()
+	for stamp := range time.Duration(20) {
+		u.listen("0", "sales", "1")
+		r.announceSale(1+stamp, 1)
+		_, err := u.Replies.Read()
+		must(t, err)
+		got := u.listen(resp.Repeat, "0", "sales", fmt.Sprint(int64(time.Minute)))
+		for _, e := range got[len(got)-1].Extents() {
+			if e.First <= salesSlot && salesSlot <= e.Last && e.Place.Stamp <= uint64(stamp) {
+				t.Fatalf("it has repeated message %d, and tells of progress to %d", 1+stamp, e.Place.Stamp)
+			}
+		}
+		time.Sleep(claimLasts)
+	}
+}
+
+func TestAHubSaysThatItCannotRepeatAll(t *testing.T) {
+	r := newRig(t, Config{})
+	u := r.dial()
+	u.listen("0", "sales", "1")
+	for stamp := range time.Duration(9) {
+		r.announceSale(1+stamp, 1<<20)
+		_, err := u.Replies.Read()
+		must(t, err)
+	}
+	if first := u.listen(resp.Repeat, "0", "sales", fmt.Sprint(int64(time.Minute)))[0]; !first.Replayed || first.Place.Stamp != 0 {
+		t.Fatalf("it began with message %d", first.Place.Stamp)
+	}
+}
