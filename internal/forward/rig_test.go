@@ -34,7 +34,7 @@ type rig struct {
 type leaderState struct {
 	unheard sync.RWMutex // While it is locked, the leader answers nothing, not even a PING.
 	denies  atomic.Bool  // The forwarder's user has been removed.
-	splits atomic.Int64 // Each one doubles the ranges in its table of slots.
+	splits  atomic.Int64 // Each one doubles the ranges in its table of slots.
 }
 
 // An attempt is a batch as the leader gets it.
