@@ -122,6 +122,17 @@ func (r *records) add(record []byte) {
 // Op decodes operation i over the one before.
 func (r *records) Op(i int) *history.Op { return r.decode(r.data[r.starts[i]:]) }
 
+// content returns record i without its outcome, its flags and its place in the input.
+func (r *records) content(i int) string {
+	d := decoder{data: r.data, at: r.starts[i] + 1}
+	if i+1 < r.Len() {
+		d.data = r.data[:r.starts[i+1]]
+	}
+	d.number()
+	d.number()
+	return unsafe.String(unsafe.SliceData(d.rest()), len(d.rest()))
+}
+
 func (r *records) decode(record []byte) *history.Op {
 	d := decoder{data: record}
 	op, head := &r.op, d.take(1)[0]

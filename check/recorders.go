@@ -105,6 +105,26 @@ func (p provenance) mayRepeat(q provenance) bool {
 	return p.call.line != 0 && (p.opening == q.opening || p.closing == q.closing)
 }
 
+// whyRepeated returns why a group gets no verdict if two files have the same write, or "". To count one write twice could make a fault, or excuse one.
+func whyRepeated(r *records) string {
+	r.Op(r.Len() - 1)
+	lastPart := r.part
+	if r.Op(0); r.part == lastPart {
+		return ""
+	}
+	firstPartOf := map[string]int{} // The keys point into the records.
+	for i := range r.Len() {
+		if op := r.Op(i); !op.Writes() {
+			continue
+		} else if part, seen := firstPartOf[r.content(i)]; seen && part != r.part {
+			return fmt.Sprintf("the write on line %d of file %d is also in file %d, so one may repeat a part of the other; give each operation once", op.Line, r.part+1, part+1)
+		} else if r.part != lastPart {
+			firstPartOf[r.content(i)] = r.part
+		}
+	}
+	return ""
+}
+
 // isContinuedBy reports whether the recorder went on in the next part, as it does when its file is rotated.
 func (p provenance) isContinuedBy(next provenance) bool {
 	end := p.latest.time
@@ -160,11 +180,6 @@ func completeUntil(parts []provenance) int64 {
 func (c *checker) doubt(r *refutation, parts ...provenance) string {
 	if why := whyMiscounted(parts); why != "" {
 		return why
-	}
-	for i, p := range parts {
-		if slices.ContainsFunc(parts[:i], p.mayRepeat) {
-			return "no order explains " + r.lines() + ", but two files begin or end with the same operation, so one may repeat a part of the other"
-		}
 	}
 	_, to := r.window(r.core)
 	mayLackAWrite := func(p provenance) bool {

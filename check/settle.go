@@ -30,6 +30,9 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	if g.records.Len() != g.ops {
 		panic("operations went missing")
 	}
+	if g.gaveUp = whyRepeated(g.records); g.gaveUp != "" {
+		return nil
+	}
 	problem := search.New(c.searchConfig(), g.ops, g.cells)
 	for i := range g.records.Len() {
 		problem.Add(i, g.records.Op(i), true)

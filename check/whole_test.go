@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/check"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const (
@@ -73,12 +72,22 @@ func TestFilesThatOverlapBlameNoStore(t *testing.T) {
 }
 
 func TestAnExcerptBesideItsHistoryBlamesNoStore(t *testing.T) {
-	known.Bug(t, 1192, "the store is blamed")
 	const get = `{"client":1,"op":"get","keys":["j"],"saw":[null],"call":%d,"return":%[1]d,"outcome":"ok"}` + "\n"
 	const take = `{"client":1,"op":"set","keys":["seat"],"values":["a"],"if":"absent","call":4,"return":5,"outcome":"ok"}` + "\n"
 	r, err := checkPartsWith(t, check.Options{OneClock: true}, fmt.Sprintf(get, 1)+take+fmt.Sprintf(get, 7), take)
 	if err == nil && r.Verdict == check.Invalid {
 		t.Error("the store is blamed")
+	}
+}
+
+func TestAnExcerptBesideItsHistoryExcusesNoStore(t *testing.T) {
+	const get = `{"client":1,"op":"get","keys":["n"],"saw":[%s],"call":%d,"return":%[2]d,"outcome":"ok"}` + "\n"
+	const add = `{"client":1,"op":"incr","keys":["n"],"call":4,"outcome":"unknown"}` + "\n"
+	appliedTwice := fmt.Sprintf(get, "null", 1) + add + fmt.Sprintf(get, `"2"`, 7)
+	for other, want := range map[string]check.Verdict{add: check.Inconclusive, strings.Replace(add, "1", "2", 1): check.Valid} {
+		if r, err := checkPartsWith(t, check.Options{OneClock: true}, appliedTwice, other); err != nil || r.Verdict != want {
+			t.Errorf("want %v, got %v, %v", want, r, err)
+		}
 	}
 }
 
