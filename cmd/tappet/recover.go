@@ -55,5 +55,7 @@ is interrupted, run it again.`,
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "carry the plan out, although it can lose acknowledged writes")
 	cmd.Flags().StringArrayVar(&options.Backups, "backup", nil, "the `directory` of a backup, for the slots of which no log has a later copy; may be repeated")
 	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that are gone for good, for which the command would wait")
+	cmd.Flags().IntSliceVar(&options.Refill, "refill", nil, "if the command asks: the `groups` whose logs are empty because they missed the cluster's restore")
+	cmd.Flags().IntSliceVar(&options.Keep, "keep-empty", nil, "if the command asks: the `groups` whose logs are empty because their keys were deleted")
 	root.AddCommand(cmd)
 }

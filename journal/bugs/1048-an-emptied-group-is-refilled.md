@@ -1,6 +1,6 @@
 # B1048. A current but empty log was taken for one from before the restore
 
-**Partly open. Found by:** a model that tested the operator's tools.
+**Found by:** a model that tested the operator's tools.
 
 **How it showed.** A restored cluster was split, and all keys of the new groups were deleted. `recover --backup`, with the original backup, brought 88 of 300 refunded seats back.
 
@@ -10,9 +10,10 @@
 
 The first fix only guessed: a log was current if one of its nodes had the newest log of a restored group. That failed for a cell that was added later, and held only the groups of later splits: 134 of 300 deleted keys came back.
 
-**What is left.** That guess still serves for a cluster that release 1.0 has both restored and split. Its emptied group has the same log as one that was added before the restore, on a node that then missed it, so no rule is right for both.
-To keep both would bring back B972. The plan names the groups that it will fill, and they stay empty if the old cluster's backup is not given.
+The second kept that guess for a cluster that release 1.0 has both restored and split. Its emptied group has the same log as one that was added before the restore, on a node that then missed it, so no rule is right for both.
+To keep both would bring back B972. The guess is now gone: the plan is refused until the operator names each such group with `--refill` or `--keep-empty`.
 
-**Tests:** `TestATakerInheritsTheRecordOfARestore` and `TestALogIsPlacedBeforeDuringOrAfterTheRestore`. `TestAnEmptiedGroupThatTheFirstReleaseAddedAfterARestoreStaysEmpty` shows what is left, and is marked as expected to fail.
+**Tests:** `TestATakerInheritsTheRecordOfARestore`, `TestALogIsPlacedBeforeDuringOrAfterTheRestore` and `TestAnEmptiedGroupThatTheFirstReleaseAddedAfterARestoreIsNotFilledUnasked`.
+The last used to require that the group be kept, which no rule can know. It now requires the refusal, and that each answer is followed.
 
-**Cost.** At level 11, an opened group records another number as its progress.
+**Cost.** At level 11, an opened group records another number as its progress. The command also asks where the guess was right.

@@ -21,7 +21,9 @@ type allotment struct {
 	stranded []placement.GroupID
 	// reclosed are the groups that begin empty and closed, for an unfinished restore to fill (F7).
 	reclosed []placement.GroupID
-	restore  restore
+	// undecided are the groups of which the operator has yet to say whether they missed the restore.
+	undecided map[placement.GroupID]bool
+	restore   restore
 }
 
 // A reserve is the backups, as far as an allotment is concerned.
@@ -32,9 +34,13 @@ type reserve interface {
 }
 
 // prefers reports whether a backup has a later copy of a slot than its holder has.
-func (s *survey) prefers(backups reserve, r restore, slot uint16, t trace) bool {
-	if backups.IsForeign(s.newest.Cluster, slot) && s.mayHaveMissed(r, t.holder, backups.ID()) {
-		return true
+func (s *survey) prefers(backups reserve, a *allotment, slot uint16, t trace) bool {
+	if backups.IsForeign(s.newest.Cluster, slot) {
+		if missed, known := s.missed(a.restore, t.holder, backups.ID()); !known {
+			a.undecided[t.holder] = true
+		} else if missed {
+			return true
+		}
 	}
 	at := backup.Moment{Term: s.source(t.holder).Replica.End.Term, Time: s.inventories[t.holder].Now}
 	return backups.HasNewer(backup.Copy{Cluster: s.newest.Cluster, Slot: slot, Group: t.holder, Tenure: t.copy, At: at})
@@ -48,7 +54,7 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 	}
 	a := &allotment{table: table, kept: map[placement.GroupID]placement.SlotSet{}, filled: map[placement.GroupID]placement.SlotSet{}}
 	isLost, behind := func(g placement.GroupID) bool { return slices.Contains(lost, g) }, s.behind(table)
-	a.restore = s.judgeRestore(lost)
+	a.restore, a.undecided = s.judgeRestore(lost), map[placement.GroupID]bool{}
 	a.reclosed = slices.DeleteFunc(slices.Clone(lost), func(g placement.GroupID) bool { return g == placement.Meta || !a.restore.recloses(s.inventories[g]) })
 	for i, t := range s.traces(table, a.restore) {
 		slot := uint16(i)
@@ -64,7 +70,7 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 		case !isLost(c.Group), slices.Contains(a.reclosed, c.Group):
 		case t.holder == 0 || !isLost(t.holder) || slices.Contains(a.reclosed, t.holder):
 			a.filled[c.Group] = a.filled[c.Group].With(slot, c.Group)
-		case backup != nil && s.prefers(backup, a.restore, slot, t):
+		case backup != nil && s.prefers(backup, a, slot, t):
 			a.filled[c.Group] = a.filled[c.Group].With(slot, c.Group)
 		default:
 			if t.holder != c.Group {
@@ -77,6 +83,9 @@ func (s *survey) allot(lost []placement.GroupID, backup reserve) (*allotment, er
 		} else if t.version == 0 && !behind[listed] {
 			a.settled = a.settled.With(slot, 0)
 		}
+	}
+	if len(a.undecided) > 0 {
+		return nil, errEmptyLogs(slices.Sorted(maps.Keys(a.undecided)))
 	}
 	if backup == nil {
 		a.strand()

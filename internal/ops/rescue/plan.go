@@ -35,6 +35,7 @@ type Options struct {
 	Backups []string // directories
 	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them, or they may have a later map.
 	GiveUp []string
+	EmptyLogs
 }
 
 // MakePlan looks at the cluster of the node at addr.
@@ -51,6 +52,7 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 	if err := p.survey.takeInventories(ctx, a); err != nil {
 		return nil, err
 	}
+	p.survey.told = o.EmptyLogs
 	if err := p.decide(); err != nil {
 		return nil, err
 	}

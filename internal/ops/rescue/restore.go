@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/backup"
@@ -130,7 +129,7 @@ func (r restore) recordFor(in *kv.Inventory) kv.Restoration {
 	return kv.Restoration{}
 }
 
-// mayHaveMissed reports whether another cluster's backup is to replace a log of unknown era. It never replaces one that has keys (F6).
+// mayHaveMissed reports whether another cluster's backup may replace a log of unknown era. It never replaces one that has keys (F6).
 func (s *survey) mayHaveMissed(r restore, g placement.GroupID, refill kv.BackupID) bool {
 	if in := s.inventories[g]; in.Keys > 0 || r.eraOf(in) != unknown {
 		return false
@@ -139,14 +138,27 @@ func (s *survey) mayHaveMissed(r restore, g placement.GroupID, refill kv.BackupI
 		hasOtherKeys := func(in *kv.Inventory) bool { return in != nil && in.Keys > 0 && in.Restoration.Backup != refill }
 		return !slices.ContainsFunc(s.inventories, hasOtherKeys)
 	}
-	for other, in := range s.inventories { // A node that was down for the restore has no log that shows its end.
-		if in != nil && r.eraOf(in) == after && s.hasLogOn(g, s.source(placement.GroupID(other)).Replica.ID.Node()) {
-			return false
-		}
-	}
 	return true
 }
 
-func (s *survey) hasLogOn(g placement.GroupID, node placement.NodeID) bool {
-	return slices.ContainsFunc(s.replicas[g], func(r group.Survivor) bool { return r.Replica.ID.Node() == node && r.Replica.HasLog() })
+// An EmptyLogs is what the operator says of the groups whose logs are empty, and do not show whether they missed the restore.
+type EmptyLogs struct {
+	Refill, Keep []int
+}
+
+// missed reports whether such a backup does replace the log. If the group may be of a later split, whose keys were deleted, only the operator can tell.
+func (s *survey) missed(r restore, g placement.GroupID, refill kv.BackupID) (missed, known bool) {
+	if !s.mayHaveMissed(r, g, refill) {
+		return false, true
+	}
+	if !tookSlots(s.inventories[g]) {
+		return true, true
+	}
+	missed = slices.Contains(s.told.Refill, int(g))
+	return missed, missed != slices.Contains(s.told.Keep, int(g))
+}
+
+func errEmptyLogs(groups []placement.GroupID) error {
+	return fmt.Errorf("the logs of groups %s are empty, and do not show whether they missed the cluster's restore or their keys have been deleted since; "+
+		"name each either with --refill, if its survivor has been down since before the restore, or else with --keep-empty", list(groups))
 }

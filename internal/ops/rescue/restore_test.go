@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 )
 
@@ -36,6 +36,14 @@ func withSlots(stage kv.Stage, in *kv.Inventory) *kv.Inventory {
 }
 
 func (c restoreCase) plan(t *testing.T) *Plan {
+	p, err := c.planWith(EmptyLogs{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func (c restoreCase) planWith(told EmptyLogs) (*Plan, error) {
 	s, lost := newScene(), []placement.GroupID{giver}
 	if s.newest.Handoffs = nil; c.bothLost {
 		lost = append(lost, taker)
@@ -46,11 +54,9 @@ func (c restoreCase) plan(t *testing.T) *Plan {
 			s.inventories[g], s.replicas[g][0].Replica.ID = in, membership.Founder(placement.NodeID(g))
 		}
 	}
+	s.told = told
 	a, err := s.allot(lost, c.backup)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return &Plan{survey: s.survey, allotment: a}
+	return &Plan{survey: s.survey, allotment: a}, err
 }
 
 // fate says what becomes of the second group.
@@ -112,10 +118,20 @@ func TestAGroupWithNoSlotsIsNotFoundedClosedForARestoreThatIsOver(t *testing.T) 
 }
 
 // Its log is just like that of a group which was added before the restore, on a node that then missed it.
-func TestAnEmptiedGroupThatTheFirstReleaseAddedAfterARestoreStaysEmpty(t *testing.T) {
-	known.Bug(t, 1048, "the group is filled")
-	if fate := (restoreCase{logWith(openedAtFirst, 1), withSlots(kv.Taken, logWith(kv.Restoration{}, 0)), false, ofAnother{}}).fate(t); fate != "kept" {
-		t.Errorf("the group is %s", fate)
+func TestAnEmptiedGroupThatTheFirstReleaseAddedAfterARestoreIsNotFilledUnasked(t *testing.T) {
+	named := []int{int(giver)}
+	for _, coordinator := range []*kv.Inventory{logWith(openedAtFirst, 1), nil} {
+		c := restoreCase{coordinator, withSlots(kv.Taken, logWith(kv.Restoration{}, 0)), coordinator == nil, ofAnother{}}
+		for _, told := range []EmptyLogs{{}, {Refill: named, Keep: named}, {Refill: []int{int(taker)}}} {
+			if _, err := c.planWith(told); err == nil || !strings.Contains(err.Error(), "--keep-empty") {
+				t.Errorf("with %+v, the plan is not refused: %v", told, err)
+			}
+		}
+		for filled, told := range map[bool]EmptyLogs{true: {Refill: named}, false: {Keep: named}} {
+			if p, err := c.planWith(told); err != nil || (p.filled[giver] != nil) != filled {
+				t.Errorf("the plan does not follow %+v: %v", told, err)
+			}
+		}
 	}
 }
 

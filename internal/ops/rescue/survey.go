@@ -34,6 +34,7 @@ type survey struct {
 	offsets     []int64         // of the nodes' clocks from this machine's, in milliseconds
 	silentSince time.Time       // The nodes that are down have been so at least since then.
 	inventories []*kv.Inventory // by GroupID, once they have been taken; nil for a group with no log
+	told        EmptyLogs
 }
 
 // takeSurvey fails unless every node either answers, or is down for the cluster too (F1).
