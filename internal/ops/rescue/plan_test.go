@@ -198,6 +198,7 @@ func TestAnotherClustersBackupReplacesOnlyALogFromBeforeTheRestore(t *testing.T)
 		s.survives(taker, &kv.Tenure{})
 		s.survives(giver, &tc.tenure)
 		s.inventories[taker], s.inventories[giver].Keys, s.inventories[giver].Restoration = &tc.other, tc.log.Keys, tc.log.Restoration
+		s.told.Keep = []int{giver} // That counts only where the logs cannot tell.
 		a, err := s.allot([]placement.GroupID{giver}, ofAnother{takenAt(time.Hour)})
 		if slot := s.handoff.First; err != nil || a.filled[giver].Has(slot) != tc.filled || a.kept[giver].Has(slot) == tc.filled {
 			t.Errorf("%s: the backup supplies %v, and the log %v: %v", name, a.filled, a.kept, err)
