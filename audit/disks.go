@@ -77,7 +77,11 @@ func copyDisk(n *node) {
 	replaceDir(n.dir+".witness", n.witness)
 }
 
-func rollBack(n *node) { replaceDir(n.dir, n.dir+".old") }
+// rollBack keeps the directory "store" itself, as a snapshot would. A new one would give the rollback away.
+func rollBack(n *node) {
+	must(exec.Command("find", n.dir, "-mindepth", "1", "!", "-name", "store", "!", "-name", "lock", "-delete").Output())
+	must(exec.Command("cp", "-a", n.dir+".old/.", n.dir).Output())
+}
 
 func deceive(n *node) { rollBack(n); reboot(n) }
 

@@ -92,6 +92,8 @@ type identity struct {
 	Newest uint64   `json:"newest"` // of its segments
 	Stays  []stay   `json:"stays,omitempty"`
 	Passed []uint64 `json:"passed,omitempty"` // see passLostEnd
+	// MayBeCopy keeps that doubt from when the stays no longer show it until the log does.
+	MayBeCopy bool `json:"may_be_copy,omitempty"`
 }
 
 const identityFile = "identity"
@@ -163,6 +165,12 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if err := d.checkVoters(read); err != nil {
 		return nil, nil, err
 	}
+	mayBeCopy := standing == recovery.Suspect && !c.Sole && d.wasPutBack() // R9. A single suspect waits for an operator anyway.
+	if mayBeCopy {
+		standing = recovery.Amnesiac
+		c.Log.Error("these files are copies, and no witness shows that their originals ran on this machine; the node will not count until it has caught up. "+
+			"If too many nodes say so, and the originals are gone for good, run 'tappet node vouch --force' for each", "dir", c.Dir)
+	}
 	stays := d.stayHere()
 	copies := d.copies(stays, read)
 	if c.Sole && len(copies) > 0 {
@@ -186,7 +194,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		}
 	}
 	if who.Format != formatVersion || !slices.Equal(who.Stays, stays) {
-		who.Format, who.Stays = formatVersion, stays
+		who.Format, who.Stays, who.MayBeCopy = formatVersion, stays, mayBeCopy
 		if err := d.writeJSON(identityFile, who); err != nil {
 			return nil, nil, err
 		}
@@ -197,8 +205,8 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if err := d.judge(standing, witnessed, read); err != nil {
 		return nil, nil, err
 	}
-	if !who.Logged {
-		who.Logged = true
+	if !who.Logged || who.MayBeCopy {
+		who.Logged, who.MayBeCopy = true, false
 		if err := d.writeJSON(identityFile, who); err != nil {
 			return nil, nil, err
 		}

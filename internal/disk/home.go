@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
@@ -22,31 +24,67 @@ type Home struct {
 	Place string `json:"place,omitempty"`
 	// Hardware tells machines apart that have one Place, because they have one image and one name.
 	Hardware hardware `json:"hardware,omitempty"`
+	// Lock stands in where two homes have no Directory that can be compared.
+	Lock fileStamp `json:"lock,omitzero"`
 }
+
+// A fileStamp is of a file that is never written. A copy differs in both parts. A change of owner moves only one, and so does a file system that renumbers its files.
+type fileStamp struct {
+	Inode   uint64 `json:"inode"`
+	Changed int64  `json:"changed"`
+}
+
+func stampOf(path string) fileStamp {
+	var s unix.Stat_t
+	if unix.Stat(path, &s) != nil {
+		return fileStamp{}
+	}
+	return fileStamp{s.Ino, s.Ctim.Nano()}
+}
+
+func (s fileStamp) differs(other fileStamp) bool {
+	return s != fileStamp{} && other != fileStamp{} && s.Inode != other.Inode && s.Changed != other.Changed
+}
+
+// LockFile is beside the store. The node makes it, and never writes it.
+const LockFile = "lock"
 
 // inodePrefix begins a Directory that stands in for a time of birth.
 const inodePrefix = "inode "
 
 func (h Home) goesByInode() bool { return strings.HasPrefix(h.Directory, inodePrefix) }
 
-// same is also true of homes that cannot be compared, as when a new kernel shows a time of birth that the old one did not.
-func (h Home) same(other Home) bool {
-	return h.goesByInode() != other.goesByInode() || h.Directory == other.Directory || h.Place != "" && h.Place == other.Place && !h.Hardware.differs(other.Hardware)
+func (h Home) comparable(other Home) bool {
+	return h.Directory != "" && other.Directory != "" && h.goesByInode() == other.goesByInode()
 }
 
-// HomeOf returns the zero Home if the file system cannot tell a store from its copy. It goes by the store because the node
+// replaces reports whether the files are new, although the home may be the same.
+func (h Home) replaces(other Home) bool {
+	if h.comparable(other) {
+		return h.Directory != other.Directory
+	}
+	return h.Lock.differs(other.Lock)
+}
+
+// same is also true of homes that cannot be compared, as when a new kernel shows a time of birth that the old one did not.
+func (h Home) same(other Home) bool {
+	return !h.comparable(other) || h.Directory == other.Directory || h.Place != "" && h.Place == other.Place && !h.Hardware.differs(other.Hardware)
+}
+
+// HomeOf gives no Directory if the file system cannot tell a store from its copy. It goes by the store because the node
 // makes that itself. The directory around it may have come with the machine's image, and so be the same on every machine.
 func HomeOf(store, witnessDir string) Home {
+	lock := stampOf(filepath.Join(filepath.Dir(store), LockFile))
 	store, err := filepath.EvalSymlinks(store)
 	id := directoryID(store)
 	if err != nil || id == "" {
-		return Home{}
+		return Home{Lock: lock}
 	}
 	// Machines that were made from one image agree in their paths and parents.
 	machine, _ := os.ReadFile("/etc/machine-id")
 	host, _ := os.Hostname()
 	place := sha256.Sum256(fmt.Appendln(nil, machine, host, directoryID(lastingParent(store)), store, witnessDir))
-	return Home{Directory: id, Place: fmt.Sprintf("%x", place[:16]), Hardware: hardwareIn(os.DirFS("/sys/class/net"))}
+	return Home{Directory: id, Place: fmt.Sprintf("%x", place[:16]), Hardware: hardwareIn(os.DirFS("/sys/class/net")), Lock: lock}
 }
 
 // lastingParent returns a directory that stays when the store, or the node's whole directory, is put back.
@@ -102,6 +140,17 @@ func (d *Disk) stayHere() []stay {
 		stays = append(stays, stay{d.home, d.log.NextSegment(), d.LastBatch() + 1})
 	}
 	return stays[max(0, len(stays)-staysMax):]
+}
+
+// wasPutBack reports whether new files have taken the place of those on which the node last ran.
+// Without a witness, that looks just like a copy on a machine of the same image and name.
+func (d *Disk) wasPutBack() bool {
+	for _, s := range slices.Backward(d.who.Stays) {
+		if s.same(d.home) {
+			return d.who.MayBeCopy || d.home.replaces(s.Home)
+		}
+	}
+	return false
 }
 
 // copies returns the replicas that were written in another home than the present one.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/pause"
 )
@@ -23,7 +24,7 @@ type directory struct {
 }
 
 func openDirectory(path string) (*directory, error) {
-	d := &directory{lock: flock.New(filepath.Join(path, "lock"), flock.SetFlag(os.O_CREATE|os.O_RDONLY|syscall.O_NOFOLLOW))}
+	d := &directory{lock: flock.New(filepath.Join(path, disk.LockFile), flock.SetFlag(os.O_CREATE|os.O_RDONLY|syscall.O_NOFOLLOW))}
 	err := os.MkdirAll(path, 0o700)
 	if err == nil {
 		d.Dir, err = wal.OpenDir(path)

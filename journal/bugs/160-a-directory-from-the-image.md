@@ -11,7 +11,7 @@ A `store` may still be put back by copying, so a directory that is a mount point
 
 **What it costs.** A container that gets a new host name, and whose `store` has also been put back by copying, is now taken for a copy. It catches up from its peers, or is salvaged.
 
-**What remains.** A new machine that has the old one's image, host name and `/etc/machine-id` looks like the old machine with its files put back. `open.TestCopyOnALikeMachine` shows that, and is marked as expected to fail.
+**What that left.** A new machine that has the old one's image, host name and `/etc/machine-id` looks like the old machine with its files put back.
 The two cases have the same files and the same machine, so to refuse one is to refuse the other, and a directory could then no longer be put back.
 A copy also goes unnoticed in `tappet dev`, if it is from before 1.0, and on most file systems with no times of birth.
 
@@ -25,4 +25,12 @@ and a machine that shares none of them is another machine. So that case is left 
 It costs a machine whose cards have all been replaced, and whose files have also been put back by copying, since its last start: that is now taken for a copy. The firmware's id would need root, and the boot's id would refuse files that are put back after a reboot.
 This was tried only with a stand-in for `/sys/class/net`, and on no real clone.
 
-**Tests.** `disk.TestACopyOnALikeMachineIsToldByItsNetworkCards` covers that. `disks.TestACopyIsNoticedInADirectoryFromTheSameImage` failed before the fix. `disk.TestAStoreThatReplacesOneSetAsideHasItsOwnHome` covers the order.
+**The fourth attempt** fixed it, by giving up on telling the two cases apart. Only the witness proves that the original ran on this machine. New files with no witness are now amnesiacs, and no longer suspects.
+One such node catches up by itself. A majority waits for `vouch --force`, so files can still be put back after a reboot. A single node is left as it was, since it never serves without its witness until it is vouched for.
+As a false alarm now costs no more than that, a weaker sign will do where there are no times of birth: both the inode and the change time of `lock` differ. A `chown` moves only one, and so does renumbering.
+That was tested with made-up stamps and a real copy of the file, and on no real network file system. A copy there whose `lock` happens to get its original's inode number is a clone, like a snapshot of a volume.
+
+**Its cost.** If the files of so many nodes are put back after a reboot that the rest are no quorum, the cluster needs `vouch --force`, where it used to serve unasked.
+Torture, the audit and three tests in package `disks` played a rollback by copying the directory, which the node would now notice. They now keep `store` and `lock` in place, so that the disk still deceives.
+
+**Tests.** `disk.TestNewFilesInTheOldPlaceCountOnlyUnderTheirWitness`, `TestAStartThatFailsDoesNotHideACopy`, `disks.TestCopiesOnLikeMachinesWaitForAForcedVouch` and `disk.TestACopyOnALikeMachineIsToldByItsNetworkCards`. `disks.TestACopyIsNoticedInADirectoryFromTheSameImage` failed before the fix. `disk.TestAStoreThatReplacesOneSetAsideHasItsOwnHome` covers the order.

@@ -194,7 +194,7 @@ func (a *attack) backUp() (restore func(), evidence string) {
 	if writes := a.counted() - before; writes > 0 {
 		evidence = fmt.Sprintf("the copy lacked %d of the probes' writes", writes)
 	}
-	return func() { a.must(errors.Join(os.RemoveAll(a.victim.Dir), os.Rename(backup, a.victim.Dir))) }, evidence
+	return func() { a.must(errors.Join(a.victim.RollBack(backup), os.RemoveAll(backup))) }, evidence
 }
 
 func (a *attack) counted() (sum int64) {

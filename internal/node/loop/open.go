@@ -51,11 +51,7 @@ func homeOf(c *Config, store, witnessDir string) disk.Home {
 	if clusterid.IsDev(c.Map.Cluster) {
 		return disk.Home{}
 	}
-	home := disk.HomeOf(store, witnessDir)
-	if home == (disk.Home{}) {
-		c.Log.Info("this file system cannot tell a directory from its copy; if you ever copy this one, delete the original", "dir", c.Dir)
-	}
-	return home
+	return disk.HomeOf(store, witnessDir)
 }
 
 // keepWitness makes the witness again if it is deleted, as systemd does to an ordinary user's at logout.

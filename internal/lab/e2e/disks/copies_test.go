@@ -15,7 +15,7 @@ import (
 
 // startWithFreeSeats founds a cluster as an operator would, since a dev cluster takes no notice of copies.
 func startWithFreeSeats(t *testing.T, nodes int) *lab.Cluster {
-	if disk.HomeOf(t.TempDir(), "") == (disk.Home{}) {
+	if disk.HomeOf(t.TempDir(), "").Directory == "" {
 		e2e.Missing(t, errors.New("this file system gives directories no identity"))
 	}
 	c := e2e.StartCluster(t, lab.Config{Nodes: nodes, Groups: 2, MustBeNamed: true})
@@ -150,5 +150,27 @@ func TestACopyIsNoticedInADirectoryFromTheSameImage(t *testing.T) {
 	requireNoAnswer(t, c)
 	for _, n := range c.Nodes {
 		e2e.AwaitLog(t, &n.Process, "as its directory is a copy")
+	}
+}
+
+// B160. A reboot stands for another machine with the same image, host name and paths.
+func TestCopiesOnLikeMachinesWaitForAForcedVouch(t *testing.T) {
+	t.Parallel()
+	c := startWithFreeSeats(t, 3)
+	c.Each((*lab.Node).Stop)
+	for _, n := range c.Nodes {
+		original := n.Dir + "-original"
+		e2e.NoError(t, errors.Join(n.Reboot(), os.Rename(n.Dir, original), os.CopyFS(n.Dir, os.DirFS(original)), n.Start()))
+	}
+	requireNoAnswer(t, c)
+	for _, n := range c.Nodes {
+		e2e.AwaitLog(t, &n.Process, "these files are copies")
+		e2e.Eventually(t, func() error {
+			_, err := c.Tappet(t.Context(), "node", "vouch", "--force", c.URL(n.Addr))
+			return err
+		})
+	}
+	if e2e.ReadEverywhere(t, c, time.Minute, "free") > 0 {
+		t.Error("some reads went unanswered")
 	}
 }

@@ -42,7 +42,7 @@ func TestALateCopyOfAVouchCountsForNothing(t *testing.T) {
 			n3.Kill()
 			e2e.SetEverywhere(t, c, time.Minute, "sold")
 			n2.Kill()
-			e2e.NoError(t, errors.Join(n1.Reboot(), os.RemoveAll(n1.Dir), os.CopyFS(n1.Dir, os.DirFS(old)), n1.Start(), n3.Start()))
+			e2e.NoError(t, errors.Join(n1.Reboot(), n1.RollBack(old), n1.Start(), n3.Start()))
 			time.Sleep(2 * time.Second)
 			mu.Lock()
 			defer mu.Unlock()

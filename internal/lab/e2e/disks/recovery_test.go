@@ -48,7 +48,7 @@ func TestARollbackAfterAMoveAndAWipeLosesNothing(t *testing.T) {
 	time.Sleep(500 * time.Millisecond) // for leaders to address it, but not for its disk to take a snapshot
 	n1.Kill()
 	n6.Kill()
-	e2e.NoError(t, errors.Join(n4.Wipe(), n4.Reboot(), os.CopyFS(n4.Dir, os.DirFS(backup)), n3.Suffer(fault.Conditions{})))
+	e2e.NoError(t, errors.Join(n4.Reboot(), n4.RollBack(backup), n3.Suffer(fault.Conditions{})))
 	e2e.NoError(t, errors.Join(n2.Start(), n4.Start(), n5.Start()))
 	e2e.ReadEverywhere(t, c, 8*time.Second, "sold")
 

@@ -26,7 +26,7 @@ func TestAWitnessOnTheVolumeVouchesForNothing(t *testing.T) {
 	e2e.SetEverywhere(t, c, time.Minute, "sold")
 
 	n1.Kill()
-	e2e.NoError(t, errors.Join(n2.Wipe(), os.CopyFS(n2.Dir, os.DirFS(snapshot)), n2.Start(), n3.Start()))
+	e2e.NoError(t, errors.Join(n2.RollBack(snapshot), n2.Start(), n3.Start()))
 	e2e.AwaitLog(t, &n2.Process, "to show that this disk was not rolled back") // which it says after 5 s
 	e2e.ReadEverywhere(t, c, time.Second, "sold")
 	e2e.NoError(t, n1.Start())

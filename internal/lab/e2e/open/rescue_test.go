@@ -8,12 +8,6 @@ import (
 
 // In these, a node cannot tell that its history has been left behind, or part of a history is gone.
 
-func TestCopyOnALikeMachine(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 160, showed)
-	play(t, "copy-on-a-like-machine")
-}
-
 func TestGivenUpNodesServe(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 970, showed)
