@@ -1,6 +1,6 @@
 # B971. A recovery can keep half of a write across groups
 
-**Open. Found by:** a model that read the journal for losses of which the manual only warned.
+**Partly open. Found by:** a model that read the journal for losses of which the manual only warned.
 
 **How it shows.** A transaction books a seat in one cell and charges an account in another. The seat's cell is recovered from a log that lacks it, so the charge stays without the seat.
 
@@ -13,6 +13,11 @@ Only a copy of every write in a second cell would cure it, and both cells can be
 The survivors cannot even know what to redo. Take two runs whose transactions charge the same account, but book different seats. Once the write has ended, the account's cell and the stale survivor have the same state in both, so a recovery gives both the same seat, or none.
 
 **What could be cured.** A write that was under way can have its outcome in one salvaged backup, and its loan in another. The backups that are given to one recovery now share their outcomes (`TestALoanInOneBackupIsSettledByTheOutcomeInAnother`).
-By reading, a loan in a salvaged or partial backup is still undone if only a running node has its outcome. To fetch those outcomes was not tried.
+That left the likelier case, in which the other side is a running cell. A whole cell was killed under 64 buyers, salvaged with every disk, and recovered. Nothing had been lost, yet journeys were half sold.
+The command now asks the logs for the outcomes of the backups' loans, and founds a group with the outcomes that the logs' loans wait for (F13 of [spec/recover.md](../../spec/recover.md)).
+A group that is being refilled acknowledges no Return, or an interrupted run would not find the outcome again.
 
-**Test:** `open.TestRecoveryKeepsHalfAJourney`, which is marked as expected to fail.
+**Cost.** Homes repeat those Returns until the refill ends. A group is founded with at most 5 MiB of such outcomes, so that the order fits in one command. Writes beyond that are still torn.
+
+**Tests:** `rescue.TestJourneysThatWereUnderWayInASalvagedCellStayWhole` and `group.TestAHomeKeepsItsOutcomeUntilItsLenderIsRefilled`.
+`open.TestRecoveryKeepsHalfAJourney` shows the case in which one part is on no surviving disk, and is marked as expected to fail.

@@ -403,23 +403,34 @@ func (b *Borrowing) Conclude(d *kv.Draft) *Outcome {
 		return nil
 	}
 	o := &Outcome{Attempt: b.attempt}
-	var value []byte
 	for _, p := range b.parts {
 		if p.carrier != p {
 			continue
 		}
 		l := b.letterTo(p, Return, p.effects)
 		l.Stamp = p.answer.Stamp
-		o.Returns, value = append(o.Returns, l), wire.AppendBytes(wire.AppendUints(value, uint64(l.To), p.round, uint64(l.Stamp)), l.Body)
+		o.Returns = append(o.Returns, l)
 	}
-	d.Cross(kv.LedgerItem{Name: b.attempt.nameOf(outcomeItem), Value: value})
+	d.Cross(o.Item())
 	b.asked = 0
 	return o
 }
 
+// Item returns the outcome as the ledger has it.
+func (o *Outcome) Item() kv.LedgerItem {
+	var value []byte
+	for _, l := range o.Returns {
+		value = wire.AppendBytes(wire.AppendUints(value, uint64(l.To), l.Attempt.Round, uint64(l.Stamp)), l.Body)
+	}
+	return kv.LedgerItem{Name: o.Attempt.OutcomeName(), Value: value}
+}
+
 // OutcomesIn returns the committed ones.
-func OutcomesIn(s *kv.State) (all []*Outcome) {
-	for _, item := range s.Ledger() {
+func OutcomesIn(s *kv.State) []*Outcome { return OutcomesAmong(s.Ledger()) }
+
+// OutcomesAmong decodes those of the items that are outcomes.
+func OutcomesAmong(ledger []kv.LedgerItem) (all []*Outcome) {
+	for _, item := range ledger {
 		attempt, is := attemptNamed(item.Name, outcomeItem)
 		if !is {
 			continue

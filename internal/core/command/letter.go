@@ -48,6 +48,12 @@ const loanItem, outcomeItem = 'l', 'o'
 
 func (a Attempt) nameOf(item byte) []byte { return a.append(append(make([]byte, 0, 24), item)) }
 
+// LoanName is the name of the attempt's loan in a lender's ledger.
+func (a Attempt) LoanName() []byte { return a.nameOf(loanItem) }
+
+// OutcomeName is that of its outcome, in its home's.
+func (a Attempt) OutcomeName() []byte { return a.Whole().nameOf(outcomeItem) }
+
 // attemptNamed returns the attempt in the name of an item, and whether the item is of the given kind.
 func attemptNamed(name []byte, item byte) (Attempt, bool) {
 	d := wire.NewDecoder(name[1:])

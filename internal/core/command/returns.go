@@ -30,7 +30,7 @@ func decodeReturned(d *wire.Decoder) kv.Effect {
 // takeBack answers a Return or an Aborted. It is never refused, and does nothing to the keys of loans that it does not match.
 func takeBack(c *Call, _ [][]byte) error {
 	letter := c.Batch.Letter
-	if letter.Kind == Return {
+	if r := c.Restoration(); letter.Kind == Return && !(r.Closed && r.Backup.IsRefill()) { // The backup may have the loan, so the home keeps its outcome (F13).
 		c.Reply.Letter = letter.Answer(Returned, nil)
 	}
 	ended := c.loans.endedBy(letter)
@@ -111,6 +111,16 @@ func (c *Call) replay(e kv.Effect, retimed map[string]bool) {
 func isCollection(tx kv.Tx, key []byte) bool {
 	v, _, _ := tx.Get(key)
 	return v.Type.IsCollection()
+}
+
+// LoansIn returns the attempts of the committed loans.
+func LoansIn(s *kv.State) (all []Attempt) {
+	for _, item := range s.Ledger() {
+		if attempt, is := attemptNamed(item.Name, loanItem); is {
+			all = append(all, attempt)
+		}
+	}
+	return all
 }
 
 // Settle ends the loans in a copy of a group's state, as its homes would. The outcomes are those in the copies of all the groups.

@@ -17,6 +17,8 @@ type Inventory struct {
 	Restoration Restoration          `json:"restoration"`
 	// Crossed says that the group has taken part in a write across slots.
 	Crossed bool `json:"crossed,omitempty"`
+	// Ledger has those of the items that were asked for which exist.
+	Ledger []LedgerItem `json:"ledger,omitempty"`
 }
 
 // A TenureRun is neighbouring slots that have the same tenure.
@@ -25,9 +27,14 @@ type TenureRun struct {
 	Tenure
 }
 
-// Inventory describes the state.
-func (s *State) Inventory() Inventory {
+// Inventory describes the state, with the named items of its ledger.
+func (s *State) Inventory(names ...[]byte) Inventory {
 	in := Inventory{Keys: int(s.Keys()), Now: s.now, Restoration: s.restoration, Crossed: s.ledger.crossedAt != 0}
+	for _, name := range names {
+		if value := s.LedgerValue(name); value != nil {
+			in.Ledger = append(in.Ledger, LedgerItem{name, value})
+		}
+	}
 	for tx := range s.Used() {
 		slot, tenure := placement.Home(tx.Slot()), tx.Tenure().Resumed()
 		switch last := len(in.Tenures) - 1; {

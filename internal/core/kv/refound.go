@@ -18,6 +18,8 @@ type Fitting struct {
 	Kept   placement.SlotSet `json:"kept,omitempty"`
 	// Record, if set, replaces a Restoration that is outdated (F7).
 	Record Restoration `json:"record,omitzero"`
+	// Outcomes are those that the backup has, and for which a lender still waits (F13).
+	Outcomes []LedgerItem `json:"outcomes,omitempty"`
 }
 
 // FitTo makes the state's tenures agree with a table of slots and the map that it follows from (F5).
@@ -32,6 +34,9 @@ func (s *State) FitTo(group placement.GroupID, f Fitting, m *placement.Map) {
 	}
 	if f.Record.Backup != 0 {
 		s.force(Effect{Kind: Restore, Value: f.Record.append(nil)})
+	}
+	for _, item := range f.Outcomes {
+		s.force(Effect{Kind: Enter, Key: item.Name, Value: item.Value})
 	}
 	used := map[uint16]bool{}
 	for tx := range s.Used() {

@@ -59,11 +59,11 @@ func (l *Loop) refound(ctx context.Context, order consensus.Refounding, prepare 
 }
 
 // Inventory describes a replica's state. With whole, that includes the entries that it has yet to apply, for which it is copied.
-func (l *Loop) Inventory(ctx context.Context, id placement.GroupID, whole bool) (kv.Inventory, error) {
+func (l *Loop) Inventory(ctx context.Context, id placement.GroupID, whole bool, names [][]byte) (kv.Inventory, error) {
 	var applied *kv.Inventory
 	if err := l.await(ctx, func(e *engine.Engine) {
 		if g := e.Group(id); g != nil && !whole {
-			applied = new(g.State().Inventory())
+			applied = new(g.State().Inventory(names...))
 		}
 	}); err != nil {
 		return kv.Inventory{}, err
@@ -74,7 +74,7 @@ func (l *Loop) Inventory(ctx context.Context, id placement.GroupID, whole bool) 
 	if state == nil {
 		return kv.Inventory{}, cmp.Or(err, fmt.Errorf("the node no longer has a replica of group %d", id))
 	}
-	return state.Inventory(), nil
+	return state.Inventory(names...), nil
 }
 
 // stateAtEnd returns a copy of a replica's state with all of its log applied, or nil if the node has no replica that is wanted.

@@ -109,6 +109,7 @@ type archive struct {
 	dir      string
 	sums     map[string]string  // by file name
 	outcomes []*command.Outcome // Those in all the files, once they have been verified.
+	loans    []command.Attempt  // likewise
 	times    []time.Duration    // The log time of each file, from group 1, likewise.
 	latest   *latestCopies      // once it has been verified
 	cover    *cover             // likewise

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -42,17 +41,6 @@ func OpenRefill(ctx context.Context, progress func(string), dirs ...string) (*Re
 		}
 	}
 	return r, nil
-}
-
-// shareOutcomes keeps a write across groups whole if its home is in one backup of a cluster, and its lender in another.
-func (r *Refill) shareOutcomes() {
-	outcomes := map[string][]*command.Outcome{}
-	for _, b := range r.backups {
-		outcomes[b.Cluster] = append(outcomes[b.Cluster], b.outcomes...)
-	}
-	for _, b := range r.backups {
-		b.outcomes = outcomes[b.Cluster]
-	}
 }
 
 // ID is what the groups must have been closed for.

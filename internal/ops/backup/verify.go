@@ -35,6 +35,7 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 	}
 	ran := make([]kv.Spans, backup.Groups)
 	outcomes := make([][]*command.Outcome, backup.Groups)
+	loans := make([][]command.Attempt, backup.Groups)
 	backup.times = make([]time.Duration, backup.Groups)
 	var slots cover
 	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(_ context.Context, group placement.GroupID) error {
@@ -46,7 +47,7 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 			return fmt.Errorf("%s is of a group whose own restore had not finished; use another backup", fileOf(group))
 		}
 		ran[group-1], outcomes[group-1] = state.Tokens(), command.OutcomesIn(state)
-		backup.times[group-1] = state.Now()
+		backup.times[group-1], loans[group-1] = state.Now(), command.LoansIn(state)
 		slots.note(group, state)
 		return nil
 	})
@@ -54,5 +55,6 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, slots.keys())
 	}
 	backup.cover, backup.latest, backup.outcomes = &slots, slots.latest(), slices.Concat(outcomes...)
+	backup.loans = slices.Concat(loans...)
 	return backup, kv.Union(ran...), err
 }

@@ -85,13 +85,15 @@ type inventoryRequest struct {
 	Group placement.GroupID `json:"group"`
 	// Whole asks for the state at the end of the log, committed or not.
 	Whole bool `json:"whole,omitempty"`
+	// Ledger names the items that are wanted.
+	Ledger [][]byte `json:"ledger,omitempty"`
 }
 
 func (a *Agent) inventory(ctx context.Context, req inventoryRequest) (kv.Inventory, error) {
 	if err := a.Member.CheckAddressee(req.Addressee); err != nil {
 		return kv.Inventory{}, err
 	}
-	return a.Loop().Inventory(ctx, req.Group, req.Whole)
+	return a.Loop().Inventory(ctx, req.Group, req.Whole, req.Ledger)
 }
 
 type abandonment struct {

@@ -49,6 +49,9 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 	if p.survey, err = takeSurvey(ctx, a, addr); err != nil {
 		return nil, err
 	}
+	if p.backup != nil {
+		p.survey.wanted = p.backup.Counterparts(p.survey.newest.Cluster)
+	}
 	if err := p.survey.takeInventories(ctx, a); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/pause"
 )
 
@@ -30,6 +31,7 @@ const (
 func (p *Plan) Run(ctx context.Context) error {
 	err := p.refound(ctx)
 	if err == nil && len(p.refilled) > 0 {
+		p.backup.Learn(p.survey.newest.Cluster, p.ledgers())
 		err = p.backup.Into(ctx, p.admin, p.addr, p.table, p.refilled, p.filled)
 	}
 	if err != nil {
@@ -114,12 +116,24 @@ func (p *Plan) fitting(g placement.GroupID) kv.Fitting {
 	f := kv.Fitting{Slots: p.table, Settled: p.settled}
 	if slices.Contains(p.refilled, g) {
 		f.Backup, f.Kept = p.backup.ID(), p.kept[g]
+		f.Outcomes = p.backup.Awaited(p.survey.newest.Cluster, g, p.ledgers())
 	} else if slices.Contains(p.reclosed, g) {
 		f.Backup = p.restore.backup
 	} else {
 		f.Record = p.restore.recordFor(p.survey.inventories[g])
 	}
 	return f
+}
+
+// ledgers returns what the logs that go on have of the writes that were under way in the backups (F13).
+func (p *Plan) ledgers() backup.Ledgers {
+	ledgers := backup.Ledgers{}
+	for i, in := range p.survey.inventories {
+		if g := placement.GroupID(i); in != nil && in.Ledger != nil && (p.kept[g] != nil || !slices.Contains(p.loss.Groups, g)) {
+			ledgers[g] = in.Ledger
+		}
+	}
+	return ledgers
 }
 
 // checkSameSlots makes sure that the plan still fits a group's newest log. A leader that has lost its majority may add entries, and then give them up.

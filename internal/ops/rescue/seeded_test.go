@@ -342,6 +342,7 @@ func (s *story) survey() *survey {
 	found := &survey{
 		heard: &cluster.Overview{Slots: s.newest().Slots}, newest: s.newest(), versions: map[placement.NodeID]uint64{1: 1, 2: 1, 3: 1},
 		replicas: map[placement.GroupID][]group.Survivor{}, inventories: make([]*kv.Inventory, len(s.groups)),
+		told: EmptyLogs{Refill: []int{1, 2, 3, 4}}, // No story adds a group after its restore.
 	}
 	voters := membership.Config{Index: 1, Voters: []membership.ID{membership.Founder(1), membership.Founder(8), membership.Founder(9)}}
 	for id := range placement.GroupID(len(s.groups)) {

@@ -35,6 +35,7 @@ type survey struct {
 	silentSince time.Time       // The nodes that are down have been so at least since then.
 	inventories []*kv.Inventory // by GroupID, once they have been taken; nil for a group with no log
 	told        EmptyLogs
+	wanted      map[placement.GroupID][][]byte // the items of each ledger that its inventory is to have
 }
 
 // takeSurvey fails unless every node either answers, or is down for the cluster too (F1).
@@ -190,7 +191,7 @@ func (s *survey) askInventory(ctx context.Context, a admin.Admin, g placement.Gr
 
 func (s *survey) askReplica(ctx context.Context, a admin.Admin, g placement.GroupID, node placement.NodeID) (in *kv.Inventory, err error) {
 	a.Timeout = copyPatience
-	err = a.Call(ctx, s.addrOf(node), "inventory", inventoryRequest{cluster.Addressee{Cluster: s.newest.Cluster, Node: node}, g, !s.commits(g)}, &in)
+	err = a.Call(ctx, s.addrOf(node), "inventory", inventoryRequest{cluster.Addressee{Cluster: s.newest.Cluster, Node: node}, g, !s.commits(g), s.wanted[g]}, &in)
 	return in, err
 }
 
