@@ -15,12 +15,13 @@ import (
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/fault"
 )
 
 // B971. A whole cell dies in the midst of journeys. Some have their loans in its salvaged backup, and others their outcomes.
 func TestJourneysThatWereUnderWayInASalvagedCellStayWhole(t *testing.T) {
 	t.Parallel()
-	c := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: groups})
+	c := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: groups, Prepare: e2e.WithFaults})
 	kept, lost := cellOf(t, c, true)
 	var tags [2]string
 	for _, key := range e2e.KeysOfGroups(groups) {
@@ -29,6 +30,9 @@ func TestJourneysThatWereUnderWayInASalvagedCellStayWhole(t *testing.T) {
 		} else {
 			tags[1] = key
 		}
+	}
+	for _, n := range c.Nodes { // A journey then spends most of its time between the cells.
+		e2e.NoError(t, n.Suffer(fault.Conditions{Delay: 20 * time.Millisecond}))
 	}
 	keyOf := func(journey, leg int) string { return fmt.Sprintf("{%s}%d", tags[(journey+leg)%2], journey) }
 	ctx, stop := context.WithCancel(t.Context())
@@ -44,7 +48,7 @@ func TestJourneysThatWereUnderWayInASalvagedCellStayWhole(t *testing.T) {
 				} else {
 					at = (at + 1) % len(c.Nodes)
 				}
-				time.Sleep(time.Duration(j) * time.Millisecond / 8) // so that they are not all at one step
+				time.Sleep(time.Duration(j) * time.Millisecond) // so that they are not all at one step
 			}
 		})
 	}
