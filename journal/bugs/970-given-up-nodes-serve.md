@@ -18,4 +18,10 @@ The first version held back the replicas' messages instead, so that the election
 The three have the same disks and get the same messages in both, so they act alike, and in the second they must serve. Any longer wait only moves the line, which is now at answers that take over 1.5 s.
 To wait for a vouch whenever a bare majority starts would give up that promise, and three that had only been paused or cut off would still serve.
 
+**An attempt to refuse instead.** A build whose roll call waited for every peer, or for one that was past its own, did end the second sale. But four of five nodes that were restarted together then did not serve in 20 s, and never would have.
+That is an ordinary power cut with one dead machine, in which the majority must serve within 5 s, so the build was not kept. No weaker rule is enough, since a recovery may give up four nodes of five, or a whole cell.
+To wait only after a long stop does not tell the two runs apart either, as both can have one.
+
+Three nodes that were really powered off, as the command demands, do not serve: they have lost their witnesses, and three suspects are no quorum. The script passes if it drops those. So the bug needs three whose machines stayed on, or four or more, or a wrong vouch.
+
 **Tests:** `TestANodeAsksWhetherItWasGivenUpBeforeItServes`. `open.TestGivenUpNodesServe` shows the cut, and is marked as expected to fail.
