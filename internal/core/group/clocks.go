@@ -32,8 +32,8 @@ func (g *Group) clocksFor(req *Request) command.Clocks {
 	return c.Clocks
 }
 
-// wallSlackMillis is how far from the others' a leader's clock may seem to be, and still be believed. Theirs are known only roughly.
-const wallSlackMillis = 250
+// wallSlackMillis is how far from the others' a leader's clock may seem to be, and still be believed. A hold with EXAT can end this much early.
+const wallSlackMillis = 20
 
 func (g *Group) ownWall() int64 { return g.host.Health(g.host.Self()).Wall }
 

@@ -107,3 +107,14 @@ func TestANewLeadersTimeIsLaterThanTheLastOnes(t *testing.T) {
 		r.expect(0 < step && step <= 1000, "after a leader that was %d ms ahead, it moved by %d µs", ahead, step)
 	}
 }
+
+// B1363.
+func TestALeadersClockThatIsALittleAheadEndsNoHoldEarly(t *testing.T) {
+	r := newRig(t, false)
+	r.walls, r.now = [5]int64{0, rightWall + 200, rightWall, rightWall}, r.now+1
+	r.submit(commandtest.Batch("set", "k", "held", "pxat", rightWall+1000))
+	r.Flush()
+	r.acknowledge()
+	left := r.submit(commandtest.Batch("pttl", "k")).Reply.First().Int
+	r.expect(left >= 999, "the hold ends %d ms early", 1000-left)
+}

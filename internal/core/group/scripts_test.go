@@ -30,9 +30,9 @@ func (r *rig) eval(takes time.Duration) *Request {
 }
 
 func TestAScriptGoesByTheLeadersClockUnlessTheOthersOutvoteIt(t *testing.T) {
-	for own, want := range map[int64]string{10_100: "10", 3_600_000: "9", 1000: "9"} {
+	for own, want := range map[int64]string{10_005: "10", 10_100: "9", 3_600_000: "9", 1000: "9"} {
 		r := newRig(t, false)
-		r.walls, r.now = [5]int64{0, own, 9900, 9900}, r.now+1
+		r.walls, r.now = [5]int64{0, own, 9990, 9990}, r.now+1
 		got := r.eval(0).Reply.First().Bytes
 		r.expect(string(got) == want, "with the leader's clock at %d ms, a script saw %s s", own, got)
 	}
