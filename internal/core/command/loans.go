@@ -15,23 +15,33 @@ type Lock struct {
 	age     Age
 	endedAt time.Duration // The log time at which the leader decided to end it, or 0.
 
-	lends int           // So many wait for it.
-	pace  time.Duration // The latest loans of its keys took about this long each, if they came one right after another.
+	lends int // So many wait for it.
+	pace  pace
+}
+
+// A pace is how long the latest loans of a key took, if they came one right after another.
+type pace struct {
+	each, last time.Duration
+	loans      int
 }
 
 const (
 	// lendsMin may always wait for a key. More may if they can expect it within crowdedAfter, which leaves a resent request time to end.
-	lendsMin     = 64
+	lendsMin     = 4
 	crowdedAfter = 600 * time.Millisecond
 )
 
 func (l *Lock) crowded() bool {
-	return l.lends >= lendsMin && time.Duration(l.lends)*l.pace > crowdedAfter
+	return l.lends >= lendsMin && time.Duration(l.lends)*l.pace.each > crowdedAfter
 }
 
-// nextPace is for the loan that follows one which has ended. A single slow one counts for little.
-func (l *loan) nextPace() time.Duration {
-	return (3*l.pace + min(l.endedAt-l.stamp, 2*l.pace+10*time.Millisecond)) / 4
+// after takes in one more loan. A single slow one counts for little, but the first two are enough to judge a crowd that has come at once.
+func (p pace) after(took time.Duration) pace {
+	each := min(took, p.last)
+	if p.loans >= 2 {
+		each = (3*p.each + min(took, 2*p.last)) / 4
+	}
+	return pace{each, took, p.loans + 1}
 }
 
 // An Age is when a batch first came to its home. The lower is the older.
@@ -124,7 +134,9 @@ func (ls *loans) add(l *loan) {
 	ls.all, ls.open[l.attempt], ls.reserved = append(ls.all, l), l, ls.reserved+l.reserved
 	for _, k := range l.keys {
 		if last := ls.byKey[string(k.key)]; last != nil {
-			l.pace = max(l.pace, last.nextPace())
+			if p := last.pace.after(last.endedAt - last.stamp); p.each >= l.pace.each {
+				l.pace = p
+			}
 		}
 		ls.byKey[string(k.key)] = l
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -23,11 +24,53 @@ func TestACrowdThatOneKeyCannotServeInTimeIsTurnedAwayEarly(t *testing.T) {
 		w.kept = nil
 		w.deliver(returns...)
 		if w.settle(); tick == 10 {
-			w.B.ended(Contended, crowd[80:]...)
+			w.B.ended(Contended, crowd[45:]...)
 		}
 	}
-	w.B.ended(Done, crowd[:64]...)
+	w.B.ended(Done, crowd[:30]...) // These can be served within 600 ms.
 	w.endsClean()
+}
+
+// B923. Each loan takes 100 ms, so there is time for fewer than 18.
+func TestACrowdIsTurnedAwayEarlyWhereLoansAreSlow(t *testing.T) {
+	w := newTrio(t)
+	w.keep(command.Return)
+	var crowd []*Request
+	for i := range 60 {
+		crowd = append(crowd, w.send(fmt.Sprintf("mset {b}%d 1 c 1", i)))
+	}
+	for loan := range 10 {
+		w.pass(100 * time.Millisecond)
+		returns := w.kept
+		w.kept = nil
+		w.deliver(returns...)
+		if w.settle(); loan == 2 {
+			w.B.ended(Contended, crowd[10:]...)
+		}
+	}
+	w.B.ended(Done, crowd[:8]...)
+	w.endsClean()
+}
+
+func TestOneSlowLoanTurnsNobodyAway(t *testing.T) {
+	for slow := range 4 {
+		w := newTrio(t)
+		w.keep(command.Return)
+		var crowd []*Request
+		for i := range 20 {
+			crowd = append(crowd, w.send(fmt.Sprintf("mset {b}%d 1 c 1", i)))
+		}
+		for loan := range crowd {
+			if w.pass(consensus.TickInterval); loan == slow {
+				w.pass(time.Second)
+			}
+			returns := w.kept
+			w.kept = nil
+			w.deliver(returns...)
+			w.settle()
+		}
+		w.B.ended(Done, crowd...)
+	}
 }
 
 func TestALongWaitForALoanDoesNotMakeAGroupLookStopped(t *testing.T) {
