@@ -24,6 +24,7 @@ const (
 	stepTimeout    = 5 * time.Second
 	stepPause      = 50 * time.Millisecond // This follows a step or a copy that has failed.
 	noRoomPause    = time.Second
+	routeWaitMax   = 500 * time.Millisecond
 	stepBytesMax   = 16 << 20
 	smallStepBytes = 16 << 10
 )
@@ -209,5 +210,17 @@ func (m *Member) takeStep(ctx context.Context, step command.Step) stepAnswer {
 	if m.View().Map.Version < step.Version || m.submit(ctx, req) != nil {
 		return stepAnswer{}
 	}
-	return stepAnswer{Verdict: handoff.AnswerTo(req).Verdict, Leader: req.Leader}
+	verdict := handoff.AnswerTo(req).Verdict
+	if step.Name == command.Take && verdict == command.Agreed {
+		m.awaitRoute(ctx, step.Handoff)
+	}
+	return stepAnswer{Verdict: verdict, Leader: req.Leader}
+}
+
+// awaitRoute holds back the answer to a Take, on which the giver sends its clients here, until this node would not send them back.
+func (m *Member) awaitRoute(ctx context.Context, h placement.Handoff) {
+	ctx, cancel := context.WithTimeout(ctx, routeWaitMax)
+	defer cancel()
+	for m.View().Slots.GroupOf(h.First) == h.Group && pause.For(ctx, time.Millisecond) {
+	}
 }

@@ -7,6 +7,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
@@ -23,6 +24,8 @@ const (
 	// unevenFor is how long load must stay uneven before a leader is moved. It
 	// outlasts two measurements, as nodes do not all take theirs at once.
 	unevenFor = 2*view.LoadWindow + time.Second
+	// sizesWithin is the time in which a group that has a majority serves again, and so reports its size.
+	sizesWithin = 5 * time.Second
 )
 
 // A Host is the node around a controller.
@@ -36,8 +39,9 @@ type Host interface {
 
 // A Controller and its updates are for one goroutine at a time.
 type Controller struct {
-	host   Host
-	stored []byte // the map as last read or written, already offered
+	host    Host
+	started time.Duration
+	stored  []byte // the map as last read or written, already offered
 	steering
 }
 
@@ -46,6 +50,7 @@ type steering struct {
 	newcomers      int
 	newcomersSince time.Duration
 	mixed          bool // a round has found nothing to gain by mixing the cells again
+	unsized        bool // see awaitsSizes
 	uneven         bool
 	unevenSince    time.Duration
 	absences       absences
@@ -61,7 +66,7 @@ type knowledge struct {
 }
 
 // New returns a node's controller.
-func New(host Host) *Controller { return &Controller{host: host} }
+func New(host Host) *Controller { return &Controller{host: host, started: host.Now()} }
 
 // Round returns the next step of steering, or nil if another node leads the meta group.
 func (c *Controller) Round() *Update {
@@ -77,11 +82,20 @@ func (c *Controller) Round() *Update {
 		c.steer(next, known)
 		changed := !next.SamePlaces(known.news.Map)
 		c.busy, c.content = changed || next.Moving() > 0 || len(next.Handoffs) > 0, known
-		if changed || c.newcomers > 0 || c.uneven || len(c.strains) > 0 || c.absences.counting() {
+		if changed || c.newcomers > 0 || c.uneven || len(c.strains) > 0 || c.absences.counting() || c.unsized {
 			c.content = knowledge{}
 		}
 		return nil
 	})
+}
+
+// awaitsSizes reports whether a node that has just started may take a group for empty, only because that has yet to elect a leader.
+func (c *Controller) awaitsSizes(known knowledge) bool {
+	if c.host.Now()-c.started >= sizesWithin {
+		return false
+	}
+	leads := known.news.Leads()
+	return slices.ContainsFunc(known.news.Map.Slots.Ranges(), func(r placement.SlotRange) bool { return known.view.Peer(leads[r.Group].Node).Down })
 }
 
 // Rest is how long to wait before the next Round.
@@ -106,8 +120,12 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 	}
 	next.FinishMoves(seen)
 	next.FinishHandoffs(seen)
-	steerSplit(next, known, leads)
-	c.absences.judge(next, v, now)
+	if c.unsized = c.awaitsSizes(known); !c.unsized {
+		steerSplit(next, known, leads)
+	}
+	if c.absences.judge(next, v, now); c.unsized {
+		return
+	}
 	if n := next.Newcomers(); n != c.newcomers {
 		c.newcomers, c.newcomersSince = n, now
 	} else if n > 0 && now-c.newcomersSince >= newcomersQuiet {

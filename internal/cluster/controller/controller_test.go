@@ -27,6 +27,7 @@ type node struct {
 func newNode(m *placement.Map, meta *kv.State) *node {
 	n := &node{meta: meta, heard: &news.News{Map: m}}
 	n.Controller = New(n)
+	n.started = -sizesWithin // It has been up for a while.
 	return n
 }
 
@@ -192,5 +193,21 @@ func TestASingleNodeTakesInNoOther(t *testing.T) {
 	u := n.run(n.Request(joining("n2")))
 	if u.Err != (Refusal{errSingleForLife}) || !n.heard.Map.Sole() {
 		t.Errorf("it says %v, and has the nodes %v", u.Err, n.heard.Map.Nodes)
+	}
+}
+
+// B1369.
+func TestANodeThatHasJustStartedMovesNoGroupBeforeItHearsOfTheirSizes(t *testing.T) {
+	n := newNode(fiveNodes(t), kv.New())
+	n.Controller = New(n)
+	n.run(n.Request(joining("n6")))
+	for ; n.now < 5*time.Second; n.now += time.Second {
+		if n.run(n.Round()).Map.Moving() > 0 {
+			t.Fatalf("after %v, it moved groups that it took for empty", n.now)
+		}
+	}
+	n.run(n.Round())
+	if n.now += newcomersQuiet; n.run(n.Round()).Map.Moving() == 0 {
+		t.Error("groups that stay silent hold it up for good")
 	}
 }

@@ -89,6 +89,9 @@ func (w *Watcher) nextView(replicas []group.Status) *placement.View {
 		if r.Leader != 0 && r.Term >= w.heard[r.Group].Term {
 			v.Leaders[r.Group] = r.Leader
 		}
+		if v.Peer(w.heard[r.Group].Node).Down { // A node that has just started remembers no size.
+			v.Bytes[r.Group] = max(v.Bytes[r.Group], r.Bytes)
+		}
 	}
 	// In place of a leader that is down, any live member will do: it holds a
 	// request through the election, and then redirects it. But without a majority

@@ -85,3 +85,16 @@ func TestAGroupKeepsItsSizeBetweenLeaders(t *testing.T) {
 		}
 	}
 }
+
+// B1369.
+func TestANodeThatHasJustStartedKnowsTheSizesOfItsOwnGroups(t *testing.T) {
+	m, err := placement.Found("c", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var own group.Status
+	own.Group, own.Bytes = 1, 900
+	if v, _ := NewWatcher(placement.NewView(m, 1)).Look(&news.News{Map: m}, []group.Status{own}, 0); v.Bytes[1] != 900 {
+		t.Errorf("the group has %d bytes", v.Bytes[1])
+	}
+}
