@@ -97,7 +97,7 @@ func (m machine) Apply(entries consensus.Entries) {
 	for at, entry := range entries.All() {
 		m.apply(at.Term, entry)
 		if kv.AsksForDigest(entry) {
-			m.beginHashing(at)
+			m.beginHashing(at, entry)
 		}
 	}
 	m.Measure()

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"io"
 	"math"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -18,6 +20,9 @@ import (
 const (
 	digestsMax        = 32  // These are kept, which is a few rounds' worth.
 	resendDigestTicks = 500 // A digest may be lost on its way.
+
+	// Retry records from before release 1.0 may differ between replicas, so a leader compares records only once all are its own.
+	recordLifeMax = 2*kv.RetryWindowMillis*time.Millisecond + time.Second
 )
 
 // A Verdict says how a replica's state compared with the others', in the latest round that had a result.
@@ -41,7 +46,8 @@ type Comparison struct {
 
 // A Hashing is a state that is being hashed.
 type Hashing struct {
-	State *kv.Loan
+	State io.WriterTo
+	loan  *kv.Loan
 	of    *Group
 	at    consensus.Position
 }
@@ -81,7 +87,7 @@ func (g *Group) round(at, period time.Duration) int64 {
 func (g *Group) askForDigest() {
 	g.propose()
 	if g.reign.askedAt = g.logTime(); len(g.replica.Config().Voters) > 1 && !g.replica.Stalled() {
-		g.reign.overlay.AskForDigest(g.reign.askedAt)
+		g.reign.overlay.AskForDigest(g.reign.askedAt, g.host.Level() >= format.Second && g.reign.askedAt > g.reign.beganAt+recordLifeMax)
 		g.propose()
 	}
 }
@@ -99,19 +105,20 @@ func (g *Group) anyAsksForDigest(entries consensus.Entries) bool {
 }
 
 // beginHashing is for the moment at which an entry that asks for a digest has been applied.
-func (g *Group) beginHashing(at consensus.Position) {
+func (g *Group) beginHashing(at consensus.Position, entry []byte) {
 	if !g.digests.hashing {
-		g.digests.hashing, g.digests.toHash = true, &Hashing{g.state.Lend(nil), g, at}
+		loan := g.state.Lend(nil)
+		g.digests.hashing, g.digests.toHash = true, &Hashing{loan.Compared(entry), loan, g, at}
 	}
 }
 
 // Abandon leaves the replica out of this round.
 func (h *Hashing) Abandon() {
 	h.of.digests.hashing = false
-	h.of.EndLoan(h.State)
+	h.of.EndLoan(h.loan)
 }
 
-// Finish takes the hash of State.Compared.
+// Finish takes the hash of State.
 func (h *Hashing) Finish(sum uint64) {
 	h.Abandon()
 	g := h.of

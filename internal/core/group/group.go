@@ -90,6 +90,7 @@ type reign struct {
 	clockOffset time.Duration // log time less the monotonic clock
 	appliedAt   time.Duration // its latest entry
 	askedAt     time.Duration // for a digest, in log time
+	beganAt     time.Duration // in log time
 
 	overlay *kv.Overlay
 	runner  command.Runner
@@ -297,7 +298,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	if g.state.Expiring() > 0 {
 		unstamped = min(g.replica.Lull(), kv.TickGapExpiring)
 	}
-	g.reign = &reign{term: term, clockOffset: overlay.Sealed() + unstamped - g.host.Now(), askedAt: overlay.Sealed(), overlay: overlay, overranAt: never}
+	g.reign = &reign{term: term, clockOffset: overlay.Sealed() + unstamped - g.host.Now(), askedAt: overlay.Sealed(), beganAt: overlay.Sealed(), overlay: overlay, overranAt: never}
 	leadership := siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group())))
 	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
 	g.reign.runner.Lead(leadership)

@@ -19,7 +19,7 @@ import (
 func (p *process) Hash(hashing *group.Hashing) {
 	p.unpaused(p.sim.upTo(oneOf(p.sim.dice, 10*ms, 10*ms, 400*ms)), func() {
 		hash := xxhash.New()
-		_, _ = hashing.State.Compared().WriteTo(hash) // A hash never fails.
+		_, _ = hashing.State.WriteTo(hash) // A hash never fails.
 		p.input(func() { p.engine.Hashed(hashing, hash.Sum64()) })
 	})
 }

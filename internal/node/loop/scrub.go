@@ -51,7 +51,7 @@ func (h pacedHash) Write(p []byte) (int, error) {
 func (w world) Hash(hashing *group.Hashing) {
 	w.workers.Go(func() {
 		h := pacedHash{xxhash.New(), w.newPace(hashBytesPerSecond)}
-		if _, err := hashing.State.Compared().WriteTo(h); err == nil { // or the node is stopping
+		if _, err := hashing.State.WriteTo(h); err == nil { // or the node is stopping
 			w.inbox.addEvent(func(e *engine.Engine) { e.Hashed(hashing, h.Sum64()) })
 		}
 	})
