@@ -209,3 +209,8 @@ func (c *Call) beginEra() {
 		}
 	})
 }
+
+// Reported is for a batch that has an Outcome. It reports whether a lender's feed may get an entry from that.
+func (b *Borrowing) Reported() bool {
+	return slices.ContainsFunc(b.keys, func(k *wantedKey) bool { return k.part != nil && k.feeds > 0 && len(k.part.carrier.effects) > 0 })
+}

@@ -61,7 +61,7 @@ func TestAReadOfAFeedAndOfAnotherGroupSeesAllOfAWriteOrNone(t *testing.T) {
 	w.keep(command.Peek, command.Return)
 	read := w.send("xlen {c}feed; exists b")
 	w.pass(consensus.TickInterval)
-	w.play("mset b 1 {c}seat 1", "OK")
+	w.playLate("mset b 1 {c}seat 1", "OK")
 	w.keep(command.Return)
 	w.deliver(w.kept[0])
 	w.settle()

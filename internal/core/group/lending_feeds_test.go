@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestAFeedIsTheSameWhicheverGroupIsTheHome(t *testing.T) {
@@ -87,4 +88,43 @@ func TestAFeedHasEachValueThatAnMSETGivesAKey(t *testing.T) {
 		w := newTrio(t)
 		w.play("feed {c}feed prefix {c}s", "OK", "mset b 1 {c}s1 1 "+between+" {c}s1 3", "OK", "xlen {c}feed", "3")
 	}
+}
+
+// B1374.
+func TestAWriteAcrossGroupsIsInItsFeedsBeforeItIsAnswered(t *testing.T) {
+	w := newTrio(t)
+	w.play("feed {c}log prefix {c}seat", "OK")
+	w.keep(command.Return)
+	w.play("mset b 1 {c}unreported 1", "OK")
+	journey := w.send("mset b 1 {c}seat1 sold")
+	w.pass(100 * time.Millisecond)
+	w.waiting(journey)
+	w.release()
+	w.replied(journey, "OK")
+	w.endsClean()
+}
+
+func TestAWriteThatWaitsForItsFeedIsDoneWhateverFails(t *testing.T) {
+	for _, fail := range []func(*trio){func(w *trio) { w.B.depose() }, func(w *trio) { w.B.Close() }, func(w *trio) { w.pass(command.GiveWayMax) }} {
+		w := newTrio(t)
+		w.play("feed {c}log prefix {c}seat", "OK")
+		w.keep(command.Return)
+		journey := w.send("mset b 1 {c}seat1 sold")
+		fail(w)
+		w.replied(journey, "OK")
+	}
+}
+
+func TestAFeedKeepsItsOrderThroughASlowReturn(t *testing.T) {
+	known.Bug(t, 1373, "the later write comes first")
+	w := newTrio(t)
+	w.play("feed {c}log prefix {c}seat", "OK")
+	w.keep(command.Return)
+	w.send("mset b 1 {c}seat1 sold")
+	w.pass(time.Second)
+	w.play("get b", "'1'")
+	w.send("set {c}seat2 sold")
+	w.release()
+	first := shown(&w.send("xrange {c}log - + count 1").Reply)
+	w.C.expect(strings.Contains(first, "seat1"), "the later write comes first: %s", first)
 }

@@ -21,6 +21,7 @@ func (g *Group) Receive(l *command.Letter) {
 	case l.Kind == command.Returned:
 		if d := r.deliveryOf(l.Attempt); d != nil {
 			d.Returns = slices.DeleteFunc(d.Returns, func(sent *command.Letter) bool { return sent.To == l.From && sent.Attempt == l.Attempt })
+			g.answerReported(d)
 		}
 	case !own:
 	case l.Kind == command.Receipt:
@@ -131,6 +132,7 @@ func (g *Group) repost(letters ...*command.Letter) {
 type delivery struct {
 	*command.Outcome
 	stamp, resendAt time.Duration
+	request         *Request // See awaitsReport.
 }
 
 // returnsEvery is how often a Return is sent again.
@@ -146,7 +148,11 @@ func (r *reign) deliveryOf(attempt command.Attempt) *delivery {
 // conclude is for a request that spans slots, and whose draft is about to be admitted.
 func (g *Group) conclude(req *Request, draft *kv.Draft) {
 	if o := req.Borrowing.Conclude(draft); o != nil {
-		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o, stamp: draft.Now()})
+		d := &delivery{Outcome: o, stamp: draft.Now()}
+		if req.Borrowing.Reported() {
+			req.attempt.reported = d
+		}
+		g.reign.outcomes = append(g.reign.outcomes, d)
 		g.reign.unsent++
 		g.advance(req.attempt, idle)
 	} else if req.attempt.stage == ready {
@@ -177,7 +183,7 @@ func (g *Group) tickLending() {
 	g.releaseHeld()
 	g.tickAttempts()
 	for _, d := range r.outcomes[:len(r.outcomes)-r.unsent] {
-		if d.resendAt <= now {
+		if g.answerReported(d); d.resendAt <= now {
 			d.resendAt = now + returnsEvery
 			g.repost(d.Returns...)
 		}

@@ -4,8 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // The ledger also logs in as a user who may only read.
@@ -30,4 +32,16 @@ func TestAFullNodeReportsDeletesAndExpiries(t *testing.T) {
 	send(t, store, "DEL", "{t}:a")
 	l.await("set {t}:a, set {t}:b, expired {t}:b, del {t}:a")
 	l.kill()
+}
+
+func TestFeedsThatAreDeclaredTogetherDoNotFillANode(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1367, "both feeds found room")
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Flags: []string{"--memory-bytes", "16MiB"}})
+	feed := func(name string) []string { return []string{"FEED", name, "PREFIX", "{t}seat", "MAXBYTES", "10000000"} }
+	both := client.Command{Kind: client.Transaction, Keys: []string{"{t}a", "{t}b"}, Queued: [][]string{feed("{t}a"), feed("{t}b")}}
+	result := e2e.DialStore(t, c, c.ClientOptions()).Do(t.Context(), both)
+	if e2e.NoError(t, result.Err); result.Reply.Items[1].Err == nil {
+		t.Error("both feeds found room, though they need more than the node has")
+	}
 }
