@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -87,11 +88,17 @@ func (im Import) Run(ctx context.Context) (Result, error) {
 	}
 	if err == nil && !im.DryRun {
 		if err = r.pass(ctx, "copied", first, job.create); err == nil {
-			before, err = r.awaitReplication(ctx, first)
+			before, err = r.awaitReplication(ctx)
 		}
+	}
+	if err == nil && !maps.Equal(before.origins, first.origins) { // The check would take older values for changes.
+		err = errRestarted
 	}
 	if err == nil {
 		err = r.pass(ctx, "checked", before, job.check)
+	}
+	if err == nil && !im.DryRun { // Otherwise the master's writes during the check could go unmentioned.
+		_, err = r.awaitReplication(ctx)
 	}
 	if err == nil { // Only the sweep deletes, and it must not take a key that was evicted, lost or moved for one that was deleted.
 		_, err = r.surveySince(ctx, first, before)
@@ -120,7 +127,7 @@ func (r *run) surveySince(ctx context.Context, first, beforeCheck survey) (surve
 	case err != nil:
 	case !slices.Equal(v.slots, beforeCheck.slots):
 		err = errResharded
-	case v.hasRestartedSince(first) || v.hasRestartedSince(beforeCheck):
+	case !maps.Equal(v.origins, first.origins):
 		err = errRestarted
 	case v.evictions != first.evictions:
 		err = errEvicted
@@ -128,11 +135,15 @@ func (r *run) surveySince(ctx context.Context, first, beforeCheck survey) (surve
 	return v, err
 }
 
-// awaitReplication surveys the source until it has heard from its master, if it has one. A replica takes a minute
+// awaitReplication surveys the source until it next hears from its master, if it has one. A replica takes a minute
 // to notice that its link has gone silent, while even an idle master sends it something every 10 s.
-func (r *run) awaitReplication(ctx context.Context, first survey) (survey, error) {
+func (r *run) awaitReplication(ctx context.Context) (survey, error) {
+	first, err := r.survey(ctx)
+	if err != nil || first.replicaOffset == "" {
+		return first, err
+	}
 	for deadline := time.Now().Add(sourcePatience); time.Now().Before(deadline); pause.For(ctx, 250*time.Millisecond) {
-		if v, err := r.survey(ctx); err != nil || v.replicaOffset == "" || v.replicaOffset != first.replicaOffset {
+		if v, err := r.survey(ctx); err != nil || v.replicaOffset != first.replicaOffset {
 			return v, err
 		}
 	}

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -13,11 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -26,7 +22,7 @@ const sourcePatience = 30 * time.Second
 
 var errStaleReplica = errors.New("the source is a replica that does not hear from its master, so its keys may be old; mend that link, or import from the master")
 
-var errRestarted = errors.New("the source has restarted meanwhile, and may have lost keys; their copies have stayed, but --prune would now delete them; check the source's data, and import again")
+var errRestarted = errors.New("the source or its master has restarted or been replaced meanwhile, and may have lost keys; their copies have stayed, but --prune would now delete them; check the source's data, and import again")
 
 // A Source says how to reach a Redis or a Valkey, or any node of a cluster of them.
 type Source struct {
@@ -68,7 +64,28 @@ type shard struct {
 	addr     string
 	database int
 	keys     int64
-	process  string // If it is set, the server must still have this run_id.
+	origin   origin // If it is set, the server must still have it.
+}
+
+// An origin changes whenever a server's keys may have been replaced by older ones, or by none.
+type origin struct {
+	process  string // This is its run_id.
+	upstream string // This is the replication id of its master, if it has one.
+}
+
+func originIn(info string) origin { return origin{fieldIn(info, "run_id"), upstreamIn(info)} }
+
+func upstreamIn(info string) string {
+	if fieldIn(info, "role") != "slave" { // A master's own id changes when its first replica comes.
+		return ""
+	}
+	return fieldIn(info, "master_replid")
+}
+
+func fieldIn(info, name string) string {
+	_, rest, _ := strings.Cut(info, "\n"+name+":")
+	value, _, _ := strings.Cut(rest, "\r")
+	return value
 }
 
 type slotRange struct {
@@ -80,7 +97,7 @@ type slotRange struct {
 type survey struct {
 	shards        []shard
 	slots         []slotRange       // Only a cluster has any.
-	processes     map[string]string // This is the run_id of each master.
+	origins       map[string]origin // This has each master's.
 	changes       string            // This differs after a write.
 	version       int               // This is the oldest master's major version.
 	hasFunctions  bool
@@ -96,7 +113,7 @@ func (s Source) survey(ctx context.Context) (v survey, _ error) {
 		return v, err
 	}
 	defer first.close()
-	v.spareBytes, v.processes = noLimit, map[string]string{}
+	v.spareBytes, v.origins = noLimit, map[string]origin{}
 	masters := map[string]bool{}
 	replies, err := first.do(ctx, "", words{"CLUSTER", "SLOTS"}, words{"INFO", "cluster"})
 	if err != nil {
@@ -141,12 +158,12 @@ func (v *survey) addMaster(ctx context.Context, s Source, addr string) error {
 	}
 	v.hasFunctions = v.hasFunctions || len(replies[1].Items) > 0
 	v.fieldsExpire = v.fieldsExpire || !strings.Contains(replies[2].Text, "unknown command")
-	v.processes[addr] = processIn(info.Text)
+	v.origins[addr] = originIn(info.Text)
 	fields := map[string]string{}
 	for line := range strings.FieldsSeq(info.Text) {
 		name, value, _ := strings.Cut(line, ":")
 		fields[name] = value
-		found, version := shard{addr: addr, process: v.processes[addr]}, 0
+		found, version := shard{addr: addr, origin: v.origins[addr]}, 0
 		if _, err := fmt.Sscanf(line, "db%d:keys=%d", &found.database, &found.keys); err == nil {
 			v.shards = append(v.shards, found)
 		} else if _, err := fmt.Sscanf(line, "redis_version:%d", &version); err == nil {
@@ -170,165 +187,4 @@ func (v *survey) addMaster(ctx context.Context, s Source, addr string) error {
 		return errStaleReplica
 	}
 	return nil
-}
-
-func (v survey) hasRestartedSince(earlier survey) bool {
-	for addr, process := range v.processes {
-		if was, known := earlier.processes[addr]; known && was != process {
-			return true
-		}
-	}
-	return false
-}
-
-func processIn(info string) string {
-	_, rest, _ := strings.Cut(info, "\nrun_id:")
-	id, _, _ := strings.Cut(rest, "\r")
-	return id
-}
-
-// A pipe is a connection to a shard, on which the commands of many goroutines are pipelined.
-type pipe struct {
-	asked  chan *question
-	broken context.Context // Its cause says why.
-	close  func()
-}
-
-type question struct {
-	commands []words
-	replies  []resp.Value
-	answered chan struct{}
-}
-
-func (s Source) open(ctx context.Context, at shard) (*pipe, error) {
-	dialing, cancel := context.WithTimeout(ctx, sourcePatience)
-	defer cancel()
-	conn, err := resp.Dialer{TLS: s.TLS}.Dial(dialing, at.addr)
-	if err != nil {
-		return nil, fmt.Errorf("cannot reach the source at %s: %w", at.addr, err)
-	}
-	if s.Password != "" {
-		_, err = conn.Do(dialing, slices.DeleteFunc(words{"AUTH", s.Username, s.Password}, func(w string) bool { return w == "" })...)
-	}
-	if err == nil && at.process != "" { // A later restart breaks the connection.
-		var info resp.Value
-		if info, err = conn.Do(dialing, "INFO"); err == nil && processIn(info.Text) != at.process {
-			conn.Close()
-			return nil, errRestarted
-		}
-	}
-	if err == nil && at.database != 0 {
-		_, err = conn.Do(dialing, "SELECT", strconv.Itoa(at.database))
-	}
-	if err != nil {
-		conn.Close()
-		return nil, fmt.Errorf("the source at %s: %w", at.addr, err)
-	}
-	conn.Replies.StringBytesMax = command.ValueBytesMax + 1 // That is enough to refuse its key.
-	broken, breakOff := context.WithCancelCause(ctx)
-	context.AfterFunc(broken, func() { conn.Close() })
-	p := &pipe{make(chan *question, workers), broken, func() { breakOff(net.ErrClosed) }}
-	sent := make(chan *question, workers+1) // Each worker, and the scan, asks one question at a time.
-	for _, half := range []func(*resp.Conn, chan *question) error{p.send, p.receive} {
-		go func() { breakOff(fmt.Errorf("lost the source at %s: %w", at.addr, half(conn, sent))) }()
-	}
-	return p, nil
-}
-
-func (p *pipe) send(conn *resp.Conn, sent chan *question) error {
-	for out := bufio.NewWriter(conn); ; {
-		select {
-		case q := <-p.asked:
-			sent <- q
-			for _, command := range q.commands {
-				out.Write(resp.AppendCommand(out.AvailableBuffer(), command...))
-			}
-		case <-p.broken.Done():
-			return p.broken.Err()
-		}
-		if len(p.asked) == 0 {
-			if err := out.Flush(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func (p *pipe) receive(conn *resp.Conn, sent chan *question) error {
-	for {
-		select {
-		case q := <-sent:
-			conn.SetReadDeadline(time.Now().Add(sourcePatience))
-			for range q.commands {
-				reply, err := conn.Replies.Read()
-				if err != nil {
-					return err
-				}
-				q.replies = append(q.replies, reply)
-			}
-			close(q.answered)
-		case <-p.broken.Done():
-			return p.broken.Err()
-		}
-	}
-}
-
-func (p *pipe) do(_ context.Context, _ string, commands ...words) ([]resp.Value, error) {
-	q := &question{commands, make([]resp.Value, 0, len(commands)), make(chan struct{})}
-	select {
-	case p.asked <- q:
-	case <-p.broken.Done():
-	}
-	select {
-	case <-q.answered:
-		return q.replies, nil
-	case <-p.broken.Done():
-		return nil, context.Cause(p.broken)
-	}
-}
-
-// A router is a database of the source, for keys that no scan of it has found. It connects to each key's master when it must.
-type router struct {
-	ctx      context.Context
-	source   Source
-	survey   survey
-	database int
-
-	mu    sync.Mutex
-	pipes map[string]*pipe
-}
-
-func (r *router) do(ctx context.Context, key string, commands ...words) ([]resp.Value, error) {
-	p, err := r.pipeFor(key)
-	// The source may have no such database, or have no keys in it and forbid SELECT. Either answers TYPE.
-	said, _ := errors.AsType[resp.ServerError](err)
-	isEmpty := !slices.ContainsFunc(r.survey.shards, func(s shard) bool { return s.database == r.database })
-	if r.database != 0 && isEmpty && (strings.HasPrefix(string(said), "ERR") || strings.HasPrefix(string(said), "NOPERM")) {
-		return []resp.Value{{Kind: resp.Status, Text: "none"}}, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return p.do(ctx, key, commands...)
-}
-
-func (r *router) pipeFor(key string) (p *pipe, err error) {
-	addr, slot := r.source.Addr, int64(placement.Slot([]byte(key)))
-	if i := slices.IndexFunc(r.survey.slots, func(s slotRange) bool { return s.first <= slot && slot <= s.last }); i >= 0 {
-		addr = r.survey.slots[i].master
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if p = r.pipes[addr]; p == nil {
-		if p, err = r.source.open(r.ctx, shard{addr: addr, database: r.database, process: r.survey.processes[addr]}); err == nil {
-			r.pipes[addr] = p
-		}
-	}
-	return p, err
-}
-
-func (r *router) close() {
-	for _, p := range r.pipes {
-		p.close()
-	}
 }

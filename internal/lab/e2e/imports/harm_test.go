@@ -169,6 +169,46 @@ func TestAReplicaIsASourceOnlyWhileItHearsFromItsMaster(t *testing.T) {
 	e2e.FailWith(t, err, "does not hear from its master")
 }
 
+// B1420. A master that restarts with an old file looks the same to its replica as this other one.
+func TestAReplicaThatTakesOverOlderKeysHarmsNoCopy(t *testing.T) {
+	t.Parallel()
+	_, addr := startReplica(t, "SET seat sold\nSET sale bob")
+	older := e2e.StartRedisAs(t, valkey, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "1")
+	connect(t, resp.Dialer{}, older).run("SET seat held")
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	mustImport(t, c, addr, "2 keys are verified")
+	copies := target.dump()
+	_, err := imports(t, c, stepping(t, addr, func(pass int, args []string) {
+		if pass == 2 && args[0] == "SCAN" {
+			host, port, _ := net.SplitHostPort(older)
+			connect(t, resp.Dialer{}, addr).do("REPLICAOF", host, port)
+			awaitInfo(t, addr, "db0:keys=1,")
+			awaitInfo(t, addr, "master_link_status:up")
+		}
+	}), "--replace", "--prune")
+	e2e.FailWith(t, err, "its master has restarted")
+	wantSame(t, copies, target.dump())
+}
+
+// B1421.
+func TestAReplicaWhoseMasterFallsSilentMidwayVerifiesNothing(t *testing.T) {
+	t.Parallel()
+	for silentFrom := 1; silentFrom <= 2; silentFrom++ {
+		t.Run(fmt.Sprint("in pass ", silentFrom), func(t *testing.T) {
+			t.Parallel()
+			master, addr := startReplica(t, "SET seat held")
+			c, _ := startTarget(t, lab.Config{Nodes: 1})
+			_, err := imports(t, c, stepping(t, addr, func(pass int, args []string) {
+				if pass == silentFrom && args[0] == "SCAN" {
+					master.run("CONFIG SET repl-ping-replica-period 3600\nSET sale bob")
+					awaitInfo(t, addr, "db0:keys=2,")
+				}
+			}))
+			e2e.FailWith(t, err, "does not hear from its master")
+		})
+	}
+}
+
 // B807.
 func TestTheFirstPassShowsNoListWithHoles(t *testing.T) {
 	t.Parallel()

@@ -297,6 +297,23 @@ func TestAShardThatRestartsEmptyDoesNotTakeItsCopiesWithIt(t *testing.T) {
 	}
 }
 
+// B1417. The other master stands in for a replica that lacks the keys.
+func TestAShardThatIsTakenOverWithoutItsKeysLeavesItsCopies(t *testing.T) {
+	t.Parallel()
+	nodes, addrs := startShards(t)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	var surveys atomic.Int32
+	out, err := imports(t, c, "redis://:p%40ss@"+e2e.RelayTo(t, addrs[0], func(args []string) {
+		if args[0] == "CLUSTER" && surveys.Add(1) == 2 {
+			nodes[0].do("CLUSTER", "FORGET", nodes[1].do("CLUSTER", "MYID").Text)
+			nodes[0].run("CLUSTER ADDSLOTSRANGE 8001 16383\nTYPE {a}queue")
+		}
+	}))
+	if n := target.do("LLEN", "{a}queue").Int; n != 2 || !strings.Contains(fmt.Sprint(out, err), "been replaced") {
+		t.Errorf("the target has %d items after %v:\n%s", n, err, out)
+	}
+}
+
 func TestAClusterIsCopiedFromAnyOfItsNodes(t *testing.T) {
 	t.Parallel()
 	nodes, addrs := startShards(t)
