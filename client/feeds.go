@@ -37,7 +37,7 @@ type FeedCensus struct {
 	Unlisted []uint16
 }
 
-// A FeedTally counts the feeds that have been declared in a slot. The ids of any later one begin with more than Era.
+// A FeedTally stands for the feeds that have been declared in a slot. Declared is the sum of their first eras, and the ids of any later one begin with more than Era.
 type FeedTally struct {
 	Era      uint64 `json:"era"`
 	Declared uint64 `json:"declared"`

@@ -75,11 +75,11 @@ func declareFeed(c *Call, args [][]byte) error {
 	if at < 0 {
 		declared.Era = c.eraAfter(declared.Era, 1000) // Feeds that are declared together count up from the time.
 		if c.level >= format.Second {
-			declared.Begun++
+			declared.EraSum += declared.Era
 		}
 	}
 	if growth != 0 {
-		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era, Begun: declared.Begun})
+		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era, EraSum: declared.EraSum})
 	}
 	if at < 0 { // This is an edit now, which shows where in the batch the feed begins.
 		c.stream(f.Stream).setHeader(streamHeader{floor: entryID{millis: declared.Era}})
@@ -160,7 +160,7 @@ func fillFeeds(c *Call, args [][]byte) error {
 	if len(c.Declarations().Feeds) == 0 {
 		d := kv.DecodeDeclarations(args[1])
 		if c.level < format.Second {
-			d.Begun = 0
+			d.EraSum = 0
 		}
 		c.Declare(d)
 	}

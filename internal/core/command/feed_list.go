@@ -39,7 +39,7 @@ func listFeeds(c *Call, args [][]byte) error {
 	for _, tx := range slots {
 		c.Reply.Int(int64(tx.Slot()))
 		c.Reply.Int(int64(tx.Declarations().Era))
-		c.Reply.Int(int64(tx.Declarations().Begun))
+		c.Reply.Int(int64(tx.Declarations().EraSum))
 	}
 	return nil
 }

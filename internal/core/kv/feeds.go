@@ -21,9 +21,9 @@ func (f Feed) Covers(key []byte) bool { return bytes.HasPrefix(key, f.Prefix) }
 
 // Declarations are what a slot's attribute Feeds holds. They must not be changed in place.
 type Declarations struct {
-	Feeds []Feed
-	Era   uint64 // This is the latest that any of the slot's feeds has had. It outlasts them.
-	Begun uint64 // So many feeds have been declared in the slot, since its cluster has been at format.Second.
+	Feeds  []Feed
+	Era    uint64 // This is the latest that any of the slot's feeds has had. It outlasts them.
+	EraSum uint64 // This adds up the eras with which feeds have been declared since format.Second. Unlike a count, it differs between two histories.
 }
 
 // Find returns the index of the feed that writes to a stream, or -1.
@@ -43,14 +43,14 @@ func (d Declarations) Covering(key []byte) (n int) {
 	return n
 }
 
-// begunFollows is set in the stored era if Begun comes after it.
-const begunFollows = 1 << 63
+// sumFollows is set in the stored era if EraSum comes after it.
+const sumFollows = 1 << 63
 
 // Encode returns the attribute.
 func (d Declarations) Encode() []byte {
 	b := wire.AppendUints(nil, d.Era)
-	if d.Begun > 0 {
-		b = wire.AppendUints(nil, d.Era|begunFollows, d.Begun)
+	if d.EraSum > 0 {
+		b = wire.AppendUints(nil, d.Era|sumFollows, d.EraSum)
 	}
 	for _, f := range d.Feeds {
 		b = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(b, f.Stream), f.Prefix), uint64(f.BytesMax))
@@ -62,8 +62,8 @@ func (d Declarations) Encode() []byte {
 func DecodeDeclarations(attribute []byte) Declarations {
 	in := wire.NewDecoder(attribute)
 	d := Declarations{Era: in.Uint()}
-	if d.Era&begunFollows != 0 {
-		d.Era, d.Begun = d.Era&^begunFollows, in.Uint()
+	if d.Era&sumFollows != 0 {
+		d.Era, d.EraSum = d.Era&^sumFollows, in.Uint()
 	}
 	for in.More() {
 		d.Feeds = append(d.Feeds, Feed{in.Bytes(), in.Bytes(), int64(in.Uint())})
@@ -106,7 +106,7 @@ func (tx Tx) Declare(d Declarations) {
 // endFeeds is for a slot whose streams are about to go.
 func (tx Tx) endFeeds() {
 	if d := tx.Declarations(); len(d.Feeds) > 0 {
-		tx.Declare(Declarations{Era: d.Era, Begun: d.Begun})
+		tx.Declare(Declarations{Era: d.Era, EraSum: d.EraSum})
 	}
 }
 

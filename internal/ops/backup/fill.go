@@ -47,18 +47,18 @@ func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot ui
 
 func (t *target) fillFeeds(d kv.Declarations) op {
 	if t.level < levels.Second { // Its nodes may be of an earlier release.
-		d.Begun = 0
+		d.EraSum = 0
 	}
 	return op{Name: command.FillFeeds, Args: [][]byte{d.Encode()}}
 }
 
 func renewFeeds(d kv.Declarations) op { return opOf(command.RenewFeeds, int64(d.Era)) }
 
-// eachFed sends an op for each slot that has feeds.
+// eachFed sends an op for each slot that has feeds, or a tally of deleted ones.
 func (t *target) eachFed(state *kv.State, chosen []bool, fillers []filler, opFor func(kv.Declarations) op) error {
 	for tx := range state.Used() {
 		declared := tx.Declarations()
-		if len(declared.Feeds) == 0 || !chosen[tx.Slot()] {
+		if len(declared.Feeds) == 0 && declared.EraSum == 0 || !chosen[tx.Slot()] {
 			continue
 		}
 		f, o := &fillers[t.slots.GroupOf(tx.Slot())], opFor(declared)

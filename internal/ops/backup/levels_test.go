@@ -26,8 +26,8 @@ func TestNoFormOfALaterLevelReachesAnEarlierRelease(t *testing.T) {
 			t.Errorf("at level %d, an earlier release's backup gets %+v: %v", level, answer, err)
 		}
 
-		sent := (&target{level: level}).fillFeeds(kv.Declarations{Era: 1, Begun: 1})
-		if d := kv.DecodeDeclarations(sent.Args[0]); d.Begun > 0 != later {
+		sent := (&target{level: level}).fillFeeds(kv.Declarations{Era: 1, EraSum: 1})
+		if d := kv.DecodeDeclarations(sent.Args[0]); d.EraSum > 0 != later {
 			t.Errorf("a cluster at level %d is sent %+v", level, d)
 		}
 	}

@@ -175,12 +175,12 @@ func slotOf(listed client.Feed) uint16 {
 
 // checkTallies finds the feeds that have come and gone unseen. A slot's tally is kept only once all its feeds have positions, since from then on those show a deletion.
 func (f *Follower) checkTallies(census client.FeedCensus) error {
-	found, unread := map[uint16]uint64{}, map[uint16]bool{}
+	found, unread := map[uint16][]uint64{}, map[uint16]bool{}
 	for _, listed := range census.Feeds {
 		slot := slotOf(listed)
 		var last feed.ID
 		if last.UnmarshalText([]byte(listed.LastID)) == nil && last.Era > f.tallies[slot].Era {
-			found[slot]++
+			found[slot] = append(found[slot], last.Era)
 			unread[slot] = unread[slot] || f.positions[sourceOf(listed)].Era < last.Era
 		}
 	}
@@ -189,8 +189,8 @@ func (f *Follower) checkTallies(census client.FeedCensus) error {
 		if now == was || unread[slot] {
 			continue
 		}
-		if expected := was.Declared + found[slot]; now.Declared > expected {
-			gap := fmt.Errorf("%w: %d of this slot's feeds were declared and deleted before they were read", feed.ErrGap, now.Declared-expected)
+		if !accountsFor(found[slot], was.Declared, now.Declared) {
+			gap := fmt.Errorf("%w: some of this slot's feeds were declared and deleted before they were read, or were lost to a restore", feed.ErrGap)
 			if err := f.passGap(sourceOfSlot(slot), feed.ID{Era: was.Era}, gap); err != nil {
 				return err
 			}
@@ -199,6 +199,18 @@ func (f *Follower) checkTallies(census client.FeedCensus) error {
 		f.moves++
 	}
 	return nil
+}
+
+// accountsFor reports whether the newest of the eras lead back from a slot's sum to an earlier one, or to its start.
+// The older ones may have been left out of the sum, because a restore or an earlier release began them.
+func accountsFor(eras []uint64, earlier, sum uint64) bool {
+	for slices.Sort(eras); sum != earlier && sum != 0; eras = eras[:len(eras)-1] {
+		if len(eras) == 0 {
+			return false
+		}
+		sum -= eras[len(eras)-1]
+	}
+	return true
 }
 
 func (f *Follower) follow(ctx context.Context, listed client.Feed, at feed.ID, isKnown, isNew bool) error {

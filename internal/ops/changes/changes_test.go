@@ -97,15 +97,16 @@ func TestAGroupThatDoesNotAnswerNeitherStopsTheOthersNorMakesAGap(t *testing.T) 
 // B860. The feed a is new, and is not the only one that its slot has had since the last run.
 func TestAFeedThatCameAndWentIsAGap(t *testing.T) {
 	slot := placement.Slot([]byte("a"))
-	for declared, want := range map[uint64]error{3: nil, 4: feed.ErrGap} {
+	// The ledger has seen the eras 4 and 5, and finds a feed of era 7. A restore may have taken the slot back to before either (B1422).
+	for declared, want := range map[uint64]error{4 + 5 + 7: nil, 4 + 5 + 6 + 7: feed.ErrGap, 4 + 6 + 7: feed.ErrGap, 6 + 7: feed.ErrGap, 7: nil} {
 		path := filepath.Join(t.TempDir(), "cursor")
-		if err := writeCursor(path, cursor{true, map[source]feed.ID{}, map[uint16]client.FeedTally{slot: {Era: 5, Declared: 2}}, nil}); err != nil {
+		if err := writeCursor(path, cursor{true, map[source]feed.ID{}, map[uint16]client.FeedTally{slot: {Era: 5, Declared: 4 + 5}}, nil}); err != nil {
 			t.Fatal(err)
 		}
 		for range 2 { // Neither answer changes with another run.
 			store := twoFeeds{tallies: map[uint16]client.FeedTally{slot: {Era: 7, Declared: declared}}}
 			if err := oneRound(t, store, path, new(bytes.Buffer).Write); !errors.Is(err, want) {
-				t.Errorf("with %d declarations: %v", declared, err)
+				t.Errorf("with a sum of %d: %v", declared, err)
 			}
 		}
 	}
@@ -128,7 +129,7 @@ func (trimmedFeed) Do(ctx context.Context, c client.Command) client.Result {
 
 // B957.
 func TestAGroupThatIsDownFromTheStartHidesNoGapInTheOthers(t *testing.T) {
-	tallies := map[uint16]client.FeedTally{placement.Slot([]byte("a")): {Era: 7, Declared: 1}}
+	tallies := map[uint16]client.FeedTally{placement.Slot([]byte("a")): {Era: 7, Declared: 7}}
 	for what, feeds := range map[string][]client.Feed{"trimmed": {{Stream: "a", LastID: "7-1"}}, "deleted": nil} {
 		dir, out, later := t.TempDir(), new(bytes.Buffer).Write, trimmedFeed{client.FeedCensus{Feeds: feeds, Tallies: tallies}}
 		if err := errors.Join(oneRound(t, later, filepath.Join(dir, "late"), out), oneRound(t, trimmedFeed{}, filepath.Join(dir, "early"), out)); err != nil {

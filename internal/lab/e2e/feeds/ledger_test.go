@@ -307,3 +307,36 @@ func TestReadersNoticeEveryKindOfGap(t *testing.T) {
 	send(t, store, "SET", "{t}:z", "1")
 	awaitSeat(t, view, booking.Free)
 }
+
+// B1422.
+func TestARestoreHidesNoFeedThatCameAndWent(t *testing.T) {
+	t.Parallel()
+	for _, isAfter := range []bool{false, true} {
+		c, l := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2}), newLedger(t)
+		comeAndGo := func(in *lab.Cluster, meanwhile func()) {
+			store := e2e.DialStore(t, in, client.Options{})
+			send(t, store, "FEED", "{t}:feed", "PREFIX", "{t}")
+			send(t, store, "SET", "{t}:a", "sold")
+			meanwhile()
+			send(t, store, "DEL", "{t}:feed", "{t}:a")
+		}
+		l.start(c, "--skip-gaps")
+		comeAndGo(c, func() { l.await("set {t}:a") })
+		l.await("set {t}:a, gap")
+		e2e.NoError(t, errors.Join(l.cmd.Process.Signal(os.Interrupt), l.cmd.Wait()))
+
+		if !isAfter {
+			comeAndGo(c, func() {})
+		}
+		dir, fresh := filepath.Join(t.TempDir(), "backup"), e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 3})
+		_, err := c.Tappet(t.Context(), "backup", c.Nodes[0].Addr, dir)
+		e2e.NoError(t, err)
+		_, err = fresh.Tappet(t.Context(), "restore", fresh.Nodes[0].Addr, dir)
+		e2e.NoError(t, err)
+		if isAfter {
+			comeAndGo(fresh, func() {})
+		}
+		l.start(fresh)
+		l.failsWith("declared and deleted")
+	}
+}
