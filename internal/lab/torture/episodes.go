@@ -80,13 +80,9 @@ func (d *dealer) cast(episode []Fault, nodes int) cast {
 func (s *scene) torment(ctx context.Context, plan *Plan, start time.Time) (strikes []Strike) {
 	d := dealer{plan: plan, random: rand.New(rand.NewPCG(plan.Seed, 0))}
 	s.await(ctx, "the new cluster to be whole", func() error { return s.whole(ctx) })
-	for range plan.SkipEpisodes {
-		d.cast(d.episode(), plan.Cluster.Nodes)
-	}
 	for played := 0; ; played++ {
 		pause.For(ctx, calm)
 		finished := time.Since(start) >= plan.Duration && (plan.Duration > 0 || len(d.deck) == 0 && played > 0)
-		finished = finished || played > 0 && played == plan.EpisodesMax
 		if finished || ctx.Err() != nil || s.promises.anyBroken() || s.wrong.Load() {
 			return strikes
 		}

@@ -51,8 +51,6 @@ type Plan struct {
 	Faults []Fault
 	// Duration is for how long episodes are begun. With none, each fault strikes once, in order.
 	Duration time.Duration
-	// These pick a stretch of the episodes, so that several clusters can share a long plan. Zero means no limit.
-	SkipEpisodes, EpisodesMax int
 	// Overlap lets an episode take out two nodes in different ways, on a bad network.
 	Overlap bool
 	// Forwarded sends the load through a proxy and the plain addresses, with no tokens of its own.

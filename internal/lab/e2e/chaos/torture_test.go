@@ -1,8 +1,6 @@
 package chaos
 
 import (
-	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -77,34 +75,15 @@ func TestASplit(t *testing.T) {
 	Survive(t, PlanOf(t, "split"))
 }
 
-// One cluster would need eleven minutes for every fault, so by default four share the episodes. Give 1 before
-// a release, for a cluster that has the whole past behind it. See journal/parallel-tests.md.
-var clusters = flag.Int("clusters", 4, "how many clusters share the episodes of TestAShareOfTorture, when CI is set")
-
-// Here it is a few episodes; CI goes through every fault.
+// Here it is a few episodes. CI goes through every fault on one cluster, which takes twelve minutes.
 func TestAShareOfTorture(t *testing.T) {
-	planAll := func(t *testing.T) torture.Plan {
-		t.Parallel()
-		plan := PlanOf(t)
-		plan.Faults, plan.Overlap, plan.Cluster.Flags = torture.Faults, true, []string{"--log-bytes", "4000000"}
-		return plan
-	}
+	t.Parallel()
+	plan := PlanOf(t)
+	plan.Faults, plan.Overlap, plan.Cluster.Flags = torture.Faults, true, []string{"--log-bytes", "4000000"}
 	if os.Getenv("CI") == "" {
-		plan := planAll(t)
 		plan.Duration = 15 * time.Second
-		Survive(t, plan)
-		return
 	}
-	// A node remembers its faults, so each cluster first plays again the last episodes of the one before it.
-	const repeated = 6
-	stride := (len(torture.Faults) - repeated + *clusters - 1) / *clusters
-	for i := range *clusters {
-		t.Run(fmt.Sprint("from episode ", i*stride+1), func(t *testing.T) {
-			plan := planAll(t)
-			plan.SkipEpisodes, plan.EpisodesMax = i*stride, stride+repeated
-			Survive(t, plan)
-		})
-	}
+	Survive(t, plan)
 }
 
 func TestTheDemoEndsWithAVerdictAndAPage(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -114,8 +115,8 @@ func TestNoWriteIsRefusedWhileAnotherCellHasRoom(t *testing.T) {
 }
 
 func TestAHotTrainGetsAGroupAndALeaderToItself(t *testing.T) {
-	if !*patient {
-		t.Skip("this takes a minute, so it needs -patient; packages controller and placement check the same without waiting")
+	if !*patient && os.Getenv("CI") == "" {
+		t.Skip("this needs a minute of several cores, so it runs only in CI or with -patient")
 	}
 	const train = "{train:7}:seat"
 	c := e2e.StartCluster(t, lab.Config{Nodes: 5, Groups: placement.GroupsFor(5)})
