@@ -1,11 +1,14 @@
 package group
 
+import "github.com/harrowgate/tappet/internal/core/command"
+
 // A read is taken from the leader's state at once, and its answer is held until
 // a majority has confirmed, in a round begun afterwards, that no later term had
 // started. The read then took effect at the moment it was taken: every write
 // acknowledged by then had been applied here, and nothing else had been seen.
 func (g *Group) read(req *Request) {
-	if g.host.Now() < g.reign.slicesRestUntil && !req.WholeGroup() { // Log time has stood still for the slices, so the state may show holds long after their end.
+	// Log time has stood still for the slices, so the state may show holds long after their end. But some commands can see nothing else.
+	if g.host.Now() < g.reign.slicesRestUntil && req.Flags()&(command.WholeGroup|command.HandsOff) == 0 {
 		g.decide(req)
 		return
 	}

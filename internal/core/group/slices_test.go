@@ -229,3 +229,15 @@ func TestAReadAfterSlicesSeesNoHoldThatEndedMeanwhile(t *testing.T) {
 	r.await(read)
 	r.expect(read.Outcome == Done && read.Reply.First().Int == 0, "it ended as %v, and saw %d", read.Outcome, read.Reply.First().Int)
 }
+
+func TestAHandoffGoesOnJustAfterSlices(t *testing.T) {
+	r := withBacklog(t)
+	r.await(r.midway(batchOf(clearBacklog)))
+	for _, name := range []string{command.Survey, command.Copy, command.Drain} {
+		step := command.Step{Name: name, Copy: 1}
+		step.Group, step.To, step.Version = 1, 2, 5
+		req := r.submit(step.Batch())
+		r.await(req)
+		r.expect(req.Reply.First().Int == int64(command.Agreed), "%s got the verdict %d", name, req.Reply.First().Int)
+	}
+}
