@@ -61,6 +61,7 @@ func TestLendingNeedsEachRule(t *testing.T) {
 			{"lending_moves", "LoanNamesGroup=false OutcomeTravels=true"}:          latest,
 			{"lending_moves", "LendChecksOwner=false"}:                             latest,
 			{"lending_moves", "RunChecksOwner=false"}:                              latest,
+			{"lending_lives", "TimedFromAsking=false"}:                             "never ends early",
 			{"lending_lives", "Together=true"}:                                     "vanish together",
 			{"lending_lives", "LentKeyStays=false"}:                                "Renew finds its value",
 			{"lending_lives", "KeptExpiryStays=false"}:                             "only an extension",

@@ -56,7 +56,8 @@ type part struct {
 
 	carrier    *part // Its Return ends this part's loan too. It is the part itself, or an earlier one of the same group.
 	effects    []byte
-	savepoints int // See kv.Origin. This is for the last of the effects that a feed reports.
+	savepoints int  // See kv.Origin. This is for the last of the effects that a feed reports.
+	timed      bool // The effects have their ranAfter.
 }
 
 func (p *part) wrote(l *Letter) bool {
@@ -346,7 +347,7 @@ func (b *Borrowing) joinReturns() {
 // clearReturns forgets what an earlier run of the batch has left.
 func (b *Borrowing) clearReturns() {
 	for _, p := range b.parts {
-		p.carrier, p.effects, p.savepoints = p, nil, 0
+		p.carrier, p.effects, p.savepoints, p.timed = p, nil, 0, false
 	}
 }
 
@@ -369,6 +370,9 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 		p := k.part.carrier
 		if c.level >= format.Second && k.feeds > 0 && p.savepoints != e.Savepoints {
 			p.effects, p.savepoints = appendReturned(p.effects, kv.Effect{Kind: nextCommand}), e.Savepoints
+		}
+		if c.level >= format.Second && !p.timed && e.Kind.HasLife() && life(e.N) >= shortest {
+			p.effects, p.timed = appendReturned(p.effects, kv.Effect{Kind: ranAfter, N: uint64(c.logTime - p.askedAt)}), true
 		}
 		p.effects = appendReturned(p.effects, e.Effect)
 	}

@@ -158,6 +158,7 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 // A showing begins the body of a Shown or a Granted. For each key there follow its mark, the number of its
 // feeds, and 0 if it is absent. Otherwise there follow its type + 1, its life, and its string or its counted elements.
 // From format.Second on, the body ends with the Unix millisecond from which the lives count, and the lender's TIME in microseconds.
+// See Letter.NoteHeld for what may follow.
 type showing struct {
 	version uint64 // After a Peek, this stays the same for as long as none of the keys changes.
 	full    bool

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"time"
+
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -21,12 +23,17 @@ func (c *Call) lifeOf(expiry int64) life {
 	return shortest + life(max(0, expiry-kv.MillisUp(c.logTime)))
 }
 
-// expiryOf counts a life from a millisecond of log time, and returns an expiry that is yet to come.
-func (c *Call) expiryOf(l life, from int64) int64 {
+// from counts a life from a millisecond of log time, and returns its expiry.
+func (l life) from(millis int64) int64 {
 	if l < shortest {
 		return kv.Never
 	}
-	return max(expiryAfter(from, int64(l-shortest)), c.logTime.Milliseconds()+1)
+	return expiryAfter(millis, int64(l-shortest))
+}
+
+// expiryOf is life.from, but returns an expiry that is yet to come.
+func (c *Call) expiryOf(l life, from int64) int64 {
+	return max(l.from(from), c.logTime.Milliseconds()+1)
 }
 
 // A borrowedExpiry is what a home knows of when a borrowed key goes.
@@ -44,14 +51,24 @@ func (c *Call) timeCopies(p *part, tx kv.Tx, rest *wire.Decoder) {
 	latest := kv.MillisUp(p.heardAt)
 	likely := latest
 	if rest.More() {
-		likely = min(max(int64(rest.Uint())+c.wallToLog, kv.MillisUp(p.askedAt)), latest)
-		c.catchUp(int64(rest.Uint()))
+		likely = max(int64(rest.Uint())+c.wallToLog, kv.MillisUp(p.askedAt))
+		if c.catchUp(int64(rest.Uint())); rest.More() {
+			latest = kv.MillisUp(max(p.heardAt-time.Duration(rest.Uint()), p.askedAt))
+		}
+		likely = min(likely, latest)
 	}
 	for _, k := range p.keys {
 		e := &k.expiry
 		if e.likely, e.latest = c.expiryOf(e.life, likely), c.expiryOf(e.life, latest); e.life != endless {
 			tx.Expire(k.name, e.likely)
 		}
+	}
+}
+
+// NoteHeld is for an answer from format.Second on that is about to leave. It adds how long ago the lives in it were measured.
+func (l *Letter) NoteHeld(held time.Duration) {
+	if l.Kind == Granted {
+		l.Body = wire.AppendUints(l.Body, uint64(held))
 	}
 }
 

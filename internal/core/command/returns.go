@@ -17,6 +17,8 @@ const (
 	nextCommand
 	// ranAt has in N the TIME that the home has told the batch, if that asked. It comes last.
 	ranAt
+	// ranAfter has in N how long after asking for the loan the home ran the batch. It comes before the first effect that has a new life.
+	ranAfter
 )
 
 func appendReturned(b []byte, e kv.Effect) []byte {
@@ -37,7 +39,7 @@ func takeBack(c *Call, _ [][]byte) error {
 	if len(ended) == 0 {
 		return nil
 	}
-	retimed := map[string]bool{}
+	retimed, ranBy := map[string]int64{}, c.logTime
 	c.WithoutGrowth(func() {
 		for d := wire.NewDecoder(letter.Body); d.More(); {
 			if e := decodeReturned(&d); e.Kind == nextCommand {
@@ -45,8 +47,10 @@ func takeBack(c *Call, _ [][]byte) error {
 			} else if e.Kind == ranAt {
 				c.catchUp(int64(e.N))
 				c.told = true
+			} else if e.Kind == ranAfter { // The loan was made no sooner than it was asked for.
+				ranBy = min(ranBy, letter.Stamp+time.Duration(e.N))
 			} else if e.Kind != alsoEnds && slices.Contains(ended, c.loans.byKey[string(e.Key)]) {
-				c.replay(e, retimed)
+				c.replay(e, ranBy, retimed)
 				c.upkeep += changeSteps
 			}
 		}
@@ -54,8 +58,12 @@ func takeBack(c *Call, _ [][]byte) error {
 	c.forgetWritten()
 	for _, l := range ended {
 		for _, k := range l.keys {
-			if tx := c.In(k.slot); k.expiry != kv.Never && !retimed[string(k.key)] && tx.Serves() {
-				tx.Reinstate(k.key, k.expiry)
+			switch expiry, isNew := retimed[string(k.key)]; {
+			case !c.In(k.slot).Serves():
+			case !isNew && k.expiry != kv.Never:
+				c.In(k.slot).Reinstate(k.key, k.expiry)
+			case isNew && expiry <= c.logTime.Milliseconds(): // It had to outlast the rest of the effects.
+				c.In(k.slot).Reinstate(k.key, expiry)
 			}
 		}
 		c.draft.Strike(l.attempt.nameOf(loanItem))
@@ -83,14 +91,16 @@ func (ls *loans) endedBy(letter *Letter) (ended []*loan) {
 	return ended
 }
 
-// replay makes one of the home's writes again, and notes whether that has given the key another expiry.
-func (c *Call) replay(e kv.Effect, retimed map[string]bool) {
-	tx, expiry := c.In(placement.Slot(e.Key)), c.expiryOf(life(e.N), kv.MillisUp(c.logTime))
+// replay makes one of the home's writes again, and notes any new expiry that it gives the key.
+func (c *Call) replay(e kv.Effect, ranBy time.Duration, retimed map[string]int64) {
+	tx, expiry := c.In(placement.Slot(e.Key)), c.expiryOf(life(e.N), kv.MillisUp(ranBy))
 	if !tx.Serves() || (e.Kind == kv.PutElement || e.Kind == kv.RemoveElement) && !isCollection(tx, e.Key) {
 		return // The group has been rebuilt from an old state, and the slot has moved since.
 	}
-	if e.Kind.HasLife() {
-		retimed[string(e.Key)] = life(e.N) != asItWas
+	if e.Kind.HasLife() && life(e.N) == asItWas {
+		delete(retimed, string(e.Key))
+	} else if e.Kind.HasLife() {
+		retimed[string(e.Key)] = life(e.N).from(kv.MillisUp(ranBy))
 	}
 	switch e.Kind {
 	case kv.Put:

@@ -18,12 +18,15 @@ import (
 
 // These are the rules of spec/lending.md for loans beside the store's other features.
 
-func TestALentKeyDoesNotExpireAndANewLifeCountsFromItsReturn(t *testing.T) {
+func TestALentKeyDoesNotExpireAndANewLifeCountsFromItsRequest(t *testing.T) {
 	for text, left := range map[string]string{
-		"exists b; pexpire c 500": "500",
-		"exists b; persist c":     "-1",
-		"exists b; incr c":        "-2",
-		"incr b; exists c":        "-2",
+		"exists b; pexpire c 1500":                 "500",
+		"exists b; pexpire c 500":                  "-2",
+		"exists b; pexpire c 500; persist c":       "-1",
+		"exists b; pexpire c 500; del c; sadd c x": "-1",
+		"exists b; persist c":                      "-1",
+		"exists b; incr c":                         "-2",
+		"incr b; exists c":                         "-2",
 	} {
 		w := newTrio(t)
 		w.play("set c 1 px 100", "OK")

@@ -128,3 +128,14 @@ func TestAFeedKeepsItsOrderThroughASlowReturn(t *testing.T) {
 	first := shown(&w.send("xrange {c}log - + count 1").Reply)
 	w.C.expect(strings.Contains(first, "seat1"), "the later write comes first: %s", first)
 }
+
+func TestAFeedReportsAHoldThatEndedBeforeItsReturn(t *testing.T) {
+	w := newTrio(t)
+	w.play("feed {c}feed prefix {c}s", "OK")
+	w.keep(command.Return)
+	w.playLate("incr b; set {c}s1 held px 100", "[1 OK]")
+	w.pass(time.Second)
+	w.release()
+	w.endsClean()
+	w.play("xrange {c}feed - +", "[['1000-1' ['op' 'set' 'key' '{c}s1' 'value' 'held']] ['1000-2' ['op' 'expired' 'key' '{c}s1' 'old' 'held' 'last' '1']]]")
+}

@@ -68,7 +68,6 @@ func TestAFullLenderTakesWritesThatOnlyFreeMemory(t *testing.T) {
 }
 
 func TestAHoldThatGoesBackAndForthBetweenGroupsEndsInTime(t *testing.T) {
-	known.Bug(t, 963, "is still there")
 	w := newTrio(t)
 	w.play("set b 1 px 1500", "OK")
 	for range 10 {
@@ -80,4 +79,40 @@ func TestAHoldThatGoesBackAndForthBetweenGroupsEndsInTime(t *testing.T) {
 	}
 	left := w.send("pttl b").Reply.First().Int
 	w.B.expect(left < 0, "after 3 s, a hold of 1.5 s is still there for %d ms", left)
+}
+
+// renamedSlowly returns what is left of a hold of 1 s after a rename in which one thing took 300 ms.
+func renamedSlowly(t *testing.T, from, to string, delay func(*trio)) int64 {
+	w := newTrio(t)
+	w.play("set "+from+" 1 px 1000", "OK")
+	delay(w)
+	req := w.send("exists b; rename " + from + " " + to)
+	w.pass(300 * time.Millisecond)
+	w.stalled = nil
+	w.release()
+	w.B.ended(Done, req)
+	return w.send("pttl " + to).Reply.First().Int
+}
+
+func TestAHoldThatChangesGroupsNeitherGainsNorLosesTheTimeOfACommit(t *testing.T) {
+	for slow, delay := range map[string]func(*trio){
+		"the home":   func(w *trio) { w.stalled = w.B },
+		"the lender": func(w *trio) { w.stalled = w.C },
+		"the Lend":   func(w *trio) { w.keep(command.Lend) },
+		"the Return": func(w *trio) { w.keep(command.Return) },
+	} {
+		for _, keys := range []string{"bc", "cb"} {
+			if left := renamedSlowly(t, keys[:1], keys[1:], delay); left < 699 || left > 701 {
+				t.Errorf("when %s is slow, a hold that goes from %c to %c has %d ms left", slow, keys[0], keys[1], left)
+			}
+		}
+	}
+}
+
+// To the home, this looks just like a slow Lend, after which the hold must not be shortened.
+func TestAHoldThatChangesGroupsDoesNotGainItsTimeOnTheNetwork(t *testing.T) {
+	known.Bug(t, 963, "has gained")
+	if left := renamedSlowly(t, "c", "b", func(w *trio) { w.keep(command.Granted) }); left > 701 {
+		t.Errorf("the hold has gained %d ms", left-700)
+	}
 }

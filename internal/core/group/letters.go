@@ -45,6 +45,8 @@ type subject struct {
 type errand struct {
 	subject
 	bytes int // This is its part of the group's letterBytes.
+
+	ranAt time.Duration // This is by the monotonic clock. It is set only from format.Second on.
 }
 
 // letterBytesMax bounds the letters that a group has yet to answer, with the answers that wait to be confirmed.
@@ -112,6 +114,9 @@ func (g *Group) endLetter(req *Request) {
 	delete(g.letters, req.errand.subject)
 	g.letterBytes -= req.errand.bytes
 	if req.Outcome == Done && req.Reply.Letter != nil {
+		if req.errand.ranAt != 0 {
+			req.Reply.Letter.NoteHeld(g.host.Now() - req.errand.ranAt)
+		}
 		g.post(req.Reply.Letter)
 	}
 }

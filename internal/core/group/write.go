@@ -82,7 +82,9 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 	if req.attempt != nil {
 		g.conclude(req, draft)
 	} else if req.errand != nil {
-		g.charge(req.errand, req.Reply.Letter)
+		if g.charge(req.errand, req.Reply.Letter); g.host.Level() >= format.Second {
+			req.errand.ranAt = g.host.Now()
+		}
 	}
 	req.offset = reign.overlay.Open()
 	draft.Admit()
