@@ -54,7 +54,7 @@ func (l *Listener) holdMissed(from *tap, m resp.Message) bool {
 	return true
 }
 
-// An ending is how far a slot had got when one of its topics lost its last subscriber. That one may come back, and must get nothing twice.
+// An ending is how far a slot had got when the last subscriber of one of its topics could last hear it. That one may come back, and must get nothing twice.
 type ending struct {
 	slot uint16
 	at   resp.Place
@@ -65,17 +65,15 @@ const endingsMax = 4096
 
 var topicSeed = maphash.MakeSeed()
 
-func (l *Listener) noteEndings(topics []resp.Topic) {
-	for _, t := range topics {
-		if len(l.endings) == endingsMax {
-			for _, e := range l.endings {
-				l.sources[e.slot].ended = later(l.sources[e.slot].ended, e.at)
-			}
-			clear(l.endings)
+func (l *Listener) noteEnding(t resp.Topic) {
+	if len(l.endings) == endingsMax {
+		for _, e := range l.endings {
+			l.sources[e.slot].ended = later(l.sources[e.slot].ended, e.at)
 		}
-		if slot, hasSlot := slotOf(t); hasSlot {
-			l.endings[maphash.Comparable(topicSeed, t)] = ending{slot, later(l.sources[slot].heard, l.sources[slot].repeated)}
-		}
+		clear(l.endings)
+	}
+	if slot, hasSlot := slotOf(t); hasSlot {
+		l.endings[maphash.Comparable(topicSeed, t)] = ending{slot, later(l.sources[slot].heard, l.sources[slot].repeated)}
 	}
 }
 

@@ -93,7 +93,7 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, waited time.Duration, don
 		} else if n > l.topics[t] && (l.unconfirmed[t] != nil || l.early[t] != nil) {
 			w.joined = append(w.joined, t)
 		} else if n == 0 {
-			w.ended = append(w.ended, t)
+			l.noteEnding(t)
 		}
 		l.note(t, n, slot, hasSlot)
 		taps := []*tap{l.sources[slot].tap}
@@ -112,7 +112,6 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, waited time.Duration, don
 		w.slots = allSlots()
 	}
 	if l.knows(w) && !l.followsAnother(w) {
-		l.noteEndings(w.ended)
 		done()
 	} else {
 		l.waiters = append(l.waiters, w)
@@ -288,8 +287,11 @@ func (l *Listener) pass(p *tap, messages []resp.Message) {
 		l.mu.Unlock()
 		return
 	}
-	for i := range messages { // They are new to any listener further on.
-		messages[i].Replayed = false
+	for i := range messages {
+		messages[i].Replayed = false                  // It is new to any listener further on.
+		if t := messages[i].Topic; l.topics[t] == 0 { // Its last subscriber may not have left yet.
+			l.noteEnding(t)
+		}
 	}
 	taken := l.to.Deliver(messages)
 	l.mu.Unlock()

@@ -14,7 +14,6 @@ type setWaiter struct {
 	slots    []uint16     // These are the ones that it needs. After an early confirmation, they are those that it lacked.
 	topics   []resp.Topic // These are the ones that had no subscribers before.
 	joined   []resp.Topic // These have gained a subscriber before their leaders were known to have the first.
-	ended    []resp.Topic // These have no subscribers any more.
 	versions map[*tap]uint64
 	deadline time.Time
 	done     func()
@@ -40,7 +39,6 @@ func (l *Listener) release() {
 				shrink.Delete(&l.unconfirmed, t, &l.deletions.unconfirmed)
 			}
 		}
-		l.noteEndings(w.ended)
 		if w.done(); len(w.lacking) > 0 {
 			l.to.Interrupt(w.lacking)
 		}

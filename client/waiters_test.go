@@ -129,7 +129,7 @@ func TestASubscriberThatComesBackGetsNothingTwice(t *testing.T) {
 			l.pass(p, slices.Clone(recent[:1]))
 			l.answer(p, topicA, 2)
 			for i := range others {
-				l.noteEndings([]resp.Topic{{Name: strconv.Itoa(i)}})
+				l.noteEnding(resp.Topic{Name: strconv.Itoa(i)})
 			}
 			l.Set(map[resp.Topic]int{topicA: 1}, time.Second, func() {})
 			l.answer(p, topicA, 3)
@@ -202,4 +202,29 @@ func TestASlowSubscriptionCatchesUpThoughItsChannelHasAnother(t *testing.T) {
 			t.Error("it asked for nothing to be repeated")
 		}
 	})
+}
+
+// B1414. One that leaves gets its topic's messages until that is confirmed, which here waits for another topic's leader.
+func TestASubscriberThatIsLeavingGetsNothingTwice(t *testing.T) {
+	for _, hearsLate := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			l, m := newListening(t), messageOn(topicA, 2, "heard")
+			p, paused := l.findLeader(topicA, 1), l.findLeader(topicB, 1)
+			l.Set(map[resp.Topic]int{topicA: 1, topicB: 1}, 0, func() {})
+			l.answer(p, topicA, 1)
+			l.answer(paused, topicB, 1)
+			steps := []func(){func() { l.pass(p, []resp.Message{m}) }, func() { l.Set(map[resp.Topic]int{topicA: 0, topicB: 0}, 0, func() {}) }}
+			if hearsLate {
+				slices.Reverse(steps)
+			}
+			steps[0]()
+			steps[1]()
+			l.Set(map[resp.Topic]int{topicA: 1}, time.Second, func() {})
+			l.answer(p, topicA, 2)
+			m.Replayed = true
+			if l.answer(p, topicA, 2, m); len(l.got.messages) != 1 {
+				t.Errorf("it delivered %v", l.got.messages)
+			}
+		})
+	}
 }
