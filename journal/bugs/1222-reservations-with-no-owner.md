@@ -7,3 +7,5 @@
 **Fix.** Both now end it.
 
 **Test.** `group.TestALoanThatIsCalledOffEndsItsReservation`.
+
+**Cost.** None is known.

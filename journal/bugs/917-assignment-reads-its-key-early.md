@@ -18,3 +18,5 @@ The rewriter now turns `t[k]` into `into(t)[k]`, so Lua reads the key when it al
 Each such assignment in a script that names `setmetatable` now makes one small table. The table was still read early, which became [B1002](1002-assignment-reads-its-table-early.md).
 
 [B1078](1078-a-copy-made-before-its-key.md) later replaced this form of the check.
+
+**Cost.** The small table for each assignment is gone since B1078, whose page has what the present form costs.

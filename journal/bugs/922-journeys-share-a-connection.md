@@ -18,6 +18,10 @@ Each figure is one run of that torture, on four cores of a very busy machine. It
 
 Refusing gained nothing clear, and would fail long pipelines, so it was dropped. Counters in the proxy showed that it no longer stopped reading, and failed under 1% of what reached it.
 
+**How much a cure could gain.** Two builds that give up the order show the limits, each in one run beside an unchanged build that answered 45%.
+With no wait at the connection at all, 54% were answered, so no better queues can be enough. With journeys also sent side by side, 97% were.
+To order them by key and not by slot would come near that, but release 1.0 promises that such a request keeps its place among all commands on its slots.
+
 **What is left.** Both causes. A cure for the second would join one connection's waiting requests on several slots into one batch. That has not been tried.
 Such a batch would have to let blocked clients go between its requests, and it would always borrow, where a lender now refuses a failed condition without a loan.
 

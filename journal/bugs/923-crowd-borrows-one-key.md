@@ -28,9 +28,20 @@ Logging why each call fell into doubt then showed two more causes, both in the G
 
 With the fourth, 18 of 20 runs had no `UNCERTAIN`. Before it, every run had hundreds. One of the other two had a single one, probably from the fifth cause.
 
-**What is left.** The other had 827, while the machine's load was several times its cores, and was not traced. A forwarder gives up before a node does, so a write that stays in a queue for 1.7 s is still `UNCERTAIN`.
+6. Slow disks then showed the bug at will: 64 waiters were always let in, however long each loan took, and the pace was learned only over ten loans. Now four are, and the first two loans set the pace.
+
+| Each sync takes | `OK`, `UNCERTAIN` before | After |
+|---|---|---|
+| 5 ms more | 681, 1,914 | 1,221, 0 |
+| 20 ms more | 77, 3,279 | 758, 203 |
+| 50 ms more | 68, 2,714 | 593, 476 |
+
+Allowing a queue of 1 s in place of 600 ms brought `UNCERTAIN` back even with quick disks. Keeping a write on a silent link for 1.2 s cured it at 20 ms but not at 50, and leaves a failover too little time, so it was dropped.
+
+**What is left.** With syncs of 10 ms or more, a refusal still waits on its link behind a write that was let in, until the forwarder resends it or gives up. A cure needs replies that can pass one another.
+Of the two runs above that failed with quick disks, the other had 827, while the machine's load was several times its cores, and was not traced. A forwarder gives up before a node does, so a write that stays in a queue for 1.7 s is still `UNCERTAIN`.
 `/readyz` failed once or twice in some runs. Where that was timed, it was in the first second, when a new cluster hands groups over, and the control did the same. `open.TestCrowdBorrowsOneKey` stays marked.
 
-**Tests.** `group.TestACrowdThatOneKeyCannotServeInTimeIsTurnedAwayEarly`, `group.TestALongWaitForALoanDoesNotMakeAGroupLookStopped`, `client.TestAWriteAcrossSlotsWaitsForItsRefusal` and `client.TestAContendedWriteIsNotSentAgainWithLittleTimeLeft`.
+**Tests.** `group.TestACrowdIsTurnedAwayEarlyWhereLoansAreSlow`, `group.TestOneSlowLoanTurnsNobodyAway`, `group.TestACrowdThatOneKeyCannotServeInTimeIsTurnedAwayEarly`, `group.TestALongWaitForALoanDoesNotMakeAGroupLookStopped`, `client.TestAWriteAcrossSlotsWaitsForItsRefusal` and `client.TestAContendedWriteIsNotSentAgainWithLittleTimeLeft`.
 
-**Cost.** Part of a burst that would have been served in 0.6 to 1.8 s now gets `TRYAGAIN`. A write across slots leaves a silent connection up to 650 ms later.
+**Cost.** Part of a burst that would have been served in 0.6 to 1.8 s now gets `TRYAGAIN`. With 50 clients and syncs of 5 ms, 502 `OK` and 11 `UNCERTAIN` became 540 `OK` and 244 `TRYAGAIN`. A write across slots leaves a silent connection up to 650 ms later.

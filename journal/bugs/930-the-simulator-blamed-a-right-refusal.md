@@ -18,3 +18,5 @@ That is still stricter than the clients' own times. The seed, the load and the l
 
 The same run of CI missed the planted bug "a slot that moves while it has loans". `TestJourneysInARush` sees it only if a Return happens to be held up from a handoff's Pause until its Give,
 which its one seed no longer brought about. `sim.TestASlotWaitsForTheReturnOfItsLentKey` now withholds a Return for the whole of a handoff. It caught the bug with each of 12 seeds.
+
+**Cost.** The store is unchanged. The simulator now allows a call that a lender refused to take effect a little earlier.

@@ -1,11 +1,22 @@
 # B963: a hold grows each time that it is renamed into another group
 
-**Open.** A model that tested the fix of B737 found it. A key of 1.5 s that was renamed away and back over and over lived for 4.6 s.
+**Mostly fixed.** A model that tested the fix of B737 found it. A key of 1.5 s that was renamed away and back over and over lived for 4.6 s.
 
-**Cause.** Groups share no log time, so an expiry travels as a length. The receiver counts that from when the letter arrives, and the hold gains the time that the letter took.
+**Cause.** Groups share no log time, so an expiry travels as a length. The receiver counted that from when the letter arrived, so the hold gained the sender's commit, the letter's journey, and any resends.
 
-**Why it is left.** The receiver cannot tell a letter that took 300 ms from a prompt one whose sender's wall clock is 300 ms behind. To take the time off would shorten the hold in the second case, and we promise that no wall clock does that.
-Its own monotonic clock says only that the letter was written between the loan and its arrival. A key could remember its expiry in each group that it has been in, which would mend the way back,
-but every stored key would need room for that. No code was tried.
+**Fix.** From format level 11, each side takes off what a monotonic clock can prove to have passed.
 
-**Test.** `group.TestAHoldThatGoesBackAndForthBetweenGroupsEndsInTime` is marked.
+- A Return says how long after asking for the loan the home ran the request. The loan was made no sooner than it was asked for, so the lender counts from that long after the loan's stamp, if that is before now.
+- A lender says how long it held its answer for its commit, and the home takes that off.
+
+On three real processes, the key lived for 2.03 s over about 330 renames before, and 1.58 s over about 250 afterwards.
+
+**What failed.** A replayed key was always given at least a millisecond, so that the Return's later effects would find it. Renames that followed at once then kept it alive for ever. It now expires at the end of the Return.
+
+**What is left.** The hold still gains one letter's time on the network. A slow Lend with a quick answer looks to both monotonic clocks like a quick Lend with a slow answer, and in the first case nothing may be taken off.
+Only wall clocks could tell them apart, and we promise that none shortens a hold.
+
+**Tests.** `group.TestAHoldThatGoesBackAndForthBetweenGroupsEndsInTime` and `TestAHoldThatChangesGroupsNeitherGainsNorLosesTheTimeOfACommit` failed before the fix. `TestAHoldThatChangesGroupsDoesNotGainItsTimeOnTheNetwork` is marked.
+The test of rule L9 had required that a new life counts from the Return, and follows the new rule, which `spec/lending_lives.murphi` checks.
+
+**Cost.** About ten bytes more in those letters.

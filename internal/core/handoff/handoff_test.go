@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const wall = 1_800_000_000_000
@@ -346,5 +347,24 @@ func TestACopyThatBarelyGainsOnTheWritesEndsSoon(t *testing.T) {
 	}
 	if err := p.mover().Run(); err != nil || parts > 400 || partsWhilePaused > 2 {
 		t.Fatalf("it took %d parts, and clients waited for %d: %v", parts, partsWhilePaused, err)
+	}
+}
+
+func TestClientsDoNotWaitForAWholeCopyIfWritesOutrunIt(t *testing.T) {
+	known.Bug(t, 1370, "clients waited for")
+	p, value, partsWhilePaused := newPair(), strings.Repeat("v", 1<<10), 0
+	for i := range 200 {
+		p.giver.do(fmt.Sprint("set seat", i, " ", value))
+	}
+	p.before = func(s command.Step) {
+		if s.Name == command.Part && !p.giver.serves() {
+			partsWhilePaused++
+		}
+		for i := 0; s.Name == command.Part && p.giver.serves() && i < 5; i++ {
+			p.giver.do(fmt.Sprint("set seat", s.N, ".", i, " ", value))
+		}
+	}
+	if p.move(t); partsWhilePaused > 10 {
+		t.Errorf("clients waited for %d parts", partsWhilePaused)
 	}
 }

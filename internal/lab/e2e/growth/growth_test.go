@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
@@ -85,9 +86,19 @@ func TestThreeNodesGrowWithNoCommandButJoin(t *testing.T) {
 	intact()
 }
 
-// All the data is for the slots of one group, and is half as much again as its cell can hold.
 func TestNoWriteIsRefusedWhileAnotherCellHasRoom(t *testing.T) {
 	t.Parallel()
+	overfillACell(t, true)
+}
+
+func TestNoWriteIsRefusedThoughItOutrunsTheMoves(t *testing.T) {
+	t.Parallel()
+	known.Sometimes(t, 1371, "OOM")
+	overfillACell(t, false)
+}
+
+// All the data is for the slots of one group, and is half as much again as its cell can hold.
+func overfillACell(t *testing.T, awaitsCopies bool) {
 	const limit, valueBytes = 16 << 20, 64 << 10
 	c := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: 4, MemoryBytes: func(int) int64 { return limit }})
 	store, value := e2e.DialStore(t, c, c.ClientOptions()), strings.Repeat("v", valueBytes)
@@ -100,6 +111,9 @@ func TestNoWriteIsRefusedWhileAnotherCellHasRoom(t *testing.T) {
 	for some := range slices.Chunk(keys, len(keys)/24) {
 		for _, key := range some {
 			e2e.NoError(t, store.Set(t.Context(), key, value, 0))
+		}
+		if !awaitsCopies {
+			continue
 		}
 		// No cluster can copy as fast as this could write. So it waits until no copy is under way, and the fullest cell has room for more.
 		e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool {
