@@ -27,6 +27,7 @@ type fakeCluster struct {
 	cluster atomic.Int32
 	plain   atomic.Pointer[string] // if set, the plain address of every node
 	view    atomic.Pointer[[]int]  // if set, who is said to lead each of so many equal groups
+	listed  atomic.Pointer[string] // if set, the reply to CLUSTER NODES
 
 	mu   sync.Mutex
 	seen []string // every command other than the client's own questions
@@ -76,7 +77,7 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 			continue
 		}
 		if command == "CLUSTER NODES" {
-			fmt.Fprint(conn, "$0\r\n\r\n")
+			conn.Write(resp.AppendBulk(nil, *cmp.Or(f.listed.Load(), new(""))))
 			continue
 		}
 		if command == "PING" {

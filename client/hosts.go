@@ -28,19 +28,26 @@ func (c *Client) followNodes(looksUpHosts bool) {
 		known := c.routes.known()
 		looksUp := looksUpHosts && slices.ContainsFunc(known, func(n *node) bool { return tcp.NeedsLookup(n.addr) })
 		fresh := wait == 0 && c.routes.hasStandbys() // Dial has just found them.
-		wait = time.Minute
+		if wait = time.Minute; fresh {
+			wait = pauseFor(len(known))
+		}
 		if !looksUp && (fresh || c.routes.leader(0).isPlain.Load()) {
 			continue
 		}
 		addrs, err := c.routes.listNodes(c.ctx, known[0])
 		if err != nil {
 			wait = time.Second
+		} else if len(addrs) > 0 {
+			wait = pauseFor(len(addrs))
 		}
 		if looksUp {
 			tcp.Hosts.LookUpAhead(c.ctx, addrs)
 		}
 	}
 }
+
+// pauseFor returns less time than it takes to replace all of so many nodes.
+func pauseFor(nodes int) time.Duration { return min(time.Duration(nodes)*time.Second, time.Minute) }
 
 // needsStandbys is false at a plain address, which stands for the whole cluster.
 func (r *routes) needsStandbys() bool {

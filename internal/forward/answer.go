@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -32,7 +33,9 @@ func (st *stream) settle() {
 		st.split = split{left: st.sent, most: max(1, st.sent/4)}
 	case why == "":
 		st.keepReplies()
-		st.deliver(values.Cursor())
+		if st.deliver(values.Cursor()); len(st.queue) > 0 {
+			st.servedAt = time.Now()
+		}
 	case final:
 		st.refuse(1, why)
 	default: // An attempt may still arrive, or the client may send it again. Nothing that follows may go before that.

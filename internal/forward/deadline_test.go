@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
@@ -28,6 +30,21 @@ func TestOnlyAClientThatTimesAWholePipelineHasALongOneCutShort(t *testing.T) {
 	const length = 60
 	for library, last := range map[string]string{"go-redis(,go1.26)": "NOTDONE", "redis-py": "OK"} {
 		u := r.send(append([]string{"CLIENT SETINFO lib-name " + library}, slices.Repeat([]string{"MSET a 1 b 1"}, length)...)...)
+		u.expect(append(make([]string, length), last)...)
+	}
+}
+
+// Each of these writes takes a round trip of its own, though all are taken at once.
+func TestAPipelineOnOneSlotLastsWhileItsCommandsSucceed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string {
+		time.Sleep(50 * time.Millisecond)
+		return "+OK\r\n"
+	})
+	const length = 70
+	for library, last := range map[string]string{"go-redis(,go1.26)": "NOTDONE", "redis-py": "OK"} {
+		write := "ONCE k " + uuid.Must(uuid.NewV7()).String() + " SET k v"
+		u := r.send(append([]string{"CLIENT SETINFO lib-name " + library}, slices.Repeat([]string{write}, length)...)...)
 		u.expect(append(make([]string, length), last)...)
 	}
 }

@@ -31,6 +31,8 @@ type stream struct {
 	sent   int // So many from the head of the queue are in the batch.
 	split  split
 
+	servedAt time.Time // When a batch last succeeded, if one has.
+
 	// These belong to the client while the batch is on its way.
 	call      client.Call
 	batch     resp.Batch
@@ -67,7 +69,7 @@ var streamPool = sync.Pool{New: func() any {
 
 func (s *Server) open(id streamID) *stream {
 	st := streamPool.Get().(*stream)
-	st.server, st.id = s, id
+	st.server, st.id, st.servedAt = s, id, time.Time{}
 	s.streams[id] = st
 	return st
 }
@@ -85,6 +87,8 @@ func (st *stream) sendNext() {
 	head := st.queue[0]
 	if head.deadline.IsZero() { // It has none for its time in the queue.
 		head.deadline = time.Now().Add(head.patience)
+	} else if !st.servedAt.IsZero() {
+		head.deadline = senderOf(head.Request).PutOff(head.deadline, st.servedAt)
 	}
 	if waited := time.Since(head.since); waited >= queuedMin && !head.MayBlock() {
 		st.batch.Queued = waited

@@ -48,6 +48,8 @@ type Sender interface {
 	Context() context.Context
 	// Deadline returns when to give the request up. If it blocks, that is its patience after its timeout.
 	Deadline() (_ time.Time, patience time.Duration)
+	// PutOff returns what becomes of that deadline, once a command before it has succeeded at the given time.
+	PutOff(deadline, servedAt time.Time) time.Time
 	// WaitsOutTrouble reports whether the client is better served by a long wait than by an error.
 	WaitsOutTrouble() bool
 	// WaitsForItem reports whether that is so once the request may have taken an item.

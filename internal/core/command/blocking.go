@@ -108,7 +108,8 @@ func (c *Call) needs(key []byte) {
 // offers reports whether a key holds the given type. Another type is an error at first, but does not end a wait.
 func (c *Call) offers(key []byte, kind kv.Type) bool {
 	v, _, present := c.Get(key)
-	c.require(!present || v.Type == kind || c.Batch.Blocking.Woken, ErrWrongType)
+	waits := c.Batch.Blocking.Woken || c.Batch.Blocking.InTries && c.Batch.MayWait()
+	c.require(!present || v.Type == kind || waits, ErrWrongType)
 	return present && v.Type == kind
 }
 

@@ -69,7 +69,7 @@ func (g *Group) wakeDue() {
 		switch next := g.reign.blocked.nextDue(now); {
 		case next == nil:
 			return
-		case now < next.until && !next.request.abandoned() && !g.hasRun(next.request):
+		case now < next.until && (next.absence != nil || !next.request.abandoned() && !g.hasRun(next.request)):
 			g.reign.blocked.postpone(next, now)
 		default:
 			g.reign.blocked.stirLines(next.lines) // It may be due because a key has expired, which those behind it need not know.
@@ -93,6 +93,10 @@ func (g *Group) hasRun(req *Request) bool {
 
 // rerun serves a blocked request if it can, and reports whether another may follow in this turn.
 func (g *Group) rerun(w *waiter) bool {
+	if w.absence != nil {
+		g.standIn(w)
+		return true
+	}
 	req, blocked := w.request, &g.reign.blocked
 	if !g.runsRequests() || !g.mayServe(req) || g.reign.overranAt == g.host.Now() || g.reign.overfills(0) {
 		return false
@@ -101,7 +105,9 @@ func (g *Group) rerun(w *waiter) bool {
 	blocked.running, req.wasHeld = w, false
 	g.run(req)
 	if req.Writes() && (req.wasHeld || req.attempt != nil && req.attempt.inNoQueue()) {
-		g.claim(w)
+		req.claim = g.claim(w)
+	} else if g.reign != nil {
+		g.keepPlace(w)
 	}
 	blocked.dropRunning()
 	g.spend(max(req.Took, rerunTime))
@@ -122,7 +128,7 @@ func (g *Group) revive(w *waiter) {
 // bounceBlocked sends the requests of a reign that has ended to the next leader.
 func (g *Group) bounceBlocked(ended *reign) {
 	for _, w := range ended.blocked.oldestFirst() {
-		if w != ended.blocked.running {
+		if w != ended.blocked.running && w.absence == nil {
 			g.revive(w)
 			g.bounced.push(w.request)
 		}

@@ -213,3 +213,42 @@ func TestTheLinesOfAKeyAreGoneThroughOnceHoweverOftenItChanges(t *testing.T) {
 		t.Fatalf("%d lines are stirred", len(room.stirred))
 	}
 }
+
+// try makes a request a forwarder's try of ten seconds.
+func try(elapsed time.Duration) func(*Request) {
+	return func(req *Request) {
+		req.Blocking = command.Blocking{InTries: true, Elapsed: elapsed, TryUntil: elapsed + 10*time.Second}
+	}
+}
+
+func TestAnotherTypeDoesNotEndAWaitAtItsNextTry(t *testing.T) {
+	r := newRig(t, false)
+	r.send("set k text")
+	pop := r.send("blpop k 0", try(10*time.Second))
+	r.send("del k")
+	r.send("rpush k a")
+	r.settle()
+	r.got(pop, "k a")
+}
+
+func TestAPopKeepsItsPlaceBetweenTries(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		r := newRig(t, false)
+		r.send("blpop k 0", try(0))
+		r.pass(3 * time.Second)
+		young := r.send("blpop k 0", try(0))
+		r.pass(7 * time.Second)
+		r.settle()
+		r.send("rpush k a")
+		late := r.send("lpop k")
+		served := young
+		if returns {
+			served = r.send("blpop k 0", try(10*time.Second))
+		} else {
+			r.pass(command.GiveWayMax)
+		}
+		r.settle()
+		r.got(served, "k a")
+		r.got(late, "")
+	}
+}

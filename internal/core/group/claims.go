@@ -18,16 +18,17 @@ type claimedKey struct {
 	lock *command.Lock
 }
 
-// claim is for a waiter that has run, and is neither decided nor blocked again.
+// claim is for a waiter that has run, and is neither decided nor blocked again, or for one that is absent.
 // If it has just sat out another's claim, it makes none, or those behind it would wait that long for each one before them.
-func (g *Group) claim(w *waiter) {
+func (g *Group) claim(w *waiter) *claim {
 	c, runner := &claim{until: g.host.Now() + command.GiveWayMax}, &g.reign.runner
 	for _, l := range w.lines {
 		if !runner.Claimed(l.Key) && l.ofKey.lapsedAt != g.host.Now() {
 			c.keys = append(c.keys, claimedKey{l.Key, runner.Claim(l.Key)})
 		}
 	}
-	w.request.claim, g.reign.claims = c, append(g.reign.claims, c)
+	g.reign.claims = append(g.reign.claims, c)
+	return c
 }
 
 // givesWay reports whether a request waits for claims. One that has made its own does not, so no such wait is circular.

@@ -13,6 +13,7 @@ import (
 // A waiter is a blocked request. It stands in one line for each thing that it wants.
 type waiter struct {
 	request *Request
+	absence *absence // This takes the place of the request between two tries.
 	lines   []*line
 	since   time.Duration // When its command began to wait, which may have been in an earlier try.
 	number  uint64        // This orders those that began together.
@@ -60,6 +61,8 @@ type waitingRoom struct {
 	timetable timetable
 	admitted  uint64
 	running   *waiter // It keeps its places if it blocks again.
+
+	absent map[string][]*waiter // This goes by their commands.
 }
 
 func (r *waitingRoom) len() int { return len(r.timetable) }
@@ -113,11 +116,13 @@ func (l *line) remove(w *waiter) {
 
 // dropRunning forgets the waiter that has been run, unless it has blocked again.
 func (r *waitingRoom) dropRunning() {
-	w := r.running
-	if w == nil {
-		return
+	if w := r.running; w != nil {
+		r.running = nil
+		r.drop(w)
 	}
-	r.running = nil
+}
+
+func (r *waitingRoom) drop(w *waiter) {
 	heap.Remove(&r.timetable, w.index)
 	for _, l := range w.lines {
 		l.remove(w)

@@ -1,0 +1,82 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// A pop whose try has ended is on its way back. Its waiter stays in line for a moment, with no request.
+// If its turn comes meanwhile, it claims its keys, and the next try takes that claim over.
+
+// keptPlacesMax bounds the absent waiters of a line. Those further back are seldom reached in that moment.
+const keptPlacesMax = 256
+
+// An absence is what is kept of the request.
+type absence struct {
+	commands string
+	claim    *claim
+}
+
+// keepPlace is for the waiter that has just run.
+func (g *Group) keepPlace(w *waiter) {
+	req, room, now := w.request, &g.reign.blocked, g.host.Now()
+	if room.running != w || now < w.until || !req.Writes() || req.Reply.Err != command.OK || req.Reply.First().Kind != reply.Pending {
+		return
+	}
+	if !slices.ContainsFunc(w.lines, func(l *line) bool { return slices.Contains(l.waiters[:min(len(l.waiters), keptPlacesMax)], w) }) {
+		return
+	}
+	if room.absent == nil {
+		room.absent = map[string][]*waiter{}
+	}
+	w.request, w.absence = nil, &absence{commands: string(req.Encoded())}
+	room.running, room.absent[w.absence.commands] = nil, append(room.absent[w.absence.commands], w)
+	for _, l := range w.lines {
+		l.calm()
+	}
+	w.until = now + command.GiveWayMax
+	room.postpone(w, now)
+}
+
+// standIn takes the place of running an absent waiter. It claims its keys only once.
+func (g *Group) standIn(w *waiter) {
+	if w.absence.claim == nil && g.host.Now() < w.until {
+		if w.absence.claim = g.claim(w); len(w.absence.claim.keys) > 0 {
+			return
+		}
+	}
+	if c := g.reign.blocked.endAbsence(w); c != nil {
+		g.endClaim(c)
+	}
+}
+
+// resumePlace is for a request that has just arrived. It knows the earlier try by its commands, and by when the wait began.
+func (g *Group) resumePlace(req *Request) {
+	room := &g.reign.blocked
+	if len(room.absent) == 0 || !req.MayWait() || req.Blocking.Woken || req.claim != nil {
+		return
+	}
+	var nearest *waiter
+	least := command.GiveWayMax
+	for _, w := range room.absent[string(req.Encoded())] {
+		if apart := (g.host.Now() - req.Blocking.Elapsed - w.since).Abs(); apart < least {
+			nearest, least = w, apart
+		}
+	}
+	if nearest != nil {
+		req.claim = room.endAbsence(nearest)
+	}
+}
+
+// endAbsence forgets the waiter, and returns its claim, if it has one.
+func (r *waitingRoom) endAbsence(w *waiter) *claim {
+	commands := w.absence.commands
+	at := slices.Index(r.absent[commands], w)
+	if r.absent[commands] = slices.Delete(r.absent[commands], at, at+1); len(r.absent[commands]) == 0 {
+		delete(r.absent, commands)
+	}
+	r.drop(w)
+	return w.absence.claim
+}
