@@ -33,7 +33,7 @@ func (st *stream) settle() {
 		st.split = split{left: st.sent, most: max(1, st.sent/4)}
 	case why == "":
 		st.keepReplies()
-		if st.deliver(values.Cursor()); len(st.queue) > 0 {
+		if st.deliver(values.Cursor()) && len(st.queue) > 0 {
 			st.servedAt = time.Now()
 		}
 	case final:
@@ -47,7 +47,8 @@ func (st *stream) settle() {
 	}
 }
 
-func (st *stream) deliver(items reply.Cursor) {
+// deliver reports whether any of the replies is no error.
+func (st *stream) deliver(items reply.Cursor) (succeeded bool) {
 	if st.sent > 1 {
 		items.Next() // This is the array of their replies.
 	}
@@ -65,9 +66,11 @@ func (st *stream) deliver(items reply.Cursor) {
 			req.Reply.Add(item)
 			due += item.Children()
 		}
+		succeeded = succeeded || req.Reply.First().Kind != reply.Error
 		req.End(group.Done, 0)
 	}
 	st.drop(st.sent)
+	return succeeded
 }
 
 // refuse fails so many requests from the head of the queue, because the batch failed.

@@ -9,7 +9,7 @@ A recalled pop that is in doubt has up to 25 s, within the time that it had anyw
 
 **A wrong guess.** The first fix went by whether the try itself had been answered. A node that has lost its majority can hold a try past its deadline too, so B720's script failed again.
 
-**What is left.** If a leader dies between giving an item and replying, and its group is still down 1.7 s after the pop's timeout, the pop is `UNCERTAIN`. Release 1.0 went on for 10 s, which was B720. See [B1181](1181-a-dying-leader-loses-a-popped-item.md).
+**Later.** [B1181](1181-a-dying-leader-loses-a-popped-item.md) replaced this rule with one for every pop in doubt.
 
 **Tests.** `forward.TestAPopThatTimesOutInASilenceGetsWhatItTook` and `TestAPopThatIsRecalledInASilenceGetsWhatItTook`.
 

@@ -13,6 +13,7 @@
 - The second forwarder and the group see the same bytes as if the client had had its reply and sent another `INCR`, which must run. Only the first forwarder knows better, and it cannot be asked.
   To wait for it would let one lost machine stop all equal writes. To answer `UNCERTAIN` would give a job queue the error of [B711](711-errors-harmed-job-queues.md) for a write that nobody resent.
 - The first forwarder could prevent the resend by an error before the client's timeout. But no library sends its timeout, so until it leaves, that client looks like one with the defaults, for which the error is B711 again.
+- The first forwarder could [void its token](711-errors-harmed-job-queues.md) once its client has left. But that stops only a copy that has not run, and only if the forwarder reaches the group, which it could not while the client waited.
 
 So every rule fails one of two clients that look alike. We chose to serve the one with the defaults. The other can remove its timeout, keep to one address, or give its writes tokens.
 

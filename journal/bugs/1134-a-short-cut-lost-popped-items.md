@@ -10,3 +10,5 @@ And if the node that is cut off leads the queue itself, it is not silent: it tak
 **Tests.** `forward.TestAPopWhoseFirstAttemptMeetsASilenceGetsWhatItTook` and `TestAPopWhoseLeaderIsCutOffGetsWhatItTook`.
 
 **Cost.** In a lasting fault, these pops too get their error 25 s after their timeout.
+
+**Later.** [B1181](1181-a-dying-leader-loses-a-popped-item.md) replaced these cases with one rule.

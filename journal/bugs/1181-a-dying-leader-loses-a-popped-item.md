@@ -1,11 +1,17 @@
-# B1181: a pop can lose its item if its leader dies and its group stays down
+# B1181: a pop lost its item if its leader died and its group stayed down
 
-This bug is open. It is what [B1026](1026-a-short-wait-lost-its-item.md) and [B1134](1134-a-short-cut-lost-popped-items.md) left.
+**How it showed.** The model that fixed [B1026](1026-a-short-wait-lost-its-item.md) found it by reading. Thirty workers popped through the proxy while all nodes were killed three times, for 8 s each. Eleven confirmed items reached nobody.
 
-**How it shows.** The model that fixed B1026 found it by reading. A leader gives a waiting pop an item, and dies before it replies. If the group is still down 1.7 s after the pop's timeout, the pop gets `UNCERTAIN`, and nobody can fetch the item. It has been shown only with a mock leader.
+**Cause.** A pop in doubt got more time only if its leader had fallen silent or said `UNCERTAIN`. After a broken connection it ended 1.7 s after its timeout, and its token went with it.
 
-**Cause.** A broken connection leaves a pop its usual patience. By reading, so does a leader that is cut off from its followers but still answers pings, if it takes the item so late in the wait that its `UNCERTAIN` would come after the pop's deadline.
+**Fix.** One rule in `client/doubt.go` replaces those cases, and the pings that told them apart. A pop that is in doubt is settled for as long as its client stays, as a job queue's write is.
+A read, and a pop whose attempts were all turned away, still end in time. The same run then lost none.
 
-**Why it is open.** No fix has been tried. The forwarder cannot tell such a pop from one that took nothing, and to ask on for both would bring back B720's late answers. A fix must choose between the two promises, or fetch the item after the error and put it back.
+**Tests.** `forward.TestAPopWhoseLeaderDiesGetsWhatItTook` and `TestAPopGetsWhatItTookHoweverLongItsGroupIsDown`.
 
-**Test.** `forward.TestAPopWhoseLeaderDiesGetsWhatItTook`.
+**Cost.** Half of [B720](720-a-wait-outlasted-its-timeout.md) is open again: such a pop has no answer until its group is back. A client with a timeout of its own leaves first, and then loses the item with no error, as it would on Redis.
+
+**What is left.** The item is still lost in two cases, which are those of other open bugs.
+
+- The forwarder is cut off for about 30 s, as in [B711](711-errors-harmed-job-queues.md). A group that serves others has forgotten the reply by then. A node in a minority cannot tell that from a whole outage, and sends its client away after 25 s, or B716 would be back.
+- go-redis has sent the pop behind a write in one pipeline, as in [B940](940-a-healthy-pipeline-was-cut-short.md). It would give the pop up after 3 s anyway, and resend that write.

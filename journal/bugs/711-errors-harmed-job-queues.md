@@ -7,18 +7,19 @@
 **Fix.** They are given 25 s, also at a node that is cut off. See [the decision](../forwarder-patience.md).
 That time is renewed for as long as the client stays, unless its node cannot serve, since it should then go elsewhere. A worker's wait whose token has become too old ends with its connection, after which workers reconnect.
 
-**What is left.** A write that fell into doubt as the outage began gets `UNCERTAIN` if that lasts for over 30 s, because the leader no longer knows whether its token has run. To close that connection too would make ioredis resend the write.
-
-There are two cases.
+**Outages of over 30 s.** A write that fell into doubt as one began has a token that is too old to run. To close its connection would make ioredis resend it. There are two cases.
 
 **If the group went on serving others, no fix is possible with bounded memory.** A group cannot tell a forwarder that is cut off from one that is gone for good, so it must forget its records after some time.
 From then on, a write whose request was lost looks like one whose reply was lost, to the forwarder and to the group. The keys do not tell either, since a worker may have taken the job.
 To run the write may double it, to report success may lose it, and never to answer hangs the client for good. Only `UNCERTAIN` is true. Longer records would move the limit, at a cost in memory for every write, but not remove it.
 
-**If the whole group was down, a fix may be possible, and has not been built.** Its log time stood still, so it does have its records: a write that ran gets its reply, and only one that never ran is refused.
-Simply to run that one late is unsafe. A recovery closes only the last minute of tokens (`SpendUntil`), and relayed messages have the same window. Both rely on older tokens being refused.
-Left to try: each slot keeps the time since which it has lost no record, through expiry, moves and recovery. For an expired token from after that time, the leader could say that it never ran, and the forwarder could take a new token. That changes the stored format and the spec.
+**If the whole group was down, the write now goes on.** Its log time stood still, so it has its records. The forwarder asks it to void the token (`token-void`), and then takes a new one.
+The group agrees only if it has no record of the token, and has closed no time from the token's on. A recovery closes the minute before it, so no older token is voided, and no stored format changes.
+[spec/void.murphi](../../spec/void.murphi) has the rules. After all nodes had been down for 36 s, ten producers of ten got `UNCERTAIN` before, and none after.
+Simply to run the old token was rejected, since recoveries and relayed messages rely on its refusal.
 
-**Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
+**What is left** is the first case, and a plain address whose node has been in a minority for 25 s. That cannot tell the two cases apart, and sends its client elsewhere with an error. A blocking pop loses its item in the same two ways.
+
+**Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, `command.TestOnlyATokenThatCannotHaveRunIsVoided`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
 
 **Cost.** Such a client learns of an outage later. If it has been given a timeout and resends, it can now run a write twice, as on Redis.

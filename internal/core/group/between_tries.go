@@ -80,3 +80,8 @@ func (r *waitingRoom) endAbsence(w *waiter) *claim {
 	r.drop(w)
 	return w.absence.claim
 }
+
+// isAbsentAt reports whether the first in one of the key's lines is between two tries.
+func (r *waitingRoom) isAbsentAt(key []byte) bool {
+	return len(r.absent) > 0 && r.awaits(key) && slices.ContainsFunc(r.byKey[string(key)].all, func(l *line) bool { return l.waiters[0].absence != nil })
+}

@@ -37,13 +37,13 @@ func (g *Group) passesWaiters(req *Request, draft *kv.Draft) bool {
 	return false
 }
 
-// A woken move that borrows cannot end within that entry. So the batch is refused as a whole, and its forwarder sends the requests apart.
+// A woken move that borrows cannot end within that entry, and nor can a pop between its tries. So the batch is refused as a whole, and its forwarder sends the requests apart.
 // Each may then wait for a loan, until the pipeline is too old to give way.
 const errSendApart = "ERR these requests would pass a blocked client, so they must be sent apart; nothing was done"
 
 func (g *Group) wakesBorrower(draft *kv.Draft) bool {
 	for change := range draft.Changed() {
-		if g.reign.blocked.hasBorrowerAt(change.Key) {
+		if g.reign.blocked.hasBorrowerAt(change.Key) || g.reign.blocked.isAbsentAt(change.Key) {
 			return true
 		}
 	}
