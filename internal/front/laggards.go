@@ -9,7 +9,7 @@ import (
 )
 
 // A reply cannot be taken back, so enough slow readers could keep the whole pool of replies for as long as they liked. They are left alone
-// until some client is refused for want of it. Then the largest lose their connections, and all of them are kept to half of the pool for a while.
+// until some client is refused for want of it. Then the largest lose their connections, and for a while their new ones must leave half of the pool free.
 const (
 	// A connection lags if, at its pace over so many ticks, it would need more than patienceTicks to read the replies that it holds.
 	paceTicks = 2
@@ -55,22 +55,28 @@ func (l *loop) shedLaggards() {
 	wanted := l.repliesWanted.Swap(false)
 	var lagging []*conn
 	for c := range l.conns {
+		if c.onProbation.Load() {
+			c.checkProbation()
+		}
 		if c.checkPace(); wanted && c.pace.lags {
 			lagging = append(lagging, c)
 		}
 	}
 	slices.SortFunc(lagging, func(a, b *conn) int { return b.pooledReplies() - a.pooledReplies() })
 	for _, c := range lagging {
+		if c.sentWrite || l.freeReplies() >= replyPoolBytes/2 {
+			continue
+		}
 		if len(l.laggedAt) < laggardsMax {
 			l.laggedAt[c.origin] = l.ticks
 		}
-		if !c.sentWrite && l.freeReplies() < replyPoolBytes/2 {
-			l.warn(c, "others need the memory for replies, and this client reads its own too slowly")
-			c.close()
-		}
+		l.warn(c, "others need the memory for replies, and this client reads its own too slowly")
+		c.close()
 	}
-	for origin, client := range l.clients {
-		_, lagged := l.laggedAt[origin]
-		client.lagged.Store(lagged)
-	}
+}
+
+// checkProbation is for a connection that is new, or is on probation already.
+func (c *conn) checkProbation() {
+	_, lagged := c.loop.laggedAt[c.origin]
+	c.onProbation.Store(lagged)
 }

@@ -83,3 +83,17 @@ func TestASlowReaderThatHasWrittenKeepsItsConnection(t *testing.T) {
 		t.Errorf("%d were closed", r.Stats().Dropped)
 	}
 }
+
+func TestASlowReaderCostsItsHostsOtherConnectionsNothing(t *testing.T) {
+	l := twoAddresses(t)[0]
+	healthy := l.logIn("app", 0)
+	l.laggedAt[healthy.origin] = l.ticks
+	l.shedLaggards()
+	l.logIn("other", 1).holdReplies(replyPoolBytes * 3 / 5)
+	if !healthy.couldGet(1 << 20) {
+		t.Error("a connection that was open already is refused")
+	}
+	if fresh := l.logIn("app", 0); !fresh.couldGet(replyFloorBytes) || fresh.couldGet(1<<20) {
+		t.Error("a new connection should get a modest reply, and no large one")
+	}
+}

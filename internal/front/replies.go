@@ -47,7 +47,7 @@ func (c *conn) poolHasRoom(n, client, own int) bool {
 		user = accounts[l.index].bytes() + takenBeside(accounts[1-l.index].Load(), replyPoolBytes) + n
 	}
 	free := l.freeReplies() - n
-	return fits(free, client, own) && fits(free, user, 0) && (free >= replyPoolBytes/2 || !c.parent.lagged.Load())
+	return fits(free, client, own) && fits(free, user, 0) && (free >= replyPoolBytes/2 || own <= replyFloorBytes || !c.onProbation.Load())
 }
 
 func (l *loop) freeReplies() int {

@@ -36,8 +36,8 @@ type share struct {
 	replies replyAccount
 	ofUser  *userReplies // if it is a client's, and there are logins
 	// heldBack marks a client whose connections are to take no more memory, since they cannot be closed. See shed.
-	heldBack atomic.Bool
-	lagged   atomic.Bool // See shedLaggards.
+	heldBack    atomic.Bool
+	onProbation atomic.Bool // It marks a connection that may have replaced a slow reader. See shedLaggards.
 	// keyBytes is the most that a client's wide reads have got for each key. It halves in each tick.
 	keyBytes int
 
@@ -55,13 +55,12 @@ func (l *loop) open(c *conn) {
 	if l.clients[c.origin] == nil {
 		l.clientsSeen++
 		l.clients[c.origin] = &share{number: l.clientsSeen, ofUser: l.repliesOfUser(c)}
-		_, lagged := l.laggedAt[c.origin]
-		l.clients[c.origin].lagged.Store(lagged)
 		l.admit(l.clients[c.origin])
 	}
 	l.clients[c.origin].admit(&c.share)
 	c.conn, c.pipeline.Streams = c, &l.streams
 	c.hold(sockets, 1)
+	c.checkProbation()
 }
 
 // admit spaces newcomers' first goes, so that however many come, they get about as much as all the others that have work.

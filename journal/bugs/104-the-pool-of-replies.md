@@ -31,7 +31,7 @@ The others are `front.TestAUsersSlowReadersLeaveAnotherUserALargeReply` and `Tes
 Slow readers could still have the large replies of their own user refused, and without logins that is everybody. A reader can keep each reply partly written, so only closing frees them.
 
 A connection now *lags* if, at its pace over the last 2 s, it would need over 10 s to read the replies that it holds ([laggards.go](../../internal/front/laggards.go)). That costs it nothing until a client that asks for at most 16 MiB is refused.
-Then the largest laggards are closed until half of the pool is free. For ten minutes their clients can have only what leaves half of it free, so to connect again gains them nothing.
+Then the largest laggards are closed until half of the pool is free. For ten minutes their clients' new connections get over 64 KiB only if that leaves half of it free, so to connect again gains them little.
 The first attempt above closed honest readers because it judged them by what they held in one instant. This one goes by their pace.
 
 **Tests.** `front.TestSlowReadersGiveUpThePoolOfRepliesAndCannotTakeItAgain` and `TestASlowReaderThatHasWrittenKeepsItsConnection`.
@@ -39,5 +39,5 @@ The first attempt above closed honest readers because it judged them by what the
 **Cost.** While the pool is used up, a slow reader that has never written on its connection can lose that connection.
 
 **Still open.** A connection that has written is not closed, because its client might write again, or lose an item that it has popped. That would trade a refusal for a wrong answer.
-So users who may write can still keep the pool from their own user, as they can fill the store. And every few addresses that are new to the node keep it for about 3 s, since nothing tells them from honest ones sooner.
+So users who may write can still keep the pool from their own user, as they can fill the store. And every few addresses that are new to the node keep it for about 3 s, since nothing tells them from honest ones sooner. So do thousands of connections that each hold 64 KiB.
 `front.TestSlowReadersLeaveAnotherALargeReply` allows neither a wait nor a closing, and keeps its mark.
