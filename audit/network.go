@@ -23,6 +23,9 @@ type network struct {
 	conns sync.Map // net.Conn to nothing
 	pipes sync.Map // link to *pipe, if it is narrow
 	mtus  sync.Map // *node to the most bytes that it can send at once
+
+	looking sync.Mutex
+	owners  map[string]*node // of every open file, at the last look
 }
 
 type link struct{ from, to *node }
@@ -158,15 +161,20 @@ func (w *network) carry(l link, in, out net.Conn) {
 // dialer asks the kernel which node holds the other end of a connection, so the proxy need not understand the bytes.
 func (w *network) dialer(conn net.Conn) *node {
 	socket := fmt.Sprintf("socket:[%d]", inodeOf(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)))
+	w.looking.Lock() // One look serves all the connections that have come meanwhile. Beside a crowd, one each would take the whole machine.
+	defer w.looking.Unlock()
+	if n := w.owners[socket]; n != nil || socket == "socket:[0]" {
+		return n
+	}
+	w.owners = map[string]*node{}
 	for _, n := range w.nodes() {
 		fds, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.pid.Load()))
 		for _, fd := range fds {
-			if name, _ := os.Readlink(fd); name == socket {
-				return n
-			}
+			name, _ := os.Readlink(fd)
+			w.owners[name] = n
 		}
 	}
-	return nil
+	return w.owners[socket]
 }
 
 // inodeOf looks one socket up by sock_diag(7), and returns 0 if it has gone. Reading /proc/net/tcp would take seconds

@@ -28,7 +28,6 @@ func crowded(story func(a *attack, n []*node)) func() {
 	return func() {
 		x := startExchange(10)
 		defer x.requireNoCrash()
-		x.bypassNetwork()
 		x.startBackups()
 		n := x.nodes()
 		for way, at := range []*node{x.forwarders[0], x.forwarders[2], n[0]} {
@@ -37,24 +36,12 @@ func crowded(story func(a *attack, n []*node)) func() {
 		x.startTools()
 		story(x.attack, n)
 		listed.faults.Add(x.struck)
-		x.load.stop() // A group whose requests wait for 1.4 s, as on a starved machine, is rightly called stopped.
 		x.settle(x.doing)
 		for _, tool := range []string{"status", "top", "config"} {
 			out, status := x.try(tool, n[0].addr)
 			commands.expect(status == 0, "after the faults, %s says %s", tool, out)
 		}
 		x.judge()
-	}
-}
-
-// bypassNetwork lets the nodes reach each other directly, so cuts have no effect. For each connection, the network looks through
-// every open file of every node, and beside a crowd that can take all of the machine.
-func (c *cluster) bypassNetwork() {
-	for _, n := range c.nodes() {
-		kill(n)
-		n.args = append(n.args, "--advertise-peer", n.flag("--peer"))
-		start(n)
-		c.settle("a change of address")
 	}
 }
 
