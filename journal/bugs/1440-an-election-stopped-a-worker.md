@@ -10,4 +10,4 @@
 
 **Cost.** A monitor that reads `cluster_state` learns of an outage 15 s later. `cluster_slots_ok` and the health signals are as quick as before. Each node looks through its groups once more each second, which was not timed.
 
-**What is left.** The fault in ioredis remains, so a worker can still hang after a longer outage, or if it asks a node that has just started. It does the same on Valkey.
+**What is left.** The fault in ioredis remains, so a worker can still hang after a longer outage, or if it asks a node that has just started. It does the same on Valkey. That is [B1450](1450-a-long-cut-stops-a-worker.md).

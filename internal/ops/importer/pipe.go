@@ -22,8 +22,8 @@ type pipe struct {
 	asked  chan *question
 	broken context.Context // Its cause says why.
 	close  func()
-	// upstream is set for a replica. That keeps its connections when it takes over a new master's keys.
-	upstream string
+	// If origin is set, each question checks it, since a server keeps its connections when it takes over another's keys.
+	origin origin
 }
 
 type question struct {
@@ -59,7 +59,7 @@ func (s Source) open(ctx context.Context, at shard) (*pipe, error) {
 	conn.Replies.StringBytesMax = command.ValueBytesMax + 1 // That is enough to refuse its key.
 	broken, breakOff := context.WithCancelCause(ctx)
 	context.AfterFunc(broken, func() { conn.Close() })
-	p := &pipe{make(chan *question, workers), broken, func() { breakOff(net.ErrClosed) }, at.origin.upstream}
+	p := &pipe{make(chan *question, workers), broken, func() { breakOff(net.ErrClosed) }, at.origin}
 	sent := make(chan *question, workers+1) // Each worker, and the scan, asks one question at a time.
 	for _, half := range []func(*resp.Conn, chan *question) error{p.send, p.receive} {
 		go func() { breakOff(fmt.Errorf("lost the source at %s: %w", at.addr, half(conn, sent))) }()
@@ -106,7 +106,7 @@ func (p *pipe) receive(conn *resp.Conn, sent chan *question) error {
 }
 
 func (p *pipe) do(_ context.Context, _ string, commands ...words) ([]resp.Value, error) {
-	if p.upstream == "" {
+	if p.origin.process == "" {
 		return p.ask(commands)
 	}
 	n := len(commands)
@@ -114,7 +114,7 @@ func (p *pipe) do(_ context.Context, _ string, commands ...words) ([]resp.Value,
 	if err != nil {
 		return nil, err
 	}
-	if upstreamIn(replies[n].Text) != p.upstream {
+	if upstreamIn(replies[n].Text) != p.origin.upstream {
 		return nil, errRestarted
 	}
 	return replies[:n], nil

@@ -169,10 +169,22 @@ func TestAReplicaIsASourceOnlyWhileItHearsFromItsMaster(t *testing.T) {
 	e2e.FailWith(t, err, "does not hear from its master")
 }
 
-// B1420. A master that restarts with an old file looks the same to its replica as this other one.
+// B1420. A master that restarts with an old file looks the same to its replica as another one.
 func TestAReplicaThatTakesOverOlderKeysHarmsNoCopy(t *testing.T) {
 	t.Parallel()
 	_, addr := startReplica(t, "SET seat sold\nSET sale bob")
+	takeOverOlderKeys(t, addr)
+}
+
+// B1460.
+func TestAMasterThatIsDemotedHarmsNoCopy(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	connect(t, resp.Dialer{}, addr).run("SET seat sold\nSET sale bob")
+	takeOverOlderKeys(t, addr)
+}
+
+func takeOverOlderKeys(t *testing.T, addr string) {
 	older := e2e.StartRedisAs(t, valkey, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "1")
 	connect(t, resp.Dialer{}, older).run("SET seat held")
 	c, target := startTarget(t, lab.Config{Nodes: 1})

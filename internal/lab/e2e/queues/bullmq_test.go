@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestBullMQRunsEveryJobThroughAKilledLeader(t *testing.T) {
@@ -73,5 +74,19 @@ func TestNoNodeCallsItsClusterFailedDuringAFailover(t *testing.T) {
 	}
 	if text := awaitInfo("cluster_slots_ok:0"); !strings.Contains(text, "cluster_state:ok") {
 		t.Fatalf("a follower that has just lost its leader says %q", text)
+	}
+}
+
+func TestANodeThatIsCutOffStopsNoWorker(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1450, "cluster_state:fail")
+	s := startSite(t)
+	alone := s.leader()
+	faults["cut off"](s, alone)
+	s.ask("SET {q}k served")
+	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(250 * time.Millisecond) {
+		if info, err := e2e.AskNode(t, alone.Addr, "CLUSTER", "INFO"); !strings.Contains(info.Text, "cluster_state:ok") {
+			t.Fatalf("the majority serves, but ioredis would read %q (%v)", info.Text, err)
+		}
 	}
 }
