@@ -15,7 +15,7 @@ const failedAfterSeconds = 15
 // It counts only the seconds in which the node ran, since a node that wakes from a pause has heard nobody yet.
 type outage struct {
 	secondsLeft atomic.Int32
-	counted     time.Duration // Only the watch uses this.
+	due         time.Duration // Only the watch uses this.
 }
 
 // failed reports whether the cluster has failed, given its groups' present conditions.
@@ -28,13 +28,10 @@ func (o *outage) failed(conditions []group.Condition) bool {
 	return o.secondsLeft.Load() <= 0
 }
 
-// count reads the conditions once a second, however often it is called.
+// count reads the conditions only once a second, unless the cluster has failed.
 func (o *outage) count(now time.Duration, conditions func() []group.Condition) {
-	if now-o.counted < time.Second {
-		return
-	}
-	o.counted = now
-	if !o.failed(conditions()) {
+	if now >= o.due && !o.failed(conditions()) {
+		o.due = now + time.Second
 		o.secondsLeft.Add(-1)
 	}
 }

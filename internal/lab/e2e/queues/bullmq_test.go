@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/known"
@@ -82,6 +83,7 @@ func TestANodeThatIsCutOffStopsNoWorker(t *testing.T) {
 	known.Bug(t, 1450, "cluster_state:fail")
 	s := startSite(t)
 	alone := s.leader()
+	e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{}, alone.Addr, "CLUSTER", "INFO"))
 	faults["cut off"](s, alone)
 	s.ask("SET {q}k served")
 	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(250 * time.Millisecond) {
