@@ -215,19 +215,16 @@ func (p *Plan) checkNoGreaterLoss(allowed []string) error {
 	return nil
 }
 
-// ruleOutLaterMaps keeps the map from being founded again while a cell is down that is not given up (F10). Its nodes may have a later map.
+// ruleOutLaterMaps keeps the map from being founded again while nodes are down that are not given up (F10). Those may have a later map.
 // They would then be ended with the last copies of their groups, or go on serving a group that had moved to them and is founded again here.
 func (p *Plan) ruleOutLaterMaps(gone []string) error {
 	if !slices.Contains(p.loss.Groups, placement.Meta) {
 		return nil
 	}
 	var names []string
-	m, v := p.survey.newest, p.survey.view()
-	for _, n := range m.Present() {
-		awaited := slices.ContainsFunc(p.stranded, func(g placement.GroupID) bool { return slices.Contains(m.Groups[g].Holders(), n.ID) })
-		spokenFor := slices.ContainsFunc(m.Groups, func(g placement.Group) bool { return g.Has(n.ID) && v.MajorityUp(g.Members) })
+	for _, n := range p.survey.newest.Present() {
 		switch {
-		case p.survey.isUp(n.ID), m.IsLost(n.ID), slices.Contains(p.loss.Nodes, n.ID), spokenFor && !awaited:
+		case p.survey.isUp(n.ID), p.survey.newest.IsLost(n.ID), slices.Contains(p.loss.Nodes, n.ID):
 		case slices.Contains(gone, n.Name):
 			p.giveUp([]placement.NodeID{n.ID})
 		default:

@@ -313,3 +313,18 @@ func TestTheMapIsNotFoundedAgainWithoutACellThatIsToComeBack(t *testing.T) {
 		t.Errorf("once it is named, nodes %v are given up: %v", p.loss.Nodes, err)
 	}
 }
+
+// B1320. The map in which n4 only holds a group that serves may itself be stale, and lost groups may have moved there.
+func TestTheMapIsNotFoundedAgainWithoutANodeWhoseCellServes(t *testing.T) {
+	s := newScene()
+	s.newest.Handoffs = nil
+	s.newest.Nodes = append(s.newest.Nodes, placement.Node{ID: 4, Name: "n4", State: placement.Active}, placement.Node{ID: 5, Name: "n5", State: placement.Active})
+	s.newest.Groups[giver].Members, s.versions[5] = []placement.NodeID{1, 4, 5}, 1
+	s.survives(taker, &kv.Tenure{})
+	s.survives(giver, &kv.Tenure{})
+	s.replicas[giver][0].Serving, s.replicas[giver][0].Margin.Commits = true, true
+	p := &Plan{survey: s.survey}
+	if err := p.decide(); err != nil || p.ruleOutLaterMaps(nil) == nil {
+		t.Errorf("the plan does without n4, whose map nobody has seen: %v", err)
+	}
+}
