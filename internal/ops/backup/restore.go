@@ -35,6 +35,9 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 	if err == nil {
 		err = t.checkEmpty(ctx)
 	}
+	if errors.Is(err, refusal(command.Restored)) {
+		err = t.keepToClosed(ctx)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
 	}
@@ -67,19 +70,15 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 // checkEmpty keeps a restore that was aimed at the wrong cluster from closing those of its groups that are empty.
 func (t *target) checkEmpty(ctx context.Context) error {
 	_, err := t.run(ctx, Coordinator, t.id, opOf(command.Count))
-	if errors.Is(err, refusal(command.Restored)) {
-		return t.keepToClosed(ctx)
-	} else if !errors.Is(err, refusal(command.OtherBackup)) {
+	if !errors.Is(err, refusal(command.OtherBackup)) {
 		return err // this restore has begun, so the keys may be its own
 	}
 	if t.splitting {
 		return errors.New("the cluster is splitting or merging its groups; restore into it once 'tappet status' no longer says so")
 	}
 	check := func(ctx context.Context, group placement.GroupID) error {
-		if _, err := t.run(ctx, group, t.id, opOf(command.Count)); err == nil || errors.Is(err, refusal(command.Restored)) {
-			return nil // This restore has begun meanwhile, or the coordinator has been recovered from a log that lacks it.
-		} else if !errors.Is(err, refusal(command.OtherBackup)) {
-			return err
+		if _, err := t.run(ctx, group, t.id, opOf(command.Count)); !errors.Is(err, refusal(command.OtherBackup)) {
+			return err // This restore has begun meanwhile, or a recovery has replaced the coordinator's record of it.
 		}
 		keys, err := t.run(ctx, group, 0, opOf(command.Count))
 		if errors.Is(err, refusal(command.Restoring)) {
@@ -93,17 +92,14 @@ func (t *target) checkEmpty(ctx context.Context) error {
 		}
 		return err
 	}
-	if err := check(ctx, Coordinator); err != nil {
-		return err
-	}
-	return t.eachOtherGroup(ctx, check)
+	return t.everyGroup(ctx, check)
 }
 
-// keepToClosed limits a restore that has opened its coordinator to the groups that are closed for it all the same, and fails if there is none.
+// keepToClosed limits a restore that has opened some group to those that are still closed for it, and fails if there is none.
 // A recovery leaves such a group if the restore ends while it runs, and that of release 1.0 did so at any later time.
 func (t *target) keepToClosed(ctx context.Context) error {
 	closed := make([]bool, 1+t.groups)
-	err := t.eachOtherGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
+	err := t.everyGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
 		_, err := t.run(ctx, group, t.id, opOf(command.Count))
 		if closed[group] = err == nil; errors.As(err, new(refusal)) {
 			return nil
@@ -120,6 +116,7 @@ func (t *target) keepToClosed(ctx context.Context) error {
 // closeAll returns what each group has recorded, by GroupID.
 func (t *target) closeAll(ctx context.Context) ([]kv.Progress, error) {
 	progress := make([]kv.Progress, 1+t.groups)
+	progress[Coordinator] = kv.Opened // unless it takes part
 	closeGroup := func(ctx context.Context, group placement.GroupID) error {
 		recorded, err := t.run(ctx, group, t.id, opOf(command.Close))
 		switch progress[group] = kv.Progress(recorded); {
@@ -132,10 +129,7 @@ func (t *target) closeAll(ctx context.Context) ([]kv.Progress, error) {
 		}
 		return err
 	}
-	if err := closeGroup(ctx, Coordinator); err != nil {
-		return nil, err
-	}
-	return progress, t.eachOtherGroup(ctx, closeGroup)
+	return progress, t.everyGroup(ctx, closeGroup)
 }
 
 // checkNoSplitBegan makes sure that the groups which have been closed are all that there are. They give no slots away from now on.

@@ -123,3 +123,21 @@ func TestAClusterWhoseCoordinatorHasLostItsRecordOfTheRestoreCanBeBackedUp(t *te
 		t.Error(err)
 	}
 }
+
+// B1423. All of the coordinator's keys have been deleted since the restore.
+func TestARestoreIsNotRepeatedIntoARefilledCoordinator(t *testing.T) {
+	n, dir, refill := newBusyNode(t, 0), newBackup(t), kv.BackupID(3).ForRefill()
+	n.wantRestored(t, dir)
+	refilled := kv.New()
+	refilled.CloseFor(refill)
+	commandtest.Run(refilled, commandtest.Restoring(refill, commandtest.Batch(command.Open)), 0, new(command.Reply))
+	n.Lock()
+	n.states[Coordinator] = refilled
+	n.Unlock()
+	_, err := Restore(t.Context(), admin.Admin{}, n.addr, dir)
+	n.Lock()
+	defer n.Unlock()
+	if !errors.Is(err, refusal(command.Restored)) || refilled.Keys() > 0 || refilled.Restoration().Closed {
+		t.Errorf("the coordinator has %d keys and %+v: %v", refilled.Keys(), refilled.Restoration(), err)
+	}
+}

@@ -44,6 +44,16 @@ func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive
 	return t, nil
 }
 
+// everyGroup runs work for each group that takes part, and first for the coordinator alone.
+func (t *target) everyGroup(ctx context.Context, work func(context.Context, placement.GroupID) error) error {
+	if slices.Contains(t.members, Coordinator) {
+		if err := work(ctx, Coordinator); err != nil {
+			return err
+		}
+	}
+	return t.eachOtherGroup(ctx, work)
+}
+
 // eachOtherGroup runs work for every group that takes part, but the coordinator.
 func (t *target) eachOtherGroup(ctx context.Context, work func(context.Context, placement.GroupID) error) error {
 	return eachGroup(ctx, int(Coordinator)+1, t.groups, nil, "", func(ctx context.Context, group placement.GroupID) error {
