@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	levels "github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -23,12 +24,13 @@ import (
 // A busyNode has a real Agent in front of two groups. Just before each transfer begins, one write adds a key to both.
 type busyNode struct {
 	sync.Mutex
-	agent                Agent
-	addr                 string
-	states               [3]*kv.State
-	runners              [3]command.Runner
-	losses               int // So many cuts will be lost before their second transfer.
-	hushes, hushRequests int
+	agent                 Agent
+	addr                  string
+	states                [3]*kv.State
+	runners               [3]command.Runner
+	losses                int // So many cuts will be lost before their second transfer.
+	hushes, hushRequests  int
+	level, levelOnceBegun levels.Level
 	// If set, this is shown each batch of a restore, which fails with its error.
 	beforeBatch func(batch) error
 }
@@ -77,7 +79,7 @@ func (n *busyNode) answer(verb string, arg []byte) string {
 	n.Lock()
 	defer n.Unlock()
 	var result any = cluster.Overview{
-		Cluster: "ours", Slots: placement.EvenSlots(2), Groups: []cluster.GroupOverview{{Leader: 1}, {ID: 1, Leader: 1}, {ID: 2, Leader: 1}},
+		Cluster: "ours", Level: n.level, Slots: placement.EvenSlots(2), Groups: []cluster.GroupOverview{{Leader: 1}, {ID: 1, Leader: 1}, {ID: 2, Leader: 1}},
 		Nodes: []cluster.NodeOverview{{Node: placement.Node{ID: 1, Addrs: placement.Addrs{Client: n.addr}}}},
 	}
 	if verb == "backup" {
@@ -107,6 +109,7 @@ func (n *busyNode) before(req chunkRequest) {
 	if req.Begin == "" {
 		return
 	}
+	n.level = n.levelOnceBegun
 	n.writeToBoth()
 	if req.Cut != "" && req.Group == 2 && n.losses > 0 {
 		n.losses--
