@@ -47,6 +47,7 @@ type Call struct {
 	deadline   time.Time
 	queuedAt   time.Time        // for its latest attempt
 	blockedAt  time.Time        // when its command began to wait, if it has
+	guess      *toldTime        // by which its token was dated, unless that time was known
 	setbacks   int              // attempts that ended without an answer to the command
 	restTill   time.Time        // while resting
 	maybe      bool             // some attempt, or a copy of one, may have been applied or may yet be
@@ -88,6 +89,7 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 func (call *Call) reset(now time.Time, timeout time.Duration) {
 	call.Result, call.queuedAt = Result{Saw: call.Saw[:0]}, now
 	call.setbacks, call.maybe, call.settling, call.cause, call.blockedAt, call.spans = 0, false, false, nil, time.Time{}, false
+	call.guess = nil
 	if call.deadline = call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(timeout)
 	}
@@ -249,6 +251,7 @@ func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, rec
 	switch {
 	case !call.writes() || call.maybe:
 	case !call.hasOwnToken():
+		call.guess = ticket.guess()
 		call.request.setToken(ticket.nextToken(now))
 		if ticket.marks(&call.request) {
 			return call.request.appendFirstTo(batch, ticket.text)

@@ -119,7 +119,8 @@ func (l *link) waitsForOthers(call *Call) bool {
 }
 
 // awaitsRefusal reports whether a call that has been sent had better stay on a slow link for now. A write across slots
-// may well have been turned away, and only the reply to its first attempt can show that it is not done.
+// may well have been turned away, and so may one whose token was dated by a guess. Only the reply to its first attempt can show that it is not done.
 func (l *link) awaitsRefusal(call *Call) bool {
-	return call.spans && call.writes() && !call.maybe && l.broken == nil && l.pace.silence < refusalWithin
+	misdated := call.guess != nil && !l.node.client.routes.knownTime.Load().bearsOut(call.guess)
+	return call.writes() && !call.maybe && l.broken == nil && (misdated || call.spans && l.pace.silence < refusalWithin)
 }

@@ -55,6 +55,19 @@ func (t *ticket) time(now time.Time) time.Time {
 	return told.was.Add(now.Sub(told.at))
 }
 
+// guess returns the time by which tokens are dated, if that is only a node's guess.
+func (t *ticket) guess() *toldTime {
+	if told := t.told.Load(); told != nil && told.guessed && t.known.Load() == nil {
+		return told
+	}
+	return nil
+}
+
+// bearsOut reports whether a time that is known, if any is, shows that tokens which were dated by a guess will be accepted.
+func (known *toldTime) bearsOut(guess *toldTime) bool {
+	return known != nil && known.was.Add(guess.at.Sub(known.at)).Sub(guess.was).Abs() < 15*time.Second
+}
+
 // marks is false only for a request that is within some bytes or words of the most that a node reads.
 func (t *ticket) marks(r *request) bool {
 	const framingBytesMax = len("$5\r\nFIRST\r\n$9999\r\n\r\n")

@@ -41,6 +41,7 @@ type leaderState struct {
 type attempt struct {
 	token, commands string
 	first, waits    bool
+	conn            net.Conn
 }
 
 // silence is the answer of a leader that says no more on that connection.
@@ -115,6 +116,7 @@ func lead(conn net.Conn, answer func(attempt) string, state *leaderState) {
 		default:
 			text := "+OK\r\n"
 			if a := attemptOf(words); !strings.Contains(a.commands, "token-received") { // Tests are spared the receipts for long replies.
+				a.conn = conn
 				text = answer(a)
 			}
 			if text == silence {

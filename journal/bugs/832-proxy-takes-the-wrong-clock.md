@@ -12,4 +12,4 @@ To give no time at all would have made forwarders of release 1.0 date their toke
 
 **Test.** `client.TestANodesGuessAtTheTimeCountsOnlyWhileNoneIsKnown`.
 
-**Cost.** None. A forwarder that has never been given a known time, as when it starts with the nodes, still has only the guess.
+**Cost.** None. A forwarder that has never been given a known time, as when it starts with the nodes, still has only the guess, which led to [B1375](1375-a-token-dated-by-a-guess.md).
