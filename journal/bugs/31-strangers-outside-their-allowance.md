@@ -1,6 +1,6 @@
 # B31: strangers took memory and time that their allowance did not count
 
-**Partly [open](../../docs/known-issues.md).** Found by an independent review of `8d8a9ea`.
+**Fixed,** in the steps below. Found by an independent review of `8d8a9ea`.
 
 **How it showed.** 115 callers showed the peer port a node's public certificate and a second one of 15,000 empty URIs, and then stalled: they held 319 MiB of the 96 allowed.
 And on a busy machine, single bytes on 500 connections to the HTTP port made a node hand groups over.
@@ -17,7 +17,7 @@ A guest that waits for a turn, or for room to write, is muted: its socket leaves
 | The same beside three busy loops | 26 to 27% | 15 to 16% |
 | There, its median wait over its peers' (it gives way at 3) | 1.6 to 1.8 | 1.3 to 1.6 |
 
-**The elections are still open.** Strangers' share is half of what such a node gets of its core, and now and then that is still enough to make it give way. The last section has an attempt that was undone.
+**The elections stayed open at first.** Strangers' share is half of what such a node gets of its core, and now and then that is still enough to make it give way. A later section has an attempt that was undone.
 
 A thread of the loop's own, which [starved.md](../starved.md) suggested, was tried too. It gave 1.2 to 1.4 under the drip, but 1.6 to 2.0 with no drip at all, so it was left out.
 
@@ -71,3 +71,16 @@ One node had a core, and its two peers shared another. The flood of handshakes l
 In the last row the node's wait was already twice its peers' or more with no flood. So this is weak evidence, and the drip's test keeps its mark. `engine.TestTimeForStrangersIsExcusedOnlyWhileTheyTakeIt` covers the rule.
 
 **Cost.** A node that is both starved and flooded keeps its groups until its wait is that much longer.
+
+## So is the lateness that they cause
+
+We printed the parts of the measure. With nine busy loops on its core, the drip took a node's wait from about 55 ms to as much as 133, of which only 40 to 50 were excused. Nearly all of the rise was in the lateness of its ticks.
+So that lateness is now excused too, up to four times what strangers have taken. A few honest logins therefore excuse almost nothing.
+
+With 16 busy loops on the flooded node's core and seven on each peer's, the drip caused 11 elections in two runs of five before, and none in five after.
+In the two of those where we looked, the node had a rival in no stretch at all. The drip's own test has three busy loops a core, and passed four runs of four even before. Its mark is gone.
+We left the loop without a thread of its own, since that raised its wait when there was no flood, as measured above.
+
+**Test.** `engine.TestStrangersExcuseTheLatenessThatTheyCauseOnAStarvedNode`.
+
+**Cost.** A node that is both starved and flooded can keep its groups at a wait that is longer by up to 200 ms for each core, and 800 ms at most. A group that stalls is still given up.

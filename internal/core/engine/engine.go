@@ -121,6 +121,7 @@ type Engine struct {
 	ticks    int
 	worked   time.Duration // see Worked
 	greeted  time.Duration // in about the last 16 ticks; see Greeted
+	lateness time.Duration // of those ticks
 	heldUp   time.Duration // by the last turn's requests; see pace.Pacer.Begin
 
 	replicas []*hosted // in order of group

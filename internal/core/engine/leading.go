@@ -39,6 +39,15 @@ func (e *Engine) Worked(cpu time.Duration) { e.worked = cpu }
 // the wait that they cause would let anyone choose its cell's leaders, and they could follow to the next.
 func (e *Engine) Greeted(took time.Duration) { e.greeted += took }
 
+// excuseStrangers returns how much of the node's wait they may have caused. On a starved node that is several times what they have taken,
+// since the kernel makes a thread that has worked for them wait for its next turn. So ticks that are late count too, up to a point.
+func (e *Engine) excuseStrangers(late time.Duration) time.Duration {
+	const latenessFactor = 4
+	greeted := e.greeted
+	e.greeted, e.lateness = greeted*15/16, e.lateness*15/16+late
+	return greeted + min(e.lateness, latenessFactor*greeted)
+}
+
 // A seat shows a group to package leading.
 type seat struct {
 	*consensus.Replica
@@ -50,7 +59,7 @@ func (s seat) HandOver(to placement.NodeID) { s.group.HandOver(to) }
 func (e *Engine) tickPolicy() {
 	late := max(0, e.now.Monotonic-e.nextTick-e.worked)
 	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.diskFull(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
-	c.Occupied, e.greeted = e.pacer.Tick()+e.greeted, e.greeted*15/16
+	c.Occupied = e.pacer.Tick() + e.excuseStrangers(late)
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}

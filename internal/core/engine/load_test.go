@@ -66,3 +66,22 @@ func TestTimeForStrangersIsExcusedOnlyWhileTheyTakeIt(t *testing.T) {
 		t.Errorf("2 s after they have left, %v is still excused", excused)
 	}
 }
+
+// A real node with nine busy loops on its core had ticks this late under a flood, and a wait of 133 ms. With no flood that was 50 ms.
+func TestStrangersExcuseTheLatenessThatTheyCauseOnAStarvedNode(t *testing.T) {
+	e := newShelf(t).engine
+	excused := func(greeted time.Duration) time.Duration {
+		for range 200 {
+			e.Begin(Time{Monotonic: e.NextTick() + 12*time.Millisecond})
+			e.Greeted(greeted)
+			e.Flush()
+		}
+		return e.policy.Occupied
+	}
+	if flood := excused(2500 * time.Microsecond); flood < 133*time.Millisecond {
+		t.Errorf("a flood excuses only %v", flood)
+	}
+	if logins := excused(20 * time.Microsecond); logins > 2*time.Millisecond {
+		t.Errorf("a few logins excuse %v", logins)
+	}
+}

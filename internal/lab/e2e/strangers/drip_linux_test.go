@@ -13,7 +13,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // drip sends single bytes on so many connections, from one thread on one core, and never finishes a request.
@@ -45,7 +44,6 @@ func drip(ctx context.Context, addr string, connections, core int) {
 
 // Three equal machines, each of one core that three other programs also want. A fourth has no password.
 func TestStrangersWhoDripCauseElections(t *testing.T) {
-	known.Sometimes(t, 31, `without strangers, and \d+ with them`)
 	e2e.RequireTool(t, "taskset")
 	var allowed unix.CPUSet
 	e2e.NoError(t, unix.SchedGetaffinity(0, &allowed))
