@@ -25,7 +25,7 @@ type side struct {
 	pair  *addressPair
 	index int
 
-	shownBuffers, shownParcels atomic.Int64 // The other loop reads these.
+	shownBuffers, shownParcels, shownReplies atomic.Int64 // The other loop reads these.
 	// These are what the other loop leaves of the pools.
 	limits         [pools]int
 	parcelBytesMax int
@@ -59,9 +59,13 @@ func (l *loop) divideMemory() {
 	}
 	show(&l.shownBuffers, l.held[buffers])
 	show(&l.shownParcels, l.parcelBytes)
-	taken := takenBeside(other.shownBuffers.Load(), poolBytes[buffers])
+	show(&l.shownReplies, l.replies.bytes())
+	// Replies that have passed their pool cannot be taken back. So the buffers and messages of both addresses each make room for a quarter of those.
+	excess := max(0, l.replies.bytes()+int(other.shownReplies.Load())-replyPoolBytes-replyReserveBytes)
+	takenOf := func(pool int, shown *atomic.Int64) int { return takenBeside(shown.Load(), pool) + min(excess, pool)/4 }
+	taken := takenOf(poolBytes[buffers], &other.shownBuffers)
 	l.limits[buffers], l.limits[calls] = poolBytes[buffers]-taken, poolBytes[calls]-taken/2 // Calls alone must not fill the buffers.
-	l.parcelBytesMax = parcelPoolBytes - takenBeside(other.shownParcels.Load(), parcelPoolBytes)
+	l.parcelBytesMax = parcelPoolBytes - takenOf(parcelPoolBytes, &other.shownParcels)
 }
 
 // repliesBeside returns what the other address takes of the pool of replies. Any goroutine may ask.

@@ -117,3 +117,32 @@ func TestTwoAddressesShareThePoolsOfBuffersAndMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverdraftIsTakenFromTheOtherPools(t *testing.T) {
+	loops := twoAddresses(t)
+	room := func() (bytes int) {
+		for _, l := range []*loop{loops[1], loops[0]} {
+			l.divideMemory()
+			bytes += l.limits[buffers] + l.parcelBytesMax
+		}
+		return bytes
+	}
+	before := room()
+	loops[1].logIn("slow", 0).holdReplies(replyPoolBytes + replyReserveBytes + overdraftBytes/2)
+	if freed := before - room(); freed != overdraftBytes/2 {
+		t.Errorf("the pools have shrunk by %d MiB", freed>>20)
+	}
+}
+
+func TestAWaitingReplyHoldsLittleMoreThanItCountsFor(t *testing.T) {
+	l := twoAddresses(t)[0]
+	l.logIn("slow", 0).holdReplies(replyPoolBytes / 3)
+	k := l.logIn("other", 1).newCall()
+	k.Reply.Budget = k
+	for range 9 {
+		k.Reply.Bulk(make([]byte, 1e6))
+	}
+	if k.Answered(nil); k.Reply.HeldBytes() > k.replyBytes/8*9 || k.Reply.Len() != 9 {
+		t.Errorf("its %d items count for %d bytes, and hold %d", k.Reply.Len(), k.replyBytes, k.Reply.HeldBytes())
+	}
+}

@@ -98,6 +98,9 @@ func (k *call) Answered(*group.Request) {
 	if k.watch == getsTicket {
 		k.keepTicket()
 	}
+	if k.replyBytes > 0 && c.loop.replies.bytes() > replyPoolBytes/4 { // Its buffer may be twice as large as what the pool has counted.
+		k.Reply.Trim()
+	}
 	// A small reply does not ask, but may wait long.
 	if bytes := min(k.Reply.HeldBytes(), 2*reply.FreeBytes); bytes > keptBytesMax {
 		k.bytes += bytes

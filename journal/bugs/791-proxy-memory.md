@@ -22,5 +22,21 @@ The script that made a node hold 703 MiB of its 608 now makes it hold 495, in th
 
 **Cost.** While one address holds much, the other slows, refuses or closes its greediest clients at as little as half of the former amounts.
 
-**What is left.** Replies cannot be taken back, and a forwarder keeps those of writes in 128 MiB more. With all of that and every pool full, a node with a limit of 8 MiB held 541 and 570 MiB of its 536.
-With a limit of 32 MiB it held 543 of 608. `open.TestAnOverdraftBesideFullPools` is marked.
+## The overdraft
+
+**What was left.** Replies cannot be taken back, and a forwarder keeps those of writes in 128 MiB more. With all of that and every pool full, a node with a limit of 8 MiB held 541 and 570 MiB of its 536.
+With a limit of 32 MiB it held 543 of 608.
+
+**Cause.** Nothing made room for that overdraft. A profile also showed replies that counted for 177 MiB and held 207, since a reply's buffer doubles as it grows.
+
+**Fix.** What replies take beyond their pool now comes out of the pools of buffers and messages, at both addresses. And once a quarter of their pool is in use, a reply that has over an eighth to spare is copied into a buffer that fits.
+
+| Build | Runs | Most held, of 536 MiB |
+|---|---|---|
+| Before | 4 | 531 to 545 |
+| With the first change | 13 | 501 to 550 |
+| With both | 12 | 484 to 511 |
+
+**Tests.** `open.TestAnOverdraftBesideFullPools`, `front.TestAnOverdraftIsTakenFromTheOtherPools` and `TestAWaitingReplyHoldsLittleMoreThanItCountsFor`.
+
+**Cost.** During an overdraft, an address sheds buffers and slow subscribers up to a quarter of the pool sooner. Under that much load, a reply of many parts is copied once more.

@@ -132,6 +132,13 @@ func (v *Values) HeldBytes() int {
 	return cap(v.data) + cap(v.shared)*sliceBytes
 }
 
+// Trim gives up the room that the reply has left to grow in, if that is much. It has to copy the reply.
+func (v *Values) Trim() {
+	if cap(v.data) > len(v.data)+len(v.data)/8+FreeBytes {
+		v.data = slices.Clone(v.data)
+	}
+}
+
 // Warm asks for the reply's buffer to be brought into the processor's cache.
 func (v *Values) Warm() { prefetch.Start(v.data) }
 

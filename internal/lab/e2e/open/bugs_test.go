@@ -25,7 +25,6 @@ func TestTwoSetsOfPools(t *testing.T) {
 
 func TestAnOverdraftBesideFullPools(t *testing.T) {
 	begin(t)
-	known.Sometimes(t, 791, showed)
 	play(t, "two-sets-of-pools", "WRITES=1")
 }
 
