@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	workers       = 256 // So many keys are on their way at a time.
+	workers       = 256 // At most so many keys are on their way at a time.
 	progressEvery = 2 * time.Second
 )
 
@@ -238,7 +238,7 @@ func (r *run) report(ctx context.Context, verb string, total int64) (end func())
 func (r *run) each(ctx context.Context, keys iter.Seq2[string, error], do func(context.Context, string) error) error {
 	all, ctx := errgroup.WithContext(ctx)
 	queue := make(chan string, 4*workers)
-	for range workers {
+	for range r.room.workers() {
 		all.Go(func() error {
 			for key := range queue {
 				if err := r.limiter.Wait(ctx); err != nil {

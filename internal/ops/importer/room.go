@@ -36,6 +36,9 @@ func newRoom(spareBytes int64) *room {
 	return &room{bytes, semaphore.NewWeighted(bytes), spareBytes / 2 / max(1, bytes/pageWeightMax), spareBytes != noLimit}
 }
 
+// workers bounds the questions under way. Each costs the source about a KiB, besides the data in its replies.
+func (r *room) workers() int64 { return min(workers, r.bytes>>10) }
+
 // elementsMax bounds the pages of a key of the given type and weight. The elements so far say nothing of how large the next are.
 func (r *room) elementsMax(kind string, weight int64) int {
 	if r == nil || weight <= max(r.pageBytesMax, r.bytes) {

@@ -221,6 +221,22 @@ func TestAReplicaWhoseMasterFallsSilentMidwayVerifiesNothing(t *testing.T) {
 	}
 }
 
+// B1463.
+func TestManyTinyKeysDoNotMakeTheSourceEvict(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey, "--maxmemory-policy", "allkeys-lru", "--latency-tracking", "no")
+	source := connect(t, resp.Dialer{}, addr)
+	for i := range 4000 {
+		source.do("SET", fmt.Sprint("seat:", i), "sold")
+	}
+	c, _ := startTarget(t, lab.Config{Nodes: 1})
+	var used int
+	_, err := fmt.Sscanf(source.do("INFO", "memory").Text, "# Memory\nused_memory:%d", &used)
+	e2e.NoError(t, err)
+	source.do("CONFIG", "SET", "maxmemory", fmt.Sprint(used+160_000))
+	mustImport(t, c, addr, "4,000 keys are verified")
+}
+
 // B807.
 func TestTheFirstPassShowsNoListWithHoles(t *testing.T) {
 	t.Parallel()
