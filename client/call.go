@@ -293,7 +293,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 			c.fail(call, err)
 			return
 		}
-		c.budget.earn()
+		c.budget.earn(replyBytes)
 		c.acknowledge(call, replyBytes)
 		call.Outcome, call.answeredBy = Done, from
 		c.end(call)
@@ -427,12 +427,13 @@ type retryBudget struct{ debt atomic.Int64 }
 
 const (
 	retryCost       = 10
+	earningBytes    = 512    // of a reply count as one more call, since a refusal costs a node far less than a large reply
 	retriesSavedMax = 50_000 // covers the backlog of a failover at the peak
 )
 
-func (b *retryBudget) earn() {
+func (b *retryBudget) earn(replyBytes int) {
 	if b.debt.Load() > 0 {
-		b.debt.Add(-1)
+		b.debt.Add(-1 - int64(replyBytes/earningBytes))
 	}
 }
 

@@ -1,6 +1,6 @@
 # B97: the Go client refuses a fixed backlog of large reads, and the small writes beside it
 
-**Open.** A fix was made, and undone.
+**Open,** and fixed in part. An earlier fix was undone.
 
 **How it showed.** Found by an independent AI model that tested the clients. On a healthy cluster, 2,000 goroutines of one client each read a value of 50 kB and waited for it, and one more did `INCR` on the same slot.
 Within seconds most calls ended with `ErrOverloaded`, long before their deadline (P45, P48). No answer was wrong.
@@ -9,7 +9,7 @@ Within seconds most calls ended with `ErrOverloaded`, long before their deadline
 Each call is resent into the same pile, which spends the retry budget.
 
 **Tests.** `clients.TestADeepBacklogOfLargeReadsIsWaitedFor`, marked. It counts the attempts that are turned away: 28,642, and 3,160 with the attempt below.
-`clients.TestAFixedBacklogOfLargeReadsIsNoOverload`, also marked, has the model's load, and shows reads and the `INCR` ending with `ErrOverloaded`.
+`clients.TestAFixedBacklogOfLargeReadsIsNoOverload` has the model's load.
 
 **The attempt** (`5049974`). Once a read was turned away among large replies, the connection kept the replies that it was owed to a window of 1 to 16 MiB, going by their recent size, and its other calls waited unsent.
 On loopback no call failed any more, from 1,000 readers of 1 MiB to 100,000 of 10 kB. Before, 2,000 readers of 50 kB had lost 355,032 reads in 15 s, and 155 of 281 `INCR`s.
@@ -27,5 +27,8 @@ A second model measured that rule, with the same load on one node for 35 s. It b
 | The window undone | 4,050 | 298 done | 3.7 s |
 
 So the window was undone: it spread to all of a node's slots a harm that is otherwise kept to the slots being read. `client.TestAWriteIsSentWhileManyLargeRepliesAreOwed` fails with it.
+
+**Fix, in part.** Each 512 bytes of a reply now earn as much of the retry budget as a call does. With the model's load, 985 to 2,916 reads ended with `ErrOverloaded` in each of three runs before, and none after.
+That costs a node more refusals. As many attempts are still turned away, and a backlog that is several times as deep should still spend the budget. It was not measured on a thin network.
 
 **Left to try.** Hold back only the reads that are likely to be large, or give them a connection of their own. Either needs a guess at each reply's size, as well as the rule about deadlines.

@@ -169,7 +169,6 @@ func TestADeepBacklogOfLargeReadsIsWaitedFor(t *testing.T) {
 // Each caller waits for its answer, so the backlog never grows, and no call is anywhere near its deadline.
 func TestAFixedBacklogOfLargeReadsIsNoOverload(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 97, `\d+ reads and \d+ writes ended with ErrOverloaded`)
 	options := e2e.StartSteadyCluster(t, lab.Config{Nodes: 1, Groups: 1}).ClientOptions()
 	options.Timeout, options.AttemptTimeout = 2*time.Minute, time.Minute
 	store, err := client.Dial(t.Context(), options)

@@ -10,7 +10,7 @@ near = leader(nodes, key); sub = Conn(near.addr, 6); sub.do("SUBSCRIBE", "news")
 c = Conn(p); script = ["EVAL", "redis.call('INCR', KEYS[1]) redis.call('PUBLISH', 'news', ARGV[1]) return 1", 1, key]
 c.do(*script, "zero")
 deafen(far, "10.77.0.254"); print(c.do(*script, "first"))
-print(CONTROL or other.do("PUBLISH", "news", "second")); heal()
+print(CONTROL or other.do("PUBLISH", "news", "second")); time.sleep(3); heal()
 heard = []
 try:
     while True: heard.append(sub.read()[2])
