@@ -258,7 +258,7 @@ func (l *Listener) adopt(p *tap, slot uint16, standsIn bool, broken []uint16) []
 	}
 	switch {
 	case s.tap == nil:
-	case s.mayPassTo(p) && !s.wasLostUnlogged(slot):
+	case s.mayPassTo(p):
 		p.askToRepeat(slot)
 	default:
 		broken, s.assured = append(broken, slot), false

@@ -146,6 +146,7 @@ func changeUnloggedLeader(t *testing.T, claim resp.Claim) bool {
 }
 
 func TestSubscribersAreClosedIfALeaderFailsThatLogsNoMessages(t *testing.T) {
+	known.Bug(t, 1301, "goes on")
 	if !changeUnloggedLeader(t, resp.Claim{}.With(0, placement.Slots-1)) {
 		t.Fatal("the subscription goes on")
 	}

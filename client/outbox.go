@@ -35,7 +35,6 @@ func (c *Client) passOn(call *Call, outbox resp.Outbox) {
 	var left atomic.Int64
 	left.Store(int64(len(batches)))
 	for _, batch := range batches {
-		c.sayWhenDue(batch, call.deadline)
 		next := &Call{Batch: batch, Caller: call.Caller, Deadline: call.deadline, Finished: func(sent *Call) {
 			if ranOut := errors.Is(sent.Err, context.DeadlineExceeded) || errors.Is(sent.Err, context.Canceled); ranOut && hasRelayID(batch) {
 				c.keepRelaying(batch)
@@ -56,7 +55,7 @@ func (c *Client) passOn(call *Call, outbox resp.Outbox) {
 // hasRelayID reports whether a batch of an outbox is safe to send again. Before format.Second, it is a plain PUBLISH.
 func hasRelayID(batch *resp.Batch) bool {
 	d := wire.NewDecoder(batch.Commands)
-	return d.Count() > 2 && strings.HasPrefix(string(d.Bytes()), "relay")
+	return d.Count() > 2 && string(d.Bytes()) == "relay"
 }
 
 func hasError(values *typed.Values) bool {

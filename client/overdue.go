@@ -2,14 +2,11 @@ package client
 
 import (
 	"bytes"
-	"encoding/binary"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A call's time may run out while the channel of its messages has no leader. To report a loss then would close subscribers for a mere failover.
@@ -38,19 +35,6 @@ func (o *overdue) holdsUp(call *Call) bool {
 	defer o.mu.Unlock()
 	_, waits := o.bySlot[call.slot]
 	return waits
-}
-
-// sayWhenDue turns a command.Relay into a command.RelayBy, since a forwarder's client may publish through another one next.
-// It does nothing unless the cluster's time is known, as it is only to a forwarder.
-func (c *Client) sayWhenDue(relay *resp.Batch, due time.Time) {
-	told := c.routes.knownTime.Load()
-	if told == nil || !hasRelayID(relay) {
-		return
-	}
-	words, n := binary.Uvarint(relay.Commands)
-	head := wire.AppendBytes(wire.AppendUints(nil, words+1), []byte("relay-by"))
-	head = wire.AppendBytes(head, strconv.AppendInt(nil, told.was.Add(due.Sub(told.at)).UnixMilli(), 10))
-	relay.Commands = append(head, relay.Commands[n+len("\x05relay"):]...)
 }
 
 // keepRelaying never blocks.

@@ -39,14 +39,8 @@ func (s *source) mayPassTo(p *tap) bool {
 		wasCutOff := !s.tap.heardAt.IsZero() && !s.spokeLately()
 		return s.assured && (s.tap.confirmed >= s.version || wasCutOff)
 	}
+	// Before format.Second nothing shows whether a message has gone with its leader. To close subscribers on a guess would lose more.
 	return !s.tap.node.isPlain.Load()
-}
-
-// wasLostUnlogged reports whether the source has failed as the slot's leader before format.Second, when nothing shows what messages went with it.
-// One that has handed the slot over does not count, or every step of a rolling upgrade would close subscribers.
-func (s *source) wasLostUnlogged(slot uint16) bool {
-	_, logs := s.tap.progressIn(slot)
-	return !logs && s.tap.claim.Has(slot)
 }
 
 // listensTo reports whether something that a tap has brought counts. What is repeated does only in the round that has asked for it.

@@ -49,6 +49,16 @@ func TestAPipelineOnOneSlotLastsWhileItsCommandsSucceed(t *testing.T) {
 	}
 }
 
+func TestAPipelineOnOneSlotEndsBeforeANamelessGoRedisResendsIt(t *testing.T) {
+	t.Parallel()
+	const length = 70
+	write := "once k " + uuid.Must(uuid.NewV7()).String() + " set k v"
+	newRig(t, func(attempt) string {
+		time.Sleep(50 * time.Millisecond)
+		return "+OK\r\n"
+	}).send(append([]string{"hello 2"}, slices.Repeat([]string{write}, length)...)...).expect(append(make([]string, length), "NOTDONE")...)
+}
+
 // go-redis waits for 3 s.
 func TestAPipelineOfGoRedisThatIsBeingServedOutlastsTheUsualPatience(t *testing.T) {
 	t.Parallel()

@@ -35,7 +35,7 @@ type call struct {
 	text        []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
 	due, patience time.Duration // See setDeadline and admitTask.
-	end           time.Duration // See pipelineEnd.
+	end           time.Duration // See queueEnd.
 
 	credentials *Credentials // as they were when the command came
 	relayedFor  string       // see Label

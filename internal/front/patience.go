@@ -49,6 +49,14 @@ func (c *conn) pipelineEnd(writes bool) time.Duration {
 	return never
 }
 
+// queueEnd is that limit for a command that is already queued. A write may yet follow it, and go-redis need not give its name.
+func (c *conn) queueEnd() time.Duration {
+	if c.uses("go-redis") || c.library == "" && c.spelling != upperCase {
+		return c.pipelineAt + pipelinePatience
+	}
+	return never
+}
+
 // timeToBegin returns how much longer the connection's next command may wait to be taken.
 func (c *conn) timeToBegin() time.Duration {
 	return c.dueAfter(c.patience(new(command.Batch)), true) - timeLeftMin - c.loop.now
@@ -65,7 +73,7 @@ func (k *call) setDeadline() bool {
 		k.awaitsItem = k.MayWait() && c.pipelineEnd(c.pipelineWrites()) == never
 		c.noteWrite()
 	}
-	k.due, k.end = c.dueAfter(k.patience, c.pipelineWrites()), c.pipelineEnd(true) // A write may yet follow.
+	k.due, k.end = c.dueAfter(k.patience, c.pipelineWrites()), c.queueEnd()
 	if !k.Blocking.InTries {
 		k.due += k.Timeout()
 	}

@@ -1,17 +1,16 @@
 # B1301: until an upgrade is finished, a failover loses messages with no sign
 
-This bug is fixed for a leader that dies or falls silent, and open for one that steps down.
+This bug is open. A fix was made, and undone.
 
 **How it showed.** The manual admitted it, and a model showed it on a cluster that had been upgraded from 1.0, with six publishers. Three kills of four lost up to six confirmed messages, and each of four cuts lost six. The subscriber stayed.
 
 **Cause.** Below format level 11, only the leader has a message. If its successor commits the entry, the resent `PUBLISH` gets its reply from the retry record, which has no message.
 
-**Fix.** A listener closes a slot's subscribers if it loses a source that logs nothing and still claimed the slot. Each of eight kills then closed the subscriber, and none of six planned stops did.
+**The attempt** (`2523bc32`). A listener closed a slot's subscribers if it lost a source that logged nothing and still claimed the slot. Each of eight kills then closed the subscriber, and none of six planned stops did.
+But each cut still lost six messages, since a leader that is cut off from its peers gives up its claim as one that hands over does.
 
-**What is left.** A leader that is cut off from its peers, but not from the listener, gives up its claim just as one that hands over does. Each cut still lost six messages.
-To close subscribers at every change of leader has been tried, and was undone, since that made Celery lose tasks ([B1024](1024-subscribers-closed-for-nothing.md)).
-Left to try: a leader that answers a request that may publish from its record could tell its listeners. Nodes of 1.0 would still not.
+**Why it was undone (B1472).** A model that tested it ran Celery through six kills, and four confirmed tasks never ran. A worker that is closed drops all its connections, as in [B1025](1025-closing-lost-celery-tasks.md). That is worse than the lost messages.
 
-**Tests.** `client.TestSubscribersAreClosedIfALeaderFailsThatLogsNoMessages`. `TestSubscribersAreClosedIfALeaderStepsDownThatLogsNoMessages` is marked as expected to fail.
+**Left to try.** A leader that answers a `PUBLISH` from its record could tell its listeners, so that far fewer are closed. Nodes of 1.0 would still not.
 
-**Cost.** Until `upgrade finish`, a node's failure closes the subscribers of its channels.
+**Tests.** `client.TestSubscribersAreClosedIfALeaderFailsThatLogsNoMessages` and `TestSubscribersAreClosedIfALeaderStepsDownThatLogsNoMessages`, both marked as expected to fail.

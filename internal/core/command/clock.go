@@ -16,8 +16,6 @@ type clock struct {
 	wallToLog  int64 // Log time less Unix time, in milliseconds.
 	disputed   bool  // See Runner.DisputeTime.
 	lackedTime bool  // The batch has needed the time while that was so.
-
-	published *channelTimes
 }
 
 // DisputeTime says whether the wall clock that the runner is given may be a wrong one. If so, it refuses the batches that go by it.

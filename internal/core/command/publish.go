@@ -112,7 +112,6 @@ func publish(c *Call, args [][]byte) error {
 		c.passed = errMessagesWaiting
 	case c.level >= format.Second && m.Slot == c.Batch.Slot:
 		c.draft.Tx(m.Slot).Announce(noticeKind(m.Sharded), m.Channel, m.Payload)
-		*c.publishedAt(m.Channel) = c.wall
 	default:
 		m.Tracked = c.level >= format.Second
 		box.messages = append(box.messages, m)

@@ -3,7 +3,6 @@ package command
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -27,9 +26,8 @@ func init() {
 }
 
 // relay needs format.Second, which the leader sees to.
-func relay(c *Call, args [][]byte) error { return c.relay(args[1], args[2:], math.MaxInt64) }
-
-func (c *Call) relay(id []byte, messages [][]byte, due int64) error {
+func relay(c *Call, args [][]byte) error {
+	id, messages := args[1], args[2:]
 	if len(id) != 0 && len(id) != len(kv.Token{}) || len(messages)%3 != 0 || c.Batch.Database() != 0 {
 		return ErrSyntax
 	}
@@ -42,7 +40,7 @@ func (c *Call) relay(id []byte, messages [][]byte, due int64) error {
 	if len(messages) == 0 {
 		c.noteReportedLoss()
 		c.Announce(kv.Missed, nil, nil)
-	} else if c.isOvertaken(messages, due) || c.Batch.HasToken() && c.lossReportedSince(c.Batch.Token.UnixMilli()) { // Its sender may have given it up, and gone on to later ones.
+	} else if c.Batch.HasToken() && c.lossReportedSince(c.Batch.Token.UnixMilli()) { // Its sender may have given it up, and gone on to later ones.
 		c.Announce(kv.Missed, nil, nil)
 		return nil
 	}
@@ -52,9 +50,6 @@ func (c *Call) relay(id []byte, messages [][]byte, due int64) error {
 		}
 		c.spend(keepSteps, len(m[1])+len(m[2]))
 		c.Announce(noticeKind(string(m[0]) == "spublish"), m[1], m[2])
-		if c.wall < due {
-			*c.publishedAt(m[1]) = c.wall
-		}
 	}
 	return nil
 }
@@ -77,9 +72,7 @@ func noticeKind(sharded bool) kv.NoticeKind {
 }
 
 // Relays reports whether the batch brings messages that another has committed.
-func (b *Batch) Relays() bool {
-	return b.flags&Internal != 0 && (slices.Contains(b.rows, table[Relay]) || slices.Contains(b.rows, table[RelayBy]))
-}
+func (b *Batch) Relays() bool { return b.flags&Internal != 0 && slices.Contains(b.rows, table[Relay]) }
 
 // ReportsLoss reports whether it is a Relay that has neither an id nor a message.
 func (b *Batch) ReportsLoss() bool { return string(b.args) == "\x02\x05"+Relay+"\x00" }
