@@ -16,6 +16,9 @@ const (
 	stretchPolls = 4
 	// One step can read a whole string. So once a run has a long one, a stretch is one poll, and may count for more.
 	longStringBytes, longStretchMax = 64 << 10, 35 * time.Millisecond
+	// Long stalls would add up to an election first. So a run that has had so many also ends once it has lasted so long, by the clock.
+	// That spares a script that has done little work between them.
+	starvedStalls, starvedTimeMax, littleWork = 3, 200 * time.Millisecond, 4 * time.Millisecond
 )
 
 var epoch = time.Now()
@@ -33,14 +36,15 @@ type watchdog struct {
 	unread        int // So many more polls may pass without a reading.
 	hasLongString bool
 
-	mu                        sync.Mutex // While searching is set, the timer shares these.
-	searching                 bool
-	overran                   bool // A stretch has been too long. In case that was work and no stall, each is now one poll.
-	left, startedAt, lookedAt time.Duration
+	mu                                  sync.Mutex // While searching is set, the timer shares these.
+	searching                           bool
+	stalls                              int           // So many stretches have been too long. In case one was work and no stall, each is then one poll.
+	worked                              time.Duration // In the other stretches.
+	left, startedAt, lappedAt, lookedAt time.Duration
 }
 
 func newWatchdog(stop context.CancelCauseFunc) *watchdog {
-	w := &watchdog{stop: stop, clock: monotonic, left: math.MaxInt64} // Libraries poll while they are installed.
+	w := &watchdog{stop: stop, clock: monotonic, left: math.MaxInt64, allowed: math.MaxInt64 / 2} // Libraries poll while they are installed.
 	w.timer = time.AfterFunc(time.Hour, w.lookAtSearch)
 	w.timer.Stop()
 	return w
@@ -48,13 +52,13 @@ func newWatchdog(stop context.CancelCauseFunc) *watchdog {
 
 func (w *watchdog) start(allowed time.Duration) {
 	now := w.clock()
-	w.allowed, w.left, w.startedAt, w.lookedAt = allowed, allowed, now, now
-	w.unread, w.hasLongString, w.overran = stretchPolls-1, false, false
+	w.allowed, w.left, w.startedAt, w.lappedAt, w.lookedAt = allowed, allowed, now, now, now
+	w.unread, w.hasLongString, w.stalls, w.worked = stretchPolls-1, false, 0, 0
 }
 
 func (w *watchdog) lap() (took time.Duration) {
 	took = w.allowed - w.settle()
-	w.left, w.overran = w.allowed, false
+	w.left, w.stalls, w.worked, w.lappedAt = w.allowed, 0, 0, w.lookedAt
 	return took
 }
 
@@ -68,7 +72,7 @@ func (w *watchdog) read() {
 	if w.settle() <= 0 {
 		w.stop(ErrTime)
 	}
-	if !w.hasLongString && !w.overran {
+	if !w.hasLongString && w.stalls == 0 {
 		w.unread = stretchPolls - 1
 	}
 }
@@ -93,8 +97,15 @@ func (w *watchdog) charge() (left time.Duration) {
 	if w.hasLongString && !w.searching {
 		most = longStretchMax
 	}
-	w.overran = w.overran || now-w.lookedAt > most
+	if now-w.lookedAt > most {
+		w.stalls++
+	} else {
+		w.worked += now - w.lookedAt
+	}
 	w.left -= min(now-w.lookedAt, most)
+	if w.stalls >= starvedStalls && w.worked > littleWork && now-w.lappedAt >= max(starvedTimeMax, 2*w.allowed) {
+		w.left = min(w.left, 0)
+	}
 	w.lookedAt = now
 	return w.left
 }

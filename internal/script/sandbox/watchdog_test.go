@@ -50,3 +50,15 @@ func TestAScriptOnAStarvedNodeEndsLongBeforeAnElection(t *testing.T) {
 		t.Errorf("it ended with %v after %v", err, passed)
 	}
 }
+
+func TestLongStallsDoNotAddUpToAnElection(t *testing.T) {
+	passed, err := runBy(t, "while true do end", func(n int) time.Duration {
+		if n%1000 == 0 {
+			return 70 * time.Millisecond
+		}
+		return 3 * time.Microsecond
+	})
+	if err != ErrTime || passed > 250*time.Millisecond {
+		t.Errorf("it ended with %v after %v", err, passed)
+	}
+}
