@@ -16,13 +16,21 @@ import (
 type wallClocks struct {
 	command.Clocks
 	readAt time.Duration
+	offset int64 // This is added to the leader's own clock. It stays the same while the agreed time only wavers.
 }
+
+// waverMillis is more than rounding can move the agreed time. To follow that would give one Unix time several expiries.
+const waverMillis = 5
 
 // clocksFor returns an agreed time that suits the request's token, if any clock that may be right does.
 func (g *Group) clocksFor(req *Request) command.Clocks {
 	c, now := &g.reign.clocks, g.host.Now()
 	if c.readAt != now || c.Wall == 0 {
-		*c = wallClocks{Clocks: command.Clocks{Wall: cmp.Or(g.AgreedWall(), g.ownWall())}, readAt: now}
+		own := g.ownWall()
+		if offset := cmp.Or(g.AgreedWall(), own) - own; max(offset-c.offset, c.offset-offset) > waverMillis || c.Wall == 0 {
+			c.offset = offset
+		}
+		c.Clocks, c.readAt = command.Clocks{Wall: own + c.offset}, now
 		g.reign.runner.DisputeTime(g.TimeDisputed())
 	}
 	if req.HasToken() && (c.Agreed == 0 || !req.Timely(c.Agreed)) {

@@ -118,3 +118,16 @@ func TestALeadersClockThatIsALittleAheadEndsNoHoldEarly(t *testing.T) {
 	left := r.submit(commandtest.Batch("pttl", "k")).Reply.First().Int
 	r.expect(left >= 999, "the hold ends %d ms early", 1000-left)
 }
+
+// B1471.
+func TestAnAbsoluteExpiryReadsBackThoughTheOtherClocksSeemToWaver(t *testing.T) {
+	for ahead := int64(-60); ahead <= 60; ahead++ {
+		r := newRig(t, false)
+		r.walls, r.now = [5]int64{0, rightWall + ahead, rightWall - 1, rightWall - 1}, r.now+1
+		r.submit(commandtest.Batch("set", "k", "held", "pxat", rightWall+1000))
+		r.settle()
+		r.walls, r.now = [5]int64{0, rightWall + ahead, rightWall + 1, rightWall + 1}, r.now+1
+		off := r.submit(commandtest.Batch("pexpiretime", "k")).Reply.First().Int - (rightWall + 1000)
+		r.expect(off == 0, "with the leader's clock %d ms ahead, it has moved by %d", ahead, off)
+	}
+}
