@@ -39,7 +39,7 @@ func (c *clock) UnixMilli() int64 { return c.wall }
 func (c *clock) tick() { c.micros++ }
 
 // tickedMillisMax is how far TIME stays ahead of a wall clock that has gone back, so as not to repeat itself.
-// Two clocks that are both believed can be half as far apart.
+// Two leaders know the middle clock only to within their round trips to it.
 const tickedMillisMax = 1000
 
 // TellTimeAfter has TIME go on from the end of a Unix millisecond, unless that turns out to be far ahead.
