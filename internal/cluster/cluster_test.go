@@ -13,10 +13,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
-	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
-	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
-	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
@@ -162,21 +159,9 @@ func (r *reporting) Status() *engine.Status { return &r.status }
 
 // A rejoined node votes at once, but until the change is over its dead former self counts as a failure.
 func TestNotReadyWhileTheOldVotersStillCount(t *testing.T) {
-	m, store := open(t, t.TempDir()), &reporting{}
-	first := foundWith(t, m.nonce)
-	if err := m.admit(first); err != nil {
-		t.Fatal(err)
-	}
-	var leads []news.Claim
-	for g := range placement.GroupID(len(first.Groups)) {
-		leads = append(leads, news.Claim{Group: g, Term: 2, Condition: group.Condition{Margin: consensus.Margin{Commits: true}}})
-		store.status.Groups = append(store.status.Groups, group.Status{Status: consensus.Status{Group: g, Leader: m.admission.Self, Voting: true}})
-	}
-	m.gossip.Report(leads)
-	m.store = store
-	close(m.running)
+	m := leadingAll(t, false)
 	for _, changing := range []bool{false, true} {
-		if store.status.Groups[3].Changing = changing; (m.Ready() != nil) != changing {
+		if m.store.Status().Groups[3].Changing = changing; (m.Ready() != nil) != changing {
 			t.Errorf("with changing = %v, Ready returns %v", changing, m.Ready())
 		}
 	}

@@ -27,27 +27,38 @@ func twoAddresses(t *testing.T) (loops [2]*loop) {
 }
 
 func (l *loop) logIn(user string, host int) *conn {
+	return l.connect(origin{sourceOfHost(host), security.NewLogin(user, "")})
+}
+
+func sourceOfHost(host int) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(host >> 8), byte(host)}), 32)
+}
+
+func (l *loop) connect(client origin) *conn {
 	pipe, _ := net.Pipe()
-	source := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(host >> 8), byte(host)}), 32)
-	c := &conn{server: l.server, loop: l, origin: origin{source, security.NewLogin(user, "")}, socket: poll.Wrap(pipe)}
+	c := &conn{server: l.server, loop: l, origin: client, socket: poll.Wrap(pipe)}
 	l.open(c)
 	l.enqueue(c)
 	l.conns[c] = true
 	return c
 }
 
-// readSlowly has a user take all the replies that it may at so many addresses, and never read them.
+// readSlowly has a user hoard replies at so many addresses.
 func (l *loop) readSlowly(user string, hosts int) {
 	for i := range 4 * hosts {
-		c := l.logIn(user, i/4)
-		k := c.newCall()
-		for k.Spend(1 << 10) {
-		}
-		k.done = true
-		c.push(k)
-		c.countBuffers()
-		l.shed()
+		l.logIn(user, i/4).hoardReplies()
 	}
+}
+
+// hoardReplies takes all the replies that it may, and never reads them.
+func (c *conn) hoardReplies() {
+	k := c.newCall()
+	for k.Spend(1 << 10) {
+	}
+	k.done = true
+	c.push(k)
+	c.countBuffers()
+	c.loop.shed()
 }
 
 func (c *conn) couldGet(bytes int) bool {

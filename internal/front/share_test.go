@@ -18,7 +18,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
-	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
@@ -342,21 +341,9 @@ func TestSlowReadersLeaveAnotherALargeReply(t *testing.T) {
 func slowReaders(t *testing.T, clients, otherBytes int) *loop {
 	l := newLoop(New(Config{Log: slog.New(slog.DiscardHandler)}))
 	other := l.arrive(0)
-	pipe, _ := net.Pipe()
 	for i := range clients {
-		client := origin{source: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(i >> 8), byte(i)}), 32)}
 		for range 4 {
-			c := &conn{server: l.server, loop: l, origin: client, socket: poll.Wrap(pipe)}
-			l.open(c)
-			l.enqueue(c)
-			l.conns[c] = true
-			k := c.newCall()
-			for k.Spend(1 << 10) {
-			}
-			k.done = true
-			c.push(k)
-			c.countBuffers()
-			l.shed()
+			l.connect(origin{source: sourceOfHost(i)}).hoardReplies()
 		}
 		k := other.newCall()
 		if !k.Spend(otherBytes) || l.replies.bytes() > 128<<20 {
