@@ -80,6 +80,15 @@ func TestABackupThatLacksTheTakerHasNoCopyOfAGivenSlot(t *testing.T) {
 	}
 }
 
+func TestAnotherClustersBackupIsNeverNewerThanALog(t *testing.T) {
+	for cluster, newer := range map[string]bool{"ours": true, "old": false} {
+		r, err := OpenRefill(t.Context(), nil, saveGroups(t, cluster, 5, has("seat", 7), has("seat", 9000)))
+		if err != nil || r.HasNewer(Copy{Cluster: "ours", Slot: 7, Group: 1, At: Moment{Term: 4}}) != newer {
+			t.Errorf("a later term of cluster %q is misjudged: %v", cluster, err)
+		}
+	}
+}
+
 func has(key string, slots ...uint16) func(*kv.Draft) {
 	return func(d *kv.Draft) {
 		for _, slot := range slots {

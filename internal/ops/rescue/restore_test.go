@@ -135,6 +135,17 @@ func TestAnEmptiedGroupThatTheFirstReleaseAddedAfterARestoreIsNotFilledUnasked(t
 	}
 }
 
+func TestALogThatShowsItsPastIsKeptWhateverTheOperatorSays(t *testing.T) {
+	for name, log := range map[string]*kv.Inventory{"it has keys": logWith(kv.Restoration{}, 1), "it was restored": logWith(openedAtFirst, 0)} {
+		c := restoreCase{logWith(openedAtFirst, 1), withSlots(kv.Taken, log), false, ofAnother{}}
+		for _, told := range []EmptyLogs{{}, {Refill: []int{int(giver)}}} {
+			if p, err := c.planWith(told); err != nil || p.filled[giver] != nil {
+				t.Errorf("%s, but with %+v it is not kept: %v", name, told, err)
+			}
+		}
+	}
+}
+
 // saveBoth makes a backup of the scene's groups. Each has the record, and perhaps a key.
 func saveBoth(t *testing.T, cluster string, record kv.Restoration, keys bool) string {
 	dir := t.TempDir()
