@@ -63,14 +63,9 @@ func TestStreamsAndTheirReadersKeepToTheBoundOnMemory(t *testing.T) {
 	answers := make(chan error, readers)
 	for range readers {
 		send := s.over(c.Nodes[0].Plain)
-		go func() {
-			for { // Together the replies are far more than a node will hold at one time, or can forward within one deadline.
-				_, err := send(t.Context(), "XREAD BLOCK 0 STREAMS {q}s 0")
-				if code, _, _ := strings.Cut(fmt.Sprint(err), " "); code != "TRYAGAIN" && code != "CLUSTERDOWN" {
-					answers <- err
-					return
-				}
-			}
+		go func() { // Together the replies are far more than a node will hold at one time.
+			_, err := send(t.Context(), "XREAD BLOCK 0 STREAMS {q}s 0")
+			answers <- err
 		}()
 	}
 	s.awaitBlocked(readers)
