@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -68,6 +69,9 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 	if err := p.ruleOutLaterMaps(o.GiveUp); err != nil {
 		return nil, err
 	}
+	if err := p.checkSources(); err != nil {
+		return nil, err
+	}
 	if err := p.checkNoHiddenCopy(ctx); err != nil {
 		return nil, err
 	}
@@ -77,6 +81,19 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 		return nil, err
 	}
 	return p, p.checkElectable(next)
+}
+
+// checkSources keeps a state that a majority has contradicted from replacing another survivor's (F3).
+func (p *Plan) checkSources() error {
+	for _, g := range p.loss.Groups {
+		source := p.survey.source(g)
+		isSound := func(r group.Survivor) bool { return r.Replica.HasLog() && r.Compared.Verdict != group.Odd }
+		if g != placement.Meta && source.Compared.Verdict == group.Odd && slices.ContainsFunc(p.survey.replicas[g], isSound) {
+			return fmt.Errorf("group %d would go on from the log of %s, whose data is known to differ from what most replicas held; "+
+				"stop that node, and keep its directory", g, p.survey.newest.Node(source.Replica.ID.Node()).Name)
+		}
+	}
+	return nil
 }
 
 // checkElectable makes sure that each group's new voters have a majority without those that doubt their disks. The source will not (F4).
@@ -323,6 +340,9 @@ func (p *Plan) Print(out io.Writer) {
 		default:
 			fmt.Fprintf(out, "Group %d (slots %s) goes on from the log of %s, which has %d keys and ends at entry %d.\n",
 				g, list(kept), s.newest.Node(source.Replica.ID.Node()).Name, s.inventories[g].Keys, source.Replica.End.Index)
+			if source.Compared.Verdict == group.Odd {
+				fmt.Fprintln(out, "That node's data is known to differ from what most replicas held. To go by a backup instead, stop it.")
+			}
 			if filled != nil {
 				fmt.Fprintf(out, "It gets slots %s from the backup, since no log has a later copy of them.\n", list(filled))
 			}

@@ -328,3 +328,18 @@ func TestTheMapIsNotFoundedAgainWithoutANodeWhoseCellServes(t *testing.T) {
 		t.Errorf("the plan does without n4, whose map nobody has seen: %v", err)
 	}
 }
+
+// B1322.
+func TestNoGroupIsFoundedOnAStateThatIsKnownToDifferIfAnotherSurvives(t *testing.T) {
+	s := newScene()
+	s.survives(taker, &kv.Tenure{})
+	sound := s.replicas[taker][0]
+	sound.Replica.ID, s.replicas[taker][0].Compared.Verdict = membership.Founder(2), group.Odd
+	p := &Plan{survey: s.survey, loss: placement.Loss{Groups: []placement.GroupID{taker}}}
+	if err := p.checkSources(); err != nil {
+		t.Error("the last copy is refused:", err)
+	}
+	if s.replicas[taker] = append(s.replicas[taker], sound); p.checkSources() == nil {
+		t.Error("the wrong state would replace the sound one")
+	}
+}
