@@ -57,7 +57,7 @@ and nothing has been served since it last ran on it.`,
 			case err != nil:
 				return err
 			case v.Refused > 0:
-				return fmt.Errorf("%s now trusts its disk in %d groups, but not in %d, where it knows that it has lost something. "+
+				return fmt.Errorf("%s now trusts its disk in %d groups, but not in %d, where it knows that it has lost something, or its files are copies. "+
 					"Start the other nodes of those; see 'tappet node vouch --help' if you cannot", args[0], v.Trusted, v.Refused)
 			case v.Saving > 0:
 				fmt.Printf("%s now trusts its disk in %d groups, and will in %d more once it has saved their snapshots. If it stops before that, vouch again.", args[0], v.Trusted, v.Saving)

@@ -92,8 +92,6 @@ type identity struct {
 	Newest uint64   `json:"newest"` // of its segments
 	Stays  []stay   `json:"stays,omitempty"`
 	Passed []uint64 `json:"passed,omitempty"` // see passLostEnd
-	// MayBeCopy keeps that doubt from when the stays no longer show it until the log does.
-	MayBeCopy bool `json:"may_be_copy,omitempty"`
 }
 
 const identityFile = "identity"
@@ -165,13 +163,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if err := d.checkVoters(read); err != nil {
 		return nil, nil, err
 	}
-	mayBeCopy := standing == recovery.Suspect && !c.Sole && d.wasPutBack() // R9. A single suspect waits for an operator anyway.
-	if mayBeCopy {
-		standing = recovery.Amnesiac
-		c.Log.Error("these files are copies, and no witness shows that their originals ran on this machine; the node will not count until it has caught up. "+
-			"If too many nodes say so, and the originals are gone for good, run 'tappet node vouch --force' for each", "dir", c.Dir)
-	}
-	stays := d.stayHere()
+	stays := d.stayHere(standing == recovery.Suspect && !c.Sole) // A single suspect waits for an operator anyway.
 	copies := d.copies(stays, read)
 	if c.Sole && len(copies) > 0 {
 		return nil, nil, d.errSoleCopy()
@@ -194,7 +186,7 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 		}
 	}
 	if who.Format != formatVersion || !slices.Equal(who.Stays, stays) {
-		who.Format, who.Stays, who.MayBeCopy = formatVersion, stays, mayBeCopy
+		who.Format, who.Stays = formatVersion, stays
 		if err := d.writeJSON(identityFile, who); err != nil {
 			return nil, nil, err
 		}
@@ -205,12 +197,13 @@ func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
 	if err := d.judge(standing, witnessed, read); err != nil {
 		return nil, nil, err
 	}
-	if !who.Logged || who.MayBeCopy {
-		who.Logged, who.MayBeCopy = true, false
+	if !who.Logged {
+		who.Logged = true
 		if err := d.writeJSON(identityFile, who); err != nil {
 			return nil, nil, err
 		}
 	}
+	d.doubtPutBack(stays, read)
 	d.doubtCopies(copies)
 	groups, err := loadStates()
 	d.incomplete = read.damage != nil || len(groups) < len(replicas) || slices.ContainsFunc(replicas, (*consensus.Stored).Interrupted)

@@ -105,6 +105,8 @@ type stay struct {
 	Segment uint64 `json:"segment,omitempty"`
 	// From is the stay's first batch, which is all that earlier releases noted. It is the lesser guide, since batches begin again when a log is lost.
 	From uint64 `json:"from"`
+	// PutBack means that the stay began with files that may have been copied from another machine. See wasPutBack.
+	PutBack bool `json:"put_back,omitempty"`
 }
 
 func (s stay) goesByBatch() bool { return s.Segment == 0 && s.From != 0 }
@@ -122,7 +124,7 @@ const staysMax = 8
 
 // stayHere returns the directory's stays, of which the last is the present one.
 // A directory that has none, as an earlier release wrote it, is at home where it first starts.
-func (d *Disk) stayHere() []stay {
+func (d *Disk) stayHere(unwitnessed bool) []stay {
 	stays := slices.Clone(d.who.Stays)
 	if d.home == (Home{}) {
 		return stays
@@ -136,8 +138,8 @@ func (d *Disk) stayHere() []stay {
 			stays[i].Home = d.home
 		}
 	}
-	if !last.same(d.home) || last.goesByBatch() {
-		stays = append(stays, stay{d.home, d.log.NextSegment(), d.LastBatch() + 1})
+	if putBack := unwitnessed && d.wasPutBack(); putBack || !last.same(d.home) || last.goesByBatch() {
+		stays = append(stays, stay{d.home, d.log.NextSegment(), d.LastBatch() + 1, putBack})
 	}
 	return stays[max(0, len(stays)-staysMax):]
 }
@@ -147,7 +149,7 @@ func (d *Disk) stayHere() []stay {
 func (d *Disk) wasPutBack() bool {
 	for _, s := range slices.Backward(d.who.Stays) {
 		if s.same(d.home) {
-			return d.who.MayBeCopy || d.home.replaces(s.Home)
+			return d.home.replaces(s.Home)
 		}
 	}
 	return false
@@ -180,5 +182,21 @@ func (d *Disk) doubtCopies(copies []*consensus.Stored) {
 	}
 	if len(copies) > 0 {
 		d.Log.Warn("this directory is a copy; the node will not count until it has caught up from nodes that run on their own directories", "groups", len(copies))
+	}
+}
+
+// doubtPutBack is like doubtCopies, but its replicas take a forced vouch.
+func (d *Disk) doubtPutBack(stays []stay, read *reading) {
+	doubted := 0
+	for _, s := range read.replicas.Replicas() {
+		since := func(stay stay) bool { return stay.PutBack && !stay.beganBy(read.basedIn[s.Group], s.LastBase()) }
+		if d.home != (Home{}) && slices.ContainsFunc(stays, since) {
+			read.replicas.Condemn(s.Group)
+			doubted++
+		}
+	}
+	if doubted > 0 {
+		d.Log.Error("these files are copies, and no witness shows that their originals ran on this machine; the node will not count until it has caught up. "+
+			"If too many nodes say so, and the originals are gone for good, run 'tappet node vouch --force' for each", "groups", doubted)
 	}
 }

@@ -67,3 +67,14 @@ func TestTheLockTellsACopyFromItsOriginal(t *testing.T) {
 		t.Errorf("it was %v, and is %v; the copy's is %v", original, lockIn(r.root), lockIn(other))
 	}
 }
+
+// B1461. Salvage goes by the log alone.
+func TestAPossibleCopyIsNotCondemnedInItsLog(t *testing.T) {
+	r := newRigAt(t, Home{Directory: "first", Place: "here"})
+	r.Home.Directory, r.Boot = "second", "new"
+	d, _ := r.start()
+	r.must(store(d, 2, 3)) // Group 2 has caught up.
+	r.wantStandings("1:amnesiac 2:sound")
+	r.Home = Home{}
+	r.wantStandings("1:suspect 2:sound")
+}
