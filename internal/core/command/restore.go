@@ -34,6 +34,9 @@ const (
 	Open = "restore-open"
 )
 
+// WasFilled replies 1 if the group has been given any backup, and otherwise 0. Release 1.0 lacks it.
+const WasFilled = "restore-was-filled"
+
 func init() {
 	const restores = Write | Internal | Restores
 	register(
@@ -42,6 +45,7 @@ func init() {
 		Row{Name: FillCollection, Arity: -4, Flags: restores, Keys: oneKey, Run: fillCollection},
 		Row{Name: Mark, Arity: 2, Flags: restores | WholeGroup | AnySlot, Run: mark},
 		Row{Name: Spend, Arity: 3, Flags: restores | AnySlot, Run: spend},
+		Row{Name: WasFilled, Arity: 1, Flags: Read | Internal | WholeGroup | AnySlot, Run: wasFilled},
 		Row{Name: Open, Arity: 1, Flags: restores | WholeGroup | AnySlot, Run: openGroup},
 	)
 }
@@ -59,7 +63,7 @@ func admit(r kv.Restoration, b *Batch) Error {
 		return OK
 	case b.is(Close) && r.Backup == 0:
 		return OK
-	case b.is(Close) && r.Backup.IsRefill() && !r.Closed && !b.Backup.IsRefill(): // A refill that is over was not the group's one restore.
+	case b.is(Close) && r.Backup.IsRefill() && !r.Closed && !b.Backup.IsRefill(): // A restore that has begun must be able to end.
 		return OK
 	case b.Backup != r.Backup:
 		return OtherBackup
@@ -77,9 +81,15 @@ func closeGroup(c *Call, _ [][]byte) error {
 	case c.countGroup() > 0:
 		c.Reply.Err = NotEmpty
 	default:
-		c.draft.SetRestoration(kv.Restoration{Backup: c.Batch.Backup, Closed: true, ClosedAt: kv.MillisUp(c.Now())})
+		r = kv.Restoration{Backup: c.Batch.Backup, Closed: true, ClosedAt: kv.MillisUp(c.Now())}
+		c.draft.SetRestoration(r)
 	}
 	c.Reply.Int(r.Progress)
+	return nil
+}
+
+func wasFilled(c *Call, _ [][]byte) error {
+	c.Reply.Int(int64(wire.Bit(c.Restoration().Backup != 0)))
 	return nil
 }
 

@@ -35,8 +35,8 @@ func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, e
 	if err == nil {
 		err = t.checkEmpty(ctx)
 	}
-	if errors.Is(err, refusal(command.Restored)) {
-		err = t.keepToClosed(ctx)
+	if errors.Is(err, refusal(command.Restored)) || errors.Is(err, refusal(command.OtherBackup)) {
+		err = t.keepToClosed(ctx, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w (nothing was changed)", err)
@@ -89,15 +89,28 @@ func (t *target) checkEmpty(ctx context.Context) error {
 		}
 		if err == nil && keys > 0 {
 			return refusal(command.NotEmpty)
+		} else if err != nil {
+			return err
 		}
-		return err
+		return t.checkNeverFilled(ctx, group)
 	}
 	return t.everyGroup(ctx, check)
 }
 
-// keepToClosed limits a restore that has opened some group to those that are still closed for it, and fails if there is none.
+func (t *target) checkNeverFilled(ctx context.Context, group placement.GroupID) error {
+	switch filled, err := t.run(ctx, group, 0, opOf(command.WasFilled)); {
+	case errors.Is(err, refusal(command.Malformed)): // A node of release 1.0 cannot say.
+		return nil
+	case filled != 0:
+		return refusal(command.OtherBackup)
+	default:
+		return err
+	}
+}
+
+// keepToClosed limits a restore to the groups that are still closed for it, once another has been opened or refilled.
 // A recovery leaves such a group if the restore ends while it runs, and that of release 1.0 did so at any later time.
-func (t *target) keepToClosed(ctx context.Context) error {
+func (t *target) keepToClosed(ctx context.Context, ifNone error) error {
 	closed := make([]bool, 1+t.groups)
 	err := t.everyGroup(ctx, func(ctx context.Context, group placement.GroupID) error {
 		_, err := t.run(ctx, group, t.id, opOf(command.Count))
@@ -108,7 +121,7 @@ func (t *target) keepToClosed(ctx context.Context) error {
 	})
 	t.members = slices.DeleteFunc(t.members, func(group placement.GroupID) bool { return !closed[group] })
 	if err == nil && len(t.members) == 0 {
-		return refusal(command.Restored)
+		return ifNone
 	}
 	return err
 }

@@ -128,16 +128,39 @@ func TestAClusterWhoseCoordinatorHasLostItsRecordOfTheRestoreCanBeBackedUp(t *te
 func TestARestoreIsNotRepeatedIntoARefilledCoordinator(t *testing.T) {
 	n, dir, refill := newBusyNode(t, 0), newBackup(t), kv.BackupID(3).ForRefill()
 	n.wantRestored(t, dir)
-	refilled := kv.New()
-	refilled.CloseFor(refill)
-	commandtest.Run(refilled, commandtest.Restoring(refill, commandtest.Batch(command.Open)), 0, new(command.Reply))
+	refilled := filledFrom(refill)
 	n.Lock()
 	n.states[Coordinator] = refilled
 	n.Unlock()
 	_, err := Restore(t.Context(), admin.Admin{}, n.addr, dir)
 	n.Lock()
 	defer n.Unlock()
-	if !errors.Is(err, refusal(command.Restored)) || refilled.Keys() > 0 || refilled.Restoration().Closed {
+	if !errors.As(err, new(refusal)) || refilled.Keys() > 0 || refilled.Restoration().Closed {
 		t.Errorf("the coordinator has %d keys and %+v: %v", refilled.Keys(), refilled.Restoration(), err)
 	}
+}
+
+// B1462. The cluster has no key at all.
+func TestNoRestoreBeginsIfAnyGroupHasBeenFilledBefore(t *testing.T) {
+	const other = kv.BackupID(3)
+	dir := newBackup(t)
+	for _, records := range [][2]kv.BackupID{{other.ForRefill(), other}, {other.ForRefill(), other.ForRefill()}, {0, other}} {
+		n := newBusyNode(t, 0)
+		for i, id := range records {
+			if id != 0 {
+				n.states[1+i] = filledFrom(id)
+			}
+		}
+		if _, err := Restore(t.Context(), admin.Admin{}, n.addr, dir); err == nil || n.states[Coordinator].Restoration().Backup != records[0] {
+			t.Errorf("after %v, the coordinator has %+v: %v", records, n.states[Coordinator].Restoration(), err)
+		}
+	}
+}
+
+// filledFrom returns an open state whose keys have all been deleted.
+func filledFrom(id kv.BackupID) *kv.State {
+	state := kv.New()
+	state.CloseFor(id)
+	commandtest.Run(state, commandtest.Restoring(id, commandtest.Batch(command.Open)), 0, new(command.Reply))
+	return state
 }
