@@ -12,3 +12,4 @@
 **Test:** `TestTheMapIsNotFoundedAgainWithoutANodeWhoseCellServes`.
 
 **Cost.** If group 0 is lost, the operator must name every dead node of other cells too. The command lists them.
+The script of B760 recovers while a node of another cell is cut off, and is now refused. It needs `--give-up` for that node.

@@ -10,4 +10,5 @@
 
 **Test:** `disk.TestAPossibleCopyIsNotCondemnedInItsLog`.
 
-**Cost.** None. The same tester saw a further cost of B160's fix: where files have no times of birth, to delete `lock` and reboot makes a node doubt its own files.
+**Cost.** Release 1.0 ignores that note and may drop it, so copies that are started with that release serve, as they always did there.
+The same tester saw a further cost of B160's fix: where files have no times of birth, to delete `lock` and reboot makes a node doubt its own files.

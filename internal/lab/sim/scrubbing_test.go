@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -20,9 +21,11 @@ func TestRandomRunsWithScrubbing(t *testing.T) {
 	})
 }
 
-func (c stage) compareEverySecond() {
+func (c stage) compareEverySecond() { c.compareEvery(sec) }
+
+func (c stage) compareEvery(period time.Duration) {
 	next := c.plan.Next()
-	next.Settings = placement.Settings{ScrubEvery: sec}
+	next.Settings = placement.Settings{ScrubEvery: period}
 	c.publish(next)
 	each(func(m *machine) { m.tell(next) }, c.machines...)
 }
@@ -80,6 +83,30 @@ func TestADivergedLeaderGivesWay(t *testing.T) {
 		}
 		c.n1.stray(kv.Remove, "")
 		c.expectVerdicts(group.Agrees, group.Agrees, group.Agrees)
+	})
+}
+
+// B1322. A checkpoint saves the wrong state, and leaves no round in the log for the restart to repeat.
+func TestADivergedReplicaIsNotElectedAfterItsRestart(t *testing.T) {
+	t.Parallel()
+	scenario(t, with(five.seeded(1), func(s *settings) { s.logBytes = 1 << 10 }), func(c stage) {
+		c.set(c.n1, "a")
+		c.compareEverySecond()
+		c.n1.stray(kv.Put, "x")
+		c.expectVerdicts(group.Odd, group.Agrees, group.Agrees, group.Agrees, group.Agrees)
+		c.compareEvery(time.Hour)
+		c.wait(sec)
+		for compared := c.status(c.n1).Compared.Index; c.status(c.n1).Snapshot <= compared; {
+			c.do(c.elected(c.n2, c.n3, c.n4, c.n5), counting)
+		}
+		c.wait(sec)
+		c.n1.kill()
+		c.n1.start()
+		c.n1.diverged = true
+		c.wait(5 * sec)
+		c.elected(c.n2, c.n3, c.n4, c.n5).kill()
+		c.elected(c.n2, c.n3, c.n4, c.n5)
+		c.n1.stray(kv.Remove, "")
 	})
 }
 
