@@ -119,3 +119,12 @@ func (c *conn) neverTimesOut() bool {
 	}
 	return c.uses("ioredis") || c.library == "" && c.spelling == upperCase
 }
+
+func (c *conn) mayBeGoRedis() bool {
+	return c.uses("go-redis") || c.library == "" && c.spelling != upperCase
+}
+
+// mayResendPipeline reports whether the client's library does that after a timeout, by default. redis-rb looks like a nameless go-redis here.
+func (c *conn) mayResendPipeline() bool {
+	return c.mayBeGoRedis() || c.uses("redis-py") && !c.neverTimesOut()
+}

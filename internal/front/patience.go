@@ -51,7 +51,7 @@ func (c *conn) pipelineEnd(writes bool) time.Duration {
 
 // queueEnd is that limit for a command that is already queued. A write may yet follow it, and go-redis need not give its name.
 func (c *conn) queueEnd() time.Duration {
-	if c.uses("go-redis") || c.library == "" && c.spelling != upperCase {
+	if c.mayBeGoRedis() {
 		return c.pipelineAt + pipelinePatience
 	}
 	return never
@@ -70,7 +70,7 @@ func (k *call) setDeadline() bool {
 	c := k.conn
 	k.patience = c.patience(&k.Batch)
 	if k.Writes() {
-		k.awaitsItem = k.MayWait() && c.pipelineEnd(c.pipelineWrites()) == never
+		k.awaitsItem = k.MayWait() && !(c.pipelineWrites() && c.mayResendPipeline())
 		c.noteWrite()
 	}
 	k.due, k.end = c.dueAfter(k.patience, c.pipelineWrites()), c.queueEnd()

@@ -14,4 +14,4 @@ A read, and a pop whose attempts were all turned away, still end in time. The sa
 **What is left.** The item is still lost in two cases, which are those of other open bugs.
 
 - The forwarder is cut off for about 30 s, as in [B711](711-errors-harmed-job-queues.md). A group that serves others has forgotten the reply by then. A node in a minority cannot tell that from a whole outage, and sends its client away after 25 s, or B716 would be back.
-- go-redis has sent the pop behind a write in one pipeline, as in [B940](940-a-healthy-pipeline-was-cut-short.md). It would give the pop up after 3 s anyway, and resend that write.
+- go-redis, redis-rb or redis-py 8 has sent the pop behind a write in one pipeline, as in [B940](940-a-healthy-pipeline-was-cut-short.md). It would give the pop up at its own timeout anyway, and resend that write.

@@ -213,6 +213,11 @@ func (e *Engine) touch(group placement.GroupID) *hosted {
 
 // Begin starts a turn. The clocks must have been read after its inputs arrived.
 func (e *Engine) Begin(now Time) {
+	if slept := now.Monotonic - e.now.Monotonic - group.OutageAfter; slept > 0 {
+		for _, h := range e.replicas {
+			h.Slept(slept)
+		}
+	}
 	e.now = now
 	e.heldUp = e.pacer.Begin(now.Monotonic)
 }

@@ -88,6 +88,7 @@ type reign struct {
 
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
+	stoppedAt   time.Duration // by that clock, if log time stands still
 	appliedAt   time.Duration // its latest entry
 	askedAt     time.Duration // for a digest, in log time
 	beganAt     time.Duration // in log time
@@ -221,6 +222,7 @@ func (g *Group) Tick() {
 		g.wakeDue()
 	}
 	if g.reign != nil {
+		g.tickLogTime()
 		g.tickLending()
 		g.noteStuckKeys()
 		g.tickMail()

@@ -138,12 +138,6 @@ func (g *Group) lacksRoomFor(draft *kv.Draft) bool {
 	return full && grows && g.replica.Group() != placement.Meta
 }
 
-// logTime carries on from the last stamp of earlier leaders, by this one's monotonic clock. Without a leader, it stands
-// still from when the next stamp was due: a hold can end late, but not early. No two entries share a stamp.
-func (g *Group) logTime() time.Duration {
-	return max(g.host.Now()+g.reign.clockOffset, g.reign.overlay.Sealed()+time.Nanosecond)
-}
-
 // proposeTime lets time pass in the log when no write does so.
 func (g *Group) proposeTime() {
 	due, ok := g.state.Due()
