@@ -35,3 +35,15 @@ The same comparison was made for `d3a75244`, on another such machine.
 | | Steal time | 8.9%, 0.1%, 0.1% | 0.7%, 0.7%, 0.2% |
 
 The peak again shows no cost, and every history was valid. At 1.5M a second the fixes took 3% to 12% more CPU, and the new build met the 10 ms in one run of three, against two.
+
+## With the fixes up to B1463
+
+| Load | Figure | `0d1a02ad` | `e3718797` |
+|---|---|---|---|
+| The peak | Servers' CPU for an operation, in µs | 29.5, 28.9, 27.7 | 30.3, 30.3, 30.1 |
+| | Writes' p99, in ms | 6.6, 6.2, 5.8 | 5.8, 6.7, 5.9 |
+| 1.5M a second, with tokens | Servers' CPU for an operation, in µs | 6.82, 6.51, 7.01 | 7.34, 7.15, 7.22 |
+| | Writes' p50, in ms | 4.5, 4.2, 4.6 | 4.8, 4.6, 4.7 |
+| | Writes' p99, in ms | 9.2, 8.3, 9.7 | 9.7, 9.9, 10.5 |
+
+Steal time was at most 0.2%, and every history was valid. The new build took more CPU in every pair: 3% to 9% at the peak, and 3% to 10% at 1.5M a second. There it missed the 10 ms once, and the release never did.
