@@ -191,7 +191,8 @@ func (t *target) fillAll(ctx context.Context, before []kv.Progress) error {
 
 // catchUp writes the files that are in to the groups that have no record of having their share, and has them record it.
 func (t *target) catchUp(ctx context.Context, progress []kv.Progress, filesIn int) error {
-	lags := func(group placement.GroupID) bool { return progress[group].Files() == 0 }
+	uncounted := !slices.Contains(t.members, Coordinator) // Such a record refers to the coordinator's count.
+	lags := func(group placement.GroupID) bool { return uncounted || progress[group].Files() == 0 }
 	if !slices.ContainsFunc(t.members, lags) {
 		return nil
 	}

@@ -164,3 +164,21 @@ func filledFrom(id kv.BackupID) *kv.State {
 	commandtest.Run(state, commandtest.Restoring(id, commandtest.Batch(command.Open)), 0, new(command.Reply))
 	return state
 }
+
+// The group has its share of the files that the coordinator had counted, but that count is gone.
+func TestAGroupThatIsLeftClosedBesideARefilledCoordinatorGetsEveryFile(t *testing.T) {
+	n, dir := newBusyNode(t, 0), newBackup(t)
+	n.wantRestored(t, dir)
+	n.Lock()
+	id, want, closed := n.states[2].Restoration().Backup, n.states[2].Keys(), kv.New()
+	closed.CloseFor(id)
+	commandtest.Run(closed, commandtest.Restoring(id, commandtest.Batch(command.Mark, "1")), 0, new(command.Reply))
+	n.states[Coordinator], n.states[2] = filledFrom(id.ForRefill()), closed
+	n.Unlock()
+	_, err := Restore(t.Context(), admin.Admin{}, n.addr, dir)
+	n.Lock()
+	defer n.Unlock()
+	if err != nil || closed.Keys() != want || closed.Restoration().Closed {
+		t.Errorf("it has %d of %d keys, and %+v: %v", closed.Keys(), want, closed.Restoration(), err)
+	}
+}
