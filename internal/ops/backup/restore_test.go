@@ -135,7 +135,7 @@ func TestARestoreIsNotRepeatedIntoARefilledCoordinator(t *testing.T) {
 	_, err := Restore(t.Context(), admin.Admin{}, n.addr, dir)
 	n.Lock()
 	defer n.Unlock()
-	if !errors.As(err, new(refusal)) || refilled.Keys() > 0 || refilled.Restoration().Closed {
+	if !errors.Is(err, refusal(command.OtherBackup)) || refilled.Keys() > 0 || refilled.Restoration().Closed {
 		t.Errorf("the coordinator has %d keys and %+v: %v", refilled.Keys(), refilled.Restoration(), err)
 	}
 }
