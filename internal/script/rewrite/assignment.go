@@ -71,7 +71,7 @@ func (r *rewriter) checkStores(targets []target) {
 		case t.isName():
 			fmt.Fprintf(&stores, " %s=%s", r.textAt(t.first), values[i])
 		case strings.HasPrefix(tables[i], Guard):
-			fmt.Fprintf(&stores, ` %s.indexed(%s,"%s")[%s]=%s`, Helpers, tables[i], r.nameOfTable(t), keys[i], values[i])
+			fmt.Fprintf(&stores, `;(%s or %s.cannotIndex(%s,"%s"))[%s]=%s`, tables[i], Helpers, tables[i], r.nameOfTable(t), keys[i], values[i])
 		default:
 			fmt.Fprintf(&stores, " %s[%s]=%s", tables[i], keys[i], values[i])
 		}
@@ -81,7 +81,7 @@ func (r *rewriter) checkStores(targets []target) {
 
 // nameOfTable returns what an error calls the table of a target, if anything.
 func (r *rewriter) nameOfTable(t target) string {
-	last, kind := r.textAt(t.suffix-1), "global"
+	last, kind := r.textAt(t.suffix-1), "upvalue" // No global is nil or false.
 	switch {
 	case last == "]":
 		last, kind = "?", "field"
@@ -91,8 +91,6 @@ func (r *rewriter) nameOfTable(t target) string {
 		return ""
 	case slices.Contains(r.locals, last):
 		kind = "local"
-	case r.nested:
-		kind = "upvalue"
 	}
 	return kind + " '" + last + "'"
 }

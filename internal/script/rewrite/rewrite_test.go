@@ -85,7 +85,7 @@ func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
 		return setfenv(program, {redis={call=call}, ` + Call + `=call, ` + Reply + `=function(v) return v end, ` + Check + `=function() end, ` +
 		Helpers + `={power=function(a, b) return a^b end, raise=function(b, a) return a^b end,
 		powers=function(n, ...) local p = select(n, ...) for i = n - 1, 1, -1 do p = select(i, ...)^p end return p end,
-			number=function(v) return v end, indexed=function(t) return t end, checkMode=function() end}, ` +
+			number=function(v) return v end, checkMode=function() end}, ` +
 		Guard + `=guard.poll, type=type, select=select, pcall=pcall, setmetatable=setmetatable})()`
 	natives := must(state.NewTable())
 	if err := errors.Join(state.SetFunctions(natives, map[string]lua.NativeFunc{"poll": guard}), state.SetContext(ctx)); err != nil {
@@ -103,4 +103,13 @@ func must[T any](v T, err error) T {
 		panic(err)
 	}
 	return v
+}
+
+// A call in each would halve the number that fit in a script's time (B1341).
+func TestASoundAssignmentCallsNoHelper(t *testing.T) {
+	const source = `local t = setmetatable({a = {}}, {}) t.a[1] = 2 return t.a[1]`
+	rewritten := "local " + Helpers + " " + must(AddPolls(source, func(string) error { return nil })).Source
+	if got, _ := run(t, must(lua.Compile("=s", rewritten))); got != "[2] false" {
+		t.Errorf("with no helpers it gives %s", got)
+	}
 }

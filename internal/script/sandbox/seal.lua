@@ -9,8 +9,7 @@ function box.fail(why) error(where() .. why, 0) end
 local function refuse() box.fail("Attempt to modify a readonly table") end
 
 -- A rewritten assignment keeps its table in a temporary, which Lunar's own error would name.
-function box.helpers.indexed(t, name)
-  if type(t) == "table" then return t end
+function box.helpers.cannotIndex(t, name)
   box.fail("attempt to index " .. (name == "" and "a " .. type(t) .. " value" or name .. " (a " .. type(t) .. " value)"))
 end
 
