@@ -13,3 +13,4 @@ Our first version lacked the condition on work, and would have let a few long pa
 **Test.** `sandbox.TestLongStallsDoNotAddUpToAnElection`.
 
 **Cost.** On a node that is starved of CPU, a script that needs over 4 ms can run out of time a few stalls sooner.
+Beside 36 busy loops on four cores, a script of 4,000 `XADD`s failed 2 times of 14 before, and 4 of 19 after. One of 1,500 never failed.
