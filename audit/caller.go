@@ -142,7 +142,8 @@ func (c *cluster) dialDatabase(n *node, database int) *wire {
 		return w
 	}
 	_ = w.SetDeadline(time.Now().Add(10 * time.Second))
-	if w.do("SELECT", fmt.Sprint(database)) != "OK" {
+	// A forwarder takes a nameless client of such a database for a job queue, to which the 1.8 s do not apply.
+	if w.do("CLIENT", "SETINFO", "LIB-NAME", "audit") != "OK" || w.do("SELECT", fmt.Sprint(database)) != "OK" {
 		w.Close()
 		return nil
 	}
