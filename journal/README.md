@@ -137,6 +137,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [mutants.md](mutants.md) | small mistakes by the thousand, to test the tests |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | whether the tests that were replaced are as strict, as a model judged it |
 | [review-of-tests-since-release.md](review-of-tests-since-release.md) | the same for the tests that changed after release 1.0 |
+| [eased-tests.md](eased-tests.md) | which of fifteen eased tests have been restored, and what the others hide |
 | [review-of-the-steady-leader.md](review-of-the-steady-leader.md) | what a model tried against the steady leader and reused memory, and what it found |
 | [review-of-feeds-and-databases.md](review-of-feeds-and-databases.md) | what a model tried against feeds, numbered databases, publishing and import, and what it found |
 | [review-of-recovery.md](review-of-recovery.md) | what a model tried against recovery and unaided splits, and what it found |
