@@ -64,12 +64,32 @@ func (r *Replica) Resign() {
 	}
 }
 
-// heir is the voter with the longest log among those that are willing to lead, and could commit without this one; or 0.
-func (r *Replica) heir() (heir membership.ID) {
+// heir is one that is willing to lead, unless that would need the vote of one that is not, and has a longer log; or 0.
+func (r *Replica) heir() membership.ID {
+	willing, longest := r.longestLog(func(h Health) bool { return h.Fit }), r.longestLog(func(h Health) bool { return h.Linked })
+	if willing != 0 && !r.hasLogToWin(willing) && r.hasLogToWin(longest) {
+		return longest
+	}
+	return willing
+}
+
+// hasLogToWin reports whether a follower reaches a majority without this leader, the voters with longer logs, and those whose nodes have lost them.
+func (r *Replica) hasLogToWin(candidate membership.ID) bool {
+	against := []placement.NodeID{r.id.Node()}
+	for _, f := range r.lead.followers {
+		if f.votes && (r.flowedTo(f.id) > r.flowedTo(candidate) || r.host.Health(f.id.Node()).Linked && !r.live(&f)) {
+			against = append(against, f.id.Node())
+		}
+	}
+	return r.host.CouldCommit(candidate.Node(), &r.config, against...)
+}
+
+// longestLog chooses among the voters that could commit without this one.
+func (r *Replica) longestLog(eligible func(Health) bool) (heir membership.ID) {
 	var longest uint64
 	for _, id := range slices.SortedFunc(slices.Values(r.config.Voters), r.byOrder) {
 		f, index := r.follower(id), r.flowedTo(id)
-		if f != nil && !r.isOdd(id) && index >= r.commit && index > longest && r.live(f) && r.host.Health(id.Node()).Fit && r.host.CouldCommit(id.Node(), &r.config, r.id.Node()) {
+		if f != nil && !r.isOdd(id) && index >= r.commit && index > longest && r.live(f) && eligible(r.host.Health(id.Node())) && r.host.CouldCommit(id.Node(), &r.config, r.id.Node()) {
 			heir, longest = id, index
 		}
 	}

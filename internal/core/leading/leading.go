@@ -398,7 +398,7 @@ func (p *Policy) Health(node placement.NodeID) consensus.Health {
 		return consensus.Health{Linked: true, Stores: p.own.local < never, Fit: p.reason == "", Local: p.own.local, RoundTrip: p.roundTrip}
 	}
 	peer := p.peer(node)
-	return consensus.Health{Linked: peer.linked(), Stores: peer.local < never, Fit: peer.willing(), Local: peer.local}
+	return consensus.Health{Linked: peer.linked(), Stores: peer.local < never, Fit: peer.willing(), Local: peer.local, RoundTrip: peer.trip}
 }
 
 // CouldCommit reports whether a peer could lead these voters without those nodes, willing or not.

@@ -54,10 +54,9 @@ func TestScenariosHoldWithOtherSeeds(t *testing.T) {
 	})
 }
 
-// Each of these fails with a few seeds in a hundred. Any change to the core draws again.
+// These seeds once failed. Any change to the core makes them other runs.
 func TestScenariosHoldWithUnluckySeeds(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 39, `acknowledged no write for|\d elections`)
 	for seed, test := range map[uint64]func(*testing.T, uint64){
 		6:  evenOverload,
 		24: backlogEnds,
@@ -369,17 +368,16 @@ func TestAMajorityServesThoughItsFullLinksGrowVeryLong(t *testing.T) {
 	routeGrows(t, 5, 150*ms)
 }
 
-// One seed in 300 does this: by chance a drain ends with a trip of half the longest, so the link is taken for full, and drained again.
+// With this seed a drain once ended with a trip of half the longest, so the link was taken for full, and drained again.
 func TestFullLinksGrowVeryLongWithAnUnluckySeed(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 39, `acknowledged no write for 5\.`)
 	routeGrows(t, 1167, 150*ms)
 }
 
 // Both entries may have been committed, so n1 must win both groups, and send 860 kB at 200 kB/s.
 func TestThreeServeThoughOnlyOneHasTwoLargeEntries(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 40, `acknowledged no write for 5\.`)
+	known.Bug(t, 40, `acknowledged no write for 5\.`)
 	scenario(t, with(roomy, func(s *settings) { s.groups = 5 }), func(c stage) {
 		c.spread()
 		c.narrow(200_000, c.machines...)
@@ -488,16 +486,26 @@ func TestARouteThatGrowsInASplitWithAnUnluckySeed(t *testing.T) {
 	routeGrowsInASplit(t, 142)
 }
 
-// Its baselines creep up to their cap, as it takes its own queue for distance. With 24 kB/s the three serve within 3 s.
+// The two others are near each other, and must not time their elections by that.
 func TestAMajorityServesThoughAnUplinkBarelyCarriesItsHeartbeats(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 39, `acknowledged no write for`)
+	neededUplinkIsThin(t, 18_000)
+}
+
+// Answers to heartbeats take nine tenths of it.
+func TestAMajorityServesThoughAnUplinkCarriesLittleElse(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 39, `acknowledged no write for`)
+	neededUplinkIsThin(t, 9_000)
+}
+
+func neededUplinkIsThin(t *testing.T, bytesPerSecond int) {
 	scenario(t, with(roomy, func(s *settings) { s.groups = 30 }), func(c stage) {
 		c.spread()
 		stop := c.writeEvery(500*ms, 1)
 		c.wait(sec)
 		uplink := new(link)
-		c.uplinks(c.n3, func(l *link) { l.bytesPerSecond, l.shares = 18_000, uplink })
+		c.uplinks(c.n3, func(l *link) { l.bytesPerSecond, l.shares = bytesPerSecond, uplink })
 		c.wait(2 * sec)
 		each((*machine).kill, c.n4, c.n5)
 		c.wait(15 * sec)

@@ -386,10 +386,29 @@ func TestSlowDisksServeWithin5sThoughTheMapChanges(t *testing.T) {
 	}
 }
 
-// About one seed in 150 has every sync wait behind another.
+// Syncs that vary by half about syncMax are all this long in one power cut of 150. Here they are every time.
+func TestAPowerCutWithLeasesAndTheLongestSyncs(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 37, `acknowledged no write for 5\.`)
+	scenario(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, 1 }), func(c stage) {
+		const longest = syncMax * 3 / 2
+		each(func(m *machine) { m.syncTime = longest }, c.machines...)
+		c.steady = true
+		stop := c.writeEvery(200*ms, 1)
+		c.wait(2 * sec)
+		stop()
+		each((*machine).reboot, c.machines...)
+		stop = c.askEvery(50*ms, c.machines...)
+		c.wait(3 * longest)
+		each((*machine).start, c.machines...)
+		c.wait(6 * sec)
+		c.within5s(stop())
+	})
+}
+
+// With this seed, every sync once waited behind another.
 func TestAPowerCutWithLeasesAndAnUnluckySeed(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 37, `acknowledged no write for 5\.[01]`)
 	powerCut(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, 1 }).seeded(144), syncMax, 0)
 }
 

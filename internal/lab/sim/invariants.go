@@ -257,7 +257,9 @@ func (s *simulation) auditDeadlines(p *process) {
 	}
 	for _, a := range p.outstanding {
 		due := a.submitted + group.Deadline + grace
-		if a.blocks > 0 { // It has one deadline before it blocks, and another from when it is woken, which a pause puts off.
+		if a.blocks > 0 && !s.scripted && s.calmSince(time.Duration(a.Call)) {
+			due = a.submitted + a.blocks + promptly
+		} else if a.blocks > 0 { // It has one deadline before it blocks, and another from when it is woken, which a pause puts off.
 			due = max(due+a.blocks, p.resumedAt+grace) + group.Deadline
 		}
 		if !a.answered && s.now > p.runningSince+grace && p.clock.read(s.now).Monotonic > due {

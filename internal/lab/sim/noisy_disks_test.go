@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
 
 // B1381. Other programs keep every disk busy by fits and starts. A node that writes nothing has few syncs to go by.
 func TestNoisyDisksMoveNoIdleLeaders(t *testing.T) {
@@ -15,5 +19,24 @@ func TestNoisyDisksMoveNoIdleLeaders(t *testing.T) {
 		})
 		c.wait(120 * sec)
 		c.expect(c.marks["leader elected"] == 1, "%d elections", c.marks["leader elected"]-1)
+	})
+}
+
+func TestDisksThatAreSlowByTurnsSeldomMoveALeader(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1384, `changed its leader \d+ times in a minute`)
+	scenario(t, dozen, func(c stage) {
+		c.spread()
+		tally, stop := c.tallyWrites(1)
+		for turn := range 60 {
+			m := c.machines[turn%len(c.machines)]
+			m.syncTime = 100 * ms
+			c.wait(sec)
+			m.syncTime = ms
+		}
+		stop()
+		for g, changes := range tally.changes {
+			c.expect(len(changes) <= 3, "group %d changed its leader %d times in a minute", g, len(changes))
+		}
 	})
 }

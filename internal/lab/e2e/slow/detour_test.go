@@ -21,6 +21,7 @@ import (
 	"github.com/harrowgate/tappet/internal/forward"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // Its peers reach n1, but the address that it gives to clients leads nowhere.
@@ -145,4 +146,18 @@ func TestStockClientsAreServedThoughTheirProxyCannotReachTwoNodes(t *testing.T) 
 			return r.Do(ctx, r.B().Set().Key(key).Value("v").Build()).Error()
 		},
 	}, time.Now())
+}
+
+func TestAStockClusterClientIsServedThoughItCannotReachALeader(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 58, `go-redis was not served in time`)
+	c := e2e.StartSteadyCluster(t, lab.Config{Groups: 20, Plain: true})
+	dial := avoiding(c, c.Nodes[3:]).Dial
+	g := redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: c.Addrs()[:3], ContextTimeoutEnabled: true, DialTimeout: time.Second,
+		Dialer: func(ctx context.Context, _, addr string) (net.Conn, error) { return dial(ctx, addr) },
+	})
+	defer g.Close()
+	write := func(ctx context.Context, key string) error { return g.Set(ctx, key, "v", 0).Err() }
+	writeEveryGroup(t, "with two nodes out of reach", map[string]writer{"go-redis": write}, time.Now())
 }
