@@ -123,3 +123,14 @@ A [review](../review-of-changed-tests.md) later found the eight seeds passing ag
 The fix of [B510](510-the-only-one-that-can-win.md) shifted the draws, and seed 5 of `TestASlowClusterServesWithin5sOfAPowerCut` then met the candidate that gives up just before its votes come.
 A candidate now waits for its votes by the latest round trip, as it does for the disks (`consensus.TestACandidateWaitsForItsVotesByTheLatestRoundTrip`).
 At round trips of 400 ms that vary by half, 2 power cuts of 150 missed the 5 s before both changes, and 1 after them. Five other mixes of disks, links and leases missed it in none of 150, before or after.
+
+## Two more steps, tried and dropped
+
+The longest stop after a power cut with both faults, varying by half, had a median of 5.4 s in 200 seeds.
+
+- **A vote said where its log ends,** which saves the round trip in which a new leader finds that.
+- **A new leader ran requests early on far links too,** which concerns only quick disks. It changed no figure.
+
+With both, the median was 5.0 s, so half of the seeds still failed. Where every log is level, as with steady faults, nothing was gained. That did not seem worth a change to the protocol.
+
+The mark for slow disks with leases no longer rests on one seed. `sim.TestAPowerCutWithLeasesAndTheLongestSyncs` has every sync take the 750 ms that an unlucky one draws, and takes 5.5 s with each of 50 seeds.

@@ -191,3 +191,22 @@ The simulator's gain did not show: over 12 splits of far links each, the median 
 
 Two cases missed the 5 s on both builds, once each, and were not traced. At round trips of 300 ms, two nodes died 400 ms after a congested leader had resigned (5.1 to 6.0 s).
 And a group that needed an uplink of 300 kbit/s stopped for over 9 s behind an entry of 25 kB.
+
+## A needed uplink that is thin
+
+A model traced the bare majority that needs an uplink of 18 kB/s for 30 groups, and found two causes.
+
+- **Elections were timed by the middle link.** With two peers left, that was the quick one. So candidates gave up before the needed vote came, and their retries filled the link. They now go by [the slowest voter that a quorum needs](1452-a-slow-disk-that-a-quorum-needs.md).
+- **Each answer to a heartbeat brought a probe,** if the follower had not acknowledged everything. The answers to those doubled the load on the link. A leader now probes at most once in a round trip (`consensus.TestALeaderLooksForLostEntriesOnceARoundTrip`).
+
+The longest stop in the simulator, as the median of 40 seeds, and how many missed the 5 s:
+
+| Uplink | Before | With the first mend | With both |
+|---|---|---|---|
+| 18 kB/s | 8.0 s (30) | 3.3 s (0) | 2.9 s (0) |
+| 12 kB/s | over 15 s (40) | 5.4 s (23) | 4.1 s (3) |
+
+**Cost.** A lost append is found up to one round trip later.
+
+**Still open.** At 9 kB/s, answers to heartbeats take nine tenths of the link, and some group stays stopped with every seed. `sim.TestAMajorityServesThoughAnUplinkCarriesLittleElse` is marked. A cure would need one heartbeat for all groups.
+Links that are evenly far too thin still cost an election with 2 seeds of 40. The marks that rested on single seeds are gone, and those seeds must now pass.

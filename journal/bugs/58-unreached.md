@@ -67,3 +67,8 @@ Two other ways were not built. To forward requests would not help those two, whi
 **What was kept.** An independent AI model that tested the undoing found one part that stands alone. Appeals are paced for each node, or a second one that is out of reach waits for the first.
 A lone Go client that missed three of five nodes had waited over 5 s in 6 runs of 6, and now took 3.1 to 3.4 s (`client.TestAnAppealForOneLeaderDelaysNoneForAnother`).
 `slow.TestAClientIsServedThoughOnlyOthersReachTwoNodes` is marked.
+
+## What is open now
+
+Leaders no longer move for clients at all, because clients that ignored `MOVED` could draw every group to one node. The Go client and the proxy go round such a leader, through another node's plain address.
+A stock cluster client cannot, so it gets no answer for that leader's groups for as long as the fault lasts. The attempts above show why no node can tell, or help. `slow.TestAStockClusterClientIsServedThoughItCannotReachALeader` is marked.

@@ -39,3 +39,10 @@ auditor's case held with three seeds. The mark stays, as that leaves no time for
 
 **Measured again,** 30 times on a busy machine: 3.8 to 5.1 s, with a median of 4.3 s, and one run over 5 s. So it has not gone, and the mark stays. It was not traced anew. By the figures above, what is left is
 1.3 s to connect and elect, 0.25 s to find what the others lack, 1.7 s for the largest snapshot, 0.4 s for the first entry, and 0.25 s for the write: 3.9 s, or about 16 round trips, each of which needs the one before.
+
+## Traced again
+
+With [B121](121-jitter-and-snapshots.md) mended, the snapshots take 0.4 to 1.0 s, where the largest took 1.7. But the restarted leader's commit index is a few entries old, so its snapshots are too.
+The last entries of all 60 groups, some MB in all, then go over a link whose window has yet to open. That takes another 1.3 s.
+
+Three things were tried and dropped. Padding the link while the snapshots crossed gained nothing: the median of 25 runs was 4.3 s with it, and 4.2 s without. Nor did [the two steps tried for B37](37-slow-disks-and-links.md#two-more-steps-tried-and-dropped) show here. **It stays open.**

@@ -40,6 +40,11 @@ func (g *Group) clocksFor(req *Request) command.Clocks {
 	return c.Clocks
 }
 
+// cannotDate reports whether a token suits no clock that the leader knows, while one that it does not know may be the right one.
+func (g *Group) cannotDate(req *Request) bool {
+	return req.HasToken() && g.clocksFor(req).Agreed == 0 && !req.Timely(0)
+}
+
 // wallSlackMillis is how far from the others' a leader's clock may seem to be, and still be believed. A hold with EXAT can end this much early.
 const wallSlackMillis = 20
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 )
 
@@ -130,4 +131,15 @@ func TestAnAbsoluteExpiryReadsBackThoughTheOtherClocksSeemToWaver(t *testing.T) 
 		off := r.submit(commandtest.Batch("pexpiretime", "k")).Reply.First().Int - (rightWall + 1000)
 		r.expect(off == 0, "with the leader's clock %d ms ahead, it has moved by %d", ahead, off)
 	}
+}
+
+// B1385. Its refusal would blame the client's clock, and be confirmed as soon as its peers were back.
+func TestALeaderThatKnowsNoRightClockTurnsATokenAway(t *testing.T) {
+	r := newRig(t, false)
+	r.walls, r.unlinked[2], r.unlinked[3], r.now = [5]int64{0, rightWall - hourMillis}, true, true, r.now+1
+	batch := commandtest.Batch("set", "k", "v")
+	batch.Token = command.StandInToken(rightWall, 1, 1)
+	req := r.submit(batch)
+	r.Flush()
+	r.expect(req.Outcome == Unavailable, "its outcome is %v, with %v", req.Outcome, req.Reply.Err)
 }

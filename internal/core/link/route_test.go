@@ -128,3 +128,12 @@ func TestAPauseBeforeADrainIsNotTakenForAQueue(t *testing.T) {
 		t.Errorf("after the drain: %+v", e.timing)
 	}
 }
+
+// B1386. By the second trip an election's messages would be waiting, and only a drain could then time the link.
+func TestANewLinkIsTimedByItsFirstTrip(t *testing.T) {
+	e := newEnd()
+	e.now = farTrip
+	if e.timeAlone(); e.baseline != farTrip {
+		t.Errorf("its baseline is %v", e.baseline)
+	}
+}

@@ -80,7 +80,7 @@ func (t *timing) time(transit time.Duration, alone bool, now time.Duration) {
 		t.floors, t.floorAt = [2]time.Duration{min(t.trip, baselineMax), t.floors[0]}, now
 	}
 	t.longest = max(t.longest, t.trip)
-	halfOld := !t.doubts && t.trip > nearTime // it may have begun on the old route; near by, the horizon has room for that
+	halfOld := !t.doubts && t.trip > nearTime && t.baseline > 0 // it may have begun on the old route, if there was one; near by, the horizon has room for that
 	if alone && (t.full || halfOld) && beyond(t.trip, t.baseline) {
 		// On a full link a frame may only seem alone, while the other end's queue drains. A longer route shows in the next trip too.
 		t.longSince = cmp.Or(t.longSince, now)

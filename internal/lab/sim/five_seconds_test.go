@@ -386,7 +386,7 @@ func TestSlowDisksServeWithin5sThoughTheMapChanges(t *testing.T) {
 	}
 }
 
-// Syncs that vary by half about syncMax are all this long in one power cut of 150. Here they are every time.
+// With syncs that vary by half about syncMax, one power cut in 150 misses the 5 s. Here each is as long as those can be.
 func TestAPowerCutWithLeasesAndTheLongestSyncs(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, 37, `acknowledged no write for 5\.`)

@@ -66,8 +66,10 @@ func TestSlotsThatMoveOrMergeAreServedInAPartialSplit(t *testing.T) {
 			if !s.within(60*sec, ms, cutIfPaused) {
 				s.violated("the script is stuck, after the cuts %v", cuts)
 			}
+			s.raging = true // A paused slot's holds end late while its link is cut, as in any outage.
 			s.wait(serviceLimit + sec)
 			s.mend()
+			s.raging, s.healedAt = false, s.now
 		}
 		s.heal()
 		s.auditHealed()
