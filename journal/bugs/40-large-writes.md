@@ -208,3 +208,11 @@ The guarantees have always added the time to copy what a majority lacks to a fai
 A first form of [B124](124-hand-overs-and-holds.md)'s second fix changed the stamps of groups with no holds, and so the draws. Seed 3 of `largeProbes` then stopped a group for 5.66 s.
 The large entries of both dead leaders had reached only one survivor. It had to lead three groups and send each entry twice, which takes 4.8 s on its links.
 That happened in 1 seed of 120 before the change, and in 3 with it. The fix now leaves such groups alone, as they have nothing to gain, but that only hides this case from those eight seeds again.
+
+## Why no design can always keep the 5 s
+
+Suppose that an entry of B bytes was acknowledged by three nodes of five, and two of those fail. The other two survivors lack it, and each can receive W bytes a second.
+The group may have answered that write, so it cannot drop it. A later write may depend on it, so that cannot be acknowledged until three nodes have both. That takes at least B/W, whoever sends it.
+One value of 1 MiB that does not compress takes 5.2 s at 200 kB/s, before any election. Only writes that are known not to depend on it could go sooner, and a group has one log for all of them.
+
+The marked scenario is just inside that limit, at 4.75 s by the table above, and takes 5.2 s with each of 40 seeds. So its mark now requires the bug to show.

@@ -202,6 +202,10 @@ func (g *Group) run(req *Request) {
 		g.passOn(req)
 		return
 	}
+	if g.cannotDate(req) {
+		g.answer(req, Unavailable)
+		return
+	}
 	if req.Spans() && !g.plan(req) {
 		return
 	}
