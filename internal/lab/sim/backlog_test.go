@@ -90,6 +90,7 @@ func TestAReturningFollowerCatchesUpIfItsLinkHasRoom(t *testing.T) {
 func TestABacklogEndsWithItsLoad(t *testing.T) {
 	t.Parallel()
 	backlogEnds(t, *first)
+	backlogEnds(t, *first+1)
 	backlogEnds(t, *first+3) // only about half of all seeds leave a backlog that could do harm
 }
 
@@ -244,6 +245,7 @@ func TestARouteThatGrowsInASplitCostsTheMajorityNoLeader(t *testing.T) {
 	t.Parallel()
 	routeGrowsInASplit(t, *first)
 	routeGrowsInASplit(t, *first+2)
+	routeGrowsInASplit(t, *first+6)
 	routeGrowsInASplit(t, *first+8)
 }
 

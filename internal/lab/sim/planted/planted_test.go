@@ -371,7 +371,7 @@ var plantedBugs = []plantedBug{
 		"AQuietDiskKeepsTheLogShort", "would replay more"},
 	{"a leader that does not time its links",
 		"core/leading/wait.go", "\t\tif !peer.linked() {", "if BUG { trip = 0 }\nif !peer.linked() {",
-		"LeaderWithACongestedUplinkGivesWay/16000", "kept all its groups|was not served|flaps"},
+		"LeaderWithACongestedUplinkGivesWay/40000", "kept all its groups|was not served|flaps"},
 	{neverGivesWay,
 		"core/leading/leading.go", "if wait < tolerated &&", "if BUG || wait < tolerated &&",
 		"LeaderWithABadDiskGivesWay", noLeader},
