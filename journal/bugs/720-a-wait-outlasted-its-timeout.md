@@ -11,7 +11,11 @@ This bug is open for pops that are in doubt.
 **Why both cannot be had today.** A leader that dies just after it has committed a pop sends the same bytes as one that had no item: none. The surviving minority need not have the entry either.
 So whatever ends the second pop in time gives up the item of the first. The script `clients-blocked-call-outwaits` therefore fails for its `BLPOP` whenever that is left in doubt.
 
-**Left to try.** A woken pop could take nothing until its forwarder has confirmed a notice. One that has had no notice could then be answered at its timeout.
-That needs a new kind of reply, and holds the key for one more round trip at every wake, which would slow every busy queue. It was not built.
+**Other protocols.** Two were weighed by reasoning. Neither was built or measured.
+
+| Design | Why not |
+|---|---|
+| A woken pop takes nothing until its forwarder has confirmed a notice. | That is sound. But the key must be claimed meanwhile, for one waiter after another. A queue with idle workers would serve one for each round trip, and a burst would outlast the 500 ms for which later commands give way. |
+| The leader writes a notice before it sends the entry, and a connection that ends with none shows that nothing was taken. | It helps only if the process dies and its machine does not. And a relay between the two can end a connection whose notice never reached it, which loses the item again. |
 
 **Tests.** `forward.TestAWaitThatHasNoItemToLoseIsAnsweredSoonAfterItsTimeout`. `TestAWaitIsAnsweredSoonAfterItsTimeoutThoughItsLeaderIsSilent` is unchanged, and marked as expected to fail.

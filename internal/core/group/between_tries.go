@@ -47,38 +47,49 @@ func (g *Group) standIn(w *waiter) {
 			return
 		}
 	}
-	if c := g.reign.blocked.endAbsence(w); c != nil {
+	c := g.reign.blocked.endAbsence(w)
+	if g.reign.blocked.drop(w); c != nil {
 		g.endClaim(c)
 	}
 }
 
 // resumePlace is for a request that has just arrived. It knows the earlier try by its commands, and by when the wait began.
-func (g *Group) resumePlace(req *Request) {
+// It reports whether the request is back in line, since another has its turn. Otherwise it is to run now.
+func (g *Group) resumePlace(req *Request) (inLine bool) {
 	room := &g.reign.blocked
-	if len(room.absent) == 0 || !req.MayWait() || req.Blocking.Woken || req.claim != nil {
-		return
+	if len(room.absent) == 0 || !req.Blocking.InTries || !req.MayWait() || req.Blocking.Woken || req.claim != nil || req.attempt != nil {
+		return false
 	}
 	var nearest *waiter
 	least := command.GiveWayMax
 	for _, w := range room.absent[string(req.Encoded())] {
-		if apart := (g.host.Now() - req.Blocking.Elapsed - w.since).Abs(); apart < least {
+		if apart := (g.host.Now() - req.Blocking.Elapsed - w.since).Abs(); apart < least && w.lines[0].slot == req.Slot {
 			nearest, least = w, apart
 		}
 	}
-	if nearest != nil {
-		req.claim = room.endAbsence(nearest)
+	if nearest == nil {
+		return false
 	}
+	isClaimed := func(l *line) bool { return g.reign.runner.Claimed(l.Key) }
+	if req.claim = room.endAbsence(nearest); req.claim != nil || !slices.ContainsFunc(nearest.lines, isClaimed) {
+		room.drop(nearest)
+		return false
+	}
+	nearest.request, nearest.until = req, g.host.Now()+command.GiveWayMax
+	room.postpone(nearest, g.host.Now())
+	g.unanswered--
+	return true
 }
 
-// endAbsence forgets the waiter, and returns its claim, if it has one.
+// endAbsence returns the waiter's claim, if it has one. The caller must drop the waiter, or give it a request.
 func (r *waitingRoom) endAbsence(w *waiter) *claim {
-	commands := w.absence.commands
+	commands, c := w.absence.commands, w.absence.claim
 	at := slices.Index(r.absent[commands], w)
 	if r.absent[commands] = slices.Delete(r.absent[commands], at, at+1); len(r.absent[commands]) == 0 {
 		delete(r.absent, commands)
 	}
-	r.drop(w)
-	return w.absence.claim
+	w.absence = nil
+	return c
 }
 
 // isAbsentAt reports whether the first in one of the key's lines is between two tries.

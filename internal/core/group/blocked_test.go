@@ -252,3 +252,20 @@ func TestAPopKeepsItsPlaceBetweenTries(t *testing.T) {
 		r.got(late, "")
 	}
 }
+
+func TestSeveralPopsKeepTheirPlacesWhicheverComesBackFirst(t *testing.T) {
+	const apart = 10 * time.Millisecond
+	r := newRig(t, false)
+	r.send("blpop k 0", try(apart))
+	r.send("blpop k 0", try(0))
+	r.pass(10 * time.Second)
+	r.settle()
+	r.send("rpush k a b")
+	late := r.send("lpop k")
+	second, first := r.send("blpop k 0", try(10*time.Second)), r.send("blpop k 0", try(10*time.Second+apart))
+	r.settle()
+	r.got(first, "k a")
+	r.got(second, "k b")
+	r.got(late, "")
+	r.expect(r.unanswered == 0 && r.reign.blocked.lines == nil, "the group still holds %+v", r.reign.blocked)
+}

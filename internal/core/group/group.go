@@ -174,8 +174,9 @@ func (g *Group) mayServe(req *Request) bool {
 
 // serve runs a request, and then the blocked ones that it has woken.
 func (g *Group) serve(req *Request) {
-	g.resumePlace(req)
-	g.run(req)
+	if !g.resumePlace(req) {
+		g.run(req)
+	}
 	g.wake()
 	if g.reign != nil && g.reign.runner.Unlocked() {
 		g.releaseHeld()
