@@ -2,10 +2,10 @@
 
 **How it showed.** A model that tested the fix of [B1401](1401-a-wait-left-its-line.md) pushed three items as three waits ended their tries. A later `LPOP` got one in 12 to 15 cases of 100.
 
-**Cause.** A try that came back while another waiter had claimed the key left its line, and was held behind later requests.
+**Cause.** A try that came back while another waiter had claimed the key left its line, and was held behind later requests. And a forwarded pipeline was sent apart only if the very first waiter was absent.
 
-**Fix.** It takes its waiter's place, and runs when its turn comes.
+**Fix.** It takes its waiter's place, and runs when its turn comes. With only that, 11 cases of 100 still failed. So any absent waiter now has a pipeline sent apart.
 
 **Test.** `group.TestSeveralPopsKeepTheirPlacesWhicheverComesBackFirst`.
 
-**Cost.** None.
+**Cost.** A pipeline that pushes to such a queue takes more round trips.

@@ -25,7 +25,7 @@ func (g *Group) keepPlace(w *waiter) {
 	if room.running != w || now < w.until || !req.Writes() || req.Reply.Err != command.OK || req.Reply.First().Kind != reply.Pending {
 		return
 	}
-	if !slices.ContainsFunc(w.lines, func(l *line) bool { return slices.Contains(l.waiters[:min(len(l.waiters), keptPlacesMax)], w) }) {
+	if !slices.ContainsFunc(w.lines, func(l *line) bool { return slices.Contains(l.foremost(), w) }) {
 		return
 	}
 	if room.absent == nil {
@@ -92,7 +92,11 @@ func (r *waitingRoom) endAbsence(w *waiter) *claim {
 	return c
 }
 
-// isAbsentAt reports whether the first in one of the key's lines is between two tries.
+// isAbsentAt reports whether a waiter near the head of one of the key's lines is between two tries.
 func (r *waitingRoom) isAbsentAt(key []byte) bool {
-	return len(r.absent) > 0 && r.awaits(key) && slices.ContainsFunc(r.byKey[string(key)].all, func(l *line) bool { return l.waiters[0].absence != nil })
+	return len(r.absent) > 0 && r.awaits(key) && slices.ContainsFunc(r.byKey[string(key)].all, func(l *line) bool {
+		return slices.ContainsFunc(l.foremost(), func(w *waiter) bool { return w.absence != nil })
+	})
 }
+
+func (l *line) foremost() []*waiter { return l.waiters[:min(len(l.waiters), keptPlacesMax)] }
