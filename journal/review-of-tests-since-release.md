@@ -46,7 +46,7 @@ These now require another outcome, so the old ones cannot be restored without ch
 | The script of B755 became a test of package `disk` | It requires the doubt that cures the bug, but no longer runs an old build |
 | Two tests of a connection's queues for slots were deleted | The queues were taken out (B1223). The test of order has the same draws, and B922 keeps its marked test |
 
-## A second review, up to `057309f6`
+## A second review, up to `67393ac2`
 
 Another model that wrote none of the changes read every difference in existing tests from `f5f8de06` on, and in the simulator, torture, the audit, the models and `.ci`.
 It also read the tests of `49631552` and `2a8113ec`. It did not run torture, the models or the planted bugs, and nobody else has checked what it restored.
@@ -59,6 +59,7 @@ It also read the tests of `49631552` and `2a8113ec`. It did not run torture, the
 | The mock of another cluster's backup now says that it is never newer (`49631552`) | The plan's test no longer checked that rule. With the rule taken out, only the seeded stories failed | `TestAnotherClustersBackupIsNeverNewerThanALog` fails too |
 | Every case of that test got the answer `--keep-empty` ([B1048](bugs/1048-an-emptied-group-is-refilled.md)) | The answer could keep a log that the plan should keep unasked. One other test still caught such a mistake | `TestALogThatShowsItsPastIsKeptWhateverTheOperatorSays` catches it, and also gives the wrong answer |
 | The test of [B1423](bugs/1423-a-restore-is-repeated.md) accepted any refusal (`40a2b202`) | A refusal with misleading advice would pass | Its author has named the refusal again (`1800eb12`) |
+| `TestSlotsThatMoveOrMergeAreServedInAPartialSplit` tells the simulator that its cuts are faults (`3ad88293`) | It no longer notices a hold that ends over 1 s late after a cut | It stays so. That limit is promised only in a healthy group, and the random runs make the same exception. The 5 s, and holds that end early, are checked as before |
 
 ### Tests that follow a changed promise
 
@@ -86,4 +87,6 @@ It also read the tests of `49631552` and `2a8113ec`. It did not run torture, the
 | The simulator's scrubbing hashes the whole state | Stricter, since that includes the retry records |
 | Simulated links can take time to connect, and the test of a follower that catches up became a helper | The first is off unless a scenario asks for it, and the second has the same numbers |
 | Two planted bugs, and the mocks of the forwarder, the listener, the front and the rewriter | They follow changed code, and no assertion was touched |
+| Three planted bugs were no longer caught after a change to elections (`67393ac2`) | Two scenarios have one more seed each, and one bug is sought on a wider link. No seed or scenario was dropped |
+| Four tests of B37 and B39 lost their marks | They are otherwise unchanged, but three rest on seeds, which may now play other runs. Each bug has a harder test that is marked, and that must fail, as must B40's |
 | `.ci/run` lets torture run through two stages | It still waits for torture, and fails with it |
