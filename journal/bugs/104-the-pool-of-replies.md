@@ -41,3 +41,6 @@ The first attempt above closed honest readers because it judged them by what the
 **Still open.** A connection that has written is not closed, because its client might write again, or lose an item that it has popped. That would trade a refusal for a wrong answer.
 So users who may write can still keep the pool from their own user, as they can fill the store. And every few addresses that are new to the node keep it for about 3 s, since nothing tells them from honest ones sooner. So do thousands of connections that each hold 64 KiB.
 `front.TestSlowReadersLeaveAnotherALargeReply` allows neither a wait nor a closing, and keeps its mark.
+
+At a plain address, slow readers of writes' replies can have modest replies refused too. Beside 24 hosts that each read 12 MB slowly, another host's `LRANGE` of 28 KB got `TRYAGAIN` every time.
+Release 1.0 served it. The refusal is older than the closing of laggards, and we have not traced it.
