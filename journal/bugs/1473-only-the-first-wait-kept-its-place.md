@@ -4,7 +4,7 @@
 
 **Cause.** A try that came back while another waiter had claimed the key left its line, and was held behind later requests. And a forwarded pipeline was sent apart only if the very first waiter was absent.
 
-**Fix.** It takes its waiter's place, and runs when its turn comes. With only that, 11 cases of 100 still failed. So any absent waiter now has a pipeline sent apart.
+**Fix.** It takes its waiter's place, and runs when its turn comes. With only that, 11 cases of 100 still failed (B1482). So any absent waiter now has a pipeline sent apart.
 
 **Test.** `group.TestSeveralPopsKeepTheirPlacesWhicheverComesBackFirst`.
 

@@ -17,3 +17,9 @@ func TestLentKeyHoldsUpItsNeighbours(t *testing.T) {
 	known.Sometimes(t, 1413, showed)
 	play(t, "lent-key-holds-up-its-neighbours")
 }
+
+func TestCrawlingDisksLosePoppedItems(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 1480, showed)
+	play(t, "crawling-disks-lose-popped-items")
+}
