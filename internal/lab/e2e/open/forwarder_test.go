@@ -23,3 +23,9 @@ func TestCrawlingDisksLosePoppedItems(t *testing.T) {
 	known.Sometimes(t, 1480, showed)
 	play(t, "crawling-disks-lose-popped-items")
 }
+
+func TestPipelinePassesWaitsBetweenTries(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 1482, showed)
+	play(t, "pipeline-passes-waits-between-tries")
+}
