@@ -138,7 +138,7 @@ func (d *Disk) stayHere(unwitnessed bool) []stay {
 			stays[i].Home = d.home
 		}
 	}
-	if putBack := unwitnessed && d.wasPutBack(); putBack || !last.same(d.home) || last.goesByBatch() {
+	if putBack := unwitnessed && d.wasPutBack() || d.cameBackAsCopy(); putBack || !last.same(d.home) || last.goesByBatch() {
 		stays = append(stays, stay{d.home, d.log.NextSegment(), d.LastBatch() + 1, putBack})
 	}
 	return stays[max(0, len(stays)-staysMax):]
@@ -153,6 +153,12 @@ func (d *Disk) wasPutBack() bool {
 		}
 	}
 	return false
+}
+
+// cameBackAsCopy reports whether new files have come to an earlier home from another. The witness may have seen only their own run.
+func (d *Disk) cameBackAsCopy() bool {
+	last := d.who.Stays[len(d.who.Stays)-1]
+	return slices.ContainsFunc(d.who.Stays, func(s stay) bool { return s.same(d.home) && d.home.replaces(s.Home) && !s.same(last.Home) })
 }
 
 // copies returns the replicas that were written in another home than the present one.

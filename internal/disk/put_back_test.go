@@ -78,3 +78,15 @@ func TestAPossibleCopyIsNotCondemnedInItsLog(t *testing.T) {
 	r.Home = Home{}
 	r.wantStandings("1:suspect 2:sound")
 }
+
+// B1490. The witness has seen only the copy's own run.
+func TestACopyThatIsRenamedIntoItsOriginalsPlaceDoesNotCount(t *testing.T) {
+	r := newRigAt(t, Home{Directory: "first", Place: "here"})
+	r.Home, r.Boot = Home{Directory: "second", Place: "there"}, "new"
+	r.start()
+	r.Home.Place = "here"
+	r.wantStandings("1:amnesiac 2:amnesiac")
+	d, _ := r.start()
+	r.must(store(d, 2, 3))
+	r.wantStandings("1:amnesiac 2:sound")
+}
