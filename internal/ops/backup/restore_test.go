@@ -182,3 +182,16 @@ func TestAGroupThatIsLeftClosedBesideARefilledCoordinatorGetsEveryFile(t *testin
 		t.Errorf("it has %d of %d keys, and %+v: %v", closed.Keys(), want, closed.Restoration(), err)
 	}
 }
+
+// B1491.
+func TestARestoreGoesOnIfAnotherRunClosesAGroupDuringItsChecks(t *testing.T) {
+	n := newBusyNode(t, 0)
+	var id kv.BackupID
+	n.beforeBatch = func(b batch) error {
+		if id = max(id, b.Backup); b.Ops[0].Name == command.WasFilled {
+			n.states[b.Group].CloseFor(id)
+		}
+		return nil
+	}
+	n.wantRestored(t, newBackup(t))
+}
