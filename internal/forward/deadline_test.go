@@ -100,7 +100,7 @@ func TestAHugePipelineThatIsCutShortIsReadToItsEnd(t *testing.T) {
 	r := newRig(t, func(attempt) string { return silence })
 	u := r.send("CLIENT SETINFO lib-name go-redis(,go1.26)")
 	thousand := []byte(strings.Repeat("HINCRBY sales-by-seat train:12:coach:7:seat:41 1\r\n", 1000))
-	for i := range 1000 {
+	for i := range 3000 {
 		u.SetWriteDeadline(time.Now().Add(5 * time.Second))
 		if _, err := u.Write(thousand); err != nil {
 			t.Fatalf("the forwarder has stopped reading after %d commands: %v", i*1000, err)
