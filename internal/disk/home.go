@@ -107,6 +107,8 @@ type stay struct {
 	From uint64 `json:"from"`
 	// PutBack means that the stay began with files that may have been copied from another machine. See wasPutBack.
 	PutBack bool `json:"put_back,omitempty"`
+	// Unwitnessed means that nothing showed the previous stay to have been on the same machine.
+	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }
 
 func (s stay) goesByBatch() bool { return s.Segment == 0 && s.From != 0 }
@@ -139,7 +141,7 @@ func (d *Disk) stayHere(unwitnessed bool) []stay {
 		}
 	}
 	if putBack := unwitnessed && d.wasPutBack() || d.cameBackAsCopy(); putBack || !last.same(d.home) || last.goesByBatch() {
-		stays = append(stays, stay{d.home, d.log.NextSegment(), d.LastBatch() + 1, putBack})
+		stays = append(stays, stay{d.home, d.log.NextSegment(), d.LastBatch() + 1, putBack, unwitnessed})
 	}
 	return stays[max(0, len(stays)-staysMax):]
 }
@@ -155,10 +157,16 @@ func (d *Disk) wasPutBack() bool {
 	return false
 }
 
-// cameBackAsCopy reports whether new files have come to an earlier home from another. The witness may have seen only their own run.
+// cameBackAsCopy reports whether new files have come to an earlier home from one that may have been on another machine. The witness has then seen only their own run.
 func (d *Disk) cameBackAsCopy() bool {
-	last := d.who.Stays[len(d.who.Stays)-1]
-	return slices.ContainsFunc(d.who.Stays, func(s stay) bool { return s.same(d.home) && d.home.replaces(s.Home) && !s.same(last.Home) })
+	last, unwitnessed := d.who.Stays[len(d.who.Stays)-1], false
+	for _, s := range slices.Backward(d.who.Stays) {
+		if unwitnessed && s.same(d.home) && d.home.replaces(s.Home) && !s.same(last.Home) {
+			return true
+		}
+		unwitnessed = unwitnessed || s.Unwitnessed
+	}
+	return false
 }
 
 // copies returns the replicas that were written in another home than the present one.

@@ -43,6 +43,14 @@ func TestACopyThatComesByWayOfAnotherPlaceDoesNotCount(t *testing.T) {
 	r.wantStandings("1:amnesiac 2:amnesiac")
 }
 
+func TestFilesThatStayUnderOneWitnessMayBeMovedBack(t *testing.T) {
+	r := newRigAt(t, Home{Directory: "first", Place: "here"})
+	r.Home = Home{Directory: "second", Place: "there"}
+	r.start()
+	r.Home = Home{Directory: "third", Place: "here"}
+	r.wantStandings("1:sound 2:sound")
+}
+
 func TestAStartThatFailsDoesNotHideACopy(t *testing.T) {
 	for failing, failed := 1, true; failed; failing++ {
 		r := newRigAt(t, Home{Directory: "first", Place: "here"})

@@ -6,8 +6,9 @@
 
 **Cause.** They now had their originals' place. Only the latest stay was asked whether the files were new, and the witness of the copy's own run passed for its original's.
 
-**Fix.** New files that come to an earlier home from another are doubted, whatever the witness says.
+**Fix.** New files that come to an earlier home from another are doubted, if any stay since then began without a witness.
+The first version doubted them all, which broke the documented way to move directories back. No tester has tried either version.
 
-**Test:** `disk.TestACopyThatIsRenamedIntoItsOriginalsPlaceDoesNotCount`.
+**Test:** `disk.TestACopyThatIsRenamedIntoItsOriginalsPlaceDoesNotCount`, and `TestFilesThatStayUnderOneWitnessMayBeMovedBack`.
 
-**Cost.** Directories that were moved to another file system, started there, and moved back now need `vouch --force`, unless their peers can catch them up.
+**Cost.** Directories that were moved to another file system, started there, and moved back across a reboot now need `vouch --force`, unless their peers can catch them up.
