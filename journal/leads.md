@@ -75,3 +75,9 @@ None has a test yet.
 - **While only `member.tmp` could not be written,** `node remove` waited, for 55 s until the fault ended. A real quota was not tried.
 - **57 mutants of the witness and the directory's identity, and 31 of `kv/tree`,** survive the quick tests ([mutants.md](mutants.md#the-log-and-the-disk-again)). Those of the checkpoints were not tried again. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.
+- **A moving slot was twice unserved for over 5 s in the simulator,** on a draft of `67393ac2`: in `TestRandomRunsWithUndeclaredKeys/34`, and with seed 3 of `TestFaultsWhileTheClusterRebalances`. No cause was fixed, and they pass only because the draws have changed.
+  In the first, the node that was both controller and giver had no gossip, and the taker seems never to have learnt of the handoff. A cut during a merge once missed the 5 s on real processes too, but 32 further cuts did not.
+- **Sidekiq lost 2 of 290 jobs** in pauses of 13 and 45 s, in one run. It may have left its pops at its own timeout, while they were in doubt.
+- **Slow readers of writes' replies got a reply of 28 kB refused at a plain address,** which release 1.0 served. It is counted under B104, but is untraced.
+- **B744's script twice had no write acknowledged** on a busy machine, and so could not tell.
+- **`forward.TestAWaitIsRefusedIfThereIsNoFileForIt` failed once** with the race detector, when a lone command got `NOTDONE` in place of `TRYAGAIN`.
