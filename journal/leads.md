@@ -80,4 +80,3 @@ None has a test yet.
 - **Sidekiq lost 2 of 290 jobs** in pauses of 13 and 45 s, in one run. It may have left its pops at its own timeout, while they were in doubt.
 - **Slow readers of writes' replies got a reply of 28 kB refused at a plain address,** which release 1.0 served. It is counted under B104, but is untraced.
 - **B744's script twice had no write acknowledged** on a busy machine, and so could not tell.
-- **`forward.TestAWaitIsRefusedIfThereIsNoFileForIt` failed once** with the race detector, when a lone command got `NOTDONE` in place of `TRYAGAIN`.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 // input is what a connection has read and not yet taken.
@@ -83,7 +84,8 @@ func (c *conn) receive(until time.Duration) {
 			return
 		}
 		// TLS yields one record at a time, and may hold thousands. They keep until the next go.
-		if c.paused || l.spent() >= until {
+		// A bare socket is read until it says that it is empty, or a lone command would pass for the start of a pipeline.
+		if _, secure := c.stream.(security.Conn); c.paused || secure && l.spent() >= until {
 			return
 		}
 	}
