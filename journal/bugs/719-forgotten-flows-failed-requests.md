@@ -9,3 +9,5 @@
 **Test.** `client.TestAnIdleConnectionThatAFirewallHasForgottenFailsNoCall`.
 
 **Cost.** There is one `PING` in the same packet as the first call after a pause.
+
+**What is left.** This bug is open. On a busy machine, the script still fails 1 to 3 writes of 480, in four runs of four. The cause is untraced, and `open.TestForgottenFlowsFailRequests` is marked.

@@ -40,3 +40,7 @@ With a limit of 32 MiB it held 543 of 608.
 **Tests.** `open.TestAnOverdraftBesideFullPools`, `front.TestAnOverdraftIsTakenFromTheOtherPools` and `TestAWaitingReplyHoldsLittleMoreThanItCountsFor`.
 
 **Cost.** During an overdraft, an address sheds buffers and slow subscribers up to a quarter of the pool sooner. Under that much load, a reply of many parts is copied once more.
+
+## What is left
+
+This bug is open. On 32 cores the first script still makes the proxy hold 1,164 to 1,765 MiB, in four runs of four. The cause is untraced, and `open.TestProxyMemory` is marked.

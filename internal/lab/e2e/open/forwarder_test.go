@@ -29,3 +29,15 @@ func TestPipelinePassesWaitsBetweenTries(t *testing.T) {
 	known.Sometimes(t, 1482, showed)
 	play(t, "pipeline-passes-waits-between-tries")
 }
+
+func TestProxyMemory(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 791, showed)
+	play(t, "proxy-memory")
+}
+
+func TestForgottenFlowsFailRequests(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 719, showed)
+	play(t, "forgotten-flows-fail-requests")
+}
