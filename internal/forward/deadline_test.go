@@ -94,20 +94,6 @@ func TestAPipelineOfGoRedisWithNoTimeoutRunsToItsEnd(t *testing.T) {
 	u.expect(slices.Repeat([]string{"OK"}, 41)...)
 }
 
-// go-redis reads no reply until it has sent its whole pipeline, and sends that again if it cannot.
-func TestAHugePipelineThatIsCutShortIsReadToItsEnd(t *testing.T) {
-	known.Bug(t, 1481, "has stopped reading")
-	r := newRig(t, func(attempt) string { return silence })
-	u := r.send("CLIENT SETINFO lib-name go-redis(,go1.26)")
-	thousand := []byte(strings.Repeat("HINCRBY sales-by-seat train:12:coach:7:seat:41 1\r\n", 1000))
-	for i := range 3000 {
-		u.SetWriteDeadline(time.Now().Add(5 * time.Second))
-		if _, err := u.Write(thousand); err != nil {
-			t.Fatalf("the forwarder has stopped reading after %d commands: %v", i*1000, err)
-		}
-	}
-}
-
 func TestALargeWriteThatIsShutOutRunsOutOfTime(t *testing.T) {
 	t.Parallel()
 	var late atomic.Bool

@@ -48,6 +48,7 @@ type call struct {
 	asked map[int]scriptQuestion // The connection answers for these places of a transaction's reply.
 
 	unshown reply.Cursor // the rest of a reply that takes several turns to write
+	repeats int          // So many commands after it have the same error, and no call of their own.
 
 	weight     int // counted in a window, until it is done
 	bytes      int // counted in calls
@@ -139,6 +140,15 @@ func (k *call) appendReply(b []byte) []byte {
 			return b
 		}
 	}
+}
+
+// appendRepeats appends copies of the call's error until b is long enough for one write, or only the call's own is left.
+func (k *call) appendRepeats(b []byte) []byte {
+	k.follows = true // None of them is a lone command.
+	for text := k.appendReply(nil); k.repeats > 0 && len(b) < writeBytesMax; k.repeats-- {
+		b = append(b, text...)
+	}
+	return b
 }
 
 const errRepliesWaiting = "TRYAGAIN too many large replies are waiting; pipeline fewer at a time"

@@ -70,7 +70,7 @@ type conn struct {
 	group  placement.GroupID // of its latest large command
 	line   *line             // in which it waits with that, or nil
 	inLine *list.Element
-	expiry *time.Timer // At a plain address, it ends the wait in line.
+	expiry *time.Timer // At a plain address, it ends the wait in line, or for room.
 
 	profile
 	session uint64
@@ -223,6 +223,7 @@ func (c *conn) mustReply() bool {
 
 // settle ends the connection's go, and queues it for another if it has more to do.
 func (c *conn) settle() {
+	c.keepReading()
 	c.answerRefused()
 	if c.ended && !c.paused {
 		c.finish()
@@ -294,6 +295,10 @@ func (c *conn) reply() error {
 	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
 		k.warmNext()
+		if k.repeats > 0 {
+			out = k.appendRepeats(out)
+			continue
+		}
 		out = k.appendReply(out)
 		if !k.unshown.More() {
 			if k.succeeded() {
@@ -332,7 +337,7 @@ func (c *conn) canReply() bool {
 	if c.head == nil || !c.head.done || c.hasBacklog() && c.behind() > replyBehindMax {
 		return false
 	}
-	if c.head.replyBytes > 0 {
+	if c.head.replyBytes > 0 || c.head.repeats > 0 {
 		return len(c.socket.Unsent()) < writeBytesMax
 	}
 	return len(c.socket.Unsent()) < connUnsentBytesMax

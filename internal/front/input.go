@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -51,7 +52,20 @@ func (c *conn) wantsInput() bool { return c.readable && (!c.paused || c.readsAhe
 func (c *conn) readsAhead() bool {
 	l := c.loop
 	stuck := l.ticks-c.movedAt >= aheadTicks && len(c.socket.Unsent()) > 0 && !c.hasRoom()
-	return (stuck || c.waits() || c.mayGiveUp()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < l.limits[buffers]*3/4
+	return (stuck || c.waits() || c.mayGiveUp() || c.isCut()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < l.limits[buffers]*3/4
+}
+
+// keepReading sees to it that a client can finish sending a pipeline that is cut short, since it would otherwise send all of it again.
+// There is no time to refuse each command as it comes, nor room for the errors. So the rest is read ahead, and if it is too long for that, only counted.
+// That does not begin sooner, because the client's time for reading all the replies starts when it has finished.
+func (c *conn) keepReading() {
+	switch {
+	case !c.paused || !c.readable || c.refusing || c.waits() || c.cutAt() == never:
+	case !c.isCut():
+		c.wakeIn(c.server.until(c.cutAt()) - timeLeftMin)
+	case c.aheadBytes >= aheadBytesMax, !c.readsAhead() && len(c.socket.Unsent()) >= writeBytesMax:
+		c.refuseRest()
+	}
 }
 
 // nextAhead returns the next piece of what was read ahead, if there is need of one.
@@ -166,11 +180,24 @@ func (c *conn) takeCommand(in []byte) int {
 		c.refused++
 	case err != nil:
 		c.reject(nil, err)
+	case len(c.ahead) > 0 && c.sharesRefusal(args):
+		c.tail.repeats++
+		c.server.commands.Add(1)
+		c.server.failed.Add(1)
 	case !c.hasRoom() || !c.accept(args, used):
 		c.paused = true
 		return 0
 	}
 	return used
+}
+
+// sharesRefusal reports whether a command is for the store, and would be refused as overdue just as the latest was.
+// There can be a million such, and a call for each would take longer than their client waits.
+func (c *conn) sharesRefusal(args [][]byte) bool {
+	const usesStore = command.Read | command.Write | command.Scripted | command.Publishes
+	k, cmd := c.tail, rowOf(args)
+	return k != nil && k.done && k.watch == 0 && string(k.text) == "-"+errOverdue+"\r\n" && c.txn == nil &&
+		cmd != nil && cmd.Run != nil && cmd.Flags&usesStore != 0 && cmd.Flags&command.Watches == 0 && c.isCut()
 }
 
 // refuseRest gives up on a client that does not read. Each further command gets the error, which takes no memory until the client
@@ -190,7 +217,8 @@ func (c *conn) answerRefused() {
 	if c.refused <= 0 && !c.midInput() {
 		c.finish()
 	}
-	for ; c.refused > 0 && c.held[calls] < writeBytesMax; c.refused-- {
+	if c.refused > 0 {
 		c.refuse(errUnread)
+		c.tail.repeats, c.refused = c.refused-1, 0
 	}
 }
