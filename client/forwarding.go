@@ -79,7 +79,7 @@ func (call *Call) takeReply(r *reply) error {
 	}
 	err := b.Reserve(&b.Reply)
 	if err != nil {
-		b.Reply.Reset()
+		b.DropReply()
 		call.maybe = true // It has run.
 	}
 	return err

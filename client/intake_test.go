@@ -1,11 +1,17 @@
 package client
 
 import (
+	"bufio"
+	"bytes"
+	"errors"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	typed "github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 )
 
@@ -32,4 +38,41 @@ func TestAForwarderHoldsOnlyAFewLongRepliesOfANodeAtOnce(t *testing.T) {
 	}
 	close(room)
 	ended.Wait()
+}
+
+// Their garbage would outrun the collector (B791).
+func TestLongRepliesThatFindNoRoomLeaveLittleGarbage(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	const items, rounds = 4, 40
+	for _, length := range []int{30_000, 1_000_000} {
+		replyOf := func(letter string) []byte {
+			return append(resp.AppendArray(nil, items), bytes.Repeat(resp.AppendBulk(nil, strings.Repeat(letter, length)), items)...)
+		}
+		from := bufio.NewReaderSize(nil, readBufferBytes)
+		arrive := func(text []byte, refusal error) *resp.Batch {
+			var r reply
+			from.Reset(bytes.NewReader(text))
+			call := Call{Batch: &resp.Batch{Reserve: func(*typed.Values) error { return refusal }}}
+			if err := r.readFlat(from); err != nil || call.takeReply(&r) != refusal {
+				t.Fatal(err)
+			}
+			return call.Batch
+		}
+		kept, refused := arrive(replyOf("k"), nil), replyOf("r")
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range rounds {
+			arrive(refused, errors.New("no room"))
+		}
+		runtime.ReadMemStats(&after)
+		if made := int(after.TotalAlloc - before.TotalAlloc); made > 64<<20 {
+			t.Errorf("%d replies of %d bytes took %d MiB", rounds, len(refused), made>>20)
+		}
+		got := kept.Reply.Cursor()
+		for range got.Next().Int {
+			if text := string(got.Next().Bytes); text != strings.Repeat("k", length) {
+				t.Errorf("the reply that was kept now has %.20q", text)
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
@@ -100,6 +101,9 @@ func (r *reply) read(from *bufio.Reader, depth int) error {
 		return errors.New("not a Tappet node: its answer is nested too deeply")
 	}
 	err := r.readHead(from)
+	if err == nil {
+		err = r.readText(from)
+	}
 	for i := int64(0); err == nil && i < r.children(); i++ {
 		r.items = append(r.items, reply{})
 		err = r.items[i].read(from, depth+1)
@@ -112,17 +116,43 @@ func (r *reply) readFlat(from *bufio.Reader) error {
 	flat := new(typed.Values)
 	for due := int64(1); due > 0; due-- {
 		if text, ok := takeBulk(from); ok {
+			resp.MakeRoom(flat, len(text))
 			flat.Bulk(text)
 			continue
 		}
 		if err := r.readHead(from); err != nil {
 			return err
 		}
-		r.appendTo(flat)
+		if err := r.readInto(flat, from); err != nil {
+			return err
+		}
 		due += r.children()
 	}
 	*r = reply{kind: '*', flat: flat}
 	return nil
+}
+
+// readInto appends the item whose head has been read.
+func (r *reply) readInto(flat *typed.Values, from *bufio.Reader) error {
+	if r.kind != '$' || r.null {
+		err := r.readText(from)
+		resp.MakeRoom(flat, len(r.text))
+		r.appendTo(flat)
+		return err
+	}
+	length := int(r.number)
+	resp.MakeRoom(flat, length)
+	n, err := io.ReadFull(from, flat.BlankBulk(length))
+	if err == nil {
+		_, err = from.Discard(length - n + len("\r\n"))
+	}
+	return err
+}
+
+// beginsLongString reports whether the buffer begins with the head of a string of 100,000 bytes or more.
+func beginsLongString(from *bufio.Reader) bool {
+	buffered, _ := from.Peek(from.Buffered())
+	return bytes.IndexByte(buffered, '\r') >= len("$100000") && buffered[0] == '$'
 }
 
 // takeBulk takes the next item if it is a string that lies whole in the buffer. Its bytes are valid until the next read.
@@ -153,7 +183,7 @@ func (r *reply) children() int64 {
 	return r.number
 }
 
-// readHead reads all of a reply but its items.
+// readHead reads a reply's first line.
 func (r *reply) readHead(from *bufio.Reader) error {
 	line, err := from.ReadSlice('\n')
 	if err != nil {
@@ -188,7 +218,13 @@ func (r *reply) readHead(from *bufio.Reader) error {
 		return notRESP(line)
 	case r.number < 0:
 		r.null = true
-	case r.kind == '$' || r.kind == '!' || r.kind == '=' || r.kind == '?' || r.kind == resp.OutboxKind:
+	}
+	return nil
+}
+
+// readText reads the string that follows that line, if one does.
+func (r *reply) readText(from *bufio.Reader) (err error) {
+	if !r.null && (r.kind == '$' || r.kind == '!' || r.kind == '=' || r.kind == '?' || r.kind == resp.OutboxKind) {
 		r.text, err = readString(from, int(r.number))
 	}
 	return err

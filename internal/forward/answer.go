@@ -41,7 +41,7 @@ func (st *stream) settle() {
 	default: // An attempt may still arrive, or the client may send it again. Nothing that follows may go before that.
 		st.refuse(len(st.queue), why)
 	}
-	values.Reset()
+	st.batch.DropReply()
 	if st.roomBytes > 0 {
 		st.server.room.Release(st.roomBytes)
 	}

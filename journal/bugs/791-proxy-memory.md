@@ -41,6 +41,22 @@ With a limit of 32 MiB it held 543 of 608.
 
 **Cost.** During an overdraft, an address sheds buffers and slow subscribers up to a quarter of the pool sooner. Under that much load, a reply of many parts is copied once more.
 
-## What is left
+## On many cores, garbage outran the collector
 
-This bug is open. On 32 cores the first script still makes the proxy hold 1,164 to 1,765 MiB, in four runs of four. The cause is untraced, and `open.TestProxyMemory` is marked.
+**What was left.** On 32 cores the first script still made the proxy hold 1,164 to 1,765 MiB. `GOMAXPROCS=32` shows the same on four.
+
+**Cause.** The pools held, but each reply of 8 MB left 35 MB of garbage, even if it was then refused: a copy of each string, and every buffer that the reply outgrew.
+A dozen readers made 11 GB of that in 5 s. What is allocated during a collection survives it, so the heap passed the collector's aim.
+
+**Fix** ([spare.go](../../internal/front/resp/spare.go)). A string is read straight into its reply, and the buffers of long replies are used again. Spare ones are held by weak pointers, so they add nothing to what is alive.
+We did not use `sync.Pool`, which keeps a buffer for each core.
+
+| With `GOMAXPROCS=32` on four cores | Before | After |
+|---|---|---|
+| Most held | 1,454 MiB | 763 to 776 MiB, in four runs |
+| Most that survived a collection | at least 952 MiB | 400 MiB |
+| Most held, if the scripts return one string of 4 MB | 1,268 MiB | 572 MiB |
+
+**Tests.** `client.TestLongRepliesThatFindNoRoomLeaveLittleGarbage`, and `open.TestProxyMemory`.
+
+**Cost.** A reply of over 64 KiB takes a lock each time that it doubles.

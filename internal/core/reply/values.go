@@ -1,6 +1,7 @@
 package reply
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/prefetch"
@@ -58,6 +59,30 @@ func (v *Values) Share(b []byte) {
 		v.data = appendShared(v.data, len(v.shared))
 		v.shared = append(v.shared, b)
 	}
+}
+
+// BlankBulk appends a string of so many bytes, and returns them for the caller to fill. It returns none if the string is left out.
+func (v *Values) BlankBulk(bytes int) []byte {
+	if !v.admit(bytes) {
+		return nil
+	}
+	head := binary.AppendUvarint(append(v.data, byte(Bulk)), uint64(bytes))
+	v.data = slices.Grow(head, bytes)[:len(head)+bytes]
+	return v.data[len(head):]
+}
+
+// Outgrows returns how large a buffer the reply needs for one more item, with a string of so many bytes. It returns 0 if its own will do.
+func (v *Values) Outgrows(bytes int) int {
+	if need := len(v.data) + bytes + itemBytes; need > cap(v.data) && v.strings+bytes <= BytesMax {
+		return need
+	}
+	return 0
+}
+
+// MoveTo copies the reply into another buffer, and returns the one that it had.
+func (v *Values) MoveTo(buffer []byte) (old []byte) {
+	old, v.data = v.data, append(buffer[:0], v.data...)
+	return old
 }
 
 // admit counts an item with a string of so many bytes, and reports whether there is room for it.

@@ -32,7 +32,6 @@ func TestPipelinePassesWaitsBetweenTries(t *testing.T) {
 
 func TestProxyMemory(t *testing.T) {
 	begin(t)
-	known.Sometimes(t, 791, showed)
 	play(t, "proxy-memory")
 }
 
