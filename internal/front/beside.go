@@ -29,6 +29,8 @@ type side struct {
 	// These are what the other loop leaves of the pools.
 	limits         [pools]int
 	parcelBytesMax int
+
+	overdraft replyAccount // These replies of writes found no room in the pool, and take nothing of its reserve.
 }
 
 // joinPair is for a loop that has yet to run.

@@ -157,3 +157,28 @@ func TestAWaitingReplyHoldsLittleMoreThanItCountsFor(t *testing.T) {
 		t.Errorf("its %d items count for %d bytes, and hold %d", k.Reply.Len(), k.replyBytes, k.Reply.HeldBytes())
 	}
 }
+
+// There are no logins here, so no user's share sets the overdraft apart (B104).
+func TestAnOverdraftLeavesOthersTheReserve(t *testing.T) {
+	l := newLoop(New(Config{Plain: new(Plain), Log: slog.New(slog.DiscardHandler)}))
+	var writes []*call
+	for host := range 30 {
+		k := l.connect(origin{source: sourceOfHost(host)}).newCall()
+		l.add(&k.Batch, commands["incr"].Row, [][]byte{[]byte("incr"), []byte("k")})
+		if k.Spend(12 << 20); host%2 == 0 {
+			k.KeepReply()
+			k.Reply.Budget.Spend(12 << 20)
+		}
+		writes = append(writes, k)
+	}
+	other := l.connect(origin{source: sourceOfHost(30)})
+	if !other.couldGet(replyFloorBytes) {
+		t.Error("a modest reply is refused")
+	}
+	for _, k := range writes {
+		k.release()
+	}
+	if l.connect(origin{source: sourceOfHost(31)}).holdReplies(replyPoolBytes + replyReserveBytes); other.couldGet(replyFloorBytes) {
+		t.Error("the reserve has grown")
+	}
+}

@@ -53,6 +53,8 @@ type call struct {
 	weight     int // counted in a window, until it is done
 	bytes      int // counted in calls
 	replyBytes int // counted in replies
+
+	overdraftBytes int // So many of those found no room in the pool.
 }
 
 func (c *conn) newCall() *call {

@@ -31,12 +31,21 @@ func (a *replyAccount) bytes() int { return int(a.Load()) }
 func (k *call) Spend(n int) bool {
 	c := k.conn
 	own, client, free := c.replies.bytes()+n, c.parent.replies.bytes()+n, replyPoolBytes-c.loop.replies.bytes()-n
-	modest := client <= replyFloorBytes && free+c.loop.overdrawn.bytes()+replyReserveBytes >= 0
-	if hasRoom := own <= connReplyBytesMax && (modest || c.poolHasRoom(n, client, own) && !c.parent.heldBack.Load()); !hasRoom && !k.mayOverdraw(free, own) {
-		c.loop.noteRefusal(client)
-		return false
+	modest := client <= replyFloorBytes && free+max(c.loop.overdrawn.bytes(), c.loop.overdraft.bytes())+replyReserveBytes >= 0
+	switch {
+	case own <= connReplyBytesMax && (modest || c.poolHasRoom(n, client, own) && !c.parent.heldBack.Load()):
+		k.holdReply(n)
+		return true
+	case k.mayOverdraw(free, own):
+		return keeper{k}.Spend(n)
 	}
-	return keeper{k}.Spend(n)
+	c.loop.noteRefusal(client)
+	return false
+}
+
+func (k *call) holdReply(bytes int) {
+	k.replyBytes += bytes
+	k.conn.holdReplies(bytes)
 }
 
 // poolHasRoom reports whether the pool has room for n more bytes, after which the client and the connection would hold so many.
@@ -54,19 +63,22 @@ func (l *loop) freeReplies() int {
 	return replyPoolBytes - l.repliesBeside() - l.replies.bytes() + l.overdrawn.bytes()
 }
 
-// A keeper is the reply.Budget of a call whose reply is counted, but never refused.
+// A keeper is the reply.Budget of a call whose reply is counted in the overdraft, and never refused.
 type keeper struct{ call *call }
 
 func (b keeper) Spend(n int) bool {
-	b.call.replyBytes += n
-	b.call.conn.holdReplies(n)
+	b.call.holdReply(n)
+	b.call.overdraftBytes += n
+	b.call.conn.loop.overdraft.Add(int64(n))
 	return true
 }
 
 // Refund makes a call a reply.Refunder.
 func (k *call) Refund() {
-	k.conn.holdReplies(-k.replyBytes)
-	k.replyBytes = 0
+	if k.holdReply(-k.replyBytes); k.overdraftBytes > 0 {
+		k.conn.loop.overdraft.Add(int64(-k.overdraftBytes))
+		k.overdraftBytes = 0
+	}
 }
 
 // KeepReply is part of Sender.

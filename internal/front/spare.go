@@ -59,7 +59,7 @@ func (k *call) release() {
 	c := k.conn
 	if k.bytes+k.replyBytes > 0 {
 		c.hold(calls, -k.bytes)
-		c.holdReplies(-k.replyBytes)
+		k.Refund()
 		c.pipeline.Replied(&k.Request)
 	}
 	k.empty()

@@ -42,5 +42,17 @@ The first attempt above closed honest readers because it judged them by what the
 So users who may write can still keep the pool from their own user, as they can fill the store. And every few addresses that are new to the node keep it for about 3 s, since nothing tells them from honest ones sooner. So do thousands of connections that each hold 64 KiB.
 `front.TestSlowReadersLeaveAnotherALargeReply` allows neither a wait nor a closing, and keeps its mark.
 
-At a plain address, slow readers of writes' replies can have modest replies refused too. Beside 24 hosts that each read 12 MB slowly, another host's `LRANGE` of 28 KB got `TRYAGAIN` every time.
-Release 1.0 served it. The refusal is older than the closing of laggards, and we have not traced it.
+## The overdraft used up the reserve
+
+At a plain address, beside 24 hosts that each read a write's reply of 12 MB slowly, another host's `LRANGE` of 28 KB got `TRYAGAIN` every time. Release 1.0 served it.
+
+**Cause.** A forwarder now keeps the replies of writes in an overdraft. That counted against the reserve for modest replies, except for what passed a user's share. Without logins there are no shares.
+
+**Fix** ([replies.go](../../internal/front/replies.go)). The overdraft has an account of its own, which the reserve leaves out.
+
+**Test.** `front.TestAnOverdraftLeavesOthersTheReserve`.
+
+**Cost.** For the length of one go, the reserve's 16 MiB can be in use beside a full overdraft. The bound on buffers and replies together always allowed for that.
+
+**Still open.** Once such readers hold 208 MiB, which takes 18 addresses, that forwarder also begins no pop and no script that may write, for any user. Those get `TRYAGAIN`, and release 1.0 served them.
+Their replies may be the only copy of an item, and their size is not known beforehand. So to begin them would either take memory without bound, or lose items as that release did.
