@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -180,5 +181,27 @@ func TestAnOverdraftLeavesOthersTheReserve(t *testing.T) {
 	}
 	if l.connect(origin{source: sourceOfHost(31)}).holdReplies(replyPoolBytes + replyReserveBytes); other.couldGet(replyFloorBytes) {
 		t.Error("the reserve has grown")
+	}
+}
+
+func TestAUsersOverdraftHoldsBackNoPopOfAnotherUser(t *testing.T) {
+	l := twoAddresses(t)[1]
+	l.logIn("slow", 0).holdReplies(replyPoolBytes + overdraftBytes)
+	if !l.logIn("other", 1).newCall().HasRoom() {
+		t.Error("the other user is held back")
+	}
+	if l.logIn("slow", 2).newCall().HasRoom() {
+		t.Error("the slow user may take more, from a new address")
+	}
+}
+
+func TestAnOverdraftHoldsBackNoPopOfAnotherClient(t *testing.T) {
+	known.Bug(t, 104, "held back")
+	l := twoAddresses(t)[1]
+	for host := range 18 {
+		l.logIn("app", host).holdReplies(12 << 20)
+	}
+	if !l.logIn("app", 18).newCall().HasRoom() {
+		t.Error("a client that holds nothing is held back")
 	}
 }

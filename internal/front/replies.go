@@ -118,6 +118,9 @@ func (k *call) HasRoom() bool {
 	case c.parent.heldBack.Load():
 		return false
 	case c.parent.replies.bytes() <= replyFloorBytes:
+		if user := c.parent.ofUser; user != nil && user[c.loop.index].bytes() <= replyFloorBytes {
+			left += c.loop.overdrawn.bytes() // That is what other users hold beyond their shares.
+		}
 		return left+overdraftBytes/4 > 0
 	case k.opens || c.oldest.Load() == k:
 		return left+own > 0

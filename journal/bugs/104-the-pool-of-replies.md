@@ -49,10 +49,13 @@ At a plain address, beside 24 hosts that each read a write's reply of 12 MB slow
 **Cause.** A forwarder now keeps the replies of writes in an overdraft. That counted against the reserve for modest replies, except for what passed a user's share. Without logins there are no shares.
 
 **Fix** ([replies.go](../../internal/front/replies.go)). The overdraft has an account of its own, which the reserve leaves out.
+A full overdraft also held back every user's pops and scripts. For a user who holds at most 64 KiB, what others hold beyond their shares no longer counts there.
 
-**Test.** `front.TestAnOverdraftLeavesOthersTheReserve`.
+**Tests.** `front.TestAnOverdraftLeavesOthersTheReserve` and `TestAUsersOverdraftHoldsBackNoPopOfAnotherUser`.
 
 **Cost.** For the length of one go, the reserve's 16 MiB can be in use beside a full overdraft. The bound on buffers and replies together always allowed for that.
+Other users' pops can add to a full overdraft, until the shares of all users together take 208 MiB.
 
-**Still open.** Once such readers hold 208 MiB, which takes 18 addresses, that forwarder also begins no pop and no script that may write, for any user. Those get `TRYAGAIN`, and release 1.0 served them.
+**Still open.** Once such readers hold 208 MiB, which takes 18 addresses, that forwarder also begins no pop and no script that may write, for their user, or for anybody if there are no logins. Those get `TRYAGAIN`, and release 1.0 served them.
 Their replies may be the only copy of an item, and their size is not known beforehand. So to begin them would either take memory without bound, or lose items as that release did.
+`front.TestAnOverdraftHoldsBackNoPopOfAnotherClient` is marked.
