@@ -16,7 +16,7 @@ Six are restored, one is as strict in a new form, four are partly restored, and 
 | 7 | CI runs `scripts`, `slow` and `strangers` apart from most other tests, and the README's command has `-p=2` | **Still eased** | Only `commands` and the end of torture run beside them. [B1343](bugs/1343-stalls-of-a-script-add-up-to-an-election.md) and [B31](bugs/31-strangers-outside-their-allowance.md), which caused elections on crowded cores, are fixed | Floods of connections can delay logins and a node's return on a busy machine. That is probably [B119](bugs/119-a-rush-at-a-starved-node.md), which is open and has a marked test |
 | 8 | Four clusters shared CI's torture | Restored | One cluster meets every fault (`2a04f0fd`). It passed 77 faults in 703 s on a busy machine | Nothing |
 | 9 | The audit's crowd had no network cuts, and asked for the status only after the load | Restored | It has both again (`58cc8d98`), and gave right answers. CI does not run the audit | No open bug. At first the proxy missed its 1.8 s in 25 of 32,041 requests, at a load average of 127 on 32 cores, and it missed them on a quiet machine too. Both cases held once the audit's client had a name (`057309f6`). **That follows a weaker promise:** unlike release 1.0, the manual exempts nameless clients of numbered databases ([B711](bugs/711-errors-harmed-job-queues.md)) |
-| 10 | The test of [B9](bugs/09-pipeline-order.md) expects the resend that it once marked as a bug, and those of [B58](bugs/58-unreached.md) cover only the Go client and the proxy | **Still eased** | They follow promises that were made weaker. B58 has a marked test with go-redis again | At cluster addresses, a stock client can reorder its own pipeline, and waits if it cannot reach a leader. The manual says both. Both bugs are partly open, but B9 is not among the README's known issues, and has no marked test |
+| 10 | The test of [B9](bugs/09-pipeline-order.md) expects the resend that it once marked as a bug, and those of [B58](bugs/58-unreached.md) cover only the Go client and the proxy | **Still eased** | They follow promises that were made weaker. Each has a marked test with go-redis again | At cluster addresses, a stock client can reorder its own pipeline, and waits if it cannot reach a leader. The manual says both. Both bugs are partly open, and are among the README's known issues |
 | 11 | The Lua comparison left out `XINFO`, `XPENDING`, and `XREAD` in RESP3, and times may differ by 10 s | Partly restored | Scripts relay all three again (`58689ace`). `TestWhichCommandsRenewIdleTimes` checks three idle times exactly, after each of eleven commands | No open bug. The comparison still allows 10 s, and the exact test leaves out the times in `XINFO STREAM FULL` |
 | 12 | The simulator allows a blocking pop its timeout and two deadlines, and sets `FixedGroups` | Partly restored | While a random run has no fault, a pop must end within 400 ms of its timeout. Package `growth` has real clusters split by themselves | No open bug is known. Under faults a null that is 3 s late passes, and no simulated fault meets a split that the cluster began. [B720](bugs/720-a-wait-outlasted-its-timeout.md) is a late pop too, but in a forwarder |
 | 13 | Tests wait until leaders have settled, and the job queues' test waits for as long as jobs run | **Still eased** | The waits remain. The bug that the first hid, [B1380](bugs/1380-hand-overs-after-founding.md), is fixed, and has two tests that do not wait | No open bug. Those two tests do not run on real processes. Every job must run, but a slow queue passes |

@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func answerIfBarred(req *group.Request) bool {
@@ -384,6 +385,17 @@ func TestAPipelineThatIsSentAgainWithNoTokenIsANewOne(t *testing.T) {
 	pipe.Incr(t.Context(), "k")
 	if _, _ = pipe.Exec(t.Context()); get.Val() != "1" {
 		t.Errorf("the second GET did not see the first INCR: %v", get)
+	}
+}
+
+// This is the same run, as the program sees it.
+func TestAPipelineThatIsSentAgainAfterLostRepliesKeepsItsOrder(t *testing.T) {
+	known.Bug(t, 9, "saw the INCR")
+	pipe := newRig(t, Config{}).goRedisThroughAMeddler(t, true)
+	get := pipe.Get(t.Context(), "k")
+	pipe.Incr(t.Context(), "k")
+	if _, _ = pipe.Exec(t.Context()); get.Err() == nil {
+		t.Errorf("the GET saw the INCR that followed it: %v", get)
 	}
 }
 

@@ -53,6 +53,9 @@ A third review read that mend, and found no new way to lift a bar without a paus
 
 ## What is left
 
+**The first row of the table above stays open.** At a cluster address, a program that uses go-redis with its defaults can still see its own pipeline reordered, with no error.
+The manual excepts such a resend, but that only made the promise weaker. The table shows that no node can prevent it. Through the proxy, no failure of a node leads to it.
+
 **Mended last: a node could split a pipeline that it turned away.** The rule said that the rest is turned away too, but not that it is sent to the same place.
 If the node's answer changed part of the way through, from `CLUSTERDOWN` to `MOVED` or from one address to another, go-redis resent the parts to two nodes at once.
 The later part could then run first, with no error and no timeout. P22 excepts what a client resends to different nodes, but here one node told it to, and need not have.
