@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
@@ -93,9 +94,10 @@ func (r *waitingRoom) endAbsence(w *waiter) *claim {
 }
 
 // isAbsentAt reports whether a waiter near the head of one of the key's lines is between two tries.
-func (r *waitingRoom) isAbsentAt(key []byte) bool {
-	return len(r.absent) > 0 && r.awaits(key) && slices.ContainsFunc(r.byKey[string(key)].all, func(l *line) bool {
-		return slices.ContainsFunc(l.foremost(), func(w *waiter) bool { return w.absence != nil })
+// So is one whose try has run out, though it has yet to be told: if it is woken and finds nothing, it leaves.
+func (r *waitingRoom) isAbsentAt(key []byte, now time.Duration) bool {
+	return r.awaits(key) && slices.ContainsFunc(r.byKey[string(key)].all, func(l *line) bool {
+		return slices.ContainsFunc(l.foremost(), func(w *waiter) bool { return w.absence != nil || w.request.Blocking.InTries && w.until <= now })
 	})
 }
 

@@ -43,7 +43,7 @@ const errSendApart = "ERR these requests would pass a blocked client, so they mu
 
 func (g *Group) wakesBorrower(draft *kv.Draft) bool {
 	for change := range draft.Changed() {
-		if g.reign.blocked.hasBorrowerAt(change.Key) || g.reign.blocked.isAbsentAt(change.Key) {
+		if g.reign.blocked.hasBorrowerAt(change.Key) || g.reign.blocked.isAbsentAt(change.Key, g.host.Now()) {
 			return true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 )
@@ -36,6 +37,19 @@ func TestBlockedRequestsAreServedBetweenThoseOfAJoinedPipeline(t *testing.T) {
 	r.settle()
 	r.got(again, "OK x c")
 	r.ended(0, third)
+}
+
+// B1482. The first push would wake both pops, and the second would end its try with nothing.
+func TestAJoinedPipelineDoesNotPassAPopWhoseTryHasJustRunOut(t *testing.T) {
+	r := newRig(t, false)
+	r.send("blpop k 0", try(time.Second))
+	r.send("blpop k 0", try(0))
+	r.pass(10*time.Second - time.Millisecond)
+	r.settle()
+	r.now += time.Millisecond
+	joined := r.sendJoined("rpush k a", "rpush k b", "lpop k")
+	r.settle()
+	r.got(joined, errSendApart)
 }
 
 func TestAResentPopEndsOnceItsFirstCopyHasAnItem(t *testing.T) {
