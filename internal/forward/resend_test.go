@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -58,4 +59,69 @@ func TestGoRedisIsNotKeptWaitingForUsingSidekiqsKeys(t *testing.T) {
 		u.SetDeadline(time.Now().Add(15 * time.Second))
 		u.expect("UNCERTAIN")
 	}
+}
+
+func TestAPopBehindAWriteGetsItsItemIfItsClientOutwaitsTheDefaultTimeout(t *testing.T) {
+	t.Parallel()
+	var over atomic.Bool
+	r := newRig(t, func(a attempt) string {
+		switch {
+		case strings.Contains(a.commands, "sales"):
+			return "+done\r\n"
+		case over.Load():
+			return bulk("job")
+		}
+		return "-UNCERTAIN the leader was lost\r\n"
+	})
+	goRedis := r.send(asGoRedis, "INCR sales", "BLPOP q 2")
+	redisPy := r.send("CLIENT SETINFO lib-name redis-py", "CLIENT SETINFO lib-ver 8.0.0", "INCR sales", "BLPOP q 4")
+	time.Sleep(8 * time.Second)
+	over.Store(true)
+	goRedis.expect("OK", "done", "job")
+	redisPy.expect("OK", "OK", "done", "job")
+}
+
+func TestAWriteIsNotRunAgainWhenItsClientGivesUpALatePopBehindIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, "sales") {
+			return "+done\r\n"
+		}
+		return "-UNCERTAIN the leader was lost\r\n"
+	})
+	pooled := r.send(asGoRedis, "INCR sales")
+	pooled.expect("OK", "done")
+	for range 2 {
+		hasty := r.send(asGoRedis, "INCR {a}sales", "INCR {b}sales", "BLPOP q 1.5")
+		hasty.expect("OK", "", "") // The second time, it is taken for a copy itself.
+		time.Sleep(3500 * time.Millisecond)
+		hasty.leave()
+		io.WriteString(pooled, "INCR {a}sales\r\nINCR {b}sales\r\n")
+		pooled.expect("UNCERTAIN a client has just given up", "UNCERTAIN a client has just given up")
+		io.WriteString(pooled, "INCR {a}sales\r\n")
+		pooled.expect("done")
+	}
+}
+
+// B1610. Every push of Sidekiq's begins with the same write.
+func TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRunsItsOtherWrites(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, "second") {
+			return "+done\r\n"
+		}
+		return "-UNCERTAIN the leader was lost\r\n"
+	})
+	hasty := r.send("select 1", "sadd queues mail", "lpush queue:mail first")
+	hasty.expect("OK")
+	time.Sleep(3 * time.Second)
+	hasty.leave()
+	r.send("select 1", "sadd queues mail", "lpush queue:mail first").expect("OK", "UNCERTAIN a client", "UNCERTAIN a client")
+	r.send("select 1", "sadd queues mail", "lpush queue:mail second").expect("OK", "", "done")
+}
+
+// leave returns once the forwarder has seen the end of the connection.
+func (u user) leave() {
+	u.Conn.Conn.(*net.TCPConn).CloseWrite()
+	io.Copy(io.Discard, u.Conn.Conn)
 }

@@ -31,12 +31,12 @@ const (
 
 // A conduct is what a connection has shown of how its client waits.
 type conduct struct {
-	isSidekiq bool            // Its latest command moves a job as Sidekiq does.
-	bullSlots map[uint16]bool // It has run BullMQ's scripts on these.
-	wroteAt   time.Duration   // When its latest write was taken.
-	gaveUp    bool            // It left while a write was late, so it may send again all that is unanswered.
-	leaving   atomic.Bool     // Its client has left, or is being sent away. Any goroutine may ask.
-	copies    map[writeID]int // It has resent so many of each write that was given up.
+	isSidekiq bool                  // Its latest command moves a job as Sidekiq does.
+	bullSlots map[uint16]bool       // It has run BullMQ's scripts on these.
+	wroteAt   time.Duration         // When its latest write was taken.
+	gaveUp    bool                  // It left while a write was late, so it may send again all that is unanswered.
+	leaving   atomic.Bool           // Its client has left, or is being sent away. Any goroutine may ask.
+	copies    map[writeID]copyCount // It has resent so many of each write that was given up.
 }
 
 // after returns the spelling of a connection that has sent one more command. A program that uses redis-rb 5 may
@@ -127,4 +127,17 @@ func (c *conn) mayBeGoRedis() bool {
 // mayResendPipeline reports whether the client's library does that after a timeout, by default. redis-rb looks like a nameless go-redis here.
 func (c *conn) mayResendPipeline() bool {
 	return c.mayBeGoRedis() || c.uses("redis-py") && !c.neverTimesOut()
+}
+
+// resendsAt returns when such a library gives up its next reply, by default.
+func (c *conn) resendsAt() time.Duration {
+	if c.mayBeGoRedis() {
+		return c.pipelineAt + 3*time.Second
+	}
+	return max(c.inAt, c.servedAt) + 5*time.Second
+}
+
+// resendsOnAnyConnection is true of go-redis, which takes another from its pool. Other libraries reconnect.
+func (c *conn) resendsOnAnyConnection() bool {
+	return c.uses("go-redis") || c.spelling == lowerHello && c.library == ""
 }

@@ -69,13 +69,16 @@ func (c *conn) isOverdue() bool { return c.server.isPlain() && c.timeToBegin() <
 func (k *call) setDeadline() bool {
 	c := k.conn
 	k.patience = c.patience(&k.Batch)
+	followsWrite := c.pipelineWrites()
 	if k.Writes() {
-		k.awaitsItem = k.MayWait() && !(c.pipelineWrites() && c.mayResendPipeline())
 		c.noteWrite()
 	}
 	k.due, k.end = c.dueAfter(k.patience, c.pipelineWrites()), c.queueEnd()
 	if !k.Blocking.InTries {
 		k.due += k.Timeout()
+	}
+	if k.Writes() && k.MayWait() { // To give it up is of use only if that comes in time to keep its client from resending a write.
+		k.awaitsItem = !(followsWrite && c.mayResendPipeline() && k.due < c.resendsAt())
 	}
 	return c.mayBegin(k.due)
 }

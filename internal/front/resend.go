@@ -18,13 +18,19 @@ const (
 
 	// answeredMax bounds what a connection remembers of its late replies.
 	answeredMax = 1024
+	// openingMax is by how many of its writes a volley is known. One is too few: all of Sidekiq's pushes begin alike.
+	openingMax = 8
 
 	errResent = "UNCERTAIN a client has just given up waiting for the same write, which may or may not take effect; read the key to learn which"
 )
 
-// A volley is the commands that a client sends before it waits for a reply. It is known by its first write.
+// A volley is the commands that a client sends before it waits for a reply. It is known by its first writes.
 type volley struct {
-	id     writeID
+	id      writeID            // This is the very first.
+	opening [openingMax]uint64 // Each is a hash of one of those writes, and of all before it.
+	opened  int                // So many of them have come.
+	matched bool               // They include the whole opening of a volley that was given up.
+
 	writes bool
 	resent bool
 	late   bool // It has had a reply that took longer than UsualPatience.
@@ -56,30 +62,61 @@ func (k *call) isResent() bool {
 		return false
 	}
 	c, v := k.conn, &k.conn.volley
-	opensVolley := v.id == (writeID{}) && k.patience > UsualPatience && k.Writes()
-	if !opensVolley && len(c.loop.givenUp) == 0 {
+	opens := k.Writes() && (k.patience > UsualPatience || c.mayResendPipeline()) && v.opened < openingMax
+	if !opens && len(c.loop.givenUp) == 0 {
 		return v.resent
 	}
 	id := k.writeID()
 	isCopy := c.takeCopy(id)
-	if opensVolley { // ioredis resends only what is unanswered. Other libraries resend the whole volley.
-		v.id, v.resent = id, isCopy && !c.uses("ioredis")
+	if opens {
+		c.extendOpening(id, isCopy)
 	}
 	return isCopy || v.resent
 }
 
-// takeCopy reports whether the connection is new, and has yet to resend as many such writes as were given up.
+// extendOpening takes one of a volley's first writes. The volley counts as resent until it differs from all that were given up.
+func (c *conn) extendOpening(id writeID, isCopy bool) {
+	v := &c.volley
+	if v.opened == 0 { // ioredis resends only what is unanswered. Other libraries resend the whole volley.
+		v.id, v.opening[0], v.resent = id, id.hash, isCopy && !c.uses("ioredis")
+	} else {
+		v.opening[v.opened] = chain(v.opening[v.opened-1], id.hash)
+		v.resent = v.matched || v.resent && c.wasGivenUp(v.opening[v.opened])
+	}
+	v.opened++
+	v.matched = v.matched || v.resent && c.wasGivenUp(v.endOfOpening())
+}
+
+func chain(before, next uint64) uint64 { return maphash.Comparable(writeSeed, [2]uint64{before, next}) }
+
+func (v *volley) endOfOpening() uint64 { return chain(v.opening[v.opened-1], 0) }
+
+func (c *conn) wasGivenUp(opening uint64) bool {
+	_, found := c.loop.givenUp[writeID{client: c.origin, hash: opening}]
+	return found
+}
+
+// A copyCount says how often a connection has resent a write, whose copies were expected until the given time.
+type copyCount struct {
+	count int
+	until time.Duration
+}
+
+// takeCopy reports whether the connection may be the one for a resend, and has yet to resend as many such writes as were given up.
 func (c *conn) takeCopy(id writeID) bool {
 	next := id
-	next.repeat = c.copies[id]
+	if seen := c.copies[id]; c.loop.now <= seen.until || c.loop.givenUp[id] == seen.until {
+		next.repeat = seen.count
+	}
 	until, givenUp := c.loop.givenUp[next]
-	if !givenUp || c.openedAt >= until || c.wrote && c.openedAt < until-resendWithin-noticeWithin {
+	isOld := c.wrote && c.openedAt < until-resendWithin-noticeWithin
+	if !givenUp || c.openedAt >= until || isOld && !c.resendsOnAnyConnection() {
 		return false
 	}
 	if c.copies == nil {
-		c.copies = map[writeID]int{}
+		c.copies = map[writeID]copyCount{}
 	}
-	c.copies[id]++
+	c.copies[id] = copyCount{next.repeat + 1, c.loop.givenUp[id]}
 	return true
 }
 
@@ -87,7 +124,13 @@ func (k *call) hasWaited(long time.Duration) bool {
 	return k.patience > UsualPatience && !k.MayBlock() && k.conn.loop.now-(k.due-k.patience) > long
 }
 
-func (k *call) isLate() bool { return k.hasWaited(UsualPatience) }
+// isLate reports whether a client that leaves now has probably timed out. A pop counts for the sake of the writes before it.
+func (k *call) isLate() bool {
+	if k.awaitsItem && k.conn.volley.opened > 0 {
+		return k.conn.loop.now > k.due-k.patience+shortPatience
+	}
+	return k.hasWaited(UsualPatience)
+}
 
 // mayGiveUp reports whether the connection must be read even if it can take no command, to notice in time that its client has left.
 func (c *conn) mayGiveUp() bool {
@@ -119,10 +162,13 @@ func (c *conn) noteLeaving(reset bool) {
 	if !c.gaveUp {
 		return
 	}
-	if v.id != (writeID{}) {
+	if v.opened > 0 {
 		c.loop.givenUp[v.id] = until
+		for _, hash := range append([]uint64{v.endOfOpening()}, v.opening[1:v.opened]...) {
+			c.loop.givenUp[writeID{client: c.origin, hash: hash}] = until
+		}
 	}
-	ids, writes := v.answered, len(v.answered) > 0 || v.id != (writeID{})
+	ids, writes := v.answered, len(v.answered) > 0 || v.opened > 0
 	for k := c.head; k != nil; k = k.next {
 		if k.patience > 0 && !k.isTask { // It was for the forwarder.
 			ids, writes = append(ids, k.writeID()), writes || k.mayBeCopied()
