@@ -119,9 +119,10 @@ type Client struct {
 	busy    chan struct{} // wakes the patrol when pending leaves zero
 	reading chan struct{} // see readingMax
 
-	outboxBytes atomic.Int64 // see outboxBytesMax
-	overdue     overdue
-	losses      Losses
+	outboxBytes   atomic.Int64 // see outboxBytesMax
+	overdue       overdue
+	losses        Losses
+	confirmations confirmations
 
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by
 	caughtUpAt time.Time    // the patrol's own: see unmet

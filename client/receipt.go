@@ -1,10 +1,12 @@
 package client
 
 import (
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
 
+	typed "github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -17,20 +19,70 @@ const shortReplyBytesMax = 4 << 10
 
 // acknowledge tells a group that it need no longer keep a write's long reply. If the caller chose the token, the caller may yet repeat it.
 func (c *Client) acknowledge(call *Call, replyBytes int) {
+	if b := call.Batch; b != nil && b.Confirms && (b.Reply.Len() > 1 || b.Reply.First().Kind == typed.Bulk) {
+		c.confirm(call)
+	}
 	if replyBytes <= shortReplyBytesMax || !call.writes() || call.hasOwnToken() {
 		return
 	}
-	if own := c.pending.Load() - c.admitted.Load(); own >= receiptsMax {
-		return
-	}
-	c.startOwn(call.aboutToken("token-received"))
+	c.sendReceipt(call.aboutToken("token-received"))
 }
 
-// aboutToken returns a call whose command takes this one's token. It is harmless to repeat, and so needs none of its own.
-func (call *Call) aboutToken(name string) *Call {
+const (
+	// confirmAfter is how long the tokens of a slot's pops gather, so that a busy queue costs few more writes.
+	confirmAfter = 50 * time.Millisecond
+	// confirmedBytesMax bounds those tokens.
+	confirmedBytesMax = 256 << 10
+)
+
+// confirmations has the tokens of the pops whose items have come, until their groups are told.
+type confirmations struct {
+	mu     sync.Mutex
+	bySlot map[uint16][]byte
+}
+
+func (c *Client) confirm(call *Call) {
+	all, slot, caller := &c.confirmations, call.slot, call.Caller
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.bySlot == nil {
+		all.bySlot = map[uint16][]byte{}
+	}
+	earlier := all.bySlot[slot]
+	if len(earlier) < confirmedBytesMax {
+		all.bySlot[slot] = append(earlier, call.token()...)
+	}
+	if earlier != nil {
+		return
+	}
+	time.AfterFunc(confirmAfter, func() {
+		all.mu.Lock()
+		tokens := all.bySlot[slot]
+		delete(all.bySlot, slot)
+		all.mu.Unlock()
+		c.sendReceipt(aboutTokens("pops-confirmed", tokens, slot, caller))
+	})
+}
+
+func (c *Client) sendReceipt(receipt *Call) {
+	if own := c.pending.Load() - c.admitted.Load(); own < receiptsMax {
+		c.startOwn(receipt)
+	}
+}
+
+func (call *Call) token() []byte {
 	token := uuid.MustParse(string(call.request.body[call.request.tokenAt:][:tokenTextBytes]))
-	command := wire.AppendBytes(wire.AppendBytes(wire.AppendUints(nil, 2), []byte(name)), token[:]) // It has two words.
-	return &Call{Batch: &resp.Batch{Slot: call.slot, Commands: command}, Caller: call.Caller}
+	return token[:]
+}
+
+func (call *Call) aboutToken(name string) *Call {
+	return aboutTokens(name, call.token(), call.slot, call.Caller)
+}
+
+// aboutTokens returns a call whose command takes those. It is harmless to repeat, and so needs none of its own.
+func aboutTokens(name string, tokens []byte, slot uint16, caller int) *Call {
+	command := wire.AppendBytes(wire.AppendBytes(wire.AppendUints(nil, 2), []byte(name)), tokens) // It has two words.
+	return &Call{Batch: &resp.Batch{Slot: slot, Commands: command}, Caller: caller}
 }
 
 // startOwn starts such a call. It takes none of the PendingMax places.

@@ -77,7 +77,7 @@ func (st *stream) marks(req *group.Request) bool {
 func (st *stream) packBlocking() {
 	head, b := &st.queue[0], &st.batch
 	how := head.Blocking
-	b.Relayed, b.Patience = how.InTries, head.patience
+	b.Relayed, b.Patience, b.Confirms = how.InTries, head.patience, head.Writes()
 	if head.MayWait() {
 		b.Interest = senderOf(head.Request).Context()
 	}

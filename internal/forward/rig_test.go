@@ -35,6 +35,8 @@ type leaderState struct {
 	unheard sync.RWMutex // While it is locked, the leader answers nothing, not even a PING.
 	denies  atomic.Bool  // The forwarder's user has been removed.
 	splits  atomic.Int64 // Each one doubles the ranges in its table of slots.
+
+	confirmed atomic.Value // This is the latest command that has confirmed pops.
 }
 
 // An attempt is a batch as the leader gets it.
@@ -115,7 +117,9 @@ func lead(conn net.Conn, answer func(attempt) string, state *leaderState) {
 			io.WriteString(conn, "$1\r\nx\r\n")
 		default:
 			text := "+OK\r\n"
-			if a := attemptOf(words); !strings.Contains(a.commands, "token-received") { // Tests are spared the receipts for long replies.
+			if a := attemptOf(words); strings.Contains(a.commands, "pops-confirmed") {
+				state.confirmed.Store(a.commands)
+			} else if !strings.Contains(a.commands, "token-received") { // Tests are spared the receipts for long replies.
 				a.conn = conn
 				text = answer(a)
 			}

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
@@ -184,6 +187,23 @@ func TestAPopThatIsRecalledInASilenceGetsWhatItTook(t *testing.T) {
 	r, u := popInSilence(t, time.Hour, true, 12*time.Second)
 	r.trouble.Store("CLUSTERDOWN this node is cut off")
 	u.expect("job")
+}
+
+func TestAForwarderConfirmsThatItHasAPoppedItem(t *testing.T) {
+	t.Parallel()
+	tokens := make(chan uuid.UUID, 100)
+	r := newRig(t, func(a attempt) string {
+		tokens <- uuid.MustParse(a.token)
+		return bulk("job")
+	})
+	r.send("BLPOP q 1").expect("job")
+	token := <-tokens
+	want := command.New(command.Confirm, string(token[:]))
+	for end := time.Now().Add(time.Minute); r.confirmed.Load() != string(want.Encoded()); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("the leader got %q", r.confirmed.Load())
+		}
+	}
 }
 
 // withFiles runs start under a lower limit on open files. Its test must not be parallel.

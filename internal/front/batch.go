@@ -36,6 +36,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	if mode&resp.InDatabase != 0 {
 		k.Slot = placement.DatabaseAt(k.Slot).Slot(p.Keys[0])
 	}
+	blocking.Confirms = len(label) > 0
 	k.Joined, k.Blocking = mode&resp.Joined != 0, blocking
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, func(b *command.Batch, row *command.Row, args [][]byte) error {
 		// A read ignores its token. That would be wrong for a resend, whose sender may have had another role at first.

@@ -185,7 +185,7 @@ func (k *call) IsAbandoned(now time.Time) bool {
 	return k.conn.leaving.Load() && now.Sub(k.conn.server.started) > k.due-k.patience+min(k.patience, UsualPatience)
 }
 
-// StaysPatient is part of Sender.
+// StaysPatient is part of Sender. No other address could give a client the item that its pop may have taken.
 func (k *call) StaysPatient() bool {
-	return !k.conn.leaving.Load() && k.conn.server.config.Plain.Trouble() == ""
+	return !k.conn.leaving.Load() && (k.conn.server.config.Plain.Trouble() == "" || k.awaitsItem && k.OnlyTakes())
 }

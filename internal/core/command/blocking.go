@@ -35,6 +35,8 @@ type Blocking struct {
 	InTries bool
 	// KeepsToken says that the next try will have the same token, so a Pending must not be recorded under it.
 	KeepsToken bool
+	// Confirms says that the sender is a forwarder, which will send Confirm once it has the reply.
+	Confirms bool
 	// Woken says that the batch has been Blocked at this leader.
 	Woken bool
 	// TryUntil is the value of Elapsed at which this try ends.

@@ -91,7 +91,7 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Ba
 
 func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
 	row := Lookup(args[0])
-	if name := args[0]; (string(name) == FlushSlots || string(name) == Received || string(name) == Void) && !b.Transaction || string(name) == Relay { // No other internal command may be forwarded.
+	if name := args[0]; (string(name) == FlushSlots || string(name) == Received || string(name) == Confirm || string(name) == Void) && !b.Transaction || string(name) == Relay { // No other internal command may be forwarded.
 		row = table[string(name)]
 	}
 	if row == nil && table[string(args[0])] == nil {

@@ -40,5 +40,5 @@ func received(c *Call, args [][]byte) error {
 
 // ChangesUnnamedKeys reports whether the batch may flush slots or give them away, which its draft need not show.
 func (b *Batch) ChangesUnnamedKeys() bool {
-	return b.flags&Internal != 0 && b.Letter == nil && !b.is(Received) && !b.is(Void) && !b.Relays()
+	return b.flags&Internal != 0 && b.Letter == nil && !b.is(Received) && !b.is(Confirm) && !b.is(Void) && !b.Relays()
 }

@@ -21,7 +21,7 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 			r.Messages = recallMessages(d, b.Token)
 		}
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
-		r.Err = TokenTooOld
+		r.repeatLate(d, b.Token, fingerprint)
 	case made-kv.RetryWindowMillis > agreed:
 		r.Err = TokenTooNew
 	default:
@@ -46,6 +46,7 @@ func (x *Runner) remember(d *kv.Draft, agreed int64, f fingerprint, r *Reply, re
 		record.Reply.Large, record.Own = storeLong(r), true
 	}
 	d.Remember(record)
+	x.call.keepUntilConfirmed(d, record)
 	x.call.rememberMessages(d, record, r.Messages)
 }
 

@@ -20,6 +20,8 @@ type retryLog struct {
 	bytes   int64
 	// Any number of records may refer to one large value, which then counts once, and only here.
 	largeBytes int64
+
+	unconfirmed unconfirmedRecords // None of the above counts these.
 }
 
 // A segment takes a share of the log's size, so there are few segments and little is unused, whatever the rate of writes.
@@ -54,6 +56,10 @@ type segment struct {
 type retryRecords struct {
 	data   []byte
 	larges map[uint32]*Large // They go by the offset of the record.
+}
+
+func (rs *retryRecords) append(token Token, small []byte, expiry int64) {
+	rs.data = wire.AppendBytes(binary.AppendUvarint(append(rs.data, token[:]...), uint64(expiry)), small)
 }
 
 // at returns the record at an offset, and the offset of the next.
@@ -112,6 +118,10 @@ func (l *retryLog) prefetch(token []byte) {
 }
 
 func (l *retryLog) add(token Token, small []byte, expiry int64, now clock) {
+	if token.isUnconfirmed() {
+		l.unconfirmed.put(token, Value{Small: small}, expiry)
+		return
+	}
 	s := l.open(len(token)+2*binary.MaxVarintLen64+len(small), now)
 	hash, made, bytesBefore := tokenHash(token[:]), token.UnixMilli(), s.bytes()
 	i := s.home(hash)
@@ -119,7 +129,7 @@ func (l *retryLog) add(token Token, small []byte, expiry int64, now clock) {
 		i = s.after(i)
 	}
 	s.index[i] = tagOf(hash) | uint32(len(s.data))
-	s.data = wire.AppendBytes(binary.AppendUvarint(append(s.data, token[:]...), uint64(expiry)), small)
+	s.append(token, small, expiry)
 	s.from, s.to, s.expiry = min(s.from, made), max(s.to, made), max(s.expiry, expiry)
 	s.records++
 	l.records, l.bytes, l.soonest = l.records+1, l.bytes+s.bytes()-bytesBefore, min(l.soonest, s.expiry)
@@ -156,6 +166,9 @@ func (s *segment) find(token Token, hash uint64, now clock) (offset uint32, foun
 }
 
 func (l *retryLog) get(token Token, now clock) (_ Value, found bool) {
+	if r := l.unconfirmed.find(token, now); r != nil {
+		return r.value, true
+	}
 	s, offset := l.find(token, now)
 	if s == nil {
 		return Value{}, false
@@ -166,6 +179,9 @@ func (l *retryLog) get(token Token, now clock) (_ Value, found bool) {
 
 // attach gives a token's record a large value, unless it has one.
 func (l *retryLog) attach(token Token, large *Large, now clock) {
+	if r := l.unconfirmed.find(token, now); r != nil && r.value.Large == nil {
+		l.unconfirmed.put(token, Value{Small: r.value.Small, Large: large}, r.expiry)
+	}
 	s, offset := l.find(token, now)
 	if s == nil || s.larges[offset] != nil {
 		return
@@ -180,8 +196,9 @@ func (l *retryLog) attach(token Token, large *Large, now clock) {
 	large.records++
 }
 
-// detach takes a large value from a token's record, if it has one.
+// detach takes a large value from a token's record, if it has one. It drops an unconfirmed record.
 func (l *retryLog) detach(token Token, now clock) {
+	l.unconfirmed.drop(token)
 	if s, offset := l.find(token, now); s != nil && s.larges[offset] != nil {
 		l.letGo(s.larges[offset])
 		delete(s.larges, offset)
@@ -196,6 +213,7 @@ func (l *retryLog) letGo(large *Large) {
 
 // sweep drops the segments that have expired.
 func (l *retryLog) sweep(now clock) {
+	l.unconfirmed.sweep(now)
 	if !now.expired(l.soonest) {
 		return
 	}
@@ -226,7 +244,7 @@ func (l *retryLog) view() retryView {
 	for i, s := range l.segments {
 		v[i] = retryRecords{s.data, maps.Clone(s.larges)}
 	}
-	return v
+	return append(v, l.unconfirmed.view())
 }
 
 // all yields the records in the order in which they were made, which is the same on every replica.

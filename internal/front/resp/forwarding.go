@@ -35,12 +35,14 @@ type Batch struct {
 	// Queued is how long a batch that cannot block has waited at its forwarder. Unless it is 0, it is sent as the elapsed time.
 	Queued time.Duration
 
-	// Label names the forwarder's client, for SLOWLOG and `tappet top`.
+	// Label names the forwarder's client, for SLOWLOG and `tappet top`. It is also how a leader knows a forwarder.
 	Label string
 
 	// Read, if set, is a command about the slot that changes nothing. It is sent as it is, in place of the BATCH.
 	Read []string
 
+	// Confirms says that the batch is a forwarder's write that may block. Its group keeps what that takes until it is told that the reply has come.
+	Confirms bool
 	// Interest ends when the client of a command that blocks has left.
 	Interest context.Context
 	// Patience is how long a wait has for its answer, once it has timed out or been recalled.

@@ -1,0 +1,64 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/format"
+)
+
+// A leader goes on giving items to the waiting pops of a forwarder that is cut off, which may come back for them only after
+// their retry records have expired. So such a pop leaves a second copy of its record, until the forwarder confirms that it has the reply.
+// The copy answers only a repeat that would otherwise be refused as too old, so it has no say in whether a token runs.
+
+const (
+	// unconfirmedMillis is about as long as Linux would go on resending a reply of Redis.
+	unconfirmedMillis = 15 * 60_000
+
+	// A group keeps no more copies than this, and only while its nodes have so many times the room that they take.
+	unconfirmedBytesMax, roomToKeepUnconfirmed = 8 << 20, 16
+)
+
+// Confirm takes any number of tokens as one argument. Their pops' forwarder has the replies.
+const Confirm = "pops-confirmed"
+
+func init() { register(Row{Name: Confirm, Arity: 2, Flags: Write | Internal, Run: confirm}) }
+
+func unconfirmedToken(token kv.Token) kv.Token { return derivedToken(token, 0).AsUnconfirmed() }
+
+// keepUntilConfirmed takes the retry record of the running batch.
+func (c *Call) keepUntilConfirmed(d *kv.Draft, record kv.Record) {
+	if b := c.Batch; !b.MayBlock() || !b.Blocking.Confirms || b.Spans() || c.level < format.Second || !d.Removes() {
+		return
+	}
+	bytes := int64(len(record.Reply.Bytes()))
+	all := d.UnconfirmedBytes() + bytes
+	if bytes <= 2*ValueBytesMax && all <= unconfirmedBytesMax && (c.hasRoom == nil || c.hasRoom(roomToKeepUnconfirmed*all)) {
+		record.Token, record.Expiry = unconfirmedToken(record.Token), kv.MillisUp(d.Now())+unconfirmedMillis
+		d.Remember(record)
+	}
+}
+
+// repeatLate answers a batch whose token is too old to run, and has no retry record.
+func (r *Reply) repeatLate(d *kv.Draft, token kv.Token, f fingerprint) {
+	if record, found := d.Recall(unconfirmedToken(token)); found {
+		r.repeat(record, f)
+	} else {
+		r.Err = TokenTooOld
+	}
+}
+
+func confirm(c *Call, args [][]byte) error {
+	const tokenBytes = len(kv.Token{})
+	if len(args[1])%tokenBytes != 0 {
+		return ErrSyntax
+	}
+	for token := range slices.Chunk(args[1], tokenBytes) {
+		kept := unconfirmedToken(kv.Token(token))
+		if _, found := c.draft.Recall(kept); found && c.level >= format.Second {
+			c.draft.Detach(kept)
+		}
+	}
+	c.Reply.OK()
+	return nil
+}

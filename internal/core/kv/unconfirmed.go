@@ -1,0 +1,98 @@
+package kv
+
+import (
+	"bytes"
+	"container/list"
+)
+
+// An unconfirmed record lasts much longer than others, unless it is detached, which drops it whole. Nearly all are, within a moment.
+// So they are kept out of the segments, which can drop no single record. Logs and snapshots hold them like any record, and only the token tells them apart.
+
+// unconfirmedMark follows the time in such a token. No UUIDv7 has it.
+const unconfirmedMark, unconfirmedMarkAt = "\x00pop", 6
+
+// AsUnconfirmed returns the token with that mark.
+func (t Token) AsUnconfirmed() Token {
+	copy(t[unconfirmedMarkAt:], unconfirmedMark)
+	return t
+}
+
+func (t Token) isUnconfirmed() bool {
+	return string(t[unconfirmedMarkAt:unconfirmedMarkAt+len(unconfirmedMark)]) == unconfirmedMark
+}
+
+// UnconfirmedBytes returns what those records take, or more, since it counts all records that are yet to be committed.
+func (d *Draft) UnconfirmedBytes() int64 {
+	return d.over.retries.bytes + d.over.state.retries.unconfirmed.bytes
+}
+
+type unconfirmedRecords struct {
+	byToken map[Token]*list.Element
+	inOrder *list.List // It holds a *record for each, and the oldest is first.
+	bytes   int64
+}
+
+// unconfirmedOverheadBytes is about what the map, the list and the record's own fields take.
+const unconfirmedOverheadBytes = 192
+
+func chargeForUnconfirmed(r *record) int64 {
+	charge := int64(unconfirmedOverheadBytes + len(r.value.Small))
+	if r.value.Large != nil {
+		charge += r.value.Large.size()
+	}
+	return charge
+}
+
+func (u *unconfirmedRecords) put(token Token, value Value, expiry int64) {
+	if u.drop(token); u.byToken == nil {
+		u.byToken, u.inOrder = map[Token]*list.Element{}, list.New()
+	}
+	value.Small = bytes.Clone(value.Small)
+	r := &record{key: token[:], value: value, expiry: expiry}
+	u.byToken[token] = u.inOrder.PushBack(r)
+	u.bytes += chargeForUnconfirmed(r)
+}
+
+// find returns nil if the token has no record, or one that has expired.
+func (u *unconfirmedRecords) find(token Token, now clock) *record {
+	if e := u.byToken[token]; e != nil && !now.expired(e.Value.(*record).expiry) {
+		return e.Value.(*record)
+	}
+	return nil
+}
+
+func (u *unconfirmedRecords) drop(token Token) {
+	if e := u.byToken[token]; e != nil {
+		u.bytes -= chargeForUnconfirmed(u.inOrder.Remove(e).(*record))
+		delete(u.byToken, token)
+	}
+	if len(u.byToken) == 0 {
+		*u = unconfirmedRecords{} // Maps never shrink.
+	}
+}
+
+// sweep may leave for a while one that has come from another group, behind others that expire later.
+func (u *unconfirmedRecords) sweep(now clock) {
+	for len(u.byToken) > 0 {
+		oldest := u.inOrder.Front().Value.(*record)
+		if !now.expired(oldest.expiry) {
+			return
+		}
+		u.drop(Token(oldest.key))
+	}
+}
+
+func (u *unconfirmedRecords) view() (rs retryRecords) {
+	if len(u.byToken) == 0 {
+		return rs
+	}
+	rs.larges = map[uint32]*Large{}
+	for e := u.inOrder.Front(); e != nil; e = e.Next() {
+		r := e.Value.(*record)
+		if r.value.Large != nil {
+			rs.larges[uint32(len(rs.data))] = r.value.Large
+		}
+		rs.append(Token(r.key), r.value.Small, r.expiry)
+	}
+	return rs
+}
