@@ -120,6 +120,23 @@ func TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRunsItsOtherWrites(t *testi
 	r.send("select 1", "sadd queues mail", "lpush queue:mail second").expect("OK", "", "done")
 }
 
+// B1611.
+func TestAWriteThatWasGivenUpWhileItsForwarderStoodStillIsNotBegun(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string { return "+done\r\n" })
+	hasty := r.send("SELECT 1")
+	hasty.expect("OK")
+	r.stalled.Lock()
+	r.send("PING")
+	time.Sleep(3 * time.Second)
+	io.WriteString(hasty, "INCR sales\r\n")
+	hasty.Conn.Conn.(*net.TCPConn).CloseWrite()
+	again := r.send("SELECT 1", "INCR sales")
+	r.stalled.Unlock()
+	hasty.expect("TRYAGAIN")
+	again.expect("OK", "done")
+}
+
 // leave returns once the forwarder has seen the end of the connection.
 func (u user) leave() {
 	u.Conn.Conn.(*net.TCPConn).CloseWrite()

@@ -28,6 +28,7 @@ type rig struct {
 	stop    func() // It only begins the stop.
 	trouble atomic.Value
 	cluster atomic.Value
+	stalled sync.RWMutex // While it is locked, the forwarder stops at its next PING or tick.
 	*leaderState
 }
 
@@ -60,7 +61,11 @@ func newRigFor(t *testing.T, users func() *security.Users, answer func(attempt) 
 	r := &rig{t: t, addr: port.Addr().String(), stop: stop, leaderState: state}
 	r.trouble.Store("")
 	r.cluster.Store("test")
-	plain := &front.Plain{Cluster: func() string { return r.cluster.Load().(string) }, Trouble: func() string { return r.trouble.Load().(string) }}
+	plain := &front.Plain{Cluster: func() string { return r.cluster.Load().(string) }, Trouble: func() string {
+		r.stalled.RLock()
+		defer r.stalled.RUnlock()
+		return r.trouble.Load().(string)
+	}}
 	s, err := New(front.Config{Plain: plain, Users: users, Log: slog.New(slog.DiscardHandler)}, NewLogins(func() client.Options {
 		return client.Options{Addrs: []string{leader.Addr().String()}}
 	}))

@@ -31,12 +31,13 @@ const (
 
 // A conduct is what a connection has shown of how its client waits.
 type conduct struct {
-	isSidekiq bool                  // Its latest command moves a job as Sidekiq does.
-	bullSlots map[uint16]bool       // It has run BullMQ's scripts on these.
-	wroteAt   time.Duration         // When its latest write was taken.
-	gaveUp    bool                  // It left while a write was late, so it may send again all that is unanswered.
-	leaving   atomic.Bool           // Its client has left, or is being sent away. Any goroutine may ask.
-	copies    map[writeID]copyCount // It has resent so many of each write that was given up.
+	inLowerCase bool                  // Its latest command is.
+	isSidekiq   bool                  // Its latest command moves a job as Sidekiq does.
+	bullSlots   map[uint16]bool       // It has run BullMQ's scripts on these.
+	wroteAt     time.Duration         // When its latest write was taken.
+	gaveUp      bool                  // It left while a write was late, so it may send again all that is unanswered.
+	leaving     atomic.Bool           // Its client has left, or is being sent away. Any goroutine may ask.
+	copies      map[writeID]copyCount // It has resent so many of each write that was given up.
 }
 
 // after returns the spelling of a connection that has sent one more command. A program that uses redis-rb 5 may
@@ -60,7 +61,7 @@ func (s spelling) after(cmd *row, name []byte) spelling {
 
 // noteConduct is for each command.
 func (c *conn) noteConduct(cmd *row, args [][]byte) {
-	c.spelling = c.spelling.after(cmd, args[0])
+	c.spelling, c.inLowerCase = c.spelling.after(cmd, args[0]), args[0][0] >= 'a'
 	c.isSidekiq = c.database != 0 && c.library == "" && c.spelling != lowerHello && (movesSidekiqJob(cmd.Name, args) || c.isSidekiq && endsSidekiqMove(cmd.Name))
 	if cmd.Flags&command.Scripted == 0 || c.database != 0 || !c.uses("ioredis") {
 		return
@@ -96,16 +97,22 @@ func (c *conn) patience(b *command.Batch) time.Duration {
 	switch {
 	case c.unordered: // Tappet's own client retries by itself.
 		return UsualPatience
+	case c.mayBeRedisRb() && !b.MayBlock():
+		return shortPatience
 	case c.database != 0 && (b.MayBlock() || c.neverTimesOut()):
 		return longPatience
 	case c.uses("ioredis") && (b.MayBlock() || c.bullSlots[b.Slot]): // This is BullMQ with a tag for its prefix.
 		return longPatience
-	case c.library == "" && c.spelling == rubyCase && c.version == resp.V2 && !b.MayBlock():
-		return shortPatience
 	case c.isSidekiq:
 		return longPatience
 	}
 	return UsualPatience
+}
+
+// mayBeRedisRb allows for a program's own calls in upper case. Sidekiq 7 spells alike, but always speaks RESP3.
+func (c *conn) mayBeRedisRb() bool {
+	spellsAlike := c.spelling == rubyCase || c.spelling == upperCase && c.inLowerCase
+	return c.library == "" && spellsAlike && !(c.isSidekiq && c.version == resp.V3)
 }
 
 func (c *conn) uses(library string) bool { return strings.HasPrefix(c.library, library) }

@@ -47,19 +47,20 @@ type loop struct {
 	givenUp     map[writeID]time.Duration // Until then, a new connection may be for sending it again.
 	owed        time.Duration             // all that has been charged for bytes
 
-	spare           spareCalls
-	streams         group.Streams
-	batch           []*group.Request
-	written         int // connections, in this turn
-	ticks           int
-	troubledTicks   int           // See checkTrouble.
-	holdsBackSince  time.Duration // It is when shed last found nothing to free, or 0 if no client is held back.
-	warned          []string      // These reasons have been logged in this tick.
-	stopping, ended bool
-	stopped         chan struct{} // closed once it has no connections left
-	users           *security.Users
-	scripts         script.Cache
-	scriptsInUse    scriptsInUse
+	spare            spareCalls
+	streams          group.Streams
+	batch            []*group.Request
+	written          int // connections, in this turn
+	ticks            int
+	tickedAt, wokeAt time.Duration // See hasStoodStill.
+	troubledTicks    int           // See checkTrouble.
+	holdsBackSince   time.Duration // It is when shed last found nothing to free, or 0 if no client is held back.
+	warned           []string      // These reasons have been logged in this tick.
+	stopping, ended  bool
+	stopped          chan struct{} // closed once it has no connections left
+	users            *security.Users
+	scripts          script.Cache
+	scriptsInUse     scriptsInUse
 
 	knowsCluster bool // See checkEarlySubscribers.
 
@@ -190,6 +191,7 @@ func (l *loop) tick() {
 	l.warned = nil
 	l.spare.shrink()
 	l.readClock()
+	l.noteTick()
 	l.trimRecent()
 	l.forgetGivenUp()
 	l.measure()

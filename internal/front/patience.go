@@ -80,7 +80,7 @@ func (k *call) setDeadline() bool {
 	if k.Writes() && k.MayWait() { // To give it up is of use only if that comes in time to keep its client from resending a write.
 		k.awaitsItem = !(followsWrite && c.mayResendPipeline() && k.due < c.resendsAt())
 	}
-	return c.mayBegin(k.due)
+	return c.mayBegin(k.due) && !(k.Writes() && c.wasLeftUnread())
 }
 
 func (c *conn) noteWrite() { c.volley.writes, c.wroteAt = true, c.loop.now }

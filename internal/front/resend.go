@@ -185,6 +185,22 @@ func (c *conn) noteLeaving(reset bool) {
 	}
 }
 
+// wasLeftUnread reports whether the client may have sent its next command, timed out and resent it, all while the loop stood still.
+func (c *conn) wasLeftUnread() bool {
+	l := c.loop
+	return (l.hasStoodStill() || l.wokeAt > 0 && l.now < l.wokeAt+UsualPatience) && c.socket.PeerHasEnded()
+}
+
+// hasStoodStill reports whether the next tick is so late that some library would time out.
+func (l *loop) hasStoodStill() bool { return l.now-l.tickedAt > l.server.config.tick+shortPatience }
+
+func (l *loop) noteTick() {
+	if l.hasStoodStill() {
+		l.wokeAt = l.now
+	}
+	l.tickedAt = l.now
+}
+
 func (l *loop) forgetGivenUp() {
 	maps.DeleteFunc(l.givenUp, func(_ writeID, until time.Duration) bool { return l.now > until+UsualPatience })
 }
