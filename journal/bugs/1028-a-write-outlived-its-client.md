@@ -15,6 +15,8 @@
 - The first forwarder could prevent the resend by an error before the client's timeout. But no library sends its timeout, so until it leaves, that client looks like one with the defaults, for which the error is B711 again.
 - The first forwarder could [void its token](711-errors-harmed-job-queues.md) once its client has left. But that stops only a copy that has not run, and only if the forwarder reaches the group, which it could not while the client waited.
 
+A second model checked that argument, and found no gap. It needs only that the first copy has run and that its reply was not read, which no forwarder can rule out.
+
 So every rule fails one of two clients that look alike. We chose to serve the one with the defaults. The other can remove its timeout, keep to one address, or give its writes tokens.
 
 **Test.** `forward.TestALateWriteIsDroppedOnceItsClientHasLeft`. `TestAWriteThatIsResentAtAnotherAddressRunsOnce` shows what is left, and is marked as expected to fail.

@@ -11,7 +11,4 @@ A read, and a pop whose attempts were all turned away, still end in time. The sa
 
 **Cost.** Half of [B720](720-a-wait-outlasted-its-timeout.md) is open again: such a pop has no answer until its group is back. A client with a timeout of its own leaves first, and then loses the item with no error, as it would on Redis.
 
-**What is left.** The item is still lost in two cases, which are those of other open bugs.
-
-- The forwarder is cut off for about 30 s, as in [B711](711-errors-harmed-job-queues.md). A group that serves others has forgotten the reply by then. A node in a minority cannot tell that from a whole outage, and sends its client away after 25 s, or B716 would be back.
-- go-redis, redis-rb or redis-py 8 has sent the pop behind a write in one pipeline, as in [B940](940-a-healthy-pipeline-was-cut-short.md). It would give the pop up at its own timeout anyway, and resend that write.
+**What is left** belongs to other bugs: a forwarder that is cut off for long to [B711](711-errors-harmed-job-queues.md), and a pop behind a write in one pipeline to [B940](940-a-healthy-pipeline-was-cut-short.md).

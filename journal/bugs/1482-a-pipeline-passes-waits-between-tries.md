@@ -1,9 +1,14 @@
-# B1482: a pipeline can still pass waits that are between their tries
+# B1482: a pipeline could still pass waits that were between their tries
 
-This bug is open. It is what [B1473](1473-only-the-first-wait-kept-its-place.md) left.
+This is what [B1473](1473-only-the-first-wait-kept-its-place.md) left.
 
-**How it shows.** A model that tested that fix had five waits end their tries as one pipeline pushed five items and sent `LPOP`. At round trips of 20 ms, the `LPOP` got an item in 11 cases of 100. Nothing is lost.
+**How it showed.** A model that tested that fix had five waits end their tries as one pipeline pushed five items and sent `LPOP`. At round trips of 20 ms, the `LPOP` got an item in 11 cases of 100. Nothing was lost.
 
-**Fix, in part.** The pipeline was sent apart only if the first in line was absent. Now any absent waiter counts, but 4 cases of 100 still fail. Their cause has not been traced.
+**Cause.** There were two. The pipeline was sent apart only if the first in line was absent. With that mended, 3 or 4 cases of 100 still failed, and each had taken one round trip, so it had not been sent apart.
+A try that has run out is ended only by the next tick. A pipeline that came before that tick found nobody absent. Its first push woke that waiter, which found nothing and left, and the rest of the batch passed it.
 
-**Test.** `open.TestPipelinePassesWaitsBetweenTries`, marked as expected to fail.
+**Fix.** Any absent waiter counts, and so does one whose try has run out.
+
+**Test.** `group.TestAJoinedPipelineDoesNotPassAPopWhoseTryHasJustRunOut`. On real processes, none of 600 cases then failed.
+
+**Cost.** A joined pipeline that changes a key with waiters looks at up to 256 of each line.

@@ -18,8 +18,16 @@ The group agrees only if it has no record of the token, and has closed no time f
 [spec/void.murphi](../../spec/void.murphi) has the rules. After all nodes had been down for 36 s, ten producers of ten got `UNCERTAIN` before, and none after.
 Simply to run the old token was rejected, since recoveries and relayed messages rely on its refusal.
 
-**What is left** is the first case, and a plain address whose node has been in a minority for 25 s. That cannot tell the two cases apart, and sends its client elsewhere with an error. A blocking pop loses its item in the same two ways.
+**Popped items.** A leader goes on giving items to the waiting pops of a forwarder that is cut off. When a proxy and a plain address were cut off for 50 s, 15 of 24 items were lost, and now none is.
 
-**Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, `command.TestOnlyATokenThatCannotHaveRunIsVoided`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
+- Such a pop leaves a second copy of its record, for 15 minutes (`command/unconfirmed.go`). The forwarder confirms a slot's pops together, 50 ms after the first, which drops their copies. So the bound of 8 MiB a group is spent only on replies that went astray.
+  Simply to give the record a longer life was rejected: it would pin a whole segment of others, and a busy queue would reach any bound in seconds.
+- A node in a minority no longer gives up a pop that may have removed an item. No other address could fetch it.
+
+**What is left** is the first case for other writes, and a plain address whose node has been in a minority for 25 s. That cannot tell the two cases apart, and sends a producer elsewhere with an error.
+A blocking pop still loses its item after 15 minutes, beyond that bound, with a reply of over 2 MiB, on nodes that are nearly full, or before `upgrade finish`.
+
+**Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, `command.TestOnlyATokenThatCannotHaveRunIsVoided`, `command.TestAPoppedItemIsKeptUntilItsForwarderConfirmsIt`, `front.TestANodeInAMinorityKeepsOnlyTheWaitsThatCouldLoseAnItem`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
 
 **Cost.** Such a client learns of an outage later. If it has been given a timeout and resends, it can now run a write twice, as on Redis.
+The item of a forwarded blocking pop is logged once more, and each busy queue's slot has up to 20 more writes a second from each forwarder. A worker whose pop is in doubt stays at a node that is cut off until that is mended, which widens [B720](720-a-wait-outlasted-its-timeout.md).

@@ -9,3 +9,4 @@
 **Test.** `forward.TestAWaitEndsWhenItsNodeStaysInAMinority`.
 
 **Cost.** It lost items, until [B1026](1026-a-short-wait-lost-its-item.md) gave a recalled pop longer.
+Since [B711](711-errors-harmed-job-queues.md), a pop that is in doubt is not sent away at all.

@@ -1,6 +1,6 @@
 # B720: a wait was answered long after its timeout
 
-This bug is open for pops that are in doubt.
+This bug is open for pops that are in doubt, also at a node that is in a minority.
 
 **How it showed.** A model that tested clients killed a majority, and both `BLPOP jobs 1` and an `XREAD` were answered after 11 s.
 
