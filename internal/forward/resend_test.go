@@ -3,6 +3,7 @@ package forward
 import (
 	"io"
 	"net"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -122,6 +123,9 @@ func TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRunsItsOtherWrites(t *testi
 
 // B1611.
 func TestAWriteThatWasGivenUpWhileItsForwarderStoodStillIsNotBegun(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows the end of a connection before it is read")
+	}
 	t.Parallel()
 	r := newRig(t, func(attempt) string { return "+done\r\n" })
 	hasty := r.send("SELECT 1")
@@ -133,7 +137,9 @@ func TestAWriteThatWasGivenUpWhileItsForwarderStoodStillIsNotBegun(t *testing.T)
 	hasty.Conn.Conn.(*net.TCPConn).CloseWrite()
 	again := r.send("SELECT 1", "INCR sales")
 	r.stalled.Unlock()
-	hasty.expect("TRYAGAIN")
+	if v, err := hasty.Replies.Read(); !strings.HasSuffix(v.Text, "nothing was done") {
+		t.Fatalf("the first copy got %q, %v", v.Text, err)
+	}
 	again.expect("OK", "done")
 }
 

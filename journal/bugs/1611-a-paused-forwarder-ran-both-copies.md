@@ -9,4 +9,4 @@
 **Test.** `forward.TestAWriteThatWasGivenUpWhileItsForwarderStoodStillIsNotBegun`.
 
 **Cost.** In that time each write takes one more system call, and a client that half-closes its connection behind a write gets `TRYAGAIN`.
-Ticks are a second apart, so a pause of under 1.85 s can go unnoticed. Of the libraries' default timeouts, only redis-rb's is shorter.
+Ticks are a second apart, so a pause of under 1.85 s can go unnoticed. Of the libraries' default timeouts, only redis-rb's is shorter. The fix needs Linux.
