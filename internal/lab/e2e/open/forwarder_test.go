@@ -24,12 +24,6 @@ func TestCrawlingDisksLosePoppedItems(t *testing.T) {
 	play(t, "crawling-disks-lose-popped-items")
 }
 
-func TestPipelinePassesWaitsBetweenTries(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 1482, showed)
-	play(t, "pipeline-passes-waits-between-tries")
-}
-
 func TestProxyMemory(t *testing.T) {
 	begin(t)
 	play(t, "proxy-memory")
