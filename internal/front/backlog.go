@@ -22,6 +22,7 @@ const (
 type parcel struct {
 	text    []byte
 	holders int
+	isReply bool
 }
 
 // A backlog is what a subscriber has yet to be sent. While there is one, its replies go through it too.
@@ -82,9 +83,28 @@ func (c *conn) behind() int {
 	return c.subscriber.behind
 }
 
+// dropSubscriber ends a connection that is to miss messages. If it has written, it first gets the
+// replies that it is owed, since its client would write again, or lose an item that it has popped.
+func (c *conn) dropSubscriber(why string) {
+	if c.loop.warn(c, why); c.sentWrite && c.phase == serving {
+		c.finish()
+	} else {
+		c.close()
+	}
+}
+
+// dropBehind frees the messages that a subscriber has yet to be sent. Called again, it frees its replies too.
 func (c *conn) dropBehind() {
-	c.loop.warn(c, errBehind)
-	c.close()
+	c.dropSubscriber(errBehind)
+	var owed []*parcel
+	for i, p := range c.subscriber.parcels {
+		if p.isReply || i == 0 && c.subscriber.sent > 0 {
+			owed = append(owed, p)
+		} else {
+			c.releaseParcel(p)
+		}
+	}
+	c.subscriber.parcels = owed
 }
 
 func (c *conn) queueParcel(list *[]*parcel, p *parcel) {
@@ -108,7 +128,7 @@ func (c *conn) releaseParcel(p *parcel) {
 // queueReplies puts replies behind the messages that have come so far. It keeps the slice.
 func (c *conn) queueReplies(text []byte) {
 	if c.phase != closed && len(text) > 0 {
-		c.queueParcel(&c.subscriber.parcels, &parcel{text: text})
+		c.queueParcel(&c.subscriber.parcels, &parcel{text: text, isReply: true})
 	}
 }
 
@@ -192,8 +212,7 @@ func (r recipient) Interrupt(topics []resp.Topic) {
 			if t := r.audience.topics[name]; t != nil {
 				for c := range t.conns {
 					if c.phase == serving {
-						r.loop.warn(c, "it has subscribed, and may have missed a message")
-						c.close()
+						c.dropSubscriber("it has subscribed, and may have missed a message")
 					}
 				}
 			}
