@@ -63,6 +63,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
 | [hashed-pages.md](hashed-pages.md) | making a write cheap to apply, and a seat small |
 | [large-nodes.md](large-nodes.md) | 100M seats on three nodes |
+| [range-removal.md](range-removal.md) | how one effect removes any number of elements |
 | [one-ordered-map.md](one-ordered-map.md) | how a collection is stored, and how a leader sees it |
 | [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [streams.md](streams.md) | how a stream and its groups are encoded |

@@ -18,8 +18,15 @@ If the leader is deposed or hands over, the slices are undone. Short runs of rem
 
 **A false alarm.** On a busy machine the script that first showed the bug said that 145 to 205 of 1,000 jobs never ran. It cuts BullMQ's locks to 3 s, and its first worker took over 5 s to fetch the jobs.
 The earliest ones stalled meanwhile, and BullMQ fails a job that stalls twice. Valkey gave the same, with 241 jobs, once each fetch was made 5 ms slower. With the default timers, every job ran on Tappet.
+A later look agreed: when the fetching took 6.1 s, 220 jobs had stalled once before the worker died, and when it took 4.0 s none had, and all ran. A Valkey that syncs every write took 1.8 s.
 
 **Cost.** Such a request holds up its group for up to a second, and at most half of the time. It first runs in vain, for up to 100 ms. A runaway script that removes something takes that much longer to fail.
 
-**Still open.** The slices end after a second, since every request of the group is promised an answer within two. Beyond that lie the 9 MiB of one entry, and the 16 MiB of a script's memory.
-A backlog of any size would need a transaction that spans entries, which a new leader could finish or undo. `group.TestABacklogThatTakesOverASecondIsCleared` removes 100,000 of 200,000 members, and is marked.
+**Second fix.** Slices end after a second, or at 9 MiB, so RQ could still never remove 80,000 notes of 160,000. One effect now removes a range. [range-removal.md](../range-removal.md) has the design and its cost.
+The tests are `group.TestABacklogThatWouldTakeOverASecondOneByOneIsCleared`, which was the marked one, and those of `command/ranges_test.go`. The tests of slices now run at format level 10, where their command still needs slices.
+
+**Still open.** A sorted set of over 1.7 million UUIDs still loses only about 60,000 at once.
+And BullMQ's scripts run commands for each job, which no range can stand for. On a busy machine they cleared 30,000 finished jobs, and not 60,000.
+Such a script is atomic, and every request of its group is promised an answer within 2 s, so it cannot simply be given longer. It would have to go on after its request had been turned away, and be found again by its token,
+while its slot served nobody. That would gain only up to the 9 MiB of one entry, which is 250,000 keys. A backlog of any size also needs a transaction that spans entries, and more than a script's 16 MiB of memory.
+None of that was tried. `group.TestAScriptThatTakesOverASecondClearsItsBacklog` is marked.

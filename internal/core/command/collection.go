@@ -2,8 +2,10 @@ package command
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A collection is the elements at a key, with the rules that all types share. An absent key is an empty collection, so
@@ -93,11 +95,52 @@ func (x collection) drop(name []byte) {
 	}
 }
 
+// fewElementsMax is how many elements are simply removed one by one.
+const fewElementsMax = 4096
+
+// removesRanges reports whether one effect may remove many elements. A borrowed key's effects are replayed one by one.
+func (x collection) removesRanges() bool {
+	return x.c.level >= format.Second && !x.c.failed() && x.c.at(x.key).Slot() != kv.Borrowed
+}
+
+// dropSpans removes the elements of spans that are in order.
+func (x collection) dropSpans(spans ...span) {
+	kept := make([]span, 0, 5)
+	n, removed, from := x.elements(), 0, 0
+	for _, gone := range spans {
+		kept = append(kept, span{from, max(from, gone.from)})
+		removed, from = removed+gone.len(), gone.to
+	}
+	if removed > 0 && rebuildIsBetter(removed, n-removed) && (removed == n || !x.removesRanges()) {
+		x.rebuild(x.put, append(kept, span{from, max(from, n)})...)
+		return
+	}
+	for _, s := range slices.Backward(spans) {
+		x.dropSpan(s)
+	}
+}
+
+func (x collection) dropSpan(s span) {
+	if s.len() <= fewElementsMax || !x.removesRanges() {
+		for name := range x.walk(s, kv.Ascending) {
+			x.drop(name)
+		}
+	} else if x.spendOnRange(0) {
+		x.c.Elements(x.key).RemoveRange(s.from, s.to)
+	}
+}
+
+// spendOnRange comes before the removal of a range. It counts as one already, so that a batch which lacks the steps runs in slices.
+func (x collection) spendOnRange(steps int) bool {
+	x.c.noteRemoval()
+	return x.c.spend(rangeSteps+steps, len(x.key))
+}
+
 // rebuildIsBetter reports whether so many elements are to go that it is worth copying the others to a new collection.
 // That lets a command remove any number, if it keeps few. It is not for small ones, since a copy logs the values too.
 // It counts elements, and leaves out a copy that would pass the limit on work, since removals may run in slices.
 func rebuildIsBetter(removed, kept int) bool {
-	return kept == 0 || removed > max(kept, 4096) && kept*(changeSteps+keepSteps) <= stepsMax
+	return kept == 0 || removed > max(kept, fewElementsMax) && kept*(changeSteps+keepSteps) <= stepsMax
 }
 
 // collect returns the name and the value of each element in the spans.

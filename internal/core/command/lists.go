@@ -101,16 +101,7 @@ func (l list) popOne(end kv.Direction) {
 
 // trim removes the items outside a span.
 func (l list) trim(kept span) {
-	n := l.elements()
-	if rebuildIsBetter(n-kept.len(), kept.len()) {
-		l.rebuild(func(position, item []byte) { l.put(position, item) }, kept)
-		return
-	}
-	for _, s := range [...]span{{kept.to, n}, {0, kept.from}} {
-		for position := range l.walk(s, left) {
-			l.drop(position)
-		}
-	}
+	l.dropSpans(span{0, kept.from}, span{kept.to, max(kept.to, l.elements())})
 }
 
 // find yields the index and position of each item that equals the given one, among so many from one end.

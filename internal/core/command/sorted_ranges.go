@@ -197,9 +197,26 @@ func (z sortedSet) removeRanks(s span) {
 		z.rebuild(func(place, _ []byte) { z.insert(splitPlace(place)) }, span{0, s.from}, span{s.to, n})
 		return
 	}
-	for member, score := range z.ranked(s, kv.Ascending) {
-		z.discard(member, score)
+	if steps, better := z.siftIsBetter(2 * s.len()); !better {
+		for member, score := range z.ranked(s, kv.Ascending) {
+			z.discard(member, score)
+		}
+	} else if z.spendOnRange(steps) {
+		z.c.Elements(z.key).RemoveIndexed(s.from, s.to, cursorBytes)
 	}
+}
+
+// siftStepsMax bounds all of a group's uncommitted sifting, which cannot pause, and which a replica may apply in one turn.
+const siftStepsMax = stepsMax / 16 * 15
+
+// siftIsBetter reports whether so many elements are to go that it is worth reading every member to find them.
+func (z sortedSet) siftIsBetter(removed int) (steps int, better bool) {
+	if removed <= fewElementsMax || !z.removesRanges() {
+		return 0, false
+	}
+	this, uncommitted := z.c.Elements(z.key).SiftTime()
+	steps = int(this / stepTime)
+	return steps, steps < removed*changeSteps && this+uncommitted <= siftStepsMax*stepTime
 }
 
 // pop replies with so many members from one end, and removes them.

@@ -164,25 +164,6 @@ func (s stream) removing(drop func(*streamHeader)) int {
 	return removed
 }
 
-// dropSpans removes the elements of spans that are in order.
-func (s stream) dropSpans(spans ...span) {
-	var kept []span
-	n, removed, from := s.elements(), 0, 0
-	for _, gone := range spans {
-		kept = append(kept, span{from, max(from, gone.from)})
-		removed, from = removed+gone.len(), gone.to
-	}
-	if removed > 0 && rebuildIsBetter(removed, n-removed) {
-		s.rebuild(s.put, append(kept, span{from, max(from, n)})...)
-		return
-	}
-	for i := range spans {
-		for name := range s.walk(spans[len(spans)-1-i], kv.Ascending) {
-			s.drop(name)
-		}
-	}
-}
-
 // showEntry replies with an entry. No fields stand for one that has been deleted.
 func (c *Call) showEntry(id entryID, fields []byte) {
 	c.Reply.Array(2)

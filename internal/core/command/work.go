@@ -7,12 +7,13 @@ import "time"
 // of a collection. BenchmarkTheMostWork shows how long stepsMax takes, which must stay far below the election timeout.
 const (
 	stepsMax      = 1 << 21
-	scoreSteps    = 2  // To write a score as text.
-	keepSteps     = 8  // To hold an element in a result that is being built.
-	lookupSteps   = 16 // To find an element by its name or its rank.
-	changeSteps   = 96 // To add, replace or remove one, on the leader and then on every replica.
-	readKeySteps  = 20 // To read one of many keys.
-	writeKeySteps = 60 // To write one, and apply that.
+	scoreSteps    = 2   // To write a score as text.
+	keepSteps     = 8   // To hold an element in a result that is being built.
+	lookupSteps   = 16  // To find an element by its name or its rank.
+	changeSteps   = 96  // To add, replace or remove one, on the leader and then on every replica.
+	rangeSteps    = 960 // To remove a range of them with one effect.
+	readKeySteps  = 20  // To read one of many keys.
+	writeKeySteps = 60  // To write one, and apply that.
 	bytesPerStep  = 64
 	stepTime      = 50 * time.Nanosecond
 )

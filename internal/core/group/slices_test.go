@@ -16,7 +16,12 @@ import (
 const clearBacklog = "zremrangebyscore k 0 23999"
 
 // withBacklog returns a leader with a sorted set of which clearBacklog removes over twice what one turn allows, and leaves as much.
-func withBacklog(t *testing.T) *rig { return withMembers(t, 48_000) }
+// Its format level has it remove them one by one, as it otherwise would only from millions.
+func withBacklog(t *testing.T) *rig {
+	r := withMembers(t, 48_000)
+	r.host = behind{r}
+	return r
+}
 
 func withMembers(t *testing.T, count int) *rig {
 	r := newRig(t, false)
@@ -76,12 +81,23 @@ func TestABacklogIsClearedInSlicesAsIfInOnePiece(t *testing.T) {
 	r.expect(again.Reply.First().Int == 24_001 && r.members() == 24_001, "its token ran again")
 }
 
-func TestABacklogThatTakesOverASecondIsCleared(t *testing.T) {
-	known.Bug(t, 788, "too many elements")
+func TestABacklogThatWouldTakeOverASecondOneByOneIsCleared(t *testing.T) {
 	r := withMembers(t, 200_000)
 	req := r.submit(batchOf("zremrangebyscore k 0 99999"))
 	r.await(req)
 	r.expect(r.members() == 100_000, "it got %s", req.Reply.First().Bytes)
+}
+
+// BullMQ removes its surplus jobs in this way.
+func TestAScriptThatTakesOverASecondClearsItsBacklog(t *testing.T) {
+	known.Bug(t, 788, "too many elements")
+	r, commands := withMembers(t, 100_000), make([]string, 100_000)
+	for i := range commands {
+		commands[i] = "zrem k " + strconv.Itoa(i)
+	}
+	req := r.submit(scripted("evalsha sha 1 k", commands...))
+	r.await(req)
+	r.expect(r.members() == 0, "it got %s", req.Reply.First().Bytes)
 }
 
 func TestSlicesLeaveNoTraceIfTheirLeaderGoes(t *testing.T) {

@@ -104,7 +104,7 @@ func (s *State) create(e *Effect) {
 	s.openSlot(e.Slot).put(e.Key, Value{Type: Type(e.Value[0])}, s.expiryAfter(e.N))
 }
 
-// edit puts or removes an element.
+// edit puts an element, or removes some.
 func (s *State) edit(e *Effect) {
 	slot := s.openSlot(e.Slot)
 	rank := e.rankIn(slot)
@@ -117,10 +117,13 @@ func (s *State) edit(e *Effect) {
 	if v.Large != nil && !inPlace {
 		elements = elements.Fork()
 	}
-	if e.Kind == PutElement {
+	switch e.Kind {
+	case PutElement:
 		elements.Put(e.Name, e.Value)
-	} else {
+	case RemoveElement:
 		elements.Remove(e.Name)
+	case RemoveRange:
+		e.cut(&elements)
 	}
 	// A tree becomes small again only well below the bound, so that one which hovers there does not go back and forth.
 	if inPlace && elements.Size() > smallBytesMax/2 {

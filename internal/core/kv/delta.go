@@ -10,7 +10,7 @@ import (
 // A delta puts one collection's uncommitted changes in order of name. The changes themselves are in the overlay's layer
 // of elements. The leader sees the committed elements, less the hidden ones, plus the added ones, and a rank is the same sum.
 //
-// A delta follows its collection through a Rename. A collection that is deleted and made again gets a new one.
+// A delta follows its collection through a Rename. A collection that is deleted and made again, or loses a range, gets a new one.
 type delta struct {
 	over  *Overlay
 	space space // It tells this collection's changes from others' in the layer.
@@ -19,6 +19,7 @@ type delta struct {
 	// The committed elements are at the key home, if the collection's making is committed.
 	home      []byte
 	committed bool
+	start     tree.Tree // Until then, these stand in for them. It is empty unless a RemoveRange has made the delta.
 
 	added  tree.Tree // The changed names that the leader sees, each with the number of its latest change.
 	hidden tree.Tree // The changed names that are committed.
@@ -40,10 +41,14 @@ func (d *delta) commitAt(key []byte) { d.home, d.committed = append(d.home[:0], 
 
 func (d *delta) base() tree.Tree {
 	if !d.committed {
-		return tree.Tree{}
+		return d.start
 	}
+	return d.stored().elements()
+}
+
+func (d *delta) stored() Value {
 	v, _, _ := d.over.state.slots.at(d.slot).get(d.home)
-	return v.elements()
+	return v
 }
 
 // latest returns the last uncommitted change to an element, or nil.

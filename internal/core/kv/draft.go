@@ -90,7 +90,7 @@ type Change struct {
 	Key  []byte
 	All  bool
 
-	Element []byte // If only one of the key's elements has changed, this is its name.
+	Element []byte // If only one of the key's elements has changed, this is its name. Of a range, it is the first.
 	Removes bool   // That element has gone.
 }
 
@@ -99,7 +99,7 @@ func (d *Draft) Changed() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		for e := range Effects(d.effects) {
 			changes := kinds[e.Kind].changes
-			if changes != noKeys && !yield(Change{e.Slot, e.Key, changes == allKeys, e.Name, e.Kind == RemoveElement}) {
+			if changes != noKeys && !yield(Change{e.Slot, e.Key, changes == allKeys, e.Name, e.Kind == RemoveElement || e.Kind == RemoveRange}) {
 				return
 			}
 			if changes == twoKeys && !yield(Change{Slot: e.Slot, Key: e.Value}) {
@@ -126,7 +126,9 @@ func (d *Draft) Removes() bool {
 func (tx Tx) Consume() { tx.draft.consumes = true }
 
 // A collection that loses most of its elements is created anew.
-func (k Kind) removes() bool { return k == Remove || k == RemoveElement || k == Create || k == Flush }
+func (k Kind) removes() bool {
+	return k == Remove || k == RemoveElement || k == RemoveRange || k == Create || k == Flush
+}
 
 // Adds reports whether it stores a value.
 func (d *Draft) Adds() bool { return d.adds }

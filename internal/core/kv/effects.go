@@ -48,6 +48,8 @@ const (
 	Detach // The record of the token Key lets go of its large value. Only format.Second has this.
 
 	Announce // The message Value is published on the channel Key. N has the NoticeKind and the slot. It needs format.Second.
+
+	RemoveRange // Key's elements from Name to the name in Value go. For N, see RemoveIndexed. It needs format.Second.
 	kindsEnd
 )
 
@@ -57,8 +59,8 @@ type scope uint8
 const (
 	noKeys scope = iota
 	oneKey
-	oneElement
-	twoKeys // Key, and the key in Value.
+	oneElement // Name, and perhaps others after it.
+	twoKeys    // Key, and the key in Value.
 	allKeys
 )
 
@@ -81,6 +83,7 @@ var kinds = [kindsEnd]struct {
 	Create:        {true, oneKey, (*State).create, (*Overlay).create},
 	PutElement:    {true, oneElement, (*State).edit, (*Overlay).edit},
 	RemoveElement: {true, oneElement, (*State).edit, (*Overlay).edit},
+	RemoveRange:   {true, oneElement, (*State).edit, (*Overlay).removeRange},
 	Flush:         {true, allKeys, (*State).flush, (*Overlay).flush},
 	Seed:          {true, noKeys, (*State).seed, (*Overlay).seed},
 	Describe:      {true, noKeys, (*State).describe, (*Overlay).describe},

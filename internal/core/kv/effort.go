@@ -10,6 +10,10 @@ const (
 	feedTime   = 10 * time.Nanosecond  // To compare a key with a feed's names.
 
 	comparedBytesPerNanosecond = 16
+
+	// These are to decide whether an element goes, and to copy it if it stays. See command.BenchmarkSifting.
+	siftedElementTime        = 30 * time.Nanosecond
+	siftedBytesPerNanosecond = 2
 )
 
 func (p *pool) exert(each time.Duration, times int) { p.effort += each * time.Duration(times) }

@@ -152,6 +152,15 @@ func (t *trial) edit(e Elements, m map[string]string) (changed bool) {
 			changed = true
 		}
 	}
+	if names := slices.Sorted(maps.Keys(m)); len(names) > 0 && t.IntN(8) == 0 {
+		from := t.IntN(len(names))
+		to := from + 1 + t.IntN(len(names)-from)
+		e.RemoveRange(from, to)
+		for _, name := range names[from:to] {
+			delete(m, name)
+		}
+		changed = true
+	}
 	return changed
 }
 

@@ -63,7 +63,12 @@ func (t *Tree) change(e *edit) {
 		root.split(0)
 		root.recount()
 	}
-	for len(root.children) == 1 {
+	t.lower()
+}
+
+// lower replaces a root that has only one child.
+func (t *Tree) lower() {
+	for root := &t.root; len(root.children) == 1; {
 		root.unshare()
 		*root = root.children[0]
 	}
