@@ -31,3 +31,4 @@ A blocking pop still loses its item after 15 minutes, beyond that bound, with a 
 
 **Cost.** Such a client learns of an outage later. If it has been given a timeout and resends, it can now run a write twice, as on Redis.
 The item of a forwarded blocking pop is logged once more, and each busy queue's slot has up to 20 more writes a second from each forwarder. A worker whose pop is in doubt stays at a node that is cut off until that is mended, which widens [B720](720-a-wait-outlasted-its-timeout.md).
+With three nodes and a proxy on four cores, `redis-benchmark -c 50 BLPOP q 1` emptied a full list at 12,400 items of 300 bytes a second, where it had made 14,000. With items of 50 kB it made 1,200, where it had made 2,300. Each figure is the mean of two runs.
