@@ -9,5 +9,6 @@
 **Fix.** The claims of lost nodes are ignored, and a recovery skips 65,536 terms.
 
 **Test:** `TestTheClaimsOfALostNodeCountForNothing`.
+Both of the first scripts pass unchanged. A control sometimes cannot tell, but they passed all of six later runs, so we made no copy.
 
 **Cost.** Nothing.

@@ -7,6 +7,6 @@
 **Fix.** Its deadline begins when it is sent, and a script's reply waits for as long as its connection's messages are getting through. If a relay fails, the channel's subscribers are closed.
 
 **Test.** `publishing.TestScriptsGoNoFasterThanTheirMessages`. The first script lost 702 of 1,047 messages before the fix, and none of about 12,000 in each of three runs after it.
-It then gives no verdict, because it now runs for so long that a new map moves a leader, which the old promise made an exception for. Its copy in `e2e/open/testdata` makes no exception, and passed with all 11,243 messages.
+It then gives no verdict, because it now runs for so long that a new map moves a leader, which the old promise made an exception for. Its copy in `e2e/open/testdata` makes no exception, and passed with all 11,243 messages. On release 1.0 that copy lost 620 of 1,035.
 
 **Cost.** Such a pipeline goes no faster than its messages, so its last replies can take over 2 s.

@@ -7,6 +7,6 @@
 **Fix.** Whoever fails to relay a message reports the loss to the channel's group, and goes on trying until that has logged it. The slot's subscribers are then closed.
 
 **Test.** `client.TestALossIsReportedUntilItsLeaderKnows` and `publishing.TestAReportOfALossClosesTheSlotsSubscribers`.
-The first script gives no verdict once its subscriber is closed. Its copy in `e2e/open/testdata` accepts that, excuses no change of leader, and passes.
+The first script gives no verdict once its subscriber is closed. Its copy in `e2e/open/testdata` accepts that, excuses no change of leader, and passes. On release 1.0 that copy lost all of 100 messages.
 
 **Cost.** All of the slot's subscribers are closed, and so are those of patterns.
