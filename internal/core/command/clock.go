@@ -12,6 +12,7 @@ type clock struct {
 	wall       int64
 	micros     int64 // This is what TIME says, in Unix microseconds.
 	told       bool  // The batch has asked for that.
+	unfollowed int64 // This is the latest TIME that is known to have been given, but was too far ahead to go on from.
 	agreed     int64 // See Clocks.
 	wallToLog  int64 // Log time less Unix time, in milliseconds.
 	disputed   bool  // See Runner.DisputeTime.
@@ -50,8 +51,10 @@ func (x *Runner) TellTimeAfter(wall int64) { x.call.micros = max(x.call.micros, 
 // The true lead is at most that, so rounding up never shortens a hold.
 func (c *clock) advance(logTime time.Duration, wall int64) {
 	c.logTime, c.wall = logTime, max(wall, 0)
-	if ahead := c.micros/1000 - c.wall; ahead < 0 || ahead > tickedMillisMax {
+	if ahead := c.micros/1000 - c.wall; ahead < 0 {
 		c.micros = 1000 * c.wall
+	} else if ahead > tickedMillisMax {
+		c.micros, c.unfollowed = 1000*c.wall, max(c.unfollowed, c.micros)
 	}
 	least, most := logTime.Milliseconds()-c.wall, kv.MillisUp(logTime)+1-c.wall
 	if c.wallToLog < least || c.wallToLog > most {

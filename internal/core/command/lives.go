@@ -76,6 +76,8 @@ func (l *Letter) NoteHeld(held time.Duration) {
 func (c *clock) catchUp(micros int64) {
 	if micros/1000-c.wall <= tickedMillisMax {
 		c.micros = max(c.micros, micros)
+	} else {
+		c.unfollowed = max(c.unfollowed, micros)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/dchest/siphash"
+
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/format"
 )
@@ -27,9 +29,28 @@ func (c *Call) tell() (micros int64) {
 				}
 			}
 		}
+		if c.mayRepeatTime() {
+			c.sidestep()
+		}
 	}
 	c.told = true
 	return c.micros
+}
+
+// mayRepeatTime reports whether a TIME in this millisecond may have been given that the count has not gone on from.
+// Below format.Second, a lender does not send its own.
+func (c *Call) mayRepeatTime() bool {
+	b := c.Batch.Borrowing
+	return c.micros <= c.unfollowed || c.level < format.Second && b != nil && !b.Local()
+}
+
+// sidestep moves TIME into the second half of its millisecond, which a count that begins at 0 hardly ever reaches.
+// The place is as good as random, so two leaders that both do this meet only by chance.
+func (c *Call) sidestep() {
+	const half, places = 500, 250
+	if within := c.micros % 1000; within < half {
+		c.micros += half - within + int64(siphash.Hash(c.watched.leadership, uint64(c.logTime), nil)%places)
+	}
 }
 
 // keepTimeTold is for a batch that has run.

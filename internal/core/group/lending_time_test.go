@@ -73,7 +73,6 @@ func TestNoChangeOfLeadersRepeatsATimeForOneKey(t *testing.T) {
 }
 
 func TestScriptsThatWriteOneKeyGetDifferentTimesWhateverTheClocksSay(t *testing.T) {
-	known.Bug(t, 1362, "was given before")
 	w := newTrio(t)
 	for node := range w.B.walls {
 		w.B.walls[node] += 2000
@@ -85,5 +84,36 @@ func TestScriptsThatWriteOneKeyGetDifferentTimesWhateverTheClocksSay(t *testing.
 			w.C.expect(w.sendBatch(b).Reply.First().Int == 1, "a TIME at home %s was given before", home)
 		}
 		w.pass(2 * time.Second)
+	}
+}
+
+func TestClocksThatAreSetBackRepeatNoTime(t *testing.T) {
+	r, given := newRig(t, false), map[int64]bool{}
+	for range 2 {
+		for ahead := int64(0); ahead < 5000; ahead += 50 {
+			for range 3 {
+				micros := r.micros(ahead, ahead, ahead)
+				r.expect(!given[micros], "%d was given before", micros)
+				r.expect(micros/1000 == rightWall+ahead, "%d is not the clocks' millisecond", micros)
+				given[micros] = true
+			}
+		}
+	}
+}
+
+func TestScriptsThatWriteOneKeyGetLaterTimesWhateverTheClocksSay(t *testing.T) {
+	known.Bug(t, 1362, "it went back")
+	r := newRig(t, false)
+	first, second := r.micros(2000, 2000, 2000), r.micros(0, 0, 0)
+	r.expect(second > first, "it went back by %d µs", first-second)
+}
+
+func TestABorrowerDoesNotRepeatItsLendersTimeBeforeAnUpgradeIsFinished(t *testing.T) {
+	w := newTrio(t)
+	w.B.host, w.C.host = behind{w.B}, behind{w.C}
+	for _, home := range []string{"c", "c", "c", "b", "b", "c", "b"} {
+		b := batchOf("evalsha sha 2 " + home + " c")
+		_ = b.Attach(addsTime{})
+		w.replied(w.sendBatch(b), "1")
 	}
 }
