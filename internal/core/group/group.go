@@ -92,6 +92,7 @@ type reign struct {
 	appliedAt   time.Duration // its latest entry
 	askedAt     time.Duration // for a digest, in log time
 	beganAt     time.Duration // in log time
+	late        lateSpell
 
 	overlay *kv.Overlay
 	runner  command.Runner

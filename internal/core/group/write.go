@@ -25,7 +25,7 @@ const (
 func (g *Group) decide(req *Request) {
 	reign := g.reign
 	// More could only pile up, in the memory of every replica that is well.
-	if g.replica.Stalled() || req.Writes() && reign.overlay.Memory() > overlayBytesMax || req.errand != nil && g.crowdsOut(req.errand.subject) {
+	if g.replica.Stalled() && !g.repeatsCommitted(req) || req.Writes() && reign.overlay.Memory() > overlayBytesMax || req.errand != nil && g.crowdsOut(req.errand.subject) {
 		g.answer(req, g.backedUp())
 		return
 	}
@@ -95,6 +95,11 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 	g.noteChanges(req, draft)
 	req.barIfInVain()
 	req.term, req.stamp, req.logged, req.after = reign.term, draft.Now(), draft.Changes(), reign.overlay.Sealed()
+	if !req.logged && req.Reply.Err == command.OK && len(req.Reply.Messages) == 0 && g.repeatsCommitted(req) {
+		req.round = g.replica.NextRound()
+		reign.unconfirmed.push(req)
+		return
+	}
 	switch {
 	case reign.overlay.Open() > 0:
 		req.round = noRound
@@ -156,6 +161,9 @@ func (g *Group) propose() {
 func (g *Group) answerCommitted(term uint64) {
 	g.answerFollowed()
 	for req := g.decided.head; req != nil && req.term == term && req.after < g.state.Now(); req = g.decided.head {
+		if g.reign != nil {
+			g.reign.late = lateSpell{}
+		}
 		g.endDecided(g.decided.pop(), Done)
 	}
 }

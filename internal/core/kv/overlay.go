@@ -84,6 +84,12 @@ func (o *Overlay) RecordBytes() int64 {
 	return o.retries.bytes + o.state.retries.bytes + o.state.retries.largeBytes
 }
 
+// HasCommitted reports whether the record that a draft would Recall for the token is a committed one.
+func (o *Overlay) HasCommitted(token Token) bool {
+	_, found := o.state.retries.get(token, o.state.clock)
+	return found && o.retries.get(0, token[:]) == nil
+}
+
 // Stamp has the open entry move log time on. The time must be after Sealed, and never go back.
 func (o *Overlay) Stamp(now time.Duration) {
 	if len(o.entry) == 0 || now > o.stamped {

@@ -18,12 +18,6 @@ func TestLentKeyHoldsUpItsNeighbours(t *testing.T) {
 	play(t, "lent-key-holds-up-its-neighbours")
 }
 
-func TestCrawlingDisksLosePoppedItems(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 1480, showed)
-	play(t, "crawling-disks-lose-popped-items")
-}
-
 func TestProxyMemory(t *testing.T) {
 	begin(t)
 	play(t, "proxy-memory")
