@@ -90,7 +90,7 @@ func (c *Call) drained(slots placement.SlotRange) bool {
 // gateOf returns the gate that all batches share which wait for these slots to be drained.
 func (c *Call) gateOf(slots placement.SlotRange) *gate {
 	for _, g := range c.loans.gates {
-		if !g.hushes && g.slots == slots {
+		if !g.hushes && !g.brakes && g.slots == slots {
 			return g
 		}
 	}

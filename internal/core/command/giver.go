@@ -10,6 +10,7 @@ type export struct {
 	copy            uint64
 	backlog         *kv.Backlog // It is nil once it has grown too long.
 	backlogBytesMax int64
+	brake           brake
 }
 
 // Applied must be told of every entry that the leader applies.
@@ -51,7 +52,7 @@ func survey(c *Call, s Step) Verdict {
 	case c.state == nil:
 		return CopyLost
 	}
-	c.export = export{}
+	c.replaceExport(export{})
 	t := c.tenureIn(s)
 	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Copy: t.Copy, Parts: t.Parts, Bytes: c.bytesIn(s), Closing: c.state.Closing(), Bequest: c.Restoration().Bequest()}
 	return Agreed
@@ -75,19 +76,32 @@ func beginExport(c *Call, s Step) Verdict {
 	if c.state == nil || !c.mayGive(s) && !c.hasGiven(s) {
 		return CopyLost
 	}
-	c.export = export{s.Copy, &kv.Backlog{Slots: s.SlotRange}, backlogBytes + c.bytesIn(s)/2}
+	c.replaceExport(export{copy: s.Copy, backlog: &kv.Backlog{Slots: s.SlotRange}, backlogBytesMax: backlogBytes + c.bytesIn(s)/2})
 	c.Reply.Shipment = &Shipment{Export: c.state.Export(s.SlotRange)}
 	return Agreed
 }
 
-func drain(c *Call, s Step) Verdict {
-	backlog := c.export.backlog
+func (c *Call) replaceExport(next export) {
+	c.releaseBrake()
+	c.export = next
+}
+
+// exports agrees if the leader has every change since the step's copy began.
+func (c *Call) exports(s Step) Verdict {
 	switch {
 	case c.state == nil || c.export.copy != s.Copy:
 		return CopyLost
-	case backlog == nil:
+	case c.export.backlog == nil:
 		return Outrun
 	}
+	return Agreed
+}
+
+func drain(c *Call, s Step) Verdict {
+	if verdict := c.exports(s); verdict != Agreed {
+		return verdict
+	}
+	backlog := c.export.backlog
 	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Bytes: int64(backlog.Bytes()), Export: backlog.Drain(), Closing: c.state.Closing()}
 	return Agreed
 }
@@ -104,6 +118,7 @@ func pause(c *Call, s Step) Verdict {
 	case !c.drained(s.SlotRange): // A loan names its group, so it cannot move.
 		return CopyLost
 	}
+	c.releaseBrake()
 	t := c.tenureIn(s)
 	t.Stage, t.Copy = kv.Paused, s.Copy
 	c.setTenures(s, t)
@@ -128,7 +143,7 @@ func drop(c *Call, s Step) Verdict {
 		return Past
 	}
 	c.awaitUnhushed()
-	c.export = export{}
+	c.replaceExport(export{})
 	for slot := range s.All() {
 		c.draft.Vacate(slot, kv.Tenure{Stage: kv.Dropped, Version: s.Version, Partner: s.To})
 	}

@@ -19,6 +19,8 @@ const (
 	Copy = "handoff-copy"
 	// Drain has the giver export the changes that it has gathered.
 	Drain = "handoff-drain"
+	// Pace has the giver admit only N bytes of writes to the slots, until the next Pace or for a few seconds.
+	Pace = "handoff-pace"
 	// Part brings the taker the Data that is part N of the copy, from 1.
 	Part = "handoff-part"
 	// Pause has the giver hold the slots' requests, so that the copy can be completed.
@@ -74,7 +76,7 @@ type Shipment struct {
 
 func init() {
 	const handsOff = Internal | AnySlot | HandsOff
-	for name, run := range map[string]func(*Call, Step) Verdict{Survey: survey, Copy: beginExport, Drain: drain} {
+	for name, run := range map[string]func(*Call, Step) Verdict{Survey: survey, Copy: beginExport, Drain: drain, Pace: paceWrites} {
 		register(Row{Name: name, Arity: 3, Flags: Read | handsOff, Run: runStep(run)})
 	}
 	for name, run := range map[string]func(*Call, Step) Verdict{

@@ -17,6 +17,8 @@ type Lock struct {
 
 	lends int // So many wait for it.
 	pace  pace
+
+	brakes bool
 }
 
 // A pace is how long the latest loans of a key took, if they came one right after another.

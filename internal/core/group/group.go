@@ -204,6 +204,10 @@ func (g *Group) run(req *Request) {
 		g.passOn(req)
 		return
 	}
+	if lock := g.brakeOn(req); lock != nil {
+		g.hold(req, lock)
+		return
+	}
 	if g.cannotDate(req) {
 		g.answer(req, Unavailable)
 		return

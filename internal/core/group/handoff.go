@@ -1,6 +1,10 @@
 package group
 
-import "github.com/harrowgate/tappet/internal/core/command"
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+)
 
 // A leader runs a request only if its own state says that the slot is the group's. The map that led the request here may be old.
 
@@ -37,6 +41,18 @@ func (g *Group) releaseParked() bool {
 	g.waiting.prepend(g.parked)
 	g.parked = queue{}
 	return true
+}
+
+// brakeMargin is the part of its deadline that a braked write keeps for its commit. Under a flood, those that ran would otherwise end as Uncertain.
+const brakeMargin = 500 * time.Millisecond
+
+// brakeOn returns the lock for which a request must wait, so that a copy of its slot can gain on the writes; or nil.
+// One that has begun to borrow, or has been woken, holds up others and so goes on.
+func (g *Group) brakeOn(req *Request) *command.Lock {
+	if req.attempt != nil || req.Blocking.Woken {
+		return nil
+	}
+	return g.reign.runner.Brake(&req.Batch)
 }
 
 // Handed is the state's, as it was last measured.

@@ -39,6 +39,8 @@ func (g *Group) releaseHeld() {
 		switch {
 		case h.deadline <= now:
 			g.answer(h.Request, Contended)
+		case h.lock.Brakes() && h.deadline <= now+brakeMargin:
+			g.answer(h.Request, Busy)
 		case h.abandoned(): // It must not pop for a client that has gone.
 			g.answer(h.Request, Busy)
 		case h.followsHeld() || h.lock != nil && !h.lock.Ended():

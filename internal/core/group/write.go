@@ -87,7 +87,7 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 		}
 	}
 	req.offset = reign.overlay.Open()
-	draft.Admit()
+	reign.runner.Admit(draft)
 	if !g.replica.Current() {
 		reign.overlay.Stamp(draft.Now())
 	}

@@ -34,8 +34,11 @@ const triesMax = 100
 // pausesMax requests, each with its deadline, outlast any loan that is not stuck.
 const pausesMax = 3
 
-// outrunsMax is how many copies in a row may fail to keep up with the writes. The next one stops them first.
+// outrunsMax is how many copies in a row may fail to keep up with the writes. The next one brakes them from its start.
 const outrunsMax = 2
+
+// A copy that brakes the writes sends so many bytes for each that is written.
+const brakeRatio = 2
 
 // The reasons for which a Run ends early.
 var (
@@ -99,6 +102,7 @@ type Mover struct {
 	copy, parts uint64
 	growth      int   // the present copy puts at most so many times PartBytes in a part
 	allowed     int64 // the sizes that its parts were allowed, added up
+	brakes      bool  // it lets the writes have only a share of its pace
 	outruns     int
 	outranked   bool // the last run's Begin was refused
 }
@@ -148,19 +152,17 @@ func (m *Mover) deliver(slots *command.Shipment, term uint64, insists bool) erro
 	} else if err != nil {
 		return err
 	}
-	if m.outruns >= outrunsMax {
-		if err := m.pause(); err != nil {
-			return err
-		}
-	}
 	if err := m.copyAhead(); err != nil {
 		return err
 	}
 	return m.switchOver()
 }
 
-// copyAhead sends the slots and then their changes, until few are left, or even larger parts leave three quarters as many as the round before.
+// copyAhead sends the slots and then their changes, until few are left. If a round leaves three quarters as many as
+// the one before, the parts grow. If that happens again, the writes are braked.
 func (m *Mover) copyAhead() error {
+	m.brakes = m.outruns >= outrunsMax
+	defer func() { m.brakes = false }()
 	if _, err := m.ship(command.Copy); err != nil {
 		return err
 	}
@@ -169,10 +171,9 @@ func (m *Mover) copyAhead() error {
 		if err != nil {
 			return err
 		}
-		behind := 4*changes.Bytes > 3*before
-		last := changes.Bytes <= int64(m.nextPartBytes()) || behind && m.growth > 1
-		if behind {
-			m.growth = partGrowth
+		last := changes.Bytes <= int64(m.nextPartBytes())
+		if 4*changes.Bytes > 3*before {
+			m.growth, m.brakes = partGrowth, m.brakes || m.growth > 1 && !last
 		}
 		if err := m.send(changes.Export); err != nil || last {
 			return err
@@ -220,11 +221,22 @@ func (m *Mover) nextPartBytes() int { return min(m.growth*m.PartBytes, m.Host.Al
 func (m *Mover) send(export kv.Export) error {
 	for part := range export.Parts(m.nextPartBytes) {
 		m.parts, m.allowed = m.parts+1, m.allowed+int64(m.nextPartBytes())
+		if err := m.pace(len(part)); err != nil {
+			return err
+		}
 		if err := m.askTaker(command.Part, m.parts, part); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// pace tells the giver how much may be written while a part is on its way.
+func (m *Mover) pace(partBytes int) error {
+	if !m.brakes {
+		return nil
+	}
+	return m.Host.AskGiver(command.Step{Name: command.Pace, Handoff: m.Handoff, Copy: m.copy, N: uint64(partBytes / brakeRatio)}).err(command.Pace)
 }
 
 // askGiver asks only once. A Drain that got no answer may have emptied the backlog all the same.

@@ -15,7 +15,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const wall = 1_800_000_000_000
@@ -42,7 +41,7 @@ func (g *lone) run(b command.Batch) *group.Request {
 	g.now += time.Microsecond
 	draft := g.overlay.Draft(g.now)
 	g.runner.Run(draft, &b, command.Clocks{Wall: wall, Agreed: wall}, &req.Reply)
-	draft.Admit()
+	g.runner.Admit(draft)
 	g.pass(0)
 	return req
 }
@@ -93,6 +92,13 @@ func (g *lone) once(token byte, line string) string {
 func (g *lone) do(line string) string { return g.once(0, line) }
 
 func (g *lone) serves() bool { return g.state.Tx(order.Last).Serves() }
+
+// takesWrites reports whether a group would run a write now, and not hold it.
+func (g *lone) takesWrites() bool {
+	write := command.New("incr", "count")
+	write.Slot = order.Last
+	return g.serves() && g.runner.Brake(&write) == nil
+}
 
 var order = placement.Handoff{SlotRange: placement.SlotRange{First: 10, Last: 12, Group: 1}, To: 2, Version: 5}
 
@@ -288,7 +294,7 @@ func TestWritesThatOutrunACopyAreStoppedForTheNext(t *testing.T) {
 	p, flood := newPair(), "set large "+strings.Repeat("v", 1<<20)
 	p.giver.do("set seat sold")
 	p.before = func(s command.Step) {
-		for i := 0; s.Name == command.Part && p.giver.serves() && i < 70; i++ {
+		for i := 0; s.Name == command.Part && p.giver.takesWrites() && i < 70; i++ {
 			p.giver.do(flood)
 		}
 	}
@@ -351,7 +357,6 @@ func TestACopyThatBarelyGainsOnTheWritesEndsSoon(t *testing.T) {
 }
 
 func TestClientsDoNotWaitForAWholeCopyIfWritesOutrunIt(t *testing.T) {
-	known.Bug(t, 1370, "clients waited for")
 	p, value, partsWhilePaused := newPair(), strings.Repeat("v", 1<<10), 0
 	for i := range 200 {
 		p.giver.do(fmt.Sprint("set seat", i, " ", value))
@@ -360,7 +365,7 @@ func TestClientsDoNotWaitForAWholeCopyIfWritesOutrunIt(t *testing.T) {
 		if s.Name == command.Part && !p.giver.serves() {
 			partsWhilePaused++
 		}
-		for i := 0; s.Name == command.Part && p.giver.serves() && i < 5; i++ {
+		for i := 0; s.Name == command.Part && p.giver.takesWrites() && i < 5; i++ {
 			p.giver.do(fmt.Sprint("set seat", s.N, ".", i, " ", value))
 		}
 	}

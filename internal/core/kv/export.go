@@ -157,6 +157,14 @@ func travels(e Effect, slots placement.SlotRange) bool {
 	return kinds[e.Kind].hasSlot && slots.Has(e.Slot) && (e.Kind != Describe || Attribute(e.N) != Ownership)
 }
 
+// TravellingBytes returns how much the draft will add to the backlog of some slots.
+func (d *Draft) TravellingBytes(slots placement.SlotRange) int {
+	b := Backlog{Slots: slots}
+	b.Add(d.record)
+	b.Add(d.effects)
+	return b.Bytes()
+}
+
 // Bytes returns the memory that the backlog takes.
 func (b *Backlog) Bytes() int { return b.bytes }
 

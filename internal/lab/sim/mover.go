@@ -85,6 +85,8 @@ func (c *courier) AskGiver(step command.Step) (answer handoff.Answer) {
 	})
 	if step.Name == command.Survey && answer.Shipment != nil && answer.Given {
 		c.sim.marks["handoff resumed after its Give"]++
+	} else if step.Name == command.Pace {
+		c.sim.marks["writes braked"]++
 	} else if step.Name == command.Drop && answer.Verdict == command.Agreed {
 		c.sim.marks["slots handed over"]++
 		c.mayRepeat(step.Group, step)
