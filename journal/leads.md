@@ -64,6 +64,7 @@ What was seen once, and what became of it.
   On two, or on all five with a rolling restart, it recovered. Nothing reads a disk in the background to check it.
 - **To free 30 MB on five full disks was not enough** beside 200 large writers. Up to 64 MiB that have waited go out as one frame, and the log takes the room first. With more freed they served within 1 s. The manual now says how much.
 - **A node that runs out of files can exit, and blame a sync,** if it cannot open its directory to sync the log's. That is on purpose (`wal.TestNoShortageExcusesTheLogsSync`), and a restart mends it.
+- **A moving slot was twice unserved for over 5 s in the simulator.** That led to [B1580](bugs/1580-a-giver-without-gossip.md) and [B1581](bugs/1581-a-taker-without-gossip.md).
 
 ## Still to be tried
 
@@ -75,8 +76,7 @@ None has a test yet.
 - **While only `member.tmp` could not be written,** `node remove` waited, for 55 s until the fault ended. A real quota was not tried.
 - **57 mutants of the witness and the directory's identity, and 31 of `kv/tree`,** survive the quick tests ([mutants.md](mutants.md#the-log-and-the-disk-again)). Those of the checkpoints were not tried again. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.
-- **A moving slot was twice unserved for over 5 s in the simulator,** on a draft of `67393ac2`: in `TestRandomRunsWithUndeclaredKeys/34`, and with seed 3 of `TestFaultsWhileTheClusterRebalances`. No cause was fixed, and they pass only because the draws have changed.
-  In the first, the node that was both controller and giver had no gossip, and the taker seems never to have learnt of the handoff. A cut during a merge once missed the 5 s on real processes too, but 32 further cuts did not.
+- **A cut during a merge once missed the 5 s on real processes,** but 32 further cuts did not.
 - **Sidekiq lost 2 of 290 jobs** in pauses of 13 and 45 s, in one run. It may have left its pops at its own timeout, while they were in doubt.
 - **Slow readers of writes' replies got a reply of 28 kB refused at a plain address,** which release 1.0 served. It is counted under B104, but is untraced.
 - **B744's script twice had no write acknowledged** on a busy machine, and so could not tell.

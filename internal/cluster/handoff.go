@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -198,16 +197,19 @@ func (m *Member) serveSteps(ctx context.Context, conn net.Conn) {
 		if gossip.ReadFrame(conn, &step, stepBytesMax) != nil {
 			return
 		}
-		if gossip.WriteFrame(conn, onward.exchange(cmp.Or(step.For, m.View().Self), sentStep{Step: step.Step})) != nil {
+		to := m.View().Self
+		if step.For != 0 {
+			to = handoff.Onward(m.store.Status().Groups, step.To, step.For)
+		}
+		if gossip.WriteFrame(conn, onward.exchange(to, sentStep{Step: step.Step})) != nil {
 			return
 		}
 	}
 }
 
-// takeStep waits until this node has heard of the handoff, since only then can it route the slots' clients to their new group.
 func (m *Member) takeStep(ctx context.Context, step command.Step) stepAnswer {
 	req := &group.Request{Group: step.To, Batch: step.Batch()}
-	if m.View().Map.Version < step.Version || m.submit(ctx, req) != nil {
+	if !m.View().HasHeardOf(step.Handoff) || m.submit(ctx, req) != nil {
 		return stepAnswer{}
 	}
 	verdict := handoff.AnswerTo(req).Verdict

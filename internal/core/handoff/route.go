@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -18,8 +19,10 @@ type Route struct {
 func (r *Route) Next(v *placement.View, taker placement.GroupID) (leader, first placement.NodeID) {
 	leader = cmp.Or(r.hint, v.Leaders[taker])
 	ways := []placement.NodeID{leader}
-	for _, id := range v.Map.Groups[taker].Holders() {
-		if leader != v.Self && id != leader && id != v.Self && !v.Peer(id).Down {
+	holders := v.Map.Groups[taker].Holders()
+	doubtsGossip := !v.MajorityUp(holders) // If that is right, no way helps.
+	for _, id := range holders {
+		if leader != v.Self && id != leader && id != v.Self && (doubtsGossip || !v.Peer(id).Down) {
 			ways = append(ways, id)
 		}
 	}
@@ -34,4 +37,12 @@ func (r *Route) Failed(silent bool, named placement.NodeID) (pause bool) {
 	}
 	pause, r.hint = named == 0 || r.hint != 0, named
 	return pause
+}
+
+// Onward returns where a node with the given replicas passes a step on to. Its own replica of the taker knows the leader better than the mover's gossip does.
+func Onward(replicas []group.Status, taker placement.GroupID, meantFor placement.NodeID) placement.NodeID {
+	if i := slices.IndexFunc(replicas, func(r group.Status) bool { return r.Group == taker }); i >= 0 {
+		return cmp.Or(replicas[i].Leader, meantFor)
+	}
+	return meantFor
 }

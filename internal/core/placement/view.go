@@ -74,6 +74,9 @@ func (v *View) MajorityUp(nodes []NodeID) bool { return 2*v.downs(nodes...) < le
 // AllUp reports whether every node that is to stay is up.
 func (v *View) AllUp() bool { return v.downs(v.Map.active()...) == 0 }
 
+// HasHeardOf reports whether this node may take a step of a handoff. Only then can it route the slots' clients to their new group.
+func (v *View) HasHeardOf(h Handoff) bool { return v.Map.Version >= h.Version }
+
 // HasDuty reports whether this node should be working on a handoff, because that is under way and the node leads its giver.
 func (v *View) HasDuty(h Handoff) bool {
 	return h.Started() && v.Leaders[h.Group] == v.Self && slices.Contains(v.Map.Handoffs, h)

@@ -2,9 +2,12 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -149,5 +152,23 @@ func (s *simulation) auditOwner(a *attempt) {
 	}
 	if tenure.Stage == kv.Taken {
 		s.slotVersions[a.Slot] = max(s.slotVersions[a.Slot], tenure.Version)
+	}
+}
+
+// floodedPartBytes is so small that a flood of few bytes outruns the copy.
+const floodedPartBytes = 1 << 10
+
+// floodRoamingSlots writes to them faster than they can be copied, unless commits are very quick.
+func (s *simulation) floodRoamingSlots() {
+	s.flooded = true
+	for _, tag := range roamingTags {
+		hint := s.machines[0]
+		s.every(max(10*ms, s.hop+s.sync/2), func() {
+			if !s.lulled && !s.settling {
+				value := fmt.Sprint(s.calls, strings.Repeat("v", 3*floodedPartBytes))
+				op := history.Op{Kind: history.Set, Keys: []string{key(tag, "flood")}, Values: []string{value}}
+				s.sendByHints(s.newCall(tag, op, false), &hint)
+			}
+		})
 	}
 }

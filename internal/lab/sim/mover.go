@@ -45,6 +45,9 @@ func (p *process) startMovers() {
 // move uses parts so small that the few keys here take many.
 func (c *courier) move(h placement.Handoff) {
 	mover := handoff.Mover{Host: c, Handoff: h, PartBytes: oneOf(c.sim.dice, 2<<10, 8<<10, handoff.PartBytes)}
+	if c.sim.flooded {
+		mover.PartBytes = floodedPartBytes
+	}
 	for c.view.HasDuty(h) && c.await(stepPause, func(func()) {}) {
 		err := mover.Run()
 		if c.sim.ended {
@@ -102,10 +105,20 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 	var answer *group.Request
 	waiting := true
 	c.await(stepTimeout, func(done func()) {
-		s.carryAlong(c.machine, via, to, func(p *process) {
+		arrive := func(p *process) {
 			p.takeStep(step.To, step, func(req *group.Request) {
 				s.carryAlong(to, via, c.machine, func(*process) { answer = req; done() })
 			})
+		}
+		s.carry(c.machine, via, func(p *process) {
+			if first != leader {
+				to = s.machine(handoff.Onward(p.engine.Status().Groups, step.To, leader))
+			}
+			if to == via {
+				arrive(p)
+			} else {
+				s.carry(via, to, arrive)
+			}
 		})
 		c.mayRepeat(step.To, step)
 		var watchLeader func()
@@ -179,5 +192,9 @@ func (s *simulation) repeat(g placement.GroupID, step command.Step) {
 func (p *process) takeStep(g placement.GroupID, step command.Step, ended func(*group.Request)) {
 	req := &group.Request{Group: g, Batch: step.Batch()}
 	req.Caller = answered(func() { ended(req) })
+	if !p.view.HasHeardOf(step.Handoff) {
+		req.Answer(group.Busy, 0)
+		return
+	}
 	p.input(func() { p.engine.Submit(req) })
 }

@@ -21,6 +21,7 @@ type nemesis struct {
 	steady         bool // every sync and hop takes all of its typical time, and no more
 	reckless       bool // disks may be lost without limit
 	gossipDelayMax time.Duration
+	flooded        bool           // see floodRoamingSlots
 	firstParts     []command.Step // of every copy of slots so far
 	smallestGroup  int            // the fewest members that any has had since all were last settled
 }
