@@ -8,4 +8,7 @@
 
 **Why it is left.** Any load that is faster than the copies fills the cell in the end, so some writes must be refused. They could get `TRYAGAIN` while a move is under way, but stock clients give up on that within a second too. No code was tried.
 
+A writer that kept retrying was refused six times in one run of two, for 0.4 to 0.9 s each. So to hold such a write for a second would pass the test, but only because its groups are so small.
+A group of a real size takes longer to copy than a request may wait. And every `OOM` would then be a second late, as would the deletes behind it in a pipeline.
+
 **Test.** `growth.TestNoWriteIsRefusedThoughItOutrunsTheMoves` is that test without its waits, and is marked.

@@ -1,6 +1,10 @@
 package command
 
-import "github.com/harrowgate/tappet/internal/core/kv"
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
 
 // While a copy is on its way, its giver gathers at most this many bytes of changes, and half the size of the slots.
 const backlogBytes = 64 << 20
@@ -10,6 +14,7 @@ type export struct {
 	copy            uint64
 	backlog         *kv.Backlog // It is nil once it has grown too long.
 	backlogBytesMax int64
+	emptiedAt       time.Duration // This is in log time.
 	brake           brake
 }
 
@@ -76,7 +81,7 @@ func beginExport(c *Call, s Step) Verdict {
 	if c.state == nil || !c.mayGive(s) && !c.hasGiven(s) {
 		return CopyLost
 	}
-	c.replaceExport(export{copy: s.Copy, backlog: &kv.Backlog{Slots: s.SlotRange}, backlogBytesMax: backlogBytes + c.bytesIn(s)/2})
+	c.replaceExport(export{copy: s.Copy, backlog: &kv.Backlog{Slots: s.SlotRange}, backlogBytesMax: backlogBytes + c.bytesIn(s)/2, emptiedAt: c.logTime})
 	c.Reply.Shipment = &Shipment{Export: c.state.Export(s.SlotRange)}
 	return Agreed
 }
@@ -103,6 +108,7 @@ func drain(c *Call, s Step) Verdict {
 	}
 	backlog := c.export.backlog
 	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Bytes: int64(backlog.Bytes()), Export: backlog.Drain(), Closing: c.state.Closing()}
+	c.Reply.Shipment.Gathered, c.export.emptiedAt = c.logTime-c.export.emptiedAt, c.logTime
 	return Agreed
 }
 

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"time"
+
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -72,6 +74,8 @@ type Shipment struct {
 	Export      kv.Export
 	Closing     []byte
 	Bequest     []byte // After Survey, this is the giver's record of a restore.
+
+	Gathered time.Duration // After Drain, the changes are those of so long a time.
 }
 
 func init() {

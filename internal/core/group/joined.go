@@ -97,7 +97,7 @@ func (g *Group) runApart(req *Request) *kv.Draft {
 			all.Add(items.Next())
 		}
 		all.Messages, removed = append(all.Messages, own.Messages...), removed || draft.Removes()
-		draft.Admit()
+		reign.runner.Admit(draft)
 		if g.noteChanges(req, draft); draft.Changes() {
 			g.wake()
 		}

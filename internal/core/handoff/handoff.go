@@ -10,6 +10,7 @@ package handoff
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -39,6 +40,9 @@ const outrunsMax = 2
 
 // A copy that brakes the writes sends so many bytes for each that is written.
 const brakeRatio = 2
+
+// A pause of this length fails no request, and so is better than a brake, under which writers would wait twice as long.
+const shortPause = group.Deadline - 300*time.Millisecond
 
 // The reasons for which a Run ends early.
 var (
@@ -159,7 +163,7 @@ func (m *Mover) deliver(slots *command.Shipment, term uint64, insists bool) erro
 }
 
 // copyAhead sends the slots and then their changes, until few are left. If a round leaves three quarters as many as
-// the one before, the parts grow. If that happens again, the writes are braked.
+// the one before, the parts grow. If that happens again, the writes are braked, or paused if that will be short.
 func (m *Mover) copyAhead() error {
 	m.brakes = m.outruns >= outrunsMax
 	defer func() { m.brakes = false }()
@@ -173,7 +177,17 @@ func (m *Mover) copyAhead() error {
 		}
 		last := changes.Bytes <= int64(m.nextPartBytes())
 		if 4*changes.Bytes > 3*before {
-			m.growth, m.brakes = partGrowth, m.brakes || m.growth > 1 && !last
+			switch {
+			case m.growth == 1 || last:
+				m.growth = partGrowth
+			case changes.Gathered.Seconds()*float64(changes.Bytes) > shortPause.Seconds()*float64(before):
+				m.brakes = true
+			default:
+				if err := m.pause(); err != nil {
+					return err
+				}
+				last = true
+			}
 		}
 		if err := m.send(changes.Export); err != nil || last {
 			return err

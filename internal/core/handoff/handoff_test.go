@@ -356,20 +356,39 @@ func TestACopyThatBarelyGainsOnTheWritesEndsSoon(t *testing.T) {
 	}
 }
 
-func TestClientsDoNotWaitForAWholeCopyIfWritesOutrunIt(t *testing.T) {
-	p, value, partsWhilePaused := newPair(), strings.Repeat("v", 1<<10), 0
+// outrun moves slots that get five writes for each part, if they take them.
+func outrun(t *testing.T, partTime time.Duration) (partsWhilePaused, paces int) {
+	p, value := newPair(), strings.Repeat("v", 1<<10)
 	for i := range 200 {
 		p.giver.do(fmt.Sprint("set seat", i, " ", value))
 	}
 	p.before = func(s command.Step) {
-		if s.Name == command.Part && !p.giver.serves() {
+		if s.Name == command.Pace {
+			paces++
+		}
+		if s.Name != command.Part {
+			return
+		}
+		if p.giver.pass(partTime); !p.giver.serves() {
 			partsWhilePaused++
 		}
-		for i := 0; s.Name == command.Part && p.giver.takesWrites() && i < 5; i++ {
+		for i := 0; p.giver.takesWrites() && i < 5; i++ {
 			p.giver.do(fmt.Sprint("set seat", s.N, ".", i, " ", value))
 		}
 	}
-	if p.move(t); partsWhilePaused > 10 {
+	p.move(t)
+	return partsWhilePaused, paces
+}
+
+// B1370.
+func TestClientsDoNotWaitForAWholeCopyIfWritesOutrunIt(t *testing.T) {
+	if partsWhilePaused, _ := outrun(t, 10*time.Millisecond); partsWhilePaused > 10 {
 		t.Errorf("clients waited for %d parts", partsWhilePaused)
+	}
+}
+
+func TestWritesAreNotBrakedIfAShortPauseWillDo(t *testing.T) {
+	if partsWhilePaused, paces := outrun(t, 2*time.Millisecond); partsWhilePaused > 500 || paces > 0 {
+		t.Errorf("clients waited for %d parts, and were braked for %d", partsWhilePaused, paces)
 	}
 }
