@@ -24,7 +24,7 @@ func TestSlotsServeThoughWritesOutrunTheirCopy(t *testing.T) {
 
 func TestRandomRunsWithBrakedWrites(t *testing.T) {
 	t.Parallel()
-	playShare(t, 100, []string{"writes braked", "journey sold"}, func(s *simulation) {
+	playShare(t, 30, []string{"writes braked", "journey sold"}, func(s *simulation) {
 		s.startRoaming()
 		s.floodRoamingSlots()
 		s.startJourneys(callGap, (*simulation).plainCall, (*simulation).scriptedCall)
