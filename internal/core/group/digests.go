@@ -66,9 +66,10 @@ type digests struct {
 	comparison Comparison
 }
 
-// TickDigests has a leader ask for a digest once in each period, unless that is 0. If it returns a state, the host must end that Hashing.
+// TickDigests has a leader ask for a digest once in each period, and when an odd replica has restarted, unless the period is 0.
+// If it returns a state, the host must end that Hashing.
 func (g *Group) TickDigests(period time.Duration) (toHash *Hashing) {
-	if period > 0 && g.replica.Serving() && !g.slicing() && g.round(g.logTime(), period) > g.round(g.reign.askedAt, period) {
+	if period > 0 && g.replica.Serving() && !g.slicing() && (g.replica.RechecksOdd() || g.round(g.logTime(), period) > g.round(g.reign.askedAt, period)) {
 		g.askForDigest()
 	}
 	if own := g.digests.own; own.at.Index != 0 && g.host.Ticks()%resendDigestTicks == 0 {

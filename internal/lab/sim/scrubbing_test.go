@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestRandomRunsWithScrubbing(t *testing.T) {
@@ -89,6 +90,11 @@ func TestADivergedLeaderGivesWay(t *testing.T) {
 // B1322. A checkpoint saves the wrong state, and leaves no round in the log for the restart to repeat.
 func TestADivergedReplicaIsNotElectedAfterItsRestart(t *testing.T) {
 	t.Parallel()
+	restartDiverged(t, 5*sec)
+	restartDiverged(t, 0) // No leader has had time to tell it again.
+}
+
+func restartDiverged(t *testing.T, leaderDiesAfter time.Duration) {
 	scenario(t, with(five.seeded(1), func(s *settings) { s.logBytes = 1 << 10 }), func(c stage) {
 		c.set(c.n1, "a")
 		c.compareEverySecond()
@@ -103,10 +109,56 @@ func TestADivergedReplicaIsNotElectedAfterItsRestart(t *testing.T) {
 		c.n1.kill()
 		c.n1.start()
 		c.n1.diverged = true
-		c.wait(5 * sec)
+		c.wait(leaderDiesAfter)
 		c.elected(c.n2, c.n3, c.n4, c.n5).kill()
 		c.elected(c.n2, c.n3, c.n4, c.n5)
 		c.n1.stray(kv.Remove, "")
+	})
+}
+
+// markOdd has n2 found to differ, and then puts the next round far off. Its files are sound.
+func (c stage) markOdd() {
+	c.set(c.n1, "a")
+	c.compareEverySecond()
+	c.n2.stray(kv.Put, "x")
+	c.wait(3 * sec)
+	c.compareEvery(time.Hour)
+	c.expectVerdicts(group.Agrees, group.Odd, group.Agrees)
+	for range 3 { // A restart would otherwise repeat the last round.
+		c.wait(sec)
+		c.do(c.n1, counting)
+	}
+}
+
+// leaveN2TheLongestLog kills the leader after a write that n3 lacks.
+func (c stage) leaveN2TheLongestLog() {
+	c.link(c.n1, c.n3).cut = true
+	c.set(c.n1, "b")
+	c.n1.kill()
+}
+
+// B1620.
+func TestAReplicaThatItsRestartHasHealedIsElected(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.markOdd()
+		c.n2.kill()
+		c.n2.start()
+		c.wait(4 * sec)
+		c.leaveN2TheLongestLog()
+		c.elected(c.n2, c.n3)
+	})
+}
+
+func TestAReplicaThatIsHealedWithNoLeaderIsElected(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1620, "serves after 5 s")
+	scenario(t, three, func(c stage) {
+		c.markOdd()
+		c.leaveN2TheLongestLog()
+		c.n2.kill()
+		c.n2.start()
+		c.elected(c.n2, c.n3)
 	})
 }
 
