@@ -65,6 +65,7 @@ What was seen once, and what became of it.
 - **To free 30 MB on five full disks was not enough** beside 200 large writers. Up to 64 MiB that have waited go out as one frame, and the log takes the room first. With more freed they served within 1 s. The manual now says how much.
 - **A node that runs out of files can exit, and blame a sync,** if it cannot open its directory to sync the log's. That is on purpose (`wal.TestNoShortageExcusesTheLogsSync`), and a restart mends it.
 - **A moving slot was twice unserved for over 5 s in the simulator.** That led to [B1580](bugs/1580-a-giver-without-gossip.md) and [B1581](bugs/1581-a-taker-without-gossip.md).
+- **Sidekiq lost 2 of 290 jobs in pauses of 13 and 45 s.** No bug of the store's: Sidekiq leaves a pop at its own timeout, and that pop has taken a job or then takes one. With two or three nodes of three paused, it lost 7 of 704 and 6 of 709 jobs, and logged only timeouts. A Valkey that was paused in the same way lost 19 of 725.
 
 ## Still to be tried
 
@@ -77,6 +78,5 @@ None has a test yet.
 - **57 mutants of the witness and the directory's identity, and 31 of `kv/tree`,** survive the quick tests ([mutants.md](mutants.md#the-log-and-the-disk-again)). Those of the checkpoints were not tried again. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.
 - **A cut during a merge once missed the 5 s on real processes,** but 32 further cuts did not.
-- **Sidekiq lost 2 of 290 jobs** in pauses of 13 and 45 s, in one run. It may have left its pops at its own timeout, while they were in doubt.
 - **Slow readers of writes' replies got a reply of 28 kB refused at a plain address,** which release 1.0 served. It is counted under B104, but is untraced.
 - **B744's script twice had no write acknowledged** on a busy machine, and so could not tell.
