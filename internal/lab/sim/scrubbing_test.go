@@ -8,8 +8,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/wire"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 func TestRandomRunsWithScrubbing(t *testing.T) {
