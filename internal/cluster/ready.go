@@ -69,10 +69,15 @@ func (m *Member) Ready() error {
 	for id, g := range l.Map.Groups {
 		r, c := l.held[placement.GroupID(id)], l.leads[id].Condition
 		had := slices.Contains(g.Former, l.Self)
-		due := !g.Moving() || slices.ContainsFunc(g.Former, namesake) // no ordinary move excuses it
+		succeeds := slices.ContainsFunc(g.Former, namesake)
+		due := !g.Moving() || succeeds // no ordinary move excuses it
 		staying := g.Has(l.Self) && (had || due)
 		switch {
-		case !g.Has(l.Self) && !had, !needed[id]:
+		case !needed[id]:
+		case succeeds && !g.Has(l.Self):
+			return fmt.Errorf("group %d has yet to replace the replica that this node's predecessor had, as it is moving to other nodes; "+
+				"if 'tappet status' shows any of those as down, bring them back or remove them", id)
+		case !g.Has(l.Self) && !had:
 		case r.Waiting != "" && (staying || !c.Commits):
 			return fmt.Errorf("group %d waits %s", id, r.Waiting)
 		case !c.Commits:
