@@ -144,7 +144,7 @@ var plantedBugs = []plantedBug{
 		"core/kv/draft.go", "token[:]); c != nil {", "token[:]); c != nil && !BUG {",
 		"AResendMeetsItsUncommittedRecord", ranTwice},
 	{"a repeat that does not wait for its record",
-		"core/group/write.go", "\tdraft.Admit()\n", "if BUG && req.HasToken() && !draft.Records() { g.answer(req, Done); return }\ndraft.Admit()\n",
+		"core/group/write.go", "\treign.runner.Admit(draft)\n", "if BUG && req.HasToken() && !draft.Records() { g.answer(req, Done); return }\nreign.runner.Admit(draft)\n",
 		"AResendMeetsItsUncommittedRecord", invalid},
 	{"a refusal with no record",
 		"core/command/once.go", "d.Remember(record)", "if !BUG || d.Changes() { d.Remember(record) }",
