@@ -3,6 +3,7 @@ package forward
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,4 +60,25 @@ func TestAPipelineThatIsSlowToSendIsReadInTime(t *testing.T) {
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// Refusing is faster than sending, so the forwarder's input can run out between two commands.
+func TestAPipelineStaysCutShortWhileItsRepliesAreUnread(t *testing.T) {
+	var ranLate atomic.Bool
+	r := newRig(t, func(a attempt) string {
+		ranLate.Store(strings.Contains(a.commands, "late"))
+		time.Sleep(100 * time.Millisecond)
+		return "+OK\r\n"
+	})
+	const slow, writes = 40, 600_000
+	u := r.send(slices.Concat([]string{"CLIENT SETINFO lib-name go-redis(,go1.26)"}, slices.Repeat([]string{"MSET a 1 k 1"}, slow), slices.Repeat([]string{"INCR k"}, writes))...)
+	time.Sleep(3 * time.Second)
+	u.Write([]byte("INCR late\r\n"))
+	time.Sleep(100 * time.Millisecond)
+	u.expect(append(make([]string, 1+slow+writes), "NOTDONE")...)
+	if ranLate.Load() {
+		t.Error("a write ran after the cut")
+	}
+	u.Write([]byte("SET next 1\r\n"))
+	u.expect("OK")
 }

@@ -150,7 +150,7 @@ func (c *conn) ready(is poll.Readiness) {
 func (c *conn) expectInput() {
 	if !c.readable {
 		c.loop.readClock()
-		if !c.midInput() {
+		if !c.midInput() && !c.staysCut() {
 			c.pipelineAt = c.loop.now
 		}
 		c.readable, c.readableAt = true, c.loop.now

@@ -68,6 +68,11 @@ func (c *conn) keepReading() {
 	}
 }
 
+// staysCut reports whether new input belongs to a pipeline that was cut short, even after a pause. Its client begins no other until it has all the replies.
+func (c *conn) staysCut() bool {
+	return (c.head != nil && !c.waits() || len(c.socket.Unsent()) > deferredBytesMax) && c.isCut()
+}
+
 // nextAhead returns the next piece of what was read ahead, if there is need of one.
 func (c *conn) nextAhead() (piece []byte) {
 	if len(c.ahead) > 0 && (len(c.in) < readBytesMax || c.parser.Partial()) {

@@ -24,8 +24,10 @@ These are single runs on three nodes and four cores, with go-redis's timeouts at
 
 **What failed.** To read ahead only once the unread replies had reached their limit was too late, since making 16 MiB of errors took most of the half second that is left.
 With a call for each refusal, the last of 1,570,000 came only 0.4 s before the client's timeout for reading. It now has 1.9 s to spare.
+But the forwarder then caught up with its client, and now and then its input ended between two commands. It took the rest for a new pipeline and began to run that, so about one such pipeline in seven ran again.
+A pipeline now stays cut while it is owed replies, or those wait to be read. The table is from before that change. After it, each of 60 pipelines of 500,000 to 1,070,000 `HINCRBY`s ran once, with three clusters on the four cores.
 
-**Tests.** `forward.TestAHugePipelineThatIsCutShortIsReadToItsEnd` and `TestEachCommandOfALongPipelineThatIsCutShortGetsItsOwnReply`.
+**Tests.** `forward.TestAHugePipelineThatIsCutShortIsReadToItsEnd`, `TestAPipelineStaysCutShortWhileItsRepliesAreUnread` and `TestEachCommandOfALongPipelineThatIsCutShortGetsItsOwnReply`.
 
 **Cost.** A pipeline that has over 32 MiB left at its cut gets `ERR` in place of `NOTDONE`, and loses its connection. A malformed command in a run of overdue ones gets their error.
 
@@ -35,3 +37,5 @@ A client that needs over half a second just to send the rest still times out. On
 The forwarder cannot know how much is to come without reading it. To read it from the start would take memory without bound, and would start the client's timeout for reading,
 which leaves it the same half second to read all the errors. To cut sooner would fail more healthy pipelines, which is [B940](940-a-healthy-pipeline-was-cut-short.md).
 `forward.TestAPipelineThatIsSlowToSendIsReadInTime` is marked.
+
+By reading, a pause between two commands can also still begin a new pipeline if the kernels have room for all the errors so far.
