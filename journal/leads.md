@@ -78,5 +78,4 @@ None has a test yet.
 - **57 mutants of the witness and the directory's identity, and 31 of `kv/tree`,** survive the quick tests ([mutants.md](mutants.md#the-log-and-the-disk-again)). Those of the checkpoints were not tried again. `mutate` has not been run in full since `8d8a9ea`.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.
 - **A cut during a merge once missed the 5 s on real processes,** but 32 further cuts did not.
-- **Slow readers of writes' replies got a reply of 28 kB refused at a plain address,** which release 1.0 served. It is counted under B104, but is untraced.
 - **B744's script twice had no write acknowledged** on a busy machine, and so could not tell.
