@@ -79,7 +79,6 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, waited time.Duration, don
 	defer l.mu.Unlock()
 	w := &setWaiter{versions: map[*tap]uint64{}, deadline: time.Now().Add(setWaitMax), done: done}
 	w.since = time.Now().Add(-waited)
-	everywhere := false
 	for t, n := range subscribers {
 		slot, hasSlot := slotOf(t)
 		if l.topics[t] == 0 && n > 0 {
@@ -96,23 +95,48 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, waited time.Duration, don
 			l.noteEnding(t)
 		}
 		l.note(t, n, slot, hasSlot)
-		taps := []*tap{l.sources[slot].tap}
-		if !hasSlot {
-			taps, everywhere = slices.Collect(maps.Values(l.taps)), everywhere || n > 0
-		} else if n > 0 {
-			w.slots = append(w.slots, slot)
-		}
-		for _, p := range taps {
-			if p != nil {
-				w.versions[p] = p.set(t, n)
-			}
+		l.tell(w, t, n)
+	}
+	l.await(w)
+}
+
+// Drain calls done once all that has been published to some topics has been taken, from their new leaders if the old ones have failed.
+// If one is out of reach, it calls done after setWaitMax, with false. Neither may block.
+func (l *Listener) Drain(topics []resp.Topic, done func(drained bool)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := &setWaiter{versions: map[*tap]uint64{}, deadline: time.Now().Add(setWaitMax)}
+	w.done = func() { done(l.knows(w) && time.Now().Before(w.deadline)) } // After that, a plain address confirms whatever it knows.
+	for _, t := range topics {
+		l.tell(w, t, l.topics[t])
+	}
+	l.await(w)
+}
+
+// tell sends the number of a topic's subscribers to its sources. If there are any, the waiter needs those to be sound.
+func (l *Listener) tell(w *setWaiter, t resp.Topic, subscribers int) {
+	slot, hasSlot := slotOf(t)
+	taps := []*tap{l.sources[slot].tap}
+	if !hasSlot {
+		taps = slices.Collect(maps.Values(l.taps))
+	}
+	for _, p := range taps {
+		if p != nil {
+			w.versions[p] = p.set(t, subscribers)
 		}
 	}
-	if everywhere {
-		w.slots = allSlots()
+	switch {
+	case subscribers == 0 || w.everywhere:
+	case hasSlot:
+		w.slots = append(w.slots, slot)
+	default:
+		w.slots, w.everywhere = allSlots(), true
 	}
+}
+
+func (l *Listener) await(w *setWaiter) {
 	if l.knows(w) && !l.followsAnother(w) {
-		done()
+		w.done()
 	} else {
 		l.waiters = append(l.waiters, w)
 		l.seekSources(slices.Values(w.slots))

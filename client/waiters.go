@@ -19,6 +19,8 @@ type setWaiter struct {
 	done     func()
 	held     []resp.Message // See Listener.hold.
 	catchUp
+
+	everywhere bool // It needs all slots.
 }
 
 // release ends the waits that are over.

@@ -32,12 +32,12 @@ func placeAt(stamp uint64) resp.Place {
 }
 
 // findLeader gives the topic's slot a source, which answers at once.
-func (l listening) findLeader(t resp.Topic, stamp uint64) *tap {
+func (l listening) findLeader(t resp.Topic, stamp uint64, recent ...resp.Message) *tap {
 	slot, _ := slotOf(t)
 	p := &tap{listener: l.Listener, node: new(node), topics: map[resp.Topic]struct{}{}, changes: map[resp.Topic]int{}}
 	l.taps[p.node] = p
 	l.adopt(p, slot, false, nil)
-	l.answer(p, t, stamp)
+	l.answer(p, t, stamp, recent...)
 	return p
 }
 
@@ -200,6 +200,28 @@ func TestASlowSubscriptionCatchesUpThoughItsChannelHasAnother(t *testing.T) {
 		l.Set(map[resp.Topic]int{topicA: 2}, time.Second, func() {})
 		if l.answer(p, topicA, 2); p.repeats[topicA] == 0 {
 			t.Error("it asked for nothing to be repeated")
+		}
+	})
+}
+
+// B1600.
+func TestATopicIsDrainedOnlyOnceItsNewLeaderHasRepeatedItsMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, heard := newListening(t), -1
+		old := l.findLeader(topicA, 1)
+		l.Set(map[resp.Topic]int{topicA: 1}, 0, func() {})
+		l.answer(old, topicA, 1)
+		l.Drain([]resp.Topic{topicA}, func(drained bool) {
+			if drained {
+				heard = len(l.got.messages)
+			}
+		})
+		old.retire()
+		l.release()
+		missed := messageOn(topicA, 2, "sold")
+		missed.Replayed = true
+		if l.findLeader(topicA, 2, missed); heard != 1 {
+			t.Errorf("it was drained after %d messages", heard)
 		}
 	})
 }

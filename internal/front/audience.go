@@ -46,6 +46,7 @@ type topic struct {
 // A Listener subscribes at the leaders for one audience. See client.Listener.
 type Listener interface {
 	Set(subscribers map[resp.Topic]int, waited time.Duration, done func())
+	Drain(topics []resp.Topic, done func(drained bool))
 }
 
 func newAudience() *audience {

@@ -52,15 +52,23 @@ func (c *conn) checkWait() {
 // troubledTicksMax lets waits outlast a short stall.
 const troubledTicksMax = 3
 
-// checkTrouble ends the waits and subscriptions at a plain address that has been unable to serve for some time, so that their clients go elsewhere.
+func (s *Server) isTroubled() bool {
+	if s.isPlain() {
+		return s.config.Plain.Trouble() != ""
+	}
+	member := s.member.Load()
+	return member != nil && member.view().CutOff()
+}
+
+// checkTrouble ends the waits and subscriptions at a node that has been unable to serve for some time, so that their clients go elsewhere.
 func (l *loop) checkTrouble() {
-	if !l.server.isPlain() || l.server.config.Plain.Trouble() == "" {
+	if !l.server.isTroubled() {
 		l.troubledTicks = 0
 	} else if l.troubledTicks++; l.troubledTicks > troubledTicksMax {
 		for c := range l.conns {
-			if c.waits() {
+			if c.waits() && l.server.isPlain() { // At a cluster address, its group ends it.
 				c.cutWait(resp.ErrRecalled)
-			} else if c.isSubscribed() && c.head == nil && !c.hasBacklog() { // It first gets what it is owed.
+			} else if c.isSubscribed() && c.subscriber.audience != l.hub && c.head == nil && !c.hasBacklog() { // It first gets what it is owed.
 				c.close()
 			}
 		}

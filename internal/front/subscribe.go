@@ -192,7 +192,9 @@ func (c *conn) listen(args [][]byte) error {
 	}
 	changed := map[resp.Topic]int{}
 	for t, n := range counts {
-		s.set(t, n, changed)
+		if s.set(t, n, changed); n > 0 {
+			changed[t] = s.audience.count(t, 0) // A forwarder that drains a topic repeats its number, and waits for the leader to confirm that.
+		}
 	}
 	c.confirm(changed, c.loop.appendClaim(nil))
 	return nil
@@ -311,8 +313,39 @@ func (c *conn) confirm(changed map[resp.Topic]int, replies []byte) {
 	if c.route != 0 {
 		c.route, s.publishedBy = 0, c.servedAt
 	}
-	c.loop.readClock()
-	a.listener.Set(changed, c.loop.now-max(k.arrived, s.publishedBy), func() { c.loop.soon(finish) })
+	c.hearOut(changed, func() {
+		for t := range changed {
+			changed[t] = a.count(t, 0) // Others may have come or gone meanwhile.
+		}
+		c.loop.readClock()
+		a.listener.Set(changed, c.loop.now-max(k.arrived, s.publishedBy), func() { c.loop.soon(finish) })
+	})
+}
+
+// hearOut keeps a connection counted in those of the topics that it is leaving, until it has had all that was published before it asked.
+func (c *conn) hearOut(changed map[resp.Topic]int, then func()) {
+	s, a := c.subscriber, c.subscriber.audience
+	var leaving []resp.Topic
+	for t := range changed {
+		if s.topics[t] == 0 && !s.listens { // A forwarder has drained them itself.
+			leaving = append(leaving, t)
+			a.count(t, 1)
+		}
+	}
+	if leaving == nil {
+		then()
+		return
+	}
+	a.listener.Drain(leaving, func(drained bool) {
+		c.loop.soon(func() {
+			for _, t := range leaving {
+				a.count(t, -1)
+			}
+			if then(); !drained && c.phase == serving {
+				c.dropSubscriber(mayHaveMissed)
+			}
+		})
+	})
 }
 
 // unsubscribeAll ends the connection's subscriptions, and does not tell the client.

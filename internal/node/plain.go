@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/clusterid"
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/forward"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/tcp"
@@ -34,8 +32,7 @@ func (n *node) plainTrouble() string {
 	if n.loop.Load() == nil {
 		return "CLUSTERDOWN this node is starting, or belongs to no cluster yet; try another node"
 	}
-	view := n.member.View()
-	if !slices.ContainsFunc(view.Map.Groups, func(g placement.Group) bool { return view.MajorityUp(g.Members) }) {
+	if n.member.View().CutOff() {
 		return "CLUSTERDOWN this node is cut off from the majority; try another node"
 	}
 	return ""

@@ -8,4 +8,4 @@
 
 **Test.** `publishing.TestASubscriberIsSentAwayFromANodeThatStaysInAMinority`.
 
-**Cost.** They are closed in an outage of the whole cluster too. At a proxy or a cluster address they still wait, and get what they have missed or are closed once a leader is in reach.
+**Cost.** They are closed in an outage of the whole cluster too. At a proxy they still wait, and get what they have missed or are closed once a leader is in reach. The cluster address is [B1601](1601-a-minority-kept-direct-subscribers.md).

@@ -241,8 +241,21 @@ func TestSubscriptionsOutlastADetour(t *testing.T) {
 func TestASubscriberIsSentAwayFromANodeThatStaysInAMinority(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, lab.Config{Nodes: 3})
-	sub := connect(t, s.Nodes[0].Plain).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	plain := connect(t, s.Nodes[0].Plain).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	direct := connect(t, s.Nodes[0].Addr).send("SUBSCRIBE sales").expect("subscribe sales 1") // B1601.
 	s.Nodes[1].Kill()
 	s.Nodes[2].Kill()
-	sub.expectClosed()
+	plain.expectClosed()
+	direct.expectClosed()
+}
+
+// B1600. The proxy cannot tell this from a cut, beyond which others go on publishing.
+func TestASubscriberThatLeavesWhileNoLeaderAnswersIsClosed(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{Nodes: 3})
+	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	for _, n := range s.Nodes {
+		n.Kill()
+	}
+	sub.send("UNSUBSCRIBE sales").expectClosed()
 }
