@@ -19,6 +19,7 @@ const (
 type recentMessages struct {
 	messages []recentMessage // The oldest is first.
 	bytes    int
+	dropped  droppedChannels
 }
 
 type recentMessage struct {
@@ -88,11 +89,13 @@ func (l *loop) trimRecent() {
 		s := l.coverage.of(r.messages[0].Slot)
 		s.lack(r.messages[0].place)
 		s.trimmed = r.messages[0].at
+		r.dropped.note(r.messages[0].Channel, s.trimmed)
 		r.bytes -= r.messages[0].bytes()
 		r.messages[0], r.messages = recentMessage{}, r.messages[1:]
 	}
 	if len(r.messages) == 0 {
 		r.messages = nil
+		r.dropped.forget()
 	}
 }
 
@@ -103,7 +106,8 @@ func (c *conn) appendRepeats(b []byte, ages map[resp.Topic]time.Duration) []byte
 	var ageMax time.Duration
 	for t, age := range ages {
 		ageMax = max(ageMax, age)
-		if at := l.coverage.of(placement.Slot([]byte(t.Name))).trimmed; t.Kind != resp.Pattern && at > 0 && l.now-at <= age {
+		at := min(l.coverage.of(placement.Slot([]byte(t.Name))).trimmed, l.recent.dropped.latest(t.Name))
+		if t.Kind != resp.Pattern && at > 0 && l.now-at <= age {
 			b = resp.Exact.AppendMessage(b, resp.Message{Topic: t, Channel: t.Name, Replayed: true, Age: l.now - at})
 		}
 	}

@@ -67,3 +67,35 @@ func TestAHubSaysThatItCannotRepeatAll(t *testing.T) {
 		t.Fatalf("it began with message %d", first.Place.Stamp)
 	}
 }
+
+// B1615.
+func TestAHubLacksNothingOfAQuietChannelInABusySlot(t *testing.T) {
+	r := newRig(t, Config{})
+	u := r.dial()
+	u.listen("0", "sales", "1", "0", "{sales}:quiet", "1")
+	for stamp := range time.Duration(9) {
+		r.announceSale(1+stamp, 1<<20)
+		_, err := u.Replies.Read()
+		must(t, err)
+	}
+	if got := u.listen(resp.Repeat, "0", "{sales}:quiet", fmt.Sprint(int64(time.Minute))); len(got) > 0 && got[0].Replayed {
+		t.Fatal("it said that it cannot repeat all")
+	}
+}
+
+func TestNoDroppedMessageIsForgottenWithItsChannel(t *testing.T) {
+	var d droppedChannels
+	const last = 5 * droppedChannelsMax / 2
+	for at := time.Duration(1); at <= last; at++ {
+		d.note([]byte(at.String()), at)
+	}
+	for range 2 {
+		for at := time.Duration(1); at <= last; at++ {
+			if got := d.latest(at.String()); got < at {
+				t.Fatalf("the message of %v is dated %v", at, got)
+			}
+		}
+		d.forget()
+		d.note(nil, last)
+	}
+}
