@@ -11,5 +11,6 @@ This bug is open. A fix was made, and undone.
 **Why it was undone (B1475).** A leader cannot tell that publisher's messages from others'. A model that tested it had twelve clients publish through one proxy, with syncs of 300 ms. The subscriber was closed 10 to 19 times in 25 s, and missed up to 85 messages of 229, though none was out of order.
 
 **What else would do.** To answer the script with `UNCERTAIN` keeps the order as promised, but throws away the reply of a script that has committed, which may hold a popped item. We judged that worse too.
+To hold the reply back would pass the client's timeout, so that it runs the script again. Those are all the choices that a forwarder has. A cure needs the channel's group to hear of the message before the script commits, as a lender does, and then no such script could run while that group is down.
 
 **Test.** `open.TestDispatchedMessageIsOvertaken`, marked as expected to fail.

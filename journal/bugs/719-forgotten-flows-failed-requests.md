@@ -10,4 +10,7 @@
 
 **Cost.** There is one `PING` in the same packet as the first call after a pause.
 
-**What is left.** This bug is open. On a busy machine, the script still fails 1 to 3 writes of 480, in four runs of four. The cause is untraced, and `open.TestForgottenFlowsFailRequests` is marked.
+**A false alarm.** The script went on failing 1 to 3 writes of 480 now and then, and we listed the bug as open again. Its firewall dropped every packet from the old ports, at every node.
+But the kernel may give a new connection to one node the port of an old one to another, so the firewall also refused some new connections. In 12 runs with a counter, both failures had two dropped `SYN`s, and none of the eight runs without any failed.
+The copy that `open.TestForgottenFlowsFailRequests` plays drops only each node's own flows. It passed 24 runs of 24, and release 1.0 failed 41 and 48 writes in two.
+One earlier run of the old script failed 40 writes at once on a crowded machine. We suspect a stalled disk, but did not trace it.

@@ -25,6 +25,5 @@ func TestProxyMemory(t *testing.T) {
 
 func TestForgottenFlowsFailRequests(t *testing.T) {
 	begin(t)
-	known.Sometimes(t, 719, showed)
 	play(t, "forgotten-flows-fail-requests")
 }
