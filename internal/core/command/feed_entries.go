@@ -20,7 +20,7 @@ var (
 // Reap removes about so many keys whose expiry is owed, and reports them to their feeds. Unless the batch is full, none are left.
 func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
-	c.Tx, c.draft, c.work, c.clearing, c.halt, c.lackedTime = d.Tx(0), d, work{}, clearing{}, OK, false
+	c.Tx, c.draft, c.Batch, c.work, c.clearing, c.halt, c.lackedTime = d.Tx(0), d, nil, work{}, clearing{}, OK, false
 	start := c.Savepoint()
 	c.TakeEffort(1)
 	full = d.Reap(keysMax)
@@ -68,6 +68,9 @@ func (c *Call) report(f kv.Feed, edits []kv.Edit) {
 	concerns := func(e kv.Edit) bool { return (e.Old.Present || e.New.Present) && f.Covers(e.Key) }
 	next := slices.IndexFunc(edits, concerns)
 	if next < 0 {
+		return
+	}
+	if c.followEarlierLoans(f); c.halt != OK {
 		return
 	}
 	c.watched.forget(c.Slot(), f.Stream) // After a letter, nothing else would.

@@ -74,6 +74,7 @@ func (l *Lock) Admits(waiter Age) bool { return waiter < l.age }
 // A loan locks some keys until their home says what has become of them. It never times out.
 type loan struct {
 	Lock
+	fresh    Lock // This ends with the loan, or after GiveWayMax. Like a gate, it is older than any batch.
 	attempt  Attempt
 	stamp    time.Duration
 	keys     []lentKey
@@ -146,6 +147,7 @@ func (ls *loans) add(l *loan) {
 
 func (ls *loans) end(l *loan, now time.Duration) {
 	l.endedAt, ls.reserved, ls.returning = now, ls.reserved-l.reserved, ls.returning+1
+	l.fresh.endedAt = now
 	delete(ls.open, l.attempt)
 	ls.unlocked = true
 }
@@ -198,6 +200,9 @@ func (x *Runner) Tick(group placement.GroupID, now time.Duration) (overdue []*Le
 		c.peeked.recent, c.peeked.older = nil, nil
 	}
 	for _, l := range c.loans.all {
+		if !l.fresh.Ended() && l.stamp+GiveWayMax <= now {
+			l.fresh.endedAt, c.loans.unlocked = now, true
+		}
 		if !l.Ended() && l.askAt <= now {
 			l.askAt = now + overdueAfter
 			overdue = append(overdue, &Letter{Kind: Overdue, From: group, To: l.attempt.Home, Attempt: l.attempt})

@@ -34,7 +34,7 @@ func (g *Group) decide(req *Request) {
 		return
 	}
 	draft := reign.overlay.Draft(g.logTime())
-	req.GivesWay = g.givesWay(req)
+	req.GivesWay, req.SinceArrival = g.givesWay(req), g.host.Now()-req.submitted()
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	req.Took = reign.runner.Took()
 	if reign.runner.NeedsSlices() && req.maySlice() && !req.Reply.Err.Postpones() {
