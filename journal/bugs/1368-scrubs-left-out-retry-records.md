@@ -7,8 +7,9 @@
 **Cause.** Records were left out of the hash, because those from snapshots before release 1.0 differ between replicas.
 
 **Fix.** From format level 11, a leader asks for them to be hashed too, once it has led for longer than any record lives.
-The times of spent tokens stay out. After an upgrade from such a snapshot they can differ for good, and a false alarm would take a sound node's leaderships away.
 
-**Test.** `group.TestADigestCoversRetryRecordsOnceAllAreTheLeadersOwn`.
+**What is left.** The times of spent tokens stay out. After an upgrade from such a snapshot they can differ for good, and a false alarm would take a sound node's leaderships away.
+
+**Tests.** `group.TestADigestCoversRetryRecordsOnceAllAreTheLeadersOwn`. `TestADigestCoversTheTimesOfSpentTokens` is marked.
 
 **Cost.** A scrub also hashes up to a minute's records.
