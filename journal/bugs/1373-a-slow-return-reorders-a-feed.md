@@ -23,3 +23,4 @@ To give the entry its place when the loan is made would be wrong the other way r
 **Tests.** `group.TestAWriteWaitsToFollowAnEarlierLoanInItsFeed` failed before the fix. `TestAFeedsWritesWaitForNoLoanThatIsStuckOrLater` guards the limits, and `TestAFeedKeepsItsOrderThroughASlowReturn` is marked.
 
 **Cost.** While one of a feed's keys is lent, a write to another waits for up to two commits and a round trip between the groups. One that had borrowed keys borrows them again. Keys without feeds pay nothing.
+On three real processes with syncs of 3 ms, 16 clients sold single seats and 16 sold journeys, on four trains with feeds. In one run each on busy cores, the median sale went from 12 to 26 ms, and the median journey from 37 to 49 ms. Nothing failed.
