@@ -85,10 +85,13 @@ func (call *Call) takeReply(r *reply) error {
 	return err
 }
 
+var errResendRefused = errors.New("the token was refused when it was sent again")
+
 // tokenRefused acts on an error about a batch's token, and reports whether it was one.
 func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 	code, detail, _ := strings.Cut(string(cause), " ")
-	if strings.HasPrefix(detail, "this token is ") && !call.hasOwnToken() { // It is too old or too new, and this client dated it.
+	misdated := strings.HasPrefix(detail, "this token is ") && !call.hasOwnToken() // It is too old or too new, and this client dated it.
+	if misdated {
 		c.routes.knownTime.Store(nil)
 	}
 	switch {
@@ -96,7 +99,9 @@ func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
 		return false
 	case call.maybe && !call.hasOwnToken() && call.Batch != nil && call.Batch.Stays != nil && strings.HasPrefix(detail, "this token is too old"):
 		c.voidToken(call, cause)
-	case call.maybe || call.hasOwnToken(): // Every later attempt would get the same error.
+	case call.maybe && call.hasOwnToken() && call.Batch.First: // Its sender would take the error for that of the token's only attempt.
+		c.fail(call, errResendRefused)
+	case call.maybe || !misdated: // Every later attempt would get the same error.
 		call.maybe = call.maybe || code == "UNCERTAIN"
 		c.fail(call, cause)
 	default: // It was the token's only attempt, so its time was wrong. A later one will know the time better.
