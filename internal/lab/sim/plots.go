@@ -160,7 +160,7 @@ func (s *simulation) turnTables(g int) {
 		empty = append(empty, mover)
 	}
 	for _, m := range ahead[1:] {
-		if len(empty) == 0 && s.chance(0.5) && s.forgetOpenly(m) {
+		if len(empty) < max(1, len(behind)) && s.chance(0.5) && s.forgetOpenly(m) {
 			empty = append(empty, m)
 		}
 	}
