@@ -163,7 +163,7 @@ func (m *Mover) deliver(slots *command.Shipment, term uint64, insists bool) erro
 }
 
 // copyAhead sends the slots and then their changes, until few are left. If a round leaves three quarters as many as
-// the one before, the parts grow. If that happens again, the writes are braked, or paused if that will be short.
+// the one before, the parts grow. If that happens again or could not help, the writes are braked, or paused if that will be short.
 func (m *Mover) copyAhead() error {
 	m.brakes = m.outruns >= outrunsMax
 	defer func() { m.brakes = false }()
@@ -177,11 +177,13 @@ func (m *Mover) copyAhead() error {
 		}
 		last := changes.Bytes <= int64(m.nextPartBytes())
 		if 4*changes.Bytes > 3*before {
+			long := changes.Gathered.Seconds()*float64(changes.Bytes)*float64(m.growth) > shortPause.Seconds()*float64(partGrowth*before) // even in large parts
+			hopeless := long && before > 0 && changes.Bytes > partGrowth*before
 			switch {
-			case m.growth == 1 || last:
+			case m.growth == 1 && !hopeless || last:
 				m.growth = partGrowth
-			case changes.Gathered.Seconds()*float64(changes.Bytes) > shortPause.Seconds()*float64(before):
-				m.brakes = true
+			case long:
+				m.growth, m.brakes = partGrowth, true
 			default:
 				if err := m.pause(); err != nil {
 					return err
