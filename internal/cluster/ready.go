@@ -48,6 +48,8 @@ func (m *Member) Conditions() []group.Condition {
 	return conditions
 }
 
+const movesAway = "is moving to other nodes; if 'tappet status' shows any of those as down, bring them back or remove them"
+
 // Ready returns nil if each of the node's groups can commit, and can count
 // on this node to do so. Otherwise it says what is missing.
 func (m *Member) Ready() error {
@@ -75,8 +77,7 @@ func (m *Member) Ready() error {
 		switch {
 		case !needed[id]:
 		case succeeds && !g.Has(l.Self):
-			return fmt.Errorf("group %d has yet to replace the replica that this node's predecessor had, as it is moving to other nodes; "+
-				"if 'tappet status' shows any of those as down, bring them back or remove them", id)
+			return fmt.Errorf("group %d has yet to replace the replica that this node's predecessor had, as it %s", id, movesAway)
 		case !g.Has(l.Self) && !had:
 		case r.Waiting != "" && (staying || !c.Commits):
 			return fmt.Errorf("group %d waits %s", id, r.Waiting)
@@ -86,6 +87,8 @@ func (m *Member) Ready() error {
 			return errors.New("the cluster is being restored, and serves once 'tappet restore' or 'tappet recover --backup' has finished")
 		case c.KeysStuck:
 			return fmt.Errorf("group %d cannot serve some keys, which it has lent or is handing to a group that does not answer", id)
+		case had && !staying && slices.Contains(c.Lacks, l.Self):
+			return fmt.Errorf("group %d cannot count on this node, and %s", id, movesAway)
 		case !staying:
 		case !r.Voting || slices.Contains(c.Lacks, l.Self):
 			return fmt.Errorf("group %d cannot count on this node, which is behind, out of touch, or has a full or stalled disk", id)

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,5 +23,23 @@ func TestNotReadyWhileAMovingGroupStillHasThePredecessor(t *testing.T) {
 	next.Groups[3].Former = nil
 	if err := m.Ready(); err != nil {
 		t.Errorf("after the move, readiness is %v", err)
+	}
+}
+
+// B1623.
+func TestNotReadyWhileAGroupThatIsLeavingLacksThisVoter(t *testing.T) {
+	m := leadingAll(t, false)
+	next := m.View().Map.Next()
+	_ = next.Add(placement.Node{Name: "n6"})
+	next.Replace(m.admission.Self, 6)
+	m.view.Store(placement.NewView(next, m.admission.Self))
+	if err := m.Ready(); err != nil {
+		t.Errorf("while it is counted on, readiness is %v", err)
+	}
+	claims := slices.Clone(m.gossip.News().Reports[m.admission.Self].Leads)
+	claims[3].Lacks = []placement.NodeID{m.admission.Self}
+	m.gossip.Report(claims)
+	if err := m.Ready(); !strings.Contains(fmt.Sprint(err), "group 3 cannot count on this node") {
+		t.Errorf("while it is not, readiness is %v", err)
 	}
 }
