@@ -154,3 +154,25 @@ func TestAFlushDoesNotGoFromGroupToGroup(t *testing.T) {
 		t.Fatalf("only %d ranges were flushed", n)
 	}
 }
+
+// The flush begins with two halves, but all slots except the first have since gone to the second half's group.
+func TestAFlushEmptiesNoSlotTwiceAfterSlotsHaveMoved(t *testing.T) {
+	t.Parallel()
+	var refused atomic.Bool
+	var flushedToEnd atomic.Int64
+	r := newRig(t, func(a attempt) string {
+		switch {
+		case a.commands == "COUNTKEYS":
+			return "*2\r\n:0\r\n:0\r\n"
+		case strings.Contains(a.commands, "8191") && !refused.Swap(true):
+			return "-" + command.RunDivided.String() + "\r\n"
+		}
+		flushedToEnd.Add(int64(strings.Count(a.commands, "16383")))
+		return "+OK\r\n"
+	})
+	r.splits.Store(1)
+	r.send("FLUSHDB").expect("OK")
+	if n := flushedToEnd.Load(); n != 1 || !refused.Load() {
+		t.Fatalf("the last slot was emptied %d times; a run was refused: %v", n, refused.Load())
+	}
+}

@@ -57,15 +57,18 @@ func sideBySide(parts int, flush func(part int) error) error {
 	return running.Wait()
 }
 
-// flushInSteps finds the ranges as it goes.
-func flushInSteps(space keyspace, from, last uint16) (err error) {
+// flushInSteps finds the ranges as it goes. One may have grown past last, into slots that another part of the flush empties.
+func (c clusterKeys) flushInSteps(from, last uint16) (err error) {
 	for err == nil && from <= last {
-		_, from, err = space.flush(from)
+		_, from, err = c.flushUpTo(from, last)
 	}
 	return err
 }
 
-func (l localKeys) flushWhole() error { return flushInSteps(l, 0, placement.Slots-1) }
+func (l localKeys) flushWhole() error {
+	_, err := tally(keyspace.flush).sum(l)
+	return err
+}
 
 func (c clusterKeys) flushWhole() error {
 	ranges, err := c.ranges()
@@ -73,14 +76,14 @@ func (c clusterKeys) flushWhole() error {
 		return err
 	}
 	if len(ranges) < 2 {
-		return flushInSteps(c, 0, placement.Slots-1)
+		return c.flushInSteps(0, placement.Slots-1)
 	}
 	return sideBySide(len(ranges), func(i int) error {
 		_, next, err := c.flushRun(ranges[i].First, ranges[i].Last+1)
 		if err != nil {
 			return err
 		}
-		return flushInSteps(c, next, ranges[i].Last)
+		return c.flushInSteps(next, ranges[i].Last)
 	})
 }
 

@@ -71,11 +71,15 @@ func (c clusterKeys) count(from uint16) (keys int64, next uint16, err error) {
 
 // flush goes as a batch, so that it has a token. Otherwise a late attempt could delete what was written after the reply.
 func (c clusterKeys) flush(from uint16) (keys int64, next uint16, err error) {
+	return c.flushUpTo(from, placement.Slots-1)
+}
+
+func (c clusterKeys) flushUpTo(from, limit uint16) (keys int64, next uint16, err error) {
 	_, next, err = c.count(from)
 	if err != nil {
 		return 0, 0, err
 	}
-	return c.flushRun(from, next)
+	return c.flushRun(from, min(next, limit+1))
 }
 
 // flushRun makes do with the first slot if the others are no longer all in its group.
