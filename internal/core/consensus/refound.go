@@ -17,11 +17,12 @@ type Survivor struct {
 	End      Position          `json:"end"` // of its log
 	Config   membership.Config `json:"config"`
 	Standing recovery.Standing `json:"standing,omitempty"`
+	Odd      []membership.ID   `json:"odd,omitempty"` // see SetOdd
 }
 
 // Survivor describes the replica.
 func (r *Replica) Survivor() Survivor {
-	return Survivor{r.id, r.term, r.log.last(), r.config, r.standing}
+	return Survivor{r.id, r.term, r.log.last(), r.config, r.standing, slices.Clone(r.odd)}
 }
 
 // HasLog reports whether the replica has ever been given anything.

@@ -87,8 +87,8 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 func (p *Plan) checkSources() error {
 	for _, g := range p.loss.Groups {
 		source := p.survey.source(g)
-		isSound := func(r group.Survivor) bool { return r.Replica.HasLog() && r.Compared.Verdict != group.Odd }
-		if g != placement.Meta && source.Compared.Verdict == group.Odd && slices.ContainsFunc(p.survey.replicas[g], isSound) {
+		isSound := func(r group.Survivor) bool { return r.Replica.HasLog() && !p.survey.isOdd(g, r) }
+		if g != placement.Meta && p.survey.isOdd(g, source) && slices.ContainsFunc(p.survey.replicas[g], isSound) {
 			return fmt.Errorf("group %d would go on from the log of %s, whose data is known to differ from what most replicas held; "+
 				"stop that node, and keep its directory", g, p.survey.newest.Node(source.Replica.ID.Node()).Name)
 		}
@@ -340,7 +340,7 @@ func (p *Plan) Print(out io.Writer) {
 		default:
 			fmt.Fprintf(out, "Group %d (slots %s) goes on from the log of %s, which has %d keys and ends at entry %d.\n",
 				g, list(kept), s.newest.Node(source.Replica.ID.Node()).Name, s.inventories[g].Keys, source.Replica.End.Index)
-			if source.Compared.Verdict == group.Odd {
+			if s.isOdd(g, source) {
 				fmt.Fprintln(out, "That node's data is known to differ from what most replicas held. To go by a backup instead, stop it.")
 			}
 			if filled != nil {

@@ -343,3 +343,27 @@ func TestNoGroupIsFoundedOnAStateThatIsKnownToDifferIfAnotherSurvives(t *testing
 		t.Error("the wrong state would replace the sound one")
 	}
 }
+
+func TestAnotherSurvivorRemembersThatTheSourceDiffers(t *testing.T) {
+	s := newScene()
+	s.survives(taker, &kv.Tenure{})
+	sound := s.replicas[taker][0]
+	sound.Replica.ID, sound.Replica.Odd = membership.Founder(2), []membership.ID{membership.Founder(1)}
+	s.replicas[taker] = append(s.replicas[taker], sound)
+	if p := (&Plan{survey: s.survey, loss: placement.Loss{Groups: []placement.GroupID{taker}}}); p.checkSources() == nil {
+		t.Error("the wrong state would replace the sound one")
+	}
+}
+
+func TestARecoveryOutranksEarlierOnesWhoseTermsAreForgotten(t *testing.T) {
+	const elections = 1000
+	s := newScene()
+	var reached uint64
+	for lost := range placement.NodeID(40) {
+		s.newest.Lost = append(s.newest.Lost, lost)
+		if term := s.termAfter(0); term <= reached {
+			t.Fatalf("recovery %d takes term %d, after the group had reached %d", lost+1, term, reached)
+		}
+		reached = s.termAfter(reached) + elections
+	}
+}

@@ -25,6 +25,8 @@ const (
 	refoundedAtOnce = 3                // A source holds a second copy of each.
 	// termsSkipped is far more than the elections that lost nodes could have held unseen, so the new history outranks all of theirs (F3).
 	termsSkipped = 1 << 16
+	// termsPerLoss is a multiple of what command.RankedCopy keeps of a term, so skipping them does not reorder a handoff's copies.
+	termsPerLoss = 1 << 20
 )
 
 // Run carries the plan out, and returns once the groups serve. If it fails, a new plan goes on from there.
@@ -79,7 +81,7 @@ func (p *Plan) refound(ctx context.Context) error {
 			if err := p.checkSameSlots(ctx, s, g); err != nil {
 				return err
 			}
-			term := max(p.survey.heard.Groups[g].Term, s.source(g).Replica.Term) + termsSkipped
+			term := s.termAfter(max(p.survey.heard.Groups[g].Term, s.source(g).Replica.Term))
 			order := refounding{rules: ourRules, Refounding: consensus.Refound(g, s.newest.Groups[g], s.survivors(g), term), Fitting: p.fitting(g), Map: encoded, Now: s.now()}
 			order.Addressee = cluster.Addressee{Cluster: s.newest.Cluster, Node: order.Source.Node()}
 			return patient.Call(ctx, s.addrOf(order.Node), "refound", order, nil)
@@ -101,6 +103,13 @@ func (p *Plan) refound(ctx context.Context) error {
 		return nil
 	})
 	return err
+}
+
+// termAfter returns a term above all of a group's earlier ones, given the highest that is known (F3). Gossip forgets terms when every node restarts.
+// But the map keeps its list of lost nodes, which grows before a group is founded yet again.
+func (s *survey) termAfter(known uint64) uint64 {
+	term := known + termsSkipped
+	return max(term, uint64(len(s.newest.Lost))*termsPerLoss+term%termsPerLoss)
 }
 
 // tokensAhead returns how long it is until no token that the lost nodes may have run is dated in the future, where F8 would miss it.
