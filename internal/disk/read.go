@@ -69,10 +69,15 @@ func (d *Disk) findNote(id string, witnessDirs []string) (found wal.Mark, _ erro
 
 // StateAtEnd returns a replica's snapshot with all of its log applied, committed or not.
 func (s *Stopped) StateAtEnd(replica *consensus.Stored) (*kv.State, error) {
+	replica.CommitAll()
+	return s.CommittedState(replica)
+}
+
+// CommittedState returns the replica's snapshot with the committed entries applied.
+func (s *Stopped) CommittedState(replica *consensus.Stored) (*kv.State, error) {
 	state, err := s.disk.loadSnapshot(replica)
 	if err != nil {
 		return nil, err
 	}
-	replica.CommitAll()
 	return group.Load(replica, state).State, nil
 }

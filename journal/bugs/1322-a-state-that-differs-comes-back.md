@@ -10,4 +10,4 @@
 
 **Tests:** `sim.TestADivergedReplicaIsNotElectedAfterItsRestart` and `rescue.TestNoGroupIsFoundedOnAStateThatIsKnownToDifferIfAnotherSurvives`.
 
-**Cost.** A replica that its restart has healed may not lead until the next round either ([B1620](1620-a-healed-replica-gets-no-vote.md)). Verdicts are still not stored, so if a majority restarts, the difference is unknown again until that round.
+**Cost.** A replica that its restart has healed may not lead until the next round either ([B1620](1620-a-healed-replica-gets-no-vote.md)). Verdicts are still not stored, so if a majority restarts, the difference is unknown again until that round ([B1564](1564-a-difference-is-forgotten.md)).

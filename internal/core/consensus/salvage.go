@@ -64,6 +64,15 @@ func votersAfter(before membership.Config, change *pb.ConfChangeV2) membership.C
 // A replica on which this was called must never run.
 func (s *Stored) CommitAll() { s.commit = s.log.last().Index }
 
+// CommitTo is like CommitAll, but stops at a position. It reports false if the log lacks that, or its snapshot is past it.
+func (s *Stored) CommitTo(at Position) bool {
+	if at.Index < s.log.base.Index || at.Index > s.log.last().Index || s.log.termAt(at.Index) != at.Term {
+		return false
+	}
+	s.commit = at.Index
+	return true
+}
+
 // Behind reports whether the other has the newer log, as in an election (S1).
 func (r Remains) Behind(other Remains) bool { return r.End.behind(other.End) }
 

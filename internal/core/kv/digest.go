@@ -26,9 +26,12 @@ func AsksForDigest(entry []byte) bool {
 
 // Compared returns the snapshot that must be the same on every replica, for the entry that has asked. It leaves out the times of spent tokens.
 // A snapshot from before release 1.0 has those in another form, so they may depend for good on when each replica took its last such one.
-func (f *Frozen) Compared(entry []byte) io.WriterTo {
+func (f *Frozen) Compared(entry []byte) io.WriterTo { return f.Comparable(entry[2] == withRecords) }
+
+// Comparable is like Compared, with or without the retry records.
+func (f *Frozen) Comparable(records bool) io.WriterTo {
 	rest := *f
-	if rest.ran = (tokenTimes{}); entry[2] != withRecords {
+	if rest.ran = (tokenTimes{}); !records {
 		rest.retries = nil
 	}
 	return &rest

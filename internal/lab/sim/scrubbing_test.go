@@ -94,7 +94,8 @@ func TestADivergedReplicaIsNotElectedAfterItsRestart(t *testing.T) {
 	restartDiverged(t, 0) // No leader has had time to tell it again.
 }
 
-func restartDiverged(t *testing.T, leaderDiesAfter time.Duration) {
+// withSavedDifference goes on from where n1 has been found to differ, and has saved that state.
+func withSavedDifference(t *testing.T, then func(stage)) {
 	scenario(t, with(five.seeded(1), func(s *settings) { s.logBytes = 1 << 10 }), func(c stage) {
 		c.set(c.n1, "a")
 		c.compareEverySecond()
@@ -106,6 +107,32 @@ func restartDiverged(t *testing.T, leaderDiesAfter time.Duration) {
 			c.do(c.elected(c.n2, c.n3, c.n4, c.n5), counting)
 		}
 		c.wait(sec)
+		then(c)
+	})
+}
+
+// A recovery would then found the group on n1's state.
+func TestADifferenceIsKnownAfterEverySurvivorHasRestarted(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1564, `no survivor knows`)
+	withSavedDifference(t, func(c stage) {
+		c.n1.kill()
+		c.n2.kill()
+		c.n3.kill()
+		c.n4.kill()
+		c.n5.kill()
+		c.n1.start()
+		c.n1.diverged = true
+		c.n2.start()
+		c.wait(10 * sec)
+		if !c.status(c.n1).Compared.Verdict.Differs() {
+			t.Fatal("no survivor knows that the states differ")
+		}
+	})
+}
+
+func restartDiverged(t *testing.T, leaderDiesAfter time.Duration) {
+	withSavedDifference(t, func(c stage) {
 		c.n1.kill()
 		c.n1.start()
 		c.n1.diverged = true

@@ -1,7 +1,7 @@
 // Package salvage makes a backup from the directories of stopped nodes, and changes none of them.
 // It is how a whole cluster moves to new machines, where copies of its directories would never count.
 //
-// It reads each directory's log twice, first to choose each group's replica and then to save it,
+// It reads each directory's log three times, to choose each group's replica, to compare it with the others and to save it,
 // so that it holds only one node's log in memory however large the cluster is.
 package salvage
 
@@ -24,6 +24,9 @@ import (
 // ErrTooFew means that the directories may lack acknowledged writes.
 var ErrTooFew = errors.New("acknowledged writes may be missing")
 
+// loadedAtOnce bounds the groups in memory, each of which takes twice its data.
+var loadedAtOnce = min(runtime.GOMAXPROCS(0), 4)
+
 // Options say how to salvage.
 type Options struct {
 	WitnessDirs []string // where the nodes' witnesses may be, beside the default place
@@ -45,6 +48,9 @@ func Salvage(ctx context.Context, nodeDirs []string, backupDir string, o Options
 		return nil, err
 	}
 	if _, err := s.verdict(); err != nil {
+		return nil, err
+	}
+	if err := s.compareAll(ctx); err != nil {
 		return nil, err
 	}
 	m := &backup.Manifest{Level: s.layout.Level, Cluster: s.dirs[0].Cluster, Started: started, Groups: len(s.groups), Salvaged: true}
@@ -82,7 +88,7 @@ func (s *survey) saveFrom(ctx context.Context, dir *directory, w *backup.Writer)
 		stored[replica.Group] = replica
 	}
 	savers, ctx := errgroup.WithContext(ctx)
-	savers.SetLimit(min(runtime.GOMAXPROCS(0), 4)) // each holds its group's data twice
+	savers.SetLimit(loadedAtOnce)
 	for _, g := range s.groups {
 		chosen := g.newest()
 		if g.saved || chosen == nil || chosen.dir != dir {

@@ -48,7 +48,7 @@ type group struct {
 type replica struct {
 	consensus.Remains
 	dir        *directory
-	unreadable bool // its snapshot is damaged, but its log still shows how far it had come
+	unreadable bool // its snapshot is damaged or differs from the others', but its log still shows how far it had come
 }
 
 // newest returns nil if no replica can be read. One that waits for its group to be founded has no log.

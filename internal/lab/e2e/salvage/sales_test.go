@@ -25,6 +25,7 @@ const (
 	buyers   = 32
 	complete = "The backup has every write that was acknowledged"
 	unproven = "it is unproven"
+	outvoted = "holds other data than most replicas"
 )
 
 // start keeps the log short, so that replicas have both snapshots and entries. A dev cluster would not notice copies.
@@ -134,6 +135,9 @@ func salvage(t *testing.T, c *lab.Cluster, verdict string, args ...string) (back
 	said, err := c.Tappet(t.Context(), slices.Concat([]string{"salvage"}, args, []string{backup})...)
 	if err != nil || !strings.Contains(string(said), verdict) {
 		t.Fatalf("salvage said %q, %v; want %q", said, err, verdict)
+	}
+	if strings.Contains(string(said), outvoted) {
+		t.Errorf("salvage took a sound replica for one that differs: %s", said)
 	}
 	if !maps.Equal(before, fingerprints(t, args)) {
 		t.Error("salvage changed a directory")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -166,4 +167,41 @@ func TestSlipsAreRefused(t *testing.T) {
 	refuses(t, c, "cannot be read as a node's --dir", append(dirsOf(c.Nodes...), t.TempDir())...)
 	refuses(t, c, "cannot be read as a node's --dir", c.Nodes[0].Log)
 	e2e.Refuses(t, c, "the last argument must be a new directory", append([]string{"salvage"}, dirsOf(c.Nodes...)...)...)
+}
+
+// n1 applies a write wrongly, and saves the result in a snapshot with good checksums.
+func TestAStateThatDiffersIsNotSalvaged(t *testing.T) {
+	t.Parallel()
+	faulty := e2e.BuildAltered(t, e2e.Alteration{
+		File: "internal/core/kv/apply.go", Old: "func (s *State) put(e *Effect) {",
+		New: `func (s *State) put(e *Effect) { if string(e.Value) == "sold" { e.Value = []byte("free") }`,
+	})
+	c := start(t, 3)
+	odd := c.Nodes[0]
+	odd.Stop()
+	odd.Argv[0] = faulty
+	e2e.NoError(t, odd.Start())
+	e2e.NoError(t, c.WaitServing(t.Context()))
+	e2e.NoError(t, e2e.DialStore(t, c, client.Options{}).Set(t.Context(), "seat", "sold", 0))
+	s := sell(t, c)
+	e2e.Eventually(t, func() error {
+		for g := 1; g <= 6; g++ {
+			if len(filesOf(t, odd.Dir, fmt.Sprint(g, "-*.snapshot"))) == 0 {
+				return fmt.Errorf("group %d has no snapshot", g)
+			}
+		}
+		return nil
+	})
+	s.goOn(t)
+	s.stop()
+	for _, n := range slices.Backward(c.Nodes) { // Of equally new logs, the first is preferred.
+		n.Kill()
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	_, err := c.Tappet(t.Context(), slices.Concat([]string{"salvage"}, witnessed(c.Nodes...), []string{backup})...)
+	e2e.NoError(t, err)
+	store := e2e.DialStore(t, restored(t, backup), client.Options{})
+	if got, _, err := store.Get(t.Context(), "seat"); got != "sold" {
+		t.Errorf("the seat is %q, %v", got, err)
+	}
 }
