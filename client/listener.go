@@ -100,13 +100,12 @@ func (l *Listener) Set(subscribers map[resp.Topic]int, waited time.Duration, don
 	l.await(w)
 }
 
-// Drain calls done once all that has been published to some topics has been taken, from their new leaders if the old ones have failed.
-// If one is out of reach, it calls done after setWaitMax, with false. Neither may block.
-func (l *Listener) Drain(topics []resp.Topic, done func(drained bool)) {
+// Drain calls done once all that the sources of some topics have has been taken, from new sources if the old ones have failed.
+// If one is out of reach, it calls done after setWaitMax. Neither may block.
+func (l *Listener) Drain(topics []resp.Topic, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	w := &setWaiter{versions: map[*tap]uint64{}, deadline: time.Now().Add(setWaitMax)}
-	w.done = func() { done(l.knows(w) && time.Now().Before(w.deadline)) } // After that, a plain address confirms whatever it knows.
+	w := &setWaiter{versions: map[*tap]uint64{}, deadline: time.Now().Add(setWaitMax), done: done}
 	for _, t := range topics {
 		l.tell(w, t, l.topics[t])
 	}

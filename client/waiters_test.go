@@ -211,11 +211,7 @@ func TestATopicIsDrainedOnlyOnceItsNewLeaderHasRepeatedItsMessages(t *testing.T)
 		old := l.findLeader(topicA, 1)
 		l.Set(map[resp.Topic]int{topicA: 1}, 0, func() {})
 		l.answer(old, topicA, 1)
-		l.Drain([]resp.Topic{topicA}, func(drained bool) {
-			if drained {
-				heard = len(l.got.messages)
-			}
-		})
+		l.Drain([]resp.Topic{topicA}, func() { heard = len(l.got.messages) })
 		old.retire()
 		l.release()
 		missed := messageOn(topicA, 2, "sold")

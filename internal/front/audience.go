@@ -46,7 +46,7 @@ type topic struct {
 // A Listener subscribes at the leaders for one audience. See client.Listener.
 type Listener interface {
 	Set(subscribers map[resp.Topic]int, waited time.Duration, done func())
-	Drain(topics []resp.Topic, done func(drained bool))
+	Drain(topics []resp.Topic, done func())
 }
 
 func newAudience() *audience {

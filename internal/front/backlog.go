@@ -205,8 +205,6 @@ func (r recipient) Deliver(messages []resp.Message) (taken <-chan struct{}) {
 	return d.taken
 }
 
-const mayHaveMissed = "it has subscribed, and may have missed a message"
-
 // Interrupt closes the confirmed subscribers of some topics, since that is how a client of Redis learns that it has missed messages.
 func (r recipient) Interrupt(topics []resp.Topic) {
 	r.loop.soon(func() {
@@ -214,7 +212,7 @@ func (r recipient) Interrupt(topics []resp.Topic) {
 			if t := r.audience.topics[name]; t != nil {
 				for c := range t.conns {
 					if c.phase == serving {
-						c.dropSubscriber(mayHaveMissed)
+						c.dropSubscriber("it has subscribed, and may have missed a message")
 					}
 				}
 			}

@@ -322,7 +322,7 @@ func (c *conn) confirm(changed map[resp.Topic]int, replies []byte) {
 	})
 }
 
-// hearOut keeps a connection counted in those of the topics that it is leaving, until it has had all that was published before it asked.
+// hearOut keeps a connection counted in those of the topics that it is leaving, until it has had what their leaders had when it asked.
 func (c *conn) hearOut(changed map[resp.Topic]int, then func()) {
 	s, a := c.subscriber, c.subscriber.audience
 	var leaving []resp.Topic
@@ -336,14 +336,12 @@ func (c *conn) hearOut(changed map[resp.Topic]int, then func()) {
 		then()
 		return
 	}
-	a.listener.Drain(leaving, func(drained bool) {
+	a.listener.Drain(leaving, func() {
 		c.loop.soon(func() {
 			for _, t := range leaving {
 				a.count(t, -1)
 			}
-			if then(); !drained && c.phase == serving {
-				c.dropSubscriber(mayHaveMissed)
-			}
+			then()
 		})
 	})
 }

@@ -27,3 +27,15 @@ func TestForgottenFlowsFailRequests(t *testing.T) {
 	begin(t)
 	play(t, "forgotten-flows-fail-requests")
 }
+
+// B1480.
+func TestCrawlingDisksLosePoppedItems(t *testing.T) {
+	begin(t)
+	play(t, "crawling-disks-lose-popped-items")
+}
+
+// B1482.
+func TestPipelinePassesWaitsBetweenTries(t *testing.T) {
+	begin(t)
+	play(t, "pipeline-passes-waits-between-tries")
+}

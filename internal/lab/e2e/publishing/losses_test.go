@@ -249,13 +249,13 @@ func TestASubscriberIsSentAwayFromANodeThatStaysInAMinority(t *testing.T) {
 	direct.expectClosed()
 }
 
-// B1600. The proxy cannot tell this from a cut, beyond which others go on publishing.
-func TestASubscriberThatLeavesWhileNoLeaderAnswersIsClosed(t *testing.T) {
+// B1653. Celery would miss the results on its other channels.
+func TestASubscriberThatLeavesAChannelInAnOutageStaysConnected(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, lab.Config{Nodes: 3})
 	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
 	for _, n := range s.Nodes {
 		n.Kill()
 	}
-	sub.send("UNSUBSCRIBE sales").expectClosed()
+	sub.send("UNSUBSCRIBE sales").expect("unsubscribe sales 0").send("PING").expect("PONG")
 }

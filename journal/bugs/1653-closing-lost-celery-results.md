@@ -1,0 +1,11 @@
+# B1653: an UNSUBSCRIBE in a stall cost Celery its results
+
+**How it showed.** A model that tested the fix of [B1600](1600-unsubscribing-dropped-messages.md) stalled a majority for 2.5 s. In two stalls of seven, Celery's `get()` on a group of tasks timed out, though all had succeeded.
+
+**Cause.** That fix closed a subscriber that left a channel whose leader was silent for 1.6 s. Celery leaves each result's channel as that comes, and it missed others while it reconnected.
+
+**Fix.** The subscriber stays connected.
+
+**Test.** `publishing.TestASubscriberThatLeavesAChannelInAnOutageStaysConnected`. It replaces the test that required the closing.
+
+**Cost.** If a proxy is cut off while others publish, a subscriber that leaves there cannot tell that it has missed some. That is part of [B1650](1650-a-woken-leader-confirms.md).
