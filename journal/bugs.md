@@ -6,7 +6,7 @@ happens in one. A bug marked † is put back by `planted.TestPlantedBugsAreCaugh
 
 ## Still open
 
-[The README](../README.md#known-issues) lists the open bugs. Those from B700 on, whether open or mended, have only their pages in [bugs/](bugs/), and no rows here. These are further details, and limits that have no number.
+[The README](../README.md#known-issues) lists the open bugs. Those from B700 on, whether open or mended, have their rows in [another table](bugs-since-the-release.md). These are further details, and limits that have no number.
 
 After a loss of power a node reads its whole directory before it serves. With the peak's data that is about 425 MiB, or 3.4 s at 125 MiB a second, so a much slower disk would miss the 5 s.
 So would that disk in the midst of a burst of writes, when the log can hold [twice the data](bugs/29-long-log.md).

@@ -47,3 +47,18 @@ The peak again shows no cost, and every history was valid. At 1.5M a second the 
 | | Writes' p99, in ms | 9.2, 8.3, 9.7 | 9.7, 9.9, 10.5 |
 
 Steal time was at most 0.2%, and every history was valid. The new build took more CPU in every pair: 3% to 9% at the peak, and 3% to 10% at 1.5M a second. There it missed the 10 ms once, and the release never did.
+
+## With the fixes up to B1623
+
+| Load | Figure | `0d1a02ad` | `b06fce42` |
+|---|---|---|---|
+| The peak | Servers' CPU for an operation, in µs | 29.2, 30.3, 30.4 | 30.2, 32.0, 31.0 |
+| | Writes' p99, in ms | 5.8, 6.6, 6.7 | 5.6, 8.6, 6.4 |
+| | Steal time | 0.1%, 0.3%, 0.4% | 0.1%, 8.6%, 0.1% |
+| 1.5M a second, with tokens | Servers' CPU for an operation, in µs | 6.83, 7.10, 7.39 | 7.53, 7.60, 7.54 |
+| | Writes' p50, in ms | 4.5, 4.7, 5.9 | 5.8, 5.1, 5.1 |
+| | Writes' p99, in ms | 8.5, 9.7, 30.3 | 30.8, 11.7, 11.5 |
+| | Steal time | 0.1%, 0.8%, 10.9% | 10.9%, 0.7%, 0.4% |
+
+Both served the peak with valid histories. The new build took more CPU in every pair: 2% to 6% at the peak, and 2% to 10% at 1.5M a second.
+**At that rate it missed the 10 ms in all three runs,** where the release met it in the two that had little steal time. Which fix costs that was not traced.
