@@ -315,7 +315,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		c.routes.doubt(from)
 	case "TRYAGAIN", "TRYAGAIN:":
 		contended := r.text == typed.Contended || call.spans && detail == "" // The first reply of a pipeline has only its code.
-		if contended && call.writes() && !call.maybe && time.Until(call.deadline) < contendedTime {
+		if contended && call.writes() && !call.maybe && time.Until(call.deadline) < contendedTime && !call.renewDeadline(time.Now()) {
 			c.fail(call, cause)
 			return
 		}

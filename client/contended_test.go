@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	typed "github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/resp"
@@ -17,6 +19,24 @@ func TestAContendedWriteIsNotSentAgainWithLittleTimeLeft(t *testing.T) {
 		r := c.await(ctx, &Call{Batch: &resp.Batch{Commands: []byte("write"), Writes: true, Spans: refusal != typed.Contended}, Caller: 1})
 		if r.Outcome == Done || r.Attempts > 1 {
 			t.Errorf("it has outcome %v after %d attempts", r.Outcome, r.Attempts)
+		}
+	}
+}
+
+func TestAContendedWriteOfAJobQueueGoesOnWhileItsClientStays(t *testing.T) {
+	for _, stays := range []bool{true, false} {
+		var refused atomic.Bool
+		c := startFake(t, 1, func(int, string) string {
+			if refused.Swap(true) {
+				return "+OK"
+			}
+			return "-" + typed.Contended
+		}).dial(t, Options{})
+		batch := &resp.Batch{Commands: []byte("write"), Writes: true, WaitsOutTrouble: true, Stays: func() bool { return stays }}
+		ended := make(chan Result, 1)
+		c.Go(&Call{Batch: batch, Deadline: time.Now().Add(contendedTime), Finished: func(call *Call) { ended <- call.Result }})
+		if r := <-ended; (r.Outcome == Done) != stays {
+			t.Errorf("its client stays: %v, and it has outcome %v: %v", stays, r.Outcome, r.Err)
 		}
 	}
 }
