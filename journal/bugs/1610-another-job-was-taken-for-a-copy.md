@@ -8,4 +8,5 @@
 
 **Test.** `forward.TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRunsItsOtherWrites`.
 
-**Cost.** None is new. The `SADD` itself still gets the needless `UNCERTAIN` of B918, so Sidekiq raises an error, though the job is queued.
+**Cost.** The `SADD` itself still gets the needless `UNCERTAIN` of B918, so Sidekiq raises an error, though the job is queued.
+Likewise, in `DEL k` and `RPUSH k x`, the first can get `UNCERTAIN` and never run, while the second runs.

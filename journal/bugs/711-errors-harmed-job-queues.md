@@ -26,6 +26,7 @@ Simply to run the old token was rejected, since recoveries and relayed messages 
 
 **What is left** is the first case for other writes, and a plain address whose node has been in a minority for 25 s. That cannot tell the two cases apart, and sends a producer elsewhere with an error.
 A blocking pop still loses its item after 15 minutes, beyond that bound, with a reply of over 2 MiB, on nodes that are nearly full, or before `upgrade finish`.
+No copy is kept for an `XREADGROUP` without `NOACK`, or for a blocking move across slots. A model that tested the fix saw both end as `UNCERTAIN`, or with their connection, after a cut of 42 s (B1631). By the code, the entry stays pending and the item is in the target list.
 
 **Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, `command.TestOnlyATokenThatCannotHaveRunIsVoided`, `command.TestAPoppedItemIsKeptUntilItsForwarderConfirmsIt`, `front.TestANodeInAMinorityKeepsOnlyTheWaitsThatCouldLoseAnItem`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
 
