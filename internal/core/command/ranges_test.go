@@ -78,6 +78,18 @@ func TestUncommittedSiftingIsBounded(t *testing.T) {
 	}
 }
 
+// B1640.
+func TestASmallShareOfALargeSetIsNotSifted(t *testing.T) {
+	t.Parallel()
+	s := newLeader()
+	grow(s, "zadd z", "%d %036[1]d", 200_000)
+	s.runner.WriteAt(format.Second)
+	logged := s.logged
+	if expect(t, s, line("zremrangebyrank z 0 2499"), "2500"); s.logged-logged < 2500 {
+		t.Errorf("a replica must read the whole set for %d bytes of the log", s.logged-logged)
+	}
+}
+
 // BenchmarkSifting compares the time to remove a range of a sorted set with what is counted for it.
 func BenchmarkSifting(b *testing.B) {
 	for _, set := range []struct{ members, bytes int }{{2_000_000, 7}, {1_600_000, 36}, {200_000, 500}} {

@@ -209,9 +209,13 @@ func (z sortedSet) removeRanks(s span) {
 // siftStepsMax bounds all of a group's uncommitted sifting, which cannot pause, and which a replica may apply in one turn.
 const siftStepsMax = stepsMax / 16 * 15
 
+// siftedPerRemovedMax bounds the members that a sift reads for each that goes. A sift takes few bytes of the log, so a replica
+// that catches up applies many without a break. A smaller share of the largest set that can be sifted can still go one by one.
+const siftedPerRemovedMax = 50
+
 // siftIsBetter reports whether so many elements are to go that it is worth reading every member to find them.
 func (z sortedSet) siftIsBetter(removed int) (steps int, better bool) {
-	if removed <= fewElementsMax || !z.removesRanges() {
+	if removed <= fewElementsMax || removed*siftedPerRemovedMax < 2*z.len() || !z.removesRanges() {
 		return 0, false
 	}
 	this, uncommitted := z.c.Elements(z.key).SiftTime()
