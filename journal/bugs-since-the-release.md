@@ -1,6 +1,6 @@
 # Every bug since release 1.0
 
-This table has the 46 bugs that are open, worst first, and then the 374 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 49 bugs that are open, worst first, and then the 376 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
@@ -12,21 +12,23 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | **Open** | Closing the subscriber harmed Celery. A cure needs a new reply between nodes. |
 | [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | **Open** | It needs the cure of B1650. |
 | [B1652](bugs/1652-reset-drops-messages.md) | RESET drops the messages that are on their way | **Open** | No fix has been tried. |
+| [B1482](bugs/1482-a-pipeline-passes-waits-between-tries.md) | A pipeline could still pass waits that were between their tries | **Open** | Two causes were fixed. It came back with the partial fix of B711, in a way that is untraced. |
 | [B1481](bugs/1481-a-huge-pipeline-runs-again.md) | A very long pipeline of go-redis can run up to four times | **Open** | A forwarder cannot read the rest of such a pipeline before its client's timeout. |
 | [B1373](bugs/1373-a-slow-return-reorders-a-feed.md) | A borrowed key's entry in a feed can follow that of a later write | **Open** | A whole fix would stop a feed's keys while another group lacks a majority. The partial one doubled the time of a sale beside many journeys. |
-| [B970](bugs/970-given-up-nodes-serve.md) | B970. Nodes that were given up serve until they hear from the cluster | **Open** | To the nodes, it looks like a start in which they must serve. |
-| [B971](bugs/971-half-a-journey.md) | B971. A recovery can keep half of a write across groups | **Open** | To the survivors, it looks like a write that had no other part. |
+| [B970](bugs/970-given-up-nodes-serve.md) | Nodes that were given up serve until they hear from the cluster | **Open** | To the nodes, it looks like a start in which they must serve. |
+| [B971](bugs/971-half-a-journey.md) | A recovery can keep half of a write across groups | **Open** | To the survivors, it looks like a write that had no other part. |
 | [B1028](bugs/1028-a-write-outlived-its-client.md) | A node went on sending a write whose client had left | **Open** | Another address cannot tell the copy from a new write. |
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | **Open** | A fix closed sound subscribers, and was undone. |
 | [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | **Open** | After clocks have been ahead, no time is both right and later than all before it. |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend | **Open** | No node can stop a client from reordering its own commands. |
-| [B1564](bugs/1564-a-difference-is-forgotten.md) | B1564. A difference between replicas is forgotten when all restart | **Open** | Verdicts are kept only in memory. |
+| [B1564](bugs/1564-a-difference-is-forgotten.md) | A difference between replicas is forgotten when all restart | **Open** | Verdicts are kept only in memory. |
 | [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused | **Open** | Replies to writes cannot be taken back. For the slow readers' own user, this is worse than in release 1.0. |
 | [B46](bugs/46-put-back.md) | Groups were left a voter short by a node that could have caught up | **Open** | It needs messages that are routed by replica, and not by node. |
 | [B788](bugs/788-stalled-jobs-stay-stuck.md) | BullMQ's own scripts passed the limits at every try | **Open** | Ranges now go at once. A long script needs a transaction that spans entries, which was not tried. |
 | [B1450](bugs/1450-a-long-cut-stops-a-worker.md) | A node that has been cut off for 15 s can stop a BullMQ worker | **Open** | Only a false report of health would spare the worker. |
 | [B1620](bugs/1620-a-healed-replica-gets-no-vote.md) | A replica that a restart had healed got no vote | **Open** | To vote for a replica that may still differ could give wrong answers. |
 | [B1623](bugs/1623-no-repair-while-a-move-waits.md) | While a move waits, a node with a damaged store does not get that group back | **Open** | It needs a change to the rules of membership. |
+| [B1654](bugs/1654-an-even-cut-keeps-subscribers.md) | A node in the minority of only some groups keeps their subscribers | **Open** | No fix has been tried. |
 | [B1616](bugs/1616-patterns-overflow-a-tap.md) | Large messages that fit many patterns close prompt subscribers | **Open** | It needs a new form of message between nodes. No fix has been tried. |
 | [B1367](bugs/1367-feeds-that-all-find-room.md) | Feeds that are declared at the same moment can all find room | **Open** | No fix has been tried. |
 | [B1371](bugs/1371-writes-outrun-the-moves.md) | A quick load gets OOM while another cell has room | **Open** | No fix has been tried. |
@@ -51,16 +53,17 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1581](bugs/1581-a-taker-without-gossip.md) | Slots wait if their taker's next leader has no gossip | **Open** | It has shown only in the simulator. No fix has been tried. |
 | [B1368](bugs/1368-scrubs-left-out-retry-records.md) | Replicas did not compare their retry records | **Open** | The rest could differ for good after an upgrade, and raise false alarms. |
 | [B1369](bugs/1369-unknown-sizes-after-a-start.md) | A node that had just started took leaderless groups for empty | **Open** | No fix has been tried for what is left. |
+| [B1661](bugs/1661-a-stopped-group-slows-a-feed.md) | While another group is stopped, writes to a healthy train's feed wait | **Open** | It is the price of the partial fix of B1373. |
 | [B31](bugs/31-strangers-outside-their-allowance.md) | Strangers took memory and time that their allowance did not count | Fixed | A node that is both starved and flooded can keep its groups at a wait that is longer by up to 200 ms for each core, and 800 ms at most. A group that stalls is still given up. |
 | [B103](bugs/103-a-frame-put-back.md) | A log file that was put back stopped a single node | Fixed | Such a start has a few more syncs, and needs room for them. If it dies between the frame and the list, a file that is put back still stops it. |
 | [B121](bugs/121-jitter-and-snapshots.md) | Jitter shrinks a snapshot's window | Fixed | Queues are longer where several senders share a link, or a thin link has jitter. These are medians of 20 seeds on the tests' model of a link. |
 | [B124](bugs/124-hand-overs-and-holds.md) | hand-overs made holds end late | Fixed | An outage now lengthens a hold by up to 500 ms less. A hand-over needs one entry fewer. |
 | [B131](bugs/131-a-file-in-the-hollow.md) | A log file that is put back into a hollow keeps a lost group stopped | Fixed | None. |
-| [B160](bugs/160-a-directory-from-the-image.md) | A copy goes unnoticed in a directory that came with the machine's image | Fixed | **Its cost.** If the files of so many nodes are put back after a reboot that the rest are no quorum, the cluster needs `vouch --force`, where it used to serve unasked. |
+| [B160](bugs/160-a-directory-from-the-image.md) | A copy goes unnoticed in a directory that came with the machine's image | Fixed | If the files of so many nodes are put back after a reboot that the rest are no quorum, the cluster needs `vouch --force`, where it used to serve unasked. |
 | [B222](bugs/222-acknowledgements-woke-consumers.md) | Every write to a stream ran its blocked consumers again | Fixed | One more lookup for each changed element of a key that is waited for. |
 | [B450](bugs/450-a-coloured-event.md) | The checker skipped a coloured event of a Jepsen log | Fixed | The log of a test that died may have to lose some of its last lines before it is read. |
 | [B510](bugs/510-the-only-one-that-can-win.md) | A leader stepped down though only it could win | Fixed | A replica with no leader keeps one more message. A stalled leader that nobody can replace is elected again half a second sooner. |
-| [B512](bugs/512-a-group-that-is-never-founded.md) | B512. A split never ended if its new group lost half of its founders | Fixed | Each such failure uses up a group's number, as a merge does. |
+| [B512](bugs/512-a-group-that-is-never-founded.md) | A split never ended if its new group lost half of its founders | Fixed | Each such failure uses up a group's number, as a merge does. |
 | [B630](bugs/630-a-leader-resigned-though-it-was-needed.md) | A leader resigned though every vote was needed | Fixed | A slow leader keeps such a group until its suspects have caught up, or it can hand the group over. |
 | [B700](bugs/700-a-stop-threw-away-popped-items.md) | A planned stop threw away popped items | Fixed | A stop takes one more commit. If the group cannot commit during the stop, the item can still be lost. |
 | [B701](bugs/701-a-pop-whose-reply-had-no-room.md) | A pop committed though its reply was dropped | Fixed | A forwarder may hold 128 MiB more, and the pops that were on their way. Slow readers can make others' pops and scripts wait. A reply without room crosses the network up to three times, and is `UNCERTAIN` if the command's time runs out meanwhile. |
@@ -101,39 +104,39 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B738](bugs/738-sort-pattern.md) | SORT follows its key's tag in a transaction across slots | Fixed | That takes a further round of borrowing. |
 | [B739](bugs/739-script-never-runs.md) | Two kinds of script with undeclared keys could never run | Fixed | A few more scripts count as using any slot, and so run alone on their connections. |
 | [B740](bugs/740-journeys-in-a-partial-split.md) | With three broken links, a third of the journeys between two leaders failed | Fixed | While two leaders are cut off from each other, a letter is sent three times and not twice. |
-| [B741](bugs/741-recover-drops-moved-slots.md) | B741. `recover` deleted slots that its survivor held | Fixed | A plan copies each stopped group once in its source's memory. Every node that is up must run this release. |
-| [B742](bugs/742-salvage-takes-lost-history.md) | B742. Salvage preferred the logs of nodes that had been given up | Fixed | A recovered group's term takes two more bytes in each message. |
-| [B743](bugs/743-restore-resumes-past-lost-keys.md) | B743. A restore that resumed after `recover` skipped keys | Fixed | A restore makes two more requests of each group. |
-| [B744](bugs/744-recovered-giver-takes-writes.md) | B744. A recovered group acknowledged writes for slots that it had given away | Fixed | By the size of the structure, a mark takes about 300 bytes, so up to 5 MB for each replica of a recovered group. |
-| [B745](bugs/745-recover-ignores-newer-backup.md) | B745. `recover` used a log that was older than the backup | Fixed | The group is closed while it is filled. |
-| [B746](bugs/746-refill-discards-survivor.md) | B746. A refill discarded writes that a survivor held | Fixed | The handoffs are made a second time. |
-| [B747](bugs/747-stale-node-deletes-last-copy.md) | B747. A node that had missed a merge deleted the last copy of the merged groups | Fixed | Such a node keeps the memory while any group is stopped. |
-| [B748](bugs/748-salvage-ignores-last-copy.md) | B748. Salvage left out the last copy of merged groups | Fixed | An unproven backup may be larger. |
-| [B749](bugs/749-rerun-gives-up-survivor.md) | B749. A second run of `recover` gave up a survivor | Fixed | A second loss during a recovery needs the flag. |
-| [B750](bugs/750-bad-block-reused.md) | B750. A snapshot file that scrubbing had condemned was reused | Fixed | Such a node reads each snapshot once more, until it restarts. |
-| [B751](bugs/751-given-up-nodes-serve.md) | B751. Nodes that `recover` had given up never exited | Fixed | A hello has one more field, which earlier releases ignore. |
-| [B752](bugs/752-copy-counts.md) | B752. A copy that first started without its log forgot that it was a copy | Fixed | The identity file has one more field, which earlier releases ignore. |
-| [B753](bugs/753-token-runs-twice-after-recover.md) | B753. A token was applied twice across a recovery | Fixed | A write that waited through the outage gets `UNCERTAIN`. A recovery is up to 30 s later if it is run that soon after some node went down or came up. |
-| [B754](bugs/754-differing-replica-serves.md) | B754. A replica that was known to differ went on serving | Fixed | If only that replica could be elected, the group waits. |
-| [B755](bugs/755-founders-old-directory.md) | B755. A founder's old directory served without asking its seeds | Fixed | A single node with silent seeds starts up to 7 s later. One that is upgraded from a release before 1.0 needs `tappet node vouch` once. |
-| [B756](bugs/756-plan-counts-too-few-keys.md) | B756. The plan of `recover` counted too few keys | Fixed | It shares the copy that 741 needs. |
-| [B757](bugs/757-renamed-after-moving-back.md) | B757. Directories that had been moved back became copies when they were renamed | Fixed | Nothing. |
-| [B758](bugs/758-read-only-disk-stays-up.md) | B758. A node whose disk had turned read-only waited for room for ever | Fixed | A write error that would have passed now costs a restart. |
+| [B741](bugs/741-recover-drops-moved-slots.md) | `recover` deleted slots that its survivor held | Fixed | A plan copies each stopped group once in its source's memory. Every node that is up must run this release. |
+| [B742](bugs/742-salvage-takes-lost-history.md) | Salvage preferred the logs of nodes that had been given up | Fixed | A recovered group's term takes two more bytes in each message. |
+| [B743](bugs/743-restore-resumes-past-lost-keys.md) | A restore that resumed after `recover` skipped keys | Fixed | A restore makes two more requests of each group. |
+| [B744](bugs/744-recovered-giver-takes-writes.md) | A recovered group acknowledged writes for slots that it had given away | Fixed | By the size of the structure, a mark takes about 300 bytes, so up to 5 MB for each replica of a recovered group. |
+| [B745](bugs/745-recover-ignores-newer-backup.md) | `recover` used a log that was older than the backup | Fixed | The group is closed while it is filled. |
+| [B746](bugs/746-refill-discards-survivor.md) | A refill discarded writes that a survivor held | Fixed | The handoffs are made a second time. |
+| [B747](bugs/747-stale-node-deletes-last-copy.md) | A node that had missed a merge deleted the last copy of the merged groups | Fixed | Such a node keeps the memory while any group is stopped. |
+| [B748](bugs/748-salvage-ignores-last-copy.md) | Salvage left out the last copy of merged groups | Fixed | An unproven backup may be larger. |
+| [B749](bugs/749-rerun-gives-up-survivor.md) | A second run of `recover` gave up a survivor | Fixed | A second loss during a recovery needs the flag. |
+| [B750](bugs/750-bad-block-reused.md) | A snapshot file that scrubbing had condemned was reused | Fixed | Such a node reads each snapshot once more, until it restarts. |
+| [B751](bugs/751-given-up-nodes-serve.md) | Nodes that `recover` had given up never exited | Fixed | A hello has one more field, which earlier releases ignore. |
+| [B752](bugs/752-copy-counts.md) | A copy that first started without its log forgot that it was a copy | Fixed | The identity file has one more field, which earlier releases ignore. |
+| [B753](bugs/753-token-runs-twice-after-recover.md) | A token was applied twice across a recovery | Fixed | A write that waited through the outage gets `UNCERTAIN`. A recovery is up to 30 s later if it is run that soon after some node went down or came up. |
+| [B754](bugs/754-differing-replica-serves.md) | A replica that was known to differ went on serving | Fixed | If only that replica could be elected, the group waits. |
+| [B755](bugs/755-founders-old-directory.md) | A founder's old directory served without asking its seeds | Fixed | A single node with silent seeds starts up to 7 s later. One that is upgraded from a release before 1.0 needs `tappet node vouch` once. |
+| [B756](bugs/756-plan-counts-too-few-keys.md) | The plan of `recover` counted too few keys | Fixed | It shares the copy that 741 needs. |
+| [B757](bugs/757-renamed-after-moving-back.md) | Directories that had been moved back became copies when they were renamed | Fixed | Nothing. |
+| [B758](bugs/758-read-only-disk-stays-up.md) | A node whose disk had turned read-only waited for room for ever | Fixed | A write error that would have passed now costs a restart. |
 | [B759](bugs/759-feed-without-stream.md) | A feed that has lost its stream begins another | Fixed | None is known. |
-| [B760](bugs/760-recovered-map-crashes-node.md) | B760. A recovered map with fewer groups made a node panic | Fixed | That node must be wiped and join again. |
-| [B761](bugs/761-lost-nodes-old-gossip.md) | B761. The old gossip of lost nodes overruled the recovered groups | Fixed | Nothing. |
-| [B762](bugs/762-restore-closes-live-groups.md) | B762. `restore` closed a live group after an interrupted `recover` | Fixed | A restore makes one more request of each group. |
-| [B763](bugs/763-recover-leaves-groups-closed.md) | B763. `recover` reported success, and left groups closed for good | Fixed | That case needs a backup. |
-| [B764](bugs/764-recover-hangs-on-copies.md) | B764. `recover` founded groups that could elect no leader | Fixed | None. |
-| [B765](bugs/765-taken-for-a-copy.md) | B765. A node that had been moved took its own directory for a copy | Fixed | Nothing. |
-| [B766](bugs/766-far-backup-never-ends.md) | B766. A cluster of 200 groups could not be backed up from far away | Fixed | Nodes of the earlier release are frozen more slowly than before. |
-| [B767](bugs/767-false-damage-at-stop.md) | B767. A node that stopped during a scrub reported damage | Fixed | Nothing. |
-| [B768](bugs/768-comment-after-tab.md) | B768. A comment after a tab became part of a path | Fixed | Nothing. |
-| [B769](bugs/769-restore-on-lossy-links.md) | B769. A restore never finished on links that lose packets | Fixed | A few requests after an election are smaller. |
-| [B770](bugs/770-single-node-names-wrong-file.md) | B770. A single node named a sound file as the damaged one | Fixed | Nothing. |
-| [B771](bugs/771-profile-holds-exit.md) | B771. A running profile held up a node's exit | Fixed | Nothing. |
-| [B772](bugs/772-partial-backup-after-merge.md) | B772. `backup --partial` saved nothing soon after a merge | Fixed | Nothing. |
-| [B773](bugs/773-lost-nodes-become-founders.md) | B773. A waiting split founded its groups on nodes that had been given up | Fixed | Nothing. |
+| [B760](bugs/760-recovered-map-crashes-node.md) | A recovered map with fewer groups made a node panic | Fixed | That node must be wiped and join again. |
+| [B761](bugs/761-lost-nodes-old-gossip.md) | The old gossip of lost nodes overruled the recovered groups | Fixed | Nothing. |
+| [B762](bugs/762-restore-closes-live-groups.md) | `restore` closed a live group after an interrupted `recover` | Fixed | A restore makes one more request of each group. |
+| [B763](bugs/763-recover-leaves-groups-closed.md) | `recover` reported success, and left groups closed for good | Fixed | That case needs a backup. |
+| [B764](bugs/764-recover-hangs-on-copies.md) | `recover` founded groups that could elect no leader | Fixed | None. |
+| [B765](bugs/765-taken-for-a-copy.md) | A node that had been moved took its own directory for a copy | Fixed | Nothing. |
+| [B766](bugs/766-far-backup-never-ends.md) | A cluster of 200 groups could not be backed up from far away | Fixed | Nodes of the earlier release are frozen more slowly than before. |
+| [B767](bugs/767-false-damage-at-stop.md) | A node that stopped during a scrub reported damage | Fixed | Nothing. |
+| [B768](bugs/768-comment-after-tab.md) | A comment after a tab became part of a path | Fixed | Nothing. |
+| [B769](bugs/769-restore-on-lossy-links.md) | A restore never finished on links that lose packets | Fixed | A few requests after an election are smaller. |
+| [B770](bugs/770-single-node-names-wrong-file.md) | A single node named a sound file as the damaged one | Fixed | Nothing. |
+| [B771](bugs/771-profile-holds-exit.md) | A running profile held up a node's exit | Fixed | Nothing. |
+| [B772](bugs/772-partial-backup-after-merge.md) | `backup --partial` saved nothing soon after a merge | Fixed | Nothing. |
+| [B773](bugs/773-lost-nodes-become-founders.md) | A waiting split founded its groups on nodes that had been given up | Fixed | Nothing. |
 | [B774](bugs/774-time-defeats-a-rate-limiter.md) | A rate limiter admitted twenty times its limit | Fixed | None. |
 | [B775](bugs/775-script-passes-for-notdone.md) | A script that had written could answer NOTDONE | Fixed | None. |
 | [B776](bugs/776-argv-remembers-other-scripts.md) | A script's reply depended on earlier scripts | Fixed | A script that passes `KEYS` or `ARGV` to a function makes two more tables in each run. |
@@ -208,7 +211,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B846](bugs/846-a-rising-counter-stayed-undecided.md) | A rising counter of 1,000 operations stayed undecided | Fixed | A second, small search. A faulty counter of this kind may still be inconclusive. |
 | [B847](bugs/847-bench-could-not-log-in-to-redis-5.md) | Bench could not log in to Redis 5 | Fixed | One more round trip on Redis 5. |
 | [B850](bugs/850-one-client-unreadies-cluster.md) | One client's old token made every node fail its readiness check | Fixed | Whoever watches only `/readyz` does not learn of wrong clocks. |
-| [B851](bugs/851-start-over-quota-exits.md) | B851. A node that started over its disk quota exited, where it should wait for room | Fixed | None. |
+| [B851](bugs/851-start-over-quota-exits.md) | A node that started over its disk quota exited, where it should wait for room | Fixed | None. |
 | [B852](bugs/852-stuck-newcomer-is-ready.md) | A newcomer that could never become a voter said that it was ready | Fixed | None. |
 | [B853](bugs/853-full-disk-stops-all-repairs.md) | One full disk stopped the replacement of a dead node | Fixed | A report has one more field, which takes no bytes unless it is set. Earlier releases pass over it. |
 | [B858](bugs/858-an-expired-draft-was-published.md) | A paused import published collections that lacked their first elements | Fixed | One more write for each large key. |
@@ -246,12 +249,12 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B961](bugs/961-joined-pipeline-outgrows-an-entry.md) | A joined pipeline logged an entry that no follower would take | Fixed | A pipeline that writes over 9 MiB together with those that it wakes has to be partly sent again. |
 | [B962](bugs/962-one-backlog-hides-other-streams.md) | A backlog in one stream hid the next from a reader with no COUNT | Fixed | Such a read of several streams looks at the first entry of each once more. |
 | [B964](bugs/964-time-jumps-at-the-slack.md) | Time jumped on a leader whose clock was about 250 ms off | Fixed | A clock that is 300 ms off now leaves an error of 200 ms, where it left none. If all clocks are set back by under a second, scripts' `TIME` nearly stands still for that long. |
-| [B972](bugs/972-the-backup-of-the-old-cluster.md) | B972. `recover` passed over the backup from which the cluster had been restored | Fixed | It caused B1048. |
-| [B973](bugs/973-a-lone-survivors-clock.md) | B973. A recovery spent tokens by one survivor's clock | Fixed | None. |
-| [B974](bugs/974-two-recoveries-end-each-other.md) | B974. Nodes of an earlier recovery ended those of a later one | Fixed | The map has a new field from format level 11 on. Before `upgrade finish`, two such sides still end each other. |
-| [B975](bugs/975-an-old-restore-skips-files.md) | B975. An earlier release's `restore` skipped files after a recovery | Fixed | Such a restore must be finished with this release. |
-| [B976](bugs/976-a-restore-that-cannot-end.md) | B976. A restore could never end once a group had been recovered without a survivor | Fixed | It caused B1160 and B1161. |
-| [B977](bugs/977-two-corrections-overlap.md) | B977. The map refused a recovery's plan in which two corrections overlapped | Fixed | None. |
+| [B972](bugs/972-the-backup-of-the-old-cluster.md) | `recover` passed over the backup from which the cluster had been restored | Fixed | It caused B1048. |
+| [B973](bugs/973-a-lone-survivors-clock.md) | A recovery spent tokens by one survivor's clock | Fixed | None. |
+| [B974](bugs/974-two-recoveries-end-each-other.md) | Nodes of an earlier recovery ended those of a later one | Fixed | The map has a new field from format level 11 on. Before `upgrade finish`, two such sides still end each other. |
+| [B975](bugs/975-an-old-restore-skips-files.md) | An earlier release's `restore` skipped files after a recovery | Fixed | Such a restore must be finished with this release. |
+| [B976](bugs/976-a-restore-that-cannot-end.md) | A restore could never end once a group had been recovered without a survivor | Fixed | It caused B1160 and B1161. |
+| [B977](bugs/977-two-corrections-overlap.md) | The map refused a recovery's plan in which two corrections overlapped | Fixed | None. |
 | [B1000](bugs/1000-pending-entries-look-absent.md) | A consumer was told that a stream had no pending entries | Fixed | With no `COUNT`, each group is looked up twice. |
 | [B1001](bugs/1001-half-a-sliced-transaction.md) | Half of a transaction stood after it had run out of time in slices | Fixed | None. |
 | [B1002](bugs/1002-assignment-reads-its-table-early.md) | An assignment in a script stored into the wrong table | Fixed | Each such assignment makes a closure. |
@@ -275,17 +278,17 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1030](bugs/1030-one-script-stopped-ioredis.md) | One script for a stopped group kept ioredis from getting any reply | Fixed | Other scripts get an error after 1.7 s, as in release 1.0. A connection that is shared with BullMQ still waits as a whole while the queue's group is down. |
 | [B1031](bugs/1031-bullmq-behind-a-read.md) | BullMQ's scripts failed with a read that was ahead of them | Fixed | Those reads wait out an outage too. |
 | [B1032](bugs/1032-a-read-hid-the-refusal.md) | A resent read hid the refusal of the write beside it | Fixed | For 3 s, an equal read from the same address and user can get one needless error. |
-| [B1040](bugs/1040-a-deposed-leaders-log.md) | B1040. `recover` preferred a deposed leader's log to a later backup | Fixed | A manifest has one more number for each group. |
-| [B1041](bugs/1041-a-survivor-from-before-the-restore.md) | B1041. `recover` went on from empty logs, although it was given the backup that they had missed | Fixed | With no backup, such a group stays stopped, like one that has no survivor. |
-| [B1042](bugs/1042-a-cell-is-lost-during-a-restore.md) | B1042. No command opened a cluster that had lost a whole cell during its restore | Fixed | None. |
-| [B1043](bugs/1043-a-recovery-ends-a-sound-cell.md) | B1043. A recovery ended a cell that it had spared | Fixed | An operator who has lost group 0 and another whole cell, and has no backup, must now name that cell's nodes. |
-| [B1044](bugs/1044-a-group-with-two-histories.md) | B1044. A group that had moved to a spared cell was founded a second time | Fixed | That of B1043. A dead node that holds no group must be named too. |
-| [B1045](bugs/1045-a-far-backup-of-old-nodes.md) | B1045. From far away, nodes of the earlier release could not be backed up | Fixed | The fix of B766 takes full effect only after `upgrade finish`. |
+| [B1040](bugs/1040-a-deposed-leaders-log.md) | `recover` preferred a deposed leader's log to a later backup | Fixed | A manifest has one more number for each group. |
+| [B1041](bugs/1041-a-survivor-from-before-the-restore.md) | `recover` went on from empty logs, although it was given the backup that they had missed | Fixed | With no backup, such a group stays stopped, like one that has no survivor. |
+| [B1042](bugs/1042-a-cell-is-lost-during-a-restore.md) | No command opened a cluster that had lost a whole cell during its restore | Fixed | None. |
+| [B1043](bugs/1043-a-recovery-ends-a-sound-cell.md) | A recovery ended a cell that it had spared | Fixed | An operator who has lost group 0 and another whole cell, and has no backup, must now name that cell's nodes. |
+| [B1044](bugs/1044-a-group-with-two-histories.md) | A group that had moved to a spared cell was founded a second time | Fixed | That of B1043. A dead node that holds no group must be named too. |
+| [B1045](bugs/1045-a-far-backup-of-old-nodes.md) | From far away, nodes of the earlier release could not be backed up | Fixed | The fix of B766 takes full effect only after `upgrade finish`. |
 | [B1046](bugs/1046-a-wide-write-outlasted-the-timeout.md) | A wide write kept the checker running long past `--timeout` | Fixed | A fault whose proof still has over 256 keys may be called a contradiction, where it had a more exact name. |
-| [B1047](bugs/1047-a-backup-loses-its-feeds.md) | B1047. A backup lost its feeds if the earlier release had a part in restoring it | Fixed | After `upgrade finish`, the machine that takes backups needs this release too. |
-| [B1048](bugs/1048-an-emptied-group-is-refilled.md) | B1048. A current but empty log was taken for one from before the restore | Fixed | At level 11, an opened group records another number as its progress. The command also asks where the guess was right. |
-| [B1049](bugs/1049-salvage-sees-two-recoveries.md) | B1049. Salvage saw two recoveries where there had been one | Fixed | None. |
-| [B1050](bugs/1050-a-newer-log-hides-a-copy.md) | B1050. A second survivor made `recover` lose what the first one had | Fixed | A plan that lacks some slots reads every log that differs from its group's newest, one at a time. |
+| [B1047](bugs/1047-a-backup-loses-its-feeds.md) | A backup lost its feeds if the earlier release had a part in restoring it | Fixed | After `upgrade finish`, the machine that takes backups needs this release too. |
+| [B1048](bugs/1048-an-emptied-group-is-refilled.md) | A current but empty log was taken for one from before the restore | Fixed | At level 11, an opened group records another number as its progress. The command also asks where the guess was right. |
+| [B1049](bugs/1049-salvage-sees-two-recoveries.md) | Salvage saw two recoveries where there had been one | Fixed | None. |
+| [B1050](bugs/1050-a-newer-log-hides-a-copy.md) | A second survivor made `recover` lose what the first one had | Fixed | A plan that lacks some slots reads every log that differs from its group's newest, one at a time. |
 | [B1060](bugs/1060-one-write-fails-far-readers.md) | Over slow links, one write made most reads of its key across groups fail | Fixed | Several slow readers beside a steady writer take turns to borrow, so one may get `TRYAGAIN` more than once. |
 | [B1061](bugs/1061-pushes-wait-for-each-move.md) | A pipeline of pushes failed if workers waited with a BLMOVE across groups | Fixed | The pipeline of 200 takes 0.6 s, where 0d1a02ad took 0.03 s and passed the workers over. A request that has waited 500 ms at its forwarder for any reason can pass a woken move. A forwarder reads its clock once more for each batch and each turn. |
 | [B1062](bugs/1062-a-hung-disk-stopped-a-repair.md) | One hung disk stopped the replacement of a dead node | Fixed | A repair begins again elsewhere if its target's disk stalls for 10 s. |
@@ -319,7 +322,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1125](bugs/1125-a-healed-cut-closed-subscribers.md) | Subscribers were closed after a cut of about 4 s had healed | Fixed | None. Messages still wait until the stuck connection is given up, which is 5 s after its last word. |
 | [B1126](bugs/1126-a-short-cut-lost-results.md) | Celery's callers waited for ever after a short cut between their proxy and a node | Fixed | It is that of B1121: such a subscription takes one more round trip. |
 | [B1130](bugs/1130-the-finish-lost-messages.md) | `upgrade finish` lost messages, and closed subscribers | Fixed | Such a transaction's reply waits until the map has spread. |
-| [B1131](bugs/1131-the-earlier-releases-recover.md) | B1131. Upgraded nodes let the `recover` of release 1.0 erase the last copy of keys | Fixed | The operator needs this release to recover upgraded nodes. |
+| [B1131](bugs/1131-the-earlier-releases-recover.md) | Upgraded nodes let the `recover` of release 1.0 erase the last copy of keys | Fixed | The operator needs this release to recover upgraded nodes. |
 | [B1132](bugs/1132-ended-patterns-kept-memory.md) | Ended patterns made an empty node answer OOM | Fixed | A listener has 128 KiB more of counters. |
 | [B1133](bugs/1133-a-new-password-lost-messages.md) | Changing a publisher's password or role lost its confirmed messages | Fixed | Such messages come about 3 s late, so they may follow those that are published under the new password. |
 | [B1134](bugs/1134-a-short-cut-lost-popped-items.md) | A cut of 3 s lost the items of busy workers | Fixed | In a lasting fault, these pops too get their error 25 s after their timeout. |
@@ -328,10 +331,10 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1141](bugs/1141-a-survey-outlasted-redis-rb.md) | A slow `DBSIZE` made redis-rb run a write twice | Fixed | Behind a write, a survey of redis-rb gets `NOTDONE` after 0.85 s, even if the program has raised its timeout. |
 | [B1142](bugs/1142-answers-about-scripts-in-a-transaction.md) | A transaction got wrong answers about scripts | Fixed | The reply of such a transaction is copied once more. |
 | [B1150](bugs/1150-a-flush-outlived-its-client.md) | A flush that was given up deleted later writes | Fixed | A flush gets `UNCERTAIN` after 1.7 s if its client has half-closed its connection. |
-| [B1160](bugs/1160-an-old-log-reopens-the-restore.md) | B1160. An old log made `recover` empty groups that had current data | Fixed | See B1161. A handoff's Begin carries a few bytes, which release 1.0 ignores. |
-| [B1161](bugs/1161-closed-for-a-restore-that-is-over.md) | B1161. `recover` closed a cluster for a restore that had long been over | Fixed | If every group loses its majority during a restore, `recover` needs `--backup`, and then fills the groups itself. A group whose only log is from before a finished restore needs a backup too, where it used to go on empty. |
-| [B1162](bugs/1162-a-partial-backup-replaces-a-copy.md) | B1162. A partial backup passed for a newer copy of slots that it lacked | Fixed | The command keeps each file's list of slots in memory. |
-| [B1163](bugs/1163-every-backup-looks-torn.md) | B1163. A cluster could never be backed up once group 1 had lost its record of the restore | Fixed | One more request, in that case only. |
+| [B1160](bugs/1160-an-old-log-reopens-the-restore.md) | An old log made `recover` empty groups that had current data | Fixed | See B1161. A handoff's Begin carries a few bytes, which release 1.0 ignores. |
+| [B1161](bugs/1161-closed-for-a-restore-that-is-over.md) | `recover` closed a cluster for a restore that had long been over | Fixed | If every group loses its majority during a restore, `recover` needs `--backup`, and then fills the groups itself. A group whose only log is from before a finished restore needs a backup too, where it used to go on empty. |
+| [B1162](bugs/1162-a-partial-backup-replaces-a-copy.md) | A partial backup passed for a newer copy of slots that it lacked | Fixed | The command keeps each file's list of slots in memory. |
+| [B1163](bugs/1163-every-backup-looks-torn.md) | A cluster could never be backed up once group 1 had lost its record of the restore | Fixed | One more request, in that case only. |
 | [B1180](bugs/1180-an-empty-shard-took-its-copies.md) | An import deleted its copies of a shard that restarted empty | Fixed | An import must be run again after a restart that lost nothing, too. It fails at an address that spreads its connections over several servers. |
 | [B1181](bugs/1181-a-dying-leader-loses-a-popped-item.md) | A pop lost its item if its leader died and its group stayed down | Fixed | Half of B720 is open again: such a pop has no answer until its group is back. A client with a timeout of its own leaves first, and then loses the item with no error, as it would on Redis. |
 | [B1190](bugs/1190-a-replica-hid-evictions.md) | An import from a replica deleted the copy of an evicted key, and said "verified" | Fixed | A key that a client deletes during an import from a replica is kept and listed too, until another import prunes it. |
@@ -342,9 +345,9 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1195](bugs/1195-the-desks-read-was-left-out.md) | The desk's read after a refused write was left out of the history | Fixed | The load keeps two more values for each request. |
 | [B1196](bugs/1196-more-bad-flags.md) | More bad flags exited as an invalid history does, panicked or hung | Fixed | None. |
 | [B1197](bugs/1197-a-slow-failover-closed-subscribers.md) | A slow failover closed the subscribers of a script's messages | Fixed | After such a failover, writes to the channel's slot can wait for another 160 ms and a commit. A cluster address still reports a loss after 1.7 s of its own, because its clients' requests go straight to the store, and cannot be held in this way. |
-| [B1200](bugs/1200-deleted-keys-come-back-from-the-older-backup.md) | B1200. With two backups, `recover` brought deleted keys back from the older one | Fixed | The refusal. It takes a cluster that has split or merged, and another cluster's backup beside one that lacks some groups and has few keys that never moved. |
-| [B1201](bugs/1201-a-refill-skips-keys-on-loan.md) | B1201. `recover --backup` dropped half of acknowledged writes that the backup had whole | Fixed | With several backups, the command reads each once more. |
-| [B1202](bugs/1202-a-backup-from-before-the-restore.md) | B1202. An empty backup from before the restore beat the backup that was restored | Fixed | That refusal. |
+| [B1200](bugs/1200-deleted-keys-come-back-from-the-older-backup.md) | With two backups, `recover` brought deleted keys back from the older one | Fixed | The refusal. It takes a cluster that has split or merged, and another cluster's backup beside one that lacks some groups and has few keys that never moved. |
+| [B1201](bugs/1201-a-refill-skips-keys-on-loan.md) | `recover --backup` dropped half of acknowledged writes that the backup had whole | Fixed | With several backups, the command reads each once more. |
+| [B1202](bugs/1202-a-backup-from-before-the-restore.md) | An empty backup from before the restore beat the backup that was restored | Fixed | That refusal. |
 | [B1203](bugs/1203-work-left-streams-out.md) | A read of thousands of streams left the same ones out at every try | Fixed | If one entry of each stream really passes the limit on work, the read gets that error, as in release 1.0. |
 | [B1204](bugs/1204-a-far-restart-serves-late.md) | At round trips of 400 ms, a restart in a bare majority takes up to 6 s | Fixed | If such a node's uplink has a queue, its old heartbeats are delivered, and not thrown away. |
 | [B1210](bugs/1210-twice-after-subscribing-again.md) | A connection that pipelined `UNSUBSCRIBE` and `SUBSCRIBE` got messages twice | Fixed | After every 4,096 topics, the notes are merged by slot. A subscription to the same slot that is unconfirmed just then may catch up on less. |
@@ -357,9 +360,9 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1230](bugs/1230-a-flood-took-two-routes.md) | Each flooding connection took two of a forwarder's routes | Fixed | None. |
 | [B1300](bugs/1300-a-removed-user-lost-popped-items.md) | Removing a user lost the items that it was popping | Fixed | A forwarder with waiting pops takes about half a second longer to stop. If the reply is also lost on its way, the removed user still gets `UNCERTAIN`. |
 | [B1302](bugs/1302-a-flush-went-from-group-to-group.md) | A flush behind a write could never finish | Fixed | All groups do that work at once. A forwarder that reaches only another plain address has no table, and still goes step by step. |
-| [B1320](bugs/1320-a-stale-map-speaks-for-a-node.md) | B1320. `recover` passed over nodes that had the last copies of lost groups | Fixed | If group 0 is lost, the operator must name every dead node of other cells too. The command lists them. The script of B760 recovers while a node of another cell is cut off, and is now refused. It needs `--give-up` for that node. |
-| [B1321](bugs/1321-a-backup-overlaps-an-upgrade.md) | B1321. A backup that overlapped `upgrade finish` blamed its own version | Fixed | One more round of questions at level 10. |
-| [B1322](bugs/1322-a-state-that-differs-comes-back.md) | B1322. A replica that was known to differ could still come to serve | Fixed | A replica that its restart has healed may not lead until the next round either (B1620). Verdicts are still not stored, so if a majority restarts, the difference is unknown again until that round (B1564). |
+| [B1320](bugs/1320-a-stale-map-speaks-for-a-node.md) | `recover` passed over nodes that had the last copies of lost groups | Fixed | If group 0 is lost, the operator must name every dead node of other cells too. The command lists them. The script of B760 recovers while a node of another cell is cut off, and is now refused. It needs `--give-up` for that node. |
+| [B1321](bugs/1321-a-backup-overlaps-an-upgrade.md) | A backup that overlapped `upgrade finish` blamed its own version | Fixed | One more round of questions at level 10. |
+| [B1322](bugs/1322-a-state-that-differs-comes-back.md) | A replica that was known to differ could still come to serve | Fixed | A replica that its restart has healed may not lead until the next round either (B1620). Verdicts are still not stored, so if a majority restarts, the difference is unknown again until that round (B1564). |
 | [B1340](bugs/1340-a-wide-xread-is-cut-short.md) | A read of thousands of streams was cut short although it fitted | Fixed | None. |
 | [B1341](bugs/1341-the-rewriter-shows-through.md) | Lua's errors named the rewriter's temporaries, and long chains of powers did not compile | Fixed | In rare forms the words still differ from Redis's. `t["a"][1] = 1` names the field `'?'`, and a number or a string in place of the table gets no name. |
 | [B1342](bugs/1342-a-panic-kills-each-leader.md) | A command that panicked would end one leader after another | Fixed | Each batch takes one more savepoint and a deferred call. A connection that is closed in the middle of a command may leave that command's bytes counted against its client. |
@@ -391,14 +394,14 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1420](bugs/1420-a-replica-took-over-an-empty-master.md) | An import from a replica deleted the last copies of sales | Fixed | Each question to a replica is followed by `INFO replication`. An import from a replica also fails if the master fails over and loses nothing, and must then be run again. |
 | [B1421](bugs/1421-a-link-that-fell-silent-midway.md) | An import said "verified" though its replica's link had fallen silent | Fixed | An import from the replica of an idle master waits for two pings, which takes up to 20 s. |
 | [B1422](bugs/1422-a-restore-reset-the-tally.md) | After a restore, the ledger missed a feed that came and went | Fixed | The gap no longer says how many feeds were missed. The number takes a few more bytes, and is part of format level 11, which no release has had. |
-| [B1423](bugs/1423-a-restore-is-repeated.md) | B1423. After a recovery, a restore that was run again brought deleted keys back | Fixed | None. |
+| [B1423](bugs/1423-a-restore-is-repeated.md) | After a recovery, a restore that was run again brought deleted keys back | Fixed | None. |
 | [B1440](bugs/1440-an-election-stopped-a-worker.md) | One election could stop a BullMQ worker for good | Fixed | A monitor that reads `cluster_state` learns of an outage 15 s later. `cluster_slots_ok` and the health signals are as quick as before. Each node looks through its groups once more each second, which was not timed. |
 | [B1441](bugs/1441-a-lone-command-passed-for-a-pipeline.md) | A lone command could get `NOTDONE` in place of `TRYAGAIN` | Fixed | None is known. With TLS a lone command can still get `NOTDONE`, which also means that nothing was done. |
 | [B1451](bugs/1451-a-slow-reader-costs-its-host.md) | A slow reader had the replies of its host's healthy connections refused | Fixed | A slow reader can take the pool again through connections that it had opened before, until each of those is closed too. |
 | [B1452](bugs/1452-a-slow-disk-that-a-quorum-needs.md) | A minority of slow disks made elections fail again and again after a reboot | Fixed | If such a candidate dies, the next stands up to 1.2 s later. |
 | [B1460](bugs/1460-a-demoted-master.md) | An import overwrote its copies when its source was made a replica | Fixed | A master too answers one `INFO replication` for each question. |
-| [B1461](bugs/1461-copies-that-waited-do-not-salvage.md) | B1461. Copies that had waited on like machines no longer salvaged as proven | Fixed | Release 1.0 ignores that note and may drop it, so copies that are started with that release serve, as they always did there. |
-| [B1462](bugs/1462-a-refilled-cluster-is-restored.md) | B1462. An empty cluster that had been refilled took a second restore, or stopped for good | Fixed | One more internal command, which a node of release 1.0 refuses, and is then not checked. An empty cluster that `recover` has refilled must be founded afresh for a restore. |
+| [B1461](bugs/1461-copies-that-waited-do-not-salvage.md) | Copies that had waited on like machines no longer salvaged as proven | Fixed | Release 1.0 ignores that note and may drop it, so copies that are started with that release serve, as they always did there. |
+| [B1462](bugs/1462-a-refilled-cluster-is-restored.md) | An empty cluster that had been refilled took a second restore, or stopped for good | Fixed | One more internal command, which a node of release 1.0 refuses, and is then not checked. An empty cluster that `recover` has refilled must be founded afresh for a restore. |
 | [B1463](bugs/1463-uncounted-questions.md) | An import of tiny keys made a nearly full source evict them | Fixed | An import is slower from a source with under 2 MiB to spare. |
 | [B1470](bugs/1470-log-time-ran-through-an-outage.md) | An outage that its leader lived through lost popped items | Fixed | Such an outage now makes holds longer, as one with no leader always did. |
 | [B1471](bugs/1471-the-agreed-time-wavered.md) | With a leader's clock 20 to 40 ms off, absolute expiries did not read back | Fixed | A leader's time can be 5 ms further from the middle clock. |
@@ -407,21 +410,23 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1474](bugs/1474-a-nameless-go-redis-resent-its-pipeline.md) | A long pipeline on one slot ran four times, if go-redis gave no name | Fixed | redis-rb, and a go-redis with raised timeouts, share that limit, as in B940. |
 | [B1475](bugs/1475-late-relays-closed-subscribers.md) | Late relays closed a subscriber whose messages were in order | Fixed | B1303 is open again. |
 | [B1480](bugs/1480-crawling-disks-lose-popped-items.md) | Disks that crawl for over 30 s lost popped items | Fixed | Such a spell makes holds longer, as other outages do. An attempt that is not marked as its token's first costs one more look for its record. |
-| [B1482](bugs/1482-a-pipeline-passes-waits-between-tries.md) | A pipeline could still pass waits that were between their tries | Fixed | A joined pipeline that changes a key with waiters looks at up to 256 of each line. |
-| [B1490](bugs/1490-a-copy-is-renamed-into-place.md) | B1490. A copy that had first waited at another path then served | Fixed | Directories that were moved to another file system, started there, and moved back across a reboot now need `vouch --force`, unless their peers can catch them up. |
-| [B1491](bugs/1491-restores-that-start-together.md) | B1491. Of several restores of one backup that started at once, some failed | Fixed | None. |
-| [B1560](bugs/1560-a-second-recovery-took-a-lower-term.md) | B1560. A second recovery took a lower term than the first | Fixed | A recovered group's term is a longer number. |
-| [B1561](bugs/1561-a-flush-emptied-slots-twice.md) | B1561. One flush could empty some slots twice | Fixed | None. |
-| [B1562](bugs/1562-recover-took-a-restarted-replica-that-differs.md) | B1562. A recovery took a replica that differs, once that had restarted | Fixed | A survivor's report has one more optional field. A source that its restart has healed is refused too, if no round has cleared it, and to stop it loses any writes that only its log had. |
-| [B1563](bugs/1563-salvage-took-a-replica-that-differs.md) | B1563. Salvage took a replica that differs from four others | Fixed | With three directories or more, salvage reads each log once more, and loads every replica's state: six loads for a group of five, where it took one. The time was not measured on large data. |
+| [B1490](bugs/1490-a-copy-is-renamed-into-place.md) | A copy that had first waited at another path then served | Fixed | Directories that were moved to another file system, started there, and moved back across a reboot now need `vouch --force`, unless their peers can catch them up. |
+| [B1491](bugs/1491-restores-that-start-together.md) | Of several restores of one backup that started at once, some failed | Fixed | None. |
+| [B1505](bugs/1505-a-lent-key-fails-a-job-queue.md) | A job queue's write to a lent key was given up after 25 s | Fixed | The write waits for as long as the loan lasts, and meanwhile holds up others as in B1413. |
+| [B1560](bugs/1560-a-second-recovery-took-a-lower-term.md) | A second recovery took a lower term than the first | Fixed | A recovered group's term is a longer number. |
+| [B1561](bugs/1561-a-flush-emptied-slots-twice.md) | One flush could empty some slots twice | Fixed | None. |
+| [B1562](bugs/1562-recover-took-a-restarted-replica-that-differs.md) | A recovery took a replica that differs, once that had restarted | Fixed | A survivor's report has one more optional field. A source that its restart has healed is refused too, if no round has cleared it, and to stop it loses any writes that only its log had. |
+| [B1563](bugs/1563-salvage-took-a-replica-that-differs.md) | Salvage took a replica that differs from four others | Fixed | With three directories or more, salvage reads each log once more, and loads every replica's state: six loads for a group of five, where it took one. The time was not measured on large data. |
 | [B1580](bugs/1580-a-giver-without-gossip.md) | Slots were unserved while their giver had no gossip | Fixed | When a taker's majority returns, the mover may be waiting for one of its dead nodes, for up to 2.5 s, or 5 s with a large part. The protocol is the same. |
 | [B1600](bugs/1600-unsubscribing-dropped-messages.md) | An UNSUBSCRIBE in a failover dropped acknowledged messages | Fixed | An `UNSUBSCRIBE` takes two round trips to the leader in place of one, and waits out a failover. |
 | [B1601](bugs/1601-a-minority-kept-direct-subscribers.md) | A node in a minority kept the subscribers at its cluster address | Fixed | Those subscribers are closed too when no side has a majority, though they have then missed nothing. |
-| [B1610](bugs/1610-another-job-was-taken-for-a-copy.md) | Another job of Sidekiq's was taken for a resent one, and lost | Fixed | None is new. The `SADD` itself still gets the needless `UNCERTAIN` of B918, so Sidekiq raises an error, though the job is queued. |
+| [B1610](bugs/1610-another-job-was-taken-for-a-copy.md) | Another job of Sidekiq's was taken for a resent one, and lost | Fixed | The `SADD` itself still gets the needless `UNCERTAIN` of B918, so Sidekiq raises an error, though the job is queued. Likewise, in `DEL k` and `RPUSH k x`, the first can get `UNCERTAIN` and never run, while the second runs. |
 | [B1611](bugs/1611-a-paused-forwarder-ran-both-copies.md) | A forwarder that had been paused ran both copies of a resent write | Fixed | In that time each write takes one more system call, and a client that half-closes its connection behind a write gets `TRYAGAIN`. Ticks are a second apart, so a pause of under 1.85 s can go unnoticed. |
 | [B1613](bugs/1613-a-closed-subscriber-lost-its-replies.md) | Closing a subscriber threw away the replies to its writes | Fixed | Such a subscriber learns of the gap only once its commands in flight have been answered. If it reads nothing at all, its connection stays for 10 s longer. |
 | [B1615](bugs/1615-other-channels-closed-a-subscriber.md) | Messages on other channels closed a client that was subscribing | Fixed | Each message takes one more write to a map when it is dropped, and the maps take up to about 5 MB. |
 | [B1617](bugs/1617-a-detour-runs-a-write-twice.md) | A write on a detour ran twice | Fixed | Those writes now get `UNCERTAIN this token has run`, as they do without a detour. In that run 40 did. |
 | [B1621](bugs/1621-redis-rb-was-not-known.md) | redis-rb ran writes twice in RESP3, or after a call in upper case | Fixed | More nameless clients get an error in a failover of over 0.85 s. They include Sidekiq 7, except when it waits for a job or moves one. A write in upper case, on a connection that began in upper case, still cannot be told from one of redis-py 4. |
 | [B1622](bugs/1622-a-successor-is-ready-too-soon.md) | A successor was ready while a moving group lacked its predecessor's replica | Fixed | A successor is ready only once the groups that were leaving its predecessor have arrived. Until then those are a replica short, as they were before. Such a move is not sent back by itself. |
+| [B1640](bugs/1640-a-follower-caught-up-on-sifts.md) | A follower that caught up on sifts stopped its group for 10 s | Fixed | Removals of 0.5% to 2% of a large set take longer, and log each member. |
 | [B1653](bugs/1653-closing-lost-celery-results.md) | An UNSUBSCRIBE in a stall cost Celery its results | Fixed | If a proxy is cut off while others publish, a subscriber that leaves there cannot tell that it has missed some. That is part of B1650. |
+| [B1660](bugs/1660-a-loan-undid-slices.md) | A request in slices was thrown away because its feed had a loan | Fixed | Such a request's entries can come before a borrowed key's, as in release 1.0. That is part of what is left of B1373. |

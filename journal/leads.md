@@ -79,3 +79,8 @@ None has a test yet.
 - **Seeds 2594 and 9474 missed the 5 s** at `1d75351`, as did 8 of 82,000 fresh ones at `ed50dd1`. Those eight led to [B107](bugs/107-late-frames.md) and [B108](bugs/108-a-copy-was-refused.md). The first two pass at `1d75351` with B108's fix.
 - **A cut during a merge once missed the 5 s on real processes,** but 32 further cuts did not.
 - **B744's script twice had no write acknowledged** on a busy machine, and so could not tell.
+- **A follower that misses the draining of several very large sorted sets** may need over 5 s to catch up, by reasoning ([B1640](bugs/1640-a-follower-caught-up-on-sifts.md)).
+- **`RankedCopy` keeps only 20 bits of a term,** so by reading a handoff that lasts through a recovery could wait.
+- **Contended requests across groups timed out over 5 s into a fault** in six of 49 runs of a tester's load, on saturated cores.
+- **Sidekiq 7 lost one scheduled job of 1,690** at a plain address whose node was stalled and restarted. Five restarts without stalls lost none.
+- **B1620's script failed one run of three** after its partial fix. The healed node's digest may have been lost, and is resent only after 10 s.

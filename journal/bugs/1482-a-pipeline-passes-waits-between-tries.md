@@ -9,6 +9,8 @@ A try that has run out is ended only by the next tick. A pipeline that came befo
 
 **Fix.** Any absent waiter counts, and so does one whose try has run out.
 
-**Test.** `group.TestAJoinedPipelineDoesNotPassAPopWhoseTryHasJustRunOut`. On real processes, none of 600 cases then failed.
+**Test.** `group.TestAJoinedPipelineDoesNotPassAPopWhoseTryHasJustRunOut`. On real processes, none of 600 cases then failed, and we deleted the script.
 
 **Cost.** A joined pipeline that changes a key with waiters looks at up to 256 of each line.
+
+**What is left.** This bug is open. A model that checked the changed tests had the script put back. It then failed 3 to 8 cases of 100, in six runs of six. It passes just before `d87c1cef`, which keeps popped items for B711, and fails on each of the 20 builds that we tried from there on. How that change does it is untraced. The loss that it prevents is worse, so it stays, and `open.TestPipelinePassesWaitsBetweenTries` is marked.

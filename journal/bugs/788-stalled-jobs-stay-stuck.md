@@ -30,3 +30,5 @@ And BullMQ's scripts run commands for each job, which no range can stand for. On
 Such a script is atomic, and every request of its group is promised an answer within 2 s, so it cannot simply be given longer. It would have to go on after its request had been turned away, and be found again by its token,
 while its slot served nobody. That would gain only up to the 9 MiB of one entry, which is 250,000 keys. A backlog of any size also needs a transaction that spans entries, and more than a script's 16 MiB of memory.
 None of that was tried. `group.TestAScriptThatTakesOverASecondClearsItsBacklog` is marked.
+
+**Under a feed (B1662),** a model that tested feeds found that a script of 25,000 removals is always refused, since the writing of its entries never pauses. With no feed it takes 0.7 s. No fix has been tried, and it has no test of its own.

@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -173,4 +174,33 @@ func TestAFeedsWritesWaitForNoLoanThatIsStuckOrLater(t *testing.T) {
 	w.pass(300 * time.Millisecond)
 	w.play("set {c}seat4 sold", "OK")
 	w.endsClean()
+}
+
+// B1660.
+func TestSlicesAreNotUndoneForALoanInTheirFeed(t *testing.T) {
+	w := newTrio(t)
+	var removals []string
+	for range 10 {
+		args := []string{"{c}jobs"}
+		for range 2000 {
+			member := strconv.Itoa(len(removals))
+			args, removals = append(args, member, member), append(removals, "zrem {c}jobs "+member)
+		}
+		w.send("zadd " + strings.Join(args, " "))
+		w.settle()
+	}
+	w.play("feed {c}log prefix {c}", "OK")
+	w.pass(consensus.TickInterval)
+	w.keep(command.Return)
+	w.send("mset b 1 {c}seat1 sold")
+	w.C.now += time.Millisecond
+	clearing := w.sendBatch(scripted("evalsha sha 1 {c}jobs", removals...))
+	w.C.now += time.Millisecond
+	w.send("mset d 1 {c}seat2 sold")
+	w.deliver(w.kept[0])
+	w.pass(consensus.TickInterval)
+	w.C.expect(w.C.slicing(), "it needs no slices: %.99s", shown(&clearing.Reply))
+	w.pass(time.Second)
+	w.C.ended(Done, clearing)
+	w.play("zcard {c}jobs", "0")
 }

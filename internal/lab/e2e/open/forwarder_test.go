@@ -34,8 +34,14 @@ func TestCrawlingDisksLosePoppedItems(t *testing.T) {
 	play(t, "crawling-disks-lose-popped-items")
 }
 
-// B1482.
 func TestPipelinePassesWaitsBetweenTries(t *testing.T) {
 	begin(t)
+	known.Sometimes(t, 1482, showed)
 	play(t, "pipeline-passes-waits-between-tries")
+}
+
+func TestAStoppedGroupSlowsAnothersFeed(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 1661, showed)
+	play(t, "stopped-group-slows-a-feed")
 }

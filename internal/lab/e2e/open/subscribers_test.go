@@ -35,3 +35,9 @@ func TestUnsubscribingAfterAFailover(t *testing.T) {
 	begin(t)
 	play(t, "unsubscribing-after-a-failover")
 }
+
+func TestAnEvenCutKeepsSubscribers(t *testing.T) {
+	begin(t)
+	known.Sometimes(t, 1654, showed)
+	play(t, "even-cut-keeps-subscribers")
+}
