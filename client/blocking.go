@@ -7,7 +7,7 @@ import (
 	"time"
 
 	typed "github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // The client does not know which commands block. It sends each on a shared connection, where none may wait, and one

@@ -14,7 +14,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	typed "github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A Call is a command in progress. It belongs to the client from Go until

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Clients such as Celery cause a message without waiting for their subscription to be confirmed. If the leader was slow to learn of a topic,

@@ -16,7 +16,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 var (

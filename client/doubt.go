@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Only its token can show what became of a forwarded write that is in doubt. This file says how long the token is kept for that:

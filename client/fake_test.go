@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // fakeCluster is nodes that answer as a script says. One of them leads every slot, unless view says otherwise.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	typed "github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A Feed is one that FEED has declared. Package [github.com/harrowgate/tappet/client/feed] reads it.

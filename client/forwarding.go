@@ -13,7 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	typed "github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // This file has what Tappet's own forwarder needs of the client. Other programs have no use for it.

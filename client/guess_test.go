@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // B1375. To leave the link would put the write in doubt, and it could then never have another token.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/net/tcp"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // Routes name only leaders. This file learns of the other nodes before a failure, after which it may be too late.

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/base/pause"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 )
 
 // An address may pass to a node of another cluster, where the same seats are free. Such a node refuses a client

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // AskLeaders puts a question that changes no key to each node that leads a group, and to the seeds. It yields their answers

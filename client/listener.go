@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/shrink"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/shrink"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestAListenerKeepsNoMemoryForEndedSubscriptions(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestASourceTakesNoMessageTwiceOrOutOfOrder(t *testing.T) {

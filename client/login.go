@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/typed/address"
 )

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	typed "github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

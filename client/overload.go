@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A wait is part queue and part distance: networks, disks, and all else that a lone call waits for too. Refusing shortens only

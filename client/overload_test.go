@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A model is one link in steps of a millisecond. Each function gives its value at a step.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A node refuses a read-only user's resent script, since that user may have been allowed to write at the first attempt.

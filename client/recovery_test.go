@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A flow loses all that is written once the firewall has been replaced.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	typed "github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // cursorSlotShift is where the cursor of CLUSTER SCAN has its slot.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

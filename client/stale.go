@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A firewall may forget an idle connection, and drop its packets without a word. A silent connection may also just be waiting for an election.

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/shrink"
+	"github.com/harrowgate/tappet/internal/base/shrink"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (

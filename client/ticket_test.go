@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestANodesGuessAtTheTimeCountsOnlyWhileNoneIsKnown(t *testing.T) {

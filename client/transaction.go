@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A Watch is a moment from which a transaction can require some keys to be unchanged.

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/base/pause"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // vigilPace is how often a node is pinged while calls are blocked there.

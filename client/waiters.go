@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/shrink"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/shrink"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A setWaiter holds back the confirmation of a change to the subscriptions, until the leaders know of it.

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 var topicA, topicB = resp.Topic{Kind: resp.Channel, Name: "a"}, resp.Topic{Kind: resp.Channel, Name: "b"}

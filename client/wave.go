@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/prefetch"
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 )
 
 // A wave sorts the calls of one GoAll by their links. It keeps nothing in the links, whose readers write to them all the time.

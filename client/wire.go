@@ -13,7 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	typed "github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

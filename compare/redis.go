@@ -10,9 +10,9 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // startRedis starts a cluster in which every copy syncs every write. Its primaries do not wait

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/typed"
 )
 

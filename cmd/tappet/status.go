@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/ops/admin"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 func init() {

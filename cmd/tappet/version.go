@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/base/release"
 	"github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/release"
 )
 
 func init() {

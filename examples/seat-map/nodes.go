@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // This file stands in for the machines on which a cluster runs, and for their bad luck. An application needs none of it.

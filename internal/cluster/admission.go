@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // A node is its directory. An empty one is a new node, and its name only says whose groups are to move to it.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const insistEvery, insistTimeout = 200 * time.Millisecond, 8 * time.Second

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 )
 
 func restart(t *testing.T, m *Member) *Member {

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // This file is a member's part in F2 of spec/recover.md: it fences the nodes that an operator has given up, and ends if it is one of them.

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
@@ -30,7 +31,6 @@ import (
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
-	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/traffic"
 	"github.com/harrowgate/tappet/internal/wire"
 )

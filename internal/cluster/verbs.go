@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/base/release"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/release"
 )
 
 // This file is what a member answers to `TAPPET <verb> [json]` on its client

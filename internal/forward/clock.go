@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // nodesApartMax is how far apart the times may be that two nodes give, since each goes by its own clock if that is nearly right.

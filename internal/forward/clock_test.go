@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestTheProxysClockFollowsTheClustersAndNoSlowAnswer(t *testing.T) {

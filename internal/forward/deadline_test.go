@@ -11,8 +11,8 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestWhatWaitedBehindACommandThatRanOutOfTimeIsNotBegun(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"iter"
 
 	"github.com/harrowgate/tappet/internal/front"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // askLeaders is client.AskLeaders for the given user. It yields nothing if the cluster cannot be reached by ctx's deadline.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestAJobQueueWaitsOutALongOutage(t *testing.T) {

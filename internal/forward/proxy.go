@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 

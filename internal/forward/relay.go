@@ -8,8 +8,8 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // NewRelay returns a forwarder that runs on the loop of a cluster address, which has the given poller. It serves no port of its own.

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A rig is a forwarder in front of one leader, whose answers to batches come from the test.

@@ -2,7 +2,7 @@ package forward
 
 import (
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Only the leader knows whether a script or a transaction has removed what it replies with. If so, it keeps that reply, however long,

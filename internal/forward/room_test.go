@@ -13,7 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestPoppedItemsAreKeptThoughTheirConnectionHasNoRoomLeft(t *testing.T) {

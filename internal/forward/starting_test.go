@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // startingRig is a node that has yet to read its disk.

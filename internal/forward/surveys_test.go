@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const asGoRedis = "CLIENT SETINFO lib-name go-redis(,go1.26)"

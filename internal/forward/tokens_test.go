@@ -7,7 +7,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // On a detour the attempt is answered by another forwarder, which may have sent it more than once.

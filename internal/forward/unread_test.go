@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // go-redis reads no reply until it has sent its whole pipeline, and sends that again if it cannot, or if a reply is missing (B1481).

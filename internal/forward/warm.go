@@ -1,6 +1,6 @@
 package forward
 
-import "github.com/harrowgate/tappet/internal/prefetch"
+import "github.com/harrowgate/tappet/internal/base/prefetch"
 
 // A stream comes back from another thread, and its request has long left the cache. So warmToSettle asks
 // the processor for what the next few streams will need, one level of pointers at a time.

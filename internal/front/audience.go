@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/glob"
+	"github.com/harrowgate/tappet/internal/base/shrink"
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/glob"
-	"github.com/harrowgate/tappet/internal/shrink"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // An audience is a table of subscriptions. A message passes through two of them:

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (

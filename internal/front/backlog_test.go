@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // B621, for the race detector. The store changes a request's flags when its script uses a key of another slot.

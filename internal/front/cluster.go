@@ -6,11 +6,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A master is a node as Redis clients must see it. They assume that a process

@@ -10,7 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // No client says how long it will wait. This file guesses that from its library, for patience.go. See journal/forwarder-patience.md.

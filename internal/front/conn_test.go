@@ -13,13 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const shortTick = 20 * time.Millisecond

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // This file has the commands that list and end the connections of one address.

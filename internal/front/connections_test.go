@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A staffedRig has the users ann and bob, who may write, and root.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // describe is COMMAND, from which redis-py learns where keys are.

@@ -3,7 +3,7 @@ package front
 import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // listFeeds is `CLUSTER FEEDS slot`, which takes one step through the cluster's feeds. It replies with the

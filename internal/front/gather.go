@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A plain address has no keys and runs no commands, so for INFO and SLOWLOG it asks the nodes.

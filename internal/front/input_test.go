@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestACommandThatIsTooLargeKeepsItsConnection(t *testing.T) {

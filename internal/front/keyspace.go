@@ -3,12 +3,12 @@ package front
 import (
 	"fmt"
 
+	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/glob"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A keyspace is the keys that SCAN, DBSIZE and their kin cover. Each method deals with one group's range of slots,

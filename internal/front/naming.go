@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func answerIfBarred(req *group.Request) bool {

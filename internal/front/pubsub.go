@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/glob"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // PUBSUB tells of the whole cluster at a plain address. At a cluster address it tells of that address's own clients,

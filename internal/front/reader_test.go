@@ -12,8 +12,8 @@ import (
 
 	goclient "github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestAReadOnlyUserMayResendAScriptAndMayWriteOncePromoted(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A new leader serves publishers before listeners have found it. So a hub keeps its latest messages, and repeats them for those that ask.

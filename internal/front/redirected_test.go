@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // The node cannot take all that the client has sent, and no tick ends its wait for a pause (B410).

@@ -18,8 +18,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A rig is a server on node 1 of 3, in front of real state machines with no Raft.

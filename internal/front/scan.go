@@ -9,11 +9,11 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/glob"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A cursor is a slot, and a position among its keys. It names no group or node, so it holds wherever the slot is served.

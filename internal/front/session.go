@@ -5,10 +5,10 @@ import (
 	"cmp"
 	"crypto/rand"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // redisVersion is what clients are told. From 8 on, rueidis would ask for

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/glob"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // config is CONFIG GET. It describes the node in the words of the settings that libraries and tools ask Redis about.

@@ -3,9 +3,9 @@ package front
 import (
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/glob"
+	"github.com/harrowgate/tappet/internal/base/shrink"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/glob"
 	"github.com/harrowgate/tappet/internal/net/security"
-	"github.com/harrowgate/tappet/internal/shrink"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (

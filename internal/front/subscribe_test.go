@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestASubscriberFromBeforeTheFoundingIsCheckedAfterIt(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 var watchTicket, watchSince = command.Lookup([]byte(command.WatchTicket)), command.Lookup([]byte(command.WatchSince))

@@ -16,8 +16,8 @@ import (
 	"sync"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 

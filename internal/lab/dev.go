@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/ops/admin"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (

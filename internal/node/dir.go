@@ -10,9 +10,9 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const dirCheckInterval = time.Second

@@ -8,9 +8,9 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

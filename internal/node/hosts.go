@@ -13,9 +13,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/net/tcp"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // A hostsFile keeps the last addresses of the names that the node has looked up. With it, a node that

@@ -9,7 +9,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/base/pause"
 )
 
 // One number, the limit on data, decides all of a node's memory. The process may hold a multiple of it, for

@@ -6,9 +6,9 @@ import (
 	"net"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/clusterid"
 	"github.com/harrowgate/tappet/internal/forward"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 

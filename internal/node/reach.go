@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Nothing that clients do moves a leader. So a node whose address for clients leads nowhere keeps its groups, and

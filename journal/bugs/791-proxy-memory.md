@@ -48,7 +48,7 @@ With a limit of 32 MiB it held 543 of 608.
 **Cause.** The pools held, but each reply of 8 MB left 35 MB of garbage, even if it was then refused: a copy of each string, and every buffer that the reply outgrew.
 A dozen readers made 11 GB of that in 5 s. What is allocated during a collection survives it, so the heap passed the collector's aim.
 
-**Fix** ([spare.go](../../internal/front/resp/spare.go)). A string is read straight into its reply, and the buffers of long replies are used again. Spare ones are held by weak pointers, so they add nothing to what is alive.
+**Fix** ([spare.go](../../internal/resp/spare.go)). A string is read straight into its reply, and the buffers of long replies are used again. Spare ones are held by weak pointers, so they add nothing to what is alive.
 We did not use `sync.Pool`, which keeps a buffer for each core.
 
 | With `GOMAXPROCS=32` on four cores | Before | After |

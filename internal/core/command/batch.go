@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/prefetch"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/glob"
 )
 
 const (

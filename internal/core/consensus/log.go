@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harrowgate/tappet/internal/fifo"
+	"github.com/harrowgate/tappet/internal/base/fifo"
 )
 
 // A Position names one entry of a group's log.

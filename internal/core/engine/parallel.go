@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // Most of a full turn goes on running requests and applying their effects, and groups share nothing of that. So such

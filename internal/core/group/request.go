@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 // Deadline is how long a request may wait. It is long enough to sit out an

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harrowgate/tappet/internal/base/inturn"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -15,7 +16,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/inturn"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 
-	"github.com/harrowgate/tappet/internal/prefetch"
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 )
 
 type streamID uint64

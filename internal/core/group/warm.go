@@ -1,6 +1,6 @@
 package group
 
-import "github.com/harrowgate/tappet/internal/prefetch"
+import "github.com/harrowgate/tappet/internal/base/prefetch"
 
 // A request is made on one core, run on another, and replied to on the first again. Each time, a dozen
 // cache lines must follow it. Whoever goes through a list asks for them this many requests ahead.

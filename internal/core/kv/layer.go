@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/fifo"
+	"github.com/harrowgate/tappet/internal/base/fifo"
 )
 
 // A layer is a list of uncommitted changes, numbered from 1, with a chained hash table over it. Each chain runs from

@@ -3,7 +3,7 @@ package kv
 import (
 	"slices"
 
-	"github.com/harrowgate/tappet/internal/prefetch"
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 )
 
 // A lookup is a chain of cache misses, each of which waits for the last: the index of slots, the slot, its list of pages, the page,

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"maps"
 
-	"github.com/harrowgate/tappet/internal/prefetch"
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

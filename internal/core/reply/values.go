@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/harrowgate/tappet/internal/prefetch"
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 )
 
 const (

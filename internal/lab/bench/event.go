@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/fault"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // An Event happens a third of the way through a run. Nodes come back at two thirds.

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // hooks are how a generator talks to whoever runs the measurement.

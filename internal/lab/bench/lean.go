@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/lean"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A leanStore carries the load over lean lines, and leaves the preload and the sweep to a real client.

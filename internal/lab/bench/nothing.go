@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Nothing is five listeners in this process that answer Tappet's client at once and keep nothing.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Only recent versions of Redis and Valkey have IFEQ, and none has it for several keys. So these

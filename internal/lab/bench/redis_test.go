@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/check"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // One Redis with no fault runs one command or script at a time, so it is linearizable.

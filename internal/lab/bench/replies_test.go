@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/net/tcp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // oddRedis5 logs in as that release does, and answers GET, MGET and SET with replies that do not fit.

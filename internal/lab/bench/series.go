@@ -8,8 +8,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Without a limit, a request for a lost machine spent all its time dialling, and was never sent elsewhere.

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/relay"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func Hide(t *testing.T, path string) (putBack func()) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // WAIT blocks its connection. So writes that wait for replicas have so many connections of

@@ -10,7 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // appendCommand words a command on one key.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/net/poll"
-	"github.com/harrowgate/tappet/internal/prefetch"
 )
 
 const (

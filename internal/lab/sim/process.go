@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/inturn"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -13,7 +14,6 @@ import (
 	framing "github.com/harrowgate/tappet/internal/core/link"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
-	"github.com/harrowgate/tappet/internal/inturn"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab/collections"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (

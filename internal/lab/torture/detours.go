@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Faults between clients and nodes are detours: clients of their own, whose connections work only

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab/hostile"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (

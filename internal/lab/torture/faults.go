@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // A Fault is one kind of attack.

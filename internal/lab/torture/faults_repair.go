@@ -8,9 +8,9 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func (s *scene) operator() admin.Admin { return admin.Admin{Dialer: resp.Dialer(s.cluster.Login)} }

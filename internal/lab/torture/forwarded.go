@@ -4,11 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
 	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/net/tcp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // plainShare of a forwarded load goes to the nodes' own plain addresses, which fail with their nodes. The rest goes to a proxy.

@@ -14,11 +14,11 @@ import (
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/lab/journeys"
 	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/ops/backup"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Beside the booking load, small probes each test one promise directly. They

@@ -10,13 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/fault"
 	"github.com/harrowgate/tappet/internal/lab/journeys"
 	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A scene is a cluster under attack: what the faults act on, and what the probes

@@ -11,9 +11,9 @@ import (
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestEpisodesFollowTheSeedCoverEveryFaultAndSpareAMajority(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // watchersMax bounds the connections to one address.

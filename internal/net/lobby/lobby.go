@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/net/tcp"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // The allowance of time grows with the machine, up to coresMax.

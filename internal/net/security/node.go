@@ -23,7 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/base/pause"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/harrowgate/tappet/internal/clusterid"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/typed"
 	"github.com/harrowgate/tappet/internal/typed/address"
 )

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harrowgate/tappet/internal/base/inturn"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/inturn"
 )
 
 const asideBatchesMax = 32

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -24,7 +25,6 @@ import (
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/net/peer"
 	"github.com/harrowgate/tappet/internal/net/poll"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/disk/wal"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // A probe tries the disk of a node that has nothing to write. It has a file of its own, with

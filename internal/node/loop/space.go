@@ -4,8 +4,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/engine"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const spaceInterval = time.Second

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // nodeThatSays returns the address of a node that has this overview, or other answer, for ever.

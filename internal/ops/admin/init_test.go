@@ -10,7 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // B1380. A new leader's first report may lack a follower, which is then unready.

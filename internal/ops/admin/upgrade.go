@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // FinishUpgrade raises the cluster's format level to the newest that its nodes speak, once they all speak it.

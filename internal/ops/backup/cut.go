@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	levels "github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // A backup has all of a write across slots, or none of it. See spec/lending.md.

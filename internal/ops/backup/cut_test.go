@@ -17,8 +17,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	levels "github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/front"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A busyNode has a real Agent in front of two groups. Just before each transfer begins, one write adds a key to both.

@@ -24,8 +24,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const seats = 10_000 // three chunks, of records that divide a chunk evenly

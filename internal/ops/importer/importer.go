@@ -23,8 +23,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 const (

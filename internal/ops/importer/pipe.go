@@ -14,7 +14,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A pipe is a connection to a shard, on which the commands of many goroutines are pipelined.

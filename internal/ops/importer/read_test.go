@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 type seat struct {

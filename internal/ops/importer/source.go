@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // sourcePatience is how long the source may keep silent.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/front/resp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const entryBytesMax = 2 << 20

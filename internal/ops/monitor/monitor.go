@@ -14,12 +14,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/front"
-	"github.com/harrowgate/tappet/internal/pause"
 	"github.com/harrowgate/tappet/internal/traffic"
 )
 

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A wiretap is a network that passes everything on unchanged, and keeps a copy of each write that has a token.

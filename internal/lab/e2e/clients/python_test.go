@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // No node can keep redis-py from sending again what has run, so the example's settings must.

@@ -17,9 +17,9 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/client/booking"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // These tests show that whatever a reader may copy gives the right answer when its client sends it twice.

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/forms"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 var seeds = flag.Uint64("seeds", 100, "how many scripts of each family to compare")

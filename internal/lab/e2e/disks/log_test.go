@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Its standard error may be a file on a disk that hangs, or a pipe to a collector that has stopped.

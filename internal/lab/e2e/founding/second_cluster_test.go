@@ -9,10 +9,10 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/client/booking"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A machine is retired, and later runs a node of another cluster at the same address. A client that has been

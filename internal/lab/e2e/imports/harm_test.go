@@ -7,9 +7,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // stepping returns an address for the source, and calls before ahead of each command, one at a time. The first pass is 1.

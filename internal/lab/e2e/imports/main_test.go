@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const valkey, redis8 = "/opt/valkey/bin/valkey-server", "/opt/redis8/bin/redis-server"

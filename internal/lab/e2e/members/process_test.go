@@ -9,10 +9,10 @@ import (
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestANodeSaysOnceWhyItRefusesAnotherBuild(t *testing.T) {

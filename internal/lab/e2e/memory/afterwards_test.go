@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/hostile"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A node that keeps something of a load refuses writes in the end. One cluster takes them all, so what it keeps adds up.

@@ -16,9 +16,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 

@@ -13,9 +13,9 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // atOneLeader runs steps that must leave the lead where it is. A redirection fails the test, unless the nodes were

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A command with fewer arguments than the one before must not leave that one's last in a reused slice: it would keep its whole input alive.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // B342. The forwarder joins the transactions of a pipeline into one batch.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }

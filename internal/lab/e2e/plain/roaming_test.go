@@ -3,8 +3,8 @@ package plain
 import (
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestAScriptUsesAnUndeclaredSlotOnlyIfItsPipelineKeepsOrderThere(t *testing.T) {

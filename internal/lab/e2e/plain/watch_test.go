@@ -3,9 +3,9 @@ package plain
 import (
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A transaction that has a script is encoded afresh for the leader, and must keep its watches then too.

@@ -18,11 +18,11 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/forward"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func (s session) expectClosed() {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A dialogue has a subscriber S and a publisher P. Each step names one of them, how many values it is to read, and what it sends first.

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestBullMQRunsEveryJobThroughAKilledLeader(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/disk"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func eachFixture(t *testing.T, test func(*testing.T, fixture), names ...string) {

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // B971. A whole cell dies in the midst of journeys. Some have their loans in its salvaged backup, and others their outcomes.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const endless = "while true do end"

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // "So a slow network, an election and a deep pipeline are waited for." Here round trips take 150 to 300 ms, two nodes

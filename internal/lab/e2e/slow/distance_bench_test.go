@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
 	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // BenchmarkFarAway slows the Go client's network just as the measuring of a steady load begins. Nothing should fail.

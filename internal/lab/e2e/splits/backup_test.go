@@ -8,11 +8,11 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // The backup begins before the split. It copies one giver before that, and the others after it, so it has to find the new groups by itself.

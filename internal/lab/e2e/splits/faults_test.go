@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Some slots of the second split have moved before, so their first giver names a group that no longer has them.

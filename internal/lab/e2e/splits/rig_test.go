@@ -14,10 +14,10 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/cluster"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func split(t testing.TB, c *lab.Cluster, groups int) {

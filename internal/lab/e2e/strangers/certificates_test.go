@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 // unfinished leaves out the end of a long flight: the proof that the caller has the certificate's key.

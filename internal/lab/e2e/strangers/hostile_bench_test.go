@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/hostile"
 	"github.com/harrowgate/tappet/internal/ops/admin"
-	"github.com/harrowgate/tappet/internal/pause"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // BenchmarkBystander measures what each attack does to a client that writes to the very

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/hostile"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const floodVariable = "TAPPET_TEST_FLOOD"

@@ -16,10 +16,10 @@ import (
 
 	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/client"
-	"github.com/harrowgate/tappet/internal/front/resp"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // runBench runs a load that two cores can carry, and returns the report and the exit status.

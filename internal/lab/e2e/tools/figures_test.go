@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/ops/admin"
-	"github.com/harrowgate/tappet/internal/pause"
 )
 
 func TestStatusShowsASmallLoad(t *testing.T) {
