@@ -21,8 +21,11 @@ const First Level = 10
 // Second is the level after it. Each form that it adds is described where it is written.
 const Second Level = 11
 
+// Third is the level of this release. Code asks for one of its forms by a predicate of features.go, and never names the level itself.
+const Third Level = 12
+
 // Spoken is the levels that this build can read and write.
-var Spoken = Range{First, Second}
+var Spoken = Range{First, Third}
 
 // A Range is the levels from Oldest to Newest, both included.
 type Range struct {

@@ -50,6 +50,11 @@ const (
 	Announce // The message Value is published on the channel Key. N has the NoticeKind and the slot. It needs format.Second.
 
 	RemoveRange // Key's elements from Name to the name in Value go. For N, see RemoveIndexed. It needs format.Second.
+
+	// These numbers are allotted to format.Third. A kind counts as unknown until the table below has a row for it.
+	Mark    // The log has reached the mark N.
+	Verdict // A comparison of the replicas has ended as Value says.
+
 	kindsEnd
 )
 
@@ -137,7 +142,7 @@ func (e *Effect) decode(d *wire.Decoder) {
 
 func (e *Effect) known() bool {
 	switch {
-	case e.Kind == 0 || e.Slot >= Slots && e.Slot != Borrowed:
+	case kinds[e.Kind].apply == nil || e.Slot >= Slots && e.Slot != Borrowed:
 		return false
 	case e.Kind == Create:
 		return len(e.Value) == 1 && Type(e.Value[0]) < typesEnd
