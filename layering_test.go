@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"client", "ops/rescue"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
-	{"cluster", "node/loop"},
+	{"cluster", "node/loop", "front/survey"},
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view", "script"},
 	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},

@@ -10,8 +10,13 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
+
+func init() {
+	register(row{Row: named("cluster", -2), role: security.ReadOnly, local: cluster})
+}
 
 // A master is a node as Redis clients must see it. They assume that a process
 // is either a master or a replica, and ours are both; told the truth, they skip

@@ -3,6 +3,7 @@ package front
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -37,61 +38,36 @@ type row struct {
 // runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
 func (r *row) runsAlone() bool { return r.slow != nil || r.subscribes != nil || r.Name == "watch" }
 
-var commands = map[string]*row{}
+// commands begins with the store's rows. Each family of front's own commands registers its rows, in its own file.
+var commands = storeRows()
 
-func init() {
+func storeRows() map[string]*row {
+	rows := map[string]*row{}
 	for r := range command.Rows() {
-		commands[r.Name] = &row{Row: r, role: roleFor(r.Flags), route: routeOf(r)}
+		rows[r.Name] = &row{Row: r, role: roleFor(r.Flags), route: routeOf(r)}
 	}
-	for _, r := range subscriptionRows() {
-		commands[r.Name] = &r
-	}
-	commands["multi"].local = multi
-	commands["discard"].local = discard
-	commands["unwatch"].local = unwatch
-	commands["select"].local = selectDatabase
+	return rows
+}
 
-	const anyone, reader, admin = security.Nobody, security.ReadOnly, security.Admin
-	named := func(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
-	for _, c := range []row{
-		{Row: named("scan", -2), role: reader, slow: scanNode, weight: surveyWeight},
-		{Row: named("dbsize", 1), role: reader, slow: survey(dbsize).onNode, weight: surveyWeight},
-		{Row: named("keys", 2), role: reader, slow: survey(matchingKeys).onNode, weight: listBytesMax},
-		{Row: named("randomkey", 1), role: reader, slow: survey(randomKey).onNode, weight: surveyWeight},
-		{Row: named("flushall", -1), role: admin, slow: flushAll, weight: surveyWeight},
-		{Row: named("flushdb", -1), role: admin, slow: survey(flushKeyspace).onNode, weight: surveyWeight},
-		{Row: named("pubsub", -2), role: reader, slow: pubsub, weight: surveyWeight},
-		{Row: named("tappet", -2), role: admin, slow: administer},
+func named(name string, arity int) *command.Row { return &command.Row{Name: name, Arity: arity} }
 
-		{Row: named("hello", -1), role: anyone, local: hello},
-		{Row: named("auth", -2), role: anyone, local: auth},
-		{Row: named("quit", -1), role: anyone, local: quit},
-		{Row: named("readonly", 1), role: reader, local: agree},
-		{Row: named("readwrite", 1), role: reader, local: agree},
-		{Row: named("client", -2), role: reader, local: client},
-		{Row: named("command", -1), role: reader, local: describe},
-		{Row: named("info", -1), role: reader, slow: info, ofProcess: true},
-		{Row: named("slowlog", -2), role: reader, slow: slowlog, weight: surveyWeight},
-		{Row: named("role", 1), role: reader, local: tellRole},
-		{Row: named("reset", 1), role: anyone, local: reset},
-		{Row: named("config", -2), role: reader, local: config},
-		{Row: named("cluster", -2), role: reader, local: cluster},
-	} {
-		c.inDatabase, commands[c.Name] = commands[c.Name], &c
-	}
-	commands["client"].subcommands = map[string]*row{
-		"info": {Row: named("client|info", 2), role: reader, local: clientInfo},
-		"list": {Row: named("client|list", -2), role: reader, slow: clientList, weight: surveyWeight, ofProcess: true},
-		"kill": {Row: named("client|kill", -3), role: admin, slow: clientKill, weight: surveyWeight, ofProcess: true},
-	}
-	commands["cluster"].subcommands = map[string]*row{
-		"scan":            {Row: named("cluster|scan", -3), role: reader, slow: scanSlots, weight: surveyWeight},
-		"countkeys":       {Row: named("cluster|countkeys", 3), role: reader, slow: tally(keyspace.count).bySlot, weight: surveyWeight},
-		"topics":          {Row: named("cluster|topics", 6), role: reader, slow: hubTopics, weight: surveyWeight},
-		"flushkeys":       {Row: named("cluster|flushkeys", 3), role: admin, slow: tally(keyspace.flush).bySlot, weight: surveyWeight},
-		"feeds":           {Row: named("cluster|feeds", 3), role: reader, slow: listFeeds, weight: surveyWeight},
-		"countkeysinslot": {Row: named("cluster|countkeysinslot", 3), role: reader, slow: countKeysInSlot, weight: surveyWeight},
-		"getkeysinslot":   {Row: named("cluster|getkeysinslot", 4), role: reader, slow: getKeysInSlot, weight: listBytesMax},
+// register adds rows, in any order. A subcommand is named as in "client|list".
+// If the store has a command of the same name, that one still serves the numbered databases.
+func register(rows ...row) {
+	for _, r := range rows {
+		name, subcommand, isSubcommand := strings.Cut(r.Name, "|")
+		known := cmp.Or(commands[name], new(row))
+		if isSubcommand {
+			if known.subcommands == nil {
+				known.subcommands = map[string]*row{}
+			}
+			known.subcommands[subcommand], commands[name] = &r, known
+			continue
+		}
+		if known.Row != nil {
+			r.inDatabase = known
+		}
+		r.subcommands, commands[name] = known.subcommands, &r
 	}
 }
 

@@ -54,13 +54,9 @@ type conn struct {
 	input
 	head, tail *call                // taken and not yet replied to, oldest first
 	oldest     atomic.Pointer[call] // It is the head as of the last go, for other threads.
-	wrote      bool                 // It has had a write forwarded, which its client may resend if the connection is closed.
 
-	cutWait  context.CancelCauseFunc // It is set while the tail may be blocked.
-	servedAt time.Duration           // When a command last succeeded, or the client last made room for replies.
-	spelling spelling
-	volley   volley
-	conduct
+	cutWait context.CancelCauseFunc // It is set while the tail may be blocked.
+	connPatience
 
 	pipeline          group.Pipeline
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
@@ -78,8 +74,6 @@ type conn struct {
 	first   kv.Token // of the last FIRST
 	version resp.Version
 	name    string
-	login   security.Login
-	role    security.Role
 	txn     *transaction // It is nil until WATCH or MULTI.
 	caching bool         // See wouldCache.
 
@@ -87,19 +81,13 @@ type conn struct {
 	pace            readingPace
 	sentWrite       bool // Unlike wrote, this counts one that was not forwarded too.
 
-	subscriber *subscriber
-	relayedAt  time.Duration // See relayWait.
-	route      route         // It is that of the latest command that may have published.
+	connPublishing
 
-	database        placement.Database
-	credentials     *Credentials // They are for forwarding.
-	spanned         *slotSet     // These are the slots of its requests across slots, since it last owed no reply.
-	unordered       bool         // It has sent CLIENT UNORDERED.
-	askedAboutLogin bool         // The cluster was asked about the login in the next command.
-	loginUnchecked  error        // It is why that had no answer.
+	database  placement.Database
+	spanned   *slotSet // These are the slots of its requests across slots, since it last owed no reply.
+	unordered bool     // It has sent CLIENT UNORDERED.
 
-	cluster        string // the id that its password names, if any
-	clusterChecked bool   // the node's cluster has been found to be one that may serve it
+	connLogin
 }
 
 func (c *conn) start() {

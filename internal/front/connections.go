@@ -14,6 +14,16 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
+func init() {
+	register(
+		row{Row: named("role", 1), role: security.ReadOnly, local: tellRole},
+		row{Row: named("reset", 1), role: security.Nobody, local: reset},
+		row{Row: named("client|info", 2), role: security.ReadOnly, local: clientInfo},
+		row{Row: named("client|list", -2), role: security.ReadOnly, slow: clientList, weight: surveyWeight, ofProcess: true},
+		row{Row: named("client|kill", -3), role: security.Admin, slow: clientKill, weight: surveyWeight, ofProcess: true},
+	)
+}
+
 // This file has the commands that list and end the connections of one address.
 
 // visitsMax is how many connections such a command looks at in one turn of the loop.

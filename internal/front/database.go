@@ -5,6 +5,10 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
+func init() {
+	commands["select"].local = selectDatabase
+}
+
 // Only a plain address has databases beside 0, as only a standalone Redis does.
 
 const errSelectInCluster command.Failure = "ERR SELECT is not allowed in cluster mode"

@@ -9,6 +9,10 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
+func init() {
+	register(row{Row: named("command", -1), role: security.ReadOnly, local: describe})
+}
+
 // describe is COMMAND, from which redis-py learns where keys are.
 func describe(c *conn, args [][]byte, b []byte) []byte {
 	names := slices.Sorted(maps.Keys(commands))

@@ -45,7 +45,7 @@ func (c *census) add(from origin, n int) (all, own int) {
 
 // greet takes a new client as far as the loop, which it reaches only once it has logged in.
 func (s *Server) greet(guest *lobby.Guest) {
-	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, credentials: new(Credentials), session: s.sessions.Add(1)}
+	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, connLogin: connLogin{credentials: new(Credentials)}, session: s.sessions.Add(1)}
 	var err error
 	if c.stream, err = s.config.TLS.Secure(c.socket); err != nil {
 		s.dropped.Add(1)

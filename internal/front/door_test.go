@@ -18,7 +18,7 @@ func TestTheClusterIsNotAskedAboutAStrangerWhoseConnectionHasEnded(t *testing.T)
 		LearnLogin: func(Credentials) error { asked++; return door.Close() },
 	}})
 	go io.WriteString(stranger, strings.Repeat("AUTH guess\r\n", 100))
-	(&conn{server: r.Server, stream: door, credentials: new(Credentials)}).awaitLogin()
+	(&conn{server: r.Server, stream: door, connLogin: connLogin{credentials: new(Credentials)}}).awaitLogin()
 	if asked != 1 {
 		t.Errorf("it was asked %d times", asked)
 	}

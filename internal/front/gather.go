@@ -27,6 +27,18 @@ func (t task) gather(take func(resp.Value) (wantsMore bool), words ...string) {
 	}
 }
 
+// forward sends one step. After an error, a write may yet run.
+func (t task) forward(b *resp.Batch) error {
+	began, left := time.Now(), t.timeForStep()
+	if left <= 0 {
+		return resp.ServerError(errOverdue)
+	}
+	if t.flushes {
+		b.IsAbandoned = t.call.IsAbandoned
+	}
+	return t.config.Plain.Forward(*t.credentials, b, began.Add(left))
+}
+
 // relay has a slot's leader answer a command that changes nothing.
 func (t task) relay(slot uint16, args [][]byte) (reply []byte, _ error) {
 	b := &resp.Batch{Slot: slot}

@@ -17,8 +17,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/wire"
 )
+
+func init() {
+	register(row{Row: named("info", -1), role: security.ReadOnly, slow: info, ofProcess: true})
+}
 
 // runID names this process for as long as it runs.
 var runID = func() string {

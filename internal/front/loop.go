@@ -12,7 +12,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
-	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/script"
 	"github.com/harrowgate/tappet/internal/traffic"
 )
@@ -44,36 +43,23 @@ type loop struct {
 	blocked     []*line // of those that are shut out of the large window; the longest unserved first
 	lines       map[lineKey]*line
 	lanes       map[placement.GroupID]lane
-	givenUp     map[writeID]time.Duration // Until then, a new connection may be for sending it again.
-	owed        time.Duration             // all that has been charged for bytes
+	owed        time.Duration // all that has been charged for bytes
 
-	spare            spareCalls
-	streams          group.Streams
-	batch            []*group.Request
-	written          int // connections, in this turn
-	ticks            int
-	tickedAt, wokeAt time.Duration // See hasStoodStill.
-	troubledTicks    int           // See checkTrouble.
-	holdsBackSince   time.Duration // It is when shed last found nothing to free, or 0 if no client is held back.
-	warned           []string      // These reasons have been logged in this tick.
-	stopping, ended  bool
-	stopped          chan struct{} // closed once it has no connections left
-	users            *security.Users
-	scripts          script.Cache
-	scriptsInUse     scriptsInUse
+	spare           spareCalls
+	streams         group.Streams
+	batch           []*group.Request
+	written         int // connections, in this turn
+	ticks           int
+	holdsBackSince  time.Duration // It is when shed last found nothing to free, or 0 if no client is held back.
+	warned          []string      // These reasons have been logged in this tick.
+	stopping, ended bool
+	stopped         chan struct{} // closed once it has no connections left
+	users           *security.Users
+	scripts         script.Cache
+	scriptsInUse    scriptsInUse
 
-	knowsCluster bool // See checkEarlySubscribers.
-
-	hub         *audience
-	audiences   map[Credentials]*audience // It changes only under mu, since PUBSUB reads it.
-	coverage    *coverage
-	recent      recentMessages
-	announcing  announcement
-	deliveries  []*delivery
-	relayed     []*group.Request // These are for the Relay.
-	parcelBytes int
-	claimed     resp.Claim
-	claimUntil  time.Duration
+	loopPatience
+	loopPublishing
 
 	now           time.Duration // as of the last readClock
 	reads, writes Waits         // of this turn
@@ -101,7 +87,7 @@ func newLoop(s *Server) *loop {
 	l := &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		givenUp: map[writeID]time.Duration{}, hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{},
+		loopPatience: newLoopPatience(), loopPublishing: newLoopPublishing(),
 	}
 	l.laggedAt = map[origin]int{}
 	l.joinPair(s.config.Beside)

@@ -189,3 +189,21 @@ func (k *call) IsAbandoned(now time.Time) bool {
 func (k *call) StaysPatient() bool {
 	return !k.conn.leaving.Load() && (k.conn.server.config.Plain.Trouble() == "" || k.awaitsItem && k.OnlyTakes())
 }
+
+// connPatience is what a connection keeps for the rules on patience and on copies.
+type connPatience struct {
+	wrote    bool          // It has had a write forwarded, which its client may resend if the connection is closed.
+	servedAt time.Duration // When a command last succeeded, or the client last made room for replies.
+	spelling spelling
+	volley   volley
+	conduct
+}
+
+// loopPatience is what a loop keeps for the same rules.
+type loopPatience struct {
+	givenUp          map[writeID]time.Duration // Until then, a new connection may be for sending it again.
+	tickedAt, wokeAt time.Duration             // See hasStoodStill.
+	troubledTicks    int                       // See checkTrouble.
+}
+
+func newLoopPatience() loopPatience { return loopPatience{givenUp: map[writeID]time.Duration{}} }

@@ -14,7 +14,7 @@ import (
 func TestANodeInAMinorityKeepsOnlyTheWaitsThatCouldLoseAnItem(t *testing.T) {
 	server := &Server{config: Config{Plain: &Plain{Trouble: func() string { return "CLUSTERDOWN this node is cut off" }}}}
 	for line, stays := range map[string]bool{"blpop q 1": true, "bzpopmin q 0": true, "brpoplpush q q 1": false, "lpush q job": false} {
-		words, k := strings.Fields(line), &call{conn: &conn{server: server, loop: &loop{server: server}, spelling: upperCase}}
+		words, k := strings.Fields(line), &call{conn: &conn{server: server, loop: &loop{server: server}, connPatience: connPatience{spelling: upperCase}}}
 		k.Batch = command.New(words[0], words[1:]...)
 		if k.setDeadline(); k.StaysPatient() != stays {
 			t.Errorf("whether %q is kept is %v", line, !stays)

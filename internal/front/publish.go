@@ -192,3 +192,30 @@ func (l *loop) relay() {
 		l.relayed = l.relayed[:0]
 	}
 }
+
+// connPublishing is what a connection keeps as a publisher and as a subscriber.
+type connPublishing struct {
+	subscriber *subscriber
+	relayedAt  time.Duration // See relayWait.
+	route      route         // It is that of the latest command that may have published.
+}
+
+// loopPublishing is what a loop keeps for its publishers and subscribers.
+type loopPublishing struct {
+	knowsCluster bool // See checkEarlySubscribers.
+
+	hub         *audience
+	audiences   map[Credentials]*audience // It changes only under the loop's mu, since PUBSUB reads it.
+	coverage    *coverage
+	recent      recentMessages
+	announcing  announcement
+	deliveries  []*delivery
+	relayed     []*group.Request // These are for the Relay.
+	parcelBytes int
+	claimed     resp.Claim
+	claimUntil  time.Duration
+}
+
+func newLoopPublishing() loopPublishing {
+	return loopPublishing{hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{}}
+}

@@ -11,8 +11,17 @@ import (
 	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/survey"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
+
+func init() {
+	register(
+		row{Row: named("pubsub", -2), role: security.ReadOnly, slow: pubsub, weight: surveyWeight},
+		row{Row: named("cluster|topics", 6), role: security.ReadOnly, slow: hubTopics, weight: surveyWeight},
+	)
+}
 
 // PUBSUB tells of the whole cluster at a plain address. At a cluster address it tells of that address's own clients,
 // as in Redis Cluster, where clients add up the answers of all the nodes.
@@ -89,7 +98,7 @@ func (found topicCounts) check() error {
 	for name := range found {
 		bytes += len(name)
 	}
-	if bytes > listBytesMax {
+	if bytes > survey.ListBytesMax {
 		return errTopicsTooMany
 	}
 	return nil
@@ -170,7 +179,7 @@ func (a *audience) snapshot(q topicQuery) topicCounts {
 // askHub adds what a slot's leader knows, and returns the last slot that this covers.
 func (t task) askHub(slot uint16, q topicQuery, found topicCounts) (last uint16, err error) {
 	if t.isPlain() {
-		items, err := clusterKeys{t}.ask(slot, "CLUSTER", "TOPICS", fmt.Sprint(slot), fmt.Sprint(q.kind), fmt.Sprint(q.exact), q.text)
+		items, err := survey.AskLeader(surveyHost{t}, slot, "CLUSTER", "TOPICS", fmt.Sprint(slot), fmt.Sprint(q.kind), fmt.Sprint(q.exact), q.text)
 		if err != nil {
 			return 0, err
 		}
@@ -180,20 +189,15 @@ func (t task) askHub(slot uint16, q topicQuery, found topicCounts) (last uint16,
 		}
 		return last, found.check()
 	}
-	local, err := t.localKeys(true)
-	if err == nil { // This shows that the node leads the slot.
-		_, err = local.ask(slot, command.New(command.CountSlots, fmt.Sprint(slot)))
-	}
-	if err != nil {
+	if last, err = survey.ConfirmLead(surveyHost{t}, slot); err != nil {
 		return 0, err
 	}
-	last = local.view.Slots.RangeOf(slot).Last
 	return last, found.search(q, slot, last, t.loop.hub)
 }
 
 // hubTopics is `CLUSTER TOPICS slot kind exact text`, which is askHub for a plain address. The names and their counts follow the last slot.
 func hubTopics(t task, args [][]byte) ([]byte, error) {
-	_, slot, err := t.keysFrom(args[2])
+	slot, err := survey.ParseSlot(args[2])
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/survey"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -91,8 +92,7 @@ type Server struct {
 	files       int // see filesForClients
 	connections *census
 	blocked     atomic.Int64 // of those, the ones whose commands may be blocked
-	matching    sync.Mutex   // a pattern can take long, so all of them together get one core
-	stamps      scanStamps
+	surveys     survey.Shared
 
 	waitsMu       sync.Mutex
 	reads, writes Waits

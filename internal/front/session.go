@@ -11,6 +11,17 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
+func init() {
+	register(
+		row{Row: named("hello", -1), role: security.Nobody, local: hello},
+		row{Row: named("auth", -2), role: security.Nobody, local: auth},
+		row{Row: named("quit", -1), role: security.Nobody, local: quit},
+		row{Row: named("readonly", 1), role: security.ReadOnly, local: agree},
+		row{Row: named("readwrite", 1), role: security.ReadOnly, local: agree},
+		row{Row: named("client", -2), role: security.ReadOnly, local: client},
+	)
+}
+
 // redisVersion is what clients are told. From 8 on, rueidis would ask for
 // CLUSTER SHARDS and others would expect commands that we lack.
 const redisVersion = "7.2.0"
@@ -185,4 +196,16 @@ func appendFields(b []byte, version resp.Version, namesAndValues ...any) []byte 
 		}
 	}
 	return b
+}
+
+// connLogin is who a connection has shown itself to be, and which cluster it wants.
+type connLogin struct {
+	login           security.Login
+	role            security.Role
+	credentials     *Credentials // They are for forwarding.
+	askedAboutLogin bool         // The cluster was asked about the login in the next command.
+	loginUnchecked  error        // It is why that had no answer.
+
+	cluster        string // The id that its password names, if any.
+	clusterChecked bool   // The node's cluster has been found to be one that may serve it.
 }

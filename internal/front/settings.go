@@ -7,8 +7,13 @@ import (
 
 	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
+
+func init() {
+	register(row{Row: named("config", -2), role: security.ReadOnly, local: config})
+}
 
 // config is CONFIG GET. It describes the node in the words of the settings that libraries and tools ask Redis about.
 func config(c *conn, args [][]byte, b []byte) []byte {

@@ -13,6 +13,10 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
+func init() {
+	register(row{Row: named("slowlog", -2), role: security.ReadOnly, slow: slowlog, weight: surveyWeight})
+}
+
 // These are Redis's defaults. As there, a command is slow by the time that it takes to run, and not by how long its client waits.
 const (
 	slowTime          = 10 * time.Millisecond

@@ -41,7 +41,7 @@ type subscriber struct {
 	publishedBy time.Duration // The connection's own messages were out by then. A subscription that waited behind them must not hear them.
 }
 
-func subscriptionRows() (rows []row) {
+func init() {
 	for kind := range resp.TopicKinds {
 		var keys command.KeyRange
 		if kind == resp.ShardChannel { // Cluster clients route by this.
@@ -49,13 +49,13 @@ func subscriptionRows() (rows []row) {
 		}
 		for name, arity := range map[string]int{"subscribe": -2, "unsubscribe": -1} {
 			name = kind.Prefix() + name
-			rows = append(rows, row{
+			register(row{
 				Row: &command.Row{Name: name, Arity: arity, Keys: keys}, role: security.ReadOnly,
 				subscribes: func(c *conn, args [][]byte) error { return c.subscribe(name, kind, args[1:]) },
 			})
 		}
 	}
-	return append(rows, row{Row: &command.Row{Name: resp.Listen, Arity: -1}, role: security.ReadOnly, subscribes: (*conn).listen})
+	register(row{Row: &command.Row{Name: resp.Listen, Arity: -1}, role: security.ReadOnly, subscribes: (*conn).listen})
 }
 
 // subscriptions returns how many topics of a kind the connection has.

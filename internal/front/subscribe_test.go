@@ -70,7 +70,7 @@ func TestEndedPatternsKeepNoMemory(t *testing.T) {
 
 func TestScansAndSearchesOfChannelsDoNotWaitForEachOther(t *testing.T) {
 	r := newRig(t, Config{})
-	r.matching.Lock()
-	defer r.matching.Unlock()
+	r.surveys.Matching.Lock()
+	defer r.surveys.Matching.Unlock()
 	r.dial().play(fmt.Sprintf("CLUSTER TOPICS %d 0 false * -> […", slotLedHere(r.view)))
 }

@@ -11,9 +11,14 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/survey"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
+
+func init() {
+	register(row{Row: named("tappet", -2), role: security.Admin, slow: administer})
+}
 
 // A task is what a command that runs off the loop may use.
 type task struct {
@@ -66,7 +71,7 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 
 // finishTask runs on the loop. A long list of keys may wait for a slow reader, so it needs room as the store's replies do.
 func (k *call) finishTask() {
-	if k.weight > 0 && len(k.text) > pageBytesMax && !k.Spend(len(k.text)) {
+	if k.weight > 0 && len(k.text) > survey.PageBytesMax && !k.Spend(len(k.text)) {
 		k.text = resp.AppendError(nil, errRepliesWaiting)
 	}
 	k.Answered(nil)

@@ -10,6 +10,11 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
+func init() {
+	commands["multi"].local = multi
+	commands["discard"].local = discard
+}
+
 // A transaction gathers watches, and then the commands between MULTI and EXEC, into one batch. None reaches the store before EXEC, so only
 // EXEC can be redirected or turned away, and a client that then resends the whole transaction repeats nothing.
 //

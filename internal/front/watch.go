@@ -11,6 +11,10 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
+func init() {
+	commands["unwatch"].local = unwatch
+}
+
 var watchTicket, watchSince = command.Lookup([]byte(command.WatchTicket)), command.Lookup([]byte(command.WatchSince))
 
 // watchKeys is WATCH, which asks the store for a ticket. The connection takes nothing more until it has that.

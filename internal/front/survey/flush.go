@@ -1,4 +1,4 @@
-package front
+package survey
 
 import (
 	"context"
@@ -23,18 +23,18 @@ func flushKeyspace(space keyspace, args [][]byte) ([]byte, error) {
 	if err := command.CheckFlush(args); err != nil {
 		return nil, err
 	}
-	return []byte(ok), flushFailed(space.flushWhole())
+	return resp.AppendStatus(nil, "OK"), flushFailed(space.flushWhole())
 }
 
-// flushAll is FLUSHDB for each database that the address has.
-func flushAll(t task, args [][]byte) ([]byte, error) {
-	reply, err := survey(flushKeyspace).onNode(t, args)
+// FlushAll is FLUSHDB for each database that the address has.
+func FlushAll(h Host, args [][]byte) ([]byte, error) {
+	reply, err := FlushDB(h, args)
 	if err != nil {
 		return nil, err
 	}
-	return reply, flushFailed(sideBySide(t.databases()-1, func(i int) error {
+	return reply, flushFailed(sideBySide(h.Databases()-1, func(i int) error {
 		flush := command.New[string]("flushdb")
-		return t.forward(&resp.Batch{Slot: placement.Database(1 + i).Slot(nil), Commands: flush.Encoded(), Writes: true})
+		return h.Forward(&resp.Batch{Slot: placement.Database(1 + i).Slot(nil), Commands: flush.Encoded(), Writes: true})
 	}))
 }
 
@@ -89,7 +89,7 @@ func (c clusterKeys) flushWhole() error {
 
 // ranges returns those of some node's table of slots, which may be old. It returns none if only another plain address is in reach.
 func (c clusterKeys) ranges() (ranges []placement.SlotRange, _ error) {
-	items, err := c.ask(0, "CLUSTER", "SLOTS")
+	items, err := AskLeader(c, 0, "CLUSTER", "SLOTS")
 	if err != nil && err.Error() != resp.NoClusterSupport {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package front
+package survey
 
 import (
 	"iter"
@@ -10,12 +10,26 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
+// These commands cover the slots that the node leads, or at a plain address all of them.
+var (
+	DBSize    Command = survey(dbsize).onNode
+	Keys      Command = survey(matchingKeys).onNode
+	RandomKey Command = survey(randomKey).onNode
+	FlushDB   Command = survey(flushKeyspace).onNode
+)
+
+// These are CLUSTER COUNTKEYS and CLUSTER FLUSHKEYS, which cover one group's range of slots.
+var (
+	CountKeys Command = tally(keyspace.count).bySlot
+	FlushKeys Command = tally(keyspace.flush).bySlot
+)
+
 // A survey is a command that goes through a whole keyspace. It is not one instant across groups.
 type survey func(space keyspace, args [][]byte) ([]byte, error)
 
 // onNode makes a survey cover the slots that this node leads, or on a plain address all of them.
-func (s survey) onNode(t task, args [][]byte) ([]byte, error) {
-	space, err := t.keyspace(false)
+func (s survey) onNode(h Host, args [][]byte) ([]byte, error) {
+	space, err := keyspaceOf(h, false)
 	if err != nil {
 		return nil, err
 	}
@@ -37,8 +51,8 @@ func (step tally) sum(space keyspace) (total int64, err error) {
 }
 
 // bySlot is `CLUSTER subcommand slot`, which takes one step. It replies with the next slot, or 0, and the number of keys.
-func (step tally) bySlot(t task, args [][]byte) ([]byte, error) {
-	space, slot, err := t.keysFrom(args[2])
+func (step tally) bySlot(h Host, args [][]byte) ([]byte, error) {
+	space, slot, err := keysFrom(h, args[2])
 	if err != nil {
 		return nil, err
 	}
@@ -47,13 +61,22 @@ func (step tally) bySlot(t task, args [][]byte) ([]byte, error) {
 }
 
 // keysFrom is for a command that names a slot.
-func (t task) keysFrom(arg []byte) (keyspace, uint16, error) {
+func keysFrom(h Host, arg []byte) (keyspace, uint16, error) {
+	slot, err := ParseSlot(arg)
+	if err != nil {
+		return nil, 0, err
+	}
+	space, err := keyspaceOf(h, true)
+	return space, slot, err
+}
+
+// ParseSlot reads an argument that names a slot.
+func ParseSlot(arg []byte) (uint16, error) {
 	slot, ok := resp.ParseInt(arg)
 	if !ok || slot < 0 || slot >= placement.Slots {
-		return nil, 0, resp.ServerError("ERR Invalid slot")
+		return 0, resp.ServerError("ERR Invalid slot")
 	}
-	space, err := t.keyspace(true)
-	return space, uint16(slot), err
+	return uint16(slot), nil
 }
 
 func dbsize(space keyspace, _ [][]byte) ([]byte, error) {
@@ -74,8 +97,8 @@ func pages(space keyspace, from cursor, q scanQuery) iter.Seq2[[]string, error] 
 	}
 }
 
-// listBytesMax bounds the reply of a command that lists keys with no cursor.
-const listBytesMax = 4 << 20
+// ListBytesMax bounds the reply of a command that lists keys with no cursor.
+const ListBytesMax = 4 << 20
 
 // listKeys replies with the first so many keys that match.
 func listKeys(space keyspace, q scanQuery, most int64) ([]byte, error) {
@@ -89,7 +112,7 @@ func listKeys(space keyspace, q scanQuery, most int64) ([]byte, error) {
 			items = resp.AppendBulk(items, key)
 			n++
 		}
-		if len(items) > listBytesMax {
+		if len(items) > ListBytesMax {
 			return nil, resp.ServerError("ERR over 4 MiB of keys match; use SCAN")
 		}
 		if n == most {
@@ -105,7 +128,7 @@ func matchingKeys(space keyspace, args [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listKeys(space, q, listBytesMax)
+	return listKeys(space, q, ListBytesMax)
 }
 
 // randomKey picks among the first few keys after a random place. As in Redis, not all keys are equally likely.
@@ -124,14 +147,14 @@ func randomKey(space keyspace, _ [][]byte) ([]byte, error) {
 	return nil, nil
 }
 
-// countKeysInSlot is `CLUSTER COUNTKEYSINSLOT slot`.
-func countKeysInSlot(t task, args [][]byte) ([]byte, error) {
-	space, slot, err := t.keysFrom(args[2])
+// CountKeysInSlot is `CLUSTER COUNTKEYSINSLOT slot`.
+func CountKeysInSlot(h Host, args [][]byte) ([]byte, error) {
+	space, slot, err := keysFrom(h, args[2])
 	if err != nil {
 		return nil, err
 	}
-	if t.isPlain() {
-		return t.relay(slot, args)
+	if h.Forwards() {
+		return h.Relay(slot, args)
 	}
 	reply, err := space.(localKeys).ask(slot, command.New(command.CountSlots, strconv.Itoa(int(slot))))
 	if err != nil {
@@ -140,9 +163,9 @@ func countKeysInSlot(t task, args [][]byte) ([]byte, error) {
 	return resp.AppendInt(nil, reply.First().Int), nil
 }
 
-// getKeysInSlot is `CLUSTER GETKEYSINSLOT slot count`.
-func getKeysInSlot(t task, args [][]byte) ([]byte, error) {
-	space, slot, err := t.keysFrom(args[2])
+// GetKeysInSlot is `CLUSTER GETKEYSINSLOT slot count`.
+func GetKeysInSlot(h Host, args [][]byte) ([]byte, error) {
+	space, slot, err := keysFrom(h, args[2])
 	if err != nil {
 		return nil, err
 	}
@@ -150,8 +173,8 @@ func getKeysInSlot(t task, args [][]byte) ([]byte, error) {
 	if !ok || most < 0 {
 		return nil, resp.ServerError("ERR Invalid number of keys")
 	}
-	if t.isPlain() {
-		return t.relay(slot, args)
+	if h.Forwards() {
+		return h.Relay(slot, args)
 	}
 	return listKeys(space, scanQuery{pattern: []byte("*"), count: int(min(most, scanCountMax)), first: slot, last: slot}, most)
 }

@@ -1,4 +1,4 @@
-package front
+package survey
 
 import (
 	"cmp"
@@ -54,25 +54,25 @@ type scanPage struct {
 	seen, seenBytes int
 }
 
-// scanNode is SCAN. It lists this node's keys, and fails if the node's slots change before it is done.
+// Scan is SCAN. It lists this node's keys, and fails if the node's slots change before it is done.
 // A scan for all the keys of one tag goes by slot instead, as a command with a key does. So does any scan on a plain address.
-func scanNode(t task, args [][]byte) ([]byte, error) {
+func Scan(h Host, args [][]byte) ([]byte, error) {
 	given, q, err := parseScan(args[1:])
 	if err != nil {
 		return nil, err
 	}
-	if t.isPlain() {
-		return scanReply(clusterKeys{t}, given, 0, q)
+	if h.Forwards() {
+		return scanReply(clusterKeys{h}, given, 0, q)
 	}
 	oneSlot := q.first == q.last
-	space, err := t.localKeys(oneSlot && (given != 0 || wholeTag.Match(q.pattern)))
+	space, err := localKeysOf(h, oneSlot && (given != 0 || wholeTag.Match(q.pattern)))
 	if err != nil {
 		return nil, err
 	}
 	if oneSlot {
 		return scanReply(space, given, 0, q)
 	}
-	return scanReply(space, given, t.stamps.of(space.slots()), q)
+	return scanReply(space, given, h.Shared().stamps.of(space.slots()), q)
 }
 
 // scanStamps numbers the sets of slots that a node's scans have met. A cursor has too few bits for a checksum to tell them apart.
@@ -92,13 +92,13 @@ func (s *scanStamps) of(slots []placement.SlotRange) uint64 {
 	return s.stamp
 }
 
-// scanSlots is CLUSTER SCAN, which takes one step of a scan of the whole cluster.
-func scanSlots(t task, args [][]byte) ([]byte, error) {
+// ScanSlots is CLUSTER SCAN, which takes one step of a scan of the whole cluster.
+func ScanSlots(h Host, args [][]byte) ([]byte, error) {
 	given, q, err := parseScan(args[2:])
 	if err != nil {
 		return nil, err
 	}
-	space, err := t.keyspace(true)
+	space, err := keyspaceOf(h, true)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,9 @@
-package front
+package survey
 
 import (
 	"errors"
 	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -13,12 +12,12 @@ import (
 )
 
 // clusterKeys is the keyspace of a plain address. It covers every slot, and asks each one's leader.
-type clusterKeys struct{ task }
+type clusterKeys struct{ Host }
 
-// ask returns the items of a reply that is an array.
-func (c clusterKeys) ask(slot uint16, words ...string) (reply.Cursor, error) {
-	b := &resp.Batch{Slot: slot, Read: words, CameRound: c.cameRound}
-	if err := c.forward(b); err != nil {
+// AskLeader has a plain address ask the leader of a slot, and returns the items of a reply that is an array.
+func AskLeader(h Host, slot uint16, words ...string) (reply.Cursor, error) {
+	b := &resp.Batch{Slot: slot, Read: words, CameRound: h.CameRound()}
+	if err := h.Forward(b); err != nil {
 		return new(reply.Values).Cursor(), err
 	}
 	items := b.Reply.Cursor()
@@ -26,24 +25,12 @@ func (c clusterKeys) ask(slot uint16, words ...string) (reply.Cursor, error) {
 	return items, nil
 }
 
-// forward sends one step. After an error, a write may yet run.
-func (t task) forward(b *resp.Batch) error {
-	began, left := time.Now(), t.timeForStep()
-	if left <= 0 {
-		return resp.ServerError(errOverdue)
-	}
-	if t.flushes {
-		b.IsAbandoned = t.call.IsAbandoned
-	}
-	return t.config.Plain.Forward(*t.credentials, b, began.Add(left))
-}
-
 func (c clusterKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
 	words := []string{"CLUSTER", "SCAN", fmt.Sprint(from), "MATCH", string(q.pattern), "COUNT", strconv.Itoa(q.count)}
 	if q.typeName != "" {
 		words = append(words, "TYPE", q.typeName)
 	}
-	items, err := c.ask(from.slot(), words...)
+	items, err := AskLeader(c, from.slot(), words...)
 	if err != nil {
 		return scanPage{}, err
 	}
@@ -61,7 +48,7 @@ func (c clusterKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
 }
 
 func (c clusterKeys) count(from uint16) (keys int64, next uint16, err error) {
-	items, err := c.ask(from, "CLUSTER", "COUNTKEYS", fmt.Sprint(from))
+	items, err := AskLeader(c, from, "CLUSTER", "COUNTKEYS", fmt.Sprint(from))
 	next, keys = uint16(items.Next().Int), items.Next().Int
 	if next == 0 {
 		next = placement.Slots
@@ -85,8 +72,8 @@ func (c clusterKeys) flushUpTo(from, limit uint16) (keys int64, next uint16, err
 // flushRun makes do with the first slot if the others are no longer all in its group.
 func (c clusterKeys) flushRun(from, next uint16) (_ int64, _ uint16, err error) {
 	flush := command.New(command.FlushSlots, fmt.Sprint(next-1))
-	b := &resp.Batch{Slot: from, Commands: flush.Encoded(), Writes: true, CameRound: c.cameRound}
-	err = c.forward(b)
+	b := &resp.Batch{Slot: from, Commands: flush.Encoded(), Writes: true, CameRound: c.CameRound()}
+	err = c.Forward(b)
 	if errors.Is(err, errRunDivided) && next > from+1 {
 		return c.flushRun(from, from+1)
 	}

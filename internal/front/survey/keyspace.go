@@ -1,4 +1,4 @@
-package front
+package survey
 
 import (
 	"fmt"
@@ -23,26 +23,33 @@ type keyspace interface {
 
 // localKeys is a keyspace that this node answers for by itself.
 type localKeys struct {
-	task
+	Host
 	view *placement.View
 	// bySlot makes it cover every slot, and answer MOVED for those of other nodes. Otherwise those count as empty.
 	bySlot bool
 }
 
-// keyspace is localKeys, except on a plain address.
-func (t task) keyspace(bySlot bool) (keyspace, error) {
-	if t.isPlain() {
-		return clusterKeys{t}, nil
+// keyspaceOf returns localKeys, except on a plain address.
+func keyspaceOf(h Host, bySlot bool) (keyspace, error) {
+	if h.Forwards() {
+		return clusterKeys{h}, nil
 	}
-	return t.localKeys(bySlot)
+	return localKeysOf(h, bySlot)
 }
 
-func (t task) localKeys(bySlot bool) (localKeys, error) {
-	member := t.member.Load()
-	if member == nil {
-		return localKeys{}, resp.ServerError(errNoCluster)
+func localKeysOf(h Host, bySlot bool) (localKeys, error) {
+	view, err := h.View()
+	return localKeys{h, view, bySlot}, err
+}
+
+// ConfirmLead checks with a majority that this node leads a slot, and returns the last slot of its range.
+func ConfirmLead(h Host, slot uint16) (last uint16, _ error) {
+	local, err := localKeysOf(h, true)
+	if err != nil {
+		return 0, err
 	}
-	return localKeys{t, member.view(), bySlot}, nil
+	_, err = local.ask(slot, command.New(command.CountSlots, fmt.Sprint(slot)))
+	return local.view.Slots.RangeOf(slot).Last, err
 }
 
 const (
@@ -60,7 +67,7 @@ func (l localKeys) slots() (led []placement.SlotRange) {
 	return led
 }
 
-func (l localKeys) isMaster(g placement.GroupID) bool { return masterOf(l.view, g) == l.view.Self }
+func (l localKeys) isMaster(g placement.GroupID) bool { return l.MasterOf(l.view, g) == l.view.Self }
 
 func (l localKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
 	reply, last, err := l.askRun(command.Scan, from.slot(), q.last, fmt.Sprint(from.position()), fmt.Sprint(q.count))
@@ -73,8 +80,8 @@ func (l localKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
 	next := cursorAt(uint16(items.Next().Int), uint32(items.Next().Int))
 	page.next, page.full = next, next != page.next
 
-	l.matching.Lock()
-	defer l.matching.Unlock()
+	l.Shared().Matching.Lock()
+	defer l.Shared().Matching.Unlock()
 	for items.More() {
 		key, t := items.Next().Bytes, kv.Type(items.Next().Int)
 		page.seen++
@@ -90,8 +97,8 @@ func (l localKeys) count(from uint16) (int64, uint16, error) {
 	return l.tally(command.CountSlots, from)
 }
 func (l localKeys) flush(from uint16) (int64, uint16, error) {
-	if l.timeForStep() <= 0 {
-		return 0, 0, resp.ServerError(errOverdue)
+	if err := l.CheckTime(); err != nil {
+		return 0, 0, err
 	}
 	return l.tally(command.FlushSlots, from)
 }
@@ -126,8 +133,8 @@ func (a *allowance) Spend(bytes int) bool {
 	return *a >= 0
 }
 
-// pageBytesMax is four times what a group means to find for one SCAN. It cannot stop among the keys of one position.
-const pageBytesMax = 256 << 10
+// PageBytesMax is four times what a group means to find for one SCAN. It cannot stop among the keys of one position.
+const PageBytesMax = 256 << 10
 
 // ask runs a batch in a slot's group. It returns neither a reply nor an error if the slot is no part of the keyspace.
 // The view may be behind, so a group with a replica here is asked even if another node seems to lead it.
@@ -137,11 +144,9 @@ func (l localKeys) ask(slot uint16, batch command.Batch) (*command.Reply, error)
 	if !needed && !l.view.Map.Groups[g].Has(l.view.Self) {
 		return nil, nil
 	}
-	answered := make(group.Signal, 1)
-	r := &group.Request{Group: g, Batch: batch, Session: l.session, Caller: answered}
-	r.Slot, r.Reply.Budget = slot, new(allowance(pageBytesMax))
-	l.member.Load().store.Submit(r)
-	<-answered
+	r := &group.Request{Group: g, Batch: batch}
+	r.Slot, r.Reply.Budget = slot, new(allowance(PageBytesMax))
+	l.Run(r)
 
 	switch {
 	case r.Outcome == group.Done && r.Reply.Withheld:
@@ -154,7 +159,7 @@ func (l localKeys) ask(slot uint16, batch command.Batch) (*command.Reply, error)
 	case r.Outcome == group.CutOff:
 		r.Outcome = group.Unavailable // The question is about this node, so no other can answer it.
 	}
-	if why := l.failure(r); why != "" {
+	if why := l.Failure(r); why != "" {
 		return nil, resp.ServerError(why)
 	}
 	return &r.Reply, nil

@@ -1,4 +1,4 @@
-package front
+package survey
 
 import (
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -6,15 +6,15 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// listFeeds is `CLUSTER FEEDS slot`, which takes one step through the cluster's feeds. It replies with the
+// ListFeeds is `CLUSTER FEEDS slot`, which takes one step through the cluster's feeds. It replies with the
 // next slot, or 0, and with the stream, prefix, last id and database of each feed before that. Last come the tallies of client.FeedCensus.
-func listFeeds(t task, args [][]byte) ([]byte, error) {
-	space, slot, err := t.keysFrom(args[2])
+func ListFeeds(h Host, args [][]byte) ([]byte, error) {
+	space, slot, err := keysFrom(h, args[2])
 	if err != nil {
 		return nil, err
 	}
-	if t.isPlain() {
-		return t.relay(slot, args)
+	if h.Forwards() {
+		return h.Relay(slot, args)
 	}
 	reply, _, err := space.(localKeys).askRun(command.ListFeeds, slot, placement.Slots-1)
 	if err != nil {
