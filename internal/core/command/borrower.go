@@ -8,7 +8,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -353,7 +352,7 @@ func (b *Borrowing) clearReturns() {
 
 // shareOutEffects moves the effects on borrowed keys from the draft to their parts. If the lenders cannot take them, it fails the batch.
 func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
-	if c.level >= format.Second && b.rounds > 0 {
+	if b.rounds > 0 {
 		b.joinReturns()
 	}
 	weight, full := 0, false
@@ -368,16 +367,16 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 		weight += lentItemBytes + size + k.feeds*(feedEntryBytes+size)
 		full = full || k.part.full && e.Adds
 		p := k.part.carrier
-		if c.level >= format.Second && k.feeds > 0 && p.savepoints != e.Savepoints {
+		if k.feeds > 0 && p.savepoints != e.Savepoints {
 			p.effects, p.savepoints = appendReturned(p.effects, kv.Effect{Kind: nextCommand}), e.Savepoints
 		}
-		if c.level >= format.Second && !p.timed && e.Kind.HasLife() && life(e.N) >= shortest {
+		if !p.timed && e.Kind.HasLife() && life(e.N) >= shortest {
 			p.effects, p.timed = appendReturned(p.effects, kv.Effect{Kind: ranAfter, N: uint64(c.logTime - p.askedAt)}), true
 		}
 		p.effects = appendReturned(p.effects, e.Effect)
 	}
 	for _, p := range b.parts {
-		if c.level >= format.Second && c.told && len(p.effects) > 0 {
+		if c.told && len(p.effects) > 0 {
 			p.effects = appendReturned(p.effects, kv.Effect{Kind: ranAt, N: uint64(c.micros)})
 		}
 	}

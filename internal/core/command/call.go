@@ -48,7 +48,7 @@ type lending struct {
 	claims   map[string]*Lock // The latest of each key.
 	peeked   watchedKeys      // These are apart from those of WATCH, which a flood of reads would otherwise crowd out.
 	peekedAt time.Duration
-	level    format.Level // The cluster's, which says what letters may hold.
+	level    format.Level // The cluster's, which says what entries and letters may hold.
 }
 
 // An original is a large string that a batch found before it had changed anything. A retry record can refer to it by its key.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A collection is the elements at a key, with the rules that all types share. An absent key is an empty collection, so
@@ -100,7 +99,7 @@ const fewElementsMax = 4096
 
 // removesRanges reports whether one effect may remove many elements. A borrowed key's effects are replayed one by one.
 func (x collection) removesRanges() bool {
-	return x.c.level >= format.Second && !x.c.failed() && x.c.at(x.key).Slot() != kv.Borrowed
+	return !x.c.failed() && x.c.at(x.key).Slot() != kv.Borrowed
 }
 
 // dropSpans removes the elements of spans that are in order.

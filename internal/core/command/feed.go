@@ -7,7 +7,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // This file declares and ends feeds, and feed_entries.go writes their streams.
@@ -74,9 +73,7 @@ func declareFeed(c *Call, args [][]byte) error {
 	}
 	if at < 0 {
 		declared.Era = c.eraAfter(declared.Era, 1000) // Feeds that are declared together count up from the time.
-		if c.level >= format.Second {
-			declared.EraSum += declared.Era
-		}
+		declared.EraSum += declared.Era
 	}
 	if growth != 0 {
 		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era, EraSum: declared.EraSum})
@@ -158,11 +155,7 @@ func (c *Call) guardFeeds(row *Row, edits []kv.Edit) {
 
 func fillFeeds(c *Call, args [][]byte) error {
 	if len(c.Declarations().Feeds) == 0 {
-		d := kv.DecodeDeclarations(args[1])
-		if c.level < format.Second {
-			d.EraSum = 0
-		}
-		c.Declare(d)
+		c.Declare(kv.DecodeDeclarations(args[1]))
 	}
 	c.Reply.OK()
 	return nil

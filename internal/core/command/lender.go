@@ -7,7 +7,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -84,7 +83,7 @@ func (c *Call) objection(letter *Letter, l *loan, t terms) *Letter {
 	if lock := c.oldestLock(l, letter.Kind == Lend); lock != nil {
 		switch {
 		case letter.Kind != Lend:
-		case c.level >= format.Second && lock.crowded():
+		case lock.crowded():
 			return letter.Answer(Crowded, nil)
 		case !t.sole && !lock.Admits(t.age):
 			return letter.Answer(Declined, nil)
@@ -157,7 +156,7 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 
 // A showing begins the body of a Shown or a Granted. For each key there follow its mark, the number of its
 // feeds, and 0 if it is absent. Otherwise there follow its type + 1, its life, and its string or its counted elements.
-// From format.Second on, the body ends with the Unix millisecond from which the lives count, and the lender's TIME in microseconds.
+// The body ends with the Unix millisecond from which the lives count, and the lender's TIME in microseconds.
 // See Letter.NoteHeld for what may follow.
 type showing struct {
 	version uint64 // After a Peek, this stays the same for as long as none of the keys changes.
@@ -188,10 +187,7 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 			break
 		}
 	}
-	if c.level >= format.Second {
-		body = binary.AppendUvarint(body, uint64(kv.MillisUp(c.logTime)-c.wallToLog))
-		body = binary.AppendUvarint(body, uint64(c.micros))
-	}
+	body = wire.AppendUints(body, uint64(kv.MillisUp(c.logTime)-c.wallToLog), uint64(c.micros))
 	c.upkeep += s.weight / bytesPerStep
 	s.full = t.reserved > 0 && c.hasRoom != nil && !c.hasRoom(c.loans.reserved+t.reserved)
 	return append(wire.AppendUints(nil, s.version, wire.Bit(s.full), uint64(s.weight)), body...), s.weight <= lentBytesMax

@@ -77,9 +77,9 @@ const (
 	Declined // Try again. The Body lists the slots that have moved, each with its new group.
 	Returned // The Return is committed.
 	Overdue  // What has become of my loan?
-	Crowded  // Too many wait for a key, so give up. Only from format.Second on.
+	Crowded  // Too many wait for a key, so give up.
 
-	// These are about messages, and need format.Second too. See mail.go.
+	// These are about messages. See mail.go.
 	Inquiry // Have these dispatches come?
 	Receipt // These have, and these have not.
 )

@@ -49,14 +49,11 @@ type borrowedExpiry struct {
 // timeCopies gives a part's copies their expiries. The decoder has what follows the keys in the answer.
 func (c *Call) timeCopies(p *part, tx kv.Tx, rest *wire.Decoder) {
 	latest := kv.MillisUp(p.heardAt)
-	likely := latest
-	if rest.More() {
-		likely = max(int64(rest.Uint())+c.wallToLog, kv.MillisUp(p.askedAt))
-		if c.catchUp(int64(rest.Uint())); rest.More() {
-			latest = kv.MillisUp(max(p.heardAt-time.Duration(rest.Uint()), p.askedAt))
-		}
-		likely = min(likely, latest)
+	likely := max(int64(rest.Uint())+c.wallToLog, kv.MillisUp(p.askedAt))
+	if c.catchUp(int64(rest.Uint())); rest.More() {
+		latest = kv.MillisUp(max(p.heardAt-time.Duration(rest.Uint()), p.askedAt))
 	}
+	likely = min(likely, latest)
 	for _, k := range p.keys {
 		e := &k.expiry
 		if e.likely, e.latest = c.expiryOf(e.life, likely), c.expiryOf(e.life, latest); e.life != endless {
@@ -65,7 +62,7 @@ func (c *Call) timeCopies(p *part, tx kv.Tx, rest *wire.Decoder) {
 	}
 }
 
-// NoteHeld is for an answer from format.Second on that is about to leave. It adds how long ago the lives in it were measured.
+// NoteHeld is for an answer that is about to leave. It adds how long ago the lives in it were measured.
 func (l *Letter) NoteHeld(held time.Duration) {
 	if l.Kind == Granted {
 		l.Body = wire.AppendUints(l.Body, uint64(held))

@@ -2,7 +2,6 @@ package command
 
 import (
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // The reply of a write that removes data may be the only copy of that. If it is too long for the token's retry record,
@@ -31,7 +30,7 @@ func received(c *Call, args [][]byte) error {
 	if len(args[1]) != len(kv.Token{}) {
 		return ErrSyntax
 	}
-	if record, _ := c.draft.Recall(kv.Token(args[1])); record.Large != nil && c.level >= format.Second {
+	if record, _ := c.draft.Recall(kv.Token(args[1])); record.Large != nil {
 		c.draft.Detach(kv.Token(args[1]))
 	}
 	c.Reply.OK()

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -78,9 +77,6 @@ func (l *Letter) Receipts(yield func(number uint64, settled bool) bool) {
 
 // answerInquiry leaves out the dispatches for slots that the group does not serve.
 func answerInquiry(c *Call, _ [][]byte) error {
-	if c.level < format.Second { // This node's map is behind.
-		return nil
-	}
 	c.agreed = c.wall
 	var receipts []byte
 	for d := wire.NewDecoder(c.Batch.Letter.Body); d.More(); {

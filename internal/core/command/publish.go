@@ -7,7 +7,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // To publish is to log a message, or to add it to the batch's outbox if it must be relayed to another slot. A batch that is undone sends nothing.
@@ -37,11 +36,9 @@ type Message struct {
 	Channel, Payload []byte
 	Sharded          bool
 	// Handoff is the version of the one that brought the batch's slot to its group.
-	Handoff uint64
-	Slot    uint16 // This is the channel's.
-	// Tracked says that the message is to go by Relay. Before format.Second none is, and the caller announces those of the batch's own slot.
-	Tracked   bool
-	forgotten bool // A retry record has kept only its slot.
+	Handoff   uint64
+	Slot      uint16 // This is the channel's.
+	forgotten bool   // A retry record has kept only its slot.
 }
 
 // Command returns the name of the command that sends the message.
@@ -87,20 +84,11 @@ func publish(c *Call, args [][]byte) error {
 	m := Message{Channel: text[:len(channel)], Payload: text[len(channel):], Sharded: string(args[0]) == "spublish", Handoff: c.Tenure().Version, Slot: placement.Slot(channel)}
 	var receivers, compared int
 	if c.Batch.Audience != nil {
-		left := ComparedMax - c.outbox.compared
-		if c.level >= format.Second {
-			left = min(left, MessageComparedMax)
-		}
-		receivers, compared = c.Batch.Audience.Receivers(m, left)
+		receivers, compared = c.Batch.Audience.Receivers(m, min(ComparedMax-c.outbox.compared, MessageComparedMax))
 	}
 	c.outbox.compared += compared
-	steps := keepSteps
-	if c.level >= format.Second { // Others' patterns must not fail the batch. The hub closes their subscribers if they cost too much.
-		c.upkeep += compared / comparedPerStep
-	} else {
-		steps += compared / comparedPerStep
-	}
-	if !c.spend(steps, len(text)) {
+	c.upkeep += compared / comparedPerStep // Others' patterns must not fail the batch. The hub closes their subscribers if they cost too much.
+	if !c.spend(keepSteps, len(text)) {
 		return nil
 	}
 	c.Reply.Count(receivers)
@@ -110,10 +98,9 @@ func publish(c *Call, args [][]byte) error {
 		c.passed = errPublishesMuch
 	case box.budget != nil && !box.budget.Spend(bytes):
 		c.passed = errMessagesWaiting
-	case c.level >= format.Second && m.Slot == c.Batch.Slot:
+	case m.Slot == c.Batch.Slot:
 		c.draft.Tx(m.Slot).Announce(noticeKind(m.Sharded), m.Channel, m.Payload)
 	default:
-		m.Tracked = c.level >= format.Second
 		box.messages = append(box.messages, m)
 	}
 	return c.passed

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // B788.
@@ -18,7 +17,6 @@ func TestARangeOfAnyLengthIsRemovedByOneShortEffect(t *testing.T) {
 	for i := range 60_000 {
 		s.Apply(cmd("xadd", "{t}x", i+1, "f", "v"), nil)
 	}
-	s.runner.WriteAt(format.Second) // TestTheLimitOnWork shows that it takes this.
 	logged := s.logged
 	expect(t, s, transaction(line("pexpire {t}z 500"), line("zremrangebyscore {t}z 1 75000"), line("zmscore {t}z 0 1 75000 75001"), line("pttl {t}z")),
 		"[1 75000 [0 nil nil 75001] 500]")
@@ -32,9 +30,8 @@ func TestARangeOfAnyLengthIsRemovedByOneShortEffect(t *testing.T) {
 	}
 }
 
-// propose runs a batch at format.Second, in an entry of its own.
+// propose runs a batch in an entry of its own.
 func (l *lateLeader) propose(b Batch) string {
-	l.runner.WriteAt(format.Second)
 	l.Log++
 	defer l.advance(stamp{Log: l.Log + 1})
 	return l.do(b, (*kv.Draft).Admit)
@@ -83,7 +80,6 @@ func TestASmallShareOfALargeSetIsNotSifted(t *testing.T) {
 	t.Parallel()
 	s := newLeader()
 	grow(s, "zadd z", "%d %036[1]d", 200_000)
-	s.runner.WriteAt(format.Second)
 	logged := s.logged
 	if expect(t, s, line("zremrangebyrank z 0 2499"), "2500"); s.logged-logged < 2500 {
 		t.Errorf("a replica must read the whole set for %d bytes of the log", s.logged-logged)
@@ -94,7 +90,6 @@ func TestASmallShareOfALargeSetIsNotSifted(t *testing.T) {
 func BenchmarkSifting(b *testing.B) {
 	for _, set := range []struct{ members, bytes int }{{2_000_000, 7}, {1_600_000, 36}, {200_000, 500}} {
 		s := newLeader()
-		s.runner.WriteAt(format.Second)
 		grow(s, "zadd z", fmt.Sprintf("%%d %%0%d[1]d", set.bytes), set.members)
 		for _, percent := range []int{5, 50, 90} {
 			batch := cmd("zremrangebyrank", "z", 0, set.members/100*percent)

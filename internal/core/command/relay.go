@@ -10,7 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// From format.Second on, a batch logs the messages for its own slot. Those for other slots go back with its reply, and whoever hears
+// A batch logs the messages for its own slot. Those for other slots go back with its reply, and whoever hears
 // that relays them. A retry record keeps them too, so each copy of a reply has them, and the command that relays them runs only once.
 // If nobody relays them, their leader does: see mail.go.
 
@@ -25,7 +25,6 @@ func init() {
 	register(Row{Name: Relay, Arity: -2, Flags: Write | Internal | NoScript, Run: relay})
 }
 
-// relay needs format.Second, which the leader sees to.
 func relay(c *Call, args [][]byte) error {
 	id, messages := args[1], args[2:]
 	if len(id) != 0 && len(id) != len(kv.Token{}) || len(messages)%3 != 0 || c.Batch.Database() != 0 {
@@ -97,12 +96,6 @@ func RelaysFor(messages []Message, origin kv.Token) (batches []Batch) {
 	var slots []uint16
 	args := map[uint16][][]byte{}
 	for _, m := range messages {
-		if !m.Tracked {
-			b := New(m.Command(), m.Channel, m.Payload)
-			b.Slot = m.Slot
-			batches = append(batches, b)
-			continue
-		}
 		if args[m.Slot] == nil {
 			id := relayID(origin, m.Slot)
 			slots, args[m.Slot] = append(slots, m.Slot), [][]byte{id[:]}
@@ -133,7 +126,7 @@ const messageBytesAlwaysKept, keptMessageBytesMax, roomToKeepMessages = 512, 128
 
 // rememberMessages adds to a retry record the messages that must be relayed.
 func (c *Call) rememberMessages(d *kv.Draft, record kv.Record, messages []Message) {
-	if len(messages) == 0 || !messages[0].Tracked {
+	if len(messages) == 0 {
 		return
 	}
 	size := 0
@@ -164,7 +157,7 @@ func recallMessages(d *kv.Draft, token kv.Token) (messages []Message) {
 	}
 	stored := wire.NewDecoder(pieces)
 	for whole := stored.More() && stored.Uint() != 0; stored.More(); {
-		m := Message{Slot: uint16(stored.Uint()), Tracked: true, forgotten: !whole}
+		m := Message{Slot: uint16(stored.Uint()), forgotten: !whole}
 		if whole {
 			m.decodeText(&stored)
 		}

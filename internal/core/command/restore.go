@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -164,9 +163,7 @@ func openGroup(c *Call, _ [][]byte) error {
 		c.Reply.Err = Restoring
 		return nil
 	}
-	if r.Closed = false; c.level >= format.Second {
-		r.Progress = int64(kv.Opened)
-	}
+	r.Closed, r.Progress = false, int64(kv.Opened)
 	c.draft.SetRestoration(r)
 	c.Reply.OK()
 	return nil

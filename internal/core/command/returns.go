@@ -9,7 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// The body of a Return is a series of effects, each with a life as its N. From format.Second on, these kinds come among them.
+// The body of a Return is a series of effects, each with a life as its N. These kinds come among them.
 const (
 	// alsoEnds names another of the attempt's loans, by its round in N and its stamp in Value. These come first.
 	alsoEnds kv.Kind = 100 + iota

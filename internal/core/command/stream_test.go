@@ -29,7 +29,6 @@ func TestLongStreamsKeepWithinTheLimitOnWork(t *testing.T) {
 	}
 	expect(t, s, line("xpending s g"), "[8192 '1-0' '8192-0' [['ann' '8192']]]")
 	expect(t, s, line("xgroup delconsumer s g ann"), "8192")
-	expect(t, s, line("xtrim s maxlen 50000"), errTooMuchWork)
 	expect(t, s, line("xtrim s maxlen ~ 50000"), "10000")
 	expect(t, s, line("xtrim s maxlen 70000"), "20000")
 	expect(t, s, line("xtrim s maxlen ~ 69850"), "100")

@@ -7,7 +7,6 @@ import (
 	"github.com/dchest/siphash"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // Each slot keeps the TIME that its last writer was told, if that asked. So the next gets a later one, even from another leader or another group.
@@ -38,11 +37,7 @@ func (c *Call) tell() (micros int64) {
 }
 
 // mayRepeatTime reports whether a TIME in this millisecond may have been given that the count has not gone on from.
-// Below format.Second, a lender does not send its own.
-func (c *Call) mayRepeatTime() bool {
-	b := c.Batch.Borrowing
-	return c.micros <= c.unfollowed || c.level < format.Second && b != nil && !b.Local()
-}
+func (c *Call) mayRepeatTime() bool { return c.micros <= c.unfollowed }
 
 // sidestep moves TIME into the second half of its millisecond, which a count that begins at 0 hardly ever reaches.
 // The place is as good as random, so two leaders that both do this meet only by chance.
@@ -55,7 +50,7 @@ func (c *Call) sidestep() {
 
 // keepTimeTold is for a batch that has run.
 func (c *Call) keepTimeTold() {
-	if !c.told || c.draft == nil || c.level < format.Second {
+	if !c.told || c.draft == nil {
 		return
 	}
 	var slots []uint16

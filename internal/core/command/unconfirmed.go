@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A leader goes on giving items to the waiting pops of a forwarder that is cut off, which may come back for them only after
@@ -28,7 +27,7 @@ func unconfirmedToken(token kv.Token) kv.Token { return derivedToken(token, 0).A
 
 // keepUntilConfirmed takes the retry record of the running batch.
 func (c *Call) keepUntilConfirmed(d *kv.Draft, record kv.Record) {
-	if b := c.Batch; !b.MayBlock() || !b.Blocking.Confirms || b.Spans() || c.level < format.Second || !d.Removes() {
+	if b := c.Batch; !b.MayBlock() || !b.Blocking.Confirms || b.Spans() || !d.Removes() {
 		return
 	}
 	bytes := int64(len(record.Reply.Bytes()))
@@ -55,7 +54,7 @@ func confirm(c *Call, args [][]byte) error {
 	}
 	for token := range slices.Chunk(args[1], tokenBytes) {
 		kept := unconfirmedToken(kv.Token(token))
-		if _, found := c.draft.Recall(kept); found && c.level >= format.Second {
+		if _, found := c.draft.Recall(kept); found {
 			c.draft.Detach(kept)
 		}
 	}

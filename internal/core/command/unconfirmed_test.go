@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 func forwardedPop(token kv.Token) Batch {
@@ -16,7 +15,6 @@ func forwardedPop(token kv.Token) Batch {
 }
 
 func (l *leader) advanceAll(to time.Duration) {
-	l.runner.call.level = format.Second
 	l.Advance(stamp{Log: to, Wall: today + to.Milliseconds(), Agreed: today + to.Milliseconds()})
 }
 

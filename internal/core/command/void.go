@@ -2,7 +2,6 @@ package command
 
 import (
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -22,7 +21,7 @@ func void(c *Call, args [][]byte) error {
 	token := kv.Token(args[1])
 	record, found := c.draft.Recall(token)
 	isVoid := string(record.Small) == voidRecord
-	if !found && c.draft.RemembersSince(token.UnixMilli()) && c.level >= format.Second && token.UnixMilli() < c.wall {
+	if !found && c.draft.RemembersSince(token.UnixMilli()) && token.UnixMilli() < c.wall {
 		c.draft.Remember(kv.Record{Token: token, Slot: c.Slot(), Expiry: recordExpiry(c.draft, 0), Reply: kv.Value{Small: []byte(voidRecord)}})
 		isVoid = true
 	}

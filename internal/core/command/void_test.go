@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 func TestOnlyATokenThatCannotHaveRunIsVoided(t *testing.T) {
 	s := newLeader()
-	s.runner.call.level = format.Second
 	void := func(token kv.Token) Batch { return New(Void, string(token[:])) }
 	ran, lost, lostLater := tokenAt(today, 1), tokenAt(today-1, 2), tokenAt(today+5000, 3)
 	s.Advance(stamp{Wall: today, Agreed: today})

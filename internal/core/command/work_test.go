@@ -27,7 +27,7 @@ func TestTheLimitOnWork(t *testing.T) {
 	before := s.Digest()
 	for _, text := range []string{
 		"copy {t}l {t}k replace", "sunionstore {t}k {t}s", "sintercard 2 {t}s {t}s", "zunion 2 {t}z {t}s", "sort {t}l", "lcs {t}k {t}k",
-		"spop {t}s 50000", "srandmember {t}s -9223372036854775807", "ltrim {t}l 0 75000", "zremrangebyscore {t}z 0 75000",
+		"spop {t}s 50000", "srandmember {t}s -9223372036854775807",
 	} {
 		expect(t, s, line(text), errTooMuchWork)
 		expect(t, s, transaction(line("set {t}a 1"), line(text), line("set {t}b 1")), errTooMuchWork)

@@ -9,7 +9,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -88,7 +87,7 @@ func (g *Group) round(at, period time.Duration) int64 {
 func (g *Group) askForDigest() {
 	g.propose()
 	if g.reign.askedAt = g.logTime(); len(g.replica.Config().Voters) > 1 && !g.replica.Stalled() {
-		g.reign.overlay.AskForDigest(g.reign.askedAt, g.host.Level() >= format.Second && g.reign.askedAt > g.reign.beganAt+recordLifeMax)
+		g.reign.overlay.AskForDigest(g.reign.askedAt, g.reign.askedAt > g.reign.beganAt+recordLifeMax)
 		g.propose()
 	}
 }

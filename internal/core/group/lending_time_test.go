@@ -107,13 +107,3 @@ func TestScriptsThatWriteOneKeyGetLaterTimesWhateverTheClocksSay(t *testing.T) {
 	first, second := r.micros(2000, 2000, 2000), r.micros(0, 0, 0)
 	r.expect(second > first, "it went back by %d µs", first-second)
 }
-
-func TestABorrowerDoesNotRepeatItsLendersTimeBeforeAnUpgradeIsFinished(t *testing.T) {
-	w := newTrio(t)
-	w.B.host, w.C.host = behind{w.B}, behind{w.C}
-	for _, home := range []string{"c", "c", "c", "b", "b", "c", "b"} {
-		b := batchOf("evalsha sha 2 " + home + " c")
-		_ = b.Attach(addsTime{})
-		w.replied(w.sendBatch(b), "1")
-	}
-}

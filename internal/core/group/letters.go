@@ -46,7 +46,7 @@ type errand struct {
 	subject
 	bytes int // This is its part of the group's letterBytes.
 
-	ranAt time.Duration // This is by the monotonic clock. It is set only from format.Second on.
+	ranAt time.Duration // This is by the monotonic clock.
 }
 
 // letterBytesMax bounds the letters that a group has yet to answer, with the answers that wait to be confirmed.

@@ -76,7 +76,7 @@ func (g *Group) keepMessages(req *Request, draft *kv.Draft) {
 	if req.Reply.Origin = req.Token; !req.HasToken() {
 		req.Reply.Origin = command.StandInToken(g.clocksFor(req).Wall, g.reign.leadership, m.numbered)
 	}
-	if isRepeat := req.HasToken() && !draft.Records(); isRepeat || !req.Reply.Messages[0].Tracked {
+	if isRepeat := req.HasToken() && !draft.Records(); isRepeat {
 		return
 	}
 	dispatches, texts := req.Reply.Dispatches()

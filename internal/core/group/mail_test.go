@@ -9,7 +9,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // These are the tests of B955.
@@ -105,22 +104,6 @@ func TestAMessageWhoseLossWasReportedDoesNotFollowLaterOnes(t *testing.T) {
 	w.pass(4 * time.Second)
 	w.endsDelivered()
 	w.published(w.C, "gap gap")
-}
-
-// behind is a host whose map has yet to show format.Second.
-type behind struct{ Host }
-
-func (behind) Level() format.Level { return format.First }
-
-// B1130 and B1135.
-func TestARelayIsToBeSentAgainIfItsLeaderHasYetToLearnOfTheLevel(t *testing.T) {
-	w := newTrio(t)
-	sale := w.sell("ann")
-	w.C.host = behind{w.C}
-	w.C.ended(Busy, w.sendBatch(command.RelaysFor(sale.Reply.Messages, sale.Reply.Origin)[0]))
-	w.C.host = w.C
-	w.relay(sale)
-	w.published(w.C, "ann")
 }
 
 // B1114.

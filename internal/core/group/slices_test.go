@@ -13,15 +13,17 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-const clearBacklog = "zremrangebyscore k 0 23999"
+// clearBacklog names its members, so they go one by one. A range would go in one step, unless the set had millions.
+var clearBacklog = func() string {
+	words := []string{"zrem", "k", "early", "late"}
+	for i := range 24_000 {
+		words = append(words, strconv.Itoa(i))
+	}
+	return strings.Join(words, " ")
+}()
 
 // withBacklog returns a leader with a sorted set of which clearBacklog removes over twice what one turn allows, and leaves as much.
-// Its format level has it remove them one by one, as it otherwise would only from millions.
-func withBacklog(t *testing.T) *rig {
-	r := withMembers(t, 48_000)
-	r.host = behind{r}
-	return r
-}
+func withBacklog(t *testing.T) *rig { return withMembers(t, 48_000) }
 
 func withMembers(t *testing.T, count int) *rig {
 	r := newRig(t, false)

@@ -6,7 +6,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // The leader decides each write at once, against its state and its overlay of uncommitted effects, and
@@ -27,10 +26,6 @@ func (g *Group) decide(req *Request) {
 	// More could only pile up, in the memory of every replica that is well.
 	if g.replica.Stalled() && !g.repeatsCommitted(req) || req.Writes() && reign.overlay.Memory() > overlayBytesMax || req.errand != nil && g.crowdsOut(req.errand.subject) {
 		g.answer(req, g.backedUp())
-		return
-	}
-	if req.Relays() && g.host.Level() < format.Second { // The map that has raised the level is on its way.
-		g.answer(req, Busy)
 		return
 	}
 	draft := reign.overlay.Draft(g.logTime())
@@ -82,9 +77,8 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 	if req.attempt != nil {
 		g.conclude(req, draft)
 	} else if req.errand != nil {
-		if g.charge(req.errand, req.Reply.Letter); g.host.Level() >= format.Second {
-			req.errand.ranAt = g.host.Now()
-		}
+		g.charge(req.errand, req.Reply.Letter)
+		req.errand.ranAt = g.host.Now()
 	}
 	req.offset = reign.overlay.Open()
 	reign.runner.Admit(draft)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // Otherwise the table of slots would send the backup's older keys after them.
@@ -34,7 +33,6 @@ func TestATakerInheritsTheRecordOfARestore(t *testing.T) {
 	}
 	open := command.New[string](command.Open)
 	open.Backup = 3
-	p.giver.runner.WriteAt(format.Second)
 	p.giver.run(open)
 	p.move(t)
 	if r := p.taker.state.Restoration(); r.Backup != 3 || r.Closed || !r.ReachesTakers() {

@@ -7,7 +7,7 @@ import (
 
 // A leader asks for a digest by an entry whose first stamp has a key. Every replica hashes its state just after that entry.
 
-// The key says what the digest covers. A build that lacks format.Second takes any for the first.
+// The key says what the digest covers.
 const withoutRecords, withRecords = 1, 2
 
 // AskForDigest opens such an entry, at a time that would do for Stamp. No other may be open.

@@ -45,11 +45,11 @@ const (
 	Retime // The slot's staged expiries pass into this log's time, from the giver's millisecond N.
 	Purge  // The slot's keys go that expire before a life of N would.
 	Enter  // The ledger's item Key becomes Value, or goes if that is empty. N is 1 for a Cross.
-	Detach // The record of the token Key lets go of its large value. Only format.Second has this.
+	Detach // The record of the token Key lets go of its large value.
 
-	Announce // The message Value is published on the channel Key. N has the NoticeKind and the slot. It needs format.Second.
+	Announce // The message Value is published on the channel Key. N has the NoticeKind and the slot.
 
-	RemoveRange // Key's elements from Name to the name in Value go. For N, see RemoveIndexed. It needs format.Second.
+	RemoveRange // Key's elements from Name to the name in Value go. For N, see RemoveIndexed.
 
 	// These numbers are allotted to format.Third. A kind counts as unknown until the table below has a row for it.
 	Mark    // The log has reached the mark N.

@@ -20,7 +20,7 @@ func (d *Draft) Vacate(slot uint16, t Tenure) {
 	d.Tx(slot).SetTenure(t)
 	d.log(Effect{Kind: Flush, Slot: slot})
 	d.log(Effect{Kind: Describe, Slot: slot, N: uint64(Feeds)})
-	if len(d.Tx(slot).Attribute(TimeTold)) > 0 { // At format.First, no entry may name it.
+	if len(d.Tx(slot).Attribute(TimeTold)) > 0 {
 		d.log(Effect{Kind: Describe, Slot: slot, N: uint64(TimeTold)})
 	}
 }

@@ -31,7 +31,7 @@ const (
 	Departed                         // The group has given it away.
 )
 
-// Announce logs a message, or the loss of one. It needs format.Second.
+// Announce logs a message, or the loss of one.
 func (tx Tx) Announce(kind NoticeKind, channel, payload []byte) {
 	tx.draft.log(Effect{Kind: Announce, Key: channel, Value: payload, N: uint64(kind)<<16 | uint64(tx.slot)})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv/tree"
 )
 
-// This file removes any number of elements with one short effect. Only format.Second has it. See journal/range-removal.md.
+// This file removes any number of elements with one short effect. See journal/range-removal.md.
 
 // RemoveRange takes out the elements whose rank is at least from, and less than to. There must be some.
 func (e Elements) RemoveRange(from, to int) { e.removeRange(from, to, 0) }

@@ -18,7 +18,7 @@ type Attribute uint8
 const (
 	Ownership Attribute = iota // The slot's version, and how far it is in a move between groups.
 	Feeds                      // The slot's Declarations.
-	TimeTold                   // The latest TIME that a writer of the slot was told. Only format.Second has this.
+	TimeTold                   // The latest TIME that a writer of the slot was told.
 
 	attributesEnd
 )

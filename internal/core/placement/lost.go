@@ -3,8 +3,6 @@ package placement
 import (
 	"fmt"
 	"slices"
-
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A Loss is an operator's word that some nodes will never serve again, although some groups have no majority without them.
@@ -51,7 +49,7 @@ func (m *Map) Abandon(loss Loss, v *View) error {
 		return fmt.Errorf("only %d nodes would be up, and a cluster needs %d; start more with --join and empty directories", len(left)-v.downs(left...), VotersMin)
 	}
 	given := without(loss.Nodes, m.Lost...)
-	if len(given) > 0 && m.Level >= format.Second {
+	if len(given) > 0 {
 		m.Recovered = max(m.Recovered+1, loss.At)
 	}
 	for _, id := range given {

@@ -51,7 +51,7 @@ type Map struct {
 	Settings Settings `json:"settings,omitzero"`
 	// Lost lists the nodes that an operator has given up. They may hold a majority of an earlier history, so no node talks to them.
 	Lost []NodeID `json:"lost,omitempty"`
-	// Recovered is the Unix millisecond at which nodes were last given up, and only grows. It is kept from format.Second on.
+	// Recovered is the Unix millisecond at which nodes were last given up, and only grows.
 	Recovered int64 `json:"recovered,omitempty"`
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
