@@ -1,15 +1,15 @@
-// Package importer copies a running Redis or Valkey into a cluster, with ordinary commands on both sides.
+// Package importer copies a running Redis or Valkey into a cluster, or a cluster into one of those, with ordinary commands on both sides.
 //
 // The first pass creates each key that the target lacks. The second reads every key back from both sides, and mends those that
 // have changed at the source meanwhile. Then the target's keys are listed, to find those that the source has since deleted.
-// Each key appears whole or not at all, so an import keeps no state on disk, and can simply be run again.
+// Each key appears whole or not at all, so a copy keeps no state on disk, and can simply be run again.
+// An import may then go on to follow its source: see follow.go.
 package importer
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -17,29 +17,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/base/pause"
-	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-const (
-	workers       = 256 // At most so many keys are on their way at a time.
-	progressEvery = 2 * time.Second
-)
+// placesMax is the number of large keys that may be on their way at a time.
+const placesMax = 128
 
-var errResharded = errors.New("the source's slots have moved, so keys could be missed; import again once it is steady")
-
-var errEvicted = errors.New("the source has evicted keys meanwhile, so some may not have been copied; the copies of evicted keys have stayed, but --prune would now delete them; raise the source's maxmemory first")
-
-// An Import says what to copy, and how.
-type Import struct {
-	Source Source
-	Target *client.Client
+// A Copy says what to copy, and how.
+type Copy struct {
+	Source, Target Side
+	// Database, if it is set, is the only one of the source's to copy.
+	Database *int
+	Moves    Moves
 
 	DryRun  bool // It reads everything, and writes nothing.
 	Replace bool // It overwrites the keys for which the target has other values.
@@ -62,281 +54,183 @@ type Result struct {
 	Notes []string
 }
 
-// A run is an Import under way.
+// A side is a server, and what it last said of itself. That changes only between passes.
+type side struct {
+	server
+	survey
+	role  role
+	first survey
+}
+
+// look surveys the side again.
+func (s *side) look(ctx context.Context) error {
+	v, err := s.server.survey(ctx)
+	if err == nil {
+		s.survey = v
+	}
+	return err
+}
+
+// confirm fails if the side may have lost or moved keys since the run began.
+func (s *side) confirm(ctx context.Context) error {
+	if err := s.look(ctx); err != nil {
+		return err
+	}
+	return s.continues(s.first, s.role)
+}
+
+// A run is a Copy under way.
 type run struct {
-	Import
-	features features
-	window   *semaphore.Weighted
-	room     *room
-	limiter  *rate.Limiter
-	ledger   ledger
-	telling  sync.Mutex
+	Copy
+	source, target side
+	places         *semaphore.Weighted
+	limiter        *rate.Limiter // It is nil if there is no limit.
+	ledger         ledger
+	queues         jobQueues
+	telling        sync.Mutex
 
 	done, equal, leftOut, written, others, outlasting, hyperLogLogs atomic.Int64
 }
 
-// Run returns an error if the import could not go through all the keys.
-func (im Import) Run(ctx context.Context) (Result, error) {
-	r := &run{Import: im, window: semaphore.NewWeighted(windowBytes), limiter: rate.NewLimiter(rate.Inf, 0), ledger: ledger{entries: map[keyHash]entry{}}}
-	if im.KeysPerSecond > 0 {
-		r.limiter = rate.NewLimiter(rate.Limit(im.KeysPerSecond), 1+im.KeysPerSecond/100)
+// begin surveys both sides. The run must be closed even if that fails.
+func (c Copy) begin(ctx context.Context) (*run, error) {
+	r := &run{Copy: c, places: semaphore.NewWeighted(placesMax)}
+	r.source = side{server: c.Source.connect(ctx, asSource), role: asSource}
+	r.target = side{server: c.Target.connect(ctx, asTarget), role: asTarget}
+	if c.KeysPerSecond > 0 {
+		r.limiter = rate.NewLimiter(rate.Limit(c.KeysPerSecond), 1+c.KeysPerSecond/100)
 	}
-	first, err := r.survey(ctx)
-	before := first
-	if err == nil && im.Prune && !slices.ContainsFunc(before.shards, func(s shard) bool { return r.wants(s.database) }) {
-		err = errors.New("the source has no keys, so --prune would only empty the target; check the source's URL")
+	for _, s := range []*side{&r.source, &r.target} {
+		if err := s.look(ctx); err != nil {
+			return r, err
+		}
+		s.first = s.survey
 	}
-	if err == nil && !im.DryRun {
-		if err = r.pass(ctx, "copied", first, job.create); err == nil {
-			before, err = r.awaitReplication(ctx)
+	if c.Prune && !slices.ContainsFunc(r.source.shards, func(s shard) bool { return r.wants(s.database) }) {
+		return r, errors.New("the source has no keys, so --prune would only empty the target; check the source's URL")
+	}
+	return r, nil
+}
+
+func (r *run) close() {
+	r.source.close()
+	r.target.close()
+}
+
+// Run returns an error if it could not go through all the keys.
+func (c Copy) Run(ctx context.Context) (Result, error) {
+	r, err := c.begin(ctx)
+	defer r.close()
+	if err == nil && !c.DryRun {
+		if err = r.pass(ctx, "copied", job.create, nil); err == nil {
+			err = r.awaitReplication(ctx)
 		}
 	}
-	if err == nil && !maps.Equal(before.origins, first.origins) { // The check would take older values for changes.
-		err = errRestarted
+	if err == nil && !maps.Equal(r.source.origins, r.source.first.origins) { // The check would take older values for changes.
+		err = errRestarted(asSource)
 	}
-	if err == nil {
-		err = r.pass(ctx, "checked", before, job.check)
+	r.source.first.slots = r.source.slots // The check finds any key that the first pass has missed.
+	changes, written := r.source.changes, r.written.Load()
+	if r.ledger.check++; err == nil {
+		err = r.pass(ctx, "checked", job.check, r.leaveOut)
 	}
-	if err == nil && !im.DryRun { // Otherwise the master's writes during the check could go unmentioned.
-		_, err = r.awaitReplication(ctx)
+	if err == nil && !c.DryRun { // Otherwise the master's writes during the check could go unmentioned.
+		err = r.awaitReplication(ctx)
 	}
 	if err == nil { // Only the sweep deletes, and it must not take a key that was evicted, lost or moved for one that was deleted.
-		_, err = r.surveySince(ctx, first, before)
+		err = r.source.confirm(ctx)
 	}
 	if err == nil {
-		err = r.sweep(ctx, before)
+		err = r.sweep(ctx, job.sweep)
+	}
+	if err == nil {
+		err = r.target.confirm(ctx)
+	}
+	if err == nil {
+		err = r.source.confirm(ctx)
 	}
 	if err != nil {
 		return Result{}, err
 	}
-	after, err := r.surveySince(ctx, first, before)
-	return Result{r.equal.Load(), r.leftOut.Load(), r.written.Load(), r.others.Load(), r.notes(before, after)}, err
-}
-
-func (r *run) survey(ctx context.Context) (survey, error) {
-	v, err := r.Source.survey(ctx)
-	r.features = features{streamCounters: v.version >= 7, fieldsExpire: v.fieldsExpire}
-	r.room = newRoom(v.spareBytes)
-	return v, err
-}
-
-// surveySince fails if the source has restarted or evicted keys since the import began, or has moved slots since the check did.
-func (r *run) surveySince(ctx context.Context, first, beforeCheck survey) (survey, error) {
-	v, err := r.survey(ctx)
-	switch {
-	case err != nil:
-	case !slices.Equal(v.slots, beforeCheck.slots):
-		err = errResharded
-	case !maps.Equal(v.origins, first.origins):
-		err = errRestarted
-	case v.evictions != first.evictions:
-		err = errEvicted
+	var notes []string
+	if cannotTell := changes == ""; !c.DryRun && (r.source.changes != changes || cannotTell && r.written.Load() != written) {
+		notes = append(notes, "The source was written to during the check, so the copy may be behind. Stop its writers, and run this again with --replace, and with --prune unless the target has keys of its own.")
+	} else if cannotTell && !c.DryRun {
+		notes = append(notes, "Each key was compared once. The copy lacks whatever has been written to the source since.")
 	}
-	return v, err
+	return r.result(notes...), nil
 }
 
 // awaitReplication surveys the source until it next hears from its master, if it has one. A replica takes a minute
 // to notice that its link has gone silent, while even an idle master sends it something every 10 s.
-func (r *run) awaitReplication(ctx context.Context) (survey, error) {
-	first, err := r.survey(ctx)
-	if err != nil || first.replicaOffset == "" {
-		return first, err
+func (r *run) awaitReplication(ctx context.Context) error {
+	err := r.source.look(ctx)
+	offset := r.source.replicaOffset
+	if err != nil || offset == "" {
+		return err
 	}
-	for deadline := time.Now().Add(sourcePatience); time.Now().Before(deadline); pause.For(ctx, 250*time.Millisecond) {
-		if v, err := r.survey(ctx); err != nil || v.replicaOffset != first.replicaOffset {
-			return v, err
+	for deadline := time.Now().Add(silenceMax); time.Now().Before(deadline); pause.For(ctx, 250*time.Millisecond) {
+		if err := r.source.look(ctx); err != nil || r.source.replicaOffset != offset {
+			return err
 		}
 	}
-	return survey{}, errStaleReplica
+	return errStaleReplica
 }
 
-func (r *run) wants(database int) bool {
-	return r.Source.Database == nil || *r.Source.Database == database
-}
+func (r *run) wants(database int) bool { return r.Database == nil || *r.Database == database }
 
-func (r *run) notes(before, after survey) (notes []string) {
-	if !r.DryRun && before.changes != after.changes {
-		notes = append(notes, "The source was written to during the check, so the copy may be behind. Stop its writers, and import again with --replace, and with --prune unless the target has keys of its own.")
+func (r *run) result(notes ...string) Result {
+	if i := slices.IndexFunc(r.source.shards, func(s shard) bool { return !r.wants(s.database) }); i >= 0 {
+		notes = append(notes, fmt.Sprintf("The URL names one database, so others, such as %d, are left out.", r.source.shards[i].database))
 	}
-	if i := slices.IndexFunc(after.shards, func(s shard) bool { return !r.wants(s.database) }); i >= 0 {
-		notes = append(notes, fmt.Sprintf("The source's URL names one database, so others, such as %d, are left out.", after.shards[i].database))
-	}
-	if after.replicaOffset != "" {
+	if r.source.replicaOffset != "" {
 		notes = append(notes, "The source is a replica. The keys were compared with it, and not with its master. Keys that the master evicted before they were read are missing, so see that its evicted_keys has not risen.")
 	}
 	if n := r.outlasting.Load(); n > 0 {
 		notes = append(notes, fmt.Sprintf("%d keys have equal values but expire later in the target, as they do after an outage. --replace gives them the source's expiry.", n))
 	}
-	if n := r.hyperLogLogs.Load(); n > 0 {
+	if n := r.hyperLogLogs.Load(); n > 0 && r.isImport() {
 		notes = append(notes, fmt.Sprintf("%d of the strings are HyperLogLogs. Tappet keeps their bytes, but has no PFCOUNT or PFADD.", n))
 	}
-	if after.hasFunctions {
+	if r.source.hasFunctions {
 		notes = append(notes, "The source has functions, which Tappet lacks. Send their code with EVAL.")
 	}
-	return notes
+	return Result{r.equal.Load(), r.leftOut.Load(), r.written.Load(), r.others.Load(), append(notes, r.queues.notes...)}
 }
 
-// pass does something with each of the source's keys.
-func (r *run) pass(ctx context.Context, verb string, v survey, do func(job) error) error {
-	var total int64
-	shards := slices.DeleteFunc(slices.Clone(v.shards), func(s shard) bool { return !r.wants(s.database) })
-	for _, s := range shards {
-		total += s.keys
-	}
-	defer r.report(ctx, verb, total)()
-	for _, s := range shards {
-		from, err := r.Source.open(ctx, s)
-		if err != nil {
-			return err
-		}
-		err = r.each(ctx, scan(ctx, from), func(ctx context.Context, key string) error {
-			defer r.done.Add(1)
-			if s.database < placement.Databases {
-				return do(job{r, ctx, from, r.database(s.database), key})
-			}
-			if verb != "copied" {
-				r.leaveOut(s.database, key, "Tappet's databases end at 15")
-			}
-			return nil
-		})
-		if from.close(); err != nil {
-			return err
-		}
-	}
-	return nil
+func (r *run) isImport() bool {
+	_, is := r.Target.(Tappet)
+	return is
 }
 
-func (r *run) database(number int) database {
-	return database{r.Target, placement.Database(number), r.window}
+func (r *run) tell(format string, args ...any) {
+	r.telling.Lock()
+	defer r.telling.Unlock()
+	r.Progress(fmt.Sprintf(format, args...))
 }
 
-// report tells of a pass's progress, until end is called.
-func (r *run) report(ctx context.Context, verb string, total int64) (end func()) {
-	r.done.Store(0)
-	began := time.Now()
-	tell := func() {
-		r.telling.Lock()
-		defer r.telling.Unlock()
-		done, took := r.done.Load(), time.Since(began).Seconds()
-		r.Progress(fmt.Sprintf("%s %s of about %s keys in %.0f s", verb, humanize.Comma(done), humanize.Comma(total), took))
-	}
-	ctx, stop := context.WithCancel(ctx)
-	var reporting sync.WaitGroup
-	reporting.Go(func() {
-		for pause.For(ctx, progressEvery) {
-			tell()
-		}
-		tell()
-	})
-	return func() {
-		stop()
-		reporting.Wait()
-	}
-}
-
-// each shares keys out among the workers, and stops at the first error.
-func (r *run) each(ctx context.Context, keys iter.Seq2[string, error], do func(context.Context, string) error) error {
-	all, ctx := errgroup.WithContext(ctx)
-	queue := make(chan string, 4*workers)
-	for range r.room.workers() {
-		all.Go(func() error {
-			for key := range queue {
-				if err := r.limiter.Wait(ctx); err != nil {
-					return err
-				}
-				if err := do(ctx, key); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	all.Go(func() error {
-		defer close(queue)
-		for key, err := range keys {
-			if err != nil {
-				return err
-			}
-			select {
-			case queue <- key:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		return nil
-	})
-	return all.Wait()
-}
-
-// check is the second pass. It leaves a key that the source no longer has to the sweep.
-func (j job) check() error {
-	return j.settle(func() error {
-		j.ledger.unvisit(j.to.number, j.key)
-		return nil
-	})
-}
-
-// settle verifies a key, and counts the outcome. It calls ifAbsent if the source lacks the key.
-func (j job) settle(ifAbsent func() error) error {
-	if !j.ledger.visit(j.to.number, j.key) {
-		return nil
-	}
-	original, err := j.verify()
-	if err == nil && !original.exists() {
-		err = ifAbsent()
-	}
-	if why, refused := err.(refusal); refused {
-		j.leaveOut(int(j.to.number), j.key, string(why))
-		return nil
-	}
-	if err == nil && original.exists() {
-		j.equal.Add(1)
-	}
-	if original.isHyperLogLog {
-		j.hyperLogLogs.Add(1)
-	}
-	return err
-}
-
-func (r *run) leaveOut(database int, key, why string) {
+func (r *run) leaveOut(database int, key string, why refusal) {
 	r.leftOut.Add(1)
 	r.telling.Lock()
 	defer r.telling.Unlock()
-	r.LeftOut(database, key, why)
+	r.LeftOut(database, key, string(why))
 }
 
-// sweep goes through the target's keys that the second pass has not met. It settles those that this import wrote, or with Prune all of them.
-func (r *run) sweep(ctx context.Context, v survey) error {
-	for number := range placement.Databases {
-		if !r.wants(number) {
-			continue
-		}
-		to := r.database(number)
-		from := &router{source: r.Source, survey: v, database: number, pipes: map[string]*pipe{}, ctx: ctx}
-		unmet := func(yield func(string, error) bool) {
-			for key, err := range to.keys(ctx) {
-				switch e := r.ledger.get(to.number, key); {
-				case err == nil && (e.visited || strings.HasPrefix(key, draftPrefix)):
-				case err == nil && !e.written.exists() && (!r.Prune || r.DryRun):
-					r.others.Add(1)
-				case !yield(key, err):
-					return
-				}
-			}
-		}
-		err := r.each(ctx, unmet, func(ctx context.Context, key string) error {
-			j := job{r, ctx, from, to, key}
-			if v.replicaOffset != "" && r.ledger.get(to.number, key).vanished() {
-				return j.settle(func() error { return errVanished })
-			}
-			if r.Prune {
-				return j.prune()
-			}
-			return j.settle(j.remove)
-		})
-		if from.close(); err != nil {
-			return err
-		}
+// sweep settles one of the target's keys that the second pass has not met.
+func (j job) sweep() error {
+	if j.source.replicaOffset != "" && j.ledger.get(j.name).vanished() {
+		return j.settle(func() error { return errVanished })
 	}
-	return nil
+	if j.Prune {
+		return j.prune()
+	}
+	return j.settle(func() error {
+		stays, err := j.remove(false)
+		if stays && err == nil {
+			j.others.Add(1)
+		}
+		return err
+	})
 }
+
+func isDraft(key string) bool { return strings.HasPrefix(key, draftPrefix) }

@@ -3,75 +3,97 @@ package importer
 import (
 	"hash/maphash"
 	"sync"
-
-	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// A ledger remembers the keys that an import has dealt with, by 128 bits of a hash. It takes about 100 bytes of memory for each.
+// A ledger remembers the keys that a run has dealt with, by 128 bits of a hash. It takes about 100 bytes of memory for each.
 type ledger struct {
-	mu      sync.Mutex
-	entries map[keyHash]entry
+	// check counts the passes that compare, of which a run that follows its source may need several. It changes only between passes.
+	check uint32
+	parts [64]struct {
+		sync.Mutex
+		entries map[keyHash]entry
+		_       [48]byte // Each has a cache line.
+	}
 }
 
 type keyHash [2]uint64
 
 type entry struct {
-	written    summary // This is what the import last wrote, if anything.
+	written    summary // This is what the run last wrote, if anything.
 	expires    int64   // The source's key was found to last at least until then. It is 0 if no expiry was seen.
+	visitedIn  uint32  // This is the last check that has come to it.
+	equalIn    uint32  // A follower has found it equal since this check began.
 	met        bool    // The first pass has come to it.
 	wasPresent bool    // The first pass found that the target had the key.
-	visited    bool    // The second pass has come to it.
 }
 
 var secondSeed = maphash.MakeSeed()
 
 // edit returns the entry as it was before.
-func (l *ledger) edit(db placement.Database, key string, change func(*entry)) (old entry) {
-	hash := keyHash{maphash.String(seed, key), maphash.String(secondSeed, key) + uint64(db)}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	old = l.entries[hash]
-	changed := old
-	if change(&changed); changed != old {
-		l.entries[hash] = changed
+func (l *ledger) edit(n name, change func(entry) entry) (old entry) {
+	hash := keyHash{maphash.String(seed, n.key), maphash.String(secondSeed, n.key) + uint64(n.database)}
+	part := &l.parts[hash[0]%uint64(len(l.parts))]
+	part.Lock()
+	defer part.Unlock()
+	old = part.entries[hash]
+	switch changed := change(old); {
+	case changed == old:
+	case changed == entry{}:
+		delete(part.entries, hash)
+	case part.entries == nil:
+		part.entries = map[keyHash]entry{hash: changed}
+	default:
+		part.entries[hash] = changed
 	}
 	return old
 }
 
-func (l *ledger) get(db placement.Database, key string) entry {
-	return l.edit(db, key, func(*entry) {})
+func (l *ledger) get(n name) entry {
+	return l.edit(n, func(e entry) entry { return e })
 }
 
-func (l *ledger) note(db placement.Database, key string, written summary) {
-	l.edit(db, key, func(e *entry) { e.written, e.expires = written, written.earliest })
+func (l *ledger) note(n name, written summary) {
+	l.edit(n, func(e entry) entry {
+		e.written, e.expires = written, written.earliest
+		return e
+	})
 }
 
-func (l *ledger) notePresent(db placement.Database, key string, original summary) {
-	l.edit(db, key, func(e *entry) { e.wasPresent, e.expires = true, original.earliest })
+func (l *ledger) notePresent(n name, original summary) {
+	l.edit(n, func(e entry) entry {
+		e.wasPresent, e.expires = true, original.earliest
+		return e
+	})
 }
 
-// vanished is for a key that the source lacks. It reports whether the source had it during this import, and it was not yet due to expire.
+// vanished is for a key that the source lacks. It reports whether the source had it during this run, and it was not yet due to expire.
 func (e entry) vanished() bool {
 	return (e.met || e.written.exists()) && (e.expires == 0 || e.expires > nowMillis())
 }
 
 // meet is visit for the first pass.
-func (l *ledger) meet(db placement.Database, key string) bool {
-	return !l.edit(db, key, func(e *entry) { e.met = true }).met
+func (l *ledger) meet(n name) bool {
+	return !l.edit(n, func(e entry) entry {
+		e.met = true
+		return e
+	}).met
 }
 
-// visit reports whether this is the first time, since SCAN may give a key twice.
-func (l *ledger) visit(db placement.Database, key string) bool {
-	return !l.edit(db, key, func(e *entry) { e.visited = true }).visited
+// visit reports whether this is the first time in this check, since SCAN may give a key twice.
+func (l *ledger) visit(n name) bool { return l.setVisited(n, l.check) != l.check }
+
+func (l *ledger) unvisit(n name) { l.setVisited(n, 0) }
+
+func (l *ledger) setVisited(n name, check uint32) (before uint32) {
+	return l.edit(n, func(e entry) entry {
+		e.visitedIn = check
+		return e
+	}).visitedIn
 }
 
-func (l *ledger) unvisit(db placement.Database, key string) {
-	l.edit(db, key, func(e *entry) { e.visited = false })
-}
-
-// explains reports whether what the target has is this import's doing, so that nobody else's write would be lost with it.
-func (l *ledger) explains(db placement.Database, key string, found summary) bool {
-	e := l.get(db, key)
+// explains reports whether what the target has is this run's doing, so that nobody else's write would be lost with it.
+func (l *ledger) explains(n name, found summary) bool {
+	e := l.get(n)
 	if e.wasPresent {
 		return false
 	}

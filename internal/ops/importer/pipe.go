@@ -1,181 +1,203 @@
 package importer
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"slices"
-	"strconv"
-	"strings"
+	"runtime"
 	"sync"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// A pipe is a connection to a shard, on which the commands of many goroutines are pipelined.
+// silenceMax is how long a Redis may owe a reply.
+const silenceMax = 30 * time.Second
+
+// A lostError says that a connection to a Redis has failed. Another may succeed.
+type lostError struct{ error }
+
+func (e lostError) Unwrap() error { return e.error }
+
+// A pipe is a connection to a Redis. The questions that many goroutines ask meanwhile go out together, as one bundle.
 type pipe struct {
-	asked  chan *question
-	broken context.Context // Its cause says why.
-	close  func()
-	// If origin is set, each question checks it, since a server keeps its connections when it takes over another's keys.
-	origin origin
+	conn   *resp.Conn
+	of     *redis
+	addr   string
+	origin origin // Each bundle checks this, since a server keeps its connections when it takes over another's keys.
+
+	hasWork chan struct{}
+	places  chan struct{} // It has an item for each bundle that is unanswered.
+	stopped chan struct{}
+
+	mu        sync.Mutex
+	gathering *bundle
+	sent      []*bundle
+	err       error
 }
 
-type question struct {
-	commands []words
+// bundlesMax lets the server work on one bundle while the replies to another are read.
+const bundlesMax = 3
+
+type bundle struct {
+	commands []byte
+	count    int
 	replies  []resp.Value
+	err      error
 	answered chan struct{}
 }
 
-func (s Source) open(ctx context.Context, at shard) (*pipe, error) {
-	dialing, cancel := context.WithTimeout(ctx, sourcePatience)
-	defer cancel()
-	conn, err := resp.Dialer{TLS: s.TLS}.Dial(dialing, at.addr)
-	if err != nil {
-		return nil, fmt.Errorf("cannot reach the source at %s: %w", at.addr, err)
-	}
-	if s.Password != "" {
-		_, err = conn.Do(dialing, slices.DeleteFunc(words{"AUTH", s.Username, s.Password}, func(w string) bool { return w == "" })...)
-	}
-	if err == nil && at.origin.process != "" { // A later restart breaks the connection.
-		var info resp.Value
-		if info, err = conn.Do(dialing, "INFO"); err == nil && originIn(info.Text) != at.origin {
-			conn.Close()
-			return nil, errRestarted
-		}
-	}
-	if err == nil && at.database != 0 {
-		_, err = conn.Do(dialing, "SELECT", strconv.Itoa(at.database))
-	}
-	if err != nil {
-		conn.Close()
-		return nil, fmt.Errorf("the source at %s: %w", at.addr, err)
-	}
-	conn.Replies.StringBytesMax = command.ValueBytesMax + 1 // That is enough to refuse its key.
-	broken, breakOff := context.WithCancelCause(ctx)
-	context.AfterFunc(broken, func() { conn.Close() })
-	p := &pipe{make(chan *question, workers), broken, func() { breakOff(net.ErrClosed) }, at.origin}
-	sent := make(chan *question, workers+1) // Each worker, and the scan, asks one question at a time.
-	for _, half := range []func(*resp.Conn, chan *question) error{p.send, p.receive} {
-		go func() { breakOff(fmt.Errorf("lost the source at %s: %w", at.addr, half(conn, sent))) }()
-	}
-	return p, nil
-}
+var originCheck = resp.AppendCommand(nil, "INFO", "replication")
 
-func (p *pipe) send(conn *resp.Conn, sent chan *question) error {
-	for out := bufio.NewWriter(conn); ; {
-		select {
-		case q := <-p.asked:
-			sent <- q
-			for _, command := range q.commands {
-				out.Write(resp.AppendCommand(out.AvailableBuffer(), command...))
-			}
-		case <-p.broken.Done():
-			return p.broken.Err()
-		}
-		if len(p.asked) == 0 {
-			if err := out.Flush(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func (p *pipe) receive(conn *resp.Conn, sent chan *question) error {
-	for {
-		select {
-		case q := <-sent:
-			conn.SetReadDeadline(time.Now().Add(sourcePatience))
-			for range q.commands {
-				reply, err := conn.Replies.Read()
-				if err != nil {
-					return err
-				}
-				q.replies = append(q.replies, reply)
-			}
-			close(q.answered)
-		case <-p.broken.Done():
-			return p.broken.Err()
-		}
-	}
+func newPipe(conn *resp.Conn, of *redis, addr string, at origin) *pipe {
+	p := &pipe{conn: conn, of: of, addr: addr, origin: at, hasWork: make(chan struct{}, 1), places: make(chan struct{}, bundlesMax), stopped: make(chan struct{})}
+	go func() { p.fail(p.send()) }()
+	go func() { p.fail(p.receive()) }()
+	return p
 }
 
 func (p *pipe) do(_ context.Context, _ string, commands ...words) ([]resp.Value, error) {
-	if p.origin.process == "" {
-		return p.ask(commands)
+	p.mu.Lock()
+	if p.err != nil {
+		defer p.mu.Unlock()
+		return nil, p.err
 	}
-	n := len(commands)
-	replies, err := p.ask(append(commands[:n:n], words{"INFO", "replication"}))
-	if err != nil {
-		return nil, err
+	b := p.gathering
+	if b == nil {
+		b = &bundle{answered: make(chan struct{})}
+		p.gathering = b
+		p.hasWork <- struct{}{}
 	}
-	if upstreamIn(replies[n].Text) != p.origin.upstream {
-		return nil, errRestarted
+	first := b.count
+	for _, c := range commands {
+		b.commands = resp.AppendCommand(b.commands, c...)
 	}
-	return replies[:n], nil
+	b.count += len(commands)
+	p.mu.Unlock()
+
+	if <-b.answered; b.err != nil {
+		return nil, b.err
+	}
+	return b.replies[first : first+len(commands)], nil
 }
 
-func (p *pipe) ask(commands []words) ([]resp.Value, error) {
-	q := &question{commands, make([]resp.Value, 0, len(commands)), make(chan struct{})}
-	select {
-	case p.asked <- q:
-	case <-p.broken.Done():
-	}
-	select {
-	case <-q.answered:
-		return q.replies, nil
-	case <-p.broken.Done():
-		return nil, context.Cause(p.broken)
-	}
-}
-
-// A router is a database of the source, for keys that no scan of it has found. It connects to each key's master when it must.
-type router struct {
-	ctx      context.Context
-	source   Source
-	survey   survey
-	database int
-
-	mu    sync.Mutex
-	pipes map[string]*pipe
-}
-
-func (r *router) do(ctx context.Context, key string, commands ...words) ([]resp.Value, error) {
-	p, err := r.pipeFor(key)
-	// The source may have no such database, or have no keys in it and forbid SELECT. Either answers TYPE.
-	said, _ := errors.AsType[resp.ServerError](err)
-	isEmpty := !slices.ContainsFunc(r.survey.shards, func(s shard) bool { return s.database == r.database })
-	if r.database != 0 && isEmpty && (strings.HasPrefix(string(said), "ERR") || strings.HasPrefix(string(said), "NOPERM")) {
-		return []resp.Value{{Kind: resp.Status, Text: "none"}}, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return p.do(ctx, key, commands...)
-}
-
-func (r *router) pipeFor(key string) (p *pipe, err error) {
-	addr, slot := r.source.Addr, int64(placement.Slot([]byte(key)))
-	if i := slices.IndexFunc(r.survey.slots, func(s slotRange) bool { return s.first <= slot && slot <= s.last }); i >= 0 {
-		addr = r.survey.slots[i].master
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if p = r.pipes[addr]; p == nil {
-		if p, err = r.source.open(r.ctx, shard{addr: addr, database: r.database, origin: r.survey.origins[addr]}); err == nil {
-			r.pipes[addr] = p
+func (p *pipe) send() error {
+	for {
+		select {
+		case <-p.hasWork:
+		case <-p.stopped:
+			return nil
+		}
+		select {
+		case p.places <- struct{}{}:
+		case <-p.stopped:
+			return nil
+		}
+		runtime.Gosched() // Those who are about to ask join this bundle.
+		p.mu.Lock()
+		b := p.gathering
+		if p.gathering = nil; b != nil {
+			p.sent = append(p.sent, b)
+			p.setDeadline()
+		}
+		p.mu.Unlock()
+		if b == nil {
+			return nil
+		}
+		if _, err := p.conn.Write(append(b.commands, originCheck...)); err != nil {
+			return p.of.lost(p.addr, err)
 		}
 	}
-	return p, err
 }
 
-func (r *router) close() {
-	for _, p := range r.pipes {
-		p.close()
+// setDeadline needs the lock.
+func (p *pipe) setDeadline() {
+	var deadline time.Time
+	if len(p.sent) > 0 {
+		deadline = time.Now().Add(silenceMax)
 	}
+	p.conn.SetDeadline(deadline)
+}
+
+// receive reads even while nothing is owed, so that a pipe which the server has closed is replaced before it is used.
+func (p *pipe) receive() error {
+	for {
+		reply, err := p.conn.Replies.Read()
+		p.mu.Lock()
+		count := -1
+		if len(p.sent) > 0 {
+			count = p.sent[0].count
+		}
+		p.mu.Unlock()
+		if err == nil && count < 0 {
+			err = fmt.Errorf("it said %.100q unasked", reply.Text)
+		}
+		replies := make([]resp.Value, 0, max(count, 0))
+		for err == nil && len(replies) < count {
+			replies = append(replies, reply)
+			reply, err = p.conn.Replies.Read()
+		}
+		switch {
+		case err != nil:
+			return p.of.lost(p.addr, err)
+		case reply.Kind == resp.Error:
+			return p.of.lost(p.addr, resp.ServerError(reply.Text))
+		case upstreamIn(reply.Text) != p.origin.upstream:
+			return errRestarted(p.of.role)
+		}
+		p.mu.Lock()
+		if p.err == nil {
+			p.sent[0].replies = replies
+			close(p.sent[0].answered)
+			p.sent = p.sent[1:]
+			p.setDeadline()
+			<-p.places
+		}
+		p.mu.Unlock()
+	}
+}
+
+// fail gives the error to all who wait, and to all who ask later.
+func (p *pipe) fail(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.err != nil {
+		return
+	}
+	p.err = err
+	p.conn.Close()
+	close(p.stopped)
+	for _, b := range append(p.sent, p.gathering) {
+		if b != nil {
+			b.err = err
+			close(b.answered)
+		}
+	}
+	p.sent, p.gathering = nil, nil
+}
+
+func (p *pipe) isBroken() bool {
+	select {
+	case <-p.stopped:
+		return true
+	default:
+		return false
+	}
+}
+
+var errClosed = errors.New("it was interrupted")
+
+// transact runs commands at one instant. It returns no replies if a watched key has changed.
+func (p *pipe) transact(ctx context.Context, commands []words) ([]resp.Value, error) {
+	all := append(append(append(make([]words, 0, len(commands)+2), words{"MULTI"}), commands...), words{"EXEC"})
+	replies, err := p.do(ctx, "", all...)
+	for _, r := range replies {
+		if r.Kind == resp.Error {
+			return nil, errorOf(r.Text)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return replies[len(replies)-1].Items, nil
 }

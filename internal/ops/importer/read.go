@@ -17,14 +17,7 @@ import (
 
 // The source and the target take the same commands, so this file reads a key from either.
 
-type words = []string
-
-// A store is a database of the source or of the target. The commands are all about the given key's slot.
-type store interface {
-	do(ctx context.Context, key string, commands ...words) ([]resp.Value, error)
-}
-
-// A refusal says why one key cannot be copied. Any other error ends the import.
+// A refusal says why one key cannot be copied. Any other error ends the run.
 type refusal string
 
 func (r refusal) Error() string { return string(r) }
@@ -60,7 +53,7 @@ func scan(ctx context.Context, s store) iter.Seq2[string, error] {
 		for cursor, more := "0", true; more; more = cursor != "0" {
 			replies, err := ask(ctx, s, "", words{"SCAN", cursor, "COUNT", "1000"})
 			if err != nil {
-				yield("", fmt.Errorf("cannot list the keys: %v", err))
+				yield("", fmt.Errorf("cannot list the keys: %w", err))
 				return
 			}
 			cursor = item(replies[0], 0).Text
@@ -118,7 +111,10 @@ type reading struct {
 	key      string
 	kind     string // This is the type that it is expected to have, if any, and afterwards the one that it had.
 	features features
-	room     *room // Only the source has one.
+	room     *room // Only a Redis has one.
+	isCopy   bool  // It is the target's.
+	// onLarge, if it is set, is called before more than smallBytes are asked for.
+	onLarge func() error
 	// build, if it is set, is given the commands that would make the key, each without the key.
 	build func(name string, args ...string) error
 
@@ -128,10 +124,8 @@ type reading struct {
 	pageWeight    int64
 	pages         int // So many have been read, each at an instant of its own.
 	isHyperLogLog bool
+	groups        groupState // Only a stream has one.
 }
-
-// features are what only some releases of Redis have.
-type features struct{ streamCounters, fieldsExpire bool }
 
 const pageSizeMin, pageSizeMax, pageBytes = 8, 500, 128 << 10
 
@@ -146,17 +140,15 @@ func (r *reading) read() (err error) {
 		}
 		r.kind = replies[0].Text
 	}
-	weight, err := r.weigh()
-	if err != nil {
-		return err
+	if r.kind == "none" {
+		return nil
 	}
-	r.pageWeight, r.elementsMax = min(weight, pageWeightMax), r.room.elementsMax(r.kind, weight)
-	if r.pageSize = min(4*pageSizeMin, r.elementsMax); r.pageWeight > pageBytes {
-		r.pageSize = 1
+	if r.kind != "string" {
+		if err := r.sizePages(); err != nil {
+			return err
+		}
 	}
 	switch r.kind {
-	case "none":
-		return nil
 	case "string":
 		err = r.readString()
 	case "hash":
@@ -176,11 +168,28 @@ func (r *reading) read() (err error) {
 	return err
 }
 
+// sizePages weighs the key, and chooses the size of its first page.
+func (r *reading) sizePages() error {
+	weight, err := r.weigh()
+	if err != nil {
+		return err
+	}
+	r.pageWeight, r.elementsMax = min(weight, pageWeightMax), r.room.elementsMax(r.kind, weight)
+	if r.pageSize = min(4*pageSizeMin, r.elementsMax); r.pageWeight > pageBytes {
+		r.pageSize = 1
+	}
+	if weight > smallBytes && r.onLarge != nil {
+		return r.onLarge()
+	}
+	return nil
+}
+
 // page asks for a part of the key, and notes its expiry as of then. It sizes the next page by this one's bytes.
 // The source's user need not have MULTI, so others may write between the commands. That is why the expiry is read on both sides of the page.
 func (r *reading) page(commandFor func(size int) words) (resp.Value, error) {
 	sent := nowMillis()
-	replies, err := r.room.ask(r.ctx, r.pageWeight, r.from, r.key, words{"PTTL", r.key}, commandFor(r.pageSize), words{"PTTL", r.key})
+	expiry := words{"PTTL", r.key}
+	replies, err := r.room.ask(r.ctx, r.pageWeight, r.from, r.key, expiry, commandFor(r.pageSize), expiry)
 	if _, refused := err.(refusal); refused && r.pageSize > 1 { // The reply may have been too large.
 		r.pageSize = 1
 		return r.page(commandFor)
@@ -212,14 +221,15 @@ func bytesOf(v resp.Value) int {
 
 // note adds one fact to the digest, in which the order of the facts does not matter.
 func (r *reading) note(kind string, fact ...string) {
-	var h maphash.Hash
-	h.SetSeed(seed)
-	h.WriteString(kind)
+	r.digest += hashOf(kind, fact...)
+}
+
+func hashOf(kind string, fact ...string) uint64 {
+	sum := maphash.String(seed, kind)
 	for _, word := range fact {
-		maphash.WriteComparable(&h, len(word))
-		h.WriteString(word)
+		sum = maphash.Comparable(seed, [2]uint64{sum, maphash.String(seed, word)})
 	}
-	r.digest += h.Sum64()
+	return sum
 }
 
 // emit passes on a command that makes part of the key.
@@ -241,12 +251,22 @@ func (r *reading) add(name string, args ...string) error {
 	return r.emit(name, args...)
 }
 
+// A string of up to shortBytes is read without being weighed first.
+const shortBytes = 512
+
+var shortEnd, longEnd = strconv.Itoa(shortBytes), strconv.Itoa(command.ValueBytesMax)
+
 func (r *reading) readString() error {
-	v, err := r.page(func(int) words { return words{"GETRANGE", r.key, "0", strconv.Itoa(command.ValueBytesMax)} })
+	v, err := r.page(func(int) words { return words{"GETRANGE", r.key, "0", shortEnd} })
+	if err == nil && len(v.Text) > shortBytes {
+		if err = r.sizePages(); err == nil {
+			v, err = r.page(func(int) words { return words{"GETRANGE", r.key, "0", longEnd} })
+		}
+	}
 	if err == nil && v.Text == "" { // GETRANGE says that of an absent key too.
 		v, err = r.page(func(int) words { return words{"GET", r.key} })
-		r.pages = 1
 	}
+	r.pages = 1
 	if err != nil {
 		return err
 	}
@@ -281,7 +301,7 @@ func (r *reading) readScanning(scan, add string, step int) error {
 			}
 		}
 		if add == "HSET" && r.features.fieldsExpire && len(names) > 0 {
-			if err := r.refuseExpiringFields(names); err != nil {
+			if err := r.readFieldExpiries(names); err != nil {
 				return err
 			}
 		}
@@ -309,14 +329,17 @@ func canonicalScore(text string) string {
 	return strings.ToLower(strconv.FormatFloat(score, 'g', -1, 64))
 }
 
-// refuseExpiringFields keeps a field that was meant to go from staying for ever.
-func (r *reading) refuseExpiringFields(names words) error {
+// readFieldExpiries refuses a hash if any of these fields expires, since its copy would keep that for ever.
+// Once Tappet has such fields, this is the place to note each expiry, and to emit HPEXPIRE.
+func (r *reading) readFieldExpiries(names words) error {
 	replies, err := ask(r.ctx, r.from, r.key, append(words{"HPTTL", r.key, "FIELDS", strconv.Itoa(len(names))}, names...))
 	if err != nil {
 		return err
 	}
 	for _, ttl := range replies[0].Items {
-		if ttl.Int >= 0 {
+		if ttl.Int >= 0 && r.isCopy {
+			r.note("a field expires")
+		} else if ttl.Int >= 0 {
 			return refusal("some of its fields expire, which Tappet's cannot")
 		}
 	}

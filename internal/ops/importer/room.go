@@ -12,6 +12,8 @@ import (
 
 const (
 	roomBytesMax = 4 << 20
+	// smallBytes is the most of a key that a worker may hold without one of the few places for large keys.
+	smallBytes = 16 << 10
 	// weighedElementsMax is the longest collection that the source is asked to weigh, since it goes through every element.
 	weighedElementsMax = 2000
 	// A page of a key that is larger, or was not weighed, counts as one element of the largest size.
@@ -21,7 +23,7 @@ const (
 	noLimit = math.MaxInt64
 )
 
-// A room bounds the replies that the source has been asked for. They count towards its maxmemory, so too many would make it evict keys.
+// A room bounds the replies that a Redis has been asked for. They count towards its maxmemory, so too many would make it evict keys.
 type room struct {
 	bytes int64
 	taken *semaphore.Weighted
@@ -36,8 +38,14 @@ func newRoom(spareBytes int64) *room {
 	return &room{bytes, semaphore.NewWeighted(bytes), spareBytes / 2 / max(1, bytes/pageWeightMax), spareBytes != noLimit}
 }
 
-// workers bounds the questions under way. Each costs the source about a KiB, besides the data in its replies.
-func (r *room) workers() int64 { return min(workers, r.bytes>>10) }
+// workers bounds the questions under way. Each costs a Redis about a KiB, besides the data that is weighed.
+// A Tappet's keys are not weighed, so any of them may be large.
+func (r *room) workers() int {
+	if r == nil {
+		return 2 * placesMax
+	}
+	return int(r.bytes >> 10)
+}
 
 // elementsMax bounds the pages of a key of the given type and weight. The elements so far say nothing of how large the next are.
 func (r *room) elementsMax(kind string, weight int64) int {
@@ -53,7 +61,7 @@ func (r *room) elementsMax(kind string, weight int64) int {
 
 // ask waits until replies of the given weight fit. A nil room has no limit.
 func (r *room) ask(ctx context.Context, weight int64, s store, key string, commands ...words) ([]resp.Value, error) {
-	if r != nil {
+	if r != nil && weight > shortBytes {
 		weight = min(weight, r.bytes)
 		if err := r.taken.Acquire(ctx, weight); err != nil {
 			return nil, err

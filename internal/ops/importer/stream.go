@@ -61,13 +61,46 @@ func (r *reading) readStream() error {
 	if err := cmp.Or(r.emit("XGROUP CREATE", "", "0", "MKSTREAM"), r.emit("XGROUP DESTROY", "")); err != nil {
 		return err
 	}
-	pending, err := r.readGroups()
+	pending, places, err := r.readGroups()
 	if err != nil {
 		return err
 	}
 	if err := r.readEntries(pending); err != nil {
 		return err
 	}
+	if err := r.readCounters(); err != nil {
+		return err
+	}
+	for _, place := range places { // Some releases lower ENTRIESREAD to the number of entries that the stream has had so far.
+		if err := r.emit("XGROUP SETID", place...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A groupState stands for all of a stream but its entries. That is the part which can change unseen by CLIENT TRACKING.
+type groupState struct {
+	digest    uint64
+	hasGroups bool
+}
+
+// readGroupState reads no entries.
+func (r *reading) readGroupState() error {
+	r.pageSize, r.elementsMax = pageSizeMax, pageSizeMax
+	if _, _, err := r.readGroups(); err != nil {
+		return err
+	}
+	return r.readCounters()
+}
+
+// addToGroups is add for a fact of the groupState.
+func (r *reading) addToGroups(name string, args ...string) error {
+	r.groups.digest += hashOf(name, args...)
+	return r.add(name, args...)
+}
+
+func (r *reading) readCounters() error {
 	info, err := r.page(func(int) words { return words{"XINFO", "STREAM", r.key} })
 	if err != nil {
 		return err
@@ -76,27 +109,29 @@ func (r *reading) readStream() error {
 	if r.features.streamCounters {
 		counters = append(counters, "ENTRIESADDED", fmt.Sprint(fieldOf(info, "entries-added").Int), "MAXDELETEDID", fieldOf(info, "max-deleted-entry-id").Text)
 	}
-	return r.add("XSETID", counters...)
+	return r.addToGroups("XSETID", counters...)
 }
 
-// readGroups returns the deliveries of all the groups, in the order of their ids.
-func (r *reading) readGroups() (pending []delivery, _ error) {
+// readGroups returns the deliveries of all the groups, in the order of their ids, and each group's name and place in the stream.
+func (r *reading) readGroups() (pending []delivery, places []words, _ error) {
 	groups, err := r.page(func(int) words { return words{"XINFO", "GROUPS", r.key} })
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	r.groups.hasGroups = len(groups.Items) > 0
 	for _, g := range groups.Items {
 		name := fieldOf(g, "name").Text
 		create := words{name, fieldOf(g, "last-delivered-id").Text}
 		if read := fieldOf(g, "entries-read"); read.Kind == resp.Int && r.features.streamCounters {
 			create = append(create, "ENTRIESREAD", fmt.Sprint(read.Int))
+			places = append(places, create)
 		}
-		if err := cmp.Or(checkName(name), r.add("XGROUP CREATE", create...)); err != nil {
-			return nil, err
+		if err := cmp.Or(checkName(name), r.addToGroups("XGROUP CREATE", create...)); err != nil {
+			return nil, nil, err
 		}
 		hasNameless, err := r.readConsumers(name)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if fieldOf(g, "pending").Int == 0 {
 			continue
@@ -105,15 +140,16 @@ func (r *reading) readGroups() (pending []delivery, _ error) {
 			if item(v, 1).Text == "" && !hasNameless {
 				return refusal("XNACK has left one of its entries pending with no consumer, which Tappet's cannot be; claim that entry first")
 			}
+			r.groups.digest += hashOf("delivery", id.String(), name, item(v, 1).Text, fmt.Sprint(item(v, 3).Int))
 			pending = append(pending, delivery{id, name, item(v, 1).Text, nowMillis() - item(v, 2).Int, item(v, 3).Int})
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	slices.SortFunc(pending, func(a, b delivery) int { return a.id.compare(b.id) })
-	return pending, nil
+	return pending, places, nil
 }
 
 func checkName(name string) error {
@@ -129,7 +165,7 @@ func (r *reading) readConsumers(group string) (hasNameless bool, _ error) {
 	for _, c := range consumers.Items {
 		name := fieldOf(c, "name").Text
 		hasNameless = hasNameless || name == ""
-		if err := cmp.Or(checkName(name), r.add("XGROUP CREATECONSUMER", group, name)); err != nil {
+		if err := cmp.Or(checkName(name), r.addToGroups("XGROUP CREATECONSUMER", group, name)); err != nil {
 			return false, err
 		}
 	}

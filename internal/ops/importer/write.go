@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -27,9 +26,10 @@ const (
 // A draft is a key on its way into the target.
 type draft struct {
 	ctx       context.Context
-	to        database
+	to        store
 	key, name string
 
+	text            string  // This is all of a string, which needs no name.
 	piece           []words // These are yet to be sent.
 	elements, bytes int
 	begun           bool // The target may have some of it.
@@ -55,7 +55,11 @@ func (d *draft) add(name string, args ...string) error {
 			return err
 		}
 	}
-	if d.name == "" && name != "SET" {
+	if name == "SET" {
+		d.text = args[0]
+		return nil
+	}
+	if d.name == "" {
 		d.name = draftName(d.key)
 	}
 	if last := len(d.piece) - 1; last >= 0 && d.piece[last][0] == name && name[0] != 'X' { // All but the commands on streams take many elements.
@@ -101,14 +105,14 @@ func (d *draft) discard() {
 
 // A guard says what a write may replace.
 type guard struct {
-	replaces bool   // Without this, the write happens only if the key is absent.
-	ticket   string // If it is set, the write happens only if the key has not changed since the ticket was made.
+	replaces bool  // Without this, the write happens only if the key is absent.
+	watch    store // If it is set, the write happens only if the key has not changed since it was watched.
 }
 
 // do reports whether the commands ran. They must come as a transaction.
-func (g guard) do(ctx context.Context, to database, key string, commands ...words) (replies []resp.Value, ran bool, err error) {
-	if g.ticket != "" {
-		commands = slices.Insert(commands, 0, words{command.WatchSince, g.ticket, key})
+func (g guard) do(ctx context.Context, to store, key string, commands ...words) (replies []resp.Value, ran bool, err error) {
+	if g.watch != nil {
+		to = g.watch
 	}
 	replies, err = ask(ctx, to, key, commands...)
 	return replies, len(replies) > 0 && err == nil, err
@@ -121,9 +125,12 @@ func (d *draft) publish(r *reading, g guard) (bool, error) {
 			return false, err
 		}
 	}
-	life := strconv.FormatInt(max(1, r.latest-nowMillis()), 10)
+	var life string
+	if r.latest != 0 {
+		life = strconv.FormatInt(max(1, r.latest-nowMillis()), 10)
+	}
 	if r.kind == "string" {
-		set := words{"SET", d.key, d.piece[0][2]}
+		set := append(make(words, 0, 6), "SET", d.key, d.text)
 		if r.latest != 0 {
 			set = append(set, "PX", life)
 		}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/internal/ops/importer"
+)
+
+func init() {
+	var flags copyFlags
+	cmd := &cobra.Command{
+		Use:   "export URL REDIS-URL",
+		Short: "Copy the cluster into a running Redis or Valkey",
+		Long: `Copies every key into a Redis or Valkey, single or cluster, with its expiry, and then reads both sides
+again to compare them. It only reads the cluster. Each database goes to the one with its number, unless --into
+says otherwise, and a REDIS-URL that ends in /N gets only that one. It is safe to interrupt, and to run again.
+Keys that the target already has are left as they are.
+
+The export is no snapshot, so for an exact copy stop the cluster's writers first.
+
+It lists each key that it could not copy, and the exit status is then 1.`,
+		Example: "  tappet export redis://app:tappet-ID@a1:7001 redis://other:6379",
+		Args:    needs(2, 2),
+		// The second URL is not the cluster's, so its password must stay out of the login.
+		PersistentPreRunE: func(cmd *cobra.Command, args []string) error { return root.PersistentPreRunE(cmd, args[:1]) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			target, err := flags.read(args[1])
+			if err != nil {
+				return exitError{2, err}
+			}
+			return flags.run(cmd, args[0], importer.Copy.Run, func(cluster importer.Side) (_, _ importer.Side) { return cluster, target })
+		},
+	}
+	flags.add(cmd, "target")
+	root.AddCommand(cmd)
+}

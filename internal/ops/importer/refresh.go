@@ -1,0 +1,276 @@
+package importer
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// This file is what a follower does with one key.
+
+// largeMin is the time to copy a key, from which it is left alone while it keeps changing.
+const largeMin = 100 * time.Millisecond
+
+// toldMax bounds the keys that are named as they are refused. All are listed at the end.
+const toldMax = 100
+
+// A debt is a key that may differ between the two sides.
+type debt struct {
+	heard time.Time // This is when it was last named. It is zero if it was only found to differ.
+	tries int       // So many have failed while the import was finishing, since the key was last named.
+}
+
+// owe needs the lock while workers run.
+func (f *follower) owe(n name, heard time.Time) {
+	if _, isOwed := f.owed[n]; !isOwed || !heard.IsZero() {
+		f.owed[n] = debt{heard: heard}
+	}
+}
+
+// due returns the debts for this round. A large key waits until it has been still for some times as long as its copy takes.
+func (f *follower) due(now time.Time) (names []name) {
+	for n, d := range f.owed {
+		if cost := f.costs[n]; f.isFinishing() || cost == 0 || now.Sub(d.heard) > max(4*cost, progressEvery) {
+			names = append(names, n)
+		}
+	}
+	return names
+}
+
+func withoutErrors(names []name) iter.Seq2[name, error] {
+	return func(yield func(name, error) bool) {
+		for _, n := range names {
+			if !yield(n, nil) {
+				return
+			}
+		}
+	}
+}
+
+// check compares a key, and leaves any difference to the next round.
+func (f *follower) check(j job) error {
+	if !j.ledger.visit(j.name) {
+		return nil
+	}
+	f.setEqual(j.name, false)
+	began := time.Now()
+	original, copied, equal, err := j.compare()
+	if _, refused := err.(refusal); err != nil && !refused {
+		return err
+	}
+	if equal && original.isHyperLogLog {
+		f.hyperLogLogs.Add(1)
+	}
+	if equal && original.exists() {
+		f.adopt(j.name, &original, copied.summary)
+	}
+	if isLarge := original.pages > largePages; isLarge || !equal || !original.exists() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.noteCost(j.name, &original, time.Since(began)); !equal || !original.exists() {
+			f.owe(j.name, time.Time{})
+		}
+	}
+	return nil
+}
+
+// largePages keeps a small key from counting as large because its round was slow.
+const largePages = 8
+
+// noteCost needs the lock.
+func (f *follower) noteCost(n name, original *reading, took time.Duration) {
+	if original.pages > largePages {
+		f.costs[n] = max(took, largeMin)
+	} else if original.pages > 0 {
+		delete(f.costs, n)
+	}
+}
+
+// adopt is for a key that is equal on both sides. From now on it counts as this import's own, even if the target had it before.
+func (f *follower) adopt(n name, original *reading, copied summary) {
+	f.ledger.edit(n, func(e entry) entry {
+		e.written, e.expires, e.wasPresent = copied, original.earliest, false
+		return e
+	})
+	if f.setEqual(n, true); original.kind == "stream" {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.streams[n] = original.groups
+	}
+}
+
+// setEqual keeps the count of the keys that have been found equal since the last check began.
+func (f *follower) setEqual(n name, isEqual bool) {
+	var in uint32
+	if isEqual {
+		in = f.ledger.check
+		f.equal.Add(1)
+	}
+	old := f.ledger.edit(n, func(e entry) entry {
+		e.equalIn = in
+		return e
+	})
+	if old.equalIn == f.ledger.check {
+		f.equal.Add(-1)
+	}
+}
+
+func (f *follower) refuse(database int, key string, why refusal) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	o := original{database, key}
+	if f.refused[o] != why && len(f.refused) < toldMax {
+		f.tell("cannot copy db%d %.200q: %s", database, key, why)
+	}
+	f.refused[o] = why
+}
+
+// refresh makes one attempt to pay a debt.
+func (f *follower) refresh(j job) error {
+	began, before := time.Now(), j.ledger.get(j.name).written
+	original, copied, err := j.replace()
+	if err == nil && original.exists() {
+		f.adopt(j.name, &original, copied)
+	}
+	f.mu.Lock()
+	if err != errChanged || original.pages > largePages || f.costs[j.name] == 0 { // An attempt that is cut short says little.
+		f.noteCost(j.name, &original, time.Since(began))
+	}
+	switch {
+	case err == nil && !original.exists():
+		f.gone = append(f.gone, j.name)
+		f.mu.Unlock()
+		return nil
+	case err == nil && !before.isCopyOf(original.summary):
+		f.noteWrite(j.name)
+	}
+	f.mu.Unlock()
+	return f.conclude(j.name, err)
+}
+
+// noteWrite is for an owed key that a client has changed, unlike one that has expired. It needs the lock.
+func (f *follower) noteWrite(n name) {
+	if heard := f.owed[n].heard; heard.After(f.lastWrite.heard) {
+		f.lastWrite.key, f.lastWrite.heard = n.key, heard
+	}
+}
+
+// conclude ends a debt by how the attempt at it has ended, or keeps it for another.
+func (f *follower) conclude(n name, err error) error {
+	if err == errRestless || isWorthAnotherTry(err) {
+		f.mu.Lock()
+		d := debt{time.Now(), f.owed[n].tries}
+		if f.isFinishing() {
+			d.tries++
+		}
+		f.owed[n] = d
+		f.noteWrite(n)
+		if f.mu.Unlock(); d.tries <= 2*triesMax {
+			return nil
+		}
+		err = errRestless
+	}
+	why, refused := err.(refusal)
+	if err != nil && !refused {
+		return err
+	}
+	from := f.Moves.sourceOf(n)
+	if refused {
+		f.setEqual(n, false)
+		f.refuse(from, n.key, why)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if delete(f.owed, n); !refused {
+		delete(f.refused, original{from, n.key})
+	} else if state, isStream := f.streams[n]; isStream { // A change to its groups may lift the refusal.
+		f.streams[n] = groupState{state.digest, true}
+	}
+	return nil
+}
+
+// replace copies a key over what this import has written, and reads it back. It deletes nothing.
+func (j job) replace() (original reading, _ summary, _ error) {
+	replies, err := ask(j.ctx, j.from, j.key, words{"TYPE", j.key})
+	if err != nil || replies[0].Text == "none" { // That is usual, since each name is tried in every database.
+		return original, summary{}, err
+	}
+	g := guard{replaces: true}
+	if !j.Replace {
+		watch, end, err := j.to.watch(j)
+		if err != nil {
+			return original, summary{}, err
+		}
+		defer end()
+		copied, err := steadily(j.copied(""))
+		if err != nil {
+			return original, summary{}, err
+		}
+		if g.watch = watch; !j.ledger.explains(j.name, copied.summary) {
+			if original, err = steadily(j.original("")); err == nil && original.exists() && !copied.isCopyOf(original.summary) && !copied.outlasts(original.summary) {
+				err = errConflict
+			}
+			return original, copied.summary, err
+		}
+	}
+	original, written, err := j.copy(g)
+	if err != nil || !original.exists() {
+		return original, summary{}, err
+	}
+	copied, err := steadily(j.copied(original.kind))
+	hasExpired := !copied.exists() && original.latest != 0 && original.earliest <= nowMillis()
+	if err == nil && !(written && (copied.isCopyOf(original.summary) || hasExpired)) {
+		err = errChanged
+	}
+	return original, original.summary, err
+}
+
+const errKept refusal = "the source has deleted it, but the target has changed it meanwhile; --prune deletes that"
+
+// removeGone deletes the copies of the keys that this round has found absent.
+func (f *follower) removeGone(ctx context.Context) error {
+	var gone []name
+	for _, n := range f.gone {
+		if e := f.ledger.get(n); e.written.exists() || e.wasPresent || f.Prune {
+			gone = append(gone, n)
+		} else {
+			f.forget(n)
+			_ = f.conclude(n, nil) // It returns only the errors that it is given.
+		}
+	}
+	if f.gone = nil; len(gone) == 0 {
+		return nil
+	}
+	if err := f.source.confirm(ctx); err != nil {
+		return err
+	}
+	return each(ctx, f.run, withoutErrors(gone), func(w *worker, n name) error {
+		e := f.ledger.get(n)
+		stays, err := w.jobFor(n).remove(f.Prune)
+		switch {
+		case err != nil:
+		case stays && e.written.exists():
+			err = errKept
+		case stays:
+			f.others.Add(1)
+			fallthrough
+		default:
+			f.forget(n)
+		}
+		if e.vanished() {
+			f.mu.Lock()
+			f.noteWrite(n)
+			f.mu.Unlock()
+		}
+		return f.conclude(n, err)
+	})
+}
+
+func (f *follower) forget(n name) {
+	f.setEqual(n, false)
+	f.ledger.edit(n, func(entry) entry { return entry{} })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.streams, n)
+	delete(f.costs, n)
+}
