@@ -100,11 +100,9 @@ func (c *Client) feedsOf(ctx context.Context, first, end int64) (all FeedCensus,
 			items.Next()
 			all.Feeds = append(all.Feeds, Feed{string(items.Next().Bytes), string(items.Next().Bytes), string(items.Next().Bytes), uint8(items.Next().Int)})
 		}
-		if items.More() { // Nodes before format.Second have no tallies.
-			for range items.Next().Int / 3 {
-				number := uint16(items.Next().Int)
-				all.Tallies[number] = FeedTally{uint64(items.Next().Int), uint64(items.Next().Int)}
-			}
+		for range items.Next().Int / 3 {
+			number := uint16(items.Next().Int)
+			all.Tallies[number] = FeedTally{uint64(items.Next().Int), uint64(items.Next().Int)}
 		}
 	}
 	return all, nil

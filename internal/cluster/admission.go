@@ -53,6 +53,9 @@ func (m *Member) Admission(ctx context.Context) (Admission, error) {
 			m.config.Log.Info("cannot join yet", "through", addr, "reason", err)
 		}
 	}
+	if err := m.awaitMuster(ctx, seeds); err != nil {
+		return Admission{}, err
+	}
 	m.callRoll(ctx, seeds)
 	return m.admission, m.checkStillAlone(ctx, seeds)
 }

@@ -98,6 +98,8 @@ type Member struct {
 	lost      chan struct{}         // the cluster has given this node up
 	obstacle  atomic.Pointer[error] // the latest thing that has kept it out of a cluster
 
+	muster atomic.Pointer[muster] // nil unless the node waits for its peers to have this build too
+
 	rollCall   sync.Once // decides whether the next is closed; see rollcall.go
 	rollCalled chan struct{}
 
@@ -174,6 +176,9 @@ func Open(config Config) (*Member, error) {
 	}
 	// The store says best which node this is: it may have been put back since the record was written.
 	m.enter(m.admissionAs(cmp.Or(m.place(saved), me), saved))
+	if saved.Raised {
+		m.muster.Store(&muster{waiting: map[placement.NodeID]bool{m.admission.Self: true}})
+	}
 	return m, nil
 }
 
@@ -229,6 +234,8 @@ func (m *Member) started() error {
 	switch {
 	case !closed(m.admitted):
 		return m.errNotAdmitted()
+	case m.muster.Load() != nil:
+		return *cmp.Or(m.obstacle.Load(), &errStarting)
 	case !closed(m.running):
 		return errStarting
 	}

@@ -48,6 +48,8 @@ type hello struct {
 	ToName    string            `json:"to_name,omitempty"`
 	Change    controller.Change `json:"change,omitzero"`
 
+	Waiting []placement.NodeID `json:"waiting,omitempty"` // See muster.go.
+
 	// See twin.go.
 	Keep       placement.NodeID `json:"keep,omitempty"` // the number that an empty directory would keep
 	Caller     twin             `json:"caller,omitzero"`
@@ -64,7 +66,8 @@ type answer struct {
 	Map     []byte           `json:"map,omitempty"`  // after a change
 	Tip     tip              `json:"tip,omitzero"`   // for a caller with the same cluster id
 
-	CallsRoll bool `json:"calls_roll,omitempty"` // the node has yet to learn whether it was given up
+	CallsRoll bool               `json:"calls_roll,omitempty"` // the node has yet to learn whether it was given up
+	Waiting   []placement.NodeID `json:"waiting,omitempty"`    // as in a hello
 
 	Nonce    string `json:"nonce,omitempty"` // of the process, after a change
 	MayKeep  bool   `json:"may_keep,omitempty"`
@@ -189,7 +192,10 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 		}
 		return answer{}, fmt.Errorf("the node at this address is now %s", m.config.Name)
 	case h.Purpose == forRollCall:
-		return answer{}, nil
+		if u := m.muster.Load(); u != nil {
+			u.hear(h.Waiting)
+		}
+		return answer{Waiting: m.waiting()}, nil
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
-	"github.com/harrowgate/tappet/internal/format"
 )
 
 // This file passes an operator's call on to a node that the operator cannot reach.
@@ -39,10 +38,7 @@ func (m *Member) relay(ctx context.Context, call Relay) (answer Relayed, _ error
 		return answer, err
 	}
 	v := m.View()
-	switch {
-	case v.Map.Level < format.Second:
-		return answer, fmt.Errorf("no call is passed on to node %d before 'tappet upgrade finish'", call.Node)
-	case v.Map.Node(call.Node) == nil:
+	if v.Map.Node(call.Node) == nil {
 		return answer, fmt.Errorf("the cluster has no node %d", call.Node)
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)

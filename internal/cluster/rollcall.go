@@ -21,32 +21,43 @@ const (
 // callRoll begins the roll call, which ends once each peer has answered or failed to, unless one says that this node was given up.
 // A welcome from a peer that is past its own ends it sooner; see dial.
 func (m *Member) callRoll(ctx context.Context, seeds []string) {
-	var addrs []string
+	if m.admission.Found || len(m.peersToCall(nil)) == 0 {
+		m.endRollCall()
+		return
+	}
+	time.AfterFunc(rollCallMax, m.endRollCall)
+	go func() {
+		m.callPeers(ctx, m.peersToCall(seeds), func(string, answer, error) {})
+		m.endRollCall()
+	}()
+}
+
+// peersToCall returns the seeds, and the addresses of the other nodes, or of some of them if there are many.
+func (m *Member) peersToCall(seeds []string) (addrs []string) {
 	for _, n := range m.admission.Map.Present() {
 		if n.ID != m.admission.Self && !m.admission.Map.IsLost(n.ID) {
 			addrs = append(addrs, n.Peer)
 		}
 	}
-	if m.admission.Found || len(addrs) == 0 {
-		m.endRollCall()
-		return
-	}
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 	addrs = append(addrs[:min(len(addrs), rollCallNodesMax)], seeds...)
 	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+// callPeers says hello to all the addresses at once, and returns when it has handed over each answer.
+func (m *Member) callPeers(ctx context.Context, addrs []string, take func(addr string, a answer, err error)) {
 	var asking sync.WaitGroup
-	for _, addr := range slices.Compact(addrs) {
+	for _, addr := range addrs {
 		asking.Go(func() {
-			if conn, _, err := m.dial(ctx, addr, hello{Purpose: forRollCall}); err == nil {
+			conn, a, err := m.dial(ctx, addr, hello{Purpose: forRollCall, Waiting: m.waiting()})
+			if err == nil {
 				conn.Close()
 			}
+			take(addr, a, err)
 		})
 	}
-	time.AfterFunc(rollCallMax, m.endRollCall)
-	go func() {
-		asking.Wait()
-		m.endRollCall()
-	}()
+	asking.Wait()
 }
 
 // MayServe returns a channel that is closed once the roll call is over.

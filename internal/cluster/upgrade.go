@@ -15,7 +15,7 @@ type Upgrade struct {
 
 // upgrade returns the level that the cluster then has.
 func (m *Member) upgrade(ctx context.Context, u Upgrade) (format.Level, error) {
-	raised, err := m.insist(ctx, u.Cluster, controller.Change{Level: max(u.Level, format.First)})
+	raised, err := m.insist(ctx, u.Cluster, controller.Change{Level: max(u.Level, format.Spoken.Oldest)})
 	if err != nil {
 		return 0, err
 	}

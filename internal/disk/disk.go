@@ -96,6 +96,14 @@ type identity struct {
 
 const identityFile = "identity"
 
+func (who identity) checkFormat(dir string) error {
+	if who.Format < oldestFormat || who.Format > formatVersion {
+		return fmt.Errorf("%s is in format %d, and this program reads only formats %d to %d: "+
+			"run the version that wrote it, or back the cluster up with that version and restore it into a new one", dir, who.Format, oldestFormat, formatVersion)
+	}
+	return nil
+}
+
 // Open returns the disk and the replicas on it, with the standing that the witness
 // gives them. Damage costs only the groups that it touches, and what is damaged is left where
 // it is. A directory that makes no sense at all is set aside, and the node starts empty.
@@ -311,9 +319,6 @@ func (d *Disk) identify() (who identity, err error) {
 		return who, err
 	case !used(names):
 		who = identity{Format: formatVersion, Owner: Owner{d.Cluster, d.Node}, ID: fmt.Sprintf("%016x", d.Random())}
-	case who.Format < oldestFormat || who.Format > formatVersion:
-		return who, fmt.Errorf("%s is in format %d, and this program reads only formats %d to %d: "+
-			"run the version that wrote it, or back the cluster up with that version and restore it into a new one", d.Dir, who.Format, oldestFormat, formatVersion)
 	case who.Cluster != d.Cluster || who.Node != d.Node:
 		return who, fmt.Errorf("%s belongs to node %d of cluster %s, not to node %d of cluster %s: give this node its own directory",
 			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)

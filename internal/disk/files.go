@@ -52,7 +52,7 @@ func (d *Disk) look() (names []string, who identity, err error) {
 		return names, who, err
 	}
 	if err = d.readJSON(identityFile, &who); err == nil {
-		return names, who, nil
+		return names, who, who.checkFormat(d.Dir)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: it is missing", wire.ErrDamaged)
 	}

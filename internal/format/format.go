@@ -2,6 +2,7 @@
 //
 // A cluster has one level, which its map holds. A build speaks a range of levels, and writes only at the level of its cluster.
 // So neighbouring releases can serve side by side, and a node can go back to the earlier one until the level is raised.
+// A release speaks its own level and the one before, so a running cluster is upgraded one level at a time.
 //
 // To change a format, add a level to Spoken, and write the new form only where the map has that level. That includes new fields of
 // the map, which an older controller would drop. Read both forms at any level, since the map reaches the nodes at different times,
@@ -18,14 +19,14 @@ type Level uint8
 // so it cannot be mistaken for any of those.
 const First Level = 10
 
-// Second is the level after it. Each form that it adds is described where it is written.
+// Second is the level of release 1.1.
 const Second Level = 11
 
 // Third is the level of this release. Code asks for one of its forms by a predicate of features.go, and never names the level itself.
 const Third Level = 12
 
-// Spoken is the levels that this build can read and write.
-var Spoken = Range{First, Third}
+// Spoken is the levels at which this build can serve. What was stored at an earlier one is still read, and taken to be at the oldest of these.
+var Spoken = Range{Second, Third}
 
 // A Range is the levels from Oldest to Newest, both included.
 type Range struct {

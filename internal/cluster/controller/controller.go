@@ -42,6 +42,8 @@ type Controller struct {
 	host    Host
 	started time.Duration
 	stored  []byte // the map as last read or written, already offered
+	// storedIsOld says that its level is no longer spoken. It is written anew, since an earlier release would go by that.
+	storedIsOld bool
 	steering
 }
 

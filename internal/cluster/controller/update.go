@@ -85,7 +85,7 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 	if err := u.edit(next); err != nil {
 		return u.fail(Refusal{err})
 	}
-	if next.SamePlaces(latest.Map) && latest.Map.Version > 1 { // version 2 records that the founding is over
+	if next.SamePlaces(latest.Map) && latest.Map.Version > 1 && !c.storedIsOld { // version 2 records that the founding is over
 		u.Map = latest.Map
 		return nil
 	}
@@ -108,5 +108,5 @@ func (u *Update) fail(err error) *group.Request {
 
 func (c *Controller) spread(m *placement.Map, encoded []byte) {
 	c.host.Offer(m)
-	c.stored = encoded
+	c.stored, c.storedIsOld = encoded, m.Raised
 }

@@ -54,8 +54,10 @@ func (m *Map) decode(b []byte) error {
 		return errors.New("it lacks a cluster id, groups or nodes")
 	}
 	if m.Level == 0 { // stored by a build from before format levels, which also had no table of slots
-		m.Level, m.Slots = format.First, EvenSlots(m.DataGroups())
-		m.Settings.GroupsMin = m.DataGroups()
+		m.Slots, m.Settings.GroupsMin = EvenSlots(m.DataGroups()), m.DataGroups()
+	}
+	if m.Level < format.Spoken.Oldest {
+		m.Level, m.Raised = format.Spoken.Oldest, true
 	}
 	m.SizedFor = cmp.Or(m.SizedFor, len(m.cells())) // An upgrade alone adds no groups.
 	if !format.Spoken.Has(m.Level) {

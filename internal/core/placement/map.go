@@ -56,6 +56,8 @@ type Map struct {
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
 	Level format.Level `json:"level,omitempty"`
+	// Raised says that the map was stored at a level that this build no longer speaks. Decode has put in the oldest that it does.
+	Raised bool `json:"-"`
 }
 
 // A Node is one directory, and the process that runs on it. Its name is only a label, which a later node may bear too.
@@ -188,7 +190,7 @@ func (m *Map) GroupOf(slot uint16) GroupID { return m.Slots.GroupOf(slot) }
 func (m *Map) Next() *Map {
 	next := *m
 	next.Version, next.Nodes, next.Groups = m.Version+1, slices.Clone(m.Nodes), slices.Clone(m.Groups)
-	next.Handoffs = slices.Clone(m.Handoffs)
+	next.Handoffs, next.Raised = slices.Clone(m.Handoffs), false
 	return &next
 }
 

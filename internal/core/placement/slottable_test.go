@@ -13,7 +13,7 @@ func TestAStoredMapWithNoTableKeepsEverySlotWhereItWas(t *testing.T) {
 		stored := found(t, 3, 1, groups)
 		stored.Slots, stored.Level = nil, 0
 		m, err := Decode(stored.Encode())
-		if err != nil || m.Level != format.First {
+		if err != nil || m.Level != format.Spoken.Oldest || !m.Raised {
 			t.Fatal(m, err)
 		}
 		for slot := range Slots {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -79,7 +80,7 @@ func StartCluster(t testing.TB, config lab.Config) *lab.Cluster {
 	t.Helper()
 	// Cleanups run in reverse, and the first call arranges for all of a test's directories to be deleted. A node may come to run in one.
 	t.TempDir()
-	config.Binary = Binary
+	config.Binary = cmp.Or(config.Binary, Binary)
 	c, err := lab.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)

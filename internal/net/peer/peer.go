@@ -97,6 +97,9 @@ func (t *Transport) warnIfMalformed(err error, from any) {
 	}
 }
 
+// streamFormat is the level at which the framing of a stream last changed. Package cluster has compared the nodes' own levels by now.
+const streamFormat = byte(format.First)
+
 func (t *Transport) greet(conn net.Conn) error {
 	var hello [helloBytes]byte
 	if _, err := io.ReadFull(patient{conn}, hello[:]); err != nil {
@@ -107,8 +110,8 @@ func (t *Transport) greet(conn net.Conn) error {
 	switch {
 	case string(hello[:len(magic)]) != magic:
 		return fmt.Errorf("%w: not a Tappet node", wire.ErrMalformed)
-	case !format.Spoken.Has(format.Level(rest[0])):
-		return fmt.Errorf("%w: it writes at level %d, and this node speaks %v", wire.ErrMalformed, rest[0], format.Spoken)
+	case rest[0] != streamFormat:
+		return fmt.Errorf("%w: its stream has format %d, and this node reads format %d", wire.ErrMalformed, rest[0], streamFormat)
 	case rest[1] == forBulk:
 		return t.receiveBulk(from, patient{conn})
 	case rest[1] == forResuming:
@@ -143,7 +146,7 @@ func (t *Transport) connect(ctx context.Context, to placement.NodeID, purpose by
 	if err != nil {
 		return nil, err
 	}
-	hello := binary.LittleEndian.AppendUint16(append([]byte(magic), byte(format.First), purpose), uint16(t.Self))
+	hello := binary.LittleEndian.AppendUint16(append([]byte(magic), streamFormat, purpose), uint16(t.Self))
 	if _, err := (patient{conn}).Write(append(hello, first...)); err != nil {
 		conn.Close()
 		return nil, err

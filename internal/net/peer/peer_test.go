@@ -214,7 +214,7 @@ func TestOneSendersBodiesDoNotKeepOutAnothers(t *testing.T) {
 func TestStrangersAndOtherVersionsAreTurnedAway(t *testing.T) {
 	p := newPair(t)
 	speaking := func(level format.Level) string { return magic + string([]byte{byte(level), forFrames, 1, 0}) }
-	for _, hello := range []string{"GET / HTTP", speaking(format.Spoken.Oldest - 1), speaking(format.Spoken.Newest + 1)} {
+	for _, hello := range []string{"GET / HTTP", speaking(format.First - 1), speaking(format.Spoken.Newest + 1)} {
 		conn, _ := p.sender.Dial(t.Context(), 2)
 		conn.SetDeadline(time.Now().Add(10 * time.Second))
 		conn.Write(appendFrame([]byte(hello), []byte("forged")))

@@ -44,7 +44,7 @@ type chunkRequest struct {
 	Begin    string `json:"begin,omitempty"`
 	Transfer string `json:"transfer,omitempty"`
 	Number   int    `json:"number,omitempty"` // of the chunk, from 0
-	// Format is what the manifest will say of a file that is begun. An earlier release gives none, and says 3.
+	// Format is what the manifest will say of a file that is begun. Release 1.0 gives none, and says 3, so it is refused.
 	Format int `json:"format,omitempty"`
 	// Abandons names the caller's earlier tries, which would take up room until they timed out.
 	Abandons []string `json:"abandons,omitempty"`
@@ -84,7 +84,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 		err = refusal(command.Malformed) // an earlier version, which would not check the file
 	case req.Cluster != view.Map.Cluster:
 		return chunk{OtherCluster: view.Map.Cluster}, nil
-	case req.Begin != "" && cmp.Or(req.Format, firstProvenFormat) < formatFor(view.Map.Level):
+	case req.Begin != "" && req.Format < format:
 		err = refusal(command.Malformed)
 	case req.Step != "":
 		stepped, err = a.stepAll(req)

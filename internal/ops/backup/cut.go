@@ -14,7 +14,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	levels "github.com/harrowgate/tappet/internal/format"
 )
 
 // A backup has all of a write across slots, or none of it. See spec/lending.md.
@@ -159,39 +158,33 @@ func (c *copier) freezeAll(ctx context.Context, length time.Duration) error {
 // stepEverywhere sends each node one request for all its groups, and all at once. Clients wait meanwhile, so it must not take longer for a larger cluster.
 func (c *copier) stepEverywhere(ctx context.Context, step cutStep, byNode map[string]numbers) (map[string]numbers, error) {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(max(1, len(byNode)) * cutsAtOnce)
-	var mu sync.Mutex
+	tasks.SetLimit(max(1, len(byNode)))
 	answers := map[string]numbers{}
 	for addr, groups := range byNode {
 		answered := numbers{}
-		answers[addr] = answered
-		for _, req := range c.requestsFor(step, groups) {
-			tasks.Go(func() error {
-				answer, err := call(ctx, c, addr, req)
-				if err != nil {
-					return err
-				}
-				mu.Lock()
-				defer mu.Unlock()
+		if answers[addr] = answered; len(groups) == 0 {
+			continue
+		}
+		tasks.Go(func() error {
+			req := c.requestFor(step, groups)
+			answer, err := call(ctx, c, addr, req)
+			if err == nil {
 				answered[req.Group] = answer.N
 				maps.Copy(answered, answer.Others)
-				return nil
-			})
-		}
+			}
+			return err
+		})
 	}
 	return answers, tasks.Wait()
 }
 
-// requestsFor returns one request for all of a node's groups, or one for each if the node may be of an earlier release.
-func (c *copier) requestsFor(step cutStep, groups numbers) (requests []chunkRequest) {
-	for group, n := range groups {
-		if len(requests) > 0 && c.writer.manifest.Level != levels.First {
-			requests[0].Others[group] = n
-		} else {
-			requests = append(requests, chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Cut: c.cut.name, Step: step, N: n, Others: numbers{}})
-		}
-	}
-	return requests
+// requestFor returns one request for all of a node's groups.
+func (c *copier) requestFor(step cutStep, groups numbers) chunkRequest {
+	req := chunkRequest{Cluster: c.writer.manifest.Cluster, Cut: c.cut.name, Step: step, Others: maps.Clone(groups)}
+	req.Group = slices.Min(slices.Collect(maps.Keys(groups)))
+	req.N = groups[req.Group]
+	delete(req.Others, req.Group)
+	return req
 }
 
 // founded lists the groups that may have keys.

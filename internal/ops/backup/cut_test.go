@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -24,13 +25,13 @@ import (
 // A busyNode has a real Agent in front of two groups. Just before each transfer begins, one write adds a key to both.
 type busyNode struct {
 	sync.Mutex
-	agent                 Agent
-	addr                  string
-	states                [3]*kv.State
-	runners               [3]command.Runner
-	losses                int // So many cuts will be lost before their second transfer.
-	hushes, hushRequests  int
-	level, levelOnceBegun levels.Level
+	agent                Agent
+	addr                 string
+	states               [3]*kv.State
+	runners              [3]command.Runner
+	losses               int // So many cuts will be lost before their second transfer.
+	hushes, hushRequests int
+	level                levels.Level
 	// If set, this is shown each batch of a restore, which fails with its error.
 	beforeBatch func(batch) error
 }
@@ -79,7 +80,7 @@ func (n *busyNode) answer(verb string, arg []byte) string {
 	n.Lock()
 	defer n.Unlock()
 	var result any = cluster.Overview{
-		Cluster: "ours", Level: n.level, Slots: placement.EvenSlots(2), Groups: []cluster.GroupOverview{{Leader: 1}, {ID: 1, Leader: 1}, {ID: 2, Leader: 1}},
+		Cluster: "ours", Level: cmp.Or(n.level, levels.Spoken.Newest), Slots: placement.EvenSlots(2), Groups: []cluster.GroupOverview{{Leader: 1}, {ID: 1, Leader: 1}, {ID: 2, Leader: 1}},
 		Nodes: []cluster.NodeOverview{{Node: placement.Node{ID: 1, Addrs: placement.Addrs{Client: n.addr}}}},
 	}
 	if verb == "backup" {
@@ -109,7 +110,6 @@ func (n *busyNode) before(req chunkRequest) {
 	if req.Begin == "" {
 		return
 	}
-	n.level = n.levelOnceBegun
 	n.writeToBoth()
 	if req.Cut != "" && req.Group == 2 && n.losses > 0 {
 		n.losses--

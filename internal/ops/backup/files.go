@@ -31,7 +31,7 @@ import (
 // Formats 2 and 3 have the same files. They differ in what their checksums prove: some releases that wrote
 // format 2 summed whatever had arrived, so a file that lost a chunk on its way still matches its checksum.
 //
-// Format 4 is that of a cluster at format level 11, whose snapshots have forms that an earlier release would misread.
+// Format 4 has the same files too, but its snapshots have forms that release 1.0 would misread.
 const (
 	format            = 4
 	firstProvenFormat = 3
@@ -39,14 +39,6 @@ const (
 	manifestName = "manifest.json"
 	sumsName     = "SHA256SUMS"
 )
-
-// formatFor returns the earliest format that a backup of a cluster at the level can have.
-func formatFor(level levels.Level) int {
-	if level < levels.Second {
-		return firstProvenFormat
-	}
-	return format
-}
 
 // writeGroup writes a group's file.
 func writeGroup(w io.Writer, cluster string, state *kv.Frozen) error {

@@ -7,7 +7,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	levels "github.com/harrowgate/tappet/internal/format"
 )
 
 // A batch of a restore is sent once it has this much. Each key is an item, and so is each element of a collection.
@@ -28,7 +27,7 @@ func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot ui
 	for g := range fillers {
 		fillers[g].send = func(ops []op) error { return t.step(ctx, placement.GroupID(g), ops...) }
 	}
-	if err := t.eachFed(state, chosen, fillers, t.fillFeeds); err != nil {
+	if err := t.eachFed(state, chosen, fillers, fillFeeds); err != nil {
 		return err
 	}
 	for item := range state.All() {
@@ -45,12 +44,7 @@ func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot ui
 	return t.eachFed(state, chosen, fillers, renewFeeds)
 }
 
-func (t *target) fillFeeds(d kv.Declarations) op {
-	if t.level < levels.Second { // Its nodes may be of an earlier release.
-		d.EraSum = 0
-	}
-	return op{Name: command.FillFeeds, Args: [][]byte{d.Encode()}}
-}
+func fillFeeds(d kv.Declarations) op { return op{Name: command.FillFeeds, Args: [][]byte{d.Encode()}} }
 
 func renewFeeds(d kv.Declarations) op { return opOf(command.RenewFeeds, int64(d.Era)) }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	levels "github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -45,6 +46,9 @@ func findLeaders(ctx context.Context, a admin.Admin, addr string) (*leaders, err
 	o, err := a.Overview(ctx, addr)
 	if err == nil && clusterid.MustBeNamed(o.Cluster) && security.Client(a.Dialer).Cluster() == "" { // every leader would refuse
 		err = fmt.Errorf("the cluster at %s serves only clients that name it: give the URL that 'tappet init' printed", addr)
+	}
+	if err == nil && o.Level < levels.Spoken.Oldest {
+		err = fmt.Errorf("the cluster at %s is not yet at format level %d, which this program needs; use the release that its nodes run", addr, levels.Spoken.Oldest)
 	}
 	return &leaders{admin: a, Overview: o, detours: map[string]detour{}}, err
 }

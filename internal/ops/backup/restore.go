@@ -99,8 +99,6 @@ func (t *target) checkEmpty(ctx context.Context) error {
 
 func (t *target) checkNeverFilled(ctx context.Context, group placement.GroupID) error {
 	switch filled, err := t.run(ctx, group, 0, opOf(command.WasFilled)); {
-	case errors.Is(err, refusal(command.Malformed)): // A node of release 1.0 cannot say.
-		return nil
 	case errors.Is(err, refusal(command.Restoring)): // Another run has just begun, and the coordinator will say if it has this backup.
 		return nil
 	case filled != 0:

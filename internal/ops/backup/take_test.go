@@ -13,7 +13,6 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	levels "github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -34,7 +33,7 @@ func TestANodeOfAnEarlierVersionIsCalledThat(t *testing.T) {
 			io.Copy(io.Discard, conn)
 		}
 	}()
-	_, err = download(t.Context(), admin.Admin{}, node.Addr().String(), chunkRequest{Cluster: "ours", Group: 1, Begin: "first"}, io.Discard)
+	_, err = download(t.Context(), admin.Admin{}, node.Addr().String(), chunkRequest{Cluster: "ours", Group: 1, Begin: "first", Format: format}, io.Discard)
 	if err == nil || !strings.Contains(err.Error(), "use the version of tappet that the nodes run") {
 		t.Fatalf("got %v", err)
 	}
@@ -45,17 +44,5 @@ func TestAPartialBackupDoesNotWaitForAnEmptiedGroupThatHasStopped(t *testing.T) 
 	groups[0].Commits, groups[2].State = true, placement.Merging
 	if stopped, lacks := stoppedIn(groups); !slices.Equal(stopped, []placement.GroupID{2, 3}) || len(lacks) != 1 {
 		t.Errorf("it leaves out %v, and names %q", stopped, lacks)
-	}
-}
-
-// B1321. A leader may have yet to hear of the level at which its predecessor has written.
-func TestABackupSaysThatAnUpgradeWasFinishedMeanwhile(t *testing.T) {
-	for _, heard := range []levels.Level{levels.First, levels.Second} {
-		n := newBusyNode(t, 0)
-		n.level, n.levelOnceBegun = levels.First, levels.Second
-		n.agent.View = func() *placement.View { return &placement.View{Map: &placement.Map{Cluster: "ours", Level: heard}} }
-		if _, err := Take(t.Context(), admin.Admin{}, n.addr, t.TempDir()); err == nil || !strings.Contains(err.Error(), "upgrade was finished") {
-			t.Errorf("with a leader at level %d: %v", heard, err)
-		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	levels "github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -67,7 +68,7 @@ func startNodeWith(t *testing.T, groups int, through network, shortOfMemory func
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { port.Close() })
-	overview := cluster.Overview{Cluster: "c", Nodes: []cluster.NodeOverview{{Node: placement.Node{ID: 1, Addrs: placement.Addrs{Client: port.Addr().String()}}}}}
+	overview := cluster.Overview{Cluster: "c", Level: levels.Spoken.Newest, Nodes: []cluster.NodeOverview{{Node: placement.Node{ID: 1, Addrs: placement.Addrs{Client: port.Addr().String()}}}}}
 	for range groups + 1 {
 		overview.Groups = append(overview.Groups, cluster.GroupOverview{Leader: 1})
 	}
@@ -155,7 +156,7 @@ func TestAChunkThatChangesOnItsWayIsNoticed(t *testing.T) {
 		c.Data = bytes.Replace(c.Data, []byte("sold"), []byte("free"), 1)
 		return c, err
 	})
-	if _, err := download(t.Context(), admin.Admin{}, addr, chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, io.Discard); err == nil || !strings.Contains(err.Error(), "checksum") {
+	if _, err := download(t.Context(), admin.Admin{}, addr, chunkRequest{Cluster: "c", Group: 1, Begin: "first", Format: format}, io.Discard); err == nil || !strings.Contains(err.Error(), "checksum") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -163,7 +164,7 @@ func TestAChunkThatChangesOnItsWayIsNoticed(t *testing.T) {
 // An earlier version could miss a chunk, and took its checksum and its count of keys from what had arrived.
 func TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify(t *testing.T) {
 	var whole bytes.Buffer
-	if _, err := download(t.Context(), admin.Admin{}, startNode(t, 1, sound), chunkRequest{Cluster: "c", Group: 1, Begin: "first"}, &whole); err != nil {
+	if _, err := download(t.Context(), admin.Admin{}, startNode(t, 1, sound), chunkRequest{Cluster: "c", Group: 1, Begin: "first", Format: format}, &whole); err != nil {
 		t.Fatal(err)
 	}
 	dir, arrived := t.TempDir(), slices.Delete(whole.Bytes(), chunkBytes, 2*chunkBytes)

@@ -162,7 +162,7 @@ func (f *Follower) noteFirstTallies(census client.FeedCensus) {
 	f.moves++
 }
 
-// isNew reports whether a feed that the cursor lacks has been declared since its slot was first listed. Nodes before format.Second have no tallies to show that.
+// isNew reports whether a feed that the cursor lacks has been declared since its slot was first listed.
 func (f *Follower) isNew(listed client.Feed, census client.FeedCensus) bool {
 	var last feed.ID
 	_, hasTally := census.Tallies[slotOf(listed)]

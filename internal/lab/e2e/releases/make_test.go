@@ -25,6 +25,7 @@ import (
 var (
 	makeName  = flag.String("make", "", "write this archive into testdata, with the release that -against names")
 	makeNodes = flag.Int("nodes", 3, "of the cluster in that archive")
+	makeTyped = flag.Bool("typed", true, "the release has data types and plain addresses, as all have since 1.0")
 )
 
 // TestMakeFixture uses a stock client and bare processes, as our own client and package lab need not work with old releases.
@@ -32,6 +33,7 @@ func TestMakeFixture(t *testing.T) {
 	if *makeName == "" {
 		t.Skip("needs -make")
 	}
+	t.Setenv("TAPPET_FOR_DEV", "true") // The cluster then serves clients that do not name it.
 	top := t.TempDir()
 	nodes, addrs := foundOldCluster(t, top)
 	store := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs})
@@ -46,6 +48,15 @@ func TestMakeFixture(t *testing.T) {
 		e2e.Eventually(t, func() error { return store.Do(t.Context(), "ONCE", "tickets", token, "INCR", "tickets").Err() })
 		l.Tokens = append(l.Tokens, token)
 	}
+	if l.Typed = *makeTyped; l.Typed {
+		plain := redis.NewClient(&redis.Options{Addr: oldAddr(plainPorts, 1), Protocol: 2})
+		defer plain.Close()
+		for _, key := range typedKeys {
+			for _, command := range key.writes {
+				e2e.NoError(t, plain.Do(t.Context(), wordsOf(command)...).Err())
+			}
+		}
+	}
 	l.AtBackup = load.counts()
 	runOld(t, "backup", addrs[0], filepath.Join(top, "backup"))
 	load.await(t, 150)
@@ -59,14 +70,21 @@ func TestMakeFixture(t *testing.T) {
 	pack(t, top, l)
 }
 
-// foundOldCluster gives the nodes an address that no other test uses, since whoever opens their directories will dial it.
+const plainPorts = 4730
+
+// oldAddr is an address that no other test uses, since whoever opens the node's directory will dial it.
+func oldAddr(ports, node int) string { return fmt.Sprint("127.0.77.1:", ports+node) }
+
 func foundOldCluster(t *testing.T, top string) (nodes []*lab.Process, addrs []string) {
 	for i := 1; i <= *makeNodes; i++ {
-		name, at := fmt.Sprint("n", i), func(port int) string { return fmt.Sprint("127.0.77.1:", port+i) }
+		name, at := fmt.Sprint("n", i), func(port int) string { return oldAddr(port, i) }
 		n := &lab.Process{Name: name, Log: filepath.Join(t.TempDir(), "log"), Argv: []string{
 			e2e.Binary, "serve", "--name", name, "--dir", filepath.Join(top, name), "--witness-dir", e2e.WitnessDir(t),
 			"--listen", at(4700), "--peer", at(4710), "--http", at(4720), "--log-bytes", "1MiB",
 		}}
+		if *makeTyped {
+			n.Argv = append(n.Argv, "--plain", at(plainPorts))
+		}
 		e2e.NoError(t, n.Start())
 		t.Cleanup(n.Kill)
 		nodes, addrs = append(nodes, n), append(addrs, at(4700))

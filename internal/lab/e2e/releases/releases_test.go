@@ -2,6 +2,8 @@ package releases
 
 import (
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -54,7 +56,7 @@ func TestDirectoriesOpenInPlace(t *testing.T) {
 		e2e.NoError(t, err)
 		f.wantWhole(t, c, f.AtKill)
 		databasesIntact()
-	}, "format-7", "format-7-single", "format-5", "format-5-single")
+	}, "level-11", "level-10", "level-10-single", "format-7", "format-7-single", "format-5", "format-5-single")
 }
 
 // plantDatabases writes to each numbered database, which no earlier release had, and returns a test that all of it is still there.
@@ -80,7 +82,7 @@ func plantDatabases(t *testing.T, c *lab.Cluster) (intact func()) {
 
 func TestDirectoriesAreSalvaged(t *testing.T) {
 	eachFixture(t, func(t *testing.T, f fixture) {
-		c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
+		c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Plain: true})
 		backup := t.TempDir()
 		_, err := c.Tappet(t.Context(), append(append([]string{"salvage"}, f.dirs...), backup)...)
 		e2e.NoError(t, err)
@@ -89,15 +91,15 @@ func TestDirectoriesAreSalvaged(t *testing.T) {
 		}
 		restore(t, c, backup)
 		f.wantWhole(t, c, f.AtKill)
-	}, "format-7", "format-7-single", "format-7-pair", "format-5", "format-5-single")
+	}, "level-11", "level-10", "format-7", "format-7-single", "format-7-pair", "format-5", "format-5-single")
 }
 
 func TestBackupsAreRestored(t *testing.T) {
 	eachFixture(t, func(t *testing.T, f fixture) {
-		c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2})
+		c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Plain: true})
 		restore(t, c, f.backup)
 		f.wantWhole(t, c, f.AtBackup)
-	}, "format-7", "format-5", "format-2")
+	}, "level-11", "level-10", "format-7", "format-5", "format-2", "format-1")
 }
 
 // A node answers UNCERTAIN from a record of these releases, as it does for any old token. So only the state itself shows that they are there.
@@ -124,14 +126,10 @@ func TestRetryRecordsAreRead(t *testing.T) {
 
 func TestADirectoryThatIsTooOldIsRefusedWithTheWayOn(t *testing.T) {
 	eachFixture(t, func(t *testing.T, f fixture) {
-		identity := filepath.Join(f.dirs[0], "store", "identity")
-		before, err := os.ReadFile(identity)
-		e2e.NoError(t, err)
+		untouched := noteFiles(t, f.dirs[0])
 		e2e.RunRefused(t, "back the cluster up with that version", e2e.LoneArgs(t, "--dir", f.dirs[0])...)
-		if after, _ := os.ReadFile(identity); string(after) != string(before) {
-			t.Error("the release that wrote it can no longer open it")
-		}
-	}, "format-2")
+		untouched()
+	}, "format-2", "format-1")
 }
 
 func restore(t *testing.T, c *lab.Cluster, backup string) {
@@ -154,11 +152,52 @@ func (f fixture) wantWhole(t *testing.T, c *lab.Cluster, counts [writers]int) {
 		})
 	}
 	e2e.NoError(t, readers.Wait())
+	if f.Typed {
+		wantTypedKeys(t, c)
+	}
 	for _, token := range f.Tokens {
 		_ = e2e.Attempt(t.Context(), resp.Dialer{}, e2e.LeaderOf(t, c, "tickets").Addr, "ONCE", "tickets", token, "INCR", "tickets")
 	}
 	if got, _, err := store.Get(t.Context(), "tickets"); got != strconv.Itoa(len(f.Tokens)) {
 		t.Errorf("%d tokens have sold %q tickets, %v", len(f.Tokens), got, err)
+	}
+}
+
+func wantTypedKeys(t *testing.T, c *lab.Cluster) {
+	t.Helper()
+	plain := redis.NewClient(&redis.Options{Addr: c.Nodes[0].Plain, Protocol: 2})
+	defer plain.Close()
+	for _, key := range typedKeys {
+		for command, want := range key.reads {
+			var got any
+			e2e.Eventually(t, func() (err error) { got, err = plain.Do(t.Context(), wordsOf(command)...).Result(); return err })
+			if fmt.Sprint(got) != want {
+				t.Errorf("%s gives %v, not %s", command, got, want)
+			}
+		}
+	}
+}
+
+// noteFiles returns a test that the directory still has the same files, with the same contents.
+func noteFiles(t *testing.T, dir string) (untouched func()) {
+	read := func() map[string]string {
+		files := map[string]string{}
+		e2e.NoError(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() || entry.Name() == disk.LockFile {
+				return err
+			}
+			text, err := os.ReadFile(path)
+			files[path] = string(text)
+			return err
+		}))
+		return files
+	}
+	before := read()
+	return func() {
+		t.Helper()
+		if !maps.Equal(before, read()) {
+			t.Errorf("%s has changed, so the release that wrote it may no longer open it", dir)
+		}
 	}
 }
 

@@ -2,17 +2,22 @@ package releases
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
@@ -37,51 +42,130 @@ func buildNextRelease(t *testing.T) (binary string) {
 	)
 }
 
-func TestARollingUpgradeAndARollBackFailNoRequest(t *testing.T) {
-	t.Parallel()
-	this, next := e2e.Binary, buildNextRelease(t)
-	c := e2e.StartCluster(t, lab.Config{Groups: 6})
-	finish := []string{"upgrade", "finish", c.URL(c.Nodes[0].Addr)}
-	says := func(want string, args ...string) {
-		t.Helper()
-		if out, err := c.Tappet(t.Context(), args...); err != nil || !strings.Contains(string(out), want) {
-			t.Fatalf("%v: want %q, got %v:\n%s", args, want, err, out)
+// buildRelease builds a commit of this repository. It skips the test in a copy that lacks the history.
+func buildRelease(t *testing.T, commit string) (binary string) {
+	archive := exec.Command("git", "archive", commit)
+	archive.Dir = "../../../.."
+	source, err := archive.Output()
+	if err != nil {
+		t.Skipf("needs commit %s from the repository's history: %v", commit, err)
+	}
+	dir := t.TempDir()
+	unpack, build := exec.Command("tar", "x"), exec.Command("go", "build", "-buildvcs=false", "./cmd/tappet")
+	unpack.Stdin = bytes.NewReader(source)
+	for _, step := range []*exec.Cmd{unpack, build} {
+		step.Dir = dir
+		if out, err := step.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", step, err, out)
 		}
 	}
-	start := func(binary string, n *lab.Node) {
-		t.Helper()
+	return filepath.Join(dir, "tappet")
+}
+
+// An operator changes the builds that a cluster's nodes run.
+type operator struct {
+	*testing.T
+	*lab.Cluster
+}
+
+func (o operator) finish() []string { return []string{"upgrade", "finish", o.URL(o.Nodes[0].Addr)} }
+
+// run returns what the binary has printed, and whether it has succeeded.
+func (o operator) run(binary string, args ...string) (string, bool) {
+	ctx, cancel := context.WithTimeout(o.Context(), time.Minute)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()
+	e2e.NoError(o.T, ctx.Err())
+	return string(out), err == nil
+}
+
+func (o operator) says(want, binary string, args ...string) {
+	o.Helper()
+	if out, ok := o.run(binary, args...); !ok || !strings.Contains(out, want) {
+		o.Fatalf("%v: want %q, got:\n%s", args, want, out)
+	}
+}
+
+func (o operator) refuses(want, binary string, args ...string) {
+	o.Helper()
+	if out, ok := o.run(binary, args...); ok || !strings.Contains(out, want) {
+		o.Fatalf("%v: want a refusal with %q, got:\n%s", args, want, out)
+	}
+}
+
+// launch does not wait for the nodes.
+func (o operator) launch(binary string, nodes ...*lab.Node) {
+	o.Helper()
+	for _, n := range nodes {
 		n.Argv[0] = binary
-		e2e.NoError(t, n.Start())
-		e2e.NoError(t, n.Await(t.Context(), n.Ready))
+		e2e.NoError(o.T, n.Start())
 	}
-	roll := func(binary string, nodes ...*lab.Node) {
-		t.Helper()
-		for _, n := range nodes {
-			e2e.Eventually(t, func() error { _, err := n.Fetch(t.Context(), "/ok-to-stop"); return err })
-			n.Stop()
-			start(binary, n)
-		}
+}
+
+func (o operator) start(binary string, nodes ...*lab.Node) {
+	o.Helper()
+	o.launch(binary, nodes...)
+	for _, n := range nodes {
+		e2e.NoError(o.T, n.Await(o.Context(), n.Ready))
 	}
-	intact := e2e.PlantKeys(t, c)
+}
+
+func (o operator) roll(binary string, nodes ...*lab.Node) {
+	o.Helper()
+	for _, n := range nodes {
+		e2e.Eventually(o.T, func() error { _, err := n.Fetch(o.Context(), "/ok-to-stop"); return err })
+		n.Stop()
+		o.start(binary, n)
+	}
+}
+
+// upgradeAndStepBack takes a cluster of the earlier build to the later one under load, but first goes all the way back once.
+// It calls beforeFinish and afterFinish while the load still runs.
+func upgradeAndStepBack(t *testing.T, earlier, later string, from format.Level, beforeFinish, afterFinish func(*lab.Cluster)) {
+	c := e2e.StartCluster(t, lab.Config{Binary: earlier, Groups: 6})
+	o := operator{t, c}
+	finish, intact := o.finish(), e2e.PlantKeys(t, c)
 
 	report := e2e.WhileSelling(t, c, func() {
-		says("already at format level 11", finish...)
-		roll(next, c.Nodes[:3]...)
-		says("An upgrade is under way", "status", finish[2])
-		e2e.Refuses(t, c, c.Nodes[4].Name+" runs ", finish...)
-		roll(next, c.Nodes[3:]...)
-		says("can still go back", "status", finish[2])
+		o.says(fmt.Sprint("already at format level ", from), e2e.Binary, finish...)
+		o.roll(later, c.Nodes[:3]...)
+		o.says("An upgrade is under way", e2e.Binary, "status", finish[2])
+		o.refuses(c.Nodes[4].Name+" runs ", e2e.Binary, finish...)
+		o.roll(later, c.Nodes[3:]...)
+		o.says("can still go back", e2e.Binary, "status", finish[2])
 
-		roll(this, c.Nodes...)
-		roll(next, c.Nodes[:4]...)
+		o.roll(earlier, c.Nodes...)
+		o.roll(later, c.Nodes[:4]...)
 		c.Nodes[4].Stop()
-		e2e.Refuses(t, c, c.Nodes[4].Name+" could not be asked", finish...)
-		start(next, c.Nodes[4])
+		o.refuses(c.Nodes[4].Name+" could not be asked", e2e.Binary, finish...)
+		o.start(later, c.Nodes[4])
+		beforeFinish(c)
+
+		o.says(fmt.Sprint("from ", from, " to ", from+1), e2e.Binary, finish...)
+		afterFinish(c)
+		o.roll(later, c.Nodes[0])
+	})
+	if report.Failed() > 0 {
+		t.Errorf("%d requests failed, the first with: %s", report.Failed(), report.FirstError)
+	}
+
+	// It is too late to go back, and trying does no harm.
+	back := c.Nodes[1]
+	back.Stop()
+	o.refuses("needs another version of Tappet", earlier, back.Argv[1:]...)
+	o.start(later, back)
+	o.says(fmt.Sprint("already at format level ", from+1), e2e.Binary, finish...)
+	intact()
+}
+
+func TestARollingUpgradeAndARollBackFailNoRequest(t *testing.T) {
+	t.Parallel()
+	beforeFinish := func(c *lab.Cluster) {
 		if slices.ContainsFunc(c.Nodes, wroteAtNextLevel) {
 			t.Fatal("a node wrote the new format before the upgrade was finished")
 		}
-
-		says("from 11 to 12", finish...)
+	}
+	afterFinish := func(c *lab.Cluster) {
 		for _, n := range c.Nodes {
 			if _, _, err := cluster.ReadRecord(wal.OS{}, n.Dir); !errors.Is(err, placement.ErrLevel) {
 				t.Errorf("the upgrade is finished, but this release could still open %s: %v", n.Dir, err)
@@ -95,19 +179,8 @@ func TestARollingUpgradeAndARollBackFailNoRequest(t *testing.T) {
 			}
 			return nil
 		})
-		roll(next, c.Nodes[0])
-	})
-	if report.Failed() > 0 {
-		t.Errorf("%d requests failed, the first with: %s", report.Failed(), report.FirstError)
 	}
-
-	// It is too late to go back, and trying does no harm.
-	back := c.Nodes[1]
-	back.Stop()
-	e2e.Refuses(t, c, "needs another version of Tappet", back.Argv[1:]...)
-	start(next, back)
-	says("already at format level 12", finish...)
-	intact()
+	upgradeAndStepBack(t, e2e.Binary, buildNextRelease(t), format.Spoken.Newest, beforeFinish, afterFinish)
 }
 
 func wroteAtNextLevel(n *lab.Node) bool {
