@@ -7,7 +7,7 @@ The costs are the opening words of what each page says, and few were measured. [
 |---|---|---|---|
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | Four designs were rejected by reasoning, and none was built. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget its retry records in the end. Popped items are now kept for 15 minutes. |
-| [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | **Open** | A fix lost Celery's tasks, and was undone. |
+| [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
 | [B940](bugs/940-a-healthy-pipeline-was-cut-short.md) | A healthy pipeline of go-redis was cut short | **Open** | A forwarder cannot see its client's timeouts. |
 | [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | **Open** | Closing the subscriber harmed Celery. A cure needs a new reply between nodes. |
 | [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | **Open** | It needs the cure of B1650. |
