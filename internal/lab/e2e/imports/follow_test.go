@@ -167,7 +167,7 @@ func TestABusyValkeyMovesInAndOutAgain(t *testing.T) {
 	wantSameIn(t, source, connect(t, resp.Dialer{}, outAddr), "0", "2")
 
 	// The jobs that were waiting or active at the switch run on Tappet.
-	if left := source.do("LLEN", "bull:mail:wait").Int; left == 0 {
+	if fmt.Sprint(source.do("ZCARD", "bull:mail:completed").Int) == added {
 		t.Error("no job was left waiting")
 	}
 	if ran := strings.TrimSpace(e2e.StartProgram(t, "node", "testdata/queue.mjs", "drain", "redis://"+c.Nodes[0].Plain+"/1")()); ran != added {
