@@ -131,8 +131,16 @@ func (r *reply) greeting() (resp.Greeting, error) {
 	if len(r.items) < 4 {
 		return resp.Greeting{}, r.refusal()
 	}
-	flag := func(i int) bool { return len(r.items) > i && r.items[i].number != 0 }
-	return resp.Greeting{Cluster: r.items[0].text, Role: r.items[1].text, Plain: r.items[2].text, UnixMilli: r.items[3].number, Guessed: flag(4), Disputed: flag(5)}, nil
+	number := func(i int) int64 {
+		if i < len(r.items) {
+			return r.items[i].number
+		}
+		return 0
+	}
+	return resp.Greeting{
+		Cluster: r.items[0].text, Role: r.items[1].text, Plain: r.items[2].text,
+		UnixMilli: number(3), Guessed: number(4) != 0, Disputed: number(5) != 0, Patience: time.Duration(number(6)),
+	}, nil
 }
 
 // askGreeting queues the question, and gives then the answer.

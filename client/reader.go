@@ -26,7 +26,7 @@ func (c *Client) learnRole(conn *connection) error {
 		return err
 	}
 	if greeting, err := r.greeting(); err == nil {
-		c.role.readsOnly.Store(greeting.Role == security.ReadOnly.String())
+		c.role.readsOnly.Store(strings.HasPrefix(greeting.Role, security.ReadOnly.String()))
 		c.role.asked.Store(true)
 	}
 	return nil

@@ -23,7 +23,7 @@ The hosts are the names or addresses that nodes advertise; '*.db.example.com' co
 			fmt.Printf("%s\n\tcopy to every node, for 'tappet serve --credentials'\n", set.NodeDir())
 			fmt.Printf("%s\n\tfor 'tappet init --login', and all other administration\n", set.LoginDir("admin"))
 			fmt.Printf("%s\n\tfor programs that read and write\n", set.LoginDir("app"))
-			fmt.Printf("%s\n\tfor programs that only read, and for monitoring\n", set.LoginDir("reader"))
+			fmt.Printf("%s\n\tfor programs that only read\n", set.LoginDir("reader"))
 			fmt.Printf("Keep the rest of %s off the nodes: it is needed only to renew.\n", set)
 			return nil
 		},
@@ -37,24 +37,7 @@ The hosts are the names or addresses that nodes advertise; '*.db.example.com' co
 			return tellToCopy(set, set.Renew(args[1:]...))
 		},
 	}
-	user := &cobra.Command{
-		Use:   "user DIR NAME read-only|read-write|admin",
-		Short: "Add a user, or give one a new role and password",
-		Long:  "Adds a user, or gives one a new role and password. To remove one, delete its line from node/users.",
-		Args:  needs(3, 3),
-		RunE: func(_ *cobra.Command, args []string) error {
-			role, err := security.ParseRole(args[2])
-			if err != nil {
-				return exitError{2, err}
-			}
-			set := security.Set(args[0])
-			if err = set.AddUser(args[1], role); err == nil {
-				fmt.Printf("The login is in %s.\n", set.LoginDir(args[1]))
-			}
-			return tellToCopy(set, err)
-		},
-	}
-	root.AddCommand(family("credentials", "Make and renew a cluster's certificates and users", create, renew, user))
+	root.AddCommand(family("credentials", "Make and renew a cluster's certificates and users", create, renew, userCommand(), passwordCommand(), urlCommand()))
 }
 
 func tellToCopy(set security.Set, err error) error {

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -45,9 +46,22 @@ func main() {
 	exit := exitError{1, err}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintln(os.Stderr, "tappet:", hidePasswords(exit.Error(), os.Args[1:]))
+		fmt.Fprintln(os.Stderr, "tappet:", hidePasswords(exit.Error(), os.Args[1:])+adviceOnCertificate(exit.Error()))
 	}
 	os.Exit(exit.status)
+}
+
+// adviceOnCertificate names the usual cause of an unknown authority. It goes by the text, since some errors pass through others only as that.
+func adviceOnCertificate(message string) string {
+	switch {
+	case !strings.Contains(message, x509.UnknownAuthorityError{}.Error()):
+		return ""
+	case login.TLS == nil:
+		return "" // It was some other server's, such as the source of an import.
+	case login.TLS.RootCAs == nil:
+		return "\n--login is missing: give it a user's directory, such as secrets/logins/admin, whose ca.crt is the cluster's authority."
+	}
+	return "\nIf that is a node's certificate, the ca.crt in the directory of --login is not that of its cluster."
 }
 
 // userinfo finds what comes before the host of a URL, even of one that is mistyped.

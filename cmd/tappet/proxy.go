@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/forward"
+	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/node"
@@ -21,6 +22,7 @@ const proxyHeapBytes = 768 << 20
 
 func init() {
 	var port proxyPort
+	var auditFile string
 	cmd := &cobra.Command{
 		Use:   "proxy URL...",
 		Short: "Show a cluster as one standalone Redis, on the application's machine",
@@ -43,11 +45,16 @@ cluster and log in as they would at a node, and each request is sent on under it
 			log, flush := node.NewLog(os.Stderr, slog.LevelInfo)
 			defer flush()
 			outliveHangups(log)
+			audit, err := auditlog.Open(auditFile, log)
+			if err != nil {
+				return exitError{2, err}
+			}
+			defer audit.Close()
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(proxyHeapBytes)
 			}
 			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
-			return forward.Proxy{Cluster: cluster, TLS: secure, Log: log}.Serve(cmd.Context(), listener)
+			return forward.Proxy{Cluster: cluster, TLS: secure, Log: log, Audit: audit}.Serve(cmd.Context(), listener)
 		},
 	}
 	flags := cmd.Flags()
@@ -57,6 +64,9 @@ cluster and log in as they would at a node, and each request is sent on under it
 	// This saves making a certificate. It is off because passwords and data would cross the network in the clear. Turn it on
 	// only on a closed network. See journal/plain-address.md.
 	flags.BoolVar(&port.insecure, "insecure", false, "listen beyond loopback without both TLS and a cluster that has users")
+	// An audit log costs a line for each login, refusal and admin's action. It is off because it needs a file that someone rotates.
+	// Turn it on where such a record is required. See journal/least-privilege.md.
+	flags.StringVar(&auditFile, "audit-log", "", "file to which logins, refusals, flushes and admins' actions are appended, as lines of JSON")
 	root.AddCommand(cmd)
 }
 

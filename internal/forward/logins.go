@@ -45,7 +45,7 @@ type Logins struct {
 	stop     context.CancelFunc
 	mu       sync.Mutex // It orders changes to users, and new watchers before Close.
 	watchers sync.WaitGroup
-	users    atomic.Pointer[security.Users] // These are the roles that the cluster last gave.
+	users    atomic.Pointer[security.Users] // These are the rights that the cluster last gave.
 	addrs    atomic.Pointer[[]string]       // These are the nodes that some client last knew of.
 }
 
@@ -140,13 +140,13 @@ func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
 	return c, nil
 }
 
-// watch keeps the time and a user's role up to date, and closes its client once the cluster denies it access.
+// watch keeps the time and a user's rights up to date, and closes its client once the cluster denies it access.
 func (l *Logins) watch(who front.Credentials, c *client.Client) {
 	defer c.Close()
 	for pause.For(l.ctx, recheckEvery) {
 		l.addrs.Store(new(c.Addrs()))
 		if errors.Is(l.greet(who, c), client.ErrDenied) {
-			l.setRole(who, security.Nobody)
+			l.setRights(who, security.Rights{})
 			l.clients.Delete(who)
 			pause.For(l.ctx, lastRepliesTime)
 			return
@@ -154,7 +154,7 @@ func (l *Logins) watch(who front.Credentials, c *client.Client) {
 	}
 }
 
-// greet learns the cluster's time, and the user's role.
+// greet learns the cluster's time, and the user's rights.
 func (l *Logins) greet(who front.Credentials, c *client.Client) error {
 	ctx, cancel := context.WithTimeout(l.ctx, patience)
 	defer cancel()
@@ -162,13 +162,14 @@ func (l *Logins) greet(who front.Credentials, c *client.Client) error {
 	if err != nil || who == (front.Credentials{}) {
 		return err
 	}
-	role, err := security.ParseRole(greeting.Role)
-	l.setRole(who, role)
+	rights, err := security.ParseRights(greeting.Role)
+	rights.Patience = greeting.Patience
+	l.setRights(who, rights)
 	return err
 }
 
-func (l *Logins) setRole(who front.Credentials, role security.Role) {
+func (l *Logins) setRights(who front.Credentials, rights security.Rights) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.users.Store(l.users.Load().With(security.NewLogin(who.Username, who.Secret), role))
+	l.users.Store(l.users.Load().With(security.NewLogin(who.Username, who.Secret), rights))
 }

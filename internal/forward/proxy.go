@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -20,6 +21,7 @@ type Proxy struct {
 	Cluster client.Options
 	TLS     *security.Port // If set, it is required of every client.
 	Log     *slog.Logger
+	Audit   *auditlog.Log // It may be nil.
 }
 
 // Serve finds the cluster, and then serves a TCP listener until ctx ends.
@@ -39,7 +41,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer scout.Close()
 	id, _ := clusterid.Split(p.Cluster.Password)
 	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }}
-	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, AgreedTime: logins.clock.now, DisputesTime: logins.clock.isDisputed}
+	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, Audit: p.Audit, AgreedTime: logins.clock.now, DisputesTime: logins.clock.isDisputed}
 	if hasUsers {
 		config.Users, plain.LearnLogin = logins.users.Load, loginLearner(logins)
 	}

@@ -2,9 +2,10 @@ package front
 
 import (
 	"bytes"
-	"fmt"
+	"errors"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
@@ -27,7 +28,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 		return command.ErrSyntax
 	}
 	mode := resp.BatchMode(n)
-	if mode&resp.AsReader != 0 && c.role != security.ReadOnly {
+	if mode&resp.AsReader != 0 && c.rights.Role != security.ReadOnly {
 		return resp.ErrNoReader
 	}
 	k := c.newCall()
@@ -41,12 +42,18 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, func(b *command.Batch, row *command.Row, args [][]byte) error {
 		// A read ignores its token. That would be wrong for a resend, whose sender may have had another role at first.
 		if row.Flags&command.Scripted != 0 && (b.First || mode&resp.AsReader != 0) {
-			row = commands[row.Name].forRole(c.role).Row
+			row = commands[row.Name].forRole(c.rights.Role).Row
+		}
+		if denial := c.policy.Check(row, args); denial != nil {
+			return denial
 		}
 		return c.loop.add(b, row, args)
 	})
-	if needed := roleFor(k.Flags()); needed > c.role {
-		err = fmt.Errorf("NOPERM this command needs a user who is %s, and this one is %s", needed, c.role)
+	if needed := roleFor(k.Flags()); needed > c.rights.Role {
+		err = access.DenyCommand(command.Forwarded, "this command needs a user who is %s, and this one is %s", needed, c.rights.RoleName())
+	}
+	if denial, denied := errors.AsType[*access.Denial](err); denied {
+		c.actor().onBehalfOf(string(label[:min(len(label), labelBytesMax)])).refused(denial, "toplevel")
 	}
 	if err != nil {
 		k.release()
@@ -83,7 +90,7 @@ func (c *conn) appendGreeting(b []byte) []byte {
 	g.Guessed = s.config.GuessesTime != nil && s.config.GuessesTime()
 	g.Disputed = s.disputesTime()
 	if s.config.Users != nil {
-		g.Role = c.role.String()
+		g.Role, g.Patience = c.rights.Permissions(), c.rights.Patience
 	}
 	return g.Append(b)
 }

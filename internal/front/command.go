@@ -18,7 +18,11 @@ import (
 type row struct {
 	*command.Row
 	role   security.Role // The least that may send it.
+	duty   security.Duty // If it is set, a user with that duty may send it too.
 	weight int           // Its weight in the window, if that is more than its size shows. It may then be no larger.
+
+	// needsAllKeys marks a command whose reply would be of no use without the keys that a user may not see.
+	needsAllKeys bool
 
 	// local appends its reply to b, at once.
 	local func(c *conn, args [][]byte, b []byte) []byte
@@ -81,26 +85,6 @@ func rowOf(args [][]byte) *row {
 	return cmp.Or(cmd.subcommands[string(w.Of(args[1]))], cmd)
 }
 
-// deniedTo returns the flags of the commands that a role may not run.
-func deniedTo(role security.Role) command.Flags {
-	switch role {
-	case security.Admin:
-		return 0
-	case security.ReadWrite:
-		return command.Admin
-	}
-	return command.Admin | command.Write
-}
-
-// roleFor returns the least role that may run commands with these flags.
-func roleFor(flags command.Flags) security.Role {
-	role := security.ReadOnly
-	for flags&deniedTo(role) != 0 {
-		role++
-	}
-	return role
-}
-
 const (
 	ok = "+OK\r\n"
 
@@ -129,7 +113,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 		return false
 	}
 	c.noteConduct(cmd, args)
-	cmd = cmd.forRole(c.role)
+	cmd = cmd.forRole(c.rights.Role)
 	p := &c.loop.parsed
 	defer p.Clear()
 	parseErr := p.Parse(cmd.Row, args)
@@ -151,7 +135,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	if roams {
 		c.noteRoaming(p)
 	}
-	err := cmp.Or(c.permit(cmd, p, bytes), parseErr)
+	err := cmp.Or(c.permit(cmd, p, parseErr == nil, bytes), parseErr)
 	if err == nil {
 		err = c.run(cmd, p)
 	}
@@ -170,30 +154,20 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	return true
 }
 
-// permit returns why this connection may not send the command, whatever its arguments are.
-func (c *conn) permit(cmd *row, p *command.Parsed, bytes int) error {
-	needed := max(cmd.role, roleFor(p.Row.Flags|c.txn.flagsAt(p.Row)))
-	if p.Row.Name == command.Forwarded {
-		needed = security.ReadOnly // It may have a token and yet only read. runBatch goes by its commands.
-	}
-	switch {
-	case p.First && !c.admitFirst(p): // This comes before any refusal that a copy might be spared.
+// permit returns why this connection may not send the command. It looks at the arguments only if they are well formed.
+func (c *conn) permit(cmd *row, p *command.Parsed, wellFormed bool, bytes int) error {
+	if p.First && !c.admitFirst(p) { // This comes before any refusal that a copy might be spared.
 		return errNotFirst
-	case needed > c.role && cmd.role != security.Nobody:
-		return errRoleTooLow(cmd.Name, needed, c.role)
+	}
+	switch err := c.authorize(cmd, p, wellFormed); {
+	case err != nil:
+		return err
 	case c.wouldCache(p.Row):
 		return errCaching
 	case cmd.weight > 0 && bytes > cmd.weight: // It would fill the window for as long as it asks group after group.
 		return fmt.Errorf("ERR the '%s' command may be at most %d KiB", cmd.Name, cmd.weight>>10)
 	}
 	return nil
-}
-
-func errRoleTooLow(name string, needed, role security.Role) error {
-	if role == security.Nobody { // It has sent RESET.
-		return resp.ServerError(errNoAuth)
-	}
-	return fmt.Errorf("NOPERM the '%s' command needs a user who is %s, and this one is %s", name, needed, role)
 }
 
 // run gives the connection one more call, unless it returns an error.
@@ -249,7 +223,9 @@ func (c *conn) unsupported(name []byte) {
 
 // submit hands a call's batch, which names so many keys, to the store.
 func (c *conn) submit(k *call, keys int) {
-	k.Denied = deniedTo(c.role)
+	if k.Policy = c.policyFor(k); k.Flags()&command.Admin != 0 {
+		c.recordFlush(k)
+	}
 	if k.Flags()&(command.Publishes|command.Scripted) != 0 {
 		keys = k.readyToPublish(keys)
 	}

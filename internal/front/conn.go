@@ -108,9 +108,13 @@ func (c *conn) checkLogin() {
 	if users == nil || c.phase != serving {
 		return
 	}
-	if c.role = users().RoleOf(c.login); c.role == security.Nobody || !c.mayKeepTopics(users()) {
+	before := c.rights
+	if rights := users().RightsOf(c.login); !rights.Equal(before) {
+		c.setRights(rights)
+	}
+	if c.rights.Role == security.Nobody || !c.mayKeepTopics(users()) {
 		c.fail(errNoAuth)
-	} else if c.waits() && roleFor(c.tail.Flags()) > c.role {
+	} else if c.waits() && (roleFor(c.tail.Flags()) > c.rights.Role || c.rights.Limits != nil && !c.rights.Limits.Equal(before.Limits)) {
 		c.finish() // That ends the wait.
 	}
 }

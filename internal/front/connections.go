@@ -156,7 +156,7 @@ func hasAddr(addr string) func(*conn) bool {
 	return func(c *conn) bool { return c.socket.RemoteAddr().String() == addr }
 }
 
-// clientList shows an admin every connection, and any other user only its own.
+// clientList shows an admin or a monitor every connection, and any other user only its own.
 func clientList(t task, args [][]byte) ([]byte, error) {
 	f, err := t.parseFilter(args[2:], false)
 	if err != nil {
@@ -168,7 +168,7 @@ func clientList(t task, args [][]byte) ([]byte, error) {
 	}
 	var lines []line
 	err = t.visit(f, func(c *conn) {
-		if t.maySee(c.login.Name()) {
+		if t.maySee(c.login.Name()) || t.rights.HasDuty(security.Monitor) {
 			lines = append(lines, line{c.session, string(c.appendLine(nil))})
 		}
 	})
@@ -180,8 +180,10 @@ func clientList(t task, args [][]byte) ([]byte, error) {
 	return t.version.AppendText(nil, text.String()), err
 }
 
-// maySee reports whether the task's sender may see what a user does.
-func (t task) maySee(user string) bool { return t.role == security.Admin || t.login.Name() == user }
+// maySee reports whether the task's sender may see the commands of a user.
+func (t task) maySee(user string) bool {
+	return t.rights.Role == security.Admin || t.login.Name() == user
+}
 
 func clientKill(t task, args [][]byte) ([]byte, error) {
 	if len(args) == 3 { // This is the old form, which has only an address.
@@ -261,7 +263,8 @@ func reset(c *conn, _ [][]byte, b []byte) []byte {
 	c.unsubscribeAll()
 	c.version, c.database, c.name, c.ownLabel, c.unordered = resp.V2, 0, "", "", false
 	if c.server.config.Users != nil {
-		c.login, c.role, c.user, c.credentials = security.Login{}, security.Nobody, nil, new(Credentials)
+		c.login, c.user, c.credentials = security.Login{}, nil, new(Credentials)
+		c.setRights(security.Rights{})
 	}
 	return resp.AppendStatus(b, "RESET")
 }

@@ -53,8 +53,8 @@ func (s *Server) greet(guest *lobby.Guest) {
 	}
 	var replies []byte
 	if s.config.Users == nil {
-		c.role = security.Admin
-	} else if replies = c.awaitLogin(); c.role == security.Nobody {
+		c.setRights(security.Rights{Role: security.Admin})
+	} else if replies = c.awaitLogin(); c.rights.Role == security.Nobody {
 		if string(replies) != ok { // A lone QUIT is how peers see that this port can be reached.
 			s.dropped.Add(1)
 		}
@@ -87,7 +87,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 // the replies that it has yet to send, and leaves the input that follows a login in c.in.
 func (c *conn) awaitLogin() (replies []byte) {
 	room := make([]byte, strangerBytesMax)
-	for read, taken := 0, 0; c.role == security.Nobody; {
+	for read, taken := 0, 0; c.rights.Role == security.Nobody; {
 		args, n, err := resp.ParseCommand(room[taken:read], nil)
 		if err != nil {
 			return resp.AppendError(replies, "ERR "+err.Error())
@@ -121,7 +121,7 @@ func (c *conn) awaitLogin() (replies []byte) {
 				replies = cmd.local(c, args, replies)
 			}
 		}
-		if c.role != security.Nobody {
+		if c.rights.Role != security.Nobody {
 			c.in = slices.Clone(room[taken:read])
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
@@ -18,7 +19,7 @@ func TestTheClusterIsNotAskedAboutAStrangerWhoseConnectionHasEnded(t *testing.T)
 		LearnLogin: func(Credentials) error { asked++; return door.Close() },
 	}})
 	go io.WriteString(stranger, strings.Repeat("AUTH guess\r\n", 100))
-	(&conn{server: r.Server, stream: door, connLogin: connLogin{credentials: new(Credentials)}}).awaitLogin()
+	(&conn{server: r.Server, stream: door, socket: poll.Wrap(door), connLogin: connLogin{credentials: new(Credentials)}}).awaitLogin()
 	if asked != 1 {
 		t.Errorf("it was asked %d times", asked)
 	}

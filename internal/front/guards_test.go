@@ -44,7 +44,7 @@ func TestABlockedPopEndsWhenItsUserMayNoLongerWrite(t *testing.T) {
 		r.intercept, r.held = nil, append(r.held, pop)
 	}()
 
-	current.Store(writers.With(security.NewLogin("ann", password), security.ReadOnly))
+	current.Store(writers.With(security.NewLogin("ann", password), security.Rights{Role: security.ReadOnly}))
 	await(t, "the pop was abandoned", func() bool { return pop.Interest.Err() != nil })
 }
 

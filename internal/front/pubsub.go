@@ -110,6 +110,7 @@ func (t task) findTopics(q topicQuery) (topicCounts, error) {
 		return nil, errPatternSize
 	}
 	found := topicCounts{}
+	defer t.hideTopics(q.kind, found)
 	if !t.isPlain() {
 		t.loop.mu.Lock()
 		audiences := slices.Collect(maps.Values(t.loop.audiences))
@@ -207,6 +208,7 @@ func hubTopics(t task, args [][]byte) ([]byte, error) {
 		return nil, command.ErrSyntax
 	}
 	last, err := t.askHub(slot, q, found)
+	t.hideTopics(q.kind, found)
 	b := resp.AppendInt(resp.AppendArray(nil, 1+2*len(found)), int64(last))
 	for name, n := range found {
 		b = resp.AppendInt(resp.AppendBulk(b, name), int64(n))

@@ -44,7 +44,7 @@ func TestAReadOnlyUserMayResendAScriptAndMayWriteOncePromoted(t *testing.T) {
 		t.Fatalf("a script that writes got %+v, %v", got, err)
 	}
 
-	users.Store(users.Load().With(security.NewLogin("r", password), security.ReadWrite))
+	users.Store(users.Load().With(security.NewLogin("r", password), security.Rights{Role: security.ReadWrite}))
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) { // A connection learns its new role at the next tick.
 		got, err := run(writes)
 		if err == nil && got.Int == 1 {

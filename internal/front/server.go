@@ -21,6 +21,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/survey"
+	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -32,6 +33,10 @@ type Config struct {
 	Poller *poll.Poller
 	// Admin maps each lower-case verb of `TAPPET verb [argument]` to its work.
 	Admin map[string]AdminFunc
+	// UseOfVerb says who else than an admin may send a verb, and how it is recorded.
+	UseOfVerb func(verb string, argument []byte) VerbUse
+	// Audit is the process's record of logins, refusals and admins' actions.
+	Audit *auditlog.Log
 	// Lobby holds clients until they have logged in. The process's ports share one.
 	Lobby *lobby.Lobby
 	// TLS, if set, is required of every client.
@@ -119,6 +124,7 @@ const (
 // New returns a server that answers everything but data commands, until Attach.
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.Default())
+	config.Audit = cmp.Or(config.Audit, new(auditlog.Log))
 	config.tick = cmp.Or(config.tick, time.Second)
 	files := filesForClients()
 	config.ConnectionsMax = min(cmp.Or(config.ConnectionsMax, connectionsDefault), files)

@@ -56,7 +56,7 @@ func hello(c *conn, args [][]byte, b []byte) []byte {
 			return resp.AppendError(b, err.Error())
 		}
 	}
-	if c.role == security.Nobody {
+	if c.rights.Role == security.Nobody {
 		return resp.AppendError(b, errNoAuth)
 	}
 	c.version = version
@@ -83,23 +83,27 @@ func (c *conn) logIn(name, password []byte) error {
 	if id != "" && !c.nameCluster(id) {
 		return resp.ServerError(errOtherCluster) // on WRONGPASS, a client would give up instead of trying its other seeds
 	}
-	login, role := security.NewLogin(string(name), secret), security.Nobody
+	login, rights := security.NewLogin(string(name), secret), security.Rights{}
 	switch {
 	case server.config.Users != nil:
-		role = server.config.Users().RoleOf(login)
+		rights = server.config.Users().RightsOf(login)
 	case id != "" || string(name) == "default": // Redis without users has this one, who takes any password
 		return nil
 	case name == nil:
 		return errNoPassword
 	}
-	if role == security.Nobody && c.loginUnchecked != nil {
+	if rights.Role == security.Nobody && c.loginUnchecked != nil {
 		return resp.ServerError("CLUSTERDOWN no node could be asked about this login; try again")
 	}
-	if role == security.Nobody {
+	if server.config.Users != nil {
+		c.recordLogin(login, rights)
+	}
+	if rights.Role == security.Nobody {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.login, c.role, c.user, c.credentials = login, role, nil, &Credentials{string(name), secret}
+	c.login, c.user, c.credentials = login, nil, &Credentials{string(name), secret}
+	c.setRights(rights)
 	return nil
 }
 
@@ -200,8 +204,8 @@ func appendFields(b []byte, version resp.Version, namesAndValues ...any) []byte 
 
 // connLogin is who a connection has shown itself to be, and which cluster it wants.
 type connLogin struct {
-	login           security.Login
-	role            security.Role
+	login security.Login
+	standing
 	credentials     *Credentials // They are for forwarding.
 	askedAboutLogin bool         // The cluster was asked about the login in the next command.
 	loginUnchecked  error        // It is why that had no answer.

@@ -162,10 +162,10 @@ func (t task) getSlowEntries(most uint64) ([]byte, error) {
 }
 
 func (t task) resetSlowLog() (err error) {
-	switch {
-	case t.role < security.Admin:
-		return errRoleTooLow("slowlog|reset", security.Admin, t.role)
-	case t.isPlain():
+	if err := t.requireAdmin("slowlog|reset"); err != nil {
+		return err
+	}
+	if t.isPlain() {
 		err = errNoNodeAnswered
 		t.gather(func(answer resp.Value) bool {
 			if answer.Kind == resp.Status {

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -68,9 +69,9 @@ func (c *conn) subscriptions(kind resp.TopicKind) int {
 
 func (c *conn) isSubscribed() bool { return c.subscriber != nil && len(c.subscriber.topics) > 0 }
 
-// mayKeepTopics reports whether the user who subscribed still has a role. The connection may have logged in anew since.
+// mayKeepTopics reports whether the user who subscribed may still hear all the topics. The connection may have logged in anew since.
 func (c *conn) mayKeepTopics(users *security.Users) bool {
-	return !c.isSubscribed() || users.RoleOf(c.subscriber.login) != security.Nobody
+	return !c.isSubscribed() || allowsTopics(users.RightsOf(c.subscriber.login), maps.Keys(c.subscriber.topics))
 }
 
 // onlySubscribes reports whether the client would take a reply for a message, and so may send only a few commands.
@@ -177,14 +178,16 @@ func (c *conn) listen(args [][]byte) error {
 	}
 	if len(args) > 1 && string(args[1]) == resp.Repeat {
 		ages, err := parseTopics[time.Duration](args[2:], math.MaxInt64)
-		if err == nil {
+		if err = cmp.Or(err, c.mayHear(maps.Keys(ages))); err == nil {
 			c.loop.claimUntil = 0 // The progress must cover what is repeated, or the next leader would repeat that too.
 			c.confirm(nil, c.loop.appendClaim(c.appendRepeats(nil, ages)))
 		}
 		return err
 	}
 	counts, err := parseTopics[int](args[1:], resp.SubscribersMax)
-	if err != nil {
+	added := maps.Clone(counts)
+	maps.DeleteFunc(added, func(_ resp.Topic, n int) bool { return n == 0 })
+	if err = cmp.Or(err, c.mayHear(maps.Keys(added))); err != nil {
 		return err
 	}
 	if to != c.loop.hub && !to.hasRoomFor(slices.Collect(maps.Keys(counts))) {

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/survey"
@@ -9,6 +10,8 @@ import (
 )
 
 func init() {
+	feeds := surveyRow("cluster|feeds", 3, security.ReadOnly, surveyWeight, survey.ListFeeds)
+	feeds.needsAllKeys = true // Its tallies would show the feeds that were left out as lost.
 	register(
 		surveyRow("scan", -2, security.ReadOnly, surveyWeight, survey.Scan),
 		surveyRow("dbsize", 1, security.ReadOnly, surveyWeight, survey.DBSize),
@@ -19,7 +22,7 @@ func init() {
 		surveyRow("cluster|scan", -3, security.ReadOnly, surveyWeight, survey.ScanSlots),
 		surveyRow("cluster|countkeys", 3, security.ReadOnly, surveyWeight, survey.CountKeys),
 		surveyRow("cluster|flushkeys", 3, security.Admin, surveyWeight, survey.FlushKeys),
-		surveyRow("cluster|feeds", 3, security.ReadOnly, surveyWeight, survey.ListFeeds),
+		feeds,
 		surveyRow("cluster|countkeysinslot", 3, security.ReadOnly, surveyWeight, survey.CountKeysInSlot),
 		surveyRow("cluster|getkeysinslot", 4, security.ReadOnly, survey.ListBytesMax, survey.GetKeysInSlot),
 	)
@@ -35,6 +38,7 @@ func surveyRow(name string, arity int, role security.Role, weight int, run surve
 type surveyHost struct{ task }
 
 func (h surveyHost) Forwards() bool         { return h.isPlain() }
+func (h surveyHost) Limits() *access.Limits { return h.rights.Limits }
 func (h surveyHost) Databases() int         { return h.databases() }
 func (h surveyHost) Shared() *survey.Shared { return &h.surveys }
 func (h surveyHost) CameRound() bool        { return h.cameRound }

@@ -17,7 +17,7 @@ import (
 )
 
 func init() {
-	register(row{Row: named("tappet", -2), role: security.Admin, slow: administer})
+	register(row{Row: named("tappet", -2), role: security.Admin, duty: security.Monitor, slow: administer})
 }
 
 // A task is what a command that runs off the loop may use.
@@ -26,12 +26,13 @@ type task struct {
 	session     uint64
 	credentials *Credentials
 	login       security.Login
-	role        security.Role
-	version     resp.Version
-	cameRound   bool          // See Sender.
-	cutAt       time.Duration // See conn.cutAt.
-	flushes     bool
-	call        *call // It is only for learning whether the client still waits.
+	standing
+	actor     actor
+	version   resp.Version
+	cameRound bool          // See Sender.
+	cutAt     time.Duration // See conn.cutAt.
+	flushes   bool
+	call      *call // It is only for learning whether the client still waits.
 }
 
 func (c *conn) spawn(cmd *row, args [][]byte) {
@@ -41,13 +42,14 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 		return
 	}
 	t := task{
-		Server: c.server, session: c.session, credentials: c.credentials, login: c.login, role: c.role, version: c.version,
+		Server: c.server, session: c.session, credentials: c.credentials, login: c.login, standing: c.standing, actor: c.actor(), version: c.version,
 		cameRound: c.isFromNode(), cutAt: c.cutAt(), flushes: flushes(cmd), call: k,
 	}
 	if t.flushes { // It counts only for later commands, since it stops by itself if its client resends it.
 		c.noteWrite()
 		c.sentWrite = true
 	}
+	c.recordTask(cmd)
 	args = slices.Clone(args)
 	k.alone, k.isTask = true, true
 	for i, arg := range args {
@@ -79,13 +81,17 @@ func (k *call) finishTask() {
 
 // administer is `TAPPET verb [argument]`.
 func administer(t task, args [][]byte) ([]byte, error) {
-	work := t.config.Admin[strings.ToLower(string(args[1]))]
+	verb := strings.ToLower(string(args[1]))
+	work := t.config.Admin[verb]
 	if work == nil || len(args) > 3 {
 		return appendUnknownSubcommand(nil, args, strings.Join(slices.Sorted(maps.Keys(t.config.Admin)), ", ")), nil
 	}
 	var argument []byte
 	if len(args) == 3 {
 		argument = args[2]
+	}
+	if err := t.authorizeVerb(verb, argument); err != nil {
+		return nil, err
 	}
 	result, err := work(t.tasks, argument)
 	var text []byte

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/node/loop"
@@ -36,6 +37,8 @@ type Config struct {
 	// loopback, unless it is told that it may be Insecure.
 	Credentials *security.Node
 	Insecure    bool
+	// Audit, if set, records logins, refusals and admins' actions.
+	Audit *auditlog.Log
 
 	// Misbehave, if set, gives the node faults that last until ctx ends. It is only for tests.
 	Misbehave func(ctx context.Context) (Faults, error)

@@ -10,8 +10,10 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/monitor"
@@ -28,7 +30,7 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 	watcher.HidesTags = c != nil && !guarded
 	go watcher.Run(ctx, n.server.Stats, n.member.Load)
 
-	site := site{handler: watcher, log: n.config.Log, admins: c}
+	site := site{handler: watcher, log: n.config.Log, admins: c, audit: n.audit}
 	watcher.HandleFunc("GET "+profilesPath, site.profiles)
 	if guarded {
 		mux := http.NewServeMux()
@@ -64,6 +66,7 @@ func (n *node) sample() monitor.Sample {
 type site struct {
 	handler     http.Handler
 	log         *slog.Logger
+	audit       *auditlog.Log
 	tls         *security.Port // these may be nil
 	credentials *security.Node
 	admins      *security.Node // is set even on loopback
@@ -86,6 +89,7 @@ func (s site) greet(ctx context.Context, guest *lobby.Guest) {
 			io.WriteString(conn, "HTTP/1.0 400 Bad Request\r\n\r\n")
 			return
 		}
+		s.record(request, guest.RemoteAddr())
 		known := s.credentials != nil && s.credentials.IsUser(request) || s.mayProfile(request)
 		if known {
 			guest.Recognize()
@@ -101,6 +105,26 @@ func (s site) greet(ctx context.Context, guest *lobby.Guest) {
 		if _, err := requests.Peek(1); err != nil {
 			return
 		}
+	}
+}
+
+// record notes a request's login, if the port asks for one, and any profile.
+func (s site) record(r *http.Request, from net.Addr) {
+	e := auditlog.Event{User: security.Login{}.Name(), Address: from.String(), Command: "http"}
+	if name, _, given := r.BasicAuth(); given && s.admins != nil {
+		e.User = s.admins.Users().KnownName(name, auditlog.UnknownUser)
+		switch rights := s.admins.RightsIn(r); {
+		case rights.Role == security.Nobody:
+			e.Kind, e.Reason, e.Context, e.Object = auditlog.LoginFailed, "auth", "toplevel", "auth"
+		case strings.HasPrefix(r.URL.Path, profilesPath) && !s.mayProfile(r), s.credentials != nil && !rights.SeesStatus():
+			e.Kind, e.Reason, e.Context, e.Object = auditlog.Refused, "command", "toplevel", "http"
+		default:
+			e.Kind = auditlog.Login
+		}
+		s.audit.Record(e)
+	}
+	if s.mayProfile(r) {
+		s.audit.Record(auditlog.Event{Kind: auditlog.Admin, User: e.User, Address: e.Address, Command: "http|profile", Routine: true})
 	}
 }
 

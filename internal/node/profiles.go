@@ -31,5 +31,5 @@ func (s site) profiles(w http.ResponseWriter, r *http.Request) {
 
 // mayProfile asks for a password even on loopback, if the node has credentials. Without them, anyone is an admin.
 func (s site) mayProfile(r *http.Request) bool {
-	return strings.HasPrefix(r.URL.Path, profilesPath) && (s.admins == nil || s.admins.RoleIn(r) == security.Admin)
+	return strings.HasPrefix(r.URL.Path, profilesPath) && (s.admins == nil || s.admins.RightsIn(r).Role == security.Admin)
 }

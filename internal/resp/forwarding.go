@@ -94,17 +94,20 @@ const Exact Version = 4
 // A Greeting is a node's answer to CLIENT GREETING, which is an array of these fields in order.
 type Greeting struct {
 	Cluster   string // The cluster's id.
-	Role      string // The connection's. It is empty if the cluster has no users.
+	Role      string // The connection's, with any limits after it, so that a proxy of release 1.1 refuses such a user. It is empty if the cluster has no users.
 	Plain     string // The node's plain address, if it has one.
 	UnixMilli int64  // The time by most of the node's peers, which is what tokens are judged by.
 	Guessed   bool   // The node has heard too few clocks to know that time. It is sent as 0 or 1, and not at all by release 1.0.
 	Disputed  bool   // The clocks that it has heard disagree, so TIME must not tell that time. It is sent likewise.
+
+	Patience time.Duration // The login's, or 0. It is sent in nanoseconds, and not at all by release 1.1.
 }
 
 // Append appends the greeting as a reply.
 func (g Greeting) Append(b []byte) []byte {
-	b = AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 6), g.Cluster), g.Role), g.Plain)
-	return AppendInt(AppendInt(AppendInt(b, g.UnixMilli), int64(wire.Bit(g.Guessed))), int64(wire.Bit(g.Disputed)))
+	b = AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 7), g.Cluster), g.Role), g.Plain)
+	b = AppendInt(AppendInt(AppendInt(b, g.UnixMilli), int64(wire.Bit(g.Guessed))), int64(wire.Bit(g.Disputed)))
+	return AppendInt(b, int64(g.Patience))
 }
 
 // NodeLibrary is the lib-name that a node's forwarder gives at another node's plain address.

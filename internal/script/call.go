@@ -110,10 +110,12 @@ func (m *vm) setVersion(f lua.Frame) lua.Outcome {
 
 // permits returns nil for a command that does not exist.
 func (m *vm) permits(f lua.Frame) lua.Outcome {
-	name, _ := f.CoerceString(0)
-	row := command.Lookup([]byte(name))
+	if m.readArguments(f) != "" {
+		return f.ReturnNil()
+	}
+	row := command.Lookup(m.args[0])
 	if row == nil {
 		return f.ReturnNil()
 	}
-	return f.ReturnBool(m.eval.Permits(row))
+	return f.ReturnBool(m.eval.Permits(row, m.args))
 }

@@ -87,9 +87,9 @@ function redis.setresp(...)
   go.setresp(version)
 end
 
-function redis.acl_check_cmd(name)
+function redis.acl_check_cmd(name, ...)
   insist(name, "Please specify at least one argument for this call")
-  local permitted = go.permits(name)
+  local permitted = go.permits(name, ...)
   insist(permitted ~= nil, "Invalid command passed to server.acl_check_cmd()")
   return permitted
 end

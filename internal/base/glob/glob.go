@@ -77,3 +77,11 @@ func matchByte(p []byte, c byte) (rest []byte, ok bool) {
 	}
 	return p[min(len(p), 1):], ok != negated
 }
+
+// EndsInStar reports whether the pattern's last element is a wildcard, so that whatever fits it still does with more bytes added.
+func EndsInStar(pattern []byte) bool {
+	for len(pattern) > 0 && string(pattern) != "*" {
+		pattern, _ = matchByte(pattern, 0)
+	}
+	return len(pattern) > 0
+}

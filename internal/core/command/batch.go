@@ -27,8 +27,8 @@ type Batch struct {
 	// First says that no attempt with this token was sent before, and that this one cannot come twice.
 	// If it changes nothing, it then needs no retry record.
 	First bool
-	// Denied has the flags of the commands that the sender may not run. It is for commands that run others.
-	Denied Flags
+	// Policy is its sender's. Whoever makes the batch has checked its commands against that.
+	Policy *Policy
 	// Backup, if it is not zero, makes the batch part of that backup's restore.
 	Backup kv.BackupID
 	// ScriptTime is how long its scripts may run, all together. Attach sets it.

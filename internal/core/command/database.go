@@ -89,7 +89,10 @@ func (c *Call) findKeys(found [][]byte, position uint32, o scanOptions) (_ [][]b
 		return nil, 0
 	}
 	next = c.Scan(position, o.count, func(key []byte, t kv.Type) {
-		if c.spend(keepSteps, len(key)) && c.matches(o.pattern, key) && (o.typeName == nil || strings.EqualFold(string(o.typeName), t.String())) {
+		if !c.spend(keepSteps, len(key)) || !c.Batch.Policy.limits().AllowsKey(key) {
+			return
+		}
+		if c.matches(o.pattern, key) && (o.typeName == nil || strings.EqualFold(string(o.typeName), t.String())) {
 			found = append(found, key)
 		}
 	})

@@ -81,10 +81,16 @@ func (e *Eval) check(args [][]byte) error {
 		return errScriptArity
 	case row.Run == nil || row.Flags&(NoScript|WholeGroup) != 0:
 		return errScriptForbidden
-	case !e.Permits(row):
-		return fmt.Errorf("ERR ACL failure in script: this user has no permissions to run the '%s' command", row.Name)
+	}
+	policy := e.call.Batch.Policy
+	switch denial := policy.refusal(row, args); {
+	case denial != nil:
+		policy.report(row, denial)
+		return Failure("ERR ACL failure in script: " + denial.Text())
 	case e.ReadOnly && row.Flags&Write != 0:
 		return errScriptReadOnly
+	case row.Flags&Admin != 0 && e.call.draft != nil:
+		policy.report(row, nil)
 	}
 	copy(args[0], row.Name) // Commands expect their names in lower case, as a batch has them.
 	if err := e.parsed.Parse(row, args); err != nil {
@@ -96,8 +102,11 @@ func (e *Eval) check(args [][]byte) error {
 	return nil
 }
 
-// Permits reports whether the script's user may run a command.
-func (e *Eval) Permits(row *Row) bool { return row.Flags&e.call.Batch.Denied == 0 }
+// Permits reports whether the script's user may run a command. It looks at the arguments only if there are enough.
+func (e *Eval) Permits(row *Row, args [][]byte) bool {
+	policy := e.call.Batch.Policy
+	return policy.permits(row) && (row.checkArity(args) != nil || policy.Check(row, args) == nil)
+}
 
 // Return adds an item to the script's own reply. If it returns an error, the script must end with it.
 func (e *Eval) Return(it reply.Item) error {

@@ -14,7 +14,7 @@ func (b *Batch) Requests() iter.Seq[*Batch] {
 		var due int64 // So many more commands belong to the part.
 		for row, args := range b.Commands(new([][]byte)) {
 			if part == nil {
-				part = &Batch{Slot: b.Slot, Transaction: true, Joined: true, Denied: b.Denied, ScriptTime: b.ScriptTime, Audience: b.Audience, scripts: b.scripts}
+				part = &Batch{Slot: b.Slot, Transaction: true, Joined: true, Policy: b.Policy, ScriptTime: b.ScriptTime, Audience: b.Audience, scripts: b.scripts}
 			}
 			part.Add(row, args)
 			if due--; row.Name == Together {

@@ -71,7 +71,7 @@ type fingerprint [25 + 2 + 1]byte
 const formatAt, recordFormat = 8, 16
 
 func (b *Batch) fingerprint() (f fingerprint) {
-	sum := sha256.Sum256(b.args[b.watchBytes:]) // A client that has lost its connection has lost its tickets too.
+	sum := b.Policy.seal(sha256.Sum256(b.args[b.watchBytes:])) // A client that has lost its connection has lost its tickets too.
 	copy(f[:25], sum[:])
 	f[formatAt] = recordFormat
 	binary.BigEndian.PutUint16(f[25:], b.Slot)

@@ -62,11 +62,13 @@ func (c *Call) parseSort(key []byte, o options, may Flags) sortOptions {
 		case o.take("by", 1):
 			s.by = o.next()
 			if bytes.ContainsRune(s.by, '*') {
+				c.requireAllKeys("BY")
 				c.requireOwnSlot("BY", key, s.by)
 			} else {
 				s.unsorted = true
 			}
 		case o.take("get", 1):
+			c.requireAllKeys("GET")
 			c.requireOwnSlot("GET", key, o[0])
 			s.gets = append(s.gets, o.next())
 		default:

@@ -5,6 +5,7 @@ package survey
 import (
 	"sync"
 
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -21,6 +22,8 @@ type Host interface {
 	Databases() int
 	// CheckTime returns an error if it is too late for the command to take another step.
 	CheckTime() error
+	// Limits are those of the command's user, who is shown no other keys.
+	Limits() *access.Limits
 	Shared() *Shared
 
 	Forwarder

@@ -80,13 +80,14 @@ func (l localKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
 	next := cursorAt(uint16(items.Next().Int), uint32(items.Next().Int))
 	page.next, page.full = next, next != page.next
 
+	limits := l.Limits()
 	l.Shared().Matching.Lock()
 	defer l.Shared().Matching.Unlock()
 	for items.More() {
 		key, t := items.Next().Bytes, kv.Type(items.Next().Int)
 		page.seen++
 		page.seenBytes += len(key)
-		if (q.typeName == "" || q.typeName == t.String()) && glob.Match(q.pattern, key) {
+		if (q.typeName == "" || q.typeName == t.String()) && glob.Match(q.pattern, key) && limits.AllowsKey(key) {
 			page.keys = append(page.keys, string(key))
 		}
 	}

@@ -92,7 +92,9 @@ func pages(space keyspace, from cursor, q scanQuery) iter.Seq2[[]string, error] 
 			if !yield(page.keys, err) || err != nil {
 				return
 			}
-			at = page.next
+			if at = page.next; len(page.keys) == 0 { // Few keys may match, or be the user's.
+				q.count = min(2*q.count, scanCountMax)
+			}
 		}
 	}
 }

@@ -116,10 +116,7 @@ func (s Set) hosts() ([]string, error) {
 	return hosts, nil
 }
 
-var (
-	hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
-	userName = regexp.MustCompile(`^\w[\w.@-]{0,63}$`)
-)
+var hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
 
 func checkHosts(hosts []string) error {
 	for _, host := range hosts {
@@ -128,31 +125,6 @@ func checkHosts(hosts []string) error {
 		}
 	}
 	return nil
-}
-
-// AddUser adds a user, or gives one a new role and password.
-func (s Set) AddUser(name string, role Role) error {
-	if !userName.MatchString(name) {
-		return errors.New("a user's name is up to 64 letters, digits and _.@-")
-	}
-	authority, err := os.ReadFile(filepath.Join(s.NodeDir(), authorityFile))
-	if err != nil {
-		return err
-	}
-	var users Users
-	var text []byte
-	files, err := readFiles(s.NodeDir(), usersFile)
-	if err == nil {
-		text, err = files[0], users.UnmarshalText(files[0])
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", filepath.Join(s.NodeDir(), usersFile), err)
-	}
-	password := users.Add(name, role)
-	text = users.rewriteLine(text, name)
-	login := s.LoginDir(name)
-	return errors.Join(write(login, authorityFile, authority), write(login, usernameFile, []byte(name+"\n")),
-		write(login, passwordFile, []byte(password+"\n")), write(s.NodeDir(), usersFile, text))
 }
 
 // issue makes a key and its certificate, in PEM. With no authority, it signs itself.

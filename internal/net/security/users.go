@@ -5,42 +5,19 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
-	"encoding/hex"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
-
-	"github.com/harrowgate/tappet/internal/typed"
 )
 
-// A Role is what a user may do. Each includes those before it.
-type Role uint8
+// A digest stands for a password.
+type digest [sha256.Size]byte
 
-const (
-	Nobody Role = iota // has not authenticated
-	ReadOnly
-	ReadWrite
-	Admin
-)
-
-var roleNames = []string{Nobody: "nobody", ReadOnly: "read-only", ReadWrite: "read-write", Admin: "admin"}
-
-func (r Role) String() string { return roleNames[r] }
-
-// ParseRole is the inverse of Role.String.
-func ParseRole(name string) (Role, error) {
-	if i := slices.Index(roleNames, name); i > 0 {
-		return Role(i), nil
-	}
-	return Nobody, fmt.Errorf("a role must be one of %s", strings.Join(roleNames[1:], ", "))
-}
+func (d digest) equal(other digest) bool { return subtle.ConstantTimeCompare(d[:], other[:]) == 1 }
 
 // A Login is a name and a password as a client gave them. It does not hold the password.
 type Login struct {
 	name   string
-	digest [sha256.Size]byte
+	digest digest
 }
 
 // NewLogin hashes the password. A fast hash is enough, because Users.Add draws
@@ -59,23 +36,54 @@ const defaultUser = "default"
 type Users struct{ byName map[string]user }
 
 type user struct {
-	role   Role
-	digest [sha256.Size]byte
+	Rights
+	digests []digest // The oldest is first. There are two while the password is being changed.
+}
+
+// RightsOf returns the zero value unless the login is right.
+func (u *Users) RightsOf(l Login) Rights {
+	found := u.byName[l.name]
+	if !slices.ContainsFunc(found.digests, l.digest.equal) {
+		return Rights{}
+	}
+	return found.Rights
 }
 
 // RoleOf returns Nobody unless the login is right.
-func (u *Users) RoleOf(l Login) Role {
-	found := u.byName[l.name]
-	if subtle.ConstantTimeCompare(found.digest[:], l.digest[:]) == 0 {
-		return Nobody
-	}
-	return found.role
+func (u *Users) RoleOf(l Login) Role { return u.RightsOf(l).Role }
+
+// Find returns a user's rights, without asking for a password.
+func (u *Users) Find(name string) (_ Rights, exists bool) {
+	found, exists := u.byName[name]
+	return found.Rights, exists
 }
 
-// Add adds or replaces a user, and returns a new password of 128 random bits.
+// KnownName returns the name if it is a user's, and otherwise the substitute.
+func (u *Users) KnownName(name, substitute string) string {
+	if _, exists := u.byName[cmp.Or(name, defaultUser)]; exists {
+		return cmp.Or(name, defaultUser)
+	}
+	return substitute
+}
+
+// Names returns those of all users, in order.
+func (u *Users) Names() []string { return slices.Sorted(maps.Keys(u.byName)) }
+
+// Add is Grant for a user who has only a role.
 func (u *Users) Add(name string, role Role) (password string) {
-	password = rand.Text()
-	u.set(name, user{role, NewLogin(name, password).digest})
+	return u.Grant(name, Rights{Role: role})
+}
+
+// Grant adds or replaces a user, and returns a new password of 128 random bits.
+func (u *Users) Grant(name string, rights Rights) (password string) {
+	u.set(name, user{Rights: rights})
+	return u.addPassword(name)
+}
+
+func (u *Users) addPassword(name string) string {
+	password, found := rand.Text(), u.byName[name]
+	found.digests = append(found.digests, NewLogin(name, password).digest)
+	u.set(name, found)
 	return password
 }
 
@@ -86,81 +94,17 @@ func (u *Users) set(name string, to user) {
 	u.byName[name] = to
 }
 
-// UnmarshalText reads one user a line: name, role and hash. Its errors quote nothing, in
-// case someone has put a password in the file.
-func (u *Users) UnmarshalText(text []byte) error {
-	lineOf := map[string]int{}
-	for i, line := range strings.Split(string(text), "\n") {
-		fields := fieldsOf(line)
-		if len(fields) == 0 {
-			continue
-		}
-		name := fields[0]
-		found, err := parseUser(fields)
-		if err != nil {
-			return fmt.Errorf("line %d: %w", i+1, err)
-		}
-		if lineOf[name] != 0 {
-			return fmt.Errorf("line %d: the same user is on line %d; delete one of the two", i+1, lineOf[name])
-		}
-		lineOf[name] = i + 1
-		u.set(name, found)
-	}
-	return nil
-}
-
-// fieldsOf returns the words of a line, up to any comment.
-func fieldsOf(line string) []string {
-	fields := strings.Fields(line)
-	if i := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); i >= 0 {
-		return fields[:i]
-	}
-	return fields
-}
-
-func parseUser(fields []string) (user, error) {
-	if len(fields) != 3 {
-		return user{}, errors.New("want a name, a role and a hash")
-	}
-	if name, _ := typed.Label(fields[0]); name != fields[0] {
-		return user{}, errors.New("the name has quotes, or invisible or unreadable characters")
-	}
-	role, err := ParseRole(fields[1])
-	if err != nil {
-		return user{}, err
-	}
-	digits, ok := strings.CutPrefix(fields[2], "sha256:")
-	digest, err := hex.DecodeString(digits)
-	if !ok || err != nil || len(digest) != sha256.Size {
-		return user{}, errors.New("the hash must be sha256: and 64 hex digits")
-	}
-	return user{role, [sha256.Size]byte(digest)}, nil
-}
-
-// rewriteLine returns a file of users with one user's line brought up to date, or added. All else stays as it was.
-func (u *Users) rewriteLine(text []byte, name string) []byte {
-	entry := fmt.Sprintf("%s %s sha256:%x", name, u.byName[name].role, u.byName[name].digest)
-	var lines []string
-	found := false
-	for line := range strings.Lines(string(text)) {
-		if fields := fieldsOf(line); len(fields) > 0 && fields[0] == name {
-			_, comment, _ := strings.Cut(line, fields[2])
-			line, found = entry+comment, true
-		}
-		lines = append(lines, strings.TrimSuffix(line, "\n"))
-	}
-	if !found {
-		lines = append(lines, entry)
-	}
-	return []byte(strings.Join(lines, "\n") + "\n")
-}
-
-// With returns the users as they would be if the login had that role. It returns u itself if it has.
-func (u *Users) With(l Login, role Role) *Users {
-	if u.RoleOf(l) == role {
+// With returns the users as they would be if the login had those rights. It returns u itself if it has.
+// To take a login's rights away leaves the user's other password alone.
+func (u *Users) With(l Login, rights Rights) *Users {
+	if u.RightsOf(l).Equal(rights) {
 		return u
 	}
-	next := &Users{maps.Clone(u.byName)}
-	next.set(l.name, user{role, l.digest})
+	next, found := &Users{maps.Clone(u.byName)}, u.byName[l.name]
+	found.digests = slices.DeleteFunc(slices.Clone(found.digests), l.digest.equal)
+	if rights.Role != Nobody {
+		found = user{rights, append(found.digests, l.digest)}
+	}
+	next.set(l.name, found)
 	return next
 }

@@ -1,0 +1,281 @@
+package front
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"net"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/access"
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/net/auditlog"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+// This file decides whether a user may send a command. A row says what role it needs, and command.Policy has the rule for keys and channels.
+
+// deniedTo returns the flags of the commands that a role may not run.
+func deniedTo(role security.Role) command.Flags {
+	switch role {
+	case security.Admin:
+		return 0
+	case security.ReadWrite:
+		return command.Admin
+	}
+	return command.Admin | command.Write
+}
+
+// roleFor returns the least role that may run commands with these flags.
+func roleFor(flags command.Flags) security.Role {
+	role := security.ReadOnly
+	for flags&deniedTo(role) != 0 {
+		role++
+	}
+	return role
+}
+
+// A standing is what a user may do, in the words of package security and in those of the store.
+type standing struct {
+	rights security.Rights
+	policy *command.Policy
+}
+
+func newStanding(user string, rights security.Rights) standing {
+	return standing{rights, &command.Policy{User: user, Denied: deniedTo(rights.Role), Limits: rights.Limits}}
+}
+
+// checkRole returns why the user may not send a command, whatever its arguments are. An EXEC needs the flags of all that is queued.
+func (s *standing) checkRole(cmd *row, p *command.Parsed, queued command.Flags) *access.Denial {
+	needed := max(cmd.role, roleFor(p.Row.Flags|queued))
+	if p.Row.Name == command.Forwarded {
+		needed = security.ReadOnly // It may have a token and yet only read. runBatch goes by its commands.
+	}
+	if needed <= s.rights.Role || cmd.role == security.Nobody || cmd.duty != security.NoDuty && s.rights.HasDuty(cmd.duty) {
+		return nil
+	}
+	return s.roleTooLow(cmd.Name, needed.String())
+}
+
+func (s *standing) roleTooLow(name, needed string) *access.Denial {
+	return access.DenyCommand(name, "the '%s' command needs a user who is %s, and this one is %s", name, needed, s.rights.RoleName())
+}
+
+// checkArguments is for a command that has been parsed without an error.
+func (s *standing) checkArguments(cmd *row, p *command.Parsed) *access.Denial {
+	switch {
+	case s.rights.Limits == nil:
+	case cmd.needsAllKeys && !s.rights.Limits.AllowsAllKeys():
+		return access.DenyCommand(cmd.Name, "the '%s' command needs a user who may read every key", cmd.Name)
+	case cmd.subscribes != nil:
+		return s.checkSubscription(cmd.Name, p.Args[1:])
+	}
+	return s.policy.Check(p.Row, p.Args)
+}
+
+// checkSubscription lets any user unsubscribe. LISTEN has its topics checked as it reads them.
+func (s *standing) checkSubscription(name string, topics [][]byte) *access.Denial {
+	for kind := range resp.TopicKinds {
+		if name != kind.Prefix()+"subscribe" {
+			continue
+		}
+		for _, topic := range topics {
+			if !allowsTopic(s.rights.Limits, resp.Topic{Kind: kind, Name: string(topic)}) {
+				return access.DenyName(name, access.Channel, topic)
+			}
+		}
+	}
+	return nil
+}
+
+func allowsTopic(limits *access.Limits, t resp.Topic) bool {
+	switch {
+	case limits == nil:
+		return true
+	case t.Kind == resp.Pattern:
+		return limits.AllowsChannelPattern([]byte(t.Name))
+	}
+	return limits.AllowsChannel([]byte(t.Name))
+}
+
+func allowsTopics(rights security.Rights, topics iter.Seq[resp.Topic]) bool {
+	if rights.Limits != nil {
+		for t := range topics {
+			if !allowsTopic(rights.Limits, t) {
+				return false
+			}
+		}
+	}
+	return rights.Role != security.Nobody
+}
+
+// mayHear is for the topics that a forwarder's LISTEN asks for.
+func (c *conn) mayHear(topics iter.Seq[resp.Topic]) error {
+	for t := range topics {
+		if !allowsTopic(c.rights.Limits, t) {
+			return c.deny(access.DenyName(resp.Listen, access.Channel, []byte(t.Name)))
+		}
+	}
+	return nil
+}
+
+// hideTopics leaves only those that the user may hear.
+func (t task) hideTopics(kind resp.TopicKind, found topicCounts) {
+	maps.DeleteFunc(found, func(name string, _ int) bool {
+		return !allowsTopic(t.rights.Limits, resp.Topic{Kind: kind, Name: name})
+	})
+}
+
+// authorize returns why the connection may not send the command.
+func (c *conn) authorize(cmd *row, p *command.Parsed, wellFormed bool) error {
+	denial := c.checkRole(cmd, p, c.txn.flagsAt(p.Row))
+	switch {
+	case denial != nil || !wellFormed:
+	case c.rights.Limits == nil && p.Row.Flags&command.Scripted == 0:
+		return nil
+	case c.inMulti() && isExec(p.Row): // The user's limits may have changed since the commands were queued.
+		denial = c.policy.CheckBatch(&c.txn.Batch)
+	default:
+		if denial = c.checkArguments(cmd, p); denial == nil && command.FlushesScripts(p.Row, p.Args) {
+			c.actor().record(auditlog.Event{Kind: auditlog.Flush, Command: "script|flush", Routine: true})
+		}
+	}
+	return c.deny(denial)
+}
+
+// deny records a refusal, if there is one, and returns the error for its client.
+func (c *conn) deny(denial *access.Denial) error {
+	switch {
+	case denial == nil:
+		return nil
+	case c.rights.Role == security.Nobody: // It has sent RESET.
+		return resp.ServerError(errNoAuth)
+	case c.inMulti():
+		c.actor().refused(denial, "multi")
+	default:
+		c.actor().refused(denial, "toplevel")
+	}
+	return denial
+}
+
+// setRights is for a new login, and for a change to the users.
+func (c *conn) setRights(rights security.Rights) {
+	c.standing = newStanding(c.login.Name(), rights)
+	c.policy.Witness = c.actor().witnessScript
+}
+
+// policyFor returns the policy of a call that is about to be submitted.
+func (c *conn) policyFor(k *call) *command.Policy {
+	if c.rights.Limits == nil || k.relayedFor == "" || k.Flags()&command.Scripted == 0 {
+		return c.policy
+	}
+	own := *c.policy
+	own.Witness = c.actor().onBehalfOf(k.relayedFor).witnessScript
+	return &own
+}
+
+// An actor is a user at an address, as the audit log shows it. Any goroutine may use one.
+type actor struct {
+	log     *auditlog.Log
+	user    string
+	address net.Addr
+	client  string
+}
+
+func (c *conn) actor() actor {
+	return actor{log: c.server.config.Audit, user: c.login.Name(), address: c.socket.RemoteAddr()}
+}
+
+// onBehalfOf takes the label that a forwarder has sent.
+func (a actor) onBehalfOf(label string) actor {
+	a.client, _, _ = strings.Cut(label, " ")
+	return a
+}
+
+func (a actor) record(e auditlog.Event) {
+	e.User, e.Address, e.Client = a.user, a.address.String(), a.client
+	a.log.Record(e)
+}
+
+func (a actor) refused(d *access.Denial, context string) {
+	a.record(auditlog.Event{Kind: auditlog.Refused, Command: d.Command, Reason: string(d.Reason), Context: context, Object: d.Object})
+}
+
+func (a actor) witnessScript(row *command.Row, denial *access.Denial) {
+	if denial != nil {
+		a.refused(denial, scriptContext)
+	} else {
+		a.record(auditlog.Event{Kind: auditlog.Flush, Command: row.Name, Context: scriptContext})
+	}
+}
+
+const scriptContext = "lua"
+
+// recordLogin notes an attempt, which has failed if the rights are those of Nobody.
+func (c *conn) recordLogin(login security.Login, rights security.Rights) {
+	who := c.actor()
+	who.user = c.server.config.Users().KnownName(login.Name(), auditlog.UnknownUser)
+	if rights.Role == security.Nobody {
+		who.record(auditlog.Event{Kind: auditlog.LoginFailed, Reason: "auth", Context: "toplevel", Object: "auth"})
+	} else if who.log.HasFile() {
+		who.record(auditlog.Event{Kind: auditlog.Login})
+	}
+}
+
+// recordFlush is for a batch that has an Admin command. The store has no others than flushes.
+func (c *conn) recordFlush(k *call) {
+	for _, row := range k.Rows() {
+		if row.Flags&command.Admin != 0 {
+			c.actor().onBehalfOf(k.relayedFor).record(auditlog.Event{Kind: auditlog.Flush, Command: row.Name, Database: int(k.Database())})
+			return
+		}
+	}
+}
+
+// recordTask notes an admin's command that runs off the loop. One that a duty shares records what it does by itself.
+func (c *conn) recordTask(cmd *row) {
+	if cmd.role != security.Admin || cmd.duty != security.NoDuty {
+		return
+	}
+	kind := auditlog.Admin
+	if strings.Contains(cmd.Name, "flush") {
+		kind = auditlog.Flush
+	}
+	c.actor().record(auditlog.Event{Kind: kind, Command: cmd.Name})
+}
+
+// requireAdmin is for a subcommand that changes what others may only look at.
+func (t task) requireAdmin(name string) error {
+	if t.rights.Role < security.Admin {
+		return t.deny(t.roleTooLow(name, security.Admin.String()))
+	}
+	t.actor.record(auditlog.Event{Kind: auditlog.Admin, Command: name})
+	return nil
+}
+
+func (t task) deny(denial *access.Denial) error {
+	t.actor.refused(denial, "toplevel")
+	return denial
+}
+
+// A VerbUse describes one `TAPPET verb argument`. The zero value is for an admin alone.
+type VerbUse struct {
+	Duty    security.Duty // If it is set, a user with that duty may send it too.
+	Routine bool          // See auditlog.Event.
+	Detail  string        // It is for the audit log, so it holds no data.
+}
+
+// authorizeVerb also records the verb.
+func (t task) authorizeVerb(verb string, argument []byte) error {
+	var use VerbUse
+	if t.config.UseOfVerb != nil && (t.rights.Role < security.Admin || t.actor.log.HasFile()) {
+		use = t.config.UseOfVerb(verb, argument)
+	}
+	name := "tappet|" + verb
+	if t.rights.Role < security.Admin && (use.Duty == security.NoDuty || !t.rights.HasDuty(use.Duty)) {
+		return t.deny(t.roleTooLow(name, cmp.Or(use.Duty.String(), security.Admin.String())))
+	}
+	t.actor.record(auditlog.Event{Kind: auditlog.Admin, Command: name, Object: use.Detail, Routine: use.Routine})
+	return nil
+}

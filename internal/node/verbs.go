@@ -1,0 +1,38 @@
+package node
+
+import (
+	"encoding/json"
+
+	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/ops/backup"
+)
+
+// detailBytesMax bounds what the audit log has of a verb's argument.
+const detailBytesMax = 256
+
+// useOfVerb is front.Config.UseOfVerb. A verb that is not named here is for admins alone, and each use gets a line without its argument.
+func useOfVerb(verb string, argument []byte) front.VerbUse {
+	if call := (cluster.Relay{}); verb == "relay" && json.Unmarshal(argument, &call) == nil && call.Verb != "relay" {
+		use := useOfVerb(call.Verb, call.Arg)
+		if use.Duty != security.Backup { // Only backups and restores are passed on.
+			use.Duty = security.NoDuty
+		}
+		return use
+	}
+	switch verb {
+	case "identify", "overview", "replicas", "scrub", "top":
+		return front.VerbUse{Duty: security.Monitor, Routine: true}
+	case "backup":
+		return front.VerbUse{Duty: security.Backup, Routine: true}
+	case "restore":
+		if backup.OnlyCounts(argument) {
+			return front.VerbUse{Duty: security.Backup, Routine: true, Detail: "count"}
+		}
+		return front.VerbUse{Routine: true}
+	case "config", "remove", "split", "upgrade", "vouch":
+		return front.VerbUse{Detail: string(argument[:min(len(argument), detailBytesMax)])}
+	}
+	return front.VerbUse{}
+}
