@@ -98,6 +98,22 @@ func shapesOf(name string, arity int, hidden ...string) (shapes [][]string) {
 	return shapes
 }
 
+// onEveryPath sends a command in a transaction, in a script, as a forwarder does, and by itself.
+func onEveryPath(words []string) [][]string {
+	b := command.New(strings.ToLower(words[0]), words[1:]...)
+	commands := [][]string{
+		{"MULTI"}, words, {"EXEC"},
+		slices.Concat([]string{"EVAL", "return redis.pcall(unpack(ARGV))", "1", "{t}a"}, words),
+		{"BATCH", "{t}a", fmt.Sprint(resp.AsTransaction), string(b.Encoded())},
+	}
+	if b.MayBlock() {
+		return commands
+	}
+	return append(commands, words)
+}
+
+func (r *row) isOfStore() bool { return r.Run != nil && r.local == nil && r.slow == nil }
+
 // The same commands go to a store that has other users' keys, and to one that lacks them. A user with limits must see no difference, and make none.
 func TestNoCommandReachesPastAUsersLimits(t *testing.T) {
 	const fillHidden = `
@@ -121,21 +137,18 @@ func TestNoCommandReachesPastAUsersLimits(t *testing.T) {
 	before := hiddenOf(full) + hiddenOf(empty)
 
 	inFull, inEmpty, refused := full.as("crm"), empty.as("crm"), 0
-	compare := func(commands ...[]string) {
-		got, want := inFull.askRaw(commands...), inEmpty.askRaw(commands...)
-		if got != want {
-			t.Fatalf("%q got %q beside the hidden keys, and %q without them", commands, got, want)
+	compare := func(shapes [][]string) {
+		for some := range slices.Chunk(shapes, 50) {
+			var commands [][]string
+			for _, words := range some {
+				commands = append(commands, onEveryPath(words)...)
+			}
+			got, want := inFull.askRaw(commands...), inEmpty.askRaw(commands...)
+			if got != want {
+				t.Fatalf("%q got\n%q beside the hidden keys, and\n%q without them", some, got, want)
+			}
+			refused += strings.Count(got, "No permissions to access")
 		}
-		refused += strings.Count(got, "No permissions to access")
-	}
-	onEveryPath := func(words []string) {
-		b := command.New(strings.ToLower(words[0]), words[1:]...)
-		if !b.MayBlock() {
-			compare(words)
-		}
-		compare([]string{"MULTI"}, words, []string{"EXEC"})
-		compare(slices.Concat([]string{"EVAL", "return redis.pcall(unpack(ARGV))", "1", "{t}a"}, words))
-		compare([]string{"BATCH", "{t}a", fmt.Sprint(resp.AsTransaction), string(b.Encoded())})
 	}
 	// Front's own commands may change the connection, and their replies vary.
 	alone := func(words []string) {
@@ -153,22 +166,19 @@ func TestNoCommandReachesPastAUsersLimits(t *testing.T) {
 	for _, cmd := range rows {
 		switch {
 		case cmd.subscribes != nil: // The rig has no forwarder. These name no key, and are tried on a cluster, in package e2e/access.
-		case cmd.Run == nil || cmd.local != nil || cmd.slow != nil:
+		case !cmd.isOfStore():
 			for _, words := range shapesOf(cmd.Name, cmd.Arity, "*", "0", "15891") { // That is the slot of {t}.
 				alone(words)
 			}
 		default:
-			for _, words := range shapesOf(cmd.Name, cmd.Arity, "{t}b", "{t}c") {
-				onEveryPath(words)
-			}
+			compare(shapesOf(cmd.Name, cmd.Arity, "{t}b", "{t}c"))
 		}
 	}
 	for _, family := range slices.Concat(slices.Collect(maps.Values(forms.OfValkey)), slices.Collect(maps.Values(forms.OfRedis))) {
-		for _, words := range forms.Draw(1, now, family) {
-			if cmd := rowOf([][]byte{[]byte(words[0])}); cmd != nil && cmd.Run != nil && cmd.local == nil && cmd.slow == nil {
-				onEveryPath(words)
-			}
-		}
+		compare(slices.DeleteFunc(forms.Draw(1, now, family), func(words []string) bool {
+			cmd := rowOf([][]byte{[]byte(words[0])})
+			return cmd == nil || !cmd.isOfStore()
+		}))
 	}
 	if after := hiddenOf(full) + hiddenOf(empty); after != before || refused < 10_000 {
 		t.Errorf("after %d refusals, the hidden keys are\n%s\nand were\n%s", refused, after, before)
