@@ -19,7 +19,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B971](bugs/971-half-a-journey.md) | A recovery can keep half of a write across groups | **Open** | To the survivors, it looks like a write that had no other part. |
 | [B1028](bugs/1028-a-write-outlived-its-client.md) | A node went on sending a write whose client had left | **Open** | Another address cannot tell the copy from a new write. |
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | **Open** | A fix closed sound subscribers, and was undone. |
-| [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | **Open** | After clocks have been ahead, no time is both right and later than all before it. |
+| [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | Fixed | `TIME` is refused until the clocks catch up, or an operator resets it. |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend | **Open** | No node can stop a client from reordering its own commands. |
 | [B1564](bugs/1564-a-difference-is-forgotten.md) | A difference between replicas is forgotten when all restart | **Open** | Verdicts are kept only in memory. |
 | [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused | **Open** | Replies to writes cannot be taken back. For the slow readers' own user, this is worse than in release 1.0. |

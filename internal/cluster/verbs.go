@@ -104,19 +104,20 @@ func (m *Member) Running(do Verb) Verb {
 func (m *Member) Verbs() map[string]Verb {
 	running := m.Running
 	return map[string]Verb{
-		"identify": func(context.Context, []byte) (any, error) { return m.identity(), nil },
-		"reserve":  WithArg(m.reserve),
-		"release":  WithArg(m.release),
-		"found":    WithArg(m.found),
-		"overview": running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
-		"replicas": running(m.replicas),
-		"remove":   running(WithArg(m.remove)),
-		"config":   running(WithArg(m.configure)),
-		"split":    running(WithArg(m.split)),
-		"upgrade":  running(WithArg(m.upgrade)),
-		"relay":    running(WithArg(m.relay)),
-		"ticket":   running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
-		"vouch":    running(WithArg(m.vouch)),
+		"identify":   func(context.Context, []byte) (any, error) { return m.identity(), nil },
+		"reserve":    WithArg(m.reserve),
+		"release":    WithArg(m.release),
+		"found":      WithArg(m.found),
+		"overview":   running(func(context.Context, []byte) (any, error) { return m.Overview(), nil }),
+		"replicas":   running(m.replicas),
+		"remove":     running(WithArg(m.remove)),
+		"config":     running(WithArg(m.configure)),
+		"split":      running(WithArg(m.split)),
+		"upgrade":    running(WithArg(m.upgrade)),
+		"reset-time": running(WithArg(m.resetTime)),
+		"relay":      running(WithArg(m.relay)),
+		"ticket":     running(func(context.Context, []byte) (any, error) { return m.ticket(m.vouches.Load()), nil }),
+		"vouch":      running(WithArg(m.vouch)),
 	}
 }
 

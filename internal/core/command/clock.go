@@ -16,7 +16,10 @@ type clock struct {
 	agreed     int64 // See Clocks.
 	wallToLog  int64 // Log time less Unix time, in milliseconds.
 	disputed   bool  // See Runner.DisputeTime.
-	lackedTime bool  // The batch has needed the time while that was so.
+	lackedTime bool  // The batch has needed the time, and could not have it.
+	whyNoTime  Failure
+
+	lendersTold int64 // This is the latest TIME that the slots of the batch's borrowed keys keep.
 }
 
 // DisputeTime says whether the wall clock that the runner is given may be a wrong one. If so, it refuses the batches that go by it.
@@ -27,9 +30,14 @@ const errTimeDisputed Failure = "ERR this needs the time, but the clocks of the 
 
 // needTime is for a command that shows a Unix time, stores one or goes by one. A dispute undoes the whole request, as a limit does.
 func (c *Call) needTime() {
-	if c.lackedTime = c.disputed; c.lackedTime {
-		c.fail(c.PassedLimit())
+	if c.disputed {
+		c.lackTime(errTimeDisputed)
 	}
+}
+
+func (c *Call) lackTime(why Failure) {
+	c.lackedTime, c.whyNoTime = true, why
+	c.fail(c.PassedLimit())
 }
 
 // UnixMilli returns the time by the leader's wall clock.
@@ -43,6 +51,9 @@ func (c *clock) tick() { c.micros++ }
 // Two leaders know the middle clock only to within their round trips to it.
 const tickedMillisMax = 1000
 
+// isFarAhead reports whether a TIME is too far ahead of the wall clock to go on from.
+func (c *clock) isFarAhead(micros int64) bool { return micros/1000-c.wall > tickedMillisMax }
+
 // TellTimeAfter has TIME go on from the end of a Unix millisecond, unless that turns out to be far ahead.
 func (x *Runner) TellTimeAfter(wall int64) { x.call.micros = max(x.call.micros, 1000*(wall+1)) }
 
@@ -50,10 +61,10 @@ func (x *Runner) TellTimeAfter(wall int64) { x.call.micros = max(x.call.micros, 
 // The wall clock is cut to milliseconds, so steady clocks show a lead of log time over it that wavers within one.
 // The true lead is at most that, so rounding up never shortens a hold.
 func (c *clock) advance(logTime time.Duration, wall int64) {
-	c.logTime, c.wall = logTime, max(wall, 0)
-	if ahead := c.micros/1000 - c.wall; ahead < 0 {
+	c.logTime, c.wall, c.lendersTold = logTime, max(wall, 0), 0
+	if c.micros/1000 < c.wall {
 		c.micros = 1000 * c.wall
-	} else if ahead > tickedMillisMax {
+	} else if c.isFarAhead(c.micros) {
 		c.micros, c.unfollowed = 1000*c.wall, max(c.unfollowed, c.micros)
 	}
 	least, most := logTime.Milliseconds()-c.wall, kv.MillisUp(logTime)+1-c.wall

@@ -156,7 +156,7 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 
 // A showing begins the body of a Shown or a Granted. For each key there follow its mark, the number of its
 // feeds, and 0 if it is absent. Otherwise there follow its type + 1, its life, and its string or its counted elements.
-// The body ends with the Unix millisecond from which the lives count, and the lender's TIME in microseconds.
+// The body ends with the Unix millisecond from which the lives count, and the latest TIME that the keys' slots keep.
 // See Letter.NoteHeld for what may follow.
 type showing struct {
 	version uint64 // After a Peek, this stays the same for as long as none of the keys changes.
@@ -168,7 +168,6 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 	var s showing
 	for i, k := range keys {
 		tx := c.In(k.slot)
-		c.catchUp(timeTold(tx))
 		v, _, present := tx.Get(k.key)
 		feeds := tx.Declarations().Covering(k.key)
 		s.weight += lentItemBytes + len(k.key) + feeds*(feedEntryBytes+len(k.key)+len(v.Bytes()))
@@ -187,7 +186,7 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 			break
 		}
 	}
-	body = wire.AppendUints(body, uint64(kv.MillisUp(c.logTime)-c.wallToLog), uint64(c.micros))
+	body = wire.AppendUints(body, uint64(kv.MillisUp(c.logTime)-c.wallToLog), uint64(c.timeToldIn(keys)))
 	c.upkeep += s.weight / bytesPerStep
 	s.full = t.reserved > 0 && c.hasRoom != nil && !c.hasRoom(c.loans.reserved+t.reserved)
 	return append(wire.AppendUints(nil, s.version, wire.Bit(s.full), uint64(s.weight)), body...), s.weight <= lentBytesMax

@@ -50,7 +50,7 @@ type borrowedExpiry struct {
 func (c *Call) timeCopies(p *part, tx kv.Tx, rest *wire.Decoder) {
 	latest := kv.MillisUp(p.heardAt)
 	likely := max(int64(rest.Uint())+c.wallToLog, kv.MillisUp(p.askedAt))
-	if c.catchUp(int64(rest.Uint())); rest.More() {
+	if c.lendersTold = max(c.lendersTold, int64(rest.Uint())); rest.More() {
 		latest = kv.MillisUp(max(p.heardAt-time.Duration(rest.Uint()), p.askedAt))
 	}
 	likely = min(likely, latest)
@@ -66,15 +66,6 @@ func (c *Call) timeCopies(p *part, tx kv.Tx, rest *wire.Decoder) {
 func (l *Letter) NoteHeld(held time.Duration) {
 	if l.Kind == Granted {
 		l.Body = wire.AppendUints(l.Body, uint64(held))
-	}
-}
-
-// catchUp takes another group's TIME, so that scripts which use one key get ever later ones, wherever they run. A clock that is far ahead is not followed.
-func (c *clock) catchUp(micros int64) {
-	if micros/1000-c.wall <= tickedMillisMax {
-		c.micros = max(c.micros, micros)
-	} else {
-		c.unfollowed = max(c.unfollowed, micros)
 	}
 }
 

@@ -45,8 +45,7 @@ func takeBack(c *Call, _ [][]byte) error {
 			if e := decodeReturned(&d); e.Kind == nextCommand {
 				c.Savepoint()
 			} else if e.Kind == ranAt {
-				c.catchUp(int64(e.N))
-				c.told = true
+				c.keepTime(int64(e.N))
 			} else if e.Kind == ranAfter { // The loan was made no sooner than it was asked for.
 				ranBy = min(ranBy, letter.Stamp+time.Duration(e.N))
 			} else if e.Kind != alsoEnds && slices.Contains(ended, c.loans.byKey[string(e.Key)]) {

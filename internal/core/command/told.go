@@ -7,9 +7,21 @@ import (
 	"github.com/dchest/siphash"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // Each slot keeps the TIME that its last writer was told, if that asked. So the next gets a later one, even from another leader or another group.
+// If that time is far ahead of the clocks, no answer is both later and right, and TIME is refused until they catch up or an operator resets it.
+
+// ResetTime has the group's slots forget each TIME that is too far ahead to go on from. It replies with the number of those slots.
+const ResetTime = "group-reset-time"
+
+func init() {
+	register(Row{Name: ResetTime, Arity: 1, Flags: Write | Internal | WholeGroup | AnySlot | Dated, Run: resetTime})
+}
+
+const errTimeWentBack Failure = "ERR an earlier script or transaction on these keys' slots got a TIME that is over a second ahead of this group's clocks; " +
+	"set the clocks right, and then wait until that time or run 'tappet time reset'; nothing was done"
 
 // timeTold returns the TIME that a slot keeps, or 0.
 func timeTold(tx kv.Tx) int64 {
@@ -17,18 +29,30 @@ func timeTold(tx kv.Tx) int64 {
 	return int64(micros)
 }
 
-// tell returns the batch's TIME.
+// timeToldIn returns the latest TIME that the slots of a lender's keys keep.
+func (c *Call) timeToldIn(keys []lentKey) (micros int64) {
+	for _, k := range keys {
+		micros = max(micros, timeTold(c.In(k.slot)))
+	}
+	return micros
+}
+
+// tell returns the batch's TIME. If there is none to give, it fails the whole request.
 func (c *Call) tell() (micros int64) {
 	if !c.told && (c.state != nil || c.draft != nil) {
-		c.catchUp(timeTold(c.Tx) + 1)
+		latest := max(c.lendersTold, timeTold(c.Tx))
 		if b := c.Batch.Borrowing; b != nil {
 			for _, k := range b.keys {
-				if k.part == nil { // A lender has sent the time of its own slots.
-					c.catchUp(timeTold(c.In(k.slot)) + 1)
+				if k.part == nil {
+					latest = max(latest, timeTold(c.In(k.slot)))
 				}
 			}
 		}
-		if c.mayRepeatTime() {
+		if c.isFarAhead(latest + 1) {
+			c.lackTime(errTimeWentBack)
+			return 0
+		}
+		if c.micros = max(c.micros, latest+1); c.mayRepeatTime() {
 			c.sidestep()
 		}
 	}
@@ -50,9 +74,13 @@ func (c *Call) sidestep() {
 
 // keepTimeTold is for a batch that has run.
 func (c *Call) keepTimeTold() {
-	if !c.told || c.draft == nil {
-		return
+	if c.told && c.draft != nil {
+		c.keepTime(c.micros)
 	}
+}
+
+// keepTime has each slot that the batch has changed keep a TIME, unless it has a later one.
+func (c *Call) keepTime(micros int64) {
 	var slots []uint16
 	for change := range c.draft.Changed() {
 		if i, found := slices.BinarySearch(slots, change.Slot); !found && change.Slot != kv.Borrowed {
@@ -60,6 +88,21 @@ func (c *Call) keepTimeTold() {
 		}
 	}
 	for _, slot := range slots {
-		c.In(slot).SetAttribute(kv.TimeTold, binary.AppendUvarint(nil, uint64(c.micros)))
+		if tx := c.In(slot); micros > timeTold(tx) {
+			tx.SetAttribute(kv.TimeTold, binary.AppendUvarint(nil, uint64(micros)))
+		}
 	}
+}
+
+func resetTime(c *Call, _ [][]byte) error {
+	var forgotten int64
+	for slot := range uint16(placement.Slots) {
+		if tx := c.In(slot); c.isFarAhead(timeTold(tx)+1) && tx.Serves() {
+			c.unfollowed = max(c.unfollowed, timeTold(tx))
+			tx.SetAttribute(kv.TimeTold, nil)
+			forgotten++
+		}
+	}
+	c.Reply.Int(forgotten)
+	return nil
 }

@@ -104,7 +104,7 @@ func (c *Call) PassedLimit() error {
 	case c.halt != OK:
 		c.passed = Failure(c.halt.String())
 	case c.lackedTime:
-		c.passed = errTimeDisputed
+		c.passed = c.whyNoTime
 	case c.overworked():
 		c.passed, c.ranOut = errTooMuchWork, true
 	case c.unbounded:

@@ -1,12 +1,14 @@
 package group
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/core/reply/replytest"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // addsTime is a script that makes its TIME a member of the set c.
@@ -72,24 +74,60 @@ func TestNoChangeOfLeadersRepeatsATimeForOneKey(t *testing.T) {
 	}
 }
 
-func TestScriptsThatWriteOneKeyGetDifferentTimesWhateverTheClocksSay(t *testing.T) {
-	w := newTrio(t)
-	for node := range w.B.walls {
-		w.B.walls[node] += 2000
-	}
-	for _, home := range []string{"b", "c"} {
-		b := batchOf("evalsha sha 2 " + home + " c")
-		_ = b.Attach(addsTime{})
-		for range 3 {
-			w.C.expect(w.sendBatch(b).Reply.First().Int == 1, "a TIME at home %s was given before", home)
+func (w *trio) addTimeAt(home string) reply.Item {
+	b := batchOf("evalsha sha 2 " + home + " c")
+	_ = b.Attach(addsTime{})
+	return w.sendBatch(b).Reply.First()
+}
+
+func refusesTime(item reply.Item) bool {
+	return strings.Contains(string(item.Bytes), "tappet time reset")
+}
+
+// B1362. One home's clocks are 2 s ahead of those of the lender and of a third group.
+func TestScriptsThatWriteOneKeyGetLaterTimesOrNoneAtAnyHome(t *testing.T) {
+	for _, behind := range []string{"c", "d"} {
+		w := newTrio(t)
+		shift := func(r *rig, millis int64) {
+			for node := range r.walls {
+				r.walls[node] += millis
+			}
 		}
-		w.pass(2 * time.Second)
+		shift(w.B, 2000)
+		w.C.expect(w.addTimeAt(behind).Int == 1 && w.addTimeAt("b").Int == 1 && w.addTimeAt("b").Int == 1, "a TIME was refused, or given before")
+		w.C.expect(refusesTime(w.addTimeAt(behind)), "home %s gave an earlier TIME", behind)
+		w.replied(w.sendBatch(batchOf("scard c")), "3")
+		shift(w.C, 1500)
+		shift(w.D, 1500)
+		w.pass(consensus.TickInterval)
+		w.C.expect(w.addTimeAt(behind).Int == 1, "home %s did not go on once its clocks were near enough", behind)
 	}
+}
+
+func TestALendersClockAloneRefusesNoTime(t *testing.T) {
+	w := newTrio(t)
+	for node := range w.C.walls {
+		w.C.walls[node] += 2000
+	}
+	for range 3 {
+		w.C.expect(w.addTimeAt("b").Int == 1, "a TIME was refused, or given before")
+	}
+}
+
+// resetTime sets all the clocks, and returns the number of slots that have been reset.
+func (r *rig) resetTime(ahead int64) int64 {
+	r.walls = [5]int64{0, rightWall + ahead, rightWall + ahead, rightWall + ahead}
+	r.now++ // The agreed time is worked out once a turn.
+	req := r.submit(command.New[string](command.ResetTime))
+	r.settle()
+	r.ended(Done, req)
+	return req.Reply.First().Int
 }
 
 func TestClocksThatAreSetBackRepeatNoTime(t *testing.T) {
 	r, given := newRig(t, false), map[int64]bool{}
 	for range 2 {
+		r.resetTime(0)
 		for ahead := int64(0); ahead < 5000; ahead += 50 {
 			for range 3 {
 				micros := r.micros(ahead, ahead, ahead)
@@ -101,9 +139,27 @@ func TestClocksThatAreSetBackRepeatNoTime(t *testing.T) {
 	}
 }
 
+// B1362.
 func TestScriptsThatWriteOneKeyGetLaterTimesWhateverTheClocksSay(t *testing.T) {
-	known.Bug(t, 1362, "it went back")
 	r := newRig(t, false)
-	first, second := r.micros(2000, 2000, 2000), r.micros(0, 0, 0)
+	refused := func() bool {
+		r.walls = [5]int64{0, rightWall, rightWall, rightWall}
+		r.now++
+		req := r.submit(batchOf("incr k; time"))
+		r.settle()
+		return refusesTime(req.Reply.First())
+	}
+	first := r.micros(2000, 2000, 2000)
+	r.expect(r.resetTime(2000) == 0, "a reset has forgotten a time that is right")
+	r.expect(refused(), "it went back")
+	r.elect()
+	r.acknowledge()
+	r.expect(refused(), "it went back under a new leader")
+	count := r.submit(batchOf("incr k"))
+	r.settle()
+	r.expect(count.Reply.First().Int == 2, "a refused request has written, or one that needs no time was refused")
+
+	second := r.micros(1000, 1000, 1000)
 	r.expect(second > first, "it went back by %d µs", first-second)
+	r.expect(refused() && r.resetTime(0) == 1 && r.micros(0, 0, 0)/1000 == rightWall, "a reset has not brought the right time back")
 }
