@@ -128,7 +128,7 @@ func (f *follower) round(ctx context.Context) (isDone bool, _ error) {
 	}
 	f.gone = nil
 	due := f.due(began)
-	if err := each(ctx, f.run, withoutErrors(due), func(w *worker, n name) error { return f.refresh(w.jobFor(n)) }); err != nil {
+	if err := each(ctx, f.run, f.workersMax(), withoutErrors(due), func(w *worker, n name) error { return f.refresh(w.jobFor(n)) }); err != nil {
 		return false, err
 	}
 	if err := f.removeGone(ctx); err != nil {
@@ -192,7 +192,7 @@ func (f *follower) listen(ctx context.Context, now time.Time) (counts unseen, er
 			}
 		}
 	}
-	if err = each(ctx, f.run, withoutErrors(clashes), func(_ *worker, n name) error { return f.checkClash(ctx, original(n)) }); err != nil {
+	if err = each(ctx, f.run, f.workersMax(), withoutErrors(clashes), func(_ *worker, n name) error { return f.checkClash(ctx, original(n)) }); err != nil {
 		f.gap = "the connection to the source was lost"
 	}
 	return counts, err
@@ -216,7 +216,7 @@ func (f *follower) checkClash(ctx context.Context, o original) error {
 // compareAll makes the target equal to what the source had at the given time, without help from the trackers.
 func (f *follower) compareAll(ctx context.Context, counts unseen, began time.Time) error {
 	if !f.hasCopied {
-		if err := f.pass(ctx, "copied", job.create, nil); err != nil {
+		if err := f.pass(ctx, creating); err != nil {
 			return err
 		}
 		f.hasCopied, f.gap, f.compared = true, "", counts
@@ -229,7 +229,7 @@ func (f *follower) compareAll(ctx context.Context, counts unseen, began time.Tim
 	f.hyperLogLogs.Store(0)
 	clear(f.refused)
 	clear(f.streams)
-	err := f.pass(ctx, "checked", f.check, f.refuse)
+	err := f.pass(ctx, checking(f.check, f.countEqual, f.refuse))
 	if err == nil {
 		err = f.sweep(ctx, func(j job) error {
 			f.mu.Lock()
@@ -256,7 +256,7 @@ func (f *follower) compareStreams(ctx context.Context, counts unseen) error {
 			names = append(names, n)
 		}
 	}
-	err := each(ctx, f.run, withoutErrors(names), func(w *worker, n name) error {
+	err := each(ctx, f.run, f.workersMax(), withoutErrors(names), func(w *worker, n name) error {
 		r := w.jobFor(n).original("stream")
 		err := r.readGroupState()
 		if _, refused := err.(refusal); err != nil && err != errChanged && !refused {

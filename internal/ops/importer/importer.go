@@ -122,7 +122,7 @@ func (c Copy) Run(ctx context.Context) (Result, error) {
 	r, err := c.begin(ctx)
 	defer r.close()
 	if err == nil && !c.DryRun {
-		if err = r.pass(ctx, "copied", job.create, nil); err == nil {
+		if err = r.pass(ctx, creating); err == nil {
 			err = r.awaitReplication(ctx)
 		}
 	}
@@ -132,7 +132,7 @@ func (c Copy) Run(ctx context.Context) (Result, error) {
 	r.source.first.slots = r.source.slots // The check finds any key that the first pass has missed.
 	changes, written := r.source.changes, r.written.Load()
 	if r.ledger.check++; err == nil {
-		err = r.pass(ctx, "checked", job.check, r.leaveOut)
+		err = r.pass(ctx, checking(job.check, job.countEqual, r.leaveOut))
 	}
 	if err == nil && !c.DryRun { // Otherwise the master's writes during the check could go unmentioned.
 		err = r.awaitReplication(ctx)

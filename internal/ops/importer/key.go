@@ -35,6 +35,7 @@ type worker struct {
 	ctx      context.Context
 	hasPlace bool
 	onLarge  func() error // This is takePlace.
+	bulk     bulk
 }
 
 // takePlace waits for one of the few places for jobs that hold much memory, or a connection. The job keeps it until it ends.
@@ -98,8 +99,7 @@ func (j job) copy(g guard) (r reading, written bool, err error) {
 		written, err = d.publish(&r, g)
 	}
 	if written {
-		j.ledger.note(j.name, r.summary)
-		j.written.Add(1)
+		j.noteWritten(r.summary)
 	} else if !g.replaces && (err == errPresent || err == nil && r.exists()) {
 		j.ledger.notePresent(j.name, r.summary)
 	}
@@ -107,6 +107,11 @@ func (j job) copy(g guard) (r reading, written bool, err error) {
 		err = nil
 	}
 	return r, written, err
+}
+
+func (j job) noteWritten(s summary) {
+	j.ledger.note(j.name, s)
+	j.written.Add(1)
 }
 
 // isWorthAnotherTry reports whether a copy has failed in a way that the next may not.
@@ -220,12 +225,15 @@ func (j job) settle(ifAbsent func() error) error {
 		return nil
 	}
 	if err == nil && original.exists() {
-		j.equal.Add(1)
-	}
-	if original.isHyperLogLog {
-		j.hyperLogLogs.Add(1)
+		j.countEqual(&original, summary{})
 	}
 	return err
+}
+
+func (j job) countEqual(original *reading, _ summary) {
+	if j.equal.Add(1); original.isHyperLogLog {
+		j.hyperLogLogs.Add(1)
+	}
 }
 
 // delete reports whether the watch let it.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -17,45 +18,133 @@ import (
 
 const progressEvery = 2 * time.Second
 
-// pass does something with each of the source's keys. It tells refuse, if that is set, of each that has no place in the target.
-func (r *run) pass(ctx context.Context, verb string, do func(job) error, refuse func(database int, key string, why refusal)) error {
+// A task is what a pass does with each of the source's keys.
+type task struct {
+	verb   string
+	inBulk func(*bulk, *room) error
+	alone  func(job) error
+	// refuse, if it is set, is told of each key that has no place in the target.
+	refuse func(database int, key string, why refusal)
+}
+
+var creating = task{verb: "copied", inBulk: (*bulk).create, alone: job.create}
+
+func checking(alone func(job) error, onEqual func(job, *reading, summary), refuse func(int, string, refusal)) task {
+	return task{"checked", func(b *bulk, room *room) error { return b.compare(room, onEqual) }, alone, refuse}
+}
+
+func (r *run) pass(ctx context.Context, t task) error {
 	var total int64
 	shards := slices.DeleteFunc(slices.Clone(r.source.shards), func(s shard) bool { return !r.wants(s.database) })
 	for _, s := range shards {
 		total += s.keys
 	}
-	defer r.report(ctx, verb, total)()
+	defer r.report(ctx, t.verb, total)()
 	for _, s := range shards {
 		from, keys, err := r.source.open(ctx, s)
 		if err != nil {
 			return err
 		}
-		usual := r.target.database(s.database)
-		err = each(ctx, r, keys, func(w *worker, key string) error {
+		names := r.placesOf(s.database, keys, t.refuse)
+		// A source with little memory to spare is asked about few keys at a time, and a rate is kept key by key.
+		if r.isImport() && r.limiter == nil && r.source.room.bytes == roomBytesMax {
+			names = r.inBulks(ctx, from, names, t)
+		}
+		err = each(ctx, r, r.workersMax(), names, func(w *worker, n name) error {
 			defer r.done.Add(1)
-			j := job{w, r.Moves.placeOf(s.database, key), from, usual}
-			if isDraft(key) && !r.isImport() { // An import has left it behind.
-				return nil
-			}
-			if why := r.clash(s.database, j.name); why != "" {
-				if refuse != nil {
-					refuse(s.database, key, why)
-				}
-				return nil
-			}
-			if j.database != s.database {
-				j.to = r.target.database(j.database)
-			}
-			if j.database == 0 && r.isImport() {
-				r.queues.look(s.database, key)
-			}
-			return do(j)
+			return t.alone(job{w, n, from, r.target.database(n.database)})
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// placesOf yields the names that a database's keys are to have in the target.
+func (r *run) placesOf(database int, keys iter.Seq2[string, error], refuse func(int, string, refusal)) iter.Seq2[name, error] {
+	return func(yield func(name, error) bool) {
+		isImport := r.isImport()
+		for key, err := range keys {
+			n := r.Moves.placeOf(database, key)
+			switch why := r.clash(database, n); {
+			case err != nil:
+			case !isImport && isDraft(key): // An import has left it behind.
+				continue
+			case why != "":
+				if r.done.Add(1); refuse != nil {
+					refuse(database, key, why)
+				}
+				continue
+			case isImport && n.database == 0:
+				r.queues.look(database, key)
+			}
+			if !yield(n, err) {
+				return
+			}
+		}
+	}
+}
+
+// inBulks does a task for the small keys, and yields the others.
+func (r *run) inBulks(ctx context.Context, from store, names iter.Seq2[name, error], t task) iter.Seq2[name, error] {
+	return func(yield func(name, error) bool) {
+		left, stopped := make(chan []name, bulkWorkers), new(atomic.Bool)
+		var failure error
+		go func() {
+			defer close(left)
+			failure = each(ctx, r, bulkWorkers, chunks(names, stopped), func(w *worker, chunk []name) error {
+				to, b := r.target.database(chunk[0].database), &w.bulk
+				b.ctx, b.from, b.to, b.keys = w.ctx, from.(bulkStore), to.(bulkStore), b.keys[:0]
+				for _, n := range chunk {
+					j := job{w, n, from, to}
+					b.keys = append(b.keys, smallKey{job: j, original: j.original(""), copied: j.copied("")})
+				}
+				err, rest := t.inBulk(b, r.source.room), chunk[:0]
+				for i := range b.keys {
+					if b.keys[i].isLeft {
+						rest = append(rest, b.keys[i].name)
+					}
+				}
+				if r.done.Add(int64(len(chunk) - len(rest))); err == nil && len(rest) > 0 {
+					left <- rest
+				}
+				return err
+			})
+		}()
+		for rest := range left {
+			for i := 0; i < len(rest) && !stopped.Load(); i++ {
+				stopped.Store(!yield(rest[i], nil))
+			}
+		}
+		if failure != nil && !stopped.Load() {
+			yield(name{}, failure)
+		}
+	}
+}
+
+// chunks gathers names by their database.
+func chunks(names iter.Seq2[name, error], stopped *atomic.Bool) iter.Seq2[[]name, error] {
+	return func(yield func([]name, error) bool) {
+		open := map[int][]name{}
+		for n, err := range names {
+			if err != nil || stopped.Load() {
+				yield(nil, cmp.Or(err, errClosed))
+				return
+			}
+			chunk := append(slices.Grow(open[n.database], bulkKeys-len(open[n.database])), n)
+			if open[n.database] = chunk; len(chunk) == bulkKeys {
+				if delete(open, n.database); !yield(chunk, nil) {
+					return
+				}
+			}
+		}
+		for _, chunk := range open {
+			if !yield(chunk, nil) {
+				return
+			}
+		}
+	}
 }
 
 // clash says why a key of the source cannot have its place, if that is so.
@@ -98,7 +187,7 @@ func (r *run) sweep(ctx context.Context, do func(job) error) error {
 				}
 			}
 		}
-		if err := each(ctx, r, unmet, func(w *worker, n name) error { return do(w.jobFor(n)) }); err != nil {
+		if err := each(ctx, r, r.workersMax(), unmet, func(w *worker, n name) error { return do(w.jobFor(n)) }); err != nil {
 			return err
 		}
 	}
@@ -135,18 +224,21 @@ func (r *run) report(ctx context.Context, verb string, total int64) (end func())
 	}
 }
 
+func (r *run) workersMax() int {
+	if r.target.room != nil {
+		return min(r.source.room.workers(), r.target.room.workers())
+	}
+	return r.source.room.workers()
+}
+
 // each shares items out among workers. After an error no job begins, but those under way go on, so that the ledger learns of all that they write.
-func each[T any](ctx context.Context, r *run, items iter.Seq2[T, error], do func(*worker, T) error) error {
+func each[T any](ctx context.Context, r *run, workersMax int, items iter.Seq2[T, error], do func(*worker, T) error) error {
 	var failure atomic.Pointer[error]
 	fail := func(err error) {
 		if err != nil {
 			first := err
 			failure.CompareAndSwap(nil, &first)
 		}
-	}
-	workersMax := r.source.room.workers()
-	if r.target.room != nil {
-		workersMax = min(workersMax, r.target.room.workers())
 	}
 	queue := make(chan T, 2*workersMax)
 	work := func() {

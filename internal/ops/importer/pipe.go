@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,7 +41,7 @@ type pipe struct {
 const bundlesMax = 3
 
 type bundle struct {
-	commands []byte
+	commands [][]byte
 	count    int
 	replies  []resp.Value
 	err      error
@@ -56,11 +57,27 @@ func newPipe(conn *resp.Conn, of *redis, addr string, at origin) *pipe {
 	return p
 }
 
-func (p *pipe) do(_ context.Context, _ string, commands ...words) ([]resp.Value, error) {
+func (p *pipe) do(ctx context.Context, _ string, commands ...words) ([]resp.Value, error) {
+	q := []question{{commands: commands}}
+	err := p.doAll(ctx, q)
+	return q[0].replies, err
+}
+
+func (p *pipe) doAll(_ context.Context, questions []question) error {
+	var text []byte
+	count := 0
+	for _, q := range questions {
+		for _, c := range q.commands {
+			text = resp.AppendCommand(text, c...)
+		}
+		if count += len(q.commands); count == len(q.commands) {
+			text = slices.Grow(text, (len(questions)-1)*len(text)*5/4) // The questions are mostly alike.
+		}
+	}
 	p.mu.Lock()
 	if p.err != nil {
 		defer p.mu.Unlock()
-		return nil, p.err
+		return p.err
 	}
 	b := p.gathering
 	if b == nil {
@@ -69,16 +86,17 @@ func (p *pipe) do(_ context.Context, _ string, commands ...words) ([]resp.Value,
 		p.hasWork <- struct{}{}
 	}
 	first := b.count
-	for _, c := range commands {
-		b.commands = resp.AppendCommand(b.commands, c...)
-	}
-	b.count += len(commands)
+	b.commands, b.count = append(b.commands, text), first+count
 	p.mu.Unlock()
 
 	if <-b.answered; b.err != nil {
-		return nil, b.err
+		return b.err
 	}
-	return b.replies[first : first+len(commands)], nil
+	for i := range questions {
+		questions[i].replies = b.replies[first:][:len(questions[i].commands)]
+		first += len(questions[i].commands)
+	}
+	return nil
 }
 
 func (p *pipe) send() error {
@@ -104,7 +122,7 @@ func (p *pipe) send() error {
 		if b == nil {
 			return nil
 		}
-		if _, err := p.conn.Write(append(b.commands, originCheck...)); err != nil {
+		if _, err := p.conn.Write(slices.Concat(append(b.commands, originCheck)...)); err != nil {
 			return p.of.lost(p.addr, err)
 		}
 	}

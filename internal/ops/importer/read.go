@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,12 +29,16 @@ var errChanged = errors.New("the key has changed")
 // ask returns the error that any of the commands has got.
 func ask(ctx context.Context, s store, key string, commands ...words) ([]resp.Value, error) {
 	replies, err := s.do(ctx, key, commands...)
-	for _, r := range replies {
-		if r.Kind == resp.Error {
-			return replies, errorOf(r.Text)
+	return replies, firstError(replies, err)
+}
+
+func firstError(replies []resp.Value, otherwise error) error {
+	for i := range replies {
+		if replies[i].Kind == resp.Error {
+			return errorOf(replies[i].Text)
 		}
 	}
-	return replies, err
+	return otherwise
 }
 
 func errorOf(text string) error {
@@ -129,9 +134,16 @@ type reading struct {
 
 const pageSizeMin, pageSizeMax, pageBytes = 8, 500, 128 << 10
 
-func (r *reading) read() (err error) {
+func (r *reading) checkName() error {
 	if len(r.key) > kv.KeyBytesMax {
 		return refusal("its name is longer than 4 KiB")
+	}
+	return nil
+}
+
+func (r *reading) read() (err error) {
+	if err := r.checkName(); err != nil {
+		return err
 	}
 	if r.kind == "" {
 		replies, err := ask(r.ctx, r.from, r.key, words{"TYPE", r.key})
@@ -151,12 +163,8 @@ func (r *reading) read() (err error) {
 	switch r.kind {
 	case "string":
 		err = r.readString()
-	case "hash":
-		err = r.readScanning("HSCAN", "HSET", 2)
-	case "set":
-		err = r.readScanning("SSCAN", "SADD", 1)
-	case "zset":
-		err = r.readScanning("ZSCAN", "ZADD", 2)
+	case "hash", "set", "zset":
+		err = r.readScanning()
 	case "list":
 		err = r.readList()
 	case "stream":
@@ -194,21 +202,28 @@ func (r *reading) page(commandFor func(size int) words) (resp.Value, error) {
 		r.pageSize = 1
 		return r.page(commandFor)
 	}
+	if err == nil {
+		err = r.noteExpiry(sent, replies[0].Int, replies[2].Int)
+	}
 	if err != nil {
 		return resp.Value{}, err
 	}
-	ttlBefore, page, ttl := min(replies[0].Int, 1<<62), replies[1], min(replies[2].Int, 1<<62)
-	switch {
+	r.pages++
+	r.pageSize = max(1, min(4*r.pageSize, r.elementsMax, r.pageSize*pageBytes/(1+bytesOf(replies[1]))))
+	return replies[1], nil
+}
+
+// noteExpiry takes what PTTL said before and after a page, which was asked for at the given time.
+func (r *reading) noteExpiry(sent, ttlBefore, ttl int64) error {
+	switch ttlBefore, ttl = min(ttlBefore, 1<<62), min(ttl, 1<<62); {
 	case ttlBefore == -1 && ttl == -1:
 		r.earliest, r.latest = 0, 0
 	case ttl < 0 || ttl > ttlBefore || ttlBefore-ttl > nowMillis()-sent+1:
-		return resp.Value{}, errChanged
+		return errChanged
 	default:
 		r.earliest, r.latest = sent+ttl, nowMillis()+ttl+1
 	}
-	r.pages++
-	r.pageSize = max(1, min(4*r.pageSize, r.elementsMax, r.pageSize*pageBytes/(1+bytesOf(page))))
-	return page, nil
+	return nil
 }
 
 func bytesOf(v resp.Value) int {
@@ -273,40 +288,63 @@ func (r *reading) readString() error {
 	if v.Kind == resp.Null {
 		return errChanged
 	}
-	r.isHyperLogLog = len(v.Text) >= 16 && strings.HasPrefix(v.Text, "HYLL") && v.Text[4] <= 1
-	return r.add("SET", v.Text)
+	return r.takeString(v.Text)
 }
 
-// readScanning is for the types whose elements have names. Each takes so many words.
-func (r *reading) readScanning(scan, add string, step int) error {
-	seen := map[uint64]bool{} // A scan may give an element twice.
+func (r *reading) takeString(text string) error {
+	r.isHyperLogLog = len(text) >= 16 && strings.HasPrefix(text, "HYLL") && text[4] <= 1
+	return r.add("SET", text)
+}
+
+// scannings has the commands of the types whose elements have names, and the words that an element takes.
+var scannings = map[string]struct {
+	scan, add string
+	step      int
+}{"hash": {"HSCAN", "HSET", 2}, "set": {"SSCAN", "SADD", 1}, "zset": {"ZSCAN", "ZADD", 2}}
+
+func (r *reading) readScanning() error {
+	seen := map[uint64]bool{} // Two pages may have the same element.
 	for cursor, more := "0", true; more; more = cursor != "0" {
-		v, err := r.page(func(size int) words { return words{scan, r.key, cursor, "COUNT", strconv.Itoa(size)} })
+		v, err := r.page(func(size int) words { return words{scannings[r.kind].scan, r.key, cursor, "COUNT", strconv.Itoa(size)} })
 		if err != nil {
 			return err
 		}
 		cursor = item(v, 0).Text
-		var names words
-		for found := texts(item(v, 1)); len(found) >= step; found = found[step:] {
-			element, hash := found[:step], maphash.String(seed, found[0])
-			if seen[hash] {
-				continue
-			}
-			seen[hash], names = true, append(names, found[0])
-			if add == "ZADD" {
-				element[0], element[1] = canonicalScore(element[1]), element[0]
-			}
-			if err := r.add(add, element...); err != nil {
-				return err
+		names, err := r.takeElements(item(v, 1), seen)
+		if command := r.askFieldExpiries(names); err == nil && command != nil {
+			var replies []resp.Value
+			if replies, err = ask(r.ctx, r.from, r.key, command); err == nil {
+				err = r.takeFieldExpiries(replies[0])
 			}
 		}
-		if add == "HSET" && r.features.fieldsExpire && len(names) > 0 {
-			if err := r.readFieldExpiries(names); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// takeElements returns the names of those that are new. If there is only one page, seen may be nil.
+func (r *reading) takeElements(page resp.Value, seen map[uint64]bool) (words, error) {
+	how := scannings[r.kind]
+	names := make(words, 0, len(page.Items)/how.step)
+	for found := texts(page); len(found) >= how.step; found = found[how.step:] {
+		element := found[:how.step]
+		if seen != nil {
+			hash := maphash.String(seed, found[0])
+			if seen[hash] {
+				continue
+			}
+			seen[hash] = true
+		}
+		if names = append(names, found[0]); r.kind == "zset" {
+			element[0], element[1] = canonicalScore(element[1]), element[0]
+		}
+		if err := r.add(how.add, element...); err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
 }
 
 func texts(v resp.Value) words {
@@ -329,14 +367,18 @@ func canonicalScore(text string) string {
 	return strings.ToLower(strconv.FormatFloat(score, 'g', -1, 64))
 }
 
-// readFieldExpiries refuses a hash if any of these fields expires, since its copy would keep that for ever.
-// Once Tappet has such fields, this is the place to note each expiry, and to emit HPEXPIRE.
-func (r *reading) readFieldExpiries(names words) error {
-	replies, err := ask(r.ctx, r.from, r.key, append(words{"HPTTL", r.key, "FIELDS", strconv.Itoa(len(names))}, names...))
-	if err != nil {
-		return err
+// askFieldExpiries returns nil if none of these elements can expire.
+func (r *reading) askFieldExpiries(names words) words {
+	if r.kind != "hash" || !r.features.fieldsExpire || len(names) == 0 {
+		return nil
 	}
-	for _, ttl := range replies[0].Items {
+	return slices.Concat(words{"HPTTL", r.key, "FIELDS", strconv.Itoa(len(names))}, names)
+}
+
+// takeFieldExpiries refuses a hash with a field that expires, since its copy would keep that for ever.
+// Once Tappet has such fields, this is the one place that must note each expiry, and emit HPEXPIRE.
+func (r *reading) takeFieldExpiries(ttls resp.Value) error {
+	for _, ttl := range ttls.Items {
 		if ttl.Int >= 0 && r.isCopy {
 			r.note("a field expires")
 		} else if ttl.Int >= 0 {
@@ -352,15 +394,23 @@ func (r *reading) readList() error {
 			end = at + size
 			return words{"LRANGE", r.key, strconv.Itoa(at), strconv.Itoa(end - 1)}
 		})
+		if err == nil {
+			err = r.takeItems(v, at)
+		}
 		if err != nil {
 			return err
 		}
-		for _, element := range v.Items {
-			r.note("item", strconv.Itoa(at), element.Text)
-			if err := r.emit("RPUSH", element.Text); err != nil {
-				return err
-			}
-			at++
+		at += len(v.Items)
+	}
+	return nil
+}
+
+// takeItems is for a page of a list, which begins at the given index.
+func (r *reading) takeItems(page resp.Value, at int) error {
+	for i, element := range page.Items {
+		r.note("item", strconv.Itoa(at+i), element.Text)
+		if err := r.emit("RPUSH", element.Text); err != nil {
+			return err
 		}
 	}
 	return nil

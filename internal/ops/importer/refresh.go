@@ -58,11 +58,8 @@ func (f *follower) check(j job) error {
 	if _, refused := err.(refusal); err != nil && !refused {
 		return err
 	}
-	if equal && original.isHyperLogLog {
-		f.hyperLogLogs.Add(1)
-	}
 	if equal && original.exists() {
-		f.adopt(j.name, &original, copied.summary)
+		f.countEqual(j, &original, copied.summary)
 	}
 	if isLarge := original.pages > largePages; isLarge || !equal || !original.exists() {
 		f.mu.Lock()
@@ -72,6 +69,12 @@ func (f *follower) check(j job) error {
 		}
 	}
 	return nil
+}
+
+func (f *follower) countEqual(j job, original *reading, copied summary) {
+	if f.adopt(j.name, original, copied); original.isHyperLogLog {
+		f.hyperLogLogs.Add(1)
+	}
 }
 
 // largePages keeps a small key from counting as large because its round was slow.
@@ -244,7 +247,7 @@ func (f *follower) removeGone(ctx context.Context) error {
 	if err := f.source.confirm(ctx); err != nil {
 		return err
 	}
-	return each(ctx, f.run, withoutErrors(gone), func(w *worker, n name) error {
+	return each(ctx, f.run, f.workersMax(), withoutErrors(gone), func(w *worker, n name) error {
 		e := f.ledger.get(n)
 		stays, err := w.jobFor(n).remove(f.Prune)
 		switch {

@@ -44,7 +44,7 @@ func (r *room) workers() int {
 	if r == nil {
 		return 2 * placesMax
 	}
-	return int(r.bytes >> 10)
+	return int(min(r.bytes>>10, 1024))
 }
 
 // elementsMax bounds the pages of a key of the given type and weight. The elements so far say nothing of how large the next are.
@@ -73,8 +73,11 @@ func (r *room) ask(ctx context.Context, weight int64, s store, key string, comma
 
 var lengthCommands = map[string]string{"string": "STRLEN", "hash": "HLEN", "set": "SCARD", "zset": "ZCARD", "list": "LLEN", "stream": "XLEN"}
 
-// unpacking is how many times larger a key's elements can be than its memory.
-func unpacking(kind string, elements int64) int64 {
+// unpacking is how many times larger a key's elements can be than its memory. That matters only if the server may run out.
+func (r *room) unpacking(kind string, elements int64) int64 {
+	if !r.isLimited {
+		return 1
+	}
 	switch kind {
 	case "list": // It may be compressed, and LZF can pack 264 bytes into three.
 		return 88
@@ -96,9 +99,7 @@ func (r *reading) weigh() (int64, error) {
 		if replies[0].Int > weighedElementsMax {
 			return unweighed, nil
 		}
-		if r.room.isLimited {
-			factor = unpacking(r.kind, replies[0].Int)
-		}
+		factor = r.room.unpacking(r.kind, replies[0].Int)
 		replies, err = ask(r.ctx, r.from, r.key, words{"MEMORY", "USAGE", r.key, "SAMPLES", "0"})
 	}
 	if _, refused := err.(refusal); refused { // Some hosted servers lack MEMORY.

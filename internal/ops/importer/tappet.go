@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -114,21 +116,37 @@ func (w tappetWatch) do(ctx context.Context, key string, commands ...words) ([]r
 	return w.tappetDatabase.do(ctx, key, slices.Insert(commands, 0, words{command.WatchSince, w.ticket, key})...)
 }
 
-// A request is what one call needs. It is used again, since making these would take most of an import's time.
+// A request is what one call needs.
 type request struct {
 	commands command.Batch
 	batch    resp.Batch
 	call     client.Call
 	text     []byte
 	args     [][]byte
-	done     chan struct{}
 }
 
-var requests = sync.Pool{New: func() any {
-	q := &request{done: make(chan struct{}, 1)}
-	q.call.Batch, q.call.Finished = &q.batch, func(*client.Call) { q.done <- struct{}{} }
-	return q
-}}
+// requests end together. They are used again, since making them would take much of an import's time.
+type requests struct {
+	all     []*request
+	pending atomic.Int64
+	done    chan struct{}
+}
+
+var spareRequests = sync.Pool{New: func() any { return &requests{done: make(chan struct{}, 1)} }}
+
+func (rs *requests) take(n int) []*request {
+	for len(rs.all) < n {
+		q := new(request)
+		q.call.Batch, q.call.Finished = &q.batch, func(*client.Call) {
+			if rs.pending.Add(-1) == 0 {
+				rs.done <- struct{}{}
+			}
+		}
+		rs.all = append(rs.all, q)
+	}
+	rs.pending.Store(int64(n))
+	return rs.all[:n]
+}
 
 // encode returns the commands' share of the window.
 func (q *request) encode(slot uint16, commands []words) (share int64) {
@@ -143,11 +161,15 @@ func (q *request) encode(slot uint16, commands []words) (share int64) {
 		q.commands.Add(command.Lookup(q.args[0]), q.args)
 		share += int64(len(q.text) + len(c)*wordBytes)
 	}
-	q.batch = resp.Batch{Slot: slot, Commands: q.commands.Encoded(), Writes: q.commands.Writes()}
+	q.batch = resp.Batch{Slot: slot, Commands: q.commands.Encoded(), Writes: q.commands.Writes(), Reply: q.batch.Reply}
+	q.batch.Reply.Reset()
 	if q.commands.Transaction {
 		q.batch.Mode = resp.AsTransaction
 	}
-	return min(share, windowBytes)
+	if !q.batch.Writes {
+		return 0
+	}
+	return share
 }
 
 // errUncertain is for a write that may have been applied. The key's copy must then begin again.
@@ -155,26 +177,63 @@ var errUncertain = errors.New("the target did not say whether it took a write")
 
 // do runs the commands at one instant. It returns no replies if they were watched and did not run.
 func (d *tappetDatabase) do(ctx context.Context, key string, commands ...words) ([]resp.Value, error) {
+	q := []question{{key: key, commands: commands}}
+	err := d.doAll(ctx, q)
+	return q[0].replies, cmp.Or(err, q[0].err)
+}
+
+func (d *tappetDatabase) doAll(ctx context.Context, questions []question) error {
 	if d.number >= placement.Databases {
-		return nil, refusal("Tappet's databases end at 15; --into can put it in one of those")
+		for i := range questions {
+			questions[i].err = refusal("Tappet's databases end at 15; --into can put it in one of those")
+		}
+		return nil
 	}
-	q := requests.Get().(*request)
-	if share := q.encode(placement.Database(d.number).Slot([]byte(key)), commands); q.batch.Writes {
+	rs := spareRequests.Get().(*requests)
+	all := rs.take(len(questions))
+	var share int64
+	for i, q := range questions {
+		share += all[i].encode(placement.Database(d.number).Slot([]byte(q.key)), q.commands)
+	}
+	if share = min(share, windowBytes); share > 0 {
 		if err := d.window.Acquire(ctx, share); err != nil {
-			return nil, err
+			return err
 		}
 		defer d.window.Release(share)
 	}
-	if err := d.call(ctx, q); err != nil {
-		return nil, err
+	d.start(all)
+	select {
+	case <-rs.done:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for i, q := range all {
+		questions[i].replies, questions[i].err = q.answer(d.role)
+	}
+	spareRequests.Put(rs)
+	return nil
+}
+
+func (t *tappet) start(all []*request) {
+	deadline := time.Now().Add(callPatience)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.waiting) == 0 {
+		t.hasWork <- struct{}{}
+	}
+	for _, q := range all {
+		q.call.Deadline, t.waiting = deadline, append(t.waiting, &q.call)
+	}
+}
+
+// answer is for a request that has ended.
+func (q *request) answer(who role) ([]resp.Value, error) {
+	if q.call.Outcome != client.Done {
+		return nil, failureOf(&q.call, who)
 	}
 	items := q.batch.Reply.Cursor()
-	v := readValue(&items)
-	if q.commands.Bytes() < smallBytes {
-		requests.Put(q)
-	}
-	switch {
-	case len(commands) == 1:
+	switch v := readValue(&items); {
+	case !q.commands.Transaction:
 		return []resp.Value{v}, nil
 	case v.Kind == resp.Error:
 		return nil, refusal(v.Text)
@@ -183,22 +242,7 @@ func (d *tappetDatabase) do(ctx context.Context, key string, commands ...words) 
 	}
 }
 
-func (t *tappet) call(ctx context.Context, q *request) error {
-	call := &q.call
-	call.Deadline = time.Now().Add(callPatience)
-	t.mu.Lock()
-	if t.waiting = append(t.waiting, call); len(t.waiting) == 1 {
-		t.hasWork <- struct{}{}
-	}
-	t.mu.Unlock()
-	select {
-	case <-q.done:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	if call.Outcome == client.Done {
-		return nil
-	}
+func failureOf(call *client.Call, who role) error {
 	said, _ := errors.AsType[resp.ServerError](call.Err)
 	switch {
 	case call.Outcome == client.Unknown:
@@ -206,7 +250,7 @@ func (t *tappet) call(ctx context.Context, q *request) error {
 	case strings.HasPrefix(string(said), "ERR") && !strings.Contains(string(said), "token"), errors.Is(call.Err, client.ErrTooLarge):
 		return refusal(call.Err.Error())
 	}
-	return fmt.Errorf("%s: %w", t.role, call.Err)
+	return fmt.Errorf("%s: %w", who, call.Err)
 }
 
 // readValue gives a reply the form that it has in RESP2, which is how a Redis's come.

@@ -125,6 +125,13 @@ func (d *draft) publish(r *reading, g guard) (bool, error) {
 			return false, err
 		}
 	}
+	replies, ran, err := g.do(d.ctx, d.to, d.key, d.publication(r, g)...)
+	d.begun = d.begun && !ran
+	return ran && wasPublished(r.kind, replies), err
+}
+
+// publication returns the commands that give the key its value.
+func (d *draft) publication(r *reading, g guard) []words {
 	var life string
 	if r.latest != 0 {
 		life = strconv.FormatInt(max(1, r.latest-nowMillis()), 10)
@@ -137,8 +144,7 @@ func (d *draft) publish(r *reading, g guard) (bool, error) {
 		if !g.replaces {
 			set = append(set, "NX")
 		}
-		replies, ran, err := g.do(d.ctx, d.to, d.key, set)
-		return ran && replies[0].Kind != resp.Null, err
+		return []words{set}
 	}
 
 	if r.latest != 0 {
@@ -150,7 +156,13 @@ func (d *draft) publish(r *reading, g guard) (bool, error) {
 	if g.replaces {
 		rename = "RENAME"
 	}
-	replies, ran, err := g.do(d.ctx, d.to, d.key, append(d.piece, words{rename, d.name, d.key}, words{"DEL", d.name})...)
-	d.begun = d.begun && !ran
-	return ran && replies[len(replies)-1].Int == 0, err
+	return append(d.piece, words{rename, d.name, d.key}, words{"DEL", d.name})
+}
+
+// wasPublished reads the replies to a publication.
+func wasPublished(kind string, replies []resp.Value) bool {
+	if kind == "string" {
+		return replies[0].Kind != resp.Null
+	}
+	return replies[len(replies)-1].Int == 0
 }
