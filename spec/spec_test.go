@@ -46,6 +46,7 @@ const (
 	keeps      = "no needed replica deletes itself"
 	notNeeded  = "a node that may go is not needed"
 	moveEnds   = "every move can end"
+	rebuilds   = "a group whose move waits can be made whole"
 	oneVote    = "a node has one vote"
 	leaderSits = "a leader is a voter"
 	upToDate   = "a disk that has not gone back is not outdated"
@@ -170,6 +171,7 @@ var rules = []struct {
 	{size{"VouchEndsOlderCopies", recovery.forked(), aFork}, stays},
 	{size{"ReplacesOnSameNode", moves, ""}, oneVote},
 	{size{"YieldsLearnersSeat", moves, ""}, moveEnds},
+	{size{"RebuildsLeavingVoter", moves, ""}, rebuilds},
 	{size{"FollowsNewerTarget", moves, ""}, notNeeded},
 	{size{"RecordsNewerEpoch", moves, ""}, moveEnds},
 	{size{"EndsAtSameEpoch", moves, ""}, notNeeded},
