@@ -184,6 +184,9 @@ func New(c Config, now Time) *Engine {
 				first.Doubt(recovery.Suspect)
 			}
 			e.start(group.Load(first, kv.New()))
+		} else if e.byGroup[id] == nil && !g.Has(c.Self) && slices.Contains(g.Former, c.Self) {
+			// The node may have lost a replica that the group needs until its move ends. If not, this one is soon dismissed.
+			e.start(group.Load(consensus.Empty(placement.GroupID(id), c.Self, e.Random()), kv.New()))
 		}
 	}
 	e.SetMap(c.Map)

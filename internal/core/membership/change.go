@@ -38,13 +38,19 @@ type Progress struct {
 
 // Admit returns the next step towards letting in a replica that has asked.
 func (c *Config) Admit(id ID, target Target) (change Change, ok bool) {
-	if c.Joint() || c.Has(id) || !target.Has(id.Node()) {
+	if c.Joint() || c.Has(id) || !c.welcomes(id, target) {
 		return Change{}, false
 	}
 	if earlier := on(id.Node(), c.Learners); earlier != 0 {
 		return Change{Step: RemoveLearner, Remove: earlier}, true
 	}
 	return Change{Step: AddLearner, Add: id}, true
+}
+
+// welcomes reports whether the ID may be a learner. That includes one on the node of a voter that is to leave,
+// because the move may wait for long, and the group needs that vote meanwhile.
+func (c *Config) welcomes(id ID, target Target) bool {
+	return target.Has(id.Node()) || on(id.Node(), c.Voters) != 0
 }
 
 // Next returns the leader's next step towards the target, if there is one to take now.
@@ -64,7 +70,7 @@ func (c *Config) Next(leader ID, target Target, zones placement.Zones, progress 
 	inPairs := growth >= 2 && len(c.Voters)%2 == 1
 	var ready []ID // have caught up, on nodes that have no voter
 	for _, learner := range c.Learners {
-		if !target.Has(learner.Node()) || progress(learner).Lost {
+		if !c.welcomes(learner, target) || progress(learner).Lost {
 			return Change{Step: RemoveLearner, Remove: learner}, true
 		}
 		if !progress(learner).CaughtUp {

@@ -4,11 +4,10 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
+// B1623.
 func TestAVoterThatLostItsStoreIsReplacedWhileItsMoveWaits(t *testing.T) {
-	known.Bug(t, 1623, "is not let in")
 	const newReplicaOnNode2 ID = 1<<16 | 2
 	c := Config{Voters: []ID{1, 2, 3}}
 	if _, ok := c.Admit(newReplicaOnNode2, Target{Nodes: []placement.NodeID{4, 5, 6}}); !ok {

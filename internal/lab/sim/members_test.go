@@ -319,6 +319,24 @@ func TestSickNodeDoesNotKeepOthersOut(t *testing.T) {
 	}
 }
 
+// B1623. The group has set out for three machines that are down.
+func TestAWipedVoterIsRebuiltWhileItsMoveWaits(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.set(c.n1, "before")
+		away := []*machine{c.spare(), c.spare(), c.spare()}
+		each((*machine).kill, away...)
+		c.move(away...)
+		c.wait(sec)
+		c.n3.wipe()
+		c.n3.start()
+		c.expect(c.within(10*sec, ms, func() bool { return c.n3.replica(0) != nil && c.status(c.n3).Voting }), "the group stays a replica short")
+		c.wait(sec)
+		c.n1.kill()
+		c.set(c.elected(c.n2, c.n3), "after")
+	})
+}
+
 // n1 starts with a long tail that is then overwritten.
 func TestLeaderWhoseLogWasCutStillChangesMembers(t *testing.T) {
 	t.Parallel()
