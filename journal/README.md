@@ -23,6 +23,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [review-of-threads.md](review-of-threads.md) | what a model's review of threads, locks and reused memory found |
 | [review-of-the-client-and-merges.md](review-of-the-client-and-merges.md) | what a model's review of the Go client, and of merges beside recovery, found |
 | [scrubbing.md](scrubbing.md) | rereading files, and comparing replicas |
+| [stored-findings.md](stored-findings.md) | remembering which replica is wrong, and how a healed one shows that it is not |
 | [repair.md](repair.md) | replacing dead nodes unaided, and copying only what was lost |
 | [copies.md](copies.md) | why a copied directory does not count, and which witnesses are trusted |
 | [one-or-three.md](one-or-three.md) | a cluster is one node for life, or at least three |

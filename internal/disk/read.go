@@ -70,14 +70,18 @@ func (d *Disk) findNote(id string, witnessDirs []string) (found wal.Mark, _ erro
 // StateAtEnd returns a replica's snapshot with all of its log applied, committed or not.
 func (s *Stopped) StateAtEnd(replica *consensus.Stored) (*kv.State, error) {
 	replica.CommitAll()
-	return s.CommittedState(replica)
+	loaded, err := s.Load(replica)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.State, nil
 }
 
-// CommittedState returns the replica's snapshot with the committed entries applied.
-func (s *Stopped) CommittedState(replica *consensus.Stored) (*kv.State, error) {
+// Load returns the replica as a start would find it, with the committed entries applied to its snapshot.
+func (s *Stopped) Load(replica *consensus.Stored) (*group.Stored, error) {
 	state, err := s.disk.loadSnapshot(replica)
 	if err != nil {
 		return nil, err
 	}
-	return group.Load(replica, state).State, nil
+	return group.Load(replica, state), nil
 }

@@ -1,13 +1,15 @@
-# B1564. A difference between replicas is forgotten when all restart
+# B1564. A difference between replicas was forgotten when all restarted
 
-**Open.** It is what remains of [B1322](1322-a-state-that-differs-comes-back.md), [B1562](1562-recover-took-a-restarted-replica-that-differs.md) and [B1563](1563-salvage-took-a-replica-that-differs.md). The model that fixed the last two found it.
+**Found by:** the model that fixed [B1562](1562-recover-took-a-restarted-replica-that-differs.md) and [B1563](1563-salvage-took-a-replica-that-differs.md). It is what remained of those, and of [B1322](1322-a-state-that-differs-comes-back.md).
 
-**How it shows.** A replica's state goes wrong in memory, a checkpoint saves it, and its node is not emptied as the alert asks. Every survivor then restarts.
-Until the next round of digests, that replica can be elected, or be the source of a recovery. Salvage can take it unless its state and two others can be compared at one position.
+**How it showed.** A replica's state went wrong in memory, a checkpoint saved it, and its node was not emptied as the alert asks. Every survivor then restarted.
+Until the next round of digests, that replica could be elected, or be the source of a recovery. Salvage could take it unless two others could be compared with it.
 
-**Cause.** Verdicts are kept only in memory.
+**Cause.** Verdicts were kept only in memory. And of two states that differed, `recover` and `salvage` took the one with the newer log, or the first.
 
-**What was tried.** Asking the other survivors, and comparing the states in salvage, fixed the other cases. Neither can fix this one: of two states that differ, nothing says which is right.
-A stored verdict would, but needs a new record in the log, and a rule for a replica that its restart heals ([B1620](1620-a-healed-replica-gets-no-vote.md)). That was not tried.
+**Fix.** From format level 12, the leader [logs its findings](../stored-findings.md), and snapshots keep them. `recover` and `salvage` read them, compare the states too, and refuse a tie.
 
-**Test:** `sim.TestADifferenceIsKnownAfterEverySurvivorHasRestarted` is marked.
+**Tests.** `sim.TestADifferenceIsKnownAfterEverySurvivorHasRestarted`, `TestADivergedReplicaIsNotElectedAfterAllHaveRestarted` † and `TestAFindingAtTheEndOfTheLogOutlastsARestart` †.
+On real processes, `rescue.TestSurvivorsThatDiffer` and `salvage.TestAStateThatDiffersIsNotSalvaged`.
+
+**Cost.** Restarting the voters no longer lets an odd replica lead, even if no other could. Salvage of one or two directories now loads each replica once more, and `recover` copies the state of each survivor whose log ends where the source's does. Neither was timed.

@@ -1,6 +1,6 @@
 # B1620: a replica that a restart had healed got no vote
 
-**Partly open.** A model found it on real processes, while it tried to break the fix of [B1322](1322-a-state-that-differs-comes-back.md).
+A model found it on real processes, while it tried to break the fix of [B1322](1322-a-state-that-differs-comes-back.md).
 
 **How it showed.** A bit flipped in a follower's memory, scrubbing named it, and it restarted from its sound files. Every signal was then green.
 Later the leader died while the third node lacked its last entry, and the two sound nodes never served.
@@ -13,7 +13,6 @@ Later the leader died while the third node lacked its last entry, and the two so
 
 **Cost.** While a replica differs, its group is hashed once more at first, after each restart of that replica, and after each change of leader.
 
-**Still open.** If the leader fails before that round has ended, and only the healed replica could be elected, the group waits until the leader returns or the other voters are restarted.
-So it does if a replica had to miss that round. `sim.TestAReplicaThatIsHealedWithNoLeaderIsElected` is marked.
-The voters cannot tell a healed replica from one whose checkpoint has saved the wrong state, so to vote for it after a wait could give wrong answers.
-A replica could repeat the last round while it replays its log, but every start would then hash its states. That was not tried.
+**Second fix.** If the leader failed before that round had ended, and only the healed replica could be elected, the group still waited.
+A replica whose log names it as odd now [repeats that round as it starts](../stored-findings.md#how-a-healed-replica-shows-it), and tells the voters if it passes. That needs format level 12.
+The test is `sim.TestAReplicaThatIsHealedWithNoLeaderIsElected` †. Such a start hashes the group once, before it serves.

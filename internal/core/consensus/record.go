@@ -74,9 +74,14 @@ func (s *Stored) SnapshotIndex() (index uint64, ok bool) {
 }
 
 // Committed yields the index and data of what was proposed and committed since the snapshot.
-func (s *Stored) Committed() iter.Seq2[uint64, []byte] {
+func (s *Stored) Committed() iter.Seq2[uint64, []byte] { return s.proposedUpTo(s.commit) }
+
+// Proposed is like Committed, but goes on to the end of the log.
+func (s *Stored) Proposed() iter.Seq2[uint64, []byte] { return s.proposedUpTo(s.log.last().Index) }
+
+func (s *Stored) proposedUpTo(index uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		for i, e := range s.log.entries[:s.commit-s.log.base.Index] {
+		for i, e := range s.log.entries[:index-s.log.base.Index] {
 			if e.kind == pb.EntryNormal && !yield(s.log.base.Index+1+uint64(i), e.data) {
 				return
 			}

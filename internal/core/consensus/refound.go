@@ -17,12 +17,22 @@ type Survivor struct {
 	End      Position          `json:"end"` // of its log
 	Config   membership.Config `json:"config"`
 	Standing recovery.Standing `json:"standing,omitempty"`
-	Odd      []membership.ID   `json:"odd,omitempty"` // see SetOdd
+	// These are the members that it knows to be odd, and those whose latest round it knows to have been a tie.
+	Odd      []membership.ID `json:"odd,omitempty"`
+	Disputed []membership.ID `json:"disputed,omitempty"`
 }
 
 // Survivor describes the replica.
 func (r *Replica) Survivor() Survivor {
-	return Survivor{r.id, r.term, r.log.last(), r.config, r.standing, slices.Clone(r.odd)}
+	s := Survivor{ID: r.id, Term: r.term, End: r.log.last(), Config: r.config, Standing: r.standing}
+	for _, f := range r.findings {
+		if f.Odd {
+			s.Odd = append(s.Odd, f.ID)
+		} else if f.Disputed() {
+			s.Disputed = append(s.Disputed, f.ID)
+		}
+	}
+	return s
 }
 
 // HasLog reports whether the replica has ever been given anything.

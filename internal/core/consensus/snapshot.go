@@ -119,7 +119,7 @@ func (r *Replica) sendPromisedSnapshot(m *pb.Message) {
 }
 
 func (r *Replica) canSendSnapshot(to membership.ID) bool {
-	return !r.isOdd(r.id) && r.host.CanSendSnapshot(r.group, to.Node(), r.config.Votes(to) && r.awaitsSnapshots())
+	return !r.odd && r.host.CanSendSnapshot(r.group, to.Node(), r.config.Votes(to) && r.awaitsSnapshots())
 }
 
 // DoubtsVoter reports whether the node has a voter that was last heard to be unsound. That lasts until it has caught up.
@@ -192,7 +192,9 @@ func (r *Replica) Install(m *Message) {
 		r.findRecorded()
 		r.learnCommit(m.Term, at.Index)
 		r.machine.Restore()
-		r.SetOdd(r.id, false)
+		if r.findings.Of(r.id).InDoubt() {
+			r.Note(SoundAfter(r.id, at.Index))
+		}
 		if r.provisional() && r.standing != recovery.Sound && !r.overlong {
 			r.snapshot, r.found = at, r.config
 		} else {

@@ -9,7 +9,7 @@ import (
 // message, as the network might, so none can break what Raft itself guarantees.
 
 func (r *Replica) onVoteRequest(m *Message) {
-	if r.isOdd(m.From) { // It has restarted, and forgotten that.
+	if r.asksWhileOdd(m) {
 		return
 	}
 	if m.Term > r.term {

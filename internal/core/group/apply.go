@@ -83,12 +83,13 @@ func (m machine) Impatient() bool { return m.decided.head != nil }
 func (m machine) Restore() {
 	m.State() // What is still being applied aside must be announced first.
 	m.state = m.incoming
+	m.noteLogged()
 	m.announceSkip()
 	m.giveUp(never)
 }
 
 func (m machine) Apply(entries consensus.Entries) {
-	if !m.replica.Leads() && !m.Impatient() && !m.anyAsksForDigest(entries) {
+	if !m.replica.Leads() && !m.Impatient() && !m.anyIsForScrubbing(entries) {
 		m.applyAside(entries)
 		return
 	}
@@ -98,6 +99,8 @@ func (m machine) Apply(entries consensus.Entries) {
 		m.apply(at.Term, entry)
 		if kv.AsksForDigest(entry) {
 			m.beginHashing(at, entry)
+		} else if _, ok := kv.FindingsIn(entry); ok {
+			m.noteLogged()
 		}
 	}
 	m.Measure()

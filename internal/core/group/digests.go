@@ -9,11 +9,10 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // Now and then the leader logs an entry that asks for a digest. Each replica freezes its state just after that entry,
-// has it hashed off the loop, and tells the others. It then judges itself, so a leader is judged like any other.
+// has it hashed off the loop, and tells the others. Each then judges them all, so a leader is judged like any other.
 // Digests are compared only at one position, and any replica may miss a round. No request waits for any of this.
 
 const (
@@ -24,26 +23,7 @@ const (
 	recordLifeMax = 2*kv.RetryWindowMillis*time.Millisecond + time.Second
 )
 
-// A Verdict says how a replica's state compared with the others', in the latest round that had a result.
-type Verdict string
-
-const (
-	Uncompared Verdict = ""
-	Agrees     Verdict = "agrees"   // A majority of the voters have the same state.
-	Odd        Verdict = "odd"      // A majority of the voters have another.
-	Disputed   Verdict = "disputed" // Some replica has another, and no majority is known to agree.
-)
-
-// Differs reports whether the replica's state may be the wrong one.
-func (v Verdict) Differs() bool { return v == Odd || v == Disputed }
-
-// A Comparison is a verdict, and the index at which it was reached.
-type Comparison struct {
-	Verdict Verdict `json:"verdict"`
-	Index   uint64  `json:"index"`
-}
-
-// A Hashing is a state that is being hashed.
+// A Hashing is a state that is being hashed. Its host must use xxHash, as kv.State.ComparedDigest does.
 type Hashing struct {
 	State io.WriterTo
 	loan  *kv.Loan
@@ -58,21 +38,26 @@ type digest struct {
 }
 
 type digests struct {
-	toHash     *Hashing // The host has yet to take it.
-	hashing    bool     // That one, or the last that the host took, has not ended.
-	own        digest   // The latest.
-	heard      []digest // The oldest is first.
-	comparison Comparison
+	toHash   *Hashing // The host has yet to take it.
+	hashing  bool     // That one, or the last that the host took, has not ended.
+	own      digest   // The latest.
+	hashedAt int      // The tick at which that was made.
+	heard    []digest // The oldest is first.
+	reported uint64   // The latest round for which this process has logged an error.
 }
 
-// TickDigests has a leader ask for a digest once in each period, and when an odd replica has restarted, unless the period is 0.
+// TickDigests has a leader ask for a digest once in each period, unless that is 0, and when an odd replica has restarted.
 // If it returns a state, the host must end that Hashing.
 func (g *Group) TickDigests(period time.Duration) (toHash *Hashing) {
-	if period > 0 && g.replica.Serving() && !g.slicing() && (g.replica.RechecksOdd() || g.round(g.logTime(), period) > g.round(g.reign.askedAt, period)) {
-		g.askForDigest()
+	if g.replica.Serving() && !g.slicing() {
+		g.logFindings()
+		if g.replica.RechecksOdd() || period > 0 && g.round(g.logTime(), period) > g.round(g.reign.askedAt, period) {
+			g.askForDigest()
+		}
 	}
 	if own := g.digests.own; own.at.Index != 0 && g.host.Ticks()%resendDigestTicks == 0 {
 		g.replica.SendDigest(own.at, own.sum)
+		g.judge(own.at, g.host.Ticks()-g.digests.hashedAt > resendDigestTicks)
 	}
 	toHash, g.digests.toHash = g.digests.toHash, nil
 	return toHash
@@ -92,12 +77,13 @@ func (g *Group) askForDigest() {
 	}
 }
 
-func (g *Group) anyAsksForDigest(entries consensus.Entries) bool {
+// anyIsForScrubbing reports whether an entry asks for a digest or has findings, for then they cannot be applied aside.
+func (g *Group) anyIsForScrubbing(entries consensus.Entries) bool {
 	for at, entry := range entries.All() {
 		if at.Index <= g.replayed {
 			return false
 		}
-		if kv.AsksForDigest(entry) {
+		if _, hasFindings := kv.FindingsIn(entry); hasFindings || kv.AsksForDigest(entry) {
 			return true
 		}
 	}
@@ -122,9 +108,10 @@ func (h *Hashing) Abandon() {
 func (h *Hashing) Finish(sum uint64) {
 	h.Abandon()
 	g := h.of
-	g.digests.own = digest{g.replica.ID(), h.at, sum}
+	g.judge(g.digests.own.at, true)
+	g.digests.own, g.digests.hashedAt = digest{g.replica.ID(), h.at, sum}, g.host.Ticks()
 	g.replica.SendDigest(h.at, sum)
-	g.judgeState()
+	g.judge(h.at, false)
 }
 
 // HearDigest takes in a message of that kind.
@@ -132,49 +119,6 @@ func (g *Group) HearDigest(m *consensus.Message) {
 	heard := &g.digests.heard
 	if d := (digest{m.From, consensus.Position{Term: m.LogTerm, Index: m.Index}, m.Hint}); !slices.Contains(*heard, d) {
 		*heard = append((*heard)[max(0, len(*heard)+1-digestsMax):], d)
-		g.judgeState()
+		g.judge(d.at, false)
 	}
-}
-
-func (g *Group) judgeState() {
-	d := &g.digests
-	verdict := verdictOn(d.own, d.heard, g.replica.Config())
-	if verdict == Uncompared {
-		return
-	}
-	now := Comparison{verdict, d.own.at.Index}
-	if verdict == Odd && now != d.comparison {
-		g.host.Logger().Error("this node's copy of a group differs from what most of its replicas hold: stop the node, and start it on an empty directory",
-			"group", g.replica.Group(), "index", now.Index)
-	}
-	d.comparison = now
-	all := append([]digest{d.own}, d.heard...)
-	for _, one := range all {
-		if one.at != d.own.at {
-			continue
-		}
-		if its := verdictOn(one, all, g.replica.Config()); its == Odd || its == Agrees {
-			g.replica.SetOdd(one.from, its == Odd)
-		}
-	}
-}
-
-func verdictOn(own digest, heard []digest, config *membership.Config) Verdict {
-	if own.at.Index == 0 {
-		return Uncompared
-	}
-	round := slices.DeleteFunc(append([]digest{own}, heard...), func(d digest) bool { return d.at != own.at || !config.Has(d.from) })
-	verdict := Uncompared
-	for _, d := range round {
-		ofMajority := config.Reached(func(id membership.ID) uint64 { return wire.Bit(slices.Contains(round, digest{id, d.at, d.sum})) }) != 0
-		switch {
-		case ofMajority && d.sum == own.sum:
-			return Agrees
-		case ofMajority:
-			return Odd
-		case d.sum != own.sum:
-			verdict = Disputed
-		}
-	}
-	return verdict
 }

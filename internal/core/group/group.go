@@ -93,6 +93,7 @@ type reign struct {
 	askedAt     time.Duration // for a digest, in log time
 	beganAt     time.Duration // in log time
 	late        lateSpell
+	findings    consensus.Findings // the last in the log
 
 	overlay *kv.Overlay
 	runner  command.Runner
@@ -121,6 +122,7 @@ func New(host Host, s *Stored, wanted placement.Group) *Group {
 	g := &Group{host: host, store: store{state: s.State, replayed: s.replayed}, letters: map[subject]*Request{}}
 	g.replica = consensus.New(host, machine{g}, s.Stored, wanted)
 	g.replica.Flush()
+	g.replica.Note(s.Findings...)
 	g.Measure()
 	g.announceSkip()
 	return g
@@ -320,6 +322,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o})
 	}
 	g.reign.mail = inheritMail(g.state)
+	g.reign.findings = consensus.DecodeFindings(g.state.Findings())
 	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
 	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
 }
@@ -418,7 +421,7 @@ type Counts struct {
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {
 	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens(), DisputesTime: g.reign != nil && g.TimeDisputed()}
-	s.Demand, s.Compared, s.KeysStuck = g.demand, g.digests.comparison, g.reign != nil && g.reign.stuck.found
+	s.Demand, s.Compared, s.KeysStuck = g.demand, g.comparison(), g.reign != nil && g.reign.stuck.found
 	if g.keepsWaiting() {
 		s.Margin.Commits, s.Margin.Spare = false, 0
 	}
@@ -429,16 +432,24 @@ func (g *Group) Status() Status {
 type Stored struct {
 	*consensus.Stored
 	State    *kv.State
+	Findings consensus.Findings
 	replayed uint64
 }
 
 // Load brings the state from the replica's snapshot up to its commit index. That
 // is most of the work of a start, and groups may do it side by side.
 func Load(replica *consensus.Stored, snapshot *kv.State) *Stored {
-	s := &Stored{Stored: replica, State: snapshot}
+	s := &Stored{Stored: replica, State: snapshot, Findings: storedFindings(replica, snapshot)}
+	own := s.Findings.Of(replica.ID())
 	var entries [][]byte
 	for index, entry := range replica.Committed() {
 		entries, s.replayed = append(entries, entry), index
+		if own.Odd && index == own.Round { // Its files may be sound, and no leader may be left to ask for another round (D4).
+			s.State.Apply(entries...)
+			if entries = nil; s.State.ComparedDigest(entry) == own.Sum {
+				s.Findings = s.Findings.With(consensus.SoundAfter(own.ID, index))
+			}
+		}
 	}
 	s.State.Apply(entries...)
 	return s

@@ -3,6 +3,8 @@ package kv
 import (
 	"io"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A leader asks for a digest by an entry whose first stamp has a key. Every replica hashes its state just after that entry.
@@ -26,13 +28,25 @@ func AsksForDigest(entry []byte) bool {
 
 // Compared returns the snapshot that must be the same on every replica, for the entry that has asked. It leaves out the times of spent tokens.
 // A snapshot from before release 1.0 has those in another form, so they may depend for good on when each replica took its last such one.
-func (f *Frozen) Compared(entry []byte) io.WriterTo { return f.Comparable(entry[2] == withRecords) }
+func (f *Frozen) Compared(entry []byte) io.WriterTo { return f.comparable(entry[2] == withRecords) }
 
-// Comparable is like Compared, with or without the retry records.
-func (f *Frozen) Comparable(records bool) io.WriterTo {
+// comparable is like Compared, with or without the retry records.
+func (f *Frozen) comparable(records bool) io.WriterTo {
 	rest := *f
 	if rest.ran = (tokenTimes{}); !records {
 		rest.retries = nil
 	}
 	return &rest
+}
+
+// ComparedDigest is what a host makes of Compared. It reads the whole state.
+func (s *State) ComparedDigest(entry []byte) uint64 { return digestOf(s.view(false).Compared(entry)) }
+
+// DigestOfData leaves out the retry records too, so it can be compared at any position, and not only where a leader has asked.
+func (s *State) DigestOfData() uint64 { return digestOf(s.view(false).comparable(false)) }
+
+func digestOf(snapshot io.WriterTo) uint64 {
+	hash := xxhash.New()
+	_, _ = snapshot.WriteTo(hash) // A hash never fails.
+	return hash.Sum64()
 }

@@ -53,7 +53,7 @@ const (
 
 	// These numbers are allotted to format.Third. A kind counts as unknown until the table below has a row for it.
 	Mark    // The log has reached the mark N.
-	Verdict // A comparison of the replicas has ended as Value says.
+	Verdict // The findings about replicas that differ become Value.
 
 	kindsEnd
 )
@@ -96,6 +96,7 @@ var kinds = [kindsEnd]struct {
 	Purge:         {true, noKeys, (*State).purge, (*Overlay).purge},
 	Enter:         {false, noKeys, (*State).enter, nil},
 	Announce:      {false, noKeys, (*State).announce, func(*Overlay, Effect, clock) {}},
+	Verdict:       {false, noKeys, (*State).verdict, nil},
 	Detach:        {false, noKeys, (*State).detach, func(*Overlay, Effect, clock) {}}, // It does no harm to see the value for longer.
 }
 

@@ -19,6 +19,8 @@ type Inventory struct {
 	Crossed bool `json:"crossed,omitempty"`
 	// Ledger has those of the items that were asked for which exist.
 	Ledger []LedgerItem `json:"ledger,omitempty"`
+	// Digest is the state's DigestOfData, or 0 if that was not taken.
+	Digest uint64 `json:"digest,omitempty"`
 }
 
 // A TenureRun is neighbouring slots that have the same tenure.

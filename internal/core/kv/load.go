@@ -24,8 +24,8 @@ func Load(r io.Reader) (*State, error) {
 	s := New()
 	in := snapshotReader{in: bufio.NewReader(r)}
 	in.version = in.number()
-	if in.version > snapshotVersion {
-		return nil, fmt.Errorf("snapshot has format %d, and this program reads formats up to %d", in.version, snapshotVersion)
+	if in.version > snapshotVersionWithNotes {
+		return nil, fmt.Errorf("snapshot has format %d, and this program reads formats up to %d", in.version, snapshotVersionWithNotes)
 	}
 	in.require(in.version > 0)
 	in.header(s)
@@ -33,6 +33,7 @@ func Load(r io.Reader) (*State, error) {
 		in.keys(s, func(r record) { s.openSlot(placement.Slot(r.key)).put(r.key, r.value, r.expiry) })
 	} else {
 		in.ledger(&s.ledger)
+		in.notes(&s.notes)
 		in.slots(s)
 	}
 	in.retries(s)

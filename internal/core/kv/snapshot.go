@@ -7,15 +7,15 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// snapshotVersion is the format that this program writes. Numbers are varints, and bytes follow their length:
+// This program writes version 7 of the format for a state that has notes, and otherwise version 6, which has no place for them.
+// Numbers are varints, and bytes follow their length:
 //
-//	snapshot   = version, log time, restoration, open spans, closed spans, ledger, slot..., 0, record..., 0
+//	snapshot   = version, log time, restoration, open spans, closed spans, ledger, notes, slot..., 0, record..., 0
 //	ledger     = the time of the last crossing, count, (name, value)...
+//	notes      = (tag + 1, bytes)..., 0
 //	slot       = its number + 1, seed, (attribute + 1, bytes)..., 0, record..., 0
 //	record     = type + 1, expiry + 1 or 0 for never, key, (string | collection)
 //	string     = small bytes, the number of its large value or 0, that value's bytes if it is new
@@ -24,7 +24,7 @@ import (
 // The last records are the retry records. Large values are numbered from 1 as they first appear. A snapshot leaves out
 // what has expired and says nothing of pages or trees, so equal states have equal snapshots. An expiry is a log time
 // and not a length, so the format can also hold a key that has expired, for a feed that has yet to report it.
-const snapshotVersion = 6
+const snapshotVersion, snapshotVersionWithNotes = 6, 7
 
 // A Frozen is a state as it was at one instant. It is safe for concurrent use.
 type Frozen struct {
@@ -32,6 +32,7 @@ type Frozen struct {
 	restoration Restoration
 	ran         tokenTimes
 	ledger      ledgerItems
+	notes       notes
 	slots       []frozenSlot
 	retries     retryView
 }
@@ -50,7 +51,7 @@ func (s *State) Freeze() *Frozen {
 
 // view returns the state's contents. Unless they are frozen, they are valid only until it changes.
 func (s *State) view(frozen bool) *Frozen {
-	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), ledger: s.ledger.clone(), retries: s.retries.view()}
+	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), ledger: s.ledger.clone(), notes: s.notes, retries: s.retries.view()}
 	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len()+s.keys.keeping.Len())
 	for number, slot := range s.slots.from(0) {
 		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view(frozen)})
@@ -60,18 +61,15 @@ func (s *State) view(frozen bool) *Frozen {
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
-func (s *State) Digest() uint64 {
-	hash := xxhash.New()
-	_, _ = s.view(false).WriteTo(hash) // A hash never fails.
-	return hash.Sum64()
-}
+func (s *State) Digest() uint64 { return digestOf(s.view(false)) }
 
 // WriteTo writes a snapshot, with no checksum.
 func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 	w := snapshotWriter{out: out, clock: f.clock, larges: map[*Large]uint64{}}
-	w.numbers(snapshotVersion, uint64(f.now))
+	w.numbers(f.notes.snapshotVersion(), uint64(f.now))
 	w.buffer = f.ran.closed.append(f.ran.open.append(f.restoration.append(w.buffer)))
 	w.ledger(&f.ledger)
+	w.notes(&f.notes)
 	for i := range f.slots {
 		w.slot(&f.slots[i])
 	}

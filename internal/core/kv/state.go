@@ -29,6 +29,7 @@ type State struct {
 
 	notices     notices
 	ledger      ledgerItems
+	notes       notes
 	restoration Restoration
 	handoffs    *handoffs // It is kept until an attribute changes.
 	epoch       uint64    // The number of times that the state has been frozen.

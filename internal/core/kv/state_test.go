@@ -215,7 +215,7 @@ func TestLoadRefusesAnythingButAWholeSnapshot(t *testing.T) {
 	bad := []io.Reader{
 		io.MultiReader(bytes.NewReader(whole), strings.NewReader("x")),
 		io.MultiReader(bytes.NewReader(whole), iotest.ErrReader(errors.New("bad checksum"))),
-		io.MultiReader(bytes.NewReader([]byte{snapshotVersion + 1}), bytes.NewReader(whole[1:])),
+		io.MultiReader(bytes.NewReader([]byte{snapshotVersionWithNotes + 1}), bytes.NewReader(whole[1:])),
 	}
 	for n := range whole {
 		bad = append(bad, bytes.NewReader(whole[:n]))

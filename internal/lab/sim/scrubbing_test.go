@@ -1,14 +1,16 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -26,7 +28,7 @@ func (c stage) compareEverySecond() { c.compareEvery(sec) }
 
 func (c stage) compareEvery(period time.Duration) {
 	next := c.plan.Next()
-	next.Settings = placement.Settings{ScrubEvery: period}
+	next.Settings, next.Level = placement.Settings{ScrubEvery: period}, cmp.Or(next.Level, format.Spoken.Newest)
 	c.publish(next)
 	each(func(m *machine) { m.tell(next) }, c.machines...)
 }
@@ -90,13 +92,18 @@ func TestADivergedLeaderGivesWay(t *testing.T) {
 // B1322. A checkpoint saves the wrong state, and leaves no round in the log for the restart to repeat.
 func TestADivergedReplicaIsNotElectedAfterItsRestart(t *testing.T) {
 	t.Parallel()
-	restartDiverged(t, 5*sec)
-	restartDiverged(t, 0) // No leader has had time to tell it again.
+	for level := format.Spoken.Oldest; level <= format.Spoken.Newest; level++ {
+		restartDiverged(t, level, 5*sec)
+		restartDiverged(t, level, 0) // No leader has had time to tell it again.
+	}
 }
 
 // withSavedDifference goes on from where n1 has been found to differ, and has saved that state.
-func withSavedDifference(t *testing.T, then func(stage)) {
+func withSavedDifference(t *testing.T, level format.Level, then func(stage)) {
 	scenario(t, with(five.seeded(1), func(s *settings) { s.logBytes = 1 << 10 }), func(c stage) {
+		next := c.plan.Next()
+		next.Level = level
+		c.publish(next)
 		c.set(c.n1, "a")
 		c.compareEverySecond()
 		c.n1.stray(kv.Put, "x")
@@ -107,15 +114,17 @@ func withSavedDifference(t *testing.T, then func(stage)) {
 			c.do(c.elected(c.n2, c.n3, c.n4, c.n5), counting)
 		}
 		c.wait(sec)
+		logged := len(c.n1.replica(0).State().Findings()) > 0
+		c.expect(logged == level.LogsVerdicts(), "at level %d, whether findings are logged is %v", level, logged)
 		then(c)
+		c.n1.stray(kv.Remove, "")
 	})
 }
 
-// A recovery would then found the group on n1's state.
+// B1564. A recovery would then found the group on n1's state.
 func TestADifferenceIsKnownAfterEverySurvivorHasRestarted(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1564, `no survivor knows`)
-	withSavedDifference(t, func(c stage) {
+	withSavedDifference(t, format.Spoken.Newest, func(c stage) {
 		c.n1.kill()
 		c.n2.kill()
 		c.n3.kill()
@@ -125,21 +134,98 @@ func TestADifferenceIsKnownAfterEverySurvivorHasRestarted(t *testing.T) {
 		c.n1.diverged = true
 		c.n2.start()
 		c.wait(10 * sec)
-		if !c.status(c.n1).Compared.Verdict.Differs() {
-			t.Fatal("no survivor knows that the states differ")
-		}
+		c.expect(c.status(c.n1).Compared.Verdict.Differs(), "no survivor knows that the states differ")
 	})
 }
 
-func restartDiverged(t *testing.T, leaderDiesAfter time.Duration) {
-	withSavedDifference(t, func(c stage) {
+// restartAll keeps the invariants from comparing the state of one that differs.
+func (c stage) restartAll(differs *machine) {
+	each((*machine).kill, c.machines...)
+	each((*machine).start, c.machines...)
+	differs.diverged = true
+}
+
+func (c stage) neverServes(m *machine) {
+	c.expect(!c.within(10*sec, ms, func() bool { return c.status(m).Serving }), "it serves a state that is known to be wrong")
+}
+
+// B1564. Every replica has the finding only in its snapshot. The map prefers n1.
+func TestADivergedReplicaIsNotElectedAfterAllHaveRestarted(t *testing.T) {
+	t.Parallel()
+	withSavedDifference(t, format.Spoken.Newest, func(c stage) {
+		logged := c.status(c.n2).Applied
+		for slices.ContainsFunc(c.machines, func(m *machine) bool { return c.status(m).Snapshot <= logged }) {
+			c.do(c.elected(c.n2, c.n3, c.n4, c.n5), counting)
+		}
+		c.wait(sec)
+		c.restartAll(c.n1)
+		c.neverServes(c.n1)
+		c.elected(c.n2, c.n3, c.n4, c.n5)
+	})
+}
+
+// The finding is the last entry, so no disk knows that it is committed. The start repeats its round, on a snapshot that is wrong.
+func TestAFindingAtTheEndOfTheLogOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 10 }), func(c stage) {
+		c.n1.stray(kv.Put, "x")
+		for c.status(c.n1).Snapshot == 1 {
+			c.do(c.n1, counting)
+		}
+		c.wait(2 * time.Minute) // No retry record is left to bring on further entries.
+		c.compareEverySecond()
+		c.await("the finding", func() bool { return c.status(c.n1).Compared.Verdict == group.Odd })
+		c.compareEvery(time.Hour)
+		c.wait(3 * sec)
+		c.restartAll(c.n1)
+		c.expect(c.status(c.n1).Compared.Verdict == group.Odd, "no survivor knows that the states differ")
+		c.neverServes(c.n1)
+		c.n1.stray(kv.Remove, "")
+	})
+}
+
+// A recovery must not choose between them.
+func TestATieOutlastsRestartsAndStopsNoElection(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.n3.kill()
+		c.n2.stray(kv.Put, "x")
+		c.compareEverySecond()
+		c.expectVerdicts(group.Disputed, group.Disputed)
+		c.compareEvery(time.Hour)
+		c.wait(sec)
+		each((*machine).kill, c.n1, c.n2)
+		each((*machine).start, c.n1, c.n2)
+		c.elected(c.n1, c.n2)
+		c.expectVerdicts(group.Disputed, group.Disputed)
+		c.compareEverySecond()
+		c.expectVerdicts(group.Agrees, group.Agrees)
+	})
+}
+
+// B1755. In most rounds, a sound replica hears the odd one's digest before a majority's.
+func TestNoSoundReplicaIsDoubtedInTheMiddleOfARound(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.compareEverySecond()
+		c.n2.stray(kv.Put, "x")
+		doubted := func() bool {
+			return c.status(c.n1).Compared.Verdict.Differs() || c.status(c.n3).Compared.Verdict.Differs()
+		}
+		c.expect(!c.within(30*sec, ms, doubted), "the verdicts are wrong: a sound replica is doubted")
+		c.expectVerdicts(group.Agrees, group.Odd, group.Agrees)
+		c.n2.stray(kv.Remove, "")
+	})
+}
+
+func restartDiverged(t *testing.T, level format.Level, leaderDiesAfter time.Duration) {
+	withSavedDifference(t, level, func(c stage) {
 		c.n1.kill()
 		c.n1.start()
 		c.n1.diverged = true
 		c.wait(leaderDiesAfter)
 		c.elected(c.n2, c.n3, c.n4, c.n5).kill()
 		c.elected(c.n2, c.n3, c.n4, c.n5)
-		c.n1.stray(kv.Remove, "")
 	})
 }
 
@@ -177,9 +263,9 @@ func TestAReplicaThatItsRestartHasHealedIsElected(t *testing.T) {
 	})
 }
 
+// B1620.
 func TestAReplicaThatIsHealedWithNoLeaderIsElected(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1620, "serves after 5 s")
 	scenario(t, three, func(c stage) {
 		c.markOdd()
 		c.leaveN2TheLongestLog()

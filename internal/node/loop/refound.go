@@ -49,6 +49,7 @@ func (l *Loop) refound(ctx context.Context, order consensus.Refounding, prepare 
 	if state == nil {
 		return err
 	}
+	state.ForgetFindings()
 	if err := prepare(state); err != nil {
 		return err
 	}
@@ -74,7 +75,9 @@ func (l *Loop) Inventory(ctx context.Context, id placement.GroupID, whole bool, 
 	if state == nil {
 		return kv.Inventory{}, cmp.Or(err, fmt.Errorf("the node no longer has a replica of group %d", id))
 	}
-	return state.Inventory(names...), nil
+	in := state.Inventory(names...)
+	in.Digest = state.DigestOfData()
+	return in, nil
 }
 
 // stateAtEnd returns a copy of a replica's state with all of its log applied, or nil if the node has no replica that is wanted.

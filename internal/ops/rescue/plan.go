@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -72,6 +71,9 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 	if err := p.checkSources(); err != nil {
 		return nil, err
 	}
+	if err := p.compareSources(ctx); err != nil {
+		return nil, err
+	}
 	if err := p.checkNoHiddenCopy(ctx); err != nil {
 		return nil, err
 	}
@@ -81,19 +83,6 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 		return nil, err
 	}
 	return p, p.checkElectable(next)
-}
-
-// checkSources keeps a state that a majority has contradicted from replacing another survivor's (F3).
-func (p *Plan) checkSources() error {
-	for _, g := range p.loss.Groups {
-		source := p.survey.source(g)
-		isSound := func(r group.Survivor) bool { return r.Replica.HasLog() && !p.survey.isOdd(g, r) }
-		if g != placement.Meta && p.survey.isOdd(g, source) && slices.ContainsFunc(p.survey.replicas[g], isSound) {
-			return fmt.Errorf("group %d would go on from the log of %s, whose data is known to differ from what most replicas held; "+
-				"stop that node, and keep its directory", g, p.survey.newest.Node(source.Replica.ID.Node()).Name)
-		}
-	}
-	return nil
 }
 
 // checkElectable makes sure that each group's new voters have a majority without those that doubt their disks. The source will not (F4).
@@ -342,6 +331,8 @@ func (p *Plan) Print(out io.Writer) {
 				g, list(kept), s.newest.Node(source.Replica.ID.Node()).Name, s.inventories[g].Keys, source.Replica.End.Index)
 			if s.isOdd(g, source) {
 				fmt.Fprintln(out, "That node's data is known to differ from what most replicas held. To go by a backup instead, stop it.")
+			} else if s.isDisputed(g, source) {
+				fmt.Fprintln(out, "That node's data differed from another replica's, and no majority said which was right. To go by a backup instead, stop it.")
 			}
 			if filled != nil {
 				fmt.Fprintf(out, "It gets slots %s from the backup, since no log has a later copy of them.\n", list(filled))

@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -352,6 +353,23 @@ func TestAnotherSurvivorRemembersThatTheSourceDiffers(t *testing.T) {
 	s.replicas[taker] = append(s.replicas[taker], sound)
 	if p := (&Plan{survey: s.survey, loss: placement.Loss{Groups: []placement.GroupID{taker}}}); p.checkSources() == nil {
 		t.Error("the wrong state would replace the sound one")
+	}
+}
+
+// B1564.
+func TestNoGroupIsFoundedOnOneSideOfATie(t *testing.T) {
+	s := newScene()
+	s.survives(taker, &kv.Tenure{})
+	rival := s.replicas[taker][0]
+	rival.Replica.ID, rival.Replica.Disputed = membership.Founder(2), []membership.ID{membership.Founder(1), membership.Founder(2)}
+	s.replicas[taker] = append(s.replicas[taker], rival)
+	p := &Plan{survey: s.survey, loss: placement.Loss{Groups: []placement.GroupID{taker}}}
+	if err := p.checkSources(); err == nil || !strings.Contains(err.Error(), "n1 and n2 hold different data") {
+		t.Errorf("with both sides up, the plan says %v", err)
+	}
+	s.replicas[taker] = s.replicas[taker][1:]
+	if err := p.checkSources(); err != nil {
+		t.Error("the side that the operator has chosen is refused:", err)
 	}
 }
 

@@ -158,12 +158,6 @@ func (s *survey) source(g placement.GroupID) (source group.Survivor) {
 	return source
 }
 
-// isOdd reports whether any survivor knows the replica's state to differ from a majority's. The replica itself forgets that when it restarts.
-func (s *survey) isOdd(g placement.GroupID, r group.Survivor) bool {
-	names := func(other group.Survivor) bool { return slices.Contains(other.Replica.Odd, r.Replica.ID) }
-	return r.Compared.Verdict == group.Odd || slices.ContainsFunc(s.replicas[g], names)
-}
-
 // takeInventories asks each group's newest log which slots it has. Of a group that commits, only what is committed counts.
 func (s *survey) takeInventories(ctx context.Context, a admin.Admin) error {
 	s.inventories = make([]*kv.Inventory, len(s.newest.Groups))

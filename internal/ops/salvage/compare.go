@@ -5,9 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -15,89 +13,117 @@ import (
 	"github.com/harrowgate/tappet/internal/disk"
 )
 
-// A state that went wrong in memory is saved with good checksums, and what scrubbing found is on no disk. So salvage compares the replicas itself.
+// A state that went wrong in memory is saved with good checksums. So salvage reads what scrubbing has found,
+// and also compares the replicas itself, in case no round came in time (S1).
 
-// comparedMin is the fewest replicas among which one can be outvoted.
-const comparedMin = 3
+// outvotingMin is the fewest replicas among which one can be outvoted.
+const outvotingMin = 3
 
-// digests are the hashes of the replicas' states, each at its group's common position.
-type digests map[*replica]uint64
-
-// compareAll treats a snapshot as damaged if most replicas contradict it.
+// compareAll treats a snapshot as damaged if its state is the wrong one. It fails if it cannot tell which is.
 func (s *survey) compareAll(ctx context.Context) error {
-	if len(s.dirs) < comparedMin {
-		return nil
-	}
-	sums := digests{}
 	for _, dir := range s.dirs {
-		if err := s.hash(ctx, dir, sums); err != nil {
+		if err := s.examine(ctx, dir); err != nil {
 			return err
 		}
 	}
 	for _, g := range s.groups {
-		for _, r := range g.outvoted(sums) {
-			s.Progress(fmt.Sprintf("%s holds other data than most replicas of group %d, so that copy is not used", r.dir.path, g.id))
-			r.unreadable = true
+		if !s.mayHaveSlots(g) {
+			continue
+		}
+		if err := g.compare(); err != nil {
+			return err
+		}
+		for _, r := range g.replicas {
+			if r.unreadable {
+				s.Progress(fmt.Sprintf("%s holds other data than most replicas of group %d, so that copy is not used", r.dir.path, g.id))
+			}
 		}
 	}
 	return nil
 }
 
-// hash adds the directory's replicas to sums. It passes over a snapshot that cannot be read, which matters only if that is to be saved.
-func (s *survey) hash(ctx context.Context, dir *directory, sums digests) error {
+// examine takes the digests and the findings of the directory's replicas. It passes over a snapshot that cannot be read, which matters only if that is to be saved.
+func (s *survey) examine(ctx context.Context, dir *directory) error {
 	stopped, err := disk.Read(storeOf(dir.path), s.WitnessDirs)
 	if err != nil {
 		return err
 	}
-	var mu sync.Mutex
-	var hashers errgroup.Group
-	hashers.SetLimit(loadedAtOnce)
+	var loaders errgroup.Group
+	loaders.SetLimit(loadedAtOnce)
 	for _, stored := range stopped.Replicas {
 		if stored.Group == placement.Meta || ctx.Err() != nil {
 			continue
 		}
 		g := s.group(stored.Group)
 		i := slices.IndexFunc(g.replicas, func(r *replica) bool { return r.dir == dir })
-		if at, ok := g.commonPosition(); i < 0 || !ok || !stored.CommitTo(at) {
+		if i < 0 || g.replicas[i].End.Index == 0 {
 			continue
 		}
-		hashers.Go(func() error {
-			state, err := stopped.CommittedState(stored)
-			if err != nil {
-				return nil
+		inCommon := stored.CommitTo(g.commonPosition())
+		loaders.Go(func() error {
+			if loaded, err := stopped.Load(stored); err == nil {
+				if g.findings = g.findings.With(loaded.Findings...); inCommon {
+					g.replicas[i].digest = new(loaded.State.DigestOfData())
+				}
 			}
-			h := xxhash.New()
-			_, err = state.Freeze().Comparable(false).WriteTo(h)
-			mu.Lock()
-			defer mu.Unlock()
-			sums[g.replicas[i]] = h.Sum64()
-			return err
+			return nil
 		})
 	}
-	return cmp.Or(hashers.Wait(), ctx.Err())
+	return cmp.Or(loaders.Wait(), ctx.Err())
 }
 
-// commonPosition returns the latest that enough logs have reached.
-func (g *group) commonPosition() (at consensus.Position, ok bool) {
+// commonPosition returns the latest that enough logs have reached, or that all have if they are fewer.
+func (g *group) commonPosition() (at consensus.Position) {
 	rest := group{replicas: slices.Clone(g.replicas)}
-	for range comparedMin {
-		newest := rest.newest()
-		if newest == nil {
-			return at, false
+	for range outvotingMin {
+		if newest := rest.newest(); newest != nil {
+			at, rest.replicas = newest.End, slices.DeleteFunc(rest.replicas, func(r *replica) bool { return r == newest })
 		}
-		at, rest.replicas = newest.End, slices.DeleteFunc(rest.replicas, func(r *replica) bool { return r == newest })
 	}
-	return at, true
+	return at
 }
 
-// outvoted returns the replicas that differ from over half of those that were hashed.
-func (g *group) outvoted(sums digests) []*replica {
-	hashed := slices.DeleteFunc(slices.Clone(g.replicas), func(r *replica) bool { _, ok := sums[r]; return !ok })
-	for _, one := range hashed {
-		others := slices.DeleteFunc(slices.Clone(hashed), func(r *replica) bool { return sums[r] == sums[one] })
-		if 2*len(others) < len(hashed) {
-			return others
+// compare marks the replicas that differ. Those that scrubbing has named have no say, but are cleared if they agree with the rest.
+// One that differs is still used if there is no other.
+func (g *group) compare() error {
+	judges := g.those(func(r *replica) bool { return r.digest != nil && !g.findings.Of(r.ID).Odd })
+	right := majorityOf(judges)
+	if right == nil && len(judges) > 0 {
+		return g.errTie(judges[0], judges[slices.IndexFunc(judges, func(r *replica) bool { return *r.digest != *judges[0].digest })])
+	}
+	for _, r := range g.replicas {
+		if r.differs = g.findings.Of(r.ID).Odd; r.digest != nil && right != nil {
+			r.differs = *r.digest != *right
+		}
+	}
+	sound := g.those(func(r *replica) bool { return !r.differs && r.End.Index > 0 })
+	for _, r := range g.replicas {
+		r.unreadable = r.differs && len(sound) > 0
+	}
+	// A tie that scrubbing has found stands, unless the states could be compared again.
+	tied := g.those(func(r *replica) bool { return !r.differs && g.findings.Of(r.ID).Disputed() })
+	if chosen := g.newest(); len(tied) > 1 && slices.Contains(tied, chosen) && (chosen.digest == nil || len(judges) < 2) {
+		return g.errTie(tied[0], tied[1])
+	}
+	return nil
+}
+
+func (g *group) those(are func(*replica) bool) []*replica {
+	return slices.DeleteFunc(slices.Clone(g.replicas), func(r *replica) bool { return !are(r) })
+}
+
+// majorityOf returns the digest that over half of the replicas have, or nil.
+func majorityOf(replicas []*replica) *uint64 {
+	counts := map[uint64]int{}
+	for _, r := range replicas {
+		if counts[*r.digest]++; 2*counts[*r.digest] > len(replicas) {
+			return r.digest
 		}
 	}
 	return nil
+}
+
+func (g *group) errTie(one, other *replica) error {
+	return fmt.Errorf("%s and %s hold different data in group %d, and nothing shows which is right; "+
+		"add the directory of another replica, or leave out the one that you trust less", one.dir.path, other.dir.path, g.id)
 }

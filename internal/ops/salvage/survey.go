@@ -41,6 +41,7 @@ type directory struct {
 type group struct {
 	id         placement.GroupID
 	replicas   []*replica
+	findings   consensus.Findings // all that scrubbing has stored in any of them
 	saved      bool
 	lacksSlots bool // another group has handed it slots that are in no log at hand
 }
@@ -48,7 +49,9 @@ type group struct {
 type replica struct {
 	consensus.Remains
 	dir        *directory
-	unreadable bool // its snapshot is damaged or differs from the others', but its log still shows how far it had come
+	unreadable bool    // its snapshot is damaged or differs from the others', but its log still shows how far it had come
+	differs    bool    // from what most replicas held
+	digest     *uint64 // of its state at the group's common position, if it has that
 }
 
 // newest returns nil if no replica can be read. One that waits for its group to be founded has no log.

@@ -39,7 +39,7 @@ func (s *survey) mayHaveSlots(g *group) bool {
 }
 
 func (g *group) proof() consensus.Proof {
-	if g.newest() == nil || g.newest().dir.givenUp || g.lacksSlots {
+	if g.newest() == nil || g.newest().dir.givenUp || g.newest().differs || g.lacksSlots {
 		return consensus.TooFew
 	}
 	var atHand []consensus.Remains
@@ -69,6 +69,8 @@ func (s *survey) explain(g *group) string {
 			reasons = append(reasons, "the replica of "+s.nameOf(id)+" is missing")
 		case g.replicas[i].dir.givenUp:
 			reasons = append(reasons, g.replicas[i].dir.path+" is of a node that 'tappet recover' gave up")
+		case g.replicas[i].differs:
+			reasons = append(reasons, g.replicas[i].dir.path+" holds other data than most replicas held")
 		case newest.Behind(g.replicas[i].Remains):
 			reasons = append(reasons, g.replicas[i].dir.path+" has later writes, but its snapshot is damaged")
 		case g.replicas[i].Attests(newest.Remains) == recovery.Amnesiac:

@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -176,13 +178,37 @@ func TestAStateThatDiffersIsNotSalvaged(t *testing.T) {
 		File: "internal/core/kv/apply.go", Old: "func (s *State) put(e *Effect) {",
 		New: `func (s *State) put(e *Effect) { if string(e.Value) == "sold" { e.Value = []byte("free") }`,
 	})
+	t.Run("no round has found it", func(t *testing.T) {
+		c := stopDiffering(t, faulty, "off")
+		wantSold(t, c, witnessed(c.Nodes...)...)
+		refuses(t, c, "nothing shows which is right", witnessed(c.Nodes[:2]...)...) // B1564
+	})
+	t.Run("a round has named it", func(t *testing.T) { // B1564
+		c := stopDiffering(t, faulty, "1s")
+		wantSold(t, c, append(witnessed(c.Nodes[:2]...), "--accept-loss")...)
+		said, err := c.Tappet(t.Context(), "salvage", "--accept-loss", c.Nodes[0].Dir, filepath.Join(t.TempDir(), "backup"))
+		if err != nil || !strings.Contains(string(said), outvoted) {
+			t.Errorf("from that directory alone, salvage said %q, %v", said, err)
+		}
+	})
+}
+
+func stopDiffering(t *testing.T, faulty, scrubEvery string) *lab.Cluster {
 	c := start(t, 3)
+	_, err := c.Tappet(t.Context(), "config", c.URL(c.Nodes[0].Addr), "scrub-every", scrubEvery)
+	e2e.NoError(t, err)
 	odd := c.Nodes[0]
 	odd.Stop()
 	odd.Argv[0] = faulty
 	e2e.NoError(t, odd.Start())
 	e2e.NoError(t, c.WaitServing(t.Context()))
 	e2e.NoError(t, e2e.DialStore(t, c, client.Options{}).Set(t.Context(), "seat", "sold", 0))
+	e2e.SetEverywhere(t, c, time.Minute, "sold")
+	if scrubEvery != "off" {
+		e2e.AwaitStatus(t, odd, func(s *admin.Status) bool {
+			return !slices.ContainsFunc(s.Groups[1:], func(g admin.GroupStatus) bool { return len(g.Odd) == 0 || !g.Commits })
+		})
+	}
 	s := sell(t, c)
 	e2e.Eventually(t, func() error {
 		for g := 1; g <= 6; g++ {
@@ -197,8 +223,12 @@ func TestAStateThatDiffersIsNotSalvaged(t *testing.T) {
 	for _, n := range slices.Backward(c.Nodes) { // Of equally new logs, the first is preferred.
 		n.Kill()
 	}
+	return c
+}
+
+func wantSold(t *testing.T, c *lab.Cluster, args ...string) {
 	backup := filepath.Join(t.TempDir(), "backup")
-	_, err := c.Tappet(t.Context(), slices.Concat([]string{"salvage"}, witnessed(c.Nodes...), []string{backup})...)
+	_, err := c.Tappet(t.Context(), slices.Concat([]string{"salvage"}, args, []string{backup})...)
 	e2e.NoError(t, err)
 	store := e2e.DialStore(t, restored(t, backup), client.Options{})
 	if got, _, err := store.Get(t.Context(), "seat"); got != "sold" {
