@@ -21,13 +21,10 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | **Open** | A fix closed sound subscribers, and was undone. |
 | [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | Fixed | `TIME` is refused until the clocks catch up, or an operator resets it. |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend | **Open** | No node can stop a client from reordering its own commands. |
-| [B1564](bugs/1564-a-difference-is-forgotten.md) | A difference between replicas is forgotten when all restart | **Open** | Verdicts are kept only in memory. |
 | [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused | **Open** | Replies to writes cannot be taken back. For the slow readers' own user, this is worse than in release 1.0. |
 | [B46](bugs/46-put-back.md) | Groups were left a voter short by a node that could have caught up | **Open** | It needs messages that are routed by replica, and not by node. |
 | [B788](bugs/788-stalled-jobs-stay-stuck.md) | BullMQ's own scripts passed the limits at every try | **Open** | Ranges now go at once. A long script needs a transaction that spans entries, which was not tried. |
 | [B1450](bugs/1450-a-long-cut-stops-a-worker.md) | A node that has been cut off for 15 s can stop a BullMQ worker | **Open** | Only a false report of health would spare the worker. |
-| [B1620](bugs/1620-a-healed-replica-gets-no-vote.md) | A replica that a restart had healed got no vote | **Open** | To vote for a replica that may still differ could give wrong answers. |
-| [B1623](bugs/1623-no-repair-while-a-move-waits.md) | While a move waits, a node with a damaged store does not get that group back | **Open** | It needs a change to the rules of membership. |
 | [B1654](bugs/1654-an-even-cut-keeps-subscribers.md) | A node in the minority of only some groups keeps their subscribers | **Open** | No fix has been tried. |
 | [B1616](bugs/1616-patterns-overflow-a-tap.md) | Large messages that fit many patterns close prompt subscribers | **Open** | It needs a new form of message between nodes. No fix has been tried. |
 | [B1367](bugs/1367-feeds-that-all-find-room.md) | Feeds that are declared at the same moment can all find room | **Open** | No fix has been tried. |
@@ -430,3 +427,8 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1640](bugs/1640-a-follower-caught-up-on-sifts.md) | A follower that caught up on sifts stopped its group for 10 s | Fixed | Removals of 0.5% to 2% of a large set take longer, and log each member. |
 | [B1653](bugs/1653-closing-lost-celery-results.md) | An UNSUBSCRIBE in a stall cost Celery its results | Fixed | If a proxy is cut off while others publish, a subscriber that leaves there cannot tell that it has missed some. That is part of B1650. |
 | [B1660](bugs/1660-a-loan-undid-slices.md) | A request in slices was thrown away because its feed had a loan | Fixed | Such a request's entries can come before a borrowed key's, as in release 1.0. That is part of what is left of B1373. |
+| [B1564](bugs/1564-a-difference-is-forgotten.md) | A difference between replicas was forgotten when all restarted | Fixed | It needs format level 12. Restarting the voters no longer lets an odd replica lead, even if no other could. |
+| [B1620](bugs/1620-a-healed-replica-gets-no-vote.md) | A replica that a restart had healed got no vote | Fixed | It needs format level 12. A replica that was named hashes its group once as it starts. |
+| [B1623](bugs/1623-no-repair-while-a-move-waits.md) | While a move waited, a node with a damaged store did not get that group back | Fixed | A snapshot may be sent to a node that is about to drop it. |
+| [B1755](bugs/1755-a-tie-in-the-middle-of-a-round.md) | A sound replica was said to be disputed in the middle of a round | Fixed | A real tie can be reported up to 20 s later. |
+| [B1756](bugs/1756-waiting-for-four-while-four-are-up.md) | Rebooted nodes said that they waited for four nodes while four were up | Fixed | Nothing. |

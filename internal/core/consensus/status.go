@@ -86,16 +86,35 @@ func (r *Replica) waitingFor() string {
 	case r.wanted.SeeksVoters():
 		return "for all the nodes of this new group to be up, so that it can be founded"
 	case r.copied:
-		return "for a leader to catch up from, as its directory is a copy: start a majority of the group's nodes on their own directories, or see 'Moving to other machines' in docs/nodes.md"
+		return "for a leader to catch up from, as its directory is a copy: start the group's other nodes on their own directories, or see 'Moving to other machines' in docs/nodes.md"
 	case voters == 0:
 		return "for a leader to copy from, as it has no data: " + leaderAdvice
 	case r.standing == recovery.Suspect && voters == 1:
 		return "for an operator, as a single node cannot show that its disk was not rolled back: " + vouchAdvice
 	case r.standing == recovery.Suspect:
-		return fmt.Sprintf("for %d of the group's %d nodes to be up, to show that this disk was not rolled back: start them or, %s",
-			recovery.Quorum(voters), voters, vouchAdvice)
+		return r.suspectWaitsFor()
 	case r.standing == recovery.Amnesiac:
 		return "for a leader to catch up from, as its disk is damaged, or not the one that it last ran on: " + leaderAdvice
 	}
 	return "for a leader to make it a voter: " + leaderAdvice
+}
+
+// suspectWaitsFor goes by R4, in which an amnesiac counts for nothing though its node is up.
+func (r *Replica) suspectWaitsFor() string {
+	const why = "to show that this disk was not rolled back"
+	voters, amnesiacs := len(r.config.Voters), 0
+	for _, id := range r.config.Voters {
+		if r.roll.Latest(id) == recovery.Amnesiac {
+			amnesiacs++
+		}
+	}
+	switch needed := recovery.Quorum(voters); {
+	case amnesiacs == 0:
+		return fmt.Sprintf("for %d of the group's %d nodes to be up, %s: start them or, %s", needed, voters, why, vouchAdvice)
+	case voters-amnesiacs >= needed:
+		return fmt.Sprintf("for %d of the group's %d nodes to be up, not counting %d with a copied, old or damaged disk, %s: start the others or, %s",
+			needed, voters, amnesiacs, why, vouchAdvice)
+	}
+	return fmt.Sprintf("for an operator, as the group's %d nodes, not counting %d with a copied, old or damaged disk, are too few %s: see 'A lost majority' in docs/recovery.md and, %s",
+		voters, amnesiacs, why, vouchAdvice)
 }

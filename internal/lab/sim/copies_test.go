@@ -63,6 +63,43 @@ func TestAMajorityIsCopiedAndGoesBack(t *testing.T) {
 	})
 }
 
+// B1756. A copy counts for nothing, so four nodes that are up may not be the four that a reboot calls for.
+func TestRebootedNodesSayThatACopyDoesNotCount(t *testing.T) {
+	t.Parallel()
+	powerCut := func(c stage, copied ...*machine) {
+		c.set(c.n1, "before")
+		each((*machine).reboot, c.machines...)
+		each((*machine).becomeCopy, copied...)
+		each((*machine).start, c.allBut(c.n5)...)
+		c.leaderless(c.allBut(c.n5)...)
+	}
+	says := func(c stage, m *machine, want string) {
+		waiting := c.status(m).Waiting
+		c.expect(strings.Contains(waiting, want), "%v waits %q, which does not say %q", m, waiting, want)
+	}
+	scenario(t, five, func(c stage) {
+		powerCut(c, c.n4)
+		for _, m := range []*machine{c.n1, c.n2, c.n3} {
+			says(c, m, "for 4 of the group's 5 nodes to be up, not counting 1 with a copied, old or damaged disk")
+		}
+		says(c, c.n4, "start the group's other nodes")
+		c.n5.start()
+		c.set(c.elected(c.machines...), "after")
+	})
+	scenario(t, five, func(c stage) {
+		powerCut(c, c.n3, c.n4)
+		c.n5.start()
+		c.leaderless(c.machines...)
+		for _, m := range []*machine{c.n1, c.n2, c.n5} {
+			says(c, m, "for an operator, as the group's 5 nodes, not counting 2")
+		}
+		for _, m := range []*machine{c.n1, c.n2, c.n5} {
+			m.process.vouch(m.process.engine.Vouch)
+		}
+		c.set(c.elected(c.machines...), "after")
+	})
+}
+
 // Clones could not do this, as only one of those may go back at a time.
 func TestTwoNodesAreCopiedTogetherAndBothGoBack(t *testing.T) {
 	t.Parallel()
