@@ -164,7 +164,7 @@ func TestADivergedReplicaIsNotElectedAfterAllHaveRestarted(t *testing.T) {
 	})
 }
 
-// The finding is the last entry, so no disk knows that it is committed. The start repeats its round, on a snapshot that is wrong.
+// The finding has only just been applied, so no disk knows that it is committed. The start repeats its round, on a snapshot that is wrong.
 func TestAFindingAtTheEndOfTheLogOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	scenario(t, with(three, func(s *settings) { s.logBytes = 1 << 10 }), func(c stage) {
@@ -176,7 +176,8 @@ func TestAFindingAtTheEndOfTheLogOutlastsARestart(t *testing.T) {
 		c.compareEverySecond()
 		c.await("the finding", func() bool { return c.status(c.n1).Compared.Verdict == group.Odd })
 		c.compareEvery(time.Hour)
-		c.wait(3 * sec)
+		logged := func() bool { return len(c.n1.replica(0).State().Findings()) > 0 }
+		c.expect(c.within(5*sec, 100*µs, logged), "no survivor knows it from the log")
 		c.restartAll(c.n1)
 		c.expect(c.status(c.n1).Compared.Verdict == group.Odd, "no survivor knows that the states differ")
 		c.neverServes(c.n1)
