@@ -47,6 +47,10 @@ func TestReplicaWithADamagedSnapshotIsGivenUpOnceItIsReplaced(t *testing.T) {
 	scenario(t, cramped, func(c stage) {
 		c.busy(c.n1, 10)
 		c.move(c.n1, c.n2)
+		ended := c.plan.Next()
+		ended.Groups[0].Former = nil
+		c.publish(ended)
+		c.n3.tell(ended)
 		c.n3.tamper("lost its snapshots", 0)
 		for _, name := range c.n3.fs.find(storeDir).names() {
 			if strings.HasSuffix(name, ".snapshot") {
