@@ -1,0 +1,48 @@
+// Package patience says how long a forwarder keeps a client waiting, and which writes it must not run because they may be copies.
+//
+// No client says how long it will wait. Some send a write again if its reply is late, and others wait without end but
+// take any error as fatal. Until their timeouts they send the same bytes, so the rule never asks who a client is:
+//
+//  1. Patience is a setting, whose default depends only on the address and the request. It counts from the last progress.
+//  2. Nothing is begun for a client that has given up.
+//  3. A write that may be a copy of a stalled one does not run.
+//
+// spec/patience.md states the rule in full. The package has no I/O and no clock: a time is a reading of any one monotonic clock.
+package patience
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Usual leaves time to notice a deadline and to write the error, within the promised 1.8 s.
+	Usual = 1700 * time.Millisecond
+	// Unlimited lasts for as long as the client stays.
+	Unlimited time.Duration = math.MaxInt64
+)
+
+// Circumstances are all that a request's patience depends on.
+type Circumstances struct {
+	Login, Listener time.Duration // These are the settings. Each is 0 if there is none.
+
+	AtProxy bool // The forwarder is a proxy, and not a node's plain address.
+	OfQueue bool // The request is in a numbered database, or for a slot that holds a queue of BullMQ's.
+	Blocks  bool
+}
+
+// For returns how long a request may go without progress, not counting the timeout of a command that blocks.
+//
+// Plain addresses stand behind load balancers, so a copy may arrive at a forwarder that knows nothing of the first write.
+// There only an error that comes before the client's timeout keeps the write from running twice.
+func For(c Circumstances) time.Duration {
+	switch {
+	case c.Login != 0:
+		return c.Login
+	case c.Listener != 0:
+		return c.Listener
+	case c.OfQueue && (c.AtProxy || c.Blocks):
+		return Unlimited
+	}
+	return Usual
+}
