@@ -68,7 +68,7 @@ func (f *fakeCluster) serve(node int, conn net.Conn) {
 			words = append(words, item.text)
 		}
 		command := strings.Join(words, " ")
-		if command == "CLUSTER SLOTS" {
+		if command == "CLUSTER SLOTS ANYWAY" {
 			fmt.Fprint(conn, f.slots())
 			continue
 		}

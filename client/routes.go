@@ -246,7 +246,7 @@ func (r *routes) ask(now time.Time, then func(*node, error)) {
 		}
 		n.asking.Store(false)
 		then(n, err)
-	}, "CLUSTER", "SLOTS")
+	}, "CLUSTER", "SLOTS", "ANYWAY")
 }
 
 // learn takes in a node's answer to CLUSTER SLOTS, which was asked at the given time.

@@ -69,6 +69,9 @@ func redisID(m *placement.Map, id placement.NodeID) string {
 	return fmt.Sprintf("%08x%s", id, clusterid.Mark(m.Cluster))
 }
 
+// errFailed is not given to CLUSTER SLOTS ANYWAY. Tappet's own client sends that, since it waits out an outage, and restores a cluster.
+const errFailed = "CLUSTERDOWN this node knows of no group that serves; try another node"
+
 func cluster(c *conn, args [][]byte, b []byte) []byte {
 	var w command.Word
 	sub := string(w.Of(args[1]))
@@ -85,7 +88,10 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 	switch view := member.view(); sub {
 	case "myid":
 		return resp.AppendBulk(b, redisID(view.Map, view.Self))
-	case "slots":
+	case "slots": // ioredis hangs for good if a node gives it the slots, and then says that the cluster has failed.
+		if len(args) == 2 && c.server.config.Failed() {
+			return resp.AppendError(b, errFailed)
+		}
 		return appendSlots(b, view)
 	case "shards":
 		return appendShards(b, c.version, view)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -78,17 +77,24 @@ func TestNoNodeCallsItsClusterFailedDuringAFailover(t *testing.T) {
 	}
 }
 
+// ioredis hangs if a node gives it the slots, and then says that the cluster has failed. If the first is refused, it tries another node (B1450).
 func TestANodeThatIsCutOffStopsNoWorker(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1450, "cluster_state:fail")
+	if _, err := os.Stat("testdata/node_modules"); err != nil {
+		e2e.Missing(t, fmt.Errorf("%w; run npm install in testdata", err))
+	}
 	s := startSite(t)
 	alone := s.leader()
-	e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{}, alone.Addr, "CLUSTER", "INFO"))
+	e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{}, alone.Addr, "CLUSTER", "SLOTS"))
 	faults["cut off"](s, alone)
 	s.ask("SET {q}k served")
-	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(250 * time.Millisecond) {
-		if info, err := e2e.AskNode(t, alone.Addr, "CLUSTER", "INFO"); !strings.Contains(info.Text, "cluster_state:ok") {
-			t.Fatalf("the majority serves, but ioredis would read %q (%v)", info.Text, err)
+	e2e.Eventually(t, func() error {
+		if info, err := e2e.AskNode(t, alone.Addr, "CLUSTER", "INFO"); !strings.Contains(info.Text, "cluster_state:fail") {
+			return fmt.Errorf("it still says %q (%v)", info.Text, err)
 		}
+		return nil
+	})
+	if report := e2e.StartProgram(t, "node", "testdata/connect.mjs", strings.Join(s.Addrs(), ","))(); report != "30 of 30 connected\n" {
+		t.Fatal(report)
 	}
 }

@@ -1,12 +1,13 @@
-// Usage: node jobs.mjs cluster|plain|database HOST:PORT,...|URL
+// Usage: node jobs.mjs cluster|plain|database HOST:PORT,...|URL [node-redis]
 // It adds and runs jobs of several kinds until its input ends. It then waits for the rest, and says how many never ran.
 import { setTimeout as sleep } from "node:timers/promises";
-import { Queue, QueueEvents, Worker } from "bullmq";
+import { createNodeRedisClient, Queue, QueueEvents, Worker } from "bullmq";
 import { Cluster, Redis } from "ioredis";
 
-const [mode, addr] = process.argv.slice(2);
+const [mode, addr, library] = process.argv.slice(2);
 const redisOptions = { maxRetriesPerRequest: null }; // BullMQ requires this.
-const connection = mode === "cluster" ? new Cluster(addr.split(","), { redisOptions }) : new Redis(addr, redisOptions);
+const connection = library === "node-redis" ? createNodeRedisClient((await import("redis")).createClient({ url: addr }))
+  : mode === "cluster" ? new Cluster(addr.split(","), { redisOptions }) : new Redis(addr, redisOptions);
 const options = mode === "database" ? { connection } : { connection, prefix: "{q}" };
 
 const added = new Set(), ran = new Set(), announced = new Set();
