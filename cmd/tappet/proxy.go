@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,7 @@ const proxyHeapBytes = 768 << 20
 
 func init() {
 	var port proxyPort
+	var patience time.Duration
 	var auditFile string
 	cmd := &cobra.Command{
 		Use:   "proxy URL...",
@@ -54,11 +56,12 @@ cluster and log in as they would at a node, and each request is sent on under it
 				debug.SetMemoryLimit(proxyHeapBytes)
 			}
 			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
-			return forward.Proxy{Cluster: cluster, TLS: secure, Log: log, Audit: audit}.Serve(cmd.Context(), listener)
+			return forward.Proxy{Cluster: cluster, TLS: secure, Patience: patience, Log: log, Audit: audit}.Serve(cmd.Context(), listener)
 		},
 	}
 	flags := cmd.Flags()
 	flags.Var(hostPort(&port.addr, "127.0.0.1:6379"), "listen", "address for clients")
+	addPatience(cmd, &patience, "unlimited in numbered databases and for BullMQ, or else 1.7s")
 	// TLS is off because the proxy belongs on loopback, where it protects nothing. Give it if other machines connect. See journal/plain-address.md.
 	flags.StringVar(&port.certificate, "certificate", "", "PEM file with a certificate and its key; clients must then use TLS")
 	// This saves making a certificate. It is off because passwords and data would cross the network in the clear. Turn it on
@@ -68,6 +71,15 @@ cluster and log in as they would at a node, and each request is sent on under it
 	// Turn it on where such a record is required. See journal/least-privilege.md.
 	flags.StringVar(&auditFile, "audit-log", "", "file to which logins, refusals, flushes and admins' actions are appended, as lines of JSON")
 	root.AddCommand(cmd)
+}
+
+// addPatience adds a flag that is unset because no one value suits all clients. Give it if all that connect are of one kind. See journal/forwarder-patience.md.
+func addPatience(cmd *cobra.Command, to *time.Duration, byDefault string) {
+	usage := "`time` without progress after which a forwarded request gets an error, unless its login has its own: 200ms to 25s, or unlimited (default: " + byDefault + ")"
+	cmd.Flags().Func("patience", usage, func(text string) (err error) {
+		*to, err = security.ParsePatience(text)
+		return err
+	})
 }
 
 // A proxyPort is what the flags say about the proxy's own address.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/harrowgate/tappet/internal/lab/known"
-	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 func TestWhatWaitedBehindACommandThatRanOutOfTimeIsNotBegun(t *testing.T) {
@@ -21,77 +21,89 @@ func TestWhatWaitedBehindACommandThatRanOutOfTimeIsNotBegun(t *testing.T) {
 	r.send("MSET a 1 b 1", "MSET a 2 b 2", "MGET a b").expect("UNCERTAIN", "NOTDONE", "NOTDONE")
 }
 
-func TestOnlyAClientThatTimesAWholePipelineHasALongOneCutShort(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, func(attempt) string {
-		time.Sleep(50 * time.Millisecond)
-		return "+OK\r\n"
-	})
-	const length = 60
-	for library, last := range map[string]string{"go-redis(,go1.26)": "NOTDONE", "redis-py": "OK"} {
-		u := r.send(append([]string{"CLIENT SETINFO lib-name " + library}, slices.Repeat([]string{"MSET a 1 b 1"}, length)...)...)
-		u.expect(append(make([]string, length), last)...)
-	}
+// greetings are those of libraries whose timeouts differ. None of them may change what a request is given.
+var greetings = []string{asGoRedis, "client setinfo lib-name ioredis", "CLIENT SETINFO lib-name redis-py", "hello 2", "info server", "PING"}
+
+// slowCommands each take a round trip of their own, even if all are taken at once.
+func slowCommands() []string {
+	return []string{"MSET a 1 b 1", "MGET a b", "once k " + uuid.Must(uuid.NewV7()).String() + " set k v"}
 }
 
-// Each of these writes takes a round trip of its own, though all are taken at once.
-func TestAPipelineOnOneSlotLastsWhileItsCommandsSucceed(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, func(attempt) string {
-		time.Sleep(50 * time.Millisecond)
-		return "+OK\r\n"
-	})
-	const length = 70
-	for library, last := range map[string]string{"go-redis(,go1.26)": "NOTDONE", "redis-py": "OK"} {
-		write := "ONCE k " + uuid.Must(uuid.NewV7()).String() + " SET k v"
-		u := r.send(append([]string{"CLIENT SETINFO lib-name " + library}, slices.Repeat([]string{write}, length)...)...)
-		u.expect(append(make([]string, length), last)...)
-	}
-}
-
-func TestAPipelineOnOneSlotEndsBeforeANamelessGoRedisResendsIt(t *testing.T) {
+// B940.
+func TestAPipelineLastsWhileItsCommandsSucceed(t *testing.T) {
 	t.Parallel()
 	const length = 70
-	write := "once k " + uuid.Must(uuid.NewV7()).String() + " set k v"
-	newRig(t, func(attempt) string {
-		time.Sleep(50 * time.Millisecond)
-		return "+OK\r\n"
-	}).send(append([]string{"hello 2"}, slices.Repeat([]string{write}, length)...)...).expect(append(make([]string, length), "NOTDONE")...)
-}
-
-// go-redis waits for 3 s.
-func TestAPipelineOfGoRedisThatIsBeingServedOutlastsTheUsualPatience(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, func(attempt) string {
-		time.Sleep(100 * time.Millisecond)
-		return "*2\r\n_\r\n_\r\n"
-	})
-	pipeline := func(command string, length int) user {
-		return r.send(append([]string{"CLIENT SETINFO lib-name go-redis(,go1.26)"}, slices.Repeat([]string{command}, length)...)...)
-	}
-	began, u := time.Now(), pipeline("MSET a 1 b 1", 30)
-	for range 31 {
-		if v, _ := u.Replies.Read(); v.Kind == resp.Error && time.Since(began) < 2300*time.Millisecond {
-			t.Fatalf("after %v it got %q", time.Since(began), v.Text)
-		}
-	}
-	u = pipeline("MGET a b", 35)
-	for range 36 {
-		if v, _ := u.Replies.Read(); v.Kind == resp.Error {
-			t.Fatalf("a pipeline that only reads got %q", v.Text)
+	for _, greeting := range greetings {
+		for _, command := range slowCommands() {
+			u := newRig(t, func(attempt) string {
+				time.Sleep(50 * time.Millisecond)
+				return "+OK\r\n"
+			}).send(append([]string{greeting}, slices.Repeat([]string{command}, length)...)...)
+			defer u.expect(append([]string{""}, slices.Repeat([]string{"OK"}, length)...)...)
 		}
 	}
 }
 
-func TestAPipelineOfGoRedisWithNoTimeoutRunsToItsEnd(t *testing.T) {
+// Each stall ends once a hasty request, which was sent later, has had its error.
+func TestPatienceDependsOnTheSettingsAndTheRequestAlone(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 940, "NOTDONE|UNCERTAIN")
-	r := newRig(t, func(attempt) string {
-		time.Sleep(100 * time.Millisecond)
-		return "+OK\r\n"
-	})
-	u := r.send(append([]string{"CLIENT SETINFO lib-name go-redis(,go1.26)"}, slices.Repeat([]string{"MSET a 1 b 1"}, 40)...)...)
-	u.expect(slices.Repeat([]string{"OK"}, 41)...)
+	proxy := func() *front.Plain { return &front.Plain{IsProxy: true} }
+	node := func(setting time.Duration) func() *front.Plain {
+		return func() *front.Plain { return &front.Plain{Patience: setting} }
+	}
+	users := new(security.Users)
+	app, jobs, shop := addUser(users, "app", 0), addUser(users, "jobs", security.Unlimited), addUser(users, "shop", 850*time.Millisecond)
+	for name, c := range map[string]struct {
+		at             func() *front.Plain
+		patient, hasty []string
+	}{
+		"a numbered database":        {proxy, []string{app, "SELECT 1", "LPUSH q job"}, []string{app, "INCR n"}},
+		"in lower case":              {proxy, []string{app, "select 1", "zadd retry 1 job"}, []string{app, "incr n"}},
+		"BullMQ under a tag":         {proxy, []string{app, "eval return 1 {q}:stalled"}, []string{app, "eval return 1 {q}:lock"}},
+		"a pop":                      {node(0), []string{app, "BLPOP q 30"}, []string{app, "INCR n"}},
+		"a database at a node":       {node(0), []string{app, "SELECT 1", "brpop q 0.001"}, []string{app, "SELECT 1", "INCR n"}},
+		"BullMQ at a node":           {node(0), []string{jobs, "eval return 1 {q}:stalled"}, []string{app, "eval return 1 {q}:stalled"}},
+		"a listener that is patient": {node(5 * time.Second), []string{app, "INCR n"}, []string{shop, "INCR n"}},
+		"a login that is hasty":      {proxy, []string{app, "INCR n"}, []string{shop, "SELECT 1", "INCR n"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var stalls sync.WaitGroup
+			defer stalls.Wait()
+			for _, greeting := range greetings {
+				arrived, over := make(chan struct{}, 100), make(chan struct{})
+				r := newRigAt(t, c.at(), func() *security.Users { return users }, func(attempt) string {
+					arrived <- struct{}{}
+					<-over
+					return "+done\r\n"
+				})
+				ask := func(commands []string) func() string {
+					u := r.send(slices.Insert(slices.Clone(commands), 1, greeting)...)
+					u.expect(make([]string, len(commands))...)
+					return func() string {
+						v, _ := u.Replies.Read()
+						return v.Text
+					}
+				}
+				patient := ask(c.patient)
+				<-arrived
+				time.Sleep(30 * time.Millisecond)
+				hasty := ask(c.hasty)
+				stalls.Go(func() {
+					first := hasty()
+					close(over)
+					if second := patient(); !strings.HasPrefix(first, "UNCERTAIN") || second != "done" {
+						t.Errorf("after %s, the hasty request got %q, and the patient one %q", greeting, first, second)
+					}
+				})
+			}
+		})
+	}
+}
+
+// addUser returns the command with which the user logs in.
+func addUser(users *security.Users, name string, patience time.Duration) string {
+	return "AUTH " + name + " " + users.Grant(name, security.Rights{Role: security.Admin, Patience: patience})
 }
 
 func TestALargeWriteThatIsShutOutRunsOutOfTime(t *testing.T) {
@@ -112,36 +124,6 @@ func TestALargeWriteThatIsShutOutRunsOutOfTime(t *testing.T) {
 		if v, err := u.Replies.Read(); err != nil || v.Text == "late" {
 			t.Fatalf("a write got %q, %v", v.Text, err)
 		}
-	}
-}
-
-// Each client sends before those that are to be answered sooner, and the stall ends once the given one has had its error.
-func TestEachClientIsGivenAsLongAsSuitsIt(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct{ patient, hasty []string }{
-		"Celery":              {[]string{"SELECT 1", "LPUSH q job"}, []string{"PING", "INCR n"}},
-		"BullMQ":              {[]string{"client setinfo lib-name ioredis", "eval return 1 {q}:stalled"}, []string{"PING", "INCR n"}},
-		"Sidekiq":             {[]string{"SELECT 1", "brpop q 0.001"}, []string{"PING", "INCR n"}},
-		"Sidekiq's retry":     {[]string{"select 1", "zadd retry 1 job"}, []string{"select 1", "zadd other 1 job"}},
-		"redis-rb after info": {[]string{"PING", "INCR n"}, []string{"SELECT 1", "info server", "incr n"}},
-		"a pop":               {[]string{"PING", "BLPOP q 30"}, []string{"PING", "INCR n"}},
-		"redis-rb":            {[]string{"PING", "INCR n"}, []string{"SELECT 1", "incr n"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			arrived, over := make(chan struct{}, 100), make(chan struct{})
-			r := newRig(t, func(attempt) string {
-				arrived <- struct{}{}
-				<-over
-				return "+done\r\n"
-			})
-			patient := r.send(c.patient...)
-			<-arrived
-			time.Sleep(30 * time.Millisecond)
-			r.send(c.hasty...).expect(append(make([]string, len(c.hasty)-1), "UNCERTAIN")...)
-			close(over)
-			patient.expect("", "done")
-		})
 	}
 }
 
@@ -199,9 +181,9 @@ func TestEachWriteThatIoredisResendsIsRunOnce(t *testing.T) {
 		hasty.Close()
 		again := r.send(commands[0])
 		again.expect("OK")
-		io.WriteString(again, strings.Join(commands[1:], "\r\n")+"\r\nincr visits\r\n")
+		again.send(append(commands[1:], "incr visits")...)
 		again.SetDeadline(time.Now().Add(20 * time.Second))
-		again.expect("UNCERTAIN a client has just given up")
+		again.expect(errResent)
 		close(over)
 		again.expect(want, want, "done")
 		sales := 0

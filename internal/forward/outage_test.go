@@ -105,7 +105,7 @@ func TestALateWriteIsDroppedOnceItsClientHasLeft(t *testing.T) {
 	}
 }
 
-func TestOnlyBullMQsSlotsMakeIoredisWaitOutAnOutage(t *testing.T) {
+func TestOnlyBullMQsSlotsWaitOutAnOutageInDatabase0(t *testing.T) {
 	t.Parallel()
 	var over atomic.Bool
 	r := newRig(t, func(a attempt) string {
@@ -116,8 +116,8 @@ func TestOnlyBullMQsSlotsMakeIoredisWaitOutAnOutage(t *testing.T) {
 	})
 	var users []user
 	for _, command := range []string{"hgetall {bull}:mail:1\r\n", "eval return 1 lock\r\n"} {
-		u := r.send("client setinfo lib-name ioredis", "eval return 1 {bull}:mail:stalled")
-		u.expect("OK", "done")
+		u := r.send("eval return 1 {bull}:mail:stalled")
+		u.expect("done")
 		io.WriteString(u, command)
 		users = append(users, u)
 	}
@@ -127,27 +127,4 @@ func TestOnlyBullMQsSlotsMakeIoredisWaitOutAnOutage(t *testing.T) {
 	time.Sleep(time.Second)
 	over.Store(true)
 	users[0].expect("done")
-}
-
-func TestAWriteThatIsResentAtAnotherAddressRunsOnce(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, 1028, "ran twice")
-	tokens := make(chan string, 1000)
-	hasty := newRig(t, func(a attempt) string {
-		tokens <- a.token
-		return silence
-	}).send("SELECT 1", "INCR sales")
-	hasty.expect("OK")
-	first := <-tokens
-	hasty.SetDeadline(time.Now().Add(3 * time.Second))
-	if _, err := hasty.Replies.Read(); err == nil {
-		return // A client that is answered does not resend.
-	}
-	hasty.Close()
-	newRig(t, func(a attempt) string {
-		if a.token != first {
-			return "+ran twice\r\n"
-		}
-		return "+done\r\n"
-	}).send("SELECT 1", "INCR sales").expect("OK", "done")
 }

@@ -20,8 +20,10 @@ type Proxy struct {
 	// Cluster says how to reach the cluster. Its login serves only to find the nodes, and no client's request is sent under it.
 	Cluster client.Options
 	TLS     *security.Port // If set, it is required of every client.
-	Log     *slog.Logger
-	Audit   *auditlog.Log // It may be nil.
+	// Patience is how long a client is kept waiting, unless its login says. With 0, that depends on the request. See package patience.
+	Patience time.Duration
+	Log      *slog.Logger
+	Audit    *auditlog.Log // It may be nil.
 }
 
 // Serve finds the cluster, and then serves a TCP listener until ctx ends.
@@ -40,7 +42,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer scout.Close()
 	id, _ := clusterid.Split(p.Cluster.Password)
-	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }}
+	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }, Patience: p.Patience, IsProxy: true}
 	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, Audit: p.Audit, AgreedTime: logins.clock.now, DisputesTime: logins.clock.isDisputed}
 	if hasUsers {
 		config.Users, plain.LearnLogin = logins.users.Load, loginLearner(logins)

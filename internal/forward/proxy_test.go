@@ -2,6 +2,7 @@ package forward
 
 import (
 	"log/slog"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +15,11 @@ import (
 func TestAProxyAdmitsANewLoginAfterItsFirstNodesHaveGone(t *testing.T) {
 	t.Parallel()
 	successor := startLeader(t, new(leaderState), func(attempt) string { return "+OK\r\n" })
-	first := startLeader(t, new(leaderState), func(attempt) string { return "-MOVED 0 " + successor.Addr().String() + "\r\n" })
+	state := new(leaderState)
+	first := startLeader(t, state, func(attempt) string {
+		state.heir.Store(int64(successor.Addr().(*net.TCPAddr).Port))
+		return "-MOVED 0 " + successor.Addr().String() + "\r\n"
+	})
 	proxy, port := Proxy{Cluster: client.Options{Addrs: []string{first.Addr().String()}}, Log: slog.New(slog.DiscardHandler)}, tcptest.Listen(t)
 	var serving sync.WaitGroup
 	serving.Go(func() { proxy.Serve(t.Context(), port) })

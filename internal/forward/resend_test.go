@@ -4,25 +4,30 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-// Otherwise the client would time out again before it read the write's error, and resend after a longer pause.
-func TestTheReadsOfAResentPipelineDoNotHoldUpItsError(t *testing.T) {
+const errResent = "UNCERTAIN a client may have just given up"
+
+// A read before the write holds up its error. The client then times out again, and resends after a longer pause.
+func TestACopyThatIsGivenUpIsExpectedAgainAfterALongerPause(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, func(attempt) string { return silence })
-	hasty := r.send("SELECT 1", "GET price", "INCR sales", "GET stock")
-	hasty.expect("OK")
-	time.Sleep(3 * time.Second)
-	hasty.Close()
-	again := r.send("SELECT 1")
-	again.expect("OK")
-	io.WriteString(again, "GET price\r\nINCR sales\r\nGET stock\r\n")
-	again.SetDeadline(time.Now().Add(15 * time.Second))
-	again.expect("NOTDONE", "UNCERTAIN a client has just given up", "NOTDONE")
+	for _, pause := range []time.Duration{0, 6 * time.Second} {
+		hasty := r.send("SELECT 1", "GET price", "INCR sales", "GET stock")
+		hasty.expect("OK")
+		time.Sleep(time.Second)
+		hasty.leave()
+		time.Sleep(pause)
+	}
+	r.send("SELECT 1", "INCR sales", "GET stock").expect("OK", errResent, "NOTDONE")
 }
 
 func TestLateWritesWhoseRepliesWereNotReadAreNotRunAgain(t *testing.T) {
@@ -41,25 +46,8 @@ func TestLateWritesWhoseRepliesWereNotReadAreNotRunAgain(t *testing.T) {
 	hasty.Close()
 	again := r.send("client setinfo lib-name ioredis", "select 1")
 	again.expect("OK", "OK")
-	io.WriteString(again, "incr a\r\nselect 2\r\nincr b\r\nincr c\r\n")
+	again.send("incr a", "select 2", "incr b", "incr c")
 	again.expect("UNCERTAIN", "OK", "UNCERTAIN", "done")
-}
-
-func TestGoRedisIsNotKeptWaitingForUsingSidekiqsKeys(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, func(a attempt) string {
-		if strings.Contains(a.commands, "queues") {
-			return "+done\r\n"
-		}
-		return "-UNCERTAIN the leader was lost\r\n"
-	})
-	for greeting, write := range map[string]string{"ping": "incr sales\r\n", "hello 2": "lpush queue:mail job\r\n"} {
-		u := r.send(greeting, "select 1", "sadd queues mail")
-		u.expect("", "OK", "done")
-		io.WriteString(u, write)
-		u.SetDeadline(time.Now().Add(15 * time.Second))
-		u.expect("UNCERTAIN")
-	}
 }
 
 func TestAPopBehindAWriteGetsItsItemIfItsClientOutwaitsTheDefaultTimeout(t *testing.T) {
@@ -76,9 +64,11 @@ func TestAPopBehindAWriteGetsItsItemIfItsClientOutwaitsTheDefaultTimeout(t *test
 	})
 	goRedis := r.send(asGoRedis, "INCR sales", "BLPOP q 2")
 	redisPy := r.send("CLIENT SETINFO lib-name redis-py", "CLIENT SETINFO lib-ver 8.0.0", "INCR sales", "BLPOP q 4")
+	brief := r.send(asGoRedis, "INCR {brief}sales", "BLPOP q 0.1") // B940.
 	time.Sleep(8 * time.Second)
 	over.Store(true)
 	goRedis.expect("OK", "done", "job")
+	brief.expect("OK", "done", "job")
 	redisPy.expect("OK", "OK", "done", "job")
 }
 
@@ -90,26 +80,26 @@ func TestAWriteIsNotRunAgainWhenItsClientGivesUpALatePopBehindIt(t *testing.T) {
 		}
 		return "-UNCERTAIN the leader was lost\r\n"
 	})
-	pooled := r.send(asGoRedis, "INCR sales")
-	pooled.expect("OK", "done")
-	for range 2 {
-		hasty := r.send(asGoRedis, "INCR {a}sales", "INCR {b}sales", "BLPOP q 1.5")
-		hasty.expect("OK", "", "") // The second time, it is taken for a copy itself.
+	pooled := r.send("INCR sales")
+	pooled.expect("done")
+	for _, timeout := range []string{"0.1", "1.5"} {
+		pipeline := []string{"INCR {a}sales", "INCR {b}sales", "BLPOP q " + timeout}
+		hasty := r.send(pipeline...)
+		hasty.expect("done", "done")
 		time.Sleep(3500 * time.Millisecond)
 		hasty.leave()
-		io.WriteString(pooled, "INCR {a}sales\r\nINCR {b}sales\r\n")
-		pooled.expect("UNCERTAIN a client has just given up", "UNCERTAIN a client has just given up")
-		io.WriteString(pooled, "INCR {a}sales\r\n")
-		pooled.expect("done")
+		pooled.send(pipeline...).expect(errResent, errResent, errResent)
+		pooled.send("INCR {a}sales").expect("done")
 	}
 }
 
 // B1610. Every push of Sidekiq's begins with the same write.
-func TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRunsItsOtherWrites(t *testing.T) {
+func TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRuns(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, func(a attempt) string {
-		if strings.Contains(a.commands, "second") {
-			return "+done\r\n"
+	var over atomic.Bool
+	r := newRig(t, func(attempt) string {
+		if over.Load() {
+			return "*2\r\n+done\r\n+done\r\n"
 		}
 		return "-UNCERTAIN the leader was lost\r\n"
 	})
@@ -117,8 +107,59 @@ func TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRunsItsOtherWrites(t *testi
 	hasty.expect("OK")
 	time.Sleep(3 * time.Second)
 	hasty.leave()
-	r.send("select 1", "sadd queues mail", "lpush queue:mail first").expect("OK", "UNCERTAIN a client", "UNCERTAIN a client")
-	r.send("select 1", "sadd queues mail", "lpush queue:mail second").expect("OK", "", "done")
+	over.Store(true)
+	r.send("select 1", "sadd queues mail", "lpush queue:mail second").expect("OK", "done", "done")
+	r.send("select 1", "sadd queues mail", "lpush queue:mail first").expect("OK", errResent, errResent)
+}
+
+// B1700.
+func TestAWriteThatIsResentWhileItsConnectionStaysOpenIsNotRunAgain(t *testing.T) {
+	t.Parallel()
+	over := make(chan struct{})
+	r := newRig(t, func(attempt) string {
+		<-over
+		return "+done\r\n"
+	})
+	first, second := r.send("SELECT 1", "DECR tickets"), r.send("SELECT 1", "DECR seats")
+	time.Sleep(3 * time.Second)
+	r.send("SELECT 1", "DECR tickets").expect("OK", errResent)
+	close(over)
+	first.expect("OK", "done")
+	second.expect("OK", "done")
+	time.Sleep(time.Second)
+	first.send("DECR seats").expect(errResent)
+	first.send("DECR seats").expect("done")
+}
+
+// go-redis has one timeout for a whole pipeline, however well that is being served.
+func TestASlowPipelineThatIsResentRunsOnce(t *testing.T) {
+	t.Parallel()
+	for _, slow := range [][]string{slowCommands()[:1], slowCommands()[2:], {"DBSIZE"}, {"EVAL return 0", "DBSIZE"}, {"FLUSHDB"}} {
+		var sales atomic.Int64
+		r := newRig(t, func(a attempt) string {
+			sales.Add(int64(strings.Count(a.commands, "sales")))
+			if time.Sleep(50 * time.Millisecond); a.commands == "COUNTKEYS" {
+				return "*2\r\n:0\r\n:0\r\n"
+			}
+			return "+OK\r\n"
+		})
+		pipeline := append([]string{"INCR sales"}, slices.Repeat(slow, 200)...)
+		hasty := r.send(pipeline...)
+		time.Sleep(1200 * time.Millisecond)
+		hasty.Close()
+		if r.send(pipeline...).expect(errResent); sales.Load() != 1 {
+			t.Errorf("before %q, the write was sent %d times", slow, sales.Load())
+		}
+	}
+}
+
+// standStill stops the forwarder for so long, while the test sends something.
+func (r *rig) standStill(pause time.Duration, meanwhile func()) {
+	r.stalled.Lock()
+	defer r.stalled.Unlock()
+	r.send("PING")
+	time.Sleep(pause)
+	meanwhile()
 }
 
 // B1611.
@@ -127,20 +168,54 @@ func TestAWriteThatWasGivenUpWhileItsForwarderStoodStillIsNotBegun(t *testing.T)
 		t.Skip("only Linux shows the end of a connection before it is read")
 	}
 	t.Parallel()
-	r := newRig(t, func(attempt) string { return "+done\r\n" })
-	hasty := r.send("SELECT 1")
-	hasty.expect("OK")
-	r.stalled.Lock()
-	r.send("PING")
-	time.Sleep(3 * time.Second)
-	io.WriteString(hasty, "INCR sales\r\n")
-	hasty.Conn.Conn.(*net.TCPConn).CloseWrite()
-	again := r.send("SELECT 1", "INCR sales")
-	r.stalled.Unlock()
-	if v, err := hasty.Replies.Read(); !strings.HasSuffix(v.Text, "nothing was done") {
-		t.Fatalf("the first copy got %q, %v", v.Text, err)
+	for _, pause := range []time.Duration{1100 * time.Millisecond, 3 * time.Second} {
+		r := newRig(t, func(attempt) string { return "+done\r\n" })
+		hasty, again := r.send("SELECT 1"), user{}
+		hasty.expect("OK")
+		r.standStill(pause, func() {
+			hasty.send("INCR sales").Conn.Conn.(*net.TCPConn).CloseWrite()
+			again = r.send("SELECT 1", "INCR sales")
+		})
+		if v, err := hasty.Replies.Read(); !strings.HasSuffix(v.Text, "nothing was done") {
+			t.Fatalf("after %v, the first copy got %q, %v", pause, v.Text, err)
+		}
+		again.expect("OK", "done")
 	}
-	again.expect("OK", "done")
+}
+
+// resendElsewhere has a client time out at one node's plain address, and resend its write at another's.
+func resendElsewhere(t *testing.T, setting, timeout time.Duration) {
+	tokens := make(chan string, 1000)
+	hasty := newRigAt(t, &front.Plain{Patience: setting}, nil, func(a attempt) string {
+		tokens <- a.token
+		return silence
+	}).send("SELECT 1", "INCR sales")
+	hasty.expect("OK")
+	first := <-tokens
+	hasty.SetDeadline(time.Now().Add(timeout))
+	if _, err := hasty.Replies.Read(); err == nil {
+		return // A client that is answered does not resend.
+	}
+	hasty.Close()
+	newRigAt(t, &front.Plain{Patience: setting}, nil, func(a attempt) string {
+		if a.token != first {
+			return "+ran twice\r\n"
+		}
+		return "+done\r\n"
+	}).send("SELECT 1", "INCR sales").expect("OK", "done")
+}
+
+// B1028.
+func TestAPlainAddressAnswersBeforeItsClientResendsElsewhere(t *testing.T) {
+	t.Parallel()
+	resendElsewhere(t, 0, 3*time.Second)
+	resendElsewhere(t, 200*time.Millisecond, time.Second)
+}
+
+func TestAWriteThatIsResentElsewhereWithinThePatienceRunsOnce(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1028, "ran twice")
+	resendElsewhere(t, 0, time.Second)
 }
 
 // leave returns once the forwarder has seen the end of the connection.

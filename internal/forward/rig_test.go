@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -35,6 +36,7 @@ type rig struct {
 type leaderState struct {
 	unheard sync.RWMutex // While it is locked, the leader answers nothing, not even a PING.
 	denies  atomic.Bool  // The forwarder's user has been removed.
+	heir    atomic.Int64 // If it is set, the table of slots names this port.
 	splits  atomic.Int64 // Each one doubles the ranges in its table of slots.
 
 	confirmed atomic.Value // This is the latest command that has confirmed pops.
@@ -52,20 +54,26 @@ const silence = ""
 
 var clusterID = strings.Repeat("a", 26)
 
+// newRig has the defaults of a proxy.
 func newRig(t *testing.T, answer func(attempt) string) *rig { return newRigFor(t, nil, answer) }
 
 func newRigFor(t *testing.T, users func() *security.Users, answer func(attempt) string) *rig {
+	return newRigAt(t, &front.Plain{IsProxy: true}, users, answer)
+}
+
+func newRigAt(t *testing.T, plain *front.Plain, users func() *security.Users, answer func(attempt) string) *rig {
 	state := new(leaderState)
 	leader, port := startLeader(t, state, answer), tcptest.Listen(t)
 	ctx, stop := context.WithCancel(t.Context())
 	r := &rig{t: t, addr: port.Addr().String(), stop: stop, leaderState: state}
 	r.trouble.Store("")
 	r.cluster.Store("test")
-	plain := &front.Plain{Cluster: func() string { return r.cluster.Load().(string) }, Trouble: func() string {
+	plain.Cluster = func() string { return r.cluster.Load().(string) }
+	plain.Trouble = func() string {
 		r.stalled.RLock()
 		defer r.stalled.RUnlock()
 		return r.trouble.Load().(string)
-	}}
+	}
 	s, err := New(front.Config{Plain: plain, Users: users, Log: slog.New(slog.DiscardHandler)}, NewLogins(func() client.Options {
 		return client.Options{Addrs: []string{leader.Addr().String()}}
 	}))
@@ -106,7 +114,7 @@ func lead(conn net.Conn, answer func(attempt) string, state *leaderState) {
 			width := placement.Slots >> state.splits.Load()
 			fmt.Fprintf(conn, "*%d\r\n", placement.Slots/width)
 			for first := 0; first < placement.Slots; first += width {
-				fmt.Fprintf(conn, "*3\r\n:%d\r\n:%d\r\n*2\r\n$0\r\n\r\n:%d\r\n", first, first+width-1, conn.LocalAddr().(*net.TCPAddr).Port)
+				fmt.Fprintf(conn, "*3\r\n:%d\r\n:%d\r\n*2\r\n$0\r\n\r\n:%d\r\n", first, first+width-1, cmp.Or(int(state.heir.Load()), conn.LocalAddr().(*net.TCPAddr).Port))
 			}
 		case "CLUSTER MYID":
 			fmt.Fprintf(conn, "$40\r\n%08x%s\r\n", 1, clusterid.Mark(clusterID))
@@ -118,7 +126,7 @@ func lead(conn net.Conn, answer func(attempt) string, state *leaderState) {
 				continue
 			}
 			conn.Write(resp.Greeting{Cluster: clusterID, Role: "admin", UnixMilli: time.Now().UnixMilli()}.Append(nil))
-		case "AUTH app", "CLUSTER NODES", "CLIENT UNORDERED", "PING":
+		case "AUTH app", "AUTH jobs", "AUTH shop", "CLUSTER NODES", "CLIENT UNORDERED", "PING":
 			io.WriteString(conn, "$1\r\nx\r\n")
 		default:
 			text := "+OK\r\n"
@@ -166,12 +174,16 @@ func (r *rig) send(commands ...string) user {
 	}
 	r.t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(time.Minute))
+	return user{conn, r.t}.send(commands...)
+}
+
+func (u user) send(commands ...string) user {
 	var out []byte
 	for _, command := range commands {
 		out = resp.AppendCommand(out, strings.Fields(command)...)
 	}
-	conn.Write(out)
-	return user{conn, r.t}
+	u.Write(out)
+	return u
 }
 
 // expect reads a reply for each of the beginnings. The end of the connection reads as EOF.

@@ -51,3 +51,23 @@ func TestAWriteThatAwaitsTheStartIsNotRunByAnotherCluster(t *testing.T) {
 		t.Fatalf("it got %q, %v", v.Text, err)
 	}
 }
+
+// B1703. The transaction's EXEC waits for the write before it, since it has keys in two slots.
+func TestAStoppingForwarderFinishesThePipelinesThatItHasBegun(t *testing.T) {
+	t.Parallel()
+	arrived, stopped := make(chan struct{}, 100), make(chan struct{})
+	r := newRig(t, func(attempt) string {
+		arrived <- struct{}{}
+		<-stopped
+		return "+done\r\n"
+	})
+	whole, idle, split := r.send("INCR a", "MULTI", "INCR a", "INCR b", "EXEC"), r.send("PING"), r.send("MULTI", "INCR a")
+	idle.expect("PONG")
+	split.expect("OK", "QUEUED")
+	<-arrived
+	r.stop()
+	idle.expect("EOF")
+	close(stopped)
+	split.send("EXEC").expect("done", "EOF")
+	whole.expect("done", "OK", "QUEUED", "QUEUED", "done", "EOF")
+}

@@ -3,7 +3,6 @@ package forward
 import (
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,53 +25,6 @@ func surveyRig(t *testing.T, step func()) *rig {
 	})
 }
 
-func TestSurveysAreCutShortOnlyInAPipelineThatWrites(t *testing.T) {
-	t.Parallel()
-	const surveys = 35
-	for first, cut := range map[string]bool{"SET k v": true, "GET k": false} {
-		var begun atomic.Int64
-		r := surveyRig(t, func() {
-			begun.Add(1)
-			time.Sleep(100 * time.Millisecond)
-		})
-		u := r.send(append([]string{asGoRedis, first}, slices.Repeat([]string{"DBSIZE"}, surveys)...)...)
-		u.expect("OK", "OK")
-		for i := range surveys {
-			if v, err := u.Replies.Read(); err != nil || i >= 30 && strings.HasPrefix(v.Text, "NOTDONE") != cut {
-				t.Fatalf("after %s, survey %d got %+v, %v", first, i, v, err)
-			}
-		}
-		if n := begun.Load(); n < surveys != cut {
-			t.Errorf("after %s, %d surveys were begun", first, n)
-		}
-	}
-}
-
-func TestOneLongSurveyDoesNotOutlastAPipelineThatWrites(t *testing.T) {
-	t.Parallel()
-	var steps atomic.Int64
-	u := newRig(t, func(a attempt) string {
-		if a.commands != "COUNTKEYS" {
-			return "+OK\r\n"
-		}
-		time.Sleep(100 * time.Millisecond)
-		return fmt.Sprintf("*2\r\n:%d\r\n:0\r\n", steps.Add(1)%50)
-	}).send(asGoRedis, "SET k v", "DBSIZE")
-	u.expect("OK", "OK")
-	if v, err := u.Replies.Read(); !strings.HasPrefix(v.Text, "NOTDONE") {
-		t.Fatalf("the survey got %+v, %v", v, err)
-	}
-}
-
-// The forwarder runs such a script itself, so that no deadline of a request covers it.
-func TestAScriptWithNoKeysIsNotBegunOnceAPipelineIsCutShort(t *testing.T) {
-	t.Parallel()
-	const surveys = 30
-	r := surveyRig(t, func() { time.Sleep(100 * time.Millisecond) })
-	u := r.send(slices.Concat([]string{asGoRedis, "SET k v"}, slices.Repeat([]string{"DBSIZE"}, surveys), []string{"EVAL return 0"})...)
-	u.expect(append(make([]string, 2+surveys), "NOTDONE")...)
-}
-
 // slowKeyspace has 40 ranges, each of which takes a tenth of a second to count.
 func slowKeyspace(t *testing.T) *rig {
 	var steps atomic.Int64
@@ -85,24 +37,22 @@ func slowKeyspace(t *testing.T) *rig {
 	})
 }
 
-func TestASurveyEndsBeforeRubyResendsItsPipeline(t *testing.T) {
+// B1141.
+func TestASurveyBehindAWriteLastsWhileItsStepsSucceedAndTheWriteRunsOnce(t *testing.T) {
 	t.Parallel()
-	slowKeyspace(t).send("incr k", "dbsize").expect("OK", "NOTDONE")
-}
+	for _, survey := range []string{"dbsize", "flushdb"} {
+		r := slowKeyspace(t)
+		hasty := r.send("incr k", survey)
+		hasty.expect("OK")
+		time.Sleep(time.Second)
+		hasty.Close()
+		r.send("incr k", survey).expect(errResent, "NOTDONE")
 
-func TestALoneSurveyOfRubyLastsWhileItsStepsSucceed(t *testing.T) {
-	t.Parallel()
-	u := slowKeyspace(t).send("get k", "dbsize")
-	u.expect("OK")
-	if v, err := u.Replies.Read(); err != nil || v.Kind == resp.Error {
-		t.Fatalf("the survey got %+v, %v", v, err)
-	}
-}
-
-func TestAFlushEndsBeforeItsClientResendsAnEarlierWrite(t *testing.T) {
-	t.Parallel()
-	for _, first := range []string{asGoRedis, "get k"} {
-		slowKeyspace(t).send(first, "incr n", "flushdb").expect("OK", "OK", "UNCERTAIN")
+		patient := slowKeyspace(t).send(asGoRedis, "incr k", survey)
+		patient.expect("OK", "OK")
+		if v, err := patient.Replies.Read(); err != nil || v.Kind == resp.Error {
+			t.Fatalf("%s got %+v, %v", survey, v, err)
+		}
 	}
 }
 

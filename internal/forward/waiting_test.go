@@ -85,20 +85,6 @@ func TestAWaitThatHasNoItemToLoseIsAnsweredSoonAfterItsTimeout(t *testing.T) {
 	}
 }
 
-func TestAPopInDoubtDoesNotMakeItsClientResendAnEarlierWrite(t *testing.T) {
-	t.Parallel()
-	for _, library := range []string{asGoRedis, "CLIENT SETINFO lib-name redis-py"} {
-		u := newRig(t, func(a attempt) string {
-			if strings.Contains(a.commands, "sales") {
-				return "+OK\r\n"
-			}
-			return silence
-		}).send(library, "CLIENT SETINFO lib-ver 8.0.0", "INCR sales", "BLPOP q 0.1")
-		u.SetDeadline(time.Now().Add(9 * time.Second))
-		u.expect("OK", "OK", "", "UNCERTAIN")
-	}
-}
-
 // popInSilence sends a pop whose leader gives it a job, and is not heard for a while. It does so at once, or once the pop waits.
 func popInSilence(t *testing.T, timeout time.Duration, waits bool, silentFor time.Duration) (*rig, user) {
 	var token atomic.Value

@@ -88,6 +88,6 @@ func (c *conn) endWait(k *call) {
 	c.cutWait = nil
 	c.server.countWaits(-1)
 	if k.Outcome == group.Done { // It was not the node that kept those commands waiting.
-		c.inAt, c.pipelineAt = c.loop.now, min(c.loop.now, c.pipelineAt+k.Timeout())
+		c.inAt = c.loop.now
 	}
 }

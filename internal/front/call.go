@@ -30,12 +30,15 @@ type call struct {
 	cameRound   bool // likewise
 	usesScripts bool // see scriptsInUse
 	awaitsItem  bool // see WaitsForItem
+	waitsOut    bool // see WaitsOutTrouble
+	isJudged    bool // see judge
+	isCopy      bool // likewise
 	watch       watchRole
 	command     uint16 // the Number of its row, if it is to be counted
 	text        []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
-	due, patience time.Duration // See setDeadline and admitTask.
-	end           time.Duration // See queueEnd.
+	due, patience time.Duration // See admit and admitTask.
+	write         uint64        // See patience.Event.
 
 	credentials *Credentials // as they were when the command came
 	relayedFor  string       // see Label

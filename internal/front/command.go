@@ -96,9 +96,6 @@ const (
 
 // accept takes one command of so many bytes, and reports false if it must wait for earlier ones, or for room in the window.
 func (c *conn) accept(args [][]byte, bytes int) bool {
-	if c.head == nil && !c.follows {
-		c.volley = volley{}
-	}
 	cmd := rowOf(args).in(c.database)
 	c.awaitsTail = cmd != nil && (cmd.runsAlone() && c.head != nil || cmd.route != 0 && c.changesRoute(cmd.route))
 	if c.awaitsTail {
@@ -112,7 +109,6 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	if c.waitsForLogin(cmd, args) {
 		return false
 	}
-	c.noteConduct(cmd, args)
 	cmd = cmd.forRole(c.rights.Role)
 	p := &c.loop.parsed
 	defer p.Clear()
@@ -137,6 +133,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	}
 	err := cmp.Or(c.permit(cmd, p, parseErr == nil, bytes), parseErr)
 	if err == nil {
+		c.noteQueue(p)
 		err = c.run(cmd, p)
 	}
 	if err != nil {
@@ -233,8 +230,6 @@ func (c *conn) submit(k *call, keys int) {
 		k.bytes = k.SourceBytes() // The forwarder sends a copy of them.
 	}
 	switch {
-	case needsPreparing(&k.Batch, keys) && c.isCut():
-		c.refuseAsOverdue(k)
 	case needsPreparing(&k.Batch, keys):
 		c.prepare(k, keys)
 	case k.Stateless():
@@ -265,21 +260,15 @@ func (c *conn) dispatch(k *call, keys int) {
 	if c.head != nil && c.head.Slot != k.Slot && k.Writes() {
 		c.head.passable = true
 	}
-	if !c.clusterChecked { // The command came before the node had a cluster, though it may have one by now.
+	if !c.clusterChecked && !k.isCopy { // The command came before the node had a cluster, though it may have one by now.
 		k.TurnAway(group.Unavailable)
 		return
 	}
 	var refusal string
-	switch {
-	case !l.server.isPlain():
-	case !k.setDeadline():
-		refusal = errOverdue
-	case k.isResent():
-		if refusal = errOverdue; k.Writes() {
-			refusal = errResent
+	if l.server.isPlain() {
+		if refusal = k.admit(); refusal == "" && k.MayWait() && l.server.hasTooManyWaits() {
+			refusal = errNoFile
 		}
-	case k.MayWait() && l.server.hasTooManyWaits():
-		refusal = errNoFile
 	}
 	if c.wrote = c.wrote || k.isForwardedWrite(); refusal != "" {
 		k.Refuse(refusal)

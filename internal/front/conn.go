@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -94,7 +95,9 @@ func (c *conn) start() {
 	l := c.loop
 	l.readClock()
 	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
-	c.inAt, c.readableAt, c.pipelineAt, c.openedAt = l.now, l.now, l.now, l.now
+	c.inAt, c.readableAt, c.openedAt, c.afterPause = l.now, l.now, l.now, true
+	c.noteArrival()
+	c.noteInput(c.in)
 	l.open(c)
 	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
 	c.checkLogin()
@@ -130,6 +133,10 @@ func (c *conn) ready(is poll.Readiness) {
 	case is&poll.Writable != 0:
 		c.writable = true
 	}
+	if is&poll.Ended != 0 { // A copy of its write may be read in this very turn.
+		c.loop.readClock()
+		c.noteLeaving(false)
+	}
 	if is != poll.Writable {
 		c.expectInput()
 	}
@@ -142,9 +149,7 @@ func (c *conn) ready(is poll.Readiness) {
 func (c *conn) expectInput() {
 	if !c.readable {
 		c.loop.readClock()
-		if !c.midInput() && !c.staysCut() {
-			c.pipelineAt = c.loop.now
-		}
+		c.afterPause, c.wasOwed = !c.midInput(), c.isOwed()
 		c.readable, c.readableAt = true, c.loop.now
 	}
 }
@@ -182,7 +187,8 @@ func (c *conn) drain() error {
 	c.writable = false
 	sent, err := c.socket.Drain()
 	if c.pace.bytes += sent; sent > 0 {
-		c.movedAt, c.servedAt = c.loop.ticks, c.loop.now
+		c.movedAt = c.loop.ticks
+		c.step(patience.Event{Kind: patience.Progress})
 	}
 	return err
 }
@@ -215,11 +221,14 @@ func (c *conn) mustReply() bool {
 
 // settle ends the connection's go, and queues it for another if it has more to do.
 func (c *conn) settle() {
-	c.keepReading()
+	if c.isBacklogged() {
+		c.loop.waiting[c] = true
+	}
 	c.answerRefused()
 	if c.ended && !c.paused {
 		c.finish()
 	}
+	c.finishAtRest()
 	c.checkWait()
 	if c.wrote && c.oldest.Load() != c.head {
 		c.oldest.Store(c.head)
@@ -250,7 +259,7 @@ func (c *conn) settle() {
 // countBuffers counts all that the connection keeps alive, in use or not.
 func (c *conn) countBuffers() {
 	c.leaveReserve()
-	bytes := cap(c.in) + c.aheadBytes + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls] + c.bufferedReplies
+	bytes := cap(c.in) + c.aheadBytes + c.rule.HeldBytes() + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls] + c.bufferedReplies
 	if c.txn != nil {
 		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.Scripts()...)
 	}
@@ -268,6 +277,9 @@ func (c *conn) watch() {
 	watched := poll.Broken
 	if !c.readable && !c.ended {
 		watched |= poll.Readable
+	}
+	if !c.endIsKnown && c.server.isPlain() {
+		watched |= poll.Ended
 	}
 	if !c.writable && len(c.socket.Unsent()) > 0 {
 		watched |= poll.Writable
@@ -293,9 +305,6 @@ func (c *conn) reply() error {
 		}
 		out = k.appendReply(out)
 		if !k.unshown.More() {
-			if k.succeeded() {
-				c.servedAt = l.now
-			}
 			c.noteReply(k)
 			l.observe(k)
 			l.inspect(k)
@@ -370,7 +379,7 @@ func (c *conn) fail(why string) {
 
 func (c *conn) finish() {
 	if c.phase == serving {
-		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{inAt: c.inAt, pipelineAt: c.pipelineAt}, c.loop.ticks
+		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{inAt: c.inAt}, c.loop.ticks
 		c.unsubscribeAll()
 		c.loop.enqueue(c)
 	}

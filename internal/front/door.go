@@ -117,7 +117,6 @@ func (c *conn) awaitLogin() (replies []byte) {
 					replies = nil
 					c.loginUnchecked = c.server.config.Plain.LearnLogin(credentials)
 				}
-				c.spelling = c.spelling.after(cmd, args[0])
 				replies = cmd.local(c, args, replies)
 			}
 		}

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -17,7 +16,6 @@ type input struct {
 	parser           resp.Parser
 	in               []byte
 	inAt, readableAt time.Duration // When that was seen to have arrived, and when what is in the socket was.
-	pipelineAt       time.Duration // When input began to arrive, after the last pause between two commands.
 	follows          bool          // The next command came together with the one before it.
 	dropped          bool          // The next command is being skipped, and is owed errNoRoom.
 	hasNoPlace       bool          // The latest command was overdue, and was taken although its window is full.
@@ -52,25 +50,7 @@ func (c *conn) wantsInput() bool { return c.readable && (!c.paused || c.readsAhe
 func (c *conn) readsAhead() bool {
 	l := c.loop
 	stuck := l.ticks-c.movedAt >= aheadTicks && len(c.socket.Unsent()) > 0 && !c.hasRoom()
-	return (stuck || c.waits() || c.mayGiveUp() || c.isCut()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < l.limits[buffers]*3/4
-}
-
-// keepReading sees to it that a client can finish sending a pipeline that is cut short, since it would otherwise send all of it again.
-// There is no time to refuse each command as it comes, nor room for the errors. So the rest is read ahead, and if it is too long for that, only counted.
-// That does not begin sooner, because the client's time for reading all the replies starts when it has finished.
-func (c *conn) keepReading() {
-	switch {
-	case !c.paused || !c.readable || c.refusing || c.waits() || c.cutAt() == never:
-	case !c.isCut():
-		c.wakeIn(c.server.until(c.cutAt()) - timeLeftMin)
-	case c.aheadBytes >= aheadBytesMax, !c.readsAhead() && len(c.socket.Unsent()) >= writeBytesMax:
-		c.refuseRest()
-	}
-}
-
-// staysCut reports whether new input belongs to a pipeline that was cut short, even after a pause. Its client begins no other until it has all the replies.
-func (c *conn) staysCut() bool {
-	return (c.head != nil && !c.waits() || len(c.socket.Unsent()) > deferredBytesMax) && c.isCut()
+	return (stuck || c.waits()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < l.limits[buffers]*3/4
 }
 
 // nextAhead returns the next piece of what was read ahead, if there is need of one.
@@ -85,6 +65,9 @@ func (c *conn) nextAhead() (piece []byte) {
 func (c *conn) receive(until time.Duration) {
 	l := c.loop
 	c.inAt, c.readableAt = c.readableAt, l.now
+	if !c.paused { // Otherwise older input is yet to be taken.
+		c.noteArrival()
+	}
 	room := l.in
 	if c.parent.heldBack.Load() {
 		room = room[:min(max(heldBackReadBytes, len(c.in)), len(room))]
@@ -121,6 +104,7 @@ func (c *conn) arrive(piece []byte, until time.Duration) {
 
 // take runs as many commands as there is time and room for, and keeps the rest of the input.
 func (c *conn) take(arrived []byte, until time.Duration) {
+	c.noteInput(arrived)
 	in := arrived
 	if len(c.in) > 0 {
 		c.in = append(c.in, arrived...)
@@ -162,6 +146,7 @@ func (c *conn) takeCommands(in []byte, until time.Duration) (rest []byte) {
 		}
 	}
 	clear(l.args) // Each would keep all of its input alive.
+	l.following = nil
 	return rest
 }
 
@@ -176,7 +161,7 @@ func (c *conn) takeCommand(in []byte) int {
 		c.reject(nil, errNoRoom)
 	}
 	args, used, err := c.parser.Next(in, c.loop.args)
-	c.loop.args = args
+	c.loop.args, c.loop.following = args, in[used:]
 	switch _, malformed := err.(resp.ProtocolError); {
 	case malformed:
 		c.fail("ERR " + err.Error())
@@ -185,24 +170,11 @@ func (c *conn) takeCommand(in []byte) int {
 		c.refused++
 	case err != nil:
 		c.reject(nil, err)
-	case len(c.ahead) > 0 && c.sharesRefusal(args):
-		c.tail.repeats++
-		c.server.commands.Add(1)
-		c.server.failed.Add(1)
 	case !c.hasRoom() || !c.accept(args, used):
 		c.paused = true
 		return 0
 	}
 	return used
-}
-
-// sharesRefusal reports whether a command is for the store, and would be refused as overdue just as the latest was.
-// There can be a million such, and a call for each would take longer than their client waits.
-func (c *conn) sharesRefusal(args [][]byte) bool {
-	const usesStore = command.Read | command.Write | command.Scripted | command.Publishes
-	k, cmd := c.tail, rowOf(args)
-	return k != nil && k.done && k.watch == 0 && string(k.text) == "-"+errOverdue+"\r\n" && c.txn == nil &&
-		cmd != nil && cmd.Run != nil && cmd.Flags&usesStore != 0 && cmd.Flags&command.Watches == 0 && c.isCut()
 }
 
 // refuseRest gives up on a client that does not read. Each further command gets the error, which takes no memory until the client

@@ -159,7 +159,7 @@ func (l *loop) openInbox() {
 	if in.stopping && !l.stopping {
 		l.stopping, l.ticks = true, 0
 		for c := range l.conns {
-			c.finish()
+			c.finishAtRest()
 			c.movedAt = 0
 		}
 	}
@@ -177,9 +177,9 @@ func (l *loop) tick() {
 	l.warned = nil
 	l.spare.shrink()
 	l.readClock()
-	l.noteTick()
+	l.watchWaiting()
 	l.trimRecent()
-	l.forgetGivenUp()
+	l.forgetMarks()
 	l.measure()
 	l.checkTrouble()
 	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
@@ -192,9 +192,8 @@ func (l *loop) tick() {
 			c.close()
 			continue
 		}
-		if c.readable && c.mayGiveUp() {
-			l.enqueue(c)
-		}
+		c.finishAtRest()
+		c.checkPatience()
 		if l.users != before {
 			c.checkLogin()
 		}
@@ -205,6 +204,15 @@ func (l *loop) tick() {
 		client.keyBytes /= 2
 		return client.held == [pools]int{}
 	})
+}
+
+// finishAtRest takes no more commands once the loop is stopping. But a plain address gives a client a moment to end
+// its pipeline or transaction. ioredis would call a part of one aborted, and other libraries would resend all of it.
+func (c *conn) finishAtRest() {
+	const graceTicks = int(time.Second / tickStopping)
+	if l := c.loop; l.stopping && (!c.server.isPlain() || l.ticks >= graceTicks || c.waits() || !c.midInput() && !c.inMulti()) {
+		c.finish()
+	}
 }
 
 // warn logs one dropped client a tick for each of a few reasons. So a flood cannot fill the disk, and a common reason hides no rare one.

@@ -1,128 +1,122 @@
 package front
 
 import (
-	"math"
+	"bytes"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/patience"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// This file says by when a plain address answers each command. No one limit suits all clients: some send a write again if
-// its reply is late, and others never time out but take any error as fatal. See journal/forwarder-patience.md.
+// This file gives each command at a plain address its deadline, by the rule of package patience. resend.go has the rest of that rule.
 
 const (
-	// UsualPatience leaves time to notice a deadline and to write the error, within the promised 1.8 s.
-	UsualPatience = group.Deadline - 100*time.Millisecond
-	// shortPatience is for redis-rb, which resends after 1 s.
-	shortPatience = 850 * time.Millisecond
-	// pipelinePatience leaves time to refuse the rest of a long pipeline, before go-redis resends it after 3 s.
-	pipelinePatience = 2600 * time.Millisecond
-	// longPatience is for job queues. It is given again and again while the client StaysPatient.
+	// UsualPatience is for the forwarder's own questions too.
+	UsualPatience = patience.Usual
+	// longPatience stands for patience.Unlimited. It is given again and again while the client StaysPatient.
 	longPatience = 25 * time.Second
 
 	// timeLeftMin is the least time with which a command is begun. With less, it would probably end as UNCERTAIN.
 	timeLeftMin = 100 * time.Millisecond
 
+	// bullSlotsMax keeps what a connection remembers to a few kilobytes.
+	bullSlotsMax = 1024
+
 	errOverdue = "TRYAGAIN this command has waited too long behind others; nothing was done"
 )
 
-// dueAfter returns by when the connection's next command is to be answered, wherever that has waited so far. A pipeline may last while its commands succeed.
-func (c *conn) dueAfter(patience time.Duration, writes bool) time.Duration {
-	if !c.uses("go-redis") {
-		return max(c.inAt, c.servedAt) + patience
-	}
-	due := max(c.pipelineAt, c.servedAt) + patience
-	if writes {
-		due = min(due, max(c.pipelineAt+patience, c.pipelineEnd(true)))
-	}
-	return due
+// connPatience is what a connection keeps for the rules on patience and on copies.
+type connPatience struct {
+	rule      patience.Conn
+	bullSlots map[uint16]bool // It has used BullMQ's keys in these.
+	wrote     bool            // It has had a write forwarded, which its client may resend if the connection is closed.
+
+	leaving atomic.Bool // Its client has left, or is being sent away. Any goroutine may ask.
+	gaveUp  atomic.Bool // This is rule.GaveUp, for any goroutine.
+
+	arrival
 }
 
-const never time.Duration = math.MaxInt64
-
-// pipelineEnd returns the limit that no success puts off. go-redis has one timeout for a whole pipeline, after which it sends the writes again.
-func (c *conn) pipelineEnd(writes bool) time.Duration {
-	if writes && c.uses("go-redis") {
-		return c.pipelineAt + pipelinePatience
+// noteQueue remembers the slot of a command with which BullMQ waits for a job, or adds, takes or finishes one.
+func (c *conn) noteQueue(p *command.Parsed) {
+	if !c.server.isPlain() || c.database != 0 || p.Row.Flags&command.Scripted == 0 && p.Row.Name != "bzpopmin" {
+		return
 	}
-	return never
+	if i := slices.IndexFunc(p.Args, isBullKey); i >= 0 && len(c.bullSlots) < bullSlotsMax {
+		if c.bullSlots == nil {
+			c.bullSlots = map[uint16]bool{}
+		}
+		c.bullSlots[placement.Slot(p.Args[i])] = true
+	}
 }
 
-// queueEnd is that limit for a command that is already queued. A write may yet follow it, and go-redis need not give its name.
-func (c *conn) queueEnd() time.Duration {
-	if c.mayBeGoRedis() {
-		return c.pipelineAt + pipelinePatience
+func isBullKey(word []byte) bool {
+	return bytes.HasSuffix(word, []byte(":stalled")) || bytes.HasSuffix(word, []byte(":paused")) || bytes.HasSuffix(word, []byte(":marker"))
+}
+
+// patience returns how long a batch may take, not counting the timeout of a command that blocks. It is nil for one that has yet to be parsed.
+func (c *conn) patience(b *command.Batch) time.Duration {
+	plain := c.server.config.Plain
+	if plain == nil || c.unordered { // Tappet's own client retries by itself.
+		return UsualPatience
 	}
-	return never
+	return patience.For(patience.Circumstances{
+		Login: c.rights.Patience, Listener: plain.Patience, AtProxy: plain.IsProxy,
+		OfQueue: c.database != 0 || b != nil && c.bullSlots[b.Slot], Blocks: b != nil && b.MayBlock(),
+	})
+}
+
+// dueAfter returns by when the connection's next command is to be answered, wherever that has waited so far.
+func (c *conn) dueAfter(patience time.Duration) time.Duration {
+	return c.rule.WaitsSince(c.inAt) + min(patience, longPatience)
 }
 
 // timeToBegin returns how much longer the connection's next command may wait to be taken.
 func (c *conn) timeToBegin() time.Duration {
-	return c.dueAfter(c.patience(new(command.Batch)), true) - timeLeftMin - c.loop.now
+	return c.dueAfter(c.patience(nil)) - timeLeftMin - c.loop.now
 }
 
 // isOverdue reports whether the connection's next command is only to be refused, and so needs no room.
 func (c *conn) isOverdue() bool { return c.server.isPlain() && c.timeToBegin() <= 0 }
 
-// setDeadline is for a call that is about to go to a plain address's forwarder. It reports whether there is time to begin it.
-func (k *call) setDeadline() bool {
+// admit gives a deadline to a call that is about to go to a plain address's forwarder. It returns why the call must not go, or "".
+func (k *call) admit() (refusal string) {
 	c := k.conn
-	k.patience = c.patience(&k.Batch)
-	followsWrite := c.pipelineWrites()
-	if k.Writes() {
-		c.noteWrite()
-	}
-	k.due, k.end = c.dueAfter(k.patience, c.pipelineWrites()), c.queueEnd()
+	given := c.patience(&k.Batch)
+	k.patience, k.waitsOut = min(given, longPatience), given == patience.Unlimited
+	k.due = c.dueAfter(k.patience)
 	if !k.Blocking.InTries {
 		k.due += k.Timeout()
 	}
-	if k.Writes() && k.MayWait() { // To give it up is of use only if that comes in time to keep its client from resending a write.
-		k.awaitsItem = !(followsWrite && c.mayResendPipeline() && k.due < c.resendsAt())
-	}
-	return c.mayBegin(k.due) && !(k.Writes() && c.wasLeftUnread())
+	k.awaitsItem = k.Writes() && k.MayWait()
+	return k.refusalBy(k.due)
 }
 
-func (c *conn) noteWrite() { c.volley.writes, c.wroteAt = true, c.loop.now }
-
-// pipelineWrites does not go by the volley alone, which also ends where a read happens to end between two commands.
-func (c *conn) pipelineWrites() bool { return c.volley.writes || c.wroteAt >= c.pipelineAt }
-
-func (c *conn) mayBegin(due time.Duration) bool {
-	return due-timeLeftMin > c.loop.now && !c.hasNoPlace && !c.gaveUp
-}
-
-// cutAt returns when the connection's next reply must leave, because its client would otherwise resend a write.
-// All work that has no deadline from setDeadline obeys it: tasks, scripts that wait for a core, and replies that wait for their messages.
-func (c *conn) cutAt() time.Duration {
-	switch {
-	case !c.server.isPlain() || !c.pipelineWrites():
-		return never
-	case c.patience(new(command.Batch)) == shortPatience:
-		return c.dueAfter(shortPatience, true)
-	}
-	return c.pipelineEnd(true)
-}
-
-// isCut reports whether it is too late to begin such work.
-func (c *conn) isCut() bool { return c.server.until(c.cutAt()) < timeLeftMin }
-
-// until takes a time by the loop's clock. Any goroutine may ask.
-func (s *Server) until(at time.Duration) time.Duration { return at - time.Since(s.started) }
-
-// admitTask is setDeadline for a command that asks the whole cluster, step by step. Once begun, that may take until cutAt, as long as its steps succeed.
+// admitTask is admit for a command that asks the whole cluster, step by step. Once begun, that lasts as long as its steps succeed.
 func (k *call) admitTask(cmd *row) bool {
 	c := k.conn
-	patience := c.patience(new(command.Batch))
-	k.patience = min(patience, UsualPatience) // This is for each step.
+	k.patience = min(c.patience(nil), UsualPatience) // This is for each step.
 	k.due = c.loop.now + k.patience
-	switch {
-	case !c.server.isPlain() || cmd.Row == nil: // A question about a login has no Row.
+	if !c.server.isPlain() || cmd.Row == nil || cmd.ofProcess { // A question about a login has no Row. One about the process is of most use in trouble.
 		return true
-	case cmd.ofProcess: // It is of most use when the cluster is in trouble.
-		return !c.isCut()
 	}
-	return c.mayBegin(c.dueAfter(patience, c.pipelineWrites()))
+	return k.refusalBy(c.dueAfter(c.patience(nil))) == ""
+}
+
+func (k *call) refusalBy(due time.Duration) string {
+	c := k.conn
+	switch k.judge(); {
+	case k.isCopy && k.Writes():
+		return errResent
+	case k.isCopy, c.rule.GaveUp(), c.hasNoPlace, due-timeLeftMin <= c.loop.now:
+		return errOverdue
+	case k.write != 0 && c.missed >= patience.StalledAfter && c.missed >= k.patience && !c.server.config.Plain.IsProxy:
+		return errOverdue // While this node stood still, the client may have resent the write at another.
+	}
+	return ""
 }
 
 // timeForStep returns how long a task's next step may take. A flush gets no more time once its client has given up,
@@ -131,13 +125,13 @@ func (t task) timeForStep() time.Duration {
 	if t.flushes && t.isAbandoned() {
 		return 0
 	}
-	return min(t.call.patience, t.until(t.cutAt))
+	return t.call.patience
 }
 
-// isAbandoned has the loop ask the kernel, since the end of the connection may be unread, as it is behind a pipeline or after a stall.
+// isAbandoned has the loop ask the kernel, since after a pause of the process the loop may not have heard yet.
 func (t task) isAbandoned() bool {
-	if t.until(t.call.due) > 0 {
-		return false
+	if time.Since(t.started) < t.call.due {
+		return t.call.conn.gaveUp.Load()
 	}
 	c, left := t.call.conn, make(chan bool, 1)
 	c.loop.soon(func() { left <- c.leaving.Load() || c.socket.PeerHasEnded() })
@@ -147,12 +141,6 @@ func (t task) isAbandoned() bool {
 	case <-time.After(t.call.patience): // The loop may have stopped.
 		return true
 	}
-}
-
-func (c *conn) refuseAsOverdue(k *call) {
-	k.Refuse(errOverdue)
-	k.done = true
-	c.push(k)
 }
 
 func flushes(cmd *row) bool { return cmd == commands["flushall"] || cmd == commands["flushdb"] }
@@ -167,43 +155,25 @@ func (k *call) Deadline() (_ time.Time, patience time.Duration) {
 
 // PutOff is part of Sender.
 func (k *call) PutOff(deadline, servedAt time.Time) time.Time {
-	started := k.conn.server.started
-	if k.conn.leaving.Load() { // Its client may have sent it again.
-		return deadline
+	if later := servedAt.Add(k.patience); later.After(deadline) && !k.conn.leaving.Load() { // One that has left may have sent it again.
+		return later
 	}
-	return started.Add(max(deadline.Sub(started), min(servedAt.Sub(started)+k.patience, k.end)))
+	return deadline
 }
 
 // WaitsOutTrouble is part of Sender.
-func (k *call) WaitsOutTrouble() bool { return k.patience == longPatience }
+func (k *call) WaitsOutTrouble() bool { return k.waitsOut }
 
 // WaitsForItem is part of Sender.
 func (k *call) WaitsForItem() bool { return k.awaitsItem }
 
 // IsAbandoned is part of Sender.
 func (k *call) IsAbandoned(now time.Time) bool {
-	return k.conn.leaving.Load() && now.Sub(k.conn.server.started) > k.due-k.patience+min(k.patience, UsualPatience)
+	c := k.conn
+	return c.gaveUp.Load() || c.leaving.Load() && now.Sub(c.server.started) > k.due-k.patience+min(k.patience, UsualPatience)
 }
 
 // StaysPatient is part of Sender. No other address could give a client the item that its pop may have taken.
 func (k *call) StaysPatient() bool {
 	return !k.conn.leaving.Load() && (k.conn.server.config.Plain.Trouble() == "" || k.awaitsItem && k.OnlyTakes())
 }
-
-// connPatience is what a connection keeps for the rules on patience and on copies.
-type connPatience struct {
-	wrote    bool          // It has had a write forwarded, which its client may resend if the connection is closed.
-	servedAt time.Duration // When a command last succeeded, or the client last made room for replies.
-	spelling spelling
-	volley   volley
-	conduct
-}
-
-// loopPatience is what a loop keeps for the same rules.
-type loopPatience struct {
-	givenUp          map[writeID]time.Duration // Until then, a new connection may be for sending it again.
-	tickedAt, wokeAt time.Duration             // See hasStoodStill.
-	troubledTicks    int                       // See checkTrouble.
-}
-
-func newLoopPatience() loopPatience { return loopPatience{givenUp: map[writeID]time.Duration{}} }

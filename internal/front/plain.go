@@ -28,6 +28,11 @@ type Plain struct {
 	// LearnLogin, if set, asks the cluster about a login that Config.Users lacks, and adds it there if it is right.
 	// It may block. An error means that the cluster did not say.
 	LearnLogin func(Credentials) error
+	// Patience is the listener's setting, or 0. IsProxy chooses the defaults. See patience.For.
+	Patience time.Duration
+	IsProxy  bool
+
+	marks sharedMarks
 }
 
 // Credentials are what a client logged in with. They are empty if the cluster has no users.

@@ -115,7 +115,7 @@ type relayWait struct {
 
 func (w *relayWait) timeLeft() time.Duration {
 	c := w.call.conn
-	return min(max(w.call.arrived, c.relayedAt)+group.Deadline, c.cutAt()) - c.loop.now
+	return max(w.call.arrived, c.relayedAt) + group.Deadline - c.loop.now
 }
 
 func (w *relayWait) expire() {

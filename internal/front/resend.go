@@ -3,204 +3,170 @@ package front
 import (
 	"hash/maphash"
 	"maps"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/core/patience"
 )
 
-// A plain address cannot see whether a client that it keeps waiting has been given a timeout. If so, the client may close its connection, and
-// send the same writes on a new one. They cannot be told from another thread's, so they must neither run nor share the reply of the first.
-// But UNCERTAIN is true of both, and is what the client would have got with UsualPatience.
+// This file tells package patience what happens on each connection of a plain address, so that it can recognise a resent write.
+// That cannot be told from another thread's equal write, so it must neither run nor share the reply of the first. UNCERTAIN is true of both.
 
 const (
-	// resendWithin covers the pause before redis-py's first retry, which is at most 2 s.
-	resendWithin = 3 * time.Second
-	// noticeWithin is a tick, which may pass before the end of a connection is read.
-	noticeWithin = time.Second
+	errResent = "UNCERTAIN a client may have just given up waiting for the same write, which may or may not take effect; read the key to learn which"
 
-	// answeredMax bounds what a connection remembers of its late replies.
-	answeredMax = 1024
-	// openingMax is by how many of its writes a volley is known. One is too few: all of Sidekiq's pushes begin alike.
-	openingMax = 8
-
-	errResent = "UNCERTAIN a client has just given up waiting for the same write, which may or may not take effect; read the key to learn which"
+	// catchUpTime is how long the loop may need to look at every connection, after it has stood still.
+	catchUpTime = 500 * time.Millisecond
 )
 
-// A volley is the commands that a client sends before it waits for a reply. It is known by its first writes.
-type volley struct {
-	id      writeID            // This is the very first.
-	opening [openingMax]uint64 // Each is a hash of one of those writes, and of all before it.
-	opened  int                // So many of them have come.
-	matched bool               // They include the whole opening of a volley that was given up.
-
-	writes bool
-	resent bool
-	late   bool // It has had a reply that took longer than UsualPatience.
-	unread bool // Something had come from the client by then, which may be the end of its input.
-
-	answered []writeID // These writes have been answered since then, but the client may not have read that.
+// sharedMarks are those of all the loops that serve one Plain.
+type sharedMarks struct {
+	mu    sync.Mutex
+	marks patience.Marks
+	any   atomic.Bool
 }
 
-type writeID struct {
-	client origin
-	slot   uint16
-	hash   uint64
-	repeat int // So many equal writes were unanswered before it.
+func (s *sharedMarks) IsEmpty() bool { return !s.any.Load() }
+
+func (s *sharedMarks) Lock() *patience.Marks {
+	s.mu.Lock()
+	return &s.marks
+}
+
+func (s *sharedMarks) Unlock() {
+	s.any.Store(!s.marks.IsEmpty())
+	s.mu.Unlock()
+}
+
+// loopPatience is what a loop keeps for the same rule.
+type loopPatience struct {
+	waiting         map[*conn]bool // These may be stalled.
+	watchedAt       time.Duration
+	stoodAt, wokeAt time.Duration // The loop last stood still between these times.
+	following       []byte        // This has arrived behind the command that is being taken, if one is.
+	troubledTicks   int           // See checkTrouble.
+}
+
+func newLoopPatience() loopPatience { return loopPatience{waiting: map[*conn]bool{}} }
+
+// An arrival describes a connection's latest input.
+type arrival struct {
+	afterPause, wasOwed bool          // See patience.Input.
+	heardAt             time.Duration // when it was read
+	missed              time.Duration // It may have lain unread for so long, while the loop stood still.
+	endIsKnown          bool
+}
+
+func (c *conn) step(e patience.Event) patience.Verdict {
+	plain := c.server.config.Plain
+	if plain == nil {
+		return c.rule.Step(c.loop.now, e, nil) // There is no event but Progress.
+	}
+	verdict := c.rule.Step(c.loop.now, e, &plain.marks)
+	if c.rule.GaveUp() {
+		c.gaveUp.Store(true)
+	}
+	return verdict
+}
+
+func (c *conn) isOwed() bool { return c.head != nil || len(c.socket.Unsent()) > 0 }
+
+// noteArrival is for each read.
+func (c *conn) noteArrival() {
+	l := c.loop
+	if l.watchWaiting(); c.heardAt < l.wokeAt && c.inAt < l.wokeAt+catchUpTime {
+		c.missed = max(0, c.inAt-l.stoodAt)
+	} else {
+		c.missed = 0
+	}
+	c.heardAt = l.now
+}
+
+func (c *conn) noteInput(piece []byte) {
+	if len(piece) > 0 && c.server.isPlain() {
+		c.step(patience.Event{Kind: patience.Input, Paused: c.afterPause, Owed: c.wasOwed, Bytes: piece})
+		c.afterPause = false
+	}
 }
 
 var writeSeed = maphash.MakeSeed()
 
-// mayBeCopied reports whether a call would take effect again if its client resent it.
-func (k *call) mayBeCopied() bool { return k.Writes() && !k.MayBlock() && !k.HasToken() }
-
-func (k *call) writeID() writeID {
-	return writeID{client: k.conn.origin, slot: k.Slot, hash: maphash.Bytes(writeSeed, k.Encoded())}
-}
-
-// isResent reports whether a call that is about to be forwarded may be a copy of one that was given up. A read
-// counts too, since the client would time out on it again, and resend the writes beside it after a longer pause.
-func (k *call) isResent() bool {
-	if k.MayBlock() || k.HasToken() {
-		return false
+// judge tells the rule of a call, once.
+func (k *call) judge() {
+	c := k.conn
+	if k.isJudged {
+		return
 	}
-	c, v := k.conn, &k.conn.volley
-	opens := k.Writes() && (k.patience > UsualPatience || c.mayResendPipeline()) && v.opened < openingMax
-	if !opens && len(c.loop.givenUp) == 0 {
-		return v.resent
+	if k.Writes() && !k.MayBlock() && !k.HasToken() {
+		k.write = (c.parent.hash + uint64(k.Slot)<<1) ^ maphash.Bytes(writeSeed, k.Encoded()) | 1
 	}
-	id := k.writeID()
-	isCopy := c.takeCopy(id)
-	if opens {
-		c.extendOpening(id, isCopy)
+	following := c.loop.following
+	if following == nil { // The call has waited for its scripts.
+		following = c.in
 	}
-	return isCopy || v.resent
-}
-
-// extendOpening takes one of a volley's first writes. The volley counts as resent until it differs from all that were given up.
-func (c *conn) extendOpening(id writeID, isCopy bool) {
-	v := &c.volley
-	if v.opened == 0 { // ioredis resends only what is unanswered. Other libraries resend the whole volley.
-		v.id, v.opening[0], v.resent = id, id.hash, isCopy && !c.uses("ioredis")
-	} else {
-		v.opening[v.opened] = chain(v.opening[v.opened-1], id.hash)
-		v.resent = v.matched || v.resent && c.wasGivenUp(v.opening[v.opened])
-	}
-	v.opened++
-	v.matched = v.matched || v.resent && c.wasGivenUp(v.endOfOpening())
-}
-
-func chain(before, next uint64) uint64 { return maphash.Comparable(writeSeed, [2]uint64{before, next}) }
-
-func (v *volley) endOfOpening() uint64 { return chain(v.opening[v.opened-1], 0) }
-
-func (c *conn) wasGivenUp(opening uint64) bool {
-	_, found := c.loop.givenUp[writeID{client: c.origin, hash: opening}]
-	return found
-}
-
-// A copyCount says how often a connection has resent a write, whose copies were expected until the given time.
-type copyCount struct {
-	count int
-	until time.Duration
-}
-
-// takeCopy reports whether the connection may be the one for a resend, and has yet to resend as many such writes as were given up.
-func (c *conn) takeCopy(id writeID) bool {
-	next := id
-	if seen := c.copies[id]; c.loop.now <= seen.until || c.loop.givenUp[id] == seen.until {
-		next.repeat = seen.count
-	}
-	until, givenUp := c.loop.givenUp[next]
-	isOld := c.wrote && c.openedAt < until-resendWithin-noticeWithin
-	if !givenUp || c.openedAt >= until || isOld && !c.resendsOnAnyConnection() {
-		return false
-	}
-	if c.copies == nil {
-		c.copies = map[writeID]copyCount{}
-	}
-	c.copies[id] = copyCount{next.repeat + 1, c.loop.givenUp[id]}
-	return true
-}
-
-func (k *call) hasWaited(long time.Duration) bool {
-	return k.patience > UsualPatience && !k.MayBlock() && k.conn.loop.now-(k.due-k.patience) > long
-}
-
-// isLate reports whether a client that leaves now has probably timed out. A pop counts for the sake of the writes before it.
-func (k *call) isLate() bool {
-	if k.awaitsItem && k.conn.volley.opened > 0 {
-		return k.conn.loop.now > k.due-k.patience+shortPatience
-	}
-	return k.hasWaited(UsualPatience)
-}
-
-// mayGiveUp reports whether the connection must be read even if it can take no command, to notice in time that its client has left.
-func (c *conn) mayGiveUp() bool {
-	k := c.head
-	return k != nil && (k.hasWaited(UsualPatience-noticeWithin) || k.isTask && c.loop.now > k.due-noticeWithin)
+	verdict := c.step(patience.Event{
+		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter, Bytes: following,
+	})
+	k.isJudged, k.isCopy = verdict != patience.Gone, verdict == patience.Copy
 }
 
 // noteReply is for a call whose reply is being sent.
 func (c *conn) noteReply(k *call) {
-	v := &c.volley
-	if k.isLate() {
-		v.late, v.unread = true, c.readable
-	}
-	if v.late && k.mayBeCopied() && len(v.answered) < answeredMax {
-		v.answered = append(v.answered, k.writeID())
+	if k.isJudged {
+		c.step(patience.Event{Kind: patience.Reply, Write: k.write, Blocks: k.MayBlock(), Succeeded: k.succeeded()})
+	} else if k.succeeded() {
+		c.step(patience.Event{Kind: patience.Progress})
 	}
 }
 
 // noteLeaving is for when the client has ended its input or reset the connection. After a reset, it has not read its last reply.
 func (c *conn) noteLeaving(reset bool) {
-	if c.gaveUp {
+	if c.server.isPlain() && (reset || !c.endIsKnown) {
+		c.endIsKnown = true
+		c.step(patience.Event{Kind: patience.End, Owed: c.isOwed() || c.paused, Reset: reset})
+	}
+}
+
+// watchWaiting gives the connections that may be stalled their ticks, if it is time. It also notices if the loop has stood still.
+func (l *loop) watchWaiting() {
+	gap := l.now - l.watchedAt
+	if gap < patience.TickEvery || !l.server.isPlain() {
 		return
 	}
-	v, until := &c.volley, c.loop.now+resendWithin
-	c.gaveUp = v.late && (reset || v.unread)
-	for k := c.head; k != nil && !c.gaveUp; k = k.next {
-		c.gaveUp = k.isLate()
+	if gap >= patience.GiveUpAfter {
+		l.stoodAt, l.wokeAt = l.watchedAt, l.now
+		maps.Copy(l.waiting, l.conns)
 	}
-	if !c.gaveUp {
-		return
-	}
-	if v.opened > 0 {
-		c.loop.givenUp[v.id] = until
-		for _, hash := range append([]uint64{v.endOfOpening()}, v.opening[1:v.opened]...) {
-			c.loop.givenUp[writeID{client: c.origin, hash: hash}] = until
+	l.watchedAt = l.now
+	for c := range l.waiting {
+		switch k := c.head; {
+		case k != nil && !k.done && !k.MayBlock(), k == nil && c.shutOut > 0:
+			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged()})
+		default:
+			delete(l.waiting, c)
 		}
 	}
-	ids, writes := v.answered, len(v.answered) > 0 || v.opened > 0
-	for k := c.head; k != nil; k = k.next {
-		if k.patience > 0 && !k.isTask { // It was for the forwarder.
-			ids, writes = append(ids, k.writeID()), writes || k.mayBeCopied()
-		}
-	}
-	if !writes {
-		return
-	}
-	repeats := map[writeID]int{}
-	for _, id := range ids {
-		repeats[id]++
-		id.repeat = repeats[id] - 1
-		c.loop.givenUp[id] = until
+}
+
+func (c *conn) isBacklogged() bool { return c.paused && c.readable && c.server.isPlain() }
+
+// checkPatience is for each tick of the loop.
+func (c *conn) checkPatience() {
+	switch k, held := c.head, c.rule.HeldBytes(); {
+	case !c.server.isPlain():
+	case k != nil && c.loop.now-k.arrived >= patience.GiveUpAfter, c.shutOut > 0:
+		c.loop.waiting[c] = true
+	case k == nil && held > 0:
+		c.rule.Shrink(c.loop.now)
+		c.countBuffers()
 	}
 }
 
-// wasLeftUnread reports whether the client may have sent its next command, timed out and resent it, all while the loop stood still.
-func (c *conn) wasLeftUnread() bool {
-	l := c.loop
-	return (l.hasStoodStill() || l.wokeAt > 0 && l.now < l.wokeAt+UsualPatience) && c.socket.PeerHasEnded()
-}
-
-// hasStoodStill reports whether the next tick is so late that some library would time out.
-func (l *loop) hasStoodStill() bool { return l.now-l.tickedAt > l.server.config.tick+shortPatience }
-
-func (l *loop) noteTick() {
-	if l.hasStoodStill() {
-		l.wokeAt = l.now
+// forgetMarks keeps those that a copy may still meet, if it has lain unread.
+func (l *loop) forgetMarks() {
+	if plain := l.server.config.Plain; plain != nil && !plain.marks.IsEmpty() && l.now > l.wokeAt+patience.ResendWithin {
+		plain.marks.Lock().Forget(l.now - patience.ResendWithin)
+		plain.marks.Unlock()
 	}
-	l.tickedAt = l.now
-}
-
-func (l *loop) forgetGivenUp() {
-	maps.DeleteFunc(l.givenUp, func(_ writeID, until time.Duration) bool { return l.now > until+UsualPatience })
 }

@@ -107,16 +107,13 @@ func compilerFor(b *command.Batch) core {
 }
 
 // run reports whether the work had its turn.
-func (c core) run(work func()) bool { return c.runWithin(coreWaitMax, work) }
-
-// runWithin may wait for less long.
-func (c core) runWithin(wait time.Duration, work func()) bool {
+func (c core) run(work func()) bool {
 	select {
 	case c <- struct{}{}:
 		work()
 		<-c
 		return true
-	case <-time.After(min(wait, coreWaitMax)):
+	case <-time.After(coreWaitMax):
 		return false
 	}
 }
@@ -134,9 +131,8 @@ func (c *conn) prepare(k *call, keys int) {
 	k.alone, k.bytes = true, k.SourceBytes()
 	c.push(k)
 	batch, mayCompile := k.Batch, !c.loop.scriptsInUse.isFull()
-	cutAt := c.cutAt()
 	go func() {
-		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || mayCompile && compilerFor(&batch).runWithin(c.server.until(cutAt), func() {
+		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || mayCompile && compilerFor(&batch).run(func() {
 			for _, s := range batch.Scripts() {
 				_ = s.Compile() // Running the script gives the error.
 			}
@@ -146,9 +142,9 @@ func (c *conn) prepare(k *call, keys int) {
 		run := func() { text, hadRoom = k.appendStateless(nil, &batch, k) }
 		switch {
 		case ready && batch.Stateless():
-			ready = describer.runWithin(c.server.until(cutAt), run)
+			ready = describer.run(run)
 		case ready && keys == 0 && batch.OnlyScriptsUseData():
-			ready = interpreter.runWithin(c.server.until(cutAt), run)
+			ready = interpreter.run(run)
 			keys = 1
 		}
 		c.loop.post(func(in *inbox) {

@@ -2,6 +2,7 @@ package front
 
 import (
 	"container/heap"
+	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -30,8 +31,9 @@ type origin struct {
 // A share is an account, in a tree of three levels: the loop's, its clients', and their connections'.
 type share struct {
 	parent  *share
-	conn    *conn // if it is a connection's
-	number  int   // if it is a client's
+	conn    *conn  // if it is a connection's
+	number  int    // if it is a client's
+	hash    uint64 // likewise: that of its origin
 	held    [pools]int
 	replies replyAccount
 	ofUser  *userReplies // if it is a client's, and there are logins
@@ -54,7 +56,7 @@ type share struct {
 func (l *loop) open(c *conn) {
 	if l.clients[c.origin] == nil {
 		l.clientsSeen++
-		l.clients[c.origin] = &share{number: l.clientsSeen, ofUser: l.repliesOfUser(c)}
+		l.clients[c.origin] = &share{number: l.clientsSeen, hash: maphash.Comparable(writeSeed, c.origin), ofUser: l.repliesOfUser(c)}
 		l.admit(l.clients[c.origin])
 	}
 	l.clients[c.origin].admit(&c.share)

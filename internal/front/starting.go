@@ -1,11 +1,15 @@
 package front
 
-import "time"
+import (
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/patience"
+)
 
 // startPace is how often a call that waits for its node to start looks again.
 const startPace = 50 * time.Millisecond
 
-// awaitsStart is for a call that came before the node had a cluster. It reports whether the call waits for that, which only a job queue's does.
+// awaitsStart is for a call that came before the node had a cluster. It reports whether the call waits for that, which it does only with unlimited patience.
 // The connection runs nothing else meanwhile, and the call is then dispatched again.
 func (c *conn) awaitsStart(k *call, keys int) bool {
 	s := c.server
@@ -15,7 +19,7 @@ func (c *conn) awaitsStart(k *call, keys int) bool {
 	case k.patience != 0: // It has waited.
 		_ = c.checkCluster(commands["get"], nil) // If that fails, the call is turned away, and the next command is told why.
 		return false
-	case c.patience(&k.Batch) != longPatience || !k.setDeadline():
+	case c.patience(&k.Batch) != patience.Unlimited || k.admit() != "":
 		return false
 	}
 	k.alone = true

@@ -314,7 +314,7 @@ func (c *conn) confirm(changed map[resp.Topic]int, replies []byte) {
 		return
 	}
 	if c.route != 0 {
-		c.route, s.publishedBy = 0, c.servedAt
+		c.route, s.publishedBy = 0, c.rule.WaitsSince(0)
 	}
 	c.hearOut(changed, func() {
 		for t := range changed {

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/survey"
@@ -29,8 +28,7 @@ type task struct {
 	standing
 	actor     actor
 	version   resp.Version
-	cameRound bool          // See Sender.
-	cutAt     time.Duration // See conn.cutAt.
+	cameRound bool // See Sender.
 	flushes   bool
 	call      *call // It is only for learning whether the client still waits.
 }
@@ -38,18 +36,16 @@ type task struct {
 func (c *conn) spawn(cmd *row, args [][]byte) {
 	k := c.newCall()
 	if !k.admitTask(cmd) {
-		c.refuseAsOverdue(k)
+		k.Refuse(errOverdue)
+		k.done = true
+		c.push(k)
 		return
 	}
 	t := task{
 		Server: c.server, session: c.session, credentials: c.credentials, login: c.login, standing: c.standing, actor: c.actor(), version: c.version,
-		cameRound: c.isFromNode(), cutAt: c.cutAt(), flushes: flushes(cmd), call: k,
+		cameRound: c.isFromNode(), flushes: flushes(cmd), call: k,
 	}
-	if t.flushes { // It counts only for later commands, since it stops by itself if its client resends it.
-		c.noteWrite()
-		c.sentWrite = true
-	}
-	c.recordTask(cmd)
+	c.sentWrite = c.sentWrite || t.flushes
 	args = slices.Clone(args)
 	k.alone, k.isTask = true, true
 	for i, arg := range args {

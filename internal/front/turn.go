@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/patience"
 )
 
 const (
@@ -33,6 +34,8 @@ func (l *loop) run(trade func([]*group.Request) (hasRoom bool)) (end func()) {
 			timeout := time.Hour
 			if hasRoom && len(l.ready) > 0 {
 				timeout = 0
+			} else if l.server.isPlain() {
+				timeout = patience.TickEvery
 			}
 			l.poller.Wait(timeout)
 			hasRoom = l.turn(trade)
@@ -46,6 +49,8 @@ func (l *loop) run(trade func([]*group.Request) (hasRoom bool)) (end func()) {
 }
 
 func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) {
+	l.readClock()
+	l.watchWaiting()
 	l.openInbox()
 	l.deliver()
 	l.shed() // The other address may have come to need its half.

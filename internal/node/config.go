@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
@@ -32,6 +33,8 @@ type Config struct {
 	AdvertiseHost string
 	// Plain, if set, is where the node also listens as one standalone Redis. AdvertisePlain is as Advertise.
 	Plain, AdvertisePlain string
+	// Patience is the setting of that address, or 0. See package patience.
+	Patience time.Duration
 
 	// Credentials turn on TLS and AUTH. Without them a node listens only on
 	// loopback, unless it is told that it may be Insecure.

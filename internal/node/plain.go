@@ -14,7 +14,7 @@ import (
 
 // newPlain returns the server of the node's plain address, which admits the same clients as its cluster address.
 func (n *node) newPlain(config front.Config, ports *ports) (*forward.Server, error) {
-	config.Plain = &front.Plain{Cluster: n.clusterID, Trouble: n.plainTrouble}
+	config.Plain = &front.Plain{Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience}
 	config.Beside, config.Keys = n.server, nil
 	return forward.New(config, forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
 }

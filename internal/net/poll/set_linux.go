@@ -14,6 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Ended says that the peer will send no more, even if its input has yet to be read.
+const Ended Readiness = unix.POLLRDHUP
+
 // A set is an epoll set. A loop that parks waits for it through Go's own poller.
 // But that wakes a thread for every event that it sees, so it sees the set only
 // through a gate, a second set, which is open only while the loop is parked.

@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Ended is never reported here, where only reading shows the end of the input.
+const Ended Readiness = 0
+
 // A set on poll(2) is slow with many connections, but lets any Unix run a
 // cluster for development. On Linux, `go test -tags poll` tests it.
 // That is all the tag gains, so it is off; give it after changing this file. The
