@@ -46,7 +46,7 @@ var layers = [][]string{
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
 	{"resp", "script/rewrite", "script/libm", "traffic"},
-	{"core/reply"},
+	{"core/patience", "core/reply"},
 	{"core/access", "net/auditlog", "core/placement", "core/kv/tree", "net/clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "base/pause", "history", "lab/forms", "lab/known", "lab/heavy", "lab/relay"},
 	{"base/fifo", "format", "base/glob", "base/inturn", "base/prefetch", "base/release", "base/shrink", "typed"},
 }
