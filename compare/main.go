@@ -28,12 +28,14 @@ type session struct {
 
 	redis       string // the server's binary
 	redisShards int
+	redisCopies int
 	groups      int // Tappet's, or 0 for the default
 	machines    lab.Machines
+	secure      bool // Clients and servers use TLS and a password.
 }
 
 func main() {
-	s := &session{redisShards: 5}
+	s := &session{redisShards: 5, redisCopies: copies}
 	root := &cobra.Command{Use: "compare", SilenceUsage: true, SilenceErrors: true}
 	flags := root.PersistentFlags()
 	flags.StringVar(&s.tappet, "tappet", "", "the tappet binary (default: build it from the parent directory)")
@@ -41,7 +43,7 @@ func main() {
 	flags.StringVar(&s.out, "out", "results", "directory for the reports and the plot")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "length of each run")
 	flags.IntVar(&s.seats, "seats", 2_000_000, "seats loaded")
-	root.AddCommand(capacityCommand(s), featuresCommand(s), curvesCommand(s), plotCommand(), casesCommand(s), failoverCommand(s), etcdMemberCommand())
+	root.AddCommand(backendCommand(s), capacityCommand(s), featuresCommand(s), curvesCommand(s), plotCommand(), casesCommand(s), failoverCommand(s), etcdMemberCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once

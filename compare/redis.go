@@ -24,9 +24,11 @@ func startRedis(ctx context.Context, s *session, running *servers) (*bench.Targe
 // startTunedRedis is as fast as we could make it. It never rewrites its log, which no real cluster can afford.
 func startTunedRedis(ctx context.Context, s *session, running *servers) (*bench.Target, error) {
 	return startRedisWith(ctx, s, running, func(int, string, string) ([]string, error) {
-		return []string{"--auto-aof-rewrite-percentage", "0", "--repl-backlog-size", "64mb", "--latency-tracking", "no"}, nil
+		return tuning, nil
 	})
 }
+
+var tuning = []string{"--auto-aof-rewrite-percentage", "0", "--repl-backlog-size", "64mb", "--latency-tracking", "no"}
 
 // startQuickRedis suspects a primary after 2 s, and not the default 15, so that it fails over within
 // a run. Its servers are reached through relays, so that one can be cut off.
@@ -56,7 +58,7 @@ func startRedisWith(ctx context.Context, s *session, running *servers, flagsOf f
 	if s.redisShards < 1 {
 		return nil, errors.New("a cluster needs at least one shard")
 	}
-	all, err := freeAddrs(2 * s.redisShards * copies)
+	all, err := freeAddrs(2 * s.redisShards * s.redisCopies)
 	if err != nil {
 		return nil, err
 	}
@@ -76,21 +78,22 @@ func startRedisWith(ctx context.Context, s *session, running *servers, flagsOf f
 			return nil, err
 		}
 	}
-	if err := formRedis(ctx, running.processes, addrs, buses, s.redisShards); err != nil {
+	if err := formRedis(ctx, running, addrs, buses, s.redisShards); err != nil {
 		return nil, err
 	}
 	return &bench.Target{
-		Addrs: addrs[:s.redisShards], Connect: bench.Driver(resp.Dialer{}), Usage: bench.UsageOf(running.processes), Processes: running.processes,
+		Addrs: addrs[:s.redisShards], Connect: bench.Driver(running.access), Usage: bench.UsageOf(running.processes), Processes: running.processes,
 	}, nil
 }
 
 // formRedis makes the first servers primaries, and deals the others out to them. redis-cli would choose for itself which copies what.
-func formRedis(ctx context.Context, servers []*lab.Process, addrs, buses []string, shards int) (err error) {
+func formRedis(ctx context.Context, running *servers, addrs, buses []string, shards int) (err error) {
+	servers := running.processes
 	// await repeats a command until its reply contains want. After an error it does nothing.
 	await := func(server int, want string, command ...any) (reply string) {
 		if err == nil {
 			err = servers[server].Await(ctx, func(ctx context.Context) (err error) {
-				reply, err = askRedis(ctx, addrs[server], want, strings.Fields(fmt.Sprintln(command...)))
+				reply, err = askRedis(ctx, running.access, addrs[server], want, strings.Fields(fmt.Sprintln(command...)))
 				return err
 			})
 		}
@@ -111,7 +114,7 @@ func formRedis(ctx context.Context, servers []*lab.Process, addrs, buses []strin
 	for i := range servers {
 		linked := "master_link_status:up"
 		if i < shards {
-			linked = fmt.Sprint("connected_slaves:", copies-1)
+			linked = fmt.Sprint("connected_slaves:", len(servers)/shards-1)
 		}
 		await(i, "cluster_state:ok", "CLUSTER INFO")
 		await(i, linked, "INFO replication")
@@ -126,8 +129,8 @@ func portOf(addr string) string {
 }
 
 // askRedis returns the reply to a command, and an error unless that contains want.
-func askRedis(ctx context.Context, addr, want string, command []string) (string, error) {
-	conn, err := resp.Dialer{}.Dial(ctx, addr)
+func askRedis(ctx context.Context, access resp.Dialer, addr, want string, command []string) (string, error) {
+	conn, err := access.Dial(ctx, addr)
 	if err != nil {
 		return "", err
 	}

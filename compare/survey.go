@@ -176,7 +176,7 @@ func (v *survey) deployRedis(ctx context.Context, running *servers) (*deployment
 		var primaries errgroup.Group
 		for _, addr := range target.Addrs {
 			primaries.Go(func() error {
-				_, err := askRedis(ctx, addr, "OK", []string{"SAVE"})
+				_, err := askRedis(ctx, running.access, addr, "OK", []string{"SAVE"})
 				return err
 			})
 		}

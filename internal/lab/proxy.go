@@ -23,7 +23,7 @@ func (c *Cluster) StartProxy(ctx context.Context, flags ...string) (*Proxy, erro
 	if c.config.Secure {
 		argv = append(argv, "--login", c.Credentials.LoginDir("admin"))
 	}
-	argv = append(argv, c.URL(c.Nodes[0].Addr))
+	argv = c.config.Machines.On(len(c.Nodes), append(argv, c.URL(c.Nodes[0].Addr)))
 	p := &Proxy{Process{Name: "proxy", Log: filepath.Join(c.Dir, "proxy.log"), Argv: argv}, addr}
 	if err := p.Start(); err != nil {
 		return nil, err

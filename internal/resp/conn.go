@@ -40,9 +40,19 @@ func (e ServerError) Error() string { return string(e) }
 
 // Dial connects to addr and, given a password, authenticates.
 func (d Dialer) Dial(ctx context.Context, addr string) (*Conn, error) {
-	socket, err := d.connect(ctx, addr)
+	socket, err := tcp.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
+	}
+	return d.Open(ctx, socket, addr)
+}
+
+// Open is Dial for a socket that is connected already. It closes that if it fails.
+func (d Dialer) Open(ctx context.Context, socket net.Conn, addr string) (_ *Conn, err error) {
+	if d.TLS != nil {
+		if socket, err = Secure(ctx, socket, d.TLS, addr); err != nil {
+			return nil, err
+		}
 	}
 	c := &Conn{socket, NewReader(socket)}
 	if d.Password != "" {
@@ -63,14 +73,6 @@ func (c *Conn) logIn(ctx context.Context, user, password string) error {
 		_, err = c.Do(ctx, "AUTH", password)
 	}
 	return err
-}
-
-func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
-	socket, err := tcp.Dial(ctx, addr)
-	if err != nil || d.TLS == nil {
-		return socket, err
-	}
-	return Secure(ctx, socket, d.TLS, addr)
 }
 
 // Secure begins TLS on a connection to addr, and closes it if that fails.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/backend"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
@@ -32,6 +33,9 @@ type Job struct {
 	CheckAfterwards bool      `json:"check_afterwards,omitempty"` // and not as it is made, when a wrong answer ends the run
 	History         string    `json:"history,omitempty"`          // a file in which to keep it
 	Page            string    `json:"page,omitempty"`             // a file for the checker's page
+
+	// Backend is set if the load was that one. Of Plan, only the rate and the times then count.
+	Backend *backend.Plan `json:"backend,omitempty"`
 }
 
 // Options describe a whole measurement.

@@ -191,7 +191,9 @@ func (r *Result) String() string {
 	}
 	say("generator   %.1f µs of CPU an operation; sent 99%% within %v of when due; steal time %.1f%%",
 		ratio(r.GeneratorCPU.Microseconds(), l.Answers()), l.Lateness.P(99), 100*s.Steal)
-	if r.Job.Check {
+	if r.Job.Backend != nil {
+		say("history     %v, %d operations", r.Verdict, r.Checked)
+	} else if r.Job.Check {
 		end := fmt.Sprint(r.SeatsTaken, " seats taken at the end")
 		if r.StoppedEarly {
 			end = "the run was stopped at the first wrong answer"

@@ -8,7 +8,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/harrowgate/tappet/check"
 	"github.com/harrowgate/tappet/internal/base/pause"
+	"github.com/harrowgate/tappet/internal/lab/backend"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
@@ -23,12 +25,14 @@ const (
 	overloadRest   = time.Second
 )
 
-// A Series measures one target at several rates, on seats that it preloads once. Its answers are not checked.
+// A Series measures one target at several rates, on seats that it preloads once.
 type Series struct {
 	Target  *Target
 	Options Options
 	Limit   time.Duration // The capacity is the highest rate whose write p99 is within this.
 	Out     io.Writer     // It takes a line for each rate.
+	// Backend, if set, carries the load in place of a driver, and its answers are checked. Otherwise they are not.
+	Backend *backend.Backend
 
 	Results []*Result // in the order measured
 	runs    load.Series
@@ -44,7 +48,7 @@ func (s *Series) Run(ctx context.Context, rates []float64) error {
 	}
 	plan := s.Options.Plan
 	for _, plan.Rate = range rates {
-		if err := plan.Validate(); err != nil {
+		if err := s.validate(plan); err != nil {
 			return Misuse{err}
 		}
 	}
@@ -60,6 +64,13 @@ func (s *Series) Run(ctx context.Context, rates []float64) error {
 		fmt.Fprintf(s.Out, "capacity %.0f a second, at a write p99 of %v\n", s.Capacity(), s.Limit)
 	}
 	return err
+}
+
+func (s *Series) validate(plan load.Plan) error {
+	if s.Backend != nil {
+		return stretchOf(&plan).Validate()
+	}
+	return plan.Validate()
 }
 
 // Capacity returns the highest rate so far that was within the limit with no failure, or 0.
@@ -108,23 +119,34 @@ func (s *Series) search(ctx context.Context) error {
 	return err
 }
 
+func (s *Series) runAt(ctx context.Context, rate float64) (*Result, error) {
+	options := s.Options
+	options.Plan.Rate, options.Progress = rate, nil
+	if s.Backend != nil {
+		return RunBackend(ctx, s.Target, s.Backend, options)
+	}
+	options.Plan.Sample, options.Check = 0, false
+	return run(ctx, s.Target, options, s.runs.Prepare)
+}
+
 const lineFormat = "%8v %6v %6v %6v %7v %6v %6v %6v %5v %6v\n"
 
 func (s *Series) measure(ctx context.Context, rate float64) (*Result, error) {
-	options := s.Options
-	options.Plan.Rate, options.Plan.Sample, options.Check, options.Progress = math.Ceil(rate), 0, false, nil
-	r, err := run(ctx, s.Target, options, s.runs.Prepare)
+	r, err := s.runAt(ctx, math.Ceil(rate))
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	if len(r.Problems) > 0 {
 		return nil, fmt.Errorf("at %.0f a second: %s %s", rate, r.Problems[0], r.Report.FirstError)
 	}
+	if r.Verdict == check.Invalid {
+		return nil, fmt.Errorf("at %.0f a second: %s", rate, r.Findings)
+	}
 	s.Results = append(s.Results, r)
 
 	sum := r.Summary()
 	ms := func(wait load.Millis) string { return fmt.Sprintf("%.1f", float64(wait)) }
-	fmt.Fprintf(s.Out, lineFormat, int(options.Plan.Rate), ms(r.Report.Writes.P(50)), ms(sum.WriteP99), ms(sum.WriteP999), ms(sum.WriteWorstSecond),
+	fmt.Fprintf(s.Out, lineFormat, int(r.Job.Plan.Rate), ms(r.Report.Writes.P(50)), ms(sum.WriteP99), ms(sum.WriteP999), ms(sum.WriteWorstSecond),
 		ms(sum.ReadP99), fmt.Sprintf("%.2f", sum.CPUMicros), ms(r.Report.Lateness.P(99)), fmt.Sprintf("%.1f%%", 100*sum.Steal), sum.Failed)
 	if s.overloads(r) {
 		pause.For(ctx, overloadRest)

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -85,18 +84,9 @@ func (l *Line) discover(ctx context.Context, addr string) error {
 	defer conn.Close()
 	_, err = conn.Do(ctx, "DELIFEQ")
 	l.hasDelEx = err != nil && strings.Contains(err.Error(), "unknown command")
-	ranges, err := conn.Do(ctx, "CLUSTER", "SLOTS")
-	if errors.Is(err, resp.ServerError(resp.NoClusterSupport)) {
-		l.placeOf(addr)
-		return nil
-	}
-	if err == nil && len(ranges.Items) == 0 {
-		return fmt.Errorf("%s knows no leader of any slot", addr)
-	}
-	for _, r := range ranges.Items {
-		leader := r.Items[2].Items
-		place := l.placeOf(net.JoinHostPort(leader[0].Text, strconv.FormatInt(leader[1].Int, 10)))
-		for slot := r.Items[0].Int; slot <= r.Items[1].Int; slot++ {
+	ranges, err := leadersAt(ctx, conn, addr)
+	for _, r := range ranges {
+		for slot, place := r.First, l.placeOf(r.Addr); slot <= r.Last; slot++ {
 			l.leaders[slot] = place
 		}
 	}

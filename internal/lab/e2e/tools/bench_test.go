@@ -25,8 +25,12 @@ import (
 // runBench runs a load that two cores can carry, and returns the report and the exit status.
 func runBench(t *testing.T, args string) (r bench.Result, report []byte, status int) {
 	t.Helper()
-	small := "bench --json --seats 5000 --rate 1000 --warmup 0s --duration 2s "
-	cmd := exec.CommandContext(t.Context(), e2e.Binary, strings.Fields(small+args)...)
+	return runBenchWith(t, "bench --json --seats 5000 --rate 1000 --warmup 0s --duration 2s "+args)
+}
+
+func runBenchWith(t *testing.T, args string) (r bench.Result, report []byte, status int) {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), e2e.Binary, strings.Fields(args)...)
 	var progress strings.Builder
 	cmd.Stderr = &progress
 	report, exit := cmd.Output()

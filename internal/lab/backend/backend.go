@@ -1,0 +1,170 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/lab/lean"
+	"github.com/harrowgate/tappet/internal/lab/load"
+	"github.com/harrowgate/tappet/internal/net/poll"
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+// A Backend is a set of connections, and the trains that it books. It makes one run after another.
+type Backend struct {
+	plan    Plan
+	access  resp.Dialer
+	trains  []trainKeys
+	models  []model
+	threads []*thread
+
+	life context.Context
+	end  context.CancelFunc
+}
+
+// Open connects to the store at any of the addresses, and makes the bookings with which the trains begin.
+func Open(ctx context.Context, plan Plan, addrs []string, access resp.Dialer) (*Backend, error) {
+	b := &Backend{plan: plan, access: access, models: make([]model, plan.Trains)}
+	b.life, b.end = context.WithCancel(ctx)
+	name := strings.ToLower(rand.Text()[:6])
+	for train := range plan.Trains {
+		b.trains = append(b.trains, newTrainKeys(train, name))
+	}
+	err := b.connect(ctx, addrs)
+	if err == nil {
+		err = b.book(ctx)
+	}
+	if err != nil {
+		b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+// connect gives the threads two thirds of the cores. The others are for the kernel's part of sending, and for the collector.
+func (b *Backend) connect(ctx context.Context, addrs []string) error {
+	ranges, err := lean.AskLeaders(ctx, b.access, addrs...)
+	if err != nil {
+		return err
+	}
+	nodes := map[string]bool{}
+	for _, r := range ranges {
+		nodes[r.Addr] = true
+	}
+	const threadsMax = 16
+	perNode := max(1, b.plan.Connections/len(nodes))
+	threads := max(1, min(runtime.GOMAXPROCS(0)*2/3, threadsMax, perNode))
+	for i := range threads {
+		poller, err := poll.New(0)
+		if err != nil {
+			return err
+		}
+		t := &thread{
+			backend: b, customers: newCustomers(&b.plan, i, threads), poller: poller, poolSize: (perNode + i) / threads,
+			conns: map[*conn]bool{}, openings: make(chan opening, nodesMax*dialsMax), in: make([]byte, 4<<10),
+		}
+		for _, addr := range slices.Sorted(maps.Keys(nodes)) {
+			t.placeOf(addr)
+		}
+		for _, r := range ranges {
+			for slot, place := r.First, t.placeOf(r.Addr); slot <= r.Last; slot++ {
+				t.leaders[slot] = place
+			}
+		}
+		b.threads = append(b.threads, t)
+	}
+	var connecting errgroup.Group
+	for _, t := range b.threads {
+		connecting.Go(t.connect)
+	}
+	return connecting.Wait()
+}
+
+// book tries as many holds as a train is to have bookings.
+func (b *Backend) book(ctx context.Context) error {
+	const underWayMax = 128
+	start := time.Now()
+	b.eachThread(func(t *thread) {
+		t.drive(ctx, start, func(yield func(request) bool) {
+			for i := range t.customers.quota * len(b.trains) {
+				r := request{due: t.now(), action: hold, train: uint16(i % len(b.trains)), booking: t.customers.seats()}
+				if r.number = t.customers.newNumber(); !yield(r) {
+					return
+				}
+			}
+		}, underWayMax)
+	})
+	for _, t := range b.threads {
+		if err := cmp.Or(ctx.Err(), t.firstError); err != nil {
+			return fmt.Errorf("making the first bookings: %w", err)
+		}
+	}
+	_, wrong, err := b.Check(ctx)
+	return errors.Join(wrong, err)
+}
+
+func (b *Backend) eachThread(do func(*thread)) {
+	var running sync.WaitGroup
+	for _, t := range b.threads {
+		running.Go(func() { do(t) })
+	}
+	running.Wait()
+}
+
+// Run sends requests at random times, whether or not earlier ones have been answered. The measured time begins at start.
+func (b *Backend) Run(ctx context.Context, s Stretch, start time.Time) {
+	meanGap := float64(time.Second) * float64(len(b.threads)) / s.Rate
+	b.eachThread(func(t *thread) {
+		t.drive(ctx, start, func(yield func(request) bool) {
+			for due := -s.Warmup; due < s.Duration && yield(t.customers.next(due)); {
+				due += time.Duration(math.Round(t.customers.random.ExpFloat64() * meanGap))
+			}
+		}, math.MaxInt)
+	})
+}
+
+// Report sums up the last run, of which so much time was measured.
+func (b *Backend) Report(elapsed time.Duration) (all load.Report) {
+	var mu sync.Mutex
+	b.eachThread(func(t *thread) {
+		report := load.Report{Elapsed: elapsed}
+		for r := range t.requests {
+			wait := r.returned - r.due
+			report.Add(elapsed, load.Ended{
+				Due: r.due, Sent: r.sent, Returned: r.returned, Wait: wait, FailedAfter: wait, Writes: r.action.writes(),
+				Answered: r.isAnswered(), Changed: r.outcome == changed, Unknown: r.outcome == unknown,
+			})
+		}
+		if t.firstError != nil {
+			report.FirstError = t.firstError.Error()
+		}
+		if t.misfit != nil {
+			report.Misfit = t.misfit.Error()
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		all.Merge(&report)
+	})
+	return all
+}
+
+// Plan returns the plan with which the backend was opened.
+func (b *Backend) Plan() Plan { return b.plan }
+
+// Close closes the connections. The keys stay behind.
+func (b *Backend) Close() {
+	b.end()
+	b.eachThread((*thread).close)
+}
