@@ -44,7 +44,7 @@ two replicas of each primary and syncs every write, but waits for no replica. Gi
 	flags.Float64SliceVar(&b.rates, "rates", nil, "try just these rates instead")
 	flags.IntVar(&b.plan.Connections, "connections", b.plan.Connections, "connections to all the nodes together")
 	flags.IntVar(&b.coresPerNode, "cores-per-node", 4, "cores of each machine; the generator gets the rest")
-	flags.IntVar(&b.ioThreads, "io-threads", 1, "Valkey's setting of that name, for each primary and replica")
+	flags.IntVar(&b.ioThreads, "io-threads", 1, "Valkey's setting of that name, for each primary")
 	flags.IntVar(&s.redisShards, "redis-shards", s.redisShards, "Valkey's primaries")
 	return cmd
 }
@@ -103,12 +103,16 @@ func (b *backendSearch) startValkey(ctx context.Context, s *session, running *se
 	}
 	running.access = resp.Dialer{TLS: login.TLS, Password: rand.Text()}
 	certificate := filepath.Join(set.NodeDir(), "node.pem")
-	return startRedisWith(ctx, s, running, func(_ int, addr, _ string) ([]string, error) {
+	return startRedisWith(ctx, s, running, func(server int, addr, _ string) ([]string, error) {
+		threads := b.ioThreads
+		if server >= s.redisShards { // A replica has one client, and its threads would only spin on a primary's cores.
+			threads = 1
+		}
 		return append([]string{
 			"--port", "0", "--tls-port", portOf(addr), "--tls-cluster", "yes", "--tls-replication", "yes", "--tls-auth-clients", "no",
 			"--tls-cert-file", certificate, "--tls-key-file", certificate, "--tls-ca-cert-file", filepath.Join(set.NodeDir(), "ca.crt"),
 			"--requirepass", running.access.Password, "--masterauth", running.access.Password,
-			"--io-threads", strconv.Itoa(b.ioThreads), "--maxclients", strconv.Itoa(b.plan.Connections + 1000),
+			"--io-threads", strconv.Itoa(threads), "--maxclients", strconv.Itoa(b.plan.Connections + 1000),
 		}, tuning...), nil
 	})
 }

@@ -43,7 +43,6 @@ type survey struct {
 	*session
 	ways                  []string
 	callers, coresPerNode int
-	secure                bool
 }
 
 // A deployment is a running system.
