@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"cmd/tappet", "audit", "compare", "examples/go", "examples/seat-map", "examples/go-redis", "lab/e2e", "lab/sim", "lab/mutate", "lab/mutate/mutant"},
 	{"lab/torture"},
 	{"lab/bench"},
-	{"lab/judge", "ops/salvage"},
+	{"lab/judge", "lab/backend", "ops/salvage"},
 	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/journeys", "lab/hostile"},
 	{"node"},
 	{"client/booking", "ops/changes", "ops/importer", "lab/scripted", "forward"},
