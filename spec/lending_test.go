@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// A lendingCase is one of the five models of lending.md, at one size.
+// A lendingCase is one of the six models of lending.md, at one size.
 type lendingCase struct{ model, size string }
 
 func TestLending(t *testing.T) {
@@ -16,11 +16,13 @@ func TestLending(t *testing.T) {
 		{"lending_lives", "TimeMax=3"},
 		{"lending_views", "Commands=1 Writes=1"},
 		{"lending_views", "Backup=true Commands=1"},
+		{"lending_feeds", ""},
 	}
 	if *large {
 		cases = append(cases, []lendingCase{
 			{"lending", "Terms=3"}, {"lending", "Marked=true Stamps=3"}, {"lending", "Lenders=2 Stamps=1"},
 			{"lending_waits", "Grows=true"}, {"lending_moves", ""}, {"lending_lives", ""}, {"lending_views", ""}, {"lending_views", "Backup=true"},
+			{"lending_feeds", "Lenders=1"}, {"lending_feeds", "Lenders=3"},
 		}...)
 	}
 	for _, c := range cases {
@@ -31,12 +33,14 @@ func TestLending(t *testing.T) {
 // Each case costs a run of the C compiler, so without -large only one rule of each model is turned off.
 func TestLendingNeedsEachRule(t *testing.T) {
 	const latest, instant, whole, deadlock = "latest values", "one instant", "all of a command", "no deadlock"
+	const later = "a later write comes later"
 	cases := map[lendingCase]string{
 		{"lending", "ReturnQuotesStamp=false"}:                latest,
 		{"lending_waits", "AtHomeToo=false"}:                  deadlock,
 		{"lending_moves", "GiveWaitsForLoans=false"}:          latest,
 		{"lending_lives", "LivesAsLengths=false"}:             "never ends early",
 		{"lending_views", "Backup=true PauseStopsRuns=false"}: whole,
+		{"lending_feeds", "LendersEmbargo=false"}:             later,
 	}
 	if *large {
 		maps.Copy(cases, map[lendingCase]string{
@@ -74,6 +78,14 @@ func TestLendingNeedsEachRule(t *testing.T) {
 			{"lending_views", "Backup=true PauseStopsLends=false"}:                 whole,
 			{"lending_views", "Backup=true AllDrainFirst=false"}:                   whole,
 			{"lending_views", "Backup=true FrozenWhilePaused=false"}:               whole,
+			{"lending_feeds", "HomeEmbargoes=false Lenders=1"}:                     later,
+			{"lending_feeds", "CoversWhatItRead=false"}:                            later,
+			{"lending_feeds", "EmbargoHasNewStamp=false"}:                          "each change appears once",
+			{"lending_feeds", "LiftedAfterAll=false"}:                              later,
+			{"lending_feeds", "ReplyWaits=false"}:                                  later,
+			{"lending_feeds", "RepeatWaits=false"}:                                 later,
+			{"lending_feeds", "EarlyReadersWait=false"}:                            later,
+			{"lending_feeds", "EmbargoIsLogged=false"}:                             later,
 		})
 	}
 	for c, property := range cases {
