@@ -6,8 +6,8 @@ func (l Level) HasMarks() bool { return l >= Third }
 // LogsVerdicts reports whether a group may log which of its replicas were found to differ.
 func (l Level) LogsVerdicts() bool { return l >= Third }
 
-// OrdersLentFeeds reports whether a loan may lock a feed, so that the feed shows the borrower's change in its true place.
-func (l Level) OrdersLentFeeds() bool { return l >= Third }
+// HasLooseFeeds reports whether a feed may be declared with ORDER LOOSE.
+func (l Level) HasLooseFeeds() bool { return l >= Third }
 
 // KnowsCopies reports whether a leader may be asked to recognise a write that its client has sent again through another forwarder.
 func (l Level) KnowsCopies() bool { return l >= Third }

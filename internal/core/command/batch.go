@@ -36,8 +36,6 @@ type Batch struct {
 	Blocking   Blocking
 	// GivesWay makes the batch wait for keys that are claimed. Its leader sets it.
 	GivesWay bool
-	// SinceArrival is how long ago a write reached its group. Its leader sets it.
-	SinceArrival time.Duration
 	// Audience is for a batch that may publish. Without one, nobody has subscribed.
 	Audience Audience
 	// Borrowing is set by the leader of a batch that Spans slots, and Letter for a batch that another group has sent.
@@ -47,6 +45,7 @@ type Batch struct {
 
 	waitAge     Age // It is set once the batch has had to wait for a loan.
 	reservation *reservation
+	embargoes   []*loan // Its reply waits for these.
 
 	scripts     []Script
 	loadedBytes int   // See CountLoaded.

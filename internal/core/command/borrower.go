@@ -30,6 +30,10 @@ type Borrowing struct {
 	refusal    *Letter // It settles the batch, so no keys are needed.
 
 	completeAt time.Duration // The log time of its first run with all the keys that it has asked for.
+
+	// These are about its latest run. See embargo.go.
+	used      map[string][]byte // The home's own keys that it has come to. It is nil unless a borrowed key has a strict feed.
+	embargoed bool              // It has changed such a key.
 }
 
 type wantedKey struct {
@@ -39,8 +43,8 @@ type wantedKey struct {
 	part  *part // It is nil if the home has the key.
 
 	// The lender has said these.
-	mark   uint64
-	feeds  int
+	mark uint64
+	coverage
 	expiry borrowedExpiry
 }
 
@@ -57,6 +61,7 @@ type part struct {
 	effects    []byte
 	savepoints int  // See kv.Origin. This is for the last of the effects that a feed reports.
 	timed      bool // The effects have their ranAfter.
+	embargoed  bool // They have staysLocked.
 }
 
 func (p *part) wrote(l *Letter) bool {
@@ -313,7 +318,10 @@ func (c *Call) copyIn(b *Borrowing, tx kv.Tx) {
 		decodeShowing(&d)
 		c.upkeep += len(p.keys)*readKeySteps + len(p.answer.Body)/bytesPerStep
 		for _, k := range p.keys {
-			k.mark, k.feeds, k.expiry = d.Uint(), int(d.Uint()), borrowedExpiry{}
+			k.mark, k.coverage, k.expiry = d.Uint(), decodeCoverage(d.Uint()), borrowedExpiry{}
+			if k.strict && b.used == nil && c.Batch.Writes() {
+				b.used = map[string][]byte{}
+			}
 			kind := d.Uint()
 			if kind == 0 {
 				continue
@@ -345,8 +353,9 @@ func (b *Borrowing) joinReturns() {
 
 // clearReturns forgets what an earlier run of the batch has left.
 func (b *Borrowing) clearReturns() {
+	b.used, b.embargoed = nil, false
 	for _, p := range b.parts {
-		p.carrier, p.effects, p.savepoints, p.timed = p, nil, 0, false
+		p.carrier, p.effects, p.savepoints, p.timed, p.embargoed = p, nil, 0, false, false
 	}
 }
 
@@ -355,7 +364,7 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 	if b.rounds > 0 {
 		b.joinReturns()
 	}
-	weight, full := 0, false
+	weight, full, written := 0, false, c.Written()
 	for _, e := range c.draft.TakeBorrowed() {
 		k := b.byName[string(e.Key)]
 		if expiry := c.draft.ExpiryOf(e.Effect); k.expiry.isStill(expiry) {
@@ -366,6 +375,7 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 		size := len(e.Key) + len(e.Name) + len(e.Value)
 		weight += lentItemBytes + size + k.feeds*(feedEntryBytes+size)
 		full = full || k.part.full && e.Adds
+		b.embargoed = b.embargoed || k.strict && e.Kind != kv.Renew
 		p := k.part.carrier
 		if k.feeds > 0 && p.savepoints != e.Savepoints {
 			p.effects, p.savepoints = appendReturned(p.effects, kv.Effect{Kind: nextCommand}), e.Savepoints
@@ -380,10 +390,16 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 			p.effects = appendReturned(p.effects, kv.Effect{Kind: ranAt, N: uint64(c.micros)})
 		}
 	}
+	if b.embargoed {
+		b.embargoReturns()
+	}
 	switch {
 	case weight > lentBytesMax:
 		r.Reset()
 		r.Fail(string(errLendsTooMuch))
+	case b.embargoed && written+b.embargoBytes() > WrittenBytesMax:
+		r.Reset()
+		r.Fail(string(errWritesTooMuch))
 	case full:
 		r.refuse(LenderFull)
 	default:
@@ -397,11 +413,14 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 type Outcome struct {
 	Attempt Attempt
 	Returns []*Letter
+	// Lifts end the write's embargoes, once every Return is committed. The ledger does not have them, since an Overdue leads to the same.
+	Lifts []*Letter
 }
 
 // Conclude is for a draft in which the batch has run, and which is about to be admitted. If the batch holds loans and has changed
 // anything, if only a retry record, it adds the Outcome. Otherwise it returns nil, and the loans must last until the reply is confirmed.
-func (b *Borrowing) Conclude(d *kv.Draft) *Outcome {
+func (x *Runner) Conclude(batch *Batch, d *kv.Draft) *Outcome {
+	b := batch.Borrowing
 	if b.asked != Lend || !d.Changes() {
 		return nil
 	}
@@ -414,7 +433,9 @@ func (b *Borrowing) Conclude(d *kv.Draft) *Outcome {
 		l.Stamp = p.answer.Stamp
 		o.Returns = append(o.Returns, l)
 	}
-	d.Cross(o.Item())
+	if d.Cross(o.Item()); b.embargoed {
+		x.call.embargoAtHome(batch, o)
+	}
 	b.asked = 0
 	return o
 }

@@ -42,21 +42,27 @@ const (
 	errFeedsStream Failure = "ERR this key is a feed's stream, which only the store writes; read it, or end the feed with DEL"
 )
 
-// declareFeed is FEED. For a feed that exists it only sets the limit, if one is given, so an application may send it whenever it starts.
+// declareFeed is FEED. For a feed that exists it only sets the options that are given, so an application may send it whenever it starts.
 func declareFeed(c *Call, args [][]byte) error {
-	f := c.parseFeed(args)
+	f, givesOrder := c.parseFeed(args)
 	declared := c.Declarations()
 	if !c.spend(feedSteps*len(declared.Feeds), 0) {
 		return nil
 	}
 	feeds, at := slices.Clone(declared.Feeds), declared.Find(f.Stream)
-	growth := cmp.Or(f.BytesMax, feedBytesDefault)
+	growth, reorders := cmp.Or(f.BytesMax, feedBytesDefault), false
+	slot := placement.SlotRange{First: c.Slot(), Last: c.Slot()}
 	if at >= 0 {
 		c.require(bytes.Equal(feeds[at].Prefix, f.Prefix), "ERR this stream is the feed of another prefix; DEL it first, or choose another")
 		f.BytesMax = cmp.Or(f.BytesMax, feeds[at].BytesMax)
+		if reorders = givesOrder && f.Loose != feeds[at].Loose; !reorders {
+			f.Loose = feeds[at].Loose
+		} else if !f.Loose && !c.drained(slot) { // The home of an open loan takes the feed for loose.
+			return nil
+		}
 		growth, feeds[at] = f.BytesMax-feeds[at].BytesMax, f
 	} else {
-		if !c.drained(placement.SlotRange{First: c.Slot(), Last: c.Slot()}) { // The home of an open loan has left no room for this feed's entries.
+		if !c.drained(slot) { // The home of an open loan has left no room for this feed's entries.
 			return nil
 		}
 		c.require(!c.has(f.Stream), "BUSYKEY a feed needs a stream of its own, and this key exists")
@@ -75,7 +81,7 @@ func declareFeed(c *Call, args [][]byte) error {
 		declared.Era = c.eraAfter(declared.Era, 1000) // Feeds that are declared together count up from the time.
 		declared.EraSum += declared.Era
 	}
-	if growth != 0 {
+	if growth != 0 || reorders {
 		c.Declare(kv.Declarations{Feeds: feeds, Era: declared.Era, EraSum: declared.EraSum})
 	}
 	if at < 0 { // This is an edit now, which shows where in the batch the feed begins.
@@ -85,7 +91,7 @@ func declareFeed(c *Call, args [][]byte) error {
 	return nil
 }
 
-func (c *Call) parseFeed(args [][]byte) kv.Feed {
+func (c *Call) parseFeed(args [][]byte) (f kv.Feed, givesOrder bool) {
 	f, named := kv.Feed{Stream: args[1]}, false
 	for o := options(args[2:]); len(o) > 0 && !c.failed(); {
 		switch {
@@ -94,6 +100,11 @@ func (c *Call) parseFeed(args [][]byte) kv.Feed {
 		case o.take("maxbytes", 1):
 			f.BytesMax = int64(c.integer(o.next()))
 			c.require(0 < f.BytesMax && f.BytesMax <= feedBytesMax, "ERR MAXBYTES must be positive, and at most 1 TiB")
+		case o.take("order", 1):
+			order := lower(o.next())
+			f.Loose, givesOrder = order == "loose", true
+			c.require(f.Loose || order == "strict", "ERR a feed's ORDER is STRICT or LOOSE")
+			c.require(!f.Loose || c.level.HasLooseFeeds(), "ERR ORDER LOOSE needs format level 12; run 'tappet upgrade finish' first")
 		default:
 			c.fail(ErrSyntax)
 		}
@@ -103,7 +114,7 @@ func (c *Call) parseFeed(args [][]byte) kv.Feed {
 	c.require(max(len(f.Stream), len(f.Prefix)) <= feedNameBytesMax, "ERR a feed's stream and its prefix may have at most 256 bytes each")
 	c.require(c.Batch.Database() != 0 || fixesSlot(f.Prefix, c.Slot()),
 		"ERR the prefix must contain the same {tag} as the stream, as in FEED {t1}:changes PREFIX {t1}:seat:")
-	return f
+	return f, givesOrder
 }
 
 // fixesSlot reports whether every key with the prefix is in the slot.
@@ -155,7 +166,11 @@ func (c *Call) guardFeeds(row *Row, edits []kv.Edit) {
 
 func fillFeeds(c *Call, args [][]byte) error {
 	if len(c.Declarations().Feeds) == 0 {
-		c.Declare(kv.DecodeDeclarations(args[1]))
+		d := kv.DecodeDeclarations(args[1])
+		for i := range d.Feeds {
+			d.Feeds[i].Loose = d.Feeds[i].Loose && c.level.HasLooseFeeds()
+		}
+		c.Declare(d)
 	}
 	c.Reply.OK()
 	return nil
@@ -201,9 +216,4 @@ func (c *Call) beginEra() {
 			w.add(opField, []byte("restored"), lastField, lastValue)
 		}
 	})
-}
-
-// Reported is for a batch that has an Outcome. It reports whether a lender's feed may get an entry from that.
-func (b *Borrowing) Reported() bool {
-	return slices.ContainsFunc(b.keys, func(k *wantedKey) bool { return k.part != nil && k.feeds > 0 && len(k.part.carrier.effects) > 0 })
 }

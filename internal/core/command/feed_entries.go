@@ -70,7 +70,7 @@ func (c *Call) report(f kv.Feed, edits []kv.Edit) {
 	if next < 0 {
 		return
 	}
-	if c.followEarlierLoans(f); c.halt != OK {
+	if c.halt != OK {
 		return
 	}
 	c.watched.forget(c.Slot(), f.Stream) // After a letter, nothing else would.

@@ -154,8 +154,8 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 	return oldest
 }
 
-// A showing begins the body of a Shown or a Granted. For each key there follow its mark, the number of its
-// feeds, and 0 if it is absent. Otherwise there follow its type + 1, its life, and its string or its counted elements.
+// A showing begins the body of a Shown or a Granted. For each key there follow its mark, its
+// coverage, and 0 if it is absent. Otherwise there follow its type + 1, its life, and its string or its counted elements.
 // The body ends with the Unix millisecond from which the lives count, and the latest TIME that the keys' slots keep.
 // See Letter.NoteHeld for what may follow.
 type showing struct {
@@ -169,8 +169,8 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 	for i, k := range keys {
 		tx := c.In(k.slot)
 		v, _, present := tx.Get(k.key)
-		feeds := tx.Declarations().Covering(k.key)
-		s.weight += lentItemBytes + len(k.key) + feeds*(feedEntryBytes+len(k.key)+len(v.Bytes()))
+		covered := coverageOf(tx.Declarations(), k.key)
+		s.weight += lentItemBytes + len(k.key) + covered.feeds*(feedEntryBytes+len(k.key)+len(v.Bytes()))
 		if t.watches {
 			c.watched.note(k.slot, k.key)
 		}
@@ -178,7 +178,7 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 			c.peeked.note(k.slot, k.key)
 			c.peekedAt, s.version = c.logTime, siphash.Hash(s.version, c.peeked.mark(tx, k.key), nil)
 		}
-		body = wire.AppendUints(body, c.watched.mark(tx, k.key), uint64(feeds), wire.Bit(present)+uint64(v.Type))
+		body = wire.AppendUints(body, c.watched.mark(tx, k.key), covered.encode(), wire.Bit(present)+uint64(v.Type))
 		if present {
 			body = s.appendContent(binary.AppendUvarint(body, uint64(c.lifeOf(k.expiry))), tx, k.key, whole[i])
 		}

@@ -15,6 +15,7 @@ import (
 //	returns.go   how the lender takes its keys back
 //	lives.go     how expiries travel
 //	loans.go     which keys are lent, and who must wait for them
+//	embargo.go   how a write gets its true place in each feed
 //	claims.go    which keys are kept for a blocked request that has been woken
 //	places.go    how a running command finds each key
 

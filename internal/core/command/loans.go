@@ -74,12 +74,12 @@ func (l *Lock) Admits(waiter Age) bool { return waiter < l.age }
 // A loan locks some keys until their home says what has become of them. It never times out.
 type loan struct {
 	Lock
-	fresh    Lock // This ends with the loan, or after GiveWayMax. Like a gate, it is older than any batch.
 	attempt  Attempt
 	stamp    time.Duration
 	keys     []lentKey
 	reserved int64         // About so many bytes may come back.
 	askAt    time.Duration // The log time at which it is next overdue.
+	heededIn uint64        // The latest of the runs whose replies wait for this embargo.
 }
 
 // A lentKey has no expiry until it is back. The loan keeps the one that it had.
@@ -127,7 +127,8 @@ type loans struct {
 	returning    int // So many have Ended.
 	gates        []*gate
 	reservations reservations
-	unlocked     bool // See Runner.Unlocked.
+	unlocked     bool   // See Runner.Unlocked.
+	runs         uint64 // So many batches have begun.
 }
 
 func (ls *loans) add(l *loan) {
@@ -147,7 +148,6 @@ func (ls *loans) add(l *loan) {
 
 func (ls *loans) end(l *loan, now time.Duration) {
 	l.endedAt, ls.reserved, ls.returning = now, ls.reserved-l.reserved, ls.returning+1
-	l.fresh.endedAt = now
 	delete(ls.open, l.attempt)
 	ls.unlocked = true
 }
@@ -200,9 +200,6 @@ func (x *Runner) Tick(group placement.GroupID, now time.Duration) (overdue []*Le
 		c.peeked.recent, c.peeked.older = nil, nil
 	}
 	for _, l := range c.loans.all {
-		if !l.fresh.Ended() && l.stamp+GiveWayMax <= now {
-			l.fresh.endedAt, c.loans.unlocked = now, true
-		}
 		if !l.Ended() && l.askAt <= now {
 			l.askAt = now + overdueAfter
 			overdue = append(overdue, &Letter{Kind: Overdue, From: group, To: l.attempt.Home, Attempt: l.attempt})
@@ -256,5 +253,7 @@ func (c *Call) awaitEarlierLoans(slots placement.SlotRange) {
 	if b := c.Batch.Borrowing; b != nil {
 		upTo = max(upTo, b.completeAt)
 	}
-	c.meetsLoans(slots, upTo)
+	if !c.meetsLoans(slots, upTo) {
+		c.heedEmbargoes(func(l *loan) bool { return l.touches(slots) })
+	}
 }

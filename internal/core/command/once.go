@@ -17,10 +17,12 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 	made, fingerprint := b.Token.UnixMilli(), b.fingerprint()
 	switch first, found := d.Recall(b.Token); {
 	case found:
+		x.call.heedOwnEmbargo()
 		if r.repeat(first, fingerprint); r.Err == OK {
 			r.Messages = recallMessages(d, b.Token)
 		}
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
+		x.call.heedOwnEmbargo()
 		r.repeatLate(d, b.Token, fingerprint)
 	case made-kv.RetryWindowMillis > agreed:
 		r.Err = TokenTooNew

@@ -96,6 +96,7 @@ func (c *Call) find(key []byte) kv.Tx {
 			}
 			return c.In(kv.Borrowed)
 		}
+		b.noteUsed(key)
 	}
 	if l := c.loans.byKey[string(key)]; c.binds(l) {
 		if c.halt == OK {

@@ -98,7 +98,7 @@ func publish(c *Call, args [][]byte) error {
 		c.passed = errPublishesMuch
 	case box.budget != nil && !box.budget.Spend(bytes):
 		c.passed = errMessagesWaiting
-	case m.Slot == c.Batch.Slot:
+	case m.Slot == c.Batch.Slot && !c.Batch.Borrowing.mayBeEmbargoed(): // A relay follows the reply, and so the embargo.
 		c.draft.Tx(m.Slot).Announce(noticeKind(m.Sharded), m.Channel, m.Payload)
 	default:
 		box.messages = append(box.messages, m)

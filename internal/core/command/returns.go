@@ -15,10 +15,12 @@ const (
 	alsoEnds kv.Kind = 100 + iota
 	// nextCommand comes between the effects of two commands, which a feed reports apart.
 	nextCommand
-	// ranAt has in N the TIME that the home has told the batch, if that asked. It comes last.
+	// ranAt has in N the TIME that the home has told the batch, if that asked. It comes after the effects.
 	ranAt
 	// ranAfter has in N how long after asking for the loan the home ran the batch. It comes before the first effect that has a new life.
 	ranAfter
+	// staysLocked has the lender put the keys under an embargo. It comes last.
+	staysLocked
 )
 
 func appendReturned(b []byte, e kv.Effect) []byte {
@@ -39,7 +41,7 @@ func takeBack(c *Call, _ [][]byte) error {
 	if len(ended) == 0 {
 		return nil
 	}
-	retimed, ranBy := map[string]int64{}, c.logTime
+	retimed, ranBy, embargoed := map[string]int64{}, c.logTime, false
 	c.WithoutGrowth(func() {
 		for d := wire.NewDecoder(letter.Body); d.More(); {
 			if e := decodeReturned(&d); e.Kind == nextCommand {
@@ -48,6 +50,8 @@ func takeBack(c *Call, _ [][]byte) error {
 				c.keepTime(int64(e.N))
 			} else if e.Kind == ranAfter { // The loan was made no sooner than it was asked for.
 				ranBy = min(ranBy, letter.Stamp+time.Duration(e.N))
+			} else if e.Kind == staysLocked {
+				embargoed = true
 			} else if e.Kind != alsoEnds && slices.Contains(ended, c.loans.byKey[string(e.Key)]) {
 				c.replay(e, ranBy, retimed)
 				c.upkeep += changeSteps
@@ -55,8 +59,10 @@ func takeBack(c *Call, _ [][]byte) error {
 		}
 	})
 	c.forgetWritten()
+	var keys [][]byte
 	for _, l := range ended {
 		for _, k := range l.keys {
+			keys = append(keys, k.key)
 			switch expiry, isNew := retimed[string(k.key)]; {
 			case !c.In(k.slot).Serves():
 			case !isNew && k.expiry != kv.Never:
@@ -67,6 +73,9 @@ func takeBack(c *Call, _ [][]byte) error {
 		}
 		c.draft.Strike(l.attempt.nameOf(loanItem))
 		c.loans.end(l, c.logTime)
+	}
+	if embargoed {
+		c.embargo(letter.Attempt, embargoAge, keys)
 	}
 	return nil
 }
@@ -136,10 +145,13 @@ func LoansIn(s *kv.State) (all []Attempt) {
 func Settle(s *kv.State, group placement.GroupID, outcomes []*Outcome) {
 	var x Runner
 	x.Inherit(s)
-	for _, l := range x.call.loans.all {
+	for i := 0; i < len(x.call.loans.all); i++ { // A Return may add an embargo.
+		l := x.call.loans.all[i]
 		letter := &Letter{Kind: Aborted, Attempt: l.attempt}
 		for _, o := range outcomes {
-			matches := func(r *Letter) bool { return r.Attempt == l.attempt && r.To == group && r.Stamp == l.stamp }
+			matches := func(r *Letter) bool {
+				return r.Attempt == l.attempt && r.To == group && r.Stamp == l.stamp && !l.isEmbargo()
+			}
 			if i := slices.IndexFunc(o.Returns, matches); i >= 0 {
 				letter = o.Returns[i]
 			}

@@ -87,7 +87,8 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 			budget.Refund()
 		}
 	}
-	b.begun = true
+	b.begun, b.embargoes = true, nil
+	x.call.loans.runs++
 	if b.WellFormed() {
 		r.Err = admit(tx.Restoration(), b)
 	} else {

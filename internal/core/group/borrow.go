@@ -46,7 +46,6 @@ type attempt struct {
 	began           time.Duration
 	bytes           int // This is its part of the reign's borrowedBytes.
 	resendAt, pause time.Duration
-	reported        *delivery // It is set if a lender's feed will report what the request has done.
 }
 
 // inNoQueue reports whether only its reign's attempts have the request.
@@ -258,9 +257,6 @@ func (g *Group) tickAttempts() {
 
 // bounceBorrowers is for a reign that has ended. A request that has run keeps its loans for as long as it may yet be answered.
 func (g *Group) bounceBorrowers(ended *reign) {
-	for _, d := range ended.outcomes {
-		g.answerReported(d)
-	}
 	for _, h := range ended.takeHeld() {
 		g.bounced.push(h.Request)
 	}

@@ -64,10 +64,11 @@ type Group struct {
 	tickedAt  consensus.Position // where the log ended at the last tick
 	busyTicks int                // in a row, in each of which it grew
 
-	waiting queue // for a leader that can serve them
-	decided queue // in order; they outlast the reign that decided them
-	bounced queue // certainly not applied; they wait only to learn where to go
-	parked  queue // for the taker of their slots, during a reign
+	waiting   queue // for a leader that can serve them
+	decided   queue // in order; they outlast the reign that decided them
+	bounced   queue // certainly not applied; they wait only to learn where to go
+	parked    queue // for the taker of their slots, during a reign
+	embargoed queue // done, but their replies wait; they outlast the reign too
 
 	letters     map[subject]*Request // those that are unanswered
 	letterBytes int
@@ -182,6 +183,7 @@ func (g *Group) serve(req *Request) {
 	}
 	g.wake()
 	if g.reign != nil && g.reign.runner.Unlocked() {
+		g.answerEmbargoed(0)
 		g.releaseHeld()
 	}
 }

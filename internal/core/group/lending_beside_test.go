@@ -227,9 +227,9 @@ func TestAWatchSeesChangesInEveryGroupButNotLoans(t *testing.T) {
 
 func TestWhatDoesNotNameALentKeyStillSeesAWriteThatWasAnswered(t *testing.T) {
 	w := newTrio(t)
-	w.play("feed {c}feed prefix {c}s", "OK")
+	w.play("feed {c}feed prefix {c}s order loose", "OK")
 	w.keep(command.Return)
-	w.playLate("mset b 1 c 1 {c}seat 1", "OK")
+	w.play("mset b 1 c 1 {c}seat 1", "OK")
 	scan := commandtest.Batch(command.CountSlots, placement.Slot([]byte("c")))
 	scan.Slot = placement.Slot([]byte("c"))
 	waiters := []*Request{w.sendTo(w.C, batchOf(command.Count)), w.sendBatch(scan), w.send("xlen {c}feed"), w.sendBatch(scripted("evalsha sha 1 {c}other", "get c"))}
@@ -261,9 +261,10 @@ func TestAFeedReportsWhatComesBackAndWhatExpiredWhileItWasLent(t *testing.T) {
 	w := newTrio(t)
 	w.play("mset {c}s1 old {c}s2 old", "OK", "pexpire {c}s1 100; pexpire {c}s2 100", "[1 1]", "feed {c}feed prefix {c}s", "OK")
 	w.keep(command.Return)
-	w.playLate("incr b; set {c}s1 sold; exists {c}s2", "[1 OK 1]")
+	sale := w.send("incr b; set {c}s1 sold; exists {c}s2")
 	w.pass(time.Second)
 	w.release()
+	w.replied(sale, "[1 OK 1]")
 	w.play("xrange {c}feed - +", "[['1000-1' ['op' 'set' 'key' '{c}s1' 'value' 'sold' 'old' 'old']] ['1000-2' ['op' 'expired' 'key' '{c}s2' 'old' 'old' 'last' '1']]]",
 		"del b {c}feed", "ERR a feed's stream must be…", "incr b; feed {d}feed prefix {b}s", "[2 ERR a feed's stream must be…")
 }

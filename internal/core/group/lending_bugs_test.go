@@ -57,11 +57,11 @@ func TestAFeedBeginsOnlyWhileItsSlotHasNoLoans(t *testing.T) {
 
 func TestAReadOfAFeedAndOfAnotherGroupSeesAllOfAWriteOrNone(t *testing.T) {
 	w := newTrio(t)
-	w.play("feed {c}feed prefix {c}s", "OK")
+	w.play("feed {c}feed prefix {c}s order loose", "OK")
 	w.keep(command.Peek, command.Return)
 	read := w.send("xlen {c}feed; exists b")
 	w.pass(consensus.TickInterval)
-	w.playLate("mset b 1 {c}seat 1", "OK")
+	w.play("mset b 1 {c}seat 1", "OK")
 	w.keep(command.Return)
 	w.deliver(w.kept[0])
 	w.settle()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestAFeedIsTheSameWhicheverGroupIsTheHome(t *testing.T) {
@@ -105,75 +104,15 @@ func TestAWriteAcrossGroupsIsInItsFeedsBeforeItIsAnswered(t *testing.T) {
 	w.endsClean()
 }
 
-func TestAWriteThatWaitsForItsFeedIsDoneWhateverFails(t *testing.T) {
-	for _, fail := range []func(*trio){func(w *trio) { w.B.depose() }, func(w *trio) { w.B.Close() }, func(w *trio) { w.pass(command.GiveWayMax) }} {
-		w := newTrio(t)
-		w.play("feed {c}log prefix {c}seat", "OK")
-		w.keep(command.Return)
-		journey := w.send("mset b 1 {c}seat1 sold")
-		fail(w)
-		w.replied(journey, "OK")
-	}
-}
-
-func TestAFeedKeepsItsOrderThroughASlowReturn(t *testing.T) {
-	known.Bug(t, 1373, "the later write comes first")
-	w := newTrio(t)
-	w.play("feed {c}log prefix {c}seat", "OK")
-	w.keep(command.Return)
-	w.send("mset b 1 {c}seat1 sold")
-	w.pass(time.Second)
-	w.play("get b", "'1'")
-	w.send("set {c}seat2 sold")
-	w.release()
-	first := shown(&w.send("xrange {c}log - + count 1").Reply)
-	w.C.expect(strings.Contains(first, "seat1"), "the later write comes first: %s", first)
-}
-
 func TestAFeedReportsAHoldThatEndedBeforeItsReturn(t *testing.T) {
 	w := newTrio(t)
 	w.play("feed {c}feed prefix {c}s", "OK")
 	w.keep(command.Return)
-	w.playLate("incr b; set {c}s1 held px 100", "[1 OK]")
+	w.send("incr b; set {c}s1 held px 100")
 	w.pass(time.Second)
 	w.release()
 	w.endsClean()
 	w.play("xrange {c}feed - +", "[['1000-1' ['op' 'set' 'key' '{c}s1' 'value' 'held']] ['1000-2' ['op' 'expired' 'key' '{c}s1' 'old' 'held' 'last' '1']]]")
-}
-
-// B1373.
-func TestAWriteWaitsToFollowAnEarlierLoanInItsFeed(t *testing.T) {
-	for _, later := range []string{"set {c}seat2 sold", "mset {c}seat2 sold d 1", "incr {c}n; set {c}seat2 sold"} {
-		w := newTrio(t)
-		w.play("feed {c}log prefix {c}seat", "OK", "feed {c}menu prefix {c}meal", "OK")
-		w.keep(command.Return)
-		w.send("mset b 1 {c}seat1 sold")
-		w.pass(100 * time.Millisecond)
-		w.play("get b", "'1'", "set {c}meal1 soup", "OK", "set {c}other 1", "OK", "exists {c}seat2", "0")
-		sale := w.send(later)
-		w.pass(300 * time.Millisecond)
-		w.release()
-		w.C.ended(Done, sale)
-		first := shown(&w.send("xrange {c}log - + count 1").Reply)
-		w.C.expect(strings.Contains(first, "seat1"), "%s comes first: %s", later, first)
-		w.play("xlen {c}log", "2")
-		w.endsClean()
-	}
-}
-
-func TestAFeedsWritesWaitForNoLoanThatIsStuckOrLater(t *testing.T) {
-	w := newTrio(t)
-	w.play("feed {c}log prefix {c}seat", "OK")
-	w.keep(command.Return)
-	w.send("mset b 1 {c}seat1 sold")
-	first := w.send("set {c}seat2 sold")
-	w.pass(300 * time.Millisecond)
-	w.send("mset d 1 {c}seat3 sold")
-	w.pass(command.GiveWayMax - 300*time.Millisecond + consensus.TickInterval)
-	w.replied(first, "OK")
-	w.pass(300 * time.Millisecond)
-	w.play("set {c}seat4 sold", "OK")
-	w.endsClean()
 }
 
 // B1660.

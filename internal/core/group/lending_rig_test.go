@@ -166,14 +166,6 @@ func (w *trio) play(script ...string) {
 	}
 }
 
-// playLate is play for one command that is too old to wait for its lenders' feeds.
-func (w *trio) playLate(text, want string) {
-	w.Helper()
-	b := batchOf(text)
-	b.Blocking.Elapsed = command.GiveWayMax
-	w.replied(w.sendBatch(b), want)
-}
-
 // waiting requires that the requests have no answers yet.
 func (w *trio) waiting(requests ...*Request) {
 	w.Helper()

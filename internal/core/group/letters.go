@@ -21,7 +21,10 @@ func (g *Group) Receive(l *command.Letter) {
 	case l.Kind == command.Returned:
 		if d := r.deliveryOf(l.Attempt); d != nil {
 			d.Returns = slices.DeleteFunc(d.Returns, func(sent *command.Letter) bool { return sent.To == l.From && sent.Attempt == l.Attempt })
-			g.answerReported(d)
+			if len(d.Returns) == 0 {
+				g.post(d.Lifts...)
+				d.Lifts = nil
+			}
 		}
 	case !own:
 	case l.Kind == command.Receipt:
@@ -137,7 +140,6 @@ func (g *Group) repost(letters ...*command.Letter) {
 type delivery struct {
 	*command.Outcome
 	stamp, resendAt time.Duration
-	request         *Request // See awaitsReport.
 }
 
 // returnsEvery is how often a Return is sent again.
@@ -152,12 +154,8 @@ func (r *reign) deliveryOf(attempt command.Attempt) *delivery {
 
 // conclude is for a request that spans slots, and whose draft is about to be admitted.
 func (g *Group) conclude(req *Request, draft *kv.Draft) {
-	if o := req.Borrowing.Conclude(draft); o != nil {
-		d := &delivery{Outcome: o, stamp: draft.Now()}
-		if req.Borrowing.Reported() {
-			req.attempt.reported = d
-		}
-		g.reign.outcomes = append(g.reign.outcomes, d)
+	if o := g.reign.runner.Conclude(&req.Batch, draft); o != nil {
+		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o, stamp: draft.Now()})
 		g.reign.unsent++
 		g.advance(req.attempt, idle)
 	} else if req.attempt.stage == ready {
@@ -188,7 +186,7 @@ func (g *Group) tickLending() {
 	g.releaseHeld()
 	g.tickAttempts()
 	for _, d := range r.outcomes[:len(r.outcomes)-r.unsent] {
-		if g.answerReported(d); d.resendAt <= now {
+		if d.resendAt <= now {
 			d.resendAt = now + returnsEvery
 			g.repost(d.Returns...)
 		}

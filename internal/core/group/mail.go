@@ -175,7 +175,7 @@ func (g *Group) inquire() {
 			l = &command.Letter{Kind: command.Inquiry, From: attempt.Home, To: to, Attempt: attempt}
 			letters, latest[to] = append(letters, l), l
 		}
-		heldUp[d.Slot] = heldUp[d.Slot] || d.patience > 0 || l.Attempt.Round > 0
+		heldUp[d.Slot] = heldUp[d.Slot] || d.patience > 0 || l.Attempt.Round > 0 || g.underEmbargo(d)
 		l.Body = d.AppendInquiry(l.Body, g.state, !heldUp[d.Slot])
 	}
 	wasSilent := m.silent

@@ -102,7 +102,6 @@ func (g *Group) runSlice() {
 func (g *Group) startTask(s *slicedRequest) {
 	reign, clocks := g.reign, g.clocksFor(s.Request)
 	s.since, s.draft = g.host.Now(), reign.overlay.Draft(g.logTime())
-	s.SinceArrival = Deadline // No Return is served between slices, so they cannot follow a feed's loans.
 	s.task = g.host.NewTask(func(pause func() bool) {
 		reign.runner.RunInSlices(s.draft, &s.Batch, clocks, &s.Reply, func(took time.Duration) bool {
 			s.Took += took

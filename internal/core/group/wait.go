@@ -77,7 +77,7 @@ func (g *Group) answerAll(q *queue, outcome Outcome) {
 }
 
 func (g *Group) answer(req *Request, outcome Outcome) {
-	if outcome == Done && req.attempt != nil && (g.awaitsReport(req) || g.rechecks(req)) {
+	if outcome == Done && (req.HeedsEmbargoes() && g.heldByEmbargo(req) || req.attempt != nil && g.rechecks(req)) {
 		return
 	}
 	if outcome == Done && req.errand == nil {

@@ -29,7 +29,7 @@ func (g *Group) decide(req *Request) {
 		return
 	}
 	draft := reign.overlay.Draft(g.logTime())
-	req.GivesWay, req.SinceArrival = g.givesWay(req), g.host.Now()-req.submitted()
+	req.GivesWay = g.givesWay(req)
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	req.Took = reign.runner.Took()
 	if reign.runner.NeedsSlices() && req.maySlice() && !req.Reply.Err.Postpones() {
@@ -174,6 +174,7 @@ func (g *Group) answerUnlogged() {
 
 // giveUp ends the requests that have run, and are due by the given time. Their entries may never be seen.
 func (g *Group) giveUp(due time.Duration) {
+	g.answerEmbargoed(due)
 	queues := []*queue{g.unconfirmed(), &g.decided}
 	if !queues[0].overdue(due) && !queues[1].overdue(due) {
 		return

@@ -14,6 +14,7 @@ import (
 type Feed struct {
 	Stream, Prefix []byte
 	BytesMax       int64 // The state's Size counts this much for the stream from the start.
+	Loose          bool  // A borrowed key's entry may come after those of later writes, which spares that write an embargo.
 }
 
 // Covers reports whether the key has the feed's prefix.
@@ -46,6 +47,9 @@ func (d Declarations) Covering(key []byte) (n int) {
 // sumFollows is set in the stored era if EraSum comes after it.
 const sumFollows = 1 << 63
 
+// looseFeed is set in the stored BytesMax of a feed that is Loose.
+const looseFeed = 1 << 41
+
 // Encode returns the attribute.
 func (d Declarations) Encode() []byte {
 	b := wire.AppendUints(nil, d.Era)
@@ -53,7 +57,7 @@ func (d Declarations) Encode() []byte {
 		b = wire.AppendUints(nil, d.Era|sumFollows, d.EraSum)
 	}
 	for _, f := range d.Feeds {
-		b = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(b, f.Stream), f.Prefix), uint64(f.BytesMax))
+		b = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(b, f.Stream), f.Prefix), uint64(f.BytesMax)|looseFeed*wire.Bit(f.Loose))
 	}
 	return b
 }
@@ -66,7 +70,8 @@ func DecodeDeclarations(attribute []byte) Declarations {
 		d.Era, d.EraSum = d.Era&^sumFollows, in.Uint()
 	}
 	for in.More() {
-		d.Feeds = append(d.Feeds, Feed{in.Bytes(), in.Bytes(), int64(in.Uint())})
+		stream, prefix, n := in.Bytes(), in.Bytes(), in.Uint()
+		d.Feeds = append(d.Feeds, Feed{stream, prefix, int64(n &^ looseFeed), n&looseFeed != 0})
 	}
 	if in.Err() != nil {
 		return Declarations{}

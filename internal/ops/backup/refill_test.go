@@ -166,7 +166,7 @@ func TestASlotIsFilledThoughItsOnlyKeyIsStillOnLoan(t *testing.T) {
 	overlay := kv.NewOverlay(home)
 	draft := overlay.Draft(1)
 	new(command.Runner).Run(draft, &mset, command.Clocks{}, new(command.Reply))
-	mset.Borrowing.Conclude(draft)
+	new(command.Runner).Conclude(&mset, draft)
 	draft.Admit()
 	home.Apply(overlay.Seal())
 
