@@ -1,6 +1,9 @@
 # B1373: a borrowed key's entry in a feed can follow that of a later write
 
-**Partly fixed.** It is what [B1374](1374-a-feed-lagged-behind-a-reply.md) left. Each key's own entries are always in order, and a read of the feed never lacks an answered write.
+**Fixed** by [embargoes](../embargoes.md), which replaced the partial fix below. `group.TestAFeedKeepsItsOrderThroughASlowReturn` and `sim.TestFeedsKeepTheirOrderThroughLoans` guard it, and three planted bugs put it back.
+The argument below that no fix is complete was wrong: it took for granted that a write is seen as soon as its home commits. The rest of this page is as it was then.
+
+It is what [B1374](1374-a-feed-lagged-behind-a-reply.md) left. Each key's own entries are always in order, and a read of the feed never lacks an answered write.
 
 **How it showed.** A write across groups takes effect, and another key of the lender's feed is then written. That one comes first in the feed, if the Return has yet to arrive.
 The first write's own client can see this only if its request has taken 500 ms, if its home has changed leaders, or if it was answered from a retry record. Another client can see it with no fault, by reading the home's key in between.
