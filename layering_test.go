@@ -48,7 +48,7 @@ var layers = [][]string{
 	{"resp", "script/rewrite", "script/libm", "traffic"},
 	{"core/patience", "core/reply"},
 	{"core/access", "net/auditlog", "core/placement", "core/kv/tree", "net/clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "base/pause", "history", "lab/forms", "lab/known", "lab/heavy", "lab/relay"},
-	{"base/fifo", "format", "base/glob", "base/inturn", "base/prefetch", "base/release", "base/shrink", "typed"},
+	{"base/fifo", "format", "base/glob", "base/inturn", "base/prefetch", "base/release", "base/shrink", "typed", "typed/textfile"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
@@ -59,7 +59,7 @@ var (
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "client/feed", "core/access", "base/glob", "format", "base/prefetch", "base/shrink", "history", "base/pause", "net/clusterid", "typed", "typed/address", "core/placement", "core/reply", "resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "client/feed", "core/access", "base/glob", "format", "base/prefetch", "base/shrink", "history", "base/pause", "net/clusterid", "typed", "typed/address", "typed/textfile", "core/placement", "core/reply", "resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

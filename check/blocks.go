@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/harrowgate/tappet/history"
 )
@@ -34,6 +36,11 @@ func blocks(name string, in io.Reader, bytesMin int) iter.Seq2[block, error] {
 			decoder, _ := zstd.NewReader(buffered, zstd.WithDecoderLowmem(false)) // only a bad option fails
 			defer decoder.Close()
 			in = decoder
+		} else if bytes.HasPrefix(magic, []byte("\xff\xfe")) || bytes.HasPrefix(magic, []byte("\xfe\xff")) { // PowerShell's ">" writes UTF-16.
+			in = transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
+		} else if bytes.HasPrefix(magic, []byte("\x1f\x8b")) {
+			yield(block{}, &lineError{name, 1, errors.New("the file is compressed with gzip; unpack it, or compress it with zstd")})
+			return
 		}
 		var buffer []byte
 		for line := 1; err == nil; {

@@ -54,6 +54,8 @@ func TestALineThatCouldBeMisreadIsRefused(t *testing.T) {
 		{"fields of one's own, and nulls", setB(`"x_node":{"id":[1]},"if":null,"by":null`), "valid"},
 		{"a watermark", set + `{"watermark":2}` + "\n" + `{"watermark":9223372036854775807}`, "valid"},
 		{"a byte order mark", "\ufeff" + set, "valid"},
+		{"UTF-16", "\xff\xfe" + strings.Join(strings.Split(set, ""), "\x00") + "\x00", "valid"},
+		{"gzip", "\x1f\x8b\x08\x00", "compressed with gzip"},
 		{"an escape", then(`"op":"get","outcome":"ok","saw":["\u0061"]`), "valid"},
 		{"a count that wraps round", strings.Replace(then(`"op":"incr","outcome":"ok","saw":["-9223372036854775808"]`), `"a"`, `"9223372036854775807"`, 1), "invalid"},
 	})

@@ -427,6 +427,8 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1640](bugs/1640-a-follower-caught-up-on-sifts.md) | A follower that caught up on sifts stopped its group for 10 s | Fixed | Removals of 0.5% to 2% of a large set take longer, and log each member. |
 | [B1653](bugs/1653-closing-lost-celery-results.md) | An UNSUBSCRIBE in a stall cost Celery its results | Fixed | If a proxy is cut off while others publish, a subscriber that leaves there cannot tell that it has missed some. That is part of B1650. |
 | [B1660](bugs/1660-a-loan-undid-slices.md) | A request in slices was thrown away because its feed had a loan | Fixed | Such a request's entries can come before a borrowed key's, as in release 1.0. That is part of what is left of B1373. |
+| [B1702](bugs/1702-a-backup-to-a-host-stayed-local.md) | A backup to `-` or to `user@host:/path` stayed on the local machine | Fixed | A local name with a colon may need `./` first. |
+| [B1704](bugs/1704-ordinary-files-were-refused.md) | Files were refused as editors and tools really save them | Fixed | One more module. |
 | [B1564](bugs/1564-a-difference-is-forgotten.md) | A difference between replicas was forgotten when all restarted | Fixed | It needs format level 12. Restarting the voters no longer lets an odd replica lead, even if no other could. |
 | [B1620](bugs/1620-a-healed-replica-gets-no-vote.md) | A replica that a restart had healed got no vote | Fixed | It needs format level 12. A replica that was named hashes its group once as it starts. |
 | [B1623](bugs/1623-no-repair-while-a-move-waits.md) | While a move waited, a node with a damaged store did not get that group back | Fixed | A snapshot may be sent to a node that is about to drop it. |

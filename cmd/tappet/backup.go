@@ -27,6 +27,9 @@ then exits with status 3.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			// All the data passes through a heap of a few megabytes, which Go would collect all the time. Nothing touches these pages.
 			defer runtime.KeepAlive(make([]byte, 64<<20))
+			if err := checkNewPath(args[1]); err != nil {
+				return err
+			}
 			take := backup.Take
 			if partial {
 				take = backup.TakePartial
@@ -45,6 +48,14 @@ then exits with status 3.`,
 	// This saves what a damaged cluster still serves. It is off so that a nightly job never takes part of the data for all of it. See journal/recover.md.
 	cmd.Flags().BoolVar(&partial, "partial", false, "leave out the groups that have stopped")
 	root.AddCommand(cmd)
+}
+
+// checkNewPath is checkPath for an argument.
+func checkNewPath(path string) error {
+	if err := checkPath(path); err != nil {
+		return fmt.Errorf("the directory %q: %w", path, err)
+	}
+	return nil
 }
 
 // announceBackup keeps the word "Saved" for a backup that is known to be whole, as docs/guarantees.md promises.

@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/importer"
 )
 
@@ -59,14 +58,13 @@ func (f *copyFlags) read(url string) (importer.Redis, error) {
 		return s, fmt.Errorf("--%s-ca and --%[1]s-certificate need a URL that begins with rediss://", f.role)
 	}
 	if f.authority != "" {
-		text, err := os.ReadFile(f.authority)
-		if s.TLS.RootCAs = x509.NewCertPool(); !s.TLS.RootCAs.AppendCertsFromPEM(text) {
-			return s, cmp.Or(err, fmt.Errorf("%s holds no certificate", f.authority))
+		if s.TLS.RootCAs, err = security.ReadAuthority(f.authority); err != nil {
+			return s, err
 		}
 	}
 	if f.certificate != "" {
 		s.TLS.Certificates = make([]tls.Certificate, 1)
-		s.TLS.Certificates[0], err = tls.LoadX509KeyPair(f.certificate, f.certificate)
+		s.TLS.Certificates[0], err = security.ReadIdentity(f.certificate)
 	}
 	return s, err
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +16,8 @@ import (
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/typed"
+	"github.com/harrowgate/tappet/internal/typed/textfile"
 )
 
 func init() {
@@ -131,11 +132,11 @@ func printURL(id, addr string) {
 type idFile string
 
 func (f idFile) read() (id string, _ error) {
-	text, err := os.ReadFile(string(f))
+	text, err := textfile.Read(string(f))
 	if err != nil {
 		return "", err
 	}
-	if id, _ = clusterid.Split(strings.TrimSpace(string(text))); id == "" {
+	if id, _ = clusterid.Split(typed.Trim(string(text))); id == "" {
 		return "", fmt.Errorf("%s exists, so nothing was founded, but it does not hold a line of the form tappet-ID", f)
 	}
 	return id, nil

@@ -24,6 +24,9 @@ has no more than that, only the nodes' witnesses can show that none is an older 
 them the backup is made, but is called unproven.`,
 		Args: needs(2, -1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := checkNewPath(args[len(args)-1]); err != nil {
+				return err
+			}
 			options.Progress = operator().Progress
 			m, err := salvage.Salvage(cmd.Context(), args[:len(args)-1], args[len(args)-1], options)
 			if errors.Is(err, salvage.ErrTooFew) {

@@ -22,7 +22,7 @@ func OpenClient(dir string) (Client, error) {
 	files, err := readFiles(dir, authorityFile, usernameFile, passwordFile)
 	config := new(tls.Config)
 	if err == nil {
-		config.RootCAs, err = parseAuthority(files[0])
+		config.RootCAs, err = parseAuthority(authorityFile, files[0])
 	}
 	if err != nil {
 		return Client{}, fmt.Errorf("login in %s: %w; give one of the directories under 'logins' that 'tappet credentials new' makes", dir, err)

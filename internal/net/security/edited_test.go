@@ -1,6 +1,7 @@
 package security
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -39,13 +40,18 @@ func wantRole(t *testing.T, set Set, name string, want Role) {
 }
 
 func TestFilesThatWindowsHasSavedAreReadAsMeant(t *testing.T) {
-	set := editedSet(t, func(text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n") },
-		"node/users", "node/ca.crt", "node/node.pem", "logins/admin/ca.crt", "logins/admin/username", "logins/admin/password")
-	wantRole(t, set, "admin", Admin)
-	if err := set.Renew(); err != nil {
-		t.Fatal(err)
+	notepad := func(text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n") }
+	powerShell := func(text string) string { return "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
+	for _, save := range []func(string) string{notepad, powerShell} {
+		set := editedSet(t, save, "ca.crt", "ca.key", "node/users", "node/ca.crt", "node/node.pem", "logins/admin/ca.crt", "logins/admin/username", "logins/admin/password")
+		wantRole(t, set, "admin", Admin)
+		_, portErr := OpenPort(filepath.Join(set.NodeDir(), identityFile))
+		_, authorityErr := ReadAuthority(filepath.Join(string(set), authorityFile))
+		if err := errors.Join(portErr, authorityErr, set.Renew()); err != nil {
+			t.Fatal(err)
+		}
+		wantRole(t, set, "admin", Admin)
 	}
-	wantRole(t, set, "admin", Admin)
 }
 
 func TestAmbiguousFilesAreRefused(t *testing.T) {
@@ -55,7 +61,7 @@ func TestAmbiguousFilesAreRefused(t *testing.T) {
 	}{
 		{"users", "users: line 4: the same user is on line 1", func(text string) string { return text + text }},
 		{"users", "line 1: the name has", func(text string) string { return "\u200b" + text }},
-		{"users", "UTF-16", func(text string) string { return "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") }},
+		{"users", "UTF-16", func(text string) string { return strings.Join(strings.Split(text, ""), "\x00") }},
 		{"ca.crt", "certificate 2 in ca.crt is damaged", func(text string) string { return text + text[:200] }},
 	} {
 		if _, err := OpenNode(editedSet(t, c.edit, "node/"+c.file).NodeDir()); err == nil || !strings.Contains(err.Error(), c.want) {

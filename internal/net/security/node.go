@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -24,6 +23,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
+	"github.com/harrowgate/tappet/internal/typed/textfile"
 )
 
 const (
@@ -129,13 +129,13 @@ func (n *Node) reloadCertificates() (changed bool, err error) {
 }
 
 func load(files [][]byte) (*loaded, error) {
-	authority, err := parseAuthority(files[0])
+	authority, err := parseAuthority(authorityFile, files[0])
 	if err != nil {
 		return nil, err
 	}
 	var chain []*x509.Certificate
 	var expires time.Time
-	identity, err := tls.X509KeyPair(files[1], files[1])
+	identity, err := parseIdentity(files[1])
 	if err == nil {
 		chain, err = x509.ParseCertificates(bytes.Join(identity.Certificate, nil))
 	}
@@ -260,33 +260,14 @@ func (n *Node) ToClientPorts() *tls.Config {
 	}
 }
 
-// parseAuthority is stricter than the library, which would pass over a damaged certificate without a word.
-func parseAuthority(text []byte) (*x509.CertPool, error) {
-	const begin = "-----BEGIN CERTIFICATE-----"
-	certificates := strings.Split(string(text), begin)[1:]
-	if len(certificates) == 0 {
-		return nil, errors.New(authorityFile + " holds no certificate")
-	}
-	pool := x509.NewCertPool()
-	for i, certificate := range certificates {
-		if !pool.AppendCertsFromPEM([]byte(begin + certificate)) {
-			return nil, fmt.Errorf("certificate %d in %s is damaged", i+1, authorityFile)
-		}
-	}
-	return pool, nil
-}
-
 // readFiles reads text files that may have been through an editor.
 func readFiles(dir string, names ...string) (files [][]byte, _ error) {
 	for _, name := range names {
-		text, err := os.ReadFile(filepath.Join(dir, name))
+		text, err := textfile.Read(filepath.Join(dir, name))
 		if err != nil {
 			return nil, err
 		}
-		if bytes.IndexByte(text, 0) >= 0 {
-			return nil, fmt.Errorf("%s has zero bytes, as UTF-16 does; save it as UTF-8", name)
-		}
-		files = append(files, bytes.ReplaceAll(text, []byte("\ufeff"), nil)) // files that were joined may have several byte order marks
+		files = append(files, text)
 	}
 	return files, nil
 }

@@ -3,7 +3,6 @@ package security
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 )
@@ -18,9 +17,9 @@ const adviceForClients = "-ERR this port requires TLS\r\n"
 
 // OpenPort returns a port for clients, from a PEM file with a certificate and its key.
 func OpenPort(file string) (*Port, error) {
-	identity, err := tls.LoadX509KeyPair(file, file)
+	identity, err := ReadIdentity(file)
 	if err != nil {
-		return nil, fmt.Errorf("certificate in %s: %w", file, err)
+		return nil, err
 	}
 	config := configForClients(identity)
 	return &Port{func() *tls.Config { return config }, adviceForClients}, nil

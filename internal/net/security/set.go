@@ -70,7 +70,7 @@ func (s Set) Renew(hosts ...string) error {
 	if err := checkHosts(hosts); err != nil {
 		return err
 	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(string(s), authorityFile), filepath.Join(string(s), authorityKeyFile))
+	authority, err := ReadIdentity(filepath.Join(string(s), authorityFile), filepath.Join(string(s), authorityKeyFile))
 	if err != nil {
 		return err
 	}
@@ -101,11 +101,7 @@ func (s Set) Renew(hosts ...string) error {
 
 // hosts returns those that the nodes' certificate names now.
 func (s Set) hosts() ([]string, error) {
-	files, err := readFiles(s.NodeDir(), identityFile)
-	if err != nil {
-		return nil, err
-	}
-	identity, err := tls.X509KeyPair(files[0], files[0])
+	identity, err := ReadIdentity(filepath.Join(s.NodeDir(), identityFile))
 	if err != nil {
 		return nil, err
 	}

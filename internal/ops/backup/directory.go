@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/harrowgate/tappet/internal/disk/wal"
 )
@@ -19,8 +20,30 @@ import (
 // as someone may delete that, with all else, and start another backup there, none ever writes over a file.
 const claimName = "UNFINISHED"
 
+var (
+	// This is how scp, rsync, rclone, URLs and Windows name a place that is not on this machine.
+	remotePlace = regexp.MustCompile(`^([^/]*:|\\\\)`)
+	// But backups are often named by the time, which has a colon too.
+	timeOfDay = regexp.MustCompile(`^[^/:]*\d:\d\d(\D|$)`)
+)
+
+// checkLocal refuses a name that other tools take for something else than a local directory. Its user would trust a backup that is not where they think.
+func checkLocal(dir string) error {
+	switch {
+	case dir == "-":
+		return errors.New("a backup is a directory, and cannot go to standard output; name a directory, and pass that to tar")
+	case remotePlace.MatchString(dir) && !timeOfDay.MatchString(dir):
+		return fmt.Errorf("%s looks like a place on another machine, but a backup is written to a local directory; "+
+			"name one, and copy it afterwards. If you do mean a directory of this name, write ./%[1]s", dir)
+	}
+	return nil
+}
+
 // claim takes a directory that is new or empty.
 func claim(dir string) error {
+	if err := checkLocal(dir); err != nil {
+		return err
+	}
 	if err := makeDir(filepath.Clean(dir)); err != nil {
 		return err
 	}

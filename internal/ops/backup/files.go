@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -109,16 +108,11 @@ type archive struct {
 }
 
 func open(dir string) (*archive, error) {
-	text, err := os.ReadFile(filepath.Join(dir, sumsName))
+	sums, err := readSums(dir)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
+		return nil, err
 	}
-	a := &archive{dir: dir, sums: map[string]string{}}
-	for line := range strings.Lines(string(text)) {
-		if sum, name, _ := strings.Cut(strings.TrimRight(line, " \r\n"), "  "); sum != "" {
-			a.sums[name] = sum
-		}
-	}
+	a := &archive{dir: dir, sums: sums}
 	if err := a.read(manifestName, a.Manifest.decode); err != nil {
 		return nil, err
 	}
@@ -145,6 +139,9 @@ func (a *archive) id() kv.BackupID {
 
 // read succeeds only if all of the file matches its checksum.
 func (a *archive) read(name string, parse func(*bufio.Reader) error) error {
+	if a.sums[name] == "" {
+		return fmt.Errorf("the backup is damaged: %s does not list %s; use another copy", filepath.Join(a.dir, sumsName), name)
+	}
 	f, err := os.Open(filepath.Join(a.dir, name))
 	if err != nil {
 		return fmt.Errorf("the backup is incomplete: %w", err)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -16,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/client/feed"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/typed/textfile"
 )
 
 // A line is one change, or a gap. JSON has only Unicode, so other bytes go in a field of their own, as base64.
@@ -122,7 +122,7 @@ type cursor struct {
 }
 
 func readCursor(path string) (c cursor, _ error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) { // Find out now whether it can be written.
 		c.Feeds = map[source]feed.ID{}
 		return c, writeCursor(path, c)
