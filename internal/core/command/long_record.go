@@ -39,5 +39,10 @@ func received(c *Call, args [][]byte) error {
 
 // ChangesUnnamedKeys reports whether the batch may flush slots or give them away, which its draft need not show.
 func (b *Batch) ChangesUnnamedKeys() bool {
-	return b.flags&Internal != 0 && b.Letter == nil && !b.is(Received) && !b.is(Confirm) && !b.is(Void) && !b.Relays()
+	return b.flags&Internal != 0 && b.Letter == nil && !b.isAboutTokens() && !b.Relays()
+}
+
+func (b *Batch) isAboutTokens() bool {
+	name := b.rows[0].Name
+	return name == Received || name == Confirm || name == Void
 }

@@ -41,6 +41,20 @@ func (g *Group) keepPlace(w *waiter) {
 	room.postpone(w, now)
 }
 
+// awaitsItsTurn reports whether a waiter whose try has run out is to stay in line for now. If it ran while
+// another has claimed its key, it would be held behind later requests, and so lose its place.
+func (g *Group) awaitsItsTurn(w *waiter) bool {
+	if w.absence != nil || !w.request.Blocking.InTries {
+		return false
+	}
+	overrun := g.host.Now() - w.since - w.request.Blocking.TryUntil
+	return 0 <= overrun && overrun < command.GiveWayMax && g.isBehindClaim(w)
+}
+
+func (g *Group) isBehindClaim(w *waiter) bool {
+	return slices.ContainsFunc(w.lines, func(l *line) bool { return g.reign.runner.Claimed(l.Key) })
+}
+
 // standIn takes the place of running an absent waiter. It claims its keys only once.
 func (g *Group) standIn(w *waiter) {
 	if w.absence.claim == nil && g.host.Now() < w.until {
@@ -71,8 +85,7 @@ func (g *Group) resumePlace(req *Request) (inLine bool) {
 	if nearest == nil {
 		return false
 	}
-	isClaimed := func(l *line) bool { return g.reign.runner.Claimed(l.Key) }
-	if req.claim = room.endAbsence(nearest); req.claim != nil || !slices.ContainsFunc(nearest.lines, isClaimed) {
+	if req.claim = room.endAbsence(nearest); req.claim != nil || !g.isBehindClaim(nearest) {
 		room.drop(nearest)
 		return false
 	}

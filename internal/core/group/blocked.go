@@ -71,6 +71,8 @@ func (g *Group) wakeDue() {
 			return
 		case now < next.until && (next.absence != nil || !next.request.abandoned() && !g.hasRun(next.request)):
 			g.reign.blocked.postpone(next, now)
+		case g.awaitsItsTurn(next):
+			g.reign.blocked.lookAgain(next, now+1)
 		default:
 			g.reign.blocked.stirLines(next.lines) // It may be due because a key has expired, which those behind it need not know.
 			if !g.rerun(next) {

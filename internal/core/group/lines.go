@@ -204,7 +204,11 @@ func (r *waitingRoom) nextDue(now time.Duration) *waiter {
 }
 
 func (r *waitingRoom) postpone(w *waiter, now time.Duration) {
-	w.lookAt = min(w.until, now+lookEvery)
+	r.lookAgain(w, min(w.until, now+lookEvery))
+}
+
+func (r *waitingRoom) lookAgain(w *waiter, at time.Duration) {
+	w.lookAt = at
 	heap.Fix(&r.timetable, w.index)
 }
 

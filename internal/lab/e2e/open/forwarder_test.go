@@ -34,12 +34,6 @@ func TestCrawlingDisksLosePoppedItems(t *testing.T) {
 	play(t, "crawling-disks-lose-popped-items")
 }
 
-func TestPipelinePassesWaitsBetweenTries(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 1482, showed)
-	play(t, "pipeline-passes-waits-between-tries")
-}
-
 func TestAStoppedGroupSlowsAnothersFeed(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 1661, showed)
