@@ -46,6 +46,7 @@ var layers = [][]string{
 	{"core/recovery", "core/kv"},
 	{"core/membership", "net/lobby"},
 	{"resp", "script/rewrite", "script/libm", "traffic"},
+	{"core/retry"},
 	{"core/patience", "core/reply"},
 	{"core/access", "net/auditlog", "core/placement", "core/kv/tree", "net/clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "base/pause", "history", "lab/forms", "lab/known", "lab/heavy", "lab/relay"},
 	{"base/fifo", "format", "base/glob", "base/inturn", "base/prefetch", "base/release", "base/shrink", "typed", "typed/textfile"},
@@ -54,12 +55,12 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/access", "core/engine", "core/pace", "core/handoff", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
+		"core/access", "core/engine", "core/pace", "core/handoff", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/retry", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
 		"cluster/controller", "cluster/view", "cluster/gossip/news", "base/fifo", "format", "base/glob", "base/prefetch",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "client/feed", "core/access", "base/glob", "format", "base/prefetch", "base/shrink", "history", "base/pause", "net/clusterid", "typed", "typed/address", "typed/textfile", "core/placement", "core/reply", "resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "client/feed", "core/access", "base/glob", "format", "base/prefetch", "base/shrink", "history", "base/pause", "net/clusterid", "typed", "typed/address", "typed/textfile", "core/placement", "core/reply", "core/retry", "resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

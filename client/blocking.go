@@ -7,42 +7,19 @@ import (
 	"time"
 
 	typed "github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// The client does not know which commands block. It sends each on a shared connection, where none may wait, and one
-// that would is answered with Pending. From then on each attempt is a try: it has a connection to itself, and waits
-// there for up to resp.TryMax. A Pending is confirmed, and shows that its token can never run. So the next try
-// takes a new token, and a wait may outlast any number of them. See spec/blocking.murphi.
+// The client does not know which commands block. It learns that from a Pending, and then waits in tries of up to resp.TryMax. See retry.InTries.
 
 // resume acts on a Pending.
 func (c *Client) resume(call *Call, pending *reply) {
-	next, now := typed.ParseNextTry([]byte(pending.text)), time.Now()
+	next := typed.ParseNextTry([]byte(pending.text))
 	if len(next.Commands) > 0 {
 		call.request.replaceCommands(next.Commands)
 	}
-	if call.Batch != nil {
-		call.deadline = now.Add(next.Left + call.Batch.Patience)
-	} else if call.Deadline.IsZero() {
-		call.deadline = now.Add(next.Left + c.options.Timeout)
-	}
-	if !call.hasOwnToken() {
-		call.endDoubt()
-	}
-	cutShort := call.blocked() && now.Sub(call.queuedAt) < backoffMax
-	if cutShort { // A clock that is far behind makes tokens that are too old to wait.
-		c.retry(call, nil)
-		return
-	}
-	call.blockedAt, call.setbacks, call.cause = call.Sent, 0, nil
-	c.dispatch(call, now)
-}
-
-func (call *Call) blocked() bool { return !call.blockedAt.IsZero() }
-
-// hasFirstChance lets a batch's prompt first attempt end, whatever its Interest says. A client that has only stopped sending still reads the reply.
-func (call *Call) hasFirstChance(now time.Time) bool {
-	return call.Batch != nil && call.Batch.Interest != nil && !call.blocked() && call.setbacks == 0 && now.Sub(call.queuedAt) < stallAfter
+	c.take(call.state.Pending(time.Now(), call.Sent, next.Left), call, nil)
 }
 
 // readingMax is how many replies to a forwarder's tries may be read, or wait for room, at one time. One write can wake thousands.
@@ -57,7 +34,7 @@ func (n *node) try(call *Call) {
 		n.tryFailed(call, err)
 		return
 	}
-	isPop, interest := call.isForwardedPop(), call.ctx
+	isPop, interest := call.state.IsPop(), call.ctx
 	disarm := context.AfterFunc(ctx, func() { conn.endWait(isPop && context.Cause(interest) == resp.ErrRecalled) })
 	r, done, err := n.client.sendTry(conn, call)
 	defer done()
@@ -68,7 +45,7 @@ func (n *node) try(call *Call) {
 	}
 	end()
 	if err != nil {
-		call.maybe = true
+		call.state.Lost()
 		n.tryFailed(call, err)
 		return
 	}
@@ -78,7 +55,7 @@ func (n *node) try(call *Call) {
 // endWait ends the connection's output, which is what ends a wait at the node. The node still replies.
 func (conn *connection) endWait(wantsReply bool) {
 	if half, ok := conn.Conn.(interface{ CloseWrite() error }); ok && wantsReply {
-		time.AfterFunc(lastReplyPatience, func() { conn.Close() })
+		time.AfterFunc(retry.LastReplyPatience, func() { conn.Close() })
 		_ = half.CloseWrite() // If it fails, so does the read.
 	} else {
 		conn.Close()
@@ -88,7 +65,7 @@ func (conn *connection) endWait(wantsReply bool) {
 // sendTry waits for the reply. The caller must call done once it has passed that on.
 func (c *Client) sendTry(conn *connection, call *Call) (r reply, done func(), err error) {
 	now, done := time.Now(), func() {}
-	call.request.setElapsed(now.Sub(call.blockedAt))
+	call.request.setElapsed(call.state.Waited(now))
 	if _, err := conn.Write(call.appendAttempt(nil, &conn.ticket, now, nil)); err != nil {
 		return r, done, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	typed "github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -40,19 +41,13 @@ type Call struct {
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
+	state      retry.Call
 	ctx        context.Context // only under Do, or for a batch that may wait
 	request    request
 	slot       uint16
-	spans      bool // some of its keys are in other slots, or its script may find such ones
-	deadline   time.Time
-	queuedAt   time.Time        // for its latest attempt
-	blockedAt  time.Time        // when its command began to wait, if it has
 	guess      *toldTime        // by which its token was dated, unless that time was known
-	setbacks   int              // attempts that ended without an answer to the command
-	restTill   time.Time        // while resting
-	maybe      bool             // some attempt, or a copy of one, may have been applied or may yet be
-	settling   bool             // it is a pop in doubt that has been given more time; see doubt.go
 	cause      error            // of the last setback
+	restTill   time.Time        // while resting
 	answeredBy *node            // once it is done
 	outbox     resp.Outbox      // came with a reply, and is passed on before the call ends
 	turn       *turn            // only under Session.Go
@@ -87,11 +82,11 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 }
 
 func (call *Call) reset(now time.Time, timeout time.Duration) {
-	call.Result, call.queuedAt = Result{Saw: call.Saw[:0]}, now
-	call.setbacks, call.maybe, call.settling, call.cause, call.blockedAt, call.spans = 0, false, false, nil, time.Time{}, false
-	call.guess = nil
-	if call.deadline = call.Deadline; call.deadline.IsZero() {
-		call.deadline = now.Add(timeout)
+	call.Result, call.cause, call.guess = Result{Saw: call.Saw[:0]}, nil, nil
+	if call.Deadline.IsZero() {
+		call.state.Begin(now, now.Add(timeout))
+	} else {
+		call.state.Begin(now, call.Deadline)
 	}
 }
 
@@ -109,27 +104,39 @@ func (c *Client) reserve(places int) bool {
 func (c *Client) prepare(call *Call) (err error) {
 	call.request.asReader = call.Batch == nil && c.role.readsOnly.Load() && call.runsScript()
 	if call.Batch != nil {
-		call.slot, call.blockedAt, call.ctx = placement.Home(call.Batch.Slot), call.Batch.BlockedAt, call.Batch.Interest
-		call.spans = call.Batch.Spans
-		encodeBatch(call.Batch, &call.request)
+		call.prepareBatch()
 	} else if call.slot, err = call.check(); err != nil {
 		return err
 	} else {
-		call.spans = call.Database == 0 && slices.ContainsFunc(call.Keys[1:], func(key string) bool { return placement.Slot([]byte(key)) != call.slot })
-		call.spans = call.spans || call.Kind == Eval && call.Database == 0 && !placement.HasTag([]byte(call.Keys[0]))
+		call.state.Terms = retry.Terms{Writes: call.writes(), Spans: call.spans(), Patience: c.options.Timeout, KeepsDeadline: !call.Deadline.IsZero()}
 		call.encode(&call.request)
 	}
+	call.heed(call.ctx)
 	if !call.request.fits(0, 0) {
 		return ErrTooLarge
 	}
 	return nil
 }
 
-func (call *Call) writes() bool {
-	if call.Batch != nil {
-		return call.Batch.Writes
+// spans reports whether some of the command's keys are in other slots, or its script may find such ones.
+func (call *Call) spans() bool {
+	return call.Database == 0 && (call.Kind == Eval && !placement.HasTag([]byte(call.Keys[0])) ||
+		slices.ContainsFunc(call.Keys[1:], func(key string) bool { return placement.Slot([]byte(key)) != call.slot }))
+}
+
+// heed makes a call that has been prepared end with a context, unless that is nil.
+func (call *Call) heed(ctx context.Context) {
+	if call.ctx = ctx; ctx != nil {
+		call.state.Interest = (*interest)(call)
 	}
-	return call.Command.writes()
+}
+
+// An interest is a call's context, as package retry sees it.
+type interest Call
+
+func (i *interest) Ended() (ended, recalled bool) {
+	cause := context.Cause(i.ctx)
+	return cause != nil, cause == resp.ErrRecalled
 }
 
 func (call *Call) refuse(cause error) {
@@ -147,12 +154,16 @@ func (c *Client) addPending(n int) {
 
 // over returns why the call must end now, if it must.
 func (c *Client) over(call *Call, now time.Time) error {
+	return c.causeOf(call, call.state.Over(now))
+}
+
+func (c *Client) causeOf(call *Call, end retry.End) error {
 	switch {
-	case now.After(call.deadline) && !call.renewDeadline(now), call.isAbandoned(now):
+	case end == retry.OutOfTime:
 		return context.DeadlineExceeded
 	case c.closed.Load():
 		return ErrClosed
-	case call.ctx != nil && !call.hasFirstChance(now):
+	case end == retry.Unwanted:
 		return call.ctx.Err()
 	}
 	return nil
@@ -202,8 +213,7 @@ func (c *Client) start(call *Call, now time.Time) {
 
 // dispatch queues a call again, or ends it.
 func (c *Client) dispatch(call *Call, now time.Time) {
-	call.settleIfRecalled(now)
-	if err := c.over(call, now); err != nil {
+	if err := c.causeOf(call, call.state.Again(now)); err != nil {
 		c.fail(call, err)
 		return
 	}
@@ -218,29 +228,25 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 func (c *Client) send(call *Call, now time.Time) {
 	if call.lacksRoom() {
 		call.cause = ErrOverloaded
-		c.rest(call, now.Add(backoffMin))
+		c.rest(call, now.Add(retry.RestMin))
 		return
 	}
 	if c.overdue.holdsUp(call) {
-		c.rest(call, now.Add(backoffMin))
+		c.rest(call, now.Add(retry.RestMin))
 		return
 	}
-	call.queuedAt = now
-	if target := c.routes.target(call); call.blocked() {
+	call.state.Queue(now)
+	if target := c.routes.target(call); call.state.Stage() == retry.InTries {
 		go target.try(call)
 	} else {
+		if call.state.Stage() == retry.Fetching {
+			call.request.dropElapsed()
+		}
 		target.linkFor(call, now).queue(call)
 	}
 }
 
-// appendAttempt is called as an attempt leaves. The network may repeat it, at any time and to any node.
-//
-// Only an attempt that is marked as its token's first is safe from that: its own connection lets it in once, and no other
-// at all. If it is turned away, its token can never run, and the next attempt begins afresh. After any other end, the
-// token is kept for good, which is what makes a retry apply once, and no error shows that the write is not done.
-//
-// The node need not record a refusal of a token's first attempt. That is safe because a call has one
-// attempt at a time: it makes another only after a reply, or once it has left the last to be ignored.
+// appendAttempt is called as an attempt leaves.
 func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, recorder *history.Recorder) []byte {
 	if call.Attempts++; call.Attempts == 1 {
 		call.Sent = now
@@ -248,23 +254,19 @@ func (call *Call) appendAttempt(batch []byte, ticket *ticket, now time.Time, rec
 			call.record(recorder)
 		}
 	}
-	switch {
-	case !call.writes() || call.maybe:
-	case !call.hasOwnToken():
+	newToken, first := call.state.Leave(call.state.Writes && ticket.marks(&call.request))
+	if newToken {
 		call.guess = ticket.guess()
-		call.request.setToken(ticket.nextToken(now))
-		if ticket.marks(&call.request) {
-			return call.request.appendFirstTo(batch, ticket.text)
-		}
-		call.maybe = true
-	case call.Batch.First: // The tokens of a forwarder's clients do not rise, so the connection adds one that does.
-		if ticket.marks(&call.request) && strings.HasSuffix(ticket.text, resp.OpenTicket) {
-			order := ticket.nextToken(now)
-			return call.request.appendFirstTo(batch, ticket.text+string(order[:]))
-		}
-		call.maybe = true
+		call.request.setToken(call.state.Adopt(ticket.nextToken(now)))
 	}
-	return call.request.appendTo(batch)
+	switch {
+	case !first:
+		return call.request.appendTo(batch)
+	case newToken:
+		return call.request.appendFirstTo(batch, ticket.text)
+	}
+	order := ticket.nextToken(now) // The tokens of a forwarder's clients do not rise, so the connection adds one that does.
+	return call.request.appendFirstTo(batch, ticket.text+string(order[:]))
 }
 
 // answered acts on a node's reply.
@@ -289,7 +291,7 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 				return
 			}
 		} else if err := call.read(&call.Command, r); err != nil {
-			call.maybe = true
+			call.state.Lost()
 			c.fail(call, err)
 			return
 		}
@@ -299,56 +301,50 @@ func (c *Client) answered(call *Call, from *node, r *reply) {
 		c.end(call)
 		return
 	}
-	cause := resp.ServerError(r.text)
-	if c.tokenRefused(call, cause) || c.roleChanged(call, cause) {
-		return
-	}
-	switch code, detail, _ := strings.Cut(r.text, " "); code {
-	case "MOVED":
-		c.routes.moved(from, call.slot, detail)
-	case "CLUSTERDOWN", "LOADING", "NOTDONE":
-		from.failed.Store(true)
-		c.routes.doubt(from)
-	case "UNCERTAIN":
-		call.maybe = true
-		from.failed.Store(true)
-		c.routes.doubt(from)
-	case "TRYAGAIN", "TRYAGAIN:":
-		contended := r.text == typed.Contended || call.spans && detail == "" // The first reply of a pipeline has only its code.
-		if contended && call.writes() && !call.maybe && time.Until(call.deadline) < contendedTime && !call.renewDeadline(time.Now()) {
-			c.fail(call, cause)
-			return
-		}
-		// A write in doubt is worth settling whatever the load.
-		if !(call.maybe && call.writes()) && !c.budget.spend() {
-			c.fail(call, fmt.Errorf("%w: %w", ErrOverloaded, cause))
-			return
-		}
-		call.setbacks = max(call.setbacks, promptRetriesMax)
-	case "NOSCRIPT":
-		if call.Kind != Eval {
-			c.fail(call, cause)
-			return
-		}
-		call.includeSource()
-	case "ERR", "OOM", "CROSSSLOT", "NOPERM", "WRONGTYPE":
-		c.fail(call, cause)
-		return
-	default: // nothing is promised about a code we do not know
-		call.maybe = true
-		c.fail(call, cause)
-		return
-	}
-	c.retry(call, cause)
+	c.refusedBy(from, call, resp.ServerError(r.text))
 }
 
-const (
-	promptRetriesMax = 2 // enough to follow a lost connection and then a redirection
-	backoffMin       = 10 * time.Millisecond
-	backoffMax       = 160 * time.Millisecond
-	// contendedTime allows for the queue of a crowded key. With less, another attempt could leave a write in doubt that is known not to be done.
-	contendedTime = 1200 * time.Millisecond
-)
+// refusedBy acts on an error that is about the request as a whole.
+func (c *Client) refusedBy(from *node, call *Call, cause resp.ServerError) {
+	if c.roleChanged(call, cause) {
+		return
+	}
+	switch code, detail, _ := strings.Cut(string(cause), " "); {
+	case code == "NOSCRIPT" && call.Kind == Eval:
+		call.includeSource()
+		c.retry(call, cause)
+		return
+	case call.state.IsMisdated(string(cause)):
+		c.routes.knownTime.Store(nil)
+	case typed.RefusalOf(code) == typed.Moved:
+		c.routes.moved(from, call.slot, detail)
+	case tellsOfAnElection(code) && !retry.IsAboutToken(string(cause)):
+		from.failed.Store(true)
+		c.routes.doubt(from)
+	}
+	c.take(call.state.Refused(time.Now(), string(cause), &c.budget), call, cause)
+}
+
+var errResendRefused = errors.New("the token was refused when it was sent again")
+
+// take carries out a step.
+func (c *Client) take(step retry.Step, call *Call, cause error) {
+	switch step {
+	case retry.Retry:
+		c.retry(call, cause)
+	case retry.Continue:
+		call.cause = nil
+		c.dispatch(call, time.Now())
+	case retry.Void:
+		c.voidToken(call, cause)
+	case retry.Fail:
+		c.fail(call, cause)
+	case retry.FailOverload:
+		c.fail(call, fmt.Errorf("%w: %w", ErrOverloaded, cause))
+	case retry.FailOnResend:
+		c.fail(call, errResendRefused)
+	}
+}
 
 // retry makes another attempt, at once or after a rest that grows with each setback.
 func (c *Client) retry(call *Call, cause error) {
@@ -356,14 +352,12 @@ func (c *Client) retry(call *Call, cause error) {
 		c.fail(call, cause)
 		return
 	}
-	now := time.Now()
 	call.cause = cause
-	if call.setbacks++; call.setbacks <= promptRetriesMax {
-		c.dispatch(call, now)
-		return
+	if rest := call.state.Rest(rand.Uint32()); rest > 0 {
+		c.rest(call, time.Now().Add(rest))
+	} else {
+		c.dispatch(call, time.Now())
 	}
-	backoff := min(backoffMin<<min(call.setbacks-promptRetriesMax-1, 8), backoffMax)
-	c.rest(call, now.Add(backoff/2+rand.N(backoff/2)))
 }
 
 func (c *Client) rest(call *Call, till time.Time) {
@@ -383,7 +377,7 @@ func (c *Client) fail(call *Call, cause error) {
 		call.raw(nil, cause)
 		c.pending.Add(-1)
 		return
-	case call.maybe && call.writes():
+	case call.state.IsUnknown():
 		call.Outcome, call.Err = Unknown, fmt.Errorf("%w: %w", ErrUnknown, cause)
 	default:
 		call.Outcome, call.Err = NotDone, fmt.Errorf("%w: %w", ErrNotDone, cause)
@@ -437,7 +431,8 @@ func (b *retryBudget) earn(replyBytes int) {
 	}
 }
 
-func (b *retryBudget) spend() bool {
+// Spend is part of retry.Budget.
+func (b *retryBudget) Spend() bool {
 	if b.debt.Load() >= retriesSavedMax*retryCost {
 		return false
 	}

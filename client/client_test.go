@@ -134,10 +134,11 @@ func TestATokenIsRenewedOnlyIfNoCopyCanRun(t *testing.T) {
 		return string(call.appendAttempt(nil, &ticket{text: "t"}, now, nil))
 	}
 	marked, bare := &Call{Command: write}, &Call{Command: mostWords}
-	marked.encode(&marked.request)
-	bare.encode(&bare.request)
+	if c := new(Client); c.prepare(marked) != nil || c.prepare(bare) != nil {
+		t.Fatal("a call was refused")
+	}
 	first, renewed := after(0, marked), after(time.Minute, marked)
-	marked.maybe = true
+	marked.state.Lost()
 	if _, kept, _ := strings.Cut(after(time.Minute, marked), "ONCE"); renewed == first || !strings.HasSuffix(renewed, kept) {
 		t.Errorf("sent %q", []string{first, renewed, kept})
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	typed "github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -38,6 +39,20 @@ func keyFor(slot uint16) string {
 	return slotKeys()[int(placement.Home(slot))*slotKeyBytes:][:slotKeyBytes]
 }
 
+// prepareBatch is prepare for a call that has a Batch.
+func (call *Call) prepareBatch() {
+	b := call.Batch
+	call.slot, call.ctx = placement.Home(b.Slot), b.Interest
+	call.state.Terms = retry.Terms{
+		Writes: b.Writes, Spans: b.Spans, Forwarded: true, Blocks: b.Blocks, Patience: b.Patience, Waiting: b.Waiting,
+		HasToken: b.Token != [16]byte{}, First: b.First, Awaited: retry.IsAwaited(b.Token),
+	}
+	if !b.BlockedAt.IsZero() {
+		call.state.Resume(b.BlockedAt)
+	}
+	encodeBatch(b, &call.request)
+}
+
 func encodeBatch(b *resp.Batch, r *request) {
 	key, mode := keyFor(b.Slot), b.Mode
 	if placement.DatabaseOf(b.Slot) != 0 {
@@ -59,11 +74,9 @@ func encodeBatch(b *resp.Batch, r *request) {
 	}
 }
 
-func (call *Call) hasOwnToken() bool { return call.Batch != nil && call.Batch.Token != [16]byte{} }
-
 // lacksRoom reports whether a batch must wait unsent. One that is in doubt may have run, so its reply is worth having anyway.
 func (call *Call) lacksRoom() bool {
-	return call.Batch != nil && call.Batch.HasRoom != nil && !call.maybe && !call.Batch.HasRoom()
+	return call.Batch != nil && call.Batch.HasRoom != nil && !call.state.MayHaveRun() && !call.Batch.HasRoom()
 }
 
 // takeReply gives a batch its reply, unless there is no room for that.
@@ -80,34 +93,9 @@ func (call *Call) takeReply(r *reply) error {
 	err := b.Reserve(&b.Reply)
 	if err != nil {
 		b.DropReply()
-		call.maybe = true // It has run.
+		call.state.Lost() // It has run.
 	}
 	return err
-}
-
-var errResendRefused = errors.New("the token was refused when it was sent again")
-
-// tokenRefused acts on an error about a batch's token, and reports whether it was one.
-func (c *Client) tokenRefused(call *Call, cause resp.ServerError) bool {
-	code, detail, _ := strings.Cut(string(cause), " ")
-	misdated := strings.HasPrefix(detail, "this token is ") && !call.hasOwnToken() // It is too old or too new, and this client dated it.
-	if misdated {
-		c.routes.knownTime.Store(nil)
-	}
-	switch {
-	case call.Batch == nil && !call.blocked() || !strings.HasPrefix(detail, "this token "):
-		return false
-	case call.maybe && !call.hasOwnToken() && call.Batch != nil && call.Batch.Stays != nil && strings.HasPrefix(detail, "this token is too old"):
-		c.voidToken(call, cause)
-	case call.maybe && call.hasOwnToken() && call.Batch.First: // Its sender would take the error for that of the token's only attempt.
-		c.fail(call, errResendRefused)
-	case call.maybe || !misdated: // Every later attempt would get the same error.
-		call.maybe = call.maybe || code == "UNCERTAIN"
-		c.fail(call, cause)
-	default: // It was the token's only attempt, so its time was wrong. A later one will know the time better.
-		c.retry(call, cause)
-	}
-	return true
 }
 
 var typedKinds = [128]typed.Kind{

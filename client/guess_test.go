@@ -13,7 +13,7 @@ func TestAWriteThatWasDatedByAGuessWaitsForItsRefusal(t *testing.T) {
 		c, now := new(Client), time.Now()
 		l, dating := &link{node: &node{client: c}}, &ticket{text: "ticket", known: &c.routes.knownTime}
 		call := &Call{Batch: &resp.Batch{Writes: true}}
-		encodeBatch(call.Batch, &call.request)
+		call.prepareBatch()
 		dating.learnTime(resp.Greeting{UnixMilli: now.Add(off).UnixMilli(), Guessed: true}, nil)
 		if call.appendAttempt(nil, dating, now, nil); !l.awaitsRefusal(call) {
 			t.Fatal("it may leave before the time is known")

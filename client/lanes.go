@@ -122,5 +122,5 @@ func (l *link) waitsForOthers(call *Call) bool {
 // may well have been turned away, and so may one whose token was dated by a guess. Only the reply to its first attempt can show that it is not done.
 func (l *link) awaitsRefusal(call *Call) bool {
 	misdated := call.guess != nil && !l.node.client.routes.knownTime.Load().bearsOut(call.guess)
-	return call.writes() && !call.maybe && l.broken == nil && (misdated || call.spans && l.pace.silence < refusalWithin)
+	return call.state.Writes && !call.state.MayHaveRun() && l.broken == nil && (misdated || call.state.Spans && l.pace.silence < refusalWithin)
 }

@@ -35,7 +35,7 @@ func (c *Client) passOn(call *Call, outbox resp.Outbox) {
 	var left atomic.Int64
 	left.Store(int64(len(batches)))
 	for _, batch := range batches {
-		next := &Call{Batch: batch, Caller: call.Caller, Deadline: call.deadline, Finished: func(sent *Call) {
+		next := &Call{Batch: batch, Caller: call.Caller, Deadline: call.state.Deadline(), Finished: func(sent *Call) {
 			if ranOut := errors.Is(sent.Err, context.DeadlineExceeded) || errors.Is(sent.Err, context.Canceled); ranOut && hasRelayID(batch) {
 				c.keepRelaying(batch)
 			} else if sent.Outcome != Done || hasError(&batch.Reply) {
@@ -46,7 +46,7 @@ func (c *Client) passOn(call *Call, outbox resp.Outbox) {
 			}
 		}}
 		if now := time.Now(); c.begin(next, now) {
-			next.ctx = call.ctx // Do must still return when that ends.
+			next.heed(call.ctx) // Do must still return when that ends.
 			c.start(next, now)
 		}
 	}

@@ -28,7 +28,7 @@ type overdue struct {
 
 // holdsUp reports whether a call must wait unsent.
 func (o *overdue) holdsUp(call *Call) bool {
-	if o.slots.Load() == 0 || call.isOverdue || !call.writes() || call.maybe {
+	if o.slots.Load() == 0 || call.isOverdue || !call.state.Writes || call.state.MayHaveRun() {
 		return false
 	}
 	o.mu.Lock()

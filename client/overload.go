@@ -130,7 +130,7 @@ func (l *link) waited(now time.Time) time.Duration {
 	}
 	oldest := l.sent.all()[0]
 	if oldest.call != nil {
-		oldest.at = oldest.call.queuedAt
+		oldest.at = oldest.call.state.QueuedAt()
 	}
 	return max(now.Sub(oldest.at), 0)
 }

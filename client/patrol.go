@@ -134,7 +134,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 				laneless = []uint16{call.slot}
 			}
 		}
-		goesOn := c.over(call, now) == nil || sent && call.isRecalledPop() && now.Sub(call.queuedAt) < lastReplyPatience
+		goesOn := c.over(call, now) == nil || sent && call.state.AwaitsLastReply(now)
 		if !elsewhere && goesOn && (call.raw == nil || l.broken == nil) {
 			return false
 		}
@@ -146,7 +146,7 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 	}
 	for i, a := range l.sent.all() {
 		if a.call != nil && withdraw(a.call, true) {
-			a.call.maybe = true
+			a.call.state.Lost()
 			l.sent.all()[i].call = nil
 		}
 	}

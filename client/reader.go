@@ -41,17 +41,15 @@ func (c *Command) runsScript() bool {
 
 // roleChanged acts on an error that may show a change of role, and reports whether the call is being tried again.
 func (c *Client) roleChanged(call *Call, cause resp.ServerError) bool {
-	const errOldNode = "ERR syntax error" // Release 1.0 does not know AsReader.
 	if strings.HasPrefix(string(cause), "NOPERM") && strings.HasSuffix(string(cause), security.ReadOnly.String()) {
 		c.role.readsOnly.Store(true)
 	}
-	if !call.request.asReader || cause != resp.ErrNoReader && cause != errOldNode {
+	if !call.request.asReader || cause != resp.ErrNoReader {
 		return false
 	}
-	if cause == resp.ErrNoReader {
-		c.role.readsOnly.Store(false)
-	}
-	call.request.asReader, call.maybe = false, false // No attempt so far can have written.
+	c.role.readsOnly.Store(false)
+	call.request.asReader = false
+	call.state.Disproved() // No attempt so far can have written.
 	call.encode(&call.request)
 	c.retry(call, cause)
 	return true

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/google/uuid"
 
-	typed "github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -19,23 +21,19 @@ const shortReplyBytesMax = 4 << 10
 
 // acknowledge tells a group that it need no longer keep a write's long reply. If the caller chose the token, the caller may yet repeat it.
 func (c *Client) acknowledge(call *Call, replyBytes int) {
-	if b := call.Batch; b != nil && b.Confirms && (b.Reply.Len() > 1 || b.Reply.First().Kind == typed.Bulk) {
+	if b := call.Batch; b != nil && call.state.Confirms(&b.Reply) {
 		c.confirm(call)
 	}
-	if replyBytes <= shortReplyBytesMax || !call.writes() || call.hasOwnToken() {
+	if replyBytes <= shortReplyBytesMax || !call.state.Writes || call.state.HasToken {
 		return
 	}
 	c.sendReceipt(call.aboutToken("token-received"))
 }
 
-const (
-	// confirmAfter is how long the tokens of a slot's pops gather, so that a busy queue costs few more writes.
-	confirmAfter = 50 * time.Millisecond
-	// confirmedBytesMax bounds those tokens.
-	confirmedBytesMax = 256 << 10
-)
+// confirmedBytesMax bounds the tokens that gather for one slot.
+const confirmedBytesMax = 256 << 10
 
-// confirmations has the tokens of the pops whose items have come, until their groups are told.
+// confirmations has the tokens of the writes whose replies have come, until their groups are told.
 type confirmations struct {
 	mu     sync.Mutex
 	bySlot map[uint16][]byte
@@ -55,7 +53,7 @@ func (c *Client) confirm(call *Call) {
 	if earlier != nil {
 		return
 	}
-	time.AfterFunc(confirmAfter, func() {
+	time.AfterFunc(retry.ConfirmAfter, func() {
 		all.mu.Lock()
 		tokens := all.bySlot[slot]
 		delete(all.bySlot, slot)
@@ -68,6 +66,23 @@ func (c *Client) sendReceipt(receipt *Call) {
 	if own := c.pending.Load() - c.admitted.Load(); own < receiptsMax {
 		c.startOwn(receipt)
 	}
+}
+
+// voidToken is for a write in doubt whose token has become too old to run. Its group may know that it never ran.
+func (c *Client) voidToken(call *Call, refusal error) {
+	void := call.aboutToken("token-void")
+	void.Deadline = time.Now().Add(c.options.AttemptTimeout)
+	void.Finished = func(*Call) {
+		answer := retry.CannotTell
+		switch {
+		case void.Outcome == Done && void.Batch.Reply.First().Int == 1:
+			answer, refusal = retry.NeverRan, nil
+		case errors.Is(void.Err, context.DeadlineExceeded) || errors.Is(void.Err, ErrOverloaded):
+			answer = retry.NoAnswer
+		}
+		c.take(call.state.Voided(answer), call, refusal)
+	}
+	c.startOwn(void)
 }
 
 func (call *Call) token() []byte {

@@ -38,7 +38,7 @@ func (call *Call) question() history.Op {
 	switch call.Kind {
 	case Set:
 		op.Values, op.TTL, op.KeepTTL = call.Values, call.TTL, call.KeepTTL
-		op.Apart = op.TTL > 0 && call.spans
+		op.Apart = op.TTL > 0 && call.state.Spans
 	case Incr:
 		op.By = call.increment()
 	case Expire:

@@ -58,7 +58,7 @@ func (n *node) probeLink() *link  { return n.link(len(n.links) - 2) }
 // linkFor gives calls across slots one link more. Their replies take twice as long, and would hold up all those behind them.
 func (n *node) linkFor(call *Call, now time.Time) *link {
 	i := n.client.options.ConnsPerNode
-	if !call.spans {
+	if !call.state.Spans {
 		i = int(uint(cmp.Or(call.Caller, int(call.slot))) % uint(i))
 	}
 	usual := n.link(i)

@@ -3,13 +3,13 @@ package client
 import (
 	"cmp"
 	cryptorand "crypto/rand"
-	"encoding/binary"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
 
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -74,27 +74,19 @@ func (t *ticket) marks(r *request) bool {
 	return r.fits(2, framingBytesMax+len(t.text)+len(uuid.UUID{}))
 }
 
-// A UUIDv7 has 12 bits for the fraction of its millisecond.
-const ticksPerMilli = 1 << 12
-
-func ticksOf(now time.Time) int64 {
-	return now.UnixMilli()*ticksPerMilli + int64(now.Nanosecond()%1e6)*ticksPerMilli/1e6
-}
-
 // nextToken returns a UUIDv7. Those of uuid.NewV7 rise for as long as the process lives, and so would never
 // follow a clock that is set back.
 func (t *ticket) nextToken(now time.Time) uuid.UUID {
-	t.last = max(t.last+1, ticksOf(t.time(now)))
+	t.last = max(t.last+1, retry.Ticks(t.time(now)))
 	if t.random == nil {
 		var seed [32]byte
 		_, _ = cryptorand.Read(seed[:]) // It never fails.
 		t.random = rand.NewChaCha8(seed)
 	}
-	var id uuid.UUID
-	binary.BigEndian.PutUint64(id[8:], 1<<63|t.random.Uint64()>>2) // The first two bits are the variant.
-	binary.BigEndian.PutUint64(id[:], uint64(t.last/ticksPerMilli<<16|0x7000|t.last%ticksPerMilli))
-	return id
+	return retry.NewToken(t.last, t.random.Uint64())
 }
 
 // isAhead reports whether the clock has been set back by over a second. Only a new connection's tokens can follow it.
-func (t *ticket) isAhead(now time.Time) bool { return t.last > ticksOf(t.time(now).Add(time.Second)) }
+func (t *ticket) isAhead(now time.Time) bool {
+	return t.last > retry.Ticks(t.time(now).Add(time.Second))
+}

@@ -29,23 +29,23 @@ func TestOnlyARefusalOfItsOwnTokenMakesAForwarderForgetTheTime(t *testing.T) {
 	for token, kept := range map[[16]byte]bool{{}: false, {1}: true} {
 		c := new(Client)
 		c.routes.knownTime.Store(new(toldTime))
-		call := new(Call)
-		call.Batch, call.maybe, call.raw = &resp.Batch{Token: token}, true, func(*reply, error) {}
-		c.tokenRefused(call, "UNCERTAIN this token is too old")
+		call := &Call{Batch: &resp.Batch{Token: token}, raw: func(*reply, error) {}}
+		call.prepareBatch()
+		call.state.Lost()
+		c.refusedBy(nil, call, "UNCERTAIN this token is too old")
 		if known := c.routes.knownTime.Load() != nil; known != kept {
 			t.Errorf("after a batch with the token %x, the time is known: %v", token, known)
 		}
 	}
 }
 
-// A node of release 1.0 gives no open ticket.
 func TestAForwardedFirstAttemptIsInDoubtUnlessItCanBeMarked(t *testing.T) {
-	for text, marked := range map[string]bool{"old": false, "new" + resp.OpenTicket: true} {
-		call := &Call{Batch: &resp.Batch{Writes: true, Token: [16]byte{1}, First: true}}
-		encodeBatch(call.Batch, &call.request)
-		sent := call.appendAttempt(nil, &ticket{text: text}, time.Now(), nil)
-		if bytes.Contains(sent, []byte("FIRST")) != marked || call.maybe == marked {
-			t.Errorf("with the ticket %s it sent %q, and is in doubt: %v", text, sent, call.maybe)
+	for size, marked := range map[int]bool{resp.CommandBytesMax - 120: false, 10: true} {
+		call := &Call{Batch: &resp.Batch{Writes: true, Token: [16]byte{1}, First: true, Commands: make([]byte, size)}}
+		call.prepareBatch()
+		sent := call.appendAttempt(nil, &ticket{text: "t" + resp.OpenTicket}, time.Now(), nil)
+		if bytes.Contains(sent, []byte("FIRST")) != marked || call.state.MayHaveRun() == marked {
+			t.Errorf("with %d bytes it sent %.80q, and is in doubt: %v", size, sent, call.state.MayHaveRun())
 		}
 	}
 }

@@ -32,7 +32,7 @@ type idleConnection struct {
 // begin returns the context of a try, and a function to call when that is over.
 func (v *vigil) begin(n *node, call *Call) (_ context.Context, end func()) {
 	c := n.client
-	ctx, cancel := context.WithTimeout(c.ctx, min(time.Until(call.deadline), resp.TryMax+c.options.AttemptTimeout))
+	ctx, cancel := context.WithTimeout(c.ctx, min(time.Until(call.state.Deadline()), resp.TryMax+c.options.AttemptTimeout))
 	disarm := context.AfterFunc(cmp.Or(call.ctx, context.Background()), cancel)
 	v.mu.Lock()
 	defer v.mu.Unlock()

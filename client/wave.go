@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/prefetch"
+	"github.com/harrowgate/tappet/internal/core/retry"
 )
 
 // A wave sorts the calls of one GoAll by their links. It keeps nothing in the links, whose readers write to them all the time.
@@ -53,10 +54,9 @@ func (c *Client) GoAll(calls []*Call) {
 		switch err := c.prepare(call); {
 		case err != nil:
 			c.endings.add(func() { c.fail(call, err) })
-		case call.blocked() || call.lacksRoom() || c.overdue.holdsUp(call) || c.over(call, now) != nil:
+		case call.state.Stage() == retry.InTries || call.lacksRoom() || c.overdue.holdsUp(call) || c.over(call, now) != nil:
 			c.start(call, now)
 		default:
-			call.queuedAt = now
 			w.add(c.routes.target(call).linkFor(call, now), call)
 		}
 	}

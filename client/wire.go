@@ -236,12 +236,9 @@ func (r *reply) endsConnection() bool {
 }
 
 // tellsOfAnElection picks out the errors of a group whose leader is changing, or that has stopped.
-func (r *reply) tellsOfAnElection() bool {
-	if r.kind != '-' {
-		return false
-	}
-	code, _, _ := strings.Cut(r.text, " ")
-	return code == "MOVED" || code == "CLUSTERDOWN" || code == "NOTDONE" || code == "UNCERTAIN"
+func tellsOfAnElection(text string) bool {
+	refusal := typed.RefusalOf(text)
+	return refusal == typed.Moved || refusal == typed.Unavailable || strings.HasPrefix(text, typed.Uncertain)
 }
 
 // refusal is for the answer to a question of the client's own.

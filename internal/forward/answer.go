@@ -2,13 +2,13 @@ package forward
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -21,25 +21,26 @@ const (
 
 // settle answers the requests of a batch that has ended.
 func (st *stream) settle() {
-	result, values := &st.call.Result, &st.batch.Reply
 	st.leaveConnection()
-	why, final := "", false
-	if result.Outcome != client.Done {
-		why, final = explain(result)
+	values := &st.batch.Reply
+	why, fate := "", retry.Served
+	if st.call.Outcome != client.Done {
+		why, fate = explain(&st.call.Result)
+	} else if values.First().Kind == reply.Error {
+		fate = retry.Erred
 	}
-	switch {
-	case st.sent > 1 && (final || why == "" && values.First().Kind == reply.Error):
-		// The batch as a whole passed a limit, and changed nothing. Its commands did not ask to share a fate.
-		st.split = split{left: st.sent, most: max(1, st.sent/4)}
-	case why == "":
+	ended, succeeded := st.Settle(fate), false
+	if why != "" {
+		st.refuse(ended, why)
+	} else if ended > 0 {
 		st.keepReplies()
-		if st.deliver(values.Cursor()) && len(st.queue) > 0 {
-			st.servedAt = time.Now()
-		}
-	case final:
-		st.refuse(1, why)
-	default: // An attempt may still arrive, or the client may send it again. Nothing that follows may go before that.
-		st.refuse(len(st.queue), why)
+		succeeded = st.deliver(values.Cursor())
+	}
+	for _, req := range st.Queue[:ended] {
+		st.server.ended = append(st.server.ended, req.Request)
+	}
+	if st.Drop(ended); succeeded && len(st.Queue) > 0 {
+		st.servedAt = time.Now()
 	}
 	st.batch.DropReply()
 	if st.roomBytes > 0 {
@@ -49,15 +50,15 @@ func (st *stream) settle() {
 
 // deliver reports whether any of the replies is no error.
 func (st *stream) deliver(items reply.Cursor) (succeeded bool) {
-	if st.sent > 1 {
+	if len(st.Batch()) > 1 {
 		items.Next() // This is the array of their replies.
 	}
-	for _, req := range st.queue[:st.sent] {
+	for _, req := range st.Batch() {
 		if st.marks(req.Request) {
 			items.Next()
 		}
 		due := int64(1)
-		if st.sent > 1 && req.Transaction {
+		if len(st.Batch()) > 1 && req.Transaction {
 			req.Reply.Array(req.Len())
 			due = int64(req.Len())
 		}
@@ -69,16 +70,15 @@ func (st *stream) deliver(items reply.Cursor) (succeeded bool) {
 		succeeded = succeeded || req.Reply.First().Kind != reply.Error
 		req.End(group.Done, 0)
 	}
-	st.drop(st.sent)
 	return succeeded
 }
 
 // refuse fails so many requests from the head of the queue, because the batch failed.
 func (st *stream) refuse(n int, why string) {
-	for i, req := range st.queue[:n] {
+	for i, req := range st.Queue[:n] {
 		sender := senderOf(req.Request)
 		switch {
-		case i >= st.sent:
+		case i >= len(st.Batch()):
 			sender.Refuse(errBehind)
 		case st.call.Outcome == client.Unknown && !req.Writes():
 			sender.Refuse(errUnavailable)
@@ -86,35 +86,25 @@ func (st *stream) refuse(n int, why string) {
 			sender.Refuse(why)
 		}
 	}
-	st.drop(n)
 }
 
-// drop takes requests that have ended from the head of the queue.
-func (st *stream) drop(n int) {
-	for _, req := range st.queue[:n] {
-		st.server.ended = append(st.server.ended, req.Request)
-	}
-	st.queue, st.split.left = slices.Delete(st.queue, 0, n), max(0, st.split.left-n)
-}
-
-// explain returns the error for a call that was not done, or may have been. A final one says that it
-// was not, and that to wait or to try again would not help.
-func explain(result *client.Result) (why string, final bool) {
-	said, _ := errors.AsType[resp.ServerError](result.Err)
-	code, _, _ := strings.Cut(string(said), " ")
-	switch {
-	case result.Outcome == client.Unknown && strings.HasPrefix(string(said), "UNCERTAIN this token"):
-		return string(said), false
+// explain returns the error for a call that was not done, or may have been.
+func explain(result *client.Result) (why string, _ retry.Fate) {
+	cause, _ := errors.AsType[resp.ServerError](result.Err)
+	said := string(cause)
+	switch refusal := reply.RefusalOf(said); {
+	case result.Outcome == client.Unknown && strings.HasPrefix(said, "UNCERTAIN this token"):
+		return said, retry.Uncertain
 	case result.Outcome == client.Unknown:
-		return errUncertain, false
-	case code == "ERR" || code == "OOM" || code == "NOPERM" || code == "CROSSSLOT" || code == "NOSCRIPT":
-		return string(said), true
+		return errUncertain, retry.Uncertain
+	case refusal == reply.Final:
+		return said, retry.Rejected
 	case errors.Is(result.Err, client.ErrTooLarge):
-		return "ERR " + client.ErrTooLarge.Error(), true
-	case code == "LOADING" || strings.HasPrefix(code, "TRYAGAIN"):
-		return string(said), false
+		return "ERR " + client.ErrTooLarge.Error(), retry.Rejected
+	case refusal == reply.Busy || strings.HasPrefix(said, "LOADING"):
+		return said, retry.NotDone
 	case errors.Is(result.Err, client.ErrOverloaded):
-		return errOverloaded, false
+		return errOverloaded, retry.NotDone
 	}
-	return errUnavailable, false
+	return errUnavailable, retry.NotDone
 }

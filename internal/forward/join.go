@@ -8,35 +8,21 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// The requests that have gathered in a stream go as one transaction, so that a hot slot is not held to one of them for each round trip.
-
-const (
-	// A retry record has room for the replies of about so many small commands, and a resent batch whose
-	// replies did not fit is UNCERTAIN. So a batch weighs more only if a long queue would otherwise take too many round trips.
-	joinedUsual = 128
-	// scriptWeight allows for a script's longer reply, and for the time that it holds up its leader.
-	scriptWeight = 8
-	// joinedBytesMax also keeps a batch within the arguments that a node takes, since each has a byte at least.
-	joinedBytesMax = 64 << 10
-)
-
-// A split follows a batch that was refused as a whole. Its requests go again in smaller ones, until each has the answer that it would get alone.
-type split struct {
-	left int // So many of them are still in the queue.
-	most int // So many may go together.
-}
+// scriptWeight allows for a script's longer reply, and for the time that it holds up its leader.
+const scriptWeight = 8
 
 // pack makes the next batch from the head of the queue.
 func (st *stream) pack() {
-	head, b := st.queue[0], &st.batch
+	head, b := st.Queue[0], &st.batch
 	*b = resp.Batch{Slot: head.Slot, Commands: b.Commands[:0], Token: head.Token, First: head.First, Reply: b.Reply}
-	st.sent = st.joinable()
-	b.Commands = slices.Grow(b.Commands, min(st.sent*len(head.Encoded()), joinedBytesMax)) // A pipeline's commands are mostly alike.
+	st.Next(join)
+	b.Commands = slices.Grow(b.Commands, min(len(st.Batch())*len(head.Encoded()), retry.JoinedBytesMax)) // A pipeline's commands are mostly alike.
 	var earlier *command.Batch
-	for _, req := range st.queue[:st.sent] {
+	for _, req := range st.Batch() {
 		if st.marks(req.Request) {
 			mark := command.New(command.Together, strconv.Itoa(req.Len()))
 			b.Commands = append(b.Commands, mark.Encoded()...)
@@ -54,7 +40,7 @@ func (st *stream) pack() {
 			earlier = &req.Batch
 		}
 	}
-	if st.sent > 1 || head.Joined {
+	if len(st.Batch()) > 1 || head.Joined {
 		b.Mode = resp.AsTransaction | resp.Joined
 	} else if head.Transaction {
 		b.Mode = resp.AsTransaction
@@ -70,14 +56,14 @@ func (st *stream) pack() {
 
 // marks reports whether a request of the batch has command.Together before it, and so one more reply.
 func (st *stream) marks(req *group.Request) bool {
-	return st.sent > 1 && req.Len() > 1 && !req.Joined
+	return len(st.Batch()) > 1 && req.Len() > 1 && !req.Joined
 }
 
 // packBlocking says how the head of the queue is to wait.
 func (st *stream) packBlocking() {
-	head, b := &st.queue[0], &st.batch
+	head, b := &st.Queue[0], &st.batch
 	how := head.Blocking
-	b.Relayed, b.Patience, b.Confirms = how.InTries, head.patience, head.Writes()
+	b.Relayed, b.Patience, b.Blocks = how.InTries, head.patience, true
 	if head.MayWait() {
 		b.Interest = senderOf(head.Request).Context()
 	}
@@ -97,25 +83,8 @@ func (st *stream) packBlocking() {
 	}
 }
 
-// joinable returns how many requests from the head of the queue can go as one batch.
-func (st *stream) joinable() int {
-	head, candidates := st.queue[0].Request, st.queue
-	if !mayJoin(head, head) {
-		return 1
-	}
-	if st.split.left > 0 {
-		candidates = candidates[:min(st.split.left, st.split.most)]
-	}
-	weight, bytes := 0, 0
-	for n, req := range candidates {
-		weight += req.Len() + scriptWeight*len(req.Scripts())
-		bytes += len(req.Encoded())
-		full := bytes > joinedBytesMax || weight > joinedUsual && n >= len(st.queue)/2
-		if n > 0 && (full || !mayJoin(head, req.Request)) {
-			return n
-		}
-	}
-	return len(candidates)
+func join(head, req *queued) (weight, bytes int, may bool) {
+	return req.Len() + scriptWeight*len(req.Scripts()), len(req.Encoded()), mayJoin(head.Request, req.Request)
 }
 
 // mayJoin reports whether a request means the same in head's batch as it would alone.

@@ -28,7 +28,7 @@ func (st *stream) keepReplies() {
 	if !st.batch.Writes || st.batch.Reserve == nil {
 		return
 	}
-	for _, req := range st.queue[:st.sent] {
+	for _, req := range st.Batch() {
 		if req.Writes() {
 			senderOf(req.Request).KeepReply()
 		}

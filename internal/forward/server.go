@@ -100,7 +100,7 @@ func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request))
 	ready := s.ready[:0]
 	for i, st := range returned {
 		warmToSettle(returned[i:])
-		if st.settle(); len(st.queue) == 0 {
+		if st.settle(); len(st.Queue) == 0 {
 			st.close()
 		} else {
 			ready = append(ready, st)
@@ -122,7 +122,7 @@ func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request))
 			ready = append(ready, st)
 		}
 		deadline, patience := senderOf(req).Deadline()
-		st.queue = append(st.queue, queued{req, now, deadline, patience})
+		st.Queue = append(st.Queue, queued{req, now, deadline, patience})
 	}
 	if len(s.ended) > 0 {
 		deliver(s.ended)

@@ -8,6 +8,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -22,14 +23,11 @@ const (
 	queuedMin = 20 * time.Millisecond
 )
 
-// A stream is one connection's unanswered requests for one slot. Tokens do not keep order: a resend could
-// run after a later command. So a stream has one batch on its way at a time, and what gathers meanwhile is the next.
+// A stream sends one connection's requests for one slot, in order.
 type stream struct {
+	retry.Stream[queued]
 	server *Server
 	id     streamID
-	queue  []queued
-	sent   int // So many from the head of the queue are in the batch.
-	split  split
 
 	servedAt time.Time // When a batch last succeeded, if one has.
 
@@ -76,7 +74,7 @@ func (s *Server) open(id streamID) *stream {
 
 func (st *stream) close() {
 	delete(st.server.streams, st.id)
-	if !st.swollen && cap(st.queue) <= joinedUsual {
+	if !st.swollen && cap(st.Queue) <= retry.JoinedUsual {
 		streamPool.Put(st)
 	}
 }
@@ -84,7 +82,7 @@ func (st *stream) close() {
 // sendNext sends as much of the queue as can be one batch.
 func (st *stream) sendNext() {
 	st.pack()
-	head := st.queue[0]
+	head := st.Queue[0]
 	if head.deadline.IsZero() { // It has none for its time in the queue.
 		head.deadline = time.Now().Add(head.patience)
 	} else if !st.servedAt.IsZero() {
@@ -96,21 +94,17 @@ func (st *stream) sendNext() {
 	credentials, caller := senderOf(head.Request).Identity()
 	st.batch.Label, st.batch.CameRound = senderOf(head.Request).Label(), senderOf(head.Request).CameRound()
 	st.batch.Spans = head.Spans() && len(head.Scripts()) == 0 // Scripts have connections of their own.
-	if sender := senderOf(head.Request); sender.WaitsOutTrouble() || sender.WaitsForItem() {
-		st.batch.Stays, st.batch.WaitsOutTrouble = sender.StaysPatient, sender.WaitsOutTrouble()
-		if !head.MayBlock() { // A wait ends with its Interest.
-			st.batch.IsAbandoned = sender.IsAbandoned
-		}
-	}
+	sender := senderOf(head.Request)
+	st.batch.Waiting = retry.Waiting{Sender: sender, OutTrouble: sender.WaitsOutTrouble(), ForItem: sender.WaitsForItem()}
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
 	st.server.send(credentials, &st.call)
 }
 
 // connectionFor returns the number of the connection to the leader that a client's present batch is to take.
 func (st *stream) connectionFor(caller int) int {
-	for _, req := range st.queue[:st.sent] {
+	for _, req := range st.Batch() {
 		if scripts := req.Scripts(); len(scripts) > 0 {
-			return firstForScripts + st.server.scripts.take(scriptUse{scriptKind{scripts[0].SHA(), st.sent > 1}, req.Session})
+			return firstForScripts + st.server.scripts.take(scriptUse{scriptKind{scripts[0].SHA(), len(st.Batch()) > 1}, req.Session})
 		}
 	}
 	return 1 + caller%clientsApart

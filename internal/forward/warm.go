@@ -9,13 +9,13 @@ func warmToSettle(next []*stream) {
 		prefetch.Value(next[6])
 	}
 	if len(next) > 4 {
-		prefetch.Start(next[4].queue[:1:1])
+		prefetch.Start(next[4].Queue[:1:1])
 		next[4].batch.Reply.Warm()
 	}
 	if len(next) > 2 {
-		prefetch.Value(next[2].queue[0].Request)
+		prefetch.Value(next[2].Queue[0].Request)
 	}
 	if len(next) > 1 {
-		next[1].queue[0].Reply.Warm()
+		next[1].Queue[0].Reply.Warm()
 	}
 }

@@ -34,7 +34,7 @@ func (t task) forward(b *resp.Batch) error {
 		return resp.ServerError(errOverdue)
 	}
 	if t.flushes {
-		b.IsAbandoned = t.call.IsAbandoned
+		b.Sender = t.call
 	}
 	return t.config.Plain.Forward(*t.credentials, b, began.Add(left))
 }

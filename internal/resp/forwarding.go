@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -41,18 +42,14 @@ type Batch struct {
 	// Read, if set, is a command about the slot that changes nothing. It is sent as it is, in place of the BATCH.
 	Read []string
 
-	// Confirms says that the batch is a forwarder's write that may block. Its group keeps what that takes until it is told that the reply has come.
-	Confirms bool
+	// Blocks says that the batch is a lone command which may block.
+	Blocks bool
 	// Interest ends when the client of a command that blocks has left.
 	Interest context.Context
 	// Patience is how long a wait has for its answer, once it has timed out or been recalled.
 	Patience time.Duration
-	// Stays, if set, reports whether the client is still there, and has no better place to go. While it is, a pop that is in doubt has no deadline.
-	Stays func() bool
-	// WaitsOutTrouble says that the same goes for this batch, whatever it is. It needs Stays.
-	WaitsOutTrouble bool
-	// IsAbandoned, if set, can end the batch before its deadline.
-	IsAbandoned func(now time.Time) bool
+	// Waiting can end the batch before its deadline, or let it go on beyond that.
+	retry.Waiting
 	// First says that Token came with FIRST, so that nobody else sends it while its client still waits for this reply.
 	First bool
 	// Relayed says that the forwarder's client waits in tries by itself, so a reply.Pending is for that client.
