@@ -6,13 +6,13 @@ The costs are the opening words of what each page says, and few were measured. [
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | Four designs were rejected by reasoning, and none was built. |
-| [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget its retry records in the end. Popped items are now kept for 15 minutes. |
+| [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
 | [B940](bugs/940-a-healthy-pipeline-was-cut-short.md) | A healthy pipeline of go-redis was cut short | **Open** | A forwarder cannot see its client's timeouts. |
 | [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | **Open** | Closing the subscriber harmed Celery. A cure needs a new reply between nodes. |
 | [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | **Open** | It needs the cure of B1650. |
 | [B1652](bugs/1652-reset-drops-messages.md) | RESET drops the messages that are on their way | **Open** | No fix has been tried. |
-| [B1482](bugs/1482-a-pipeline-passes-waits-between-tries.md) | A pipeline could still pass waits that were between their tries | **Open** | Two causes were fixed. It came back with the partial fix of B711, in a way that is untraced. |
+| [B1482](bugs/1482-a-pipeline-passes-waits-between-tries.md) | A pipeline could still pass waits that were between their tries | Fixed | A wait whose try has run out can be told so up to 500 ms later. |
 | [B1481](bugs/1481-a-huge-pipeline-runs-again.md) | A very long pipeline of go-redis can run up to four times | **Open** | A forwarder cannot read the rest of such a pipeline before its client's timeout. |
 | [B1373](bugs/1373-a-slow-return-reorders-a-feed.md) | A borrowed key's entry in a feed can follow that of a later write | **Open** | A whole fix would stop a feed's keys while another group lacks a majority. The partial one doubled the time of a sale beside many journeys. |
 | [B970](bugs/970-given-up-nodes-serve.md) | Nodes that were given up serve until they hear from the cluster | **Open** | To the nodes, it looks like a start in which they must serve. |

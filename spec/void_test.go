@@ -7,7 +7,10 @@ var void = model{"void"}
 func TestVoid(t *testing.T) { void.passes(t, "") }
 
 func TestVoidNeedsEachRule(t *testing.T) {
-	for _, rule := range []string{"VoidLooksForRecord", "VoidNeedsWholeMemory", "VoidIsRecorded"} {
+	for _, rule := range []string{
+		"VoidLooksForRecord", "VoidNeedsWholeMemory", "VoidIsRecorded",
+		"VoidLooksForKept", "DroppingIsNoted", "LoadingIsNoted", "ClosingIsNoted", "ConfirmsOnlyWhatItHas",
+	} {
 		t.Run(rule, func(t *testing.T) { void.fails(t, rule+"=false", "a write runs") })
 	}
 }

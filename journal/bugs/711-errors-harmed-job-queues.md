@@ -9,9 +9,8 @@ That time is renewed for as long as the client stays, unless its node cannot ser
 
 **Outages of over 30 s.** A write that fell into doubt as one began has a token that is too old to run. To close its connection would make ioredis resend it. There are two cases.
 
-**If the group went on serving others, no fix is possible with bounded memory.** A group cannot tell a forwarder that is cut off from one that is gone for good, so it must forget its records after some time.
-From then on, a write whose request was lost looks like one whose reply was lost, to the forwarder and to the group. The keys do not tell either, since a worker may have taken the job.
-To run the write may double it, to report success may lose it, and never to answer hangs the client for good. Only `UNCERTAIN` is true. Longer records would move the limit, at a cost in memory for every write, but not remove it.
+**If the group went on serving others,** it has forgotten its retry records. A write whose request was lost then looks like one whose reply was lost, to the forwarder and to the group. The keys do not tell either, since a worker may have taken the job.
+To run the write may double it, to report success may lose it, and never to answer hangs the client for good. For a long time we took that to be the end of it. See "Every patient write" below.
 
 **If the whole group was down, the write now goes on.** Its log time stood still, so it has its records. The forwarder asks it to void the token (`token-void`), and then takes a new one.
 The group agrees only if it has no record of the token, and has closed no time from the token's on. A recovery closes the minute before it, so no older token is voided, and no stored format changes.
@@ -24,11 +23,28 @@ Simply to run the old token was rejected, since recoveries and relayed messages 
   Simply to give the record a longer life was rejected: it would pin a whole segment of others, and a busy queue would reach any bound in seconds.
 - A node in a minority no longer gives up a pop that may have removed an item. No other address could fetch it.
 
-**What is left** is the first case for other writes, and a plain address whose node has been in a minority for 25 s. That cannot tell the two cases apart, and sends a producer elsewhere with an error.
-A blocking pop still loses its item after 15 minutes, beyond that bound, with a reply of over 2 MiB, on nodes that are nearly full, or before `upgrade finish`.
-No copy is kept for an `XREADGROUP` without `NOACK`, or for a blocking move across slots. A model that tested the fix saw both end as `UNCERTAIN`, or with their connection, after a cut of 42 s (B1631). By the code, the entry stays pending and the item is in the target list.
+**Every patient write.** A forwarder now marks the token of a write that may outlast its record, and confirms it once it has the reply. Each replica keeps the unconfirmed ones for 15 minutes, and knows from which time on it has them all.
+So it can repeat the reply of a write that ran, and void the token of one that did not. [awaited-tokens.md](../awaited-tokens.md) has the design and its rivals. This is what became of each remainder that the README listed:
+
+| It was | Now |
+|---|---|
+| A job queue's write got `UNCERTAIN` after a cut of 30 s | It gets its reply, or runs afresh, for 15 minutes |
+| So did one at a plain address that was in a minority for 25 s | A patient write in doubt stays for as long as its client does. One that has surely not run is still refused, so that its client can go elsewhere |
+| A pop lost its item after 30 s before `upgrade finish` | Format level 10 is no longer served, and the new records need no level |
+| It did on nearly full nodes, or with a reply of over 2 MiB | It has no copy in the log then, but the replicas keep its record, which holds up to 4 MiB |
+| A waiting `XREADGROUP`, or a move across slots, ended without its item (B1631) | Their tokens are awaited like any other |
+
+**What is left, and why no bounded memory can cure it.** A group cannot tell a forwarder that is cut off from one that is gone for good. Forwarders can vanish again and again, each with writes in doubt, so a group that never forgot would grow without limit.
+Once it has forgotten a write, the two histories in which that did and did not run are the same to it, and only `UNCERTAIN` is true of both. More memory moves the limit, but does not remove it. The limits are now:
+
+- a cut of 15 minutes;
+- 8 MiB of unconfirmed replies in one group, which is about 30,000 small ones. The oldest go first.
+
+One more case is a choice, and could be cured. What a replica keeps is in no snapshot. So if the cut has lasted 30 s, and the slot's leader has since then been rebuilt from a snapshot (by a restart, or to catch up), or the slot has moved or been recovered, it cannot tell either.
+A pop still gets its item then, from the copy in the log, unless that is one of the cases above.
 
 **Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, `command.TestOnlyATokenThatCannotHaveRunIsVoided`, `command.TestAPoppedItemIsKeptUntilItsForwarderConfirmsIt`, `front.TestANodeInAMinorityKeepsOnlyTheWaitsThatCouldLoseAnItem`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
+For awaited tokens, they are `sim.TestAJobQueueOutlastsACutOfItsForwarder`, `sim.TestForwarderSeeds`, and those in `internal/core/command/awaited_test.go`.
 
 **Cost.** Such a client learns of an outage later. If it has been given a timeout and resends, it can now run a write twice, as on Redis.
 The item of a forwarded blocking pop is logged once more, and each busy queue's slot has up to 20 more writes a second from each forwarder. A worker whose pop is in doubt stays at a node that is cut off until that is mended, which widens [B720](720-a-wait-outlasted-its-timeout.md).

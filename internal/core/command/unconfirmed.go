@@ -4,21 +4,18 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/retry"
 )
 
 // A leader goes on giving items to the waiting pops of a forwarder that is cut off, which may come back for them only after
 // their retry records have expired. So such a pop leaves a second copy of its record, until the forwarder confirms that it has the reply.
 // The copy answers only a repeat that would otherwise be refused as too old, so it has no say in whether a token runs.
+// Replicas keep the records of all awaited tokens in much the same way (see package kv), but only a copy outlasts their restarts and moves with its slot.
 
-const (
-	// unconfirmedMillis is about as long as Linux would go on resending a reply of Redis.
-	unconfirmedMillis = 15 * 60_000
+// roomToKeepUnconfirmed is how many times the room of those copies a group's nodes must have.
+const roomToKeepUnconfirmed = 16
 
-	// A group keeps no more copies than this, and only while its nodes have so many times the room that they take.
-	unconfirmedBytesMax, roomToKeepUnconfirmed = 8 << 20, 16
-)
-
-// Confirm takes any number of tokens as one argument. Their pops' forwarder has the replies.
+// Confirm takes any number of tokens as one argument. Their forwarder has the replies.
 const Confirm = "pops-confirmed"
 
 func init() { register(Row{Name: Confirm, Arity: 2, Flags: Write | Internal, Run: confirm}) }
@@ -32,8 +29,8 @@ func (c *Call) keepUntilConfirmed(d *kv.Draft, record kv.Record) {
 	}
 	bytes := int64(len(record.Reply.Bytes()))
 	all := d.UnconfirmedBytes() + bytes
-	if bytes <= 2*ValueBytesMax && all <= unconfirmedBytesMax && (c.hasRoom == nil || c.hasRoom(roomToKeepUnconfirmed*all)) {
-		record.Token, record.Expiry = unconfirmedToken(record.Token), kv.MillisUp(d.Now())+unconfirmedMillis
+	if bytes <= 2*ValueBytesMax && all <= kv.KeptBytesMax && (c.hasRoom == nil || c.hasRoom(roomToKeepUnconfirmed*all)) {
+		record.Token, record.Expiry = unconfirmedToken(record.Token), kv.MillisUp(d.Now())+kv.KeptMillis
 		d.Remember(record)
 	}
 }
@@ -41,6 +38,8 @@ func (c *Call) keepUntilConfirmed(d *kv.Draft, record kv.Record) {
 // repeatLate answers a batch whose token is too old to run, and has no retry record.
 func (r *Reply) repeatLate(d *kv.Draft, token kv.Token, f fingerprint) {
 	if record, found := d.Recall(unconfirmedToken(token)); found {
+		r.repeat(record, f)
+	} else if record, found := d.RecallAwaited(token); found {
 		r.repeat(record, f)
 	} else {
 		r.Err = TokenTooOld
@@ -56,6 +55,9 @@ func confirm(c *Call, args [][]byte) error {
 		kept := unconfirmedToken(kv.Token(token))
 		if _, found := c.draft.Recall(kept); found {
 			c.draft.Detach(kept)
+		}
+		if retry.IsAwaited(kv.Token(token)) {
+			c.draft.Detach(kv.Token(token))
 		}
 	}
 	c.Reply.OK()

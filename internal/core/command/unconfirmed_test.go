@@ -57,7 +57,7 @@ func TestItemsThatNobodyConfirmsTakeBoundedRoom(t *testing.T) {
 		do(s, cmd("rpush", "q", item))
 		expect(t, s, forwardedPop(tokenAt(today, n)), "['q' '"+item+"']")
 	}
-	if s.advanceAll(time.Minute); s.Size() > unconfirmedBytesMax {
+	if s.advanceAll(time.Minute); s.Size() > kv.KeptBytesMax {
 		t.Errorf("they take %d bytes", s.Size())
 	}
 	expect(t, s, forwardedPop(tokenAt(today, 0)), "['q' '"+item+"']")

@@ -19,9 +19,9 @@ func void(c *Call, args [][]byte) error {
 		return ErrSyntax
 	}
 	token := kv.Token(args[1])
-	record, found := c.draft.Recall(token)
+	record, found := c.draft.RecallAwaited(token)
 	isVoid := string(record.Small) == voidRecord
-	if !found && c.draft.RemembersSince(token.UnixMilli()) && token.UnixMilli() < c.wall {
+	if !found && c.draft.WouldRecall(token) && token.UnixMilli() < c.wall {
 		c.draft.Remember(kv.Record{Token: token, Slot: c.Slot(), Expiry: recordExpiry(c.draft, 0), Reply: kv.Value{Small: []byte(voidRecord)}})
 		isVoid = true
 	}

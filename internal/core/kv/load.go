@@ -38,6 +38,7 @@ func Load(r io.Reader) (*State, error) {
 	}
 	in.retries(s)
 	s.ran.closeDue(s.now.Milliseconds())
+	s.retries.awaited.forgetUntil(s.ran.closedUntil())
 	if in.err != nil {
 		return nil, fmt.Errorf("reading snapshot: %w", in.err)
 	}

@@ -39,16 +39,10 @@ const slotBytes = 2
 // Spent reports whether an unseen token of this Unix millisecond is refused, as it may be one that was forgotten.
 func (s *State) Spent(made int64) bool { return s.ran.closed.cover(made) }
 
-// RemembersSince reports whether every token that has run, and was made in this Unix millisecond or later, still has its record.
-// That is never so for a time before a recovery, which closes the span that leads up to it.
-func (d *Draft) RemembersSince(made int64) bool {
-	closed := d.over.state.ran.closed
-	return len(closed) == 0 || closed[len(closed)-1].To < made
-}
-
 // spend closes a stretch of time in which tokens ran elsewhere.
 func (s *State) spend(from, to int64) {
 	if now := s.now.Milliseconds(); 0 <= from && from <= to {
 		s.ran.closed = s.ran.closed.add(Span{from, to, now}, now)
+		s.retries.awaited.forgetUntil(to)
 	}
 }

@@ -21,7 +21,9 @@ type retryLog struct {
 	// Any number of records may refer to one large value, which then counts once, and only here.
 	largeBytes int64
 
-	unconfirmed unconfirmedRecords // None of the above counts these.
+	// None of the above counts these.
+	unconfirmed unconfirmedRecords
+	awaited     awaitedRecords
 }
 
 // A segment takes a share of the log's size, so there are few segments and little is unused, whatever the rate of writes.
@@ -122,6 +124,7 @@ func (l *retryLog) add(token Token, small []byte, expiry int64, now clock) {
 		l.unconfirmed.put(token, Value{Small: small}, expiry)
 		return
 	}
+	l.awaited.add(token, small, expiry)
 	s := l.open(len(token)+2*binary.MaxVarintLen64+len(small), now)
 	hash, made, bytesBefore := tokenHash(token[:]), token.UnixMilli(), s.bytes()
 	i := s.home(hash)
@@ -182,6 +185,7 @@ func (l *retryLog) attach(token Token, large *Large, now clock) {
 	if r := l.unconfirmed.find(token, now); r != nil && r.value.Large == nil {
 		l.unconfirmed.put(token, Value{Small: r.value.Small, Large: large}, r.expiry)
 	}
+	l.awaited.attach(token, large)
 	s, offset := l.find(token, now)
 	if s == nil || s.larges[offset] != nil {
 		return
@@ -196,9 +200,10 @@ func (l *retryLog) attach(token Token, large *Large, now clock) {
 	large.records++
 }
 
-// detach takes a large value from a token's record, if it has one. It drops an unconfirmed record.
+// detach takes a large value from a token's record, if it has one. It drops an unconfirmed or awaited record.
 func (l *retryLog) detach(token Token, now clock) {
 	l.unconfirmed.drop(token)
+	l.awaited.confirm(token)
 	if s, offset := l.find(token, now); s != nil && s.larges[offset] != nil {
 		l.letGo(s.larges[offset])
 		delete(s.larges, offset)
@@ -214,6 +219,7 @@ func (l *retryLog) letGo(large *Large) {
 // sweep drops the segments that have expired.
 func (l *retryLog) sweep(now clock) {
 	l.unconfirmed.sweep(now)
+	l.awaited.sweep(now)
 	if !now.expired(l.soonest) {
 		return
 	}
@@ -235,6 +241,9 @@ func (l *retryLog) discount(s *segment) {
 		l.letGo(large)
 	}
 }
+
+// keptBytes returns what the records take that wait to be confirmed.
+func (l *retryLog) keptBytes() int64 { return l.unconfirmed.bytes + l.awaited.bytes() }
 
 // A retryView is a log's records at one instant. It never changes.
 type retryView []retryRecords

@@ -67,6 +67,14 @@ func (t tokenTimes) clone() tokenTimes {
 	return tokenTimes{slices.Clone(t.open), slices.Clone(t.closed), t.soonest}
 }
 
+// closedUntil returns the end of the last closed span, or less than any time.
+func (t tokenTimes) closedUntil() int64 {
+	if len(t.closed) == 0 {
+		return -1
+	}
+	return t.closed[len(t.closed)-1].To
+}
+
 // note takes in a token that has run, and whose record has the given expiry.
 func (t *tokenTimes) note(made, expiry int64) {
 	i, found := slices.BinarySearchFunc(t.open, made/1000, func(s Span, second int64) int { return cmp.Compare(s.From/1000, second) })

@@ -57,7 +57,7 @@ func (s *State) countAt(c clock) int { return s.keys.records - s.keys.expired(c.
 // Size returns the bytes of keys, values and retry records in memory, with their index. Room for growth adds
 // about a sixth. A large value counts twice while both its key and retry records refer to it. A feed counts as full.
 func (s *State) Size() int64 {
-	return s.keys.bytes + s.retries.bytes + s.retries.largeBytes + s.retries.unconfirmed.bytes + s.reserved + s.ledger.bytes
+	return s.keys.bytes + s.retries.bytes + s.retries.largeBytes + s.retries.keptBytes() + s.reserved + s.ledger.bytes
 }
 
 func (s *State) advance(to time.Duration) {
@@ -84,7 +84,7 @@ func (s *State) Due() (at time.Duration, ok bool) {
 			return max(time.Duration(soonest)*time.Millisecond, s.now+tickGapMin), true
 		}
 		return latest, true
-	case s.retries.records > 0 || s.retries.unconfirmed.bytes > 0:
+	case s.retries.records > 0 || s.retries.keptBytes() > 0:
 		return s.now + tickGapRetries, true
 	}
 	return 0, false

@@ -53,10 +53,28 @@ func (u *unconfirmedRecords) put(token Token, value Value, expiry int64) {
 	u.bytes += chargeForUnconfirmed(r)
 }
 
-// find returns nil if the token has no record, or one that has expired.
+// get returns nil if the token has no record.
+func (u *unconfirmedRecords) get(token Token) *record { return recordIn(u.byToken[token]) }
+
+// oldest returns nil if there are no records.
+func (u *unconfirmedRecords) oldest() *record {
+	if len(u.byToken) == 0 {
+		return nil
+	}
+	return recordIn(u.inOrder.Front())
+}
+
+func recordIn(e *list.Element) *record {
+	if e == nil {
+		return nil
+	}
+	return e.Value.(*record)
+}
+
+// find is get, but leaves out a record that has expired.
 func (u *unconfirmedRecords) find(token Token, now clock) *record {
-	if e := u.byToken[token]; e != nil && !now.expired(e.Value.(*record).expiry) {
-		return e.Value.(*record)
+	if r := u.get(token); r != nil && !now.expired(r.expiry) {
+		return r
 	}
 	return nil
 }
@@ -73,12 +91,8 @@ func (u *unconfirmedRecords) drop(token Token) {
 
 // sweep may leave for a while one that has come from another group, behind others that expire later.
 func (u *unconfirmedRecords) sweep(now clock) {
-	for len(u.byToken) > 0 {
-		oldest := u.inOrder.Front().Value.(*record)
-		if !now.expired(oldest.expiry) {
-			return
-		}
-		u.drop(Token(oldest.key))
+	for r := u.oldest(); r != nil && now.expired(r.expiry); r = u.oldest() {
+		u.drop(Token(r.key))
 	}
 }
 

@@ -1,0 +1,87 @@
+package command
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/retry"
+)
+
+// awaitedAt returns the token of a job queue's write.
+func awaitedAt(unixMilli int64, n uint64) kv.Token {
+	patient := retry.Call{Terms: retry.Terms{Writes: true, Waiting: retry.Waiting{OutTrouble: true}}}
+	return patient.Adopt(tokenAt(unixMilli, n))
+}
+
+func voiding(token kv.Token) Batch { return New(Void, string(token[:])) }
+
+// B711.
+func TestAGroupThatServesOthersStillKnowsWhetherAnAwaitedWriteRan(t *testing.T) {
+	s := newLeader()
+	ran, lost, lostToo, plain := awaitedAt(today, 1), awaitedAt(today, 2), awaitedAt(today, 3), tokenAt(today, 4)
+	s.advanceAll(0)
+	expect(t, s, increment(ran), "1")
+	expect(t, s, increment(tokenAt(today+1000, 5)), "2")
+
+	s.advanceAll(14 * time.Minute)
+	expect(t, s, increment(ran), "1")
+	expect(t, s, voiding(ran), "0")
+	expect(t, s, increment(lost), TokenTooOld)
+	expect(t, s, voiding(lost), "1")
+	expect(t, s, voiding(plain), "0")
+
+	s.advanceAll(16 * time.Minute)
+	expect(t, s, increment(ran), TokenTooOld)
+	expect(t, s, voiding(ran), "0")
+	expect(t, s, voiding(lostToo), "0")
+	expect(t, s, voiding(lost), "1")
+	if s.advanceAll(time.Hour); s.Size() > 100 {
+		t.Errorf("%d bytes are left", s.Size())
+	}
+}
+
+func TestAReplicaVouchesForNoTimeWhoseRecordsItHasMissed(t *testing.T) {
+	for name, miss := range map[string]func(*leader) *leader{
+		"a snapshot": func(s *leader) *leader { return reload(t, s) },
+		"a recovery": func(s *leader) *leader { s.SpendUntil(today + 1); return s },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLeader()
+			s.advanceAll(0)
+			expect(t, s, increment(awaitedAt(today, 1)), "1")
+			s.advanceAll(2 * time.Minute)
+			s = miss(s)
+			s.advanceAll(2 * time.Minute)
+			expect(t, s, voiding(awaitedAt(today, 1)), "0")
+			expect(t, s, voiding(awaitedAt(today, 2)), "0")
+			expect(t, s, voiding(awaitedAt(today+5, 3)), "1")
+		})
+	}
+}
+
+func TestOnlyUnconfirmedRepliesUseUpTheRoomForThem(t *testing.T) {
+	for _, confirmed := range []bool{true, false} {
+		s, item, early := newLeader(), strings.Repeat("j", 100_000), awaitedAt(today, 1000)
+		s.advanceAll(0)
+		expect(t, s, increment(early), "1")
+		for n := range uint64(200) {
+			token := awaitedAt(today, n)
+			do(s, cmd("rpush", "q", item))
+			if expect(t, s, once(token, cmd("lpop", "q")), "'"+item+"'"); confirmed {
+				expect(t, s, New(Confirm, string(token[:])), "OK")
+			}
+		}
+		if s.advanceAll(time.Minute); s.Size() > kv.KeptBytesMax+100 {
+			t.Errorf("they take %d bytes", s.Size())
+		}
+		if confirmed {
+			expect(t, s, increment(early), "1")
+		} else {
+			expect(t, s, once(awaitedAt(today, 199), cmd("lpop", "q")), "'"+item+"'")
+			expect(t, s, increment(early), TokenTooOld)
+			expect(t, s, voiding(early), "0")
+		}
+	}
+}

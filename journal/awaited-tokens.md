@@ -1,0 +1,35 @@
+# Settling a write after its retry record has gone
+
+## The problem
+
+A retry record lasts 30 s. A job queue's forwarder that was cut off for longer could only say `UNCERTAIN`, which makes Celery queue a task twice and BullMQ fail a good job ([B711](bugs/711-errors-harmed-job-queues.md)).
+
+The first idea was to keep every patient write's reply as pops' are kept, in a second record in the log. That is only half of the answer. It settles a write that ran. But in a cut, most writes in doubt never arrived,
+and to run one afresh the group must show that it did *not* run. A missing copy shows that only if no copy has ever been left out, for want of room or by a leader of an older release.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| Longer retry records for all | Every write would pay for them, at the peak too. |
+| Longer records for patient writes | A busy queue reaches any bound in seconds. |
+| Copies in the log, and a logged mark for each second in which one was left out | It logs each reply twice. It needs a new format level, and a rule for the marks in every handoff, restore and recovery. |
+| Copies, and a mark that says "all are kept since then" | It must be there before the write. So idle groups would write it for ever, or the first write after a pause would have no cover. |
+| Keep the last records of each forwarder that has fallen silent | It needs no confirmations. But it guesses at silence, and a burst before the cut fills the room. |
+| **Each replica keeps them by itself, outside the replicated state** | Chosen. |
+
+We weighed those by reasoning, and built only the last.
+
+## The design
+
+The forwarder marks the token of a patient write, in 22 of its random bits. A replica that applies the record of such an *awaited* token keeps it aside until it applies its confirmation.
+It also keeps one number: the latest token time of which it may have missed a record. That rises when it drops a record, when it loads a snapshot, and when a time is closed for records that it never had.
+A leader repeats a reply that it has kept, and voids a later token for which it has none.
+
+- **Nothing new is stored or sent between nodes.** The mark is a valid UUIDv7, and the confirmation is the effect that pops already used. A leader of release 1.1 runs such a write as ever, and its followers keep the record all the same.
+- **Replicas may differ in what they know, and each is right.** The number is what the closed times would be if kept records had not expired. Every way of losing records already had to close their times, so there was no new path to find.
+- **The oldest record goes first,** since that costs only the tokens before it.
+
+[void.murphi](../spec/void.murphi) has the rules, and shows that each is needed. One of them is that only a token's maker may confirm it, so a forwarder on a detour does not.
+
+The price is that a snapshot does not have these records. So a leader that has restarted during a long cut knows no more than before. Pops keep their copy in the log for that reason.
