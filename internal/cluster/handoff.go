@@ -74,6 +74,7 @@ func (m *Member) move(ctx context.Context, h placement.Handoff) {
 type stepAnswer struct {
 	Verdict command.Verdict  `json:"verdict,omitempty"`
 	Leader  placement.NodeID `json:"leader,omitempty"` // Without a verdict, this node may be the one to ask.
+	Mark    placement.Mark   `json:"mark,omitempty"`
 	Silent  bool             `json:"silent,omitempty"` // The node for which the step was meant has not answered.
 }
 
@@ -109,7 +110,7 @@ func (c *courier) AskGiver(step command.Step) handoff.Answer {
 	}
 }
 
-func (c *courier) AskTaker(step command.Step) command.Verdict {
+func (c *courier) AskTaker(step command.Step) handoff.Answer {
 	leader, first := c.route.Next(c.View(), step.To)
 	sent := sentStep{Step: step}
 	if first != leader {
@@ -122,13 +123,13 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 		if answer.Verdict == command.Agreed {
 			c.movers.noRoom.Delete(step.Group)
 		}
-		return answer.Verdict
+		return handoff.Answer{Verdict: answer.Verdict, Mark: answer.Mark}
 	}
 	c.hangUp()
 	if c.route.Failed(answer.Silent, answer.Leader) {
 		pause.For(c.ctx, stepPause)
 	}
-	return 0
+	return handoff.Answer{}
 }
 
 func (c *courier) exchange(to placement.NodeID, step sentStep) (answer stepAnswer) {
@@ -216,7 +217,7 @@ func (m *Member) takeStep(ctx context.Context, step command.Step) stepAnswer {
 	if step.Name == command.Take && verdict == command.Agreed {
 		m.awaitRoute(ctx, step.Handoff)
 	}
-	return stepAnswer{Verdict: verdict, Leader: req.Leader}
+	return stepAnswer{Verdict: verdict, Leader: req.Leader, Mark: req.Mark}
 }
 
 // awaitRoute holds back the answer to a Take, on which the giver sends its clients here, until this node would not send them back.

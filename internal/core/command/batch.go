@@ -31,6 +31,8 @@ type Batch struct {
 	Policy *Policy
 	// Backup, if it is not zero, makes the batch part of that backup's restore.
 	Backup kv.BackupID
+	// Mark is the highest that its sender has seen, and once it has ended the highest that its group has. Group 0 must have issued it.
+	Mark placement.Mark
 	// ScriptTime is how long its scripts may run, all together. Attach sets it.
 	ScriptTime time.Duration
 	Blocking   Blocking

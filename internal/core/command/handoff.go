@@ -42,6 +42,7 @@ type Step struct {
 	Copy uint64 // This names one attempt to copy the slots. It is a RankedCopy, or any odd random number.
 	N    uint64
 	Data []byte
+	Mark placement.Mark `json:",omitempty"` // The highest that either group has answered with.
 }
 
 // A ranked copy's name has its leader's term above so many bits, which tell apart the copies of one term.
@@ -97,6 +98,7 @@ func (s Step) Batch() Batch {
 	if b.flags&HandsOff == 0 {
 		return Batch{}
 	}
+	b.Mark = s.Mark
 	return b
 }
 

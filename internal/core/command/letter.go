@@ -91,19 +91,32 @@ type Letter struct {
 	From, To placement.GroupID
 	Attempt  Attempt
 	Stamp    time.Duration
-	Body     []byte // It never changes.
+	Body     []byte         // It never changes.
+	Mark     placement.Mark // Its sender's, when it was last posted.
 }
+
+// markFollows is set in the encoded kind of a letter that has a Mark.
+const markFollows = 1 << 6
 
 // Append appends the letter's encoding.
 func (l *Letter) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(l.Kind), uint64(l.From), uint64(l.To))
+	if l.Mark == 0 {
+		b = wire.AppendUints(b, uint64(l.Kind))
+	} else {
+		b = wire.AppendUints(b, uint64(l.Kind)|markFollows, uint64(l.Mark))
+	}
+	b = wire.AppendUints(b, uint64(l.From), uint64(l.To))
 	return append(wire.AppendUints(l.Attempt.append(b), uint64(l.Stamp)), l.Body...)
 }
 
 // DecodeLetter returns a letter that points into b.
 func DecodeLetter(b []byte) (*Letter, error) {
 	d := wire.NewDecoder(b)
-	l := &Letter{LetterKind(d.Uint()), placement.GroupID(d.Uint()), placement.GroupID(d.Uint()), decodeAttempt(&d), time.Duration(d.Uint()), d.Rest()}
+	kind, mark := LetterKind(d.Uint()), placement.Mark(0)
+	if kind&markFollows != 0 {
+		kind, mark = kind&^markFollows, placement.Mark(d.Uint())
+	}
+	l := &Letter{kind, placement.GroupID(d.Uint()), placement.GroupID(d.Uint()), decodeAttempt(&d), time.Duration(d.Uint()), d.Rest(), mark}
 	return l, d.Err()
 }
 

@@ -75,6 +75,8 @@ type Group struct {
 
 	mayRelease bool // Some held requests may wait only for a request or a lock that has ended.
 
+	mark placement.Mark // See marks.go.
+
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
@@ -140,6 +142,7 @@ func (g *Group) Submit(req *Request) {
 		return
 	}
 	g.unanswered++
+	g.hearMark(req.Mark)
 	req.deadline = g.host.Now() + Deadline - req.Waited
 	g.admit(req)
 }
@@ -319,6 +322,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	leadership := siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group())))
 	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
 	g.reign.runner.Lead(leadership)
+	g.raiseMark(g.mark)
 	g.followEarlierLeaders()
 	for _, o := range g.reign.runner.Inherit(g.state) {
 		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o})

@@ -13,6 +13,7 @@ func (g *Group) Reigns() bool { return g.reign != nil }
 
 // Receive takes in a letter from another group's leader. The group must Reign.
 func (g *Group) Receive(l *command.Letter) {
+	g.hearMark(l.Mark)
 	r := g.reign
 	own := l.Attempt.Leadership == r.leadership
 	switch a := r.attempts[l.Attempt.Number]; {
@@ -124,15 +125,20 @@ func (g *Group) endLetter(req *Request) {
 	}
 }
 
+func (g *Group) send(l *command.Letter, again bool) {
+	l.Mark = g.mark
+	g.host.Post(l, again)
+}
+
 func (g *Group) post(letters ...*command.Letter) {
 	for _, l := range letters {
-		g.host.Post(l, false)
+		g.send(l, false)
 	}
 }
 
 func (g *Group) repost(letters ...*command.Letter) {
 	for _, l := range letters {
-		g.host.Post(l, true)
+		g.send(l, true)
 	}
 }
 

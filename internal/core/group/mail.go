@@ -182,6 +182,6 @@ func (g *Group) inquire() {
 	m.silent = map[placement.GroupID]bool{}
 	for _, l := range letters {
 		m.silent[l.To] = true
-		g.host.Post(l, wasSilent[l.To])
+		g.send(l, wasSilent[l.To])
 	}
 }

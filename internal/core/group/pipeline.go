@@ -1,5 +1,7 @@
 package group
 
+import "github.com/harrowgate/tappet/internal/core/placement"
+
 // A Pipeline is a connection's side of its streams. It is only for the thread that serves the connection.
 type Pipeline struct {
 	Streams *Streams
@@ -10,11 +12,14 @@ type Pipeline struct {
 	wantedAt       place     // The latest that was turned away, and not to the node that now leads.
 	allBarredAt    place     // The latest that has barred every stream. See AddSpanning.
 	told           []*stream // Those whose bars the client has been shown since the last Lift.
+
+	mark placement.Mark // The highest of its replies. Each request carries that, so no cut has a write without those that were answered before it.
 }
 
 // Add gives a request the next place in its stream. It changes the request's Group if earlier ones are still at another.
 func (p *Pipeline) Add(req *Request) {
 	p.added++
+	req.Mark = p.mark
 	stream := p.Streams.of(req)
 	req.order = order{pipeline: p, stream: stream, store: stream.store, place: p.added, seen: p.seen}
 	s := &req.stream.sender
@@ -43,6 +48,7 @@ func (req *Request) TurnAway(outcome Outcome) {
 func (p *Pipeline) answered(req *Request) {
 	s := &req.stream.sender
 	s.unanswered--
+	p.mark = max(p.mark, req.Mark)
 	if req.Outcome != Moved && req.turnedAway() || req.MovedTo != 0 {
 		p.wantedAt = max(p.wantedAt, req.place)
 	}

@@ -96,6 +96,7 @@ func (g *Group) end(req *Request, outcome Outcome, leader placement.NodeID) {
 // giveBack is for a request that has its outcome.
 func (g *Group) giveBack(req *Request) {
 	g.unanswered--
+	req.Mark = g.mark
 	g.endAttempt(req)
 	g.unreserve(req)
 	if req.errand != nil {

@@ -19,15 +19,15 @@ type thin struct {
 
 func (p *thin) Allowance() int { return p.gauge.Allowance() }
 
-func (p *thin) AskTaker(s command.Step) (verdict command.Verdict) {
+func (p *thin) AskTaker(s command.Step) (answer Answer) {
 	took := 400*time.Millisecond + time.Duration(len(s.Data))*time.Second/time.Duration(p.bytesPerSecond)
 	if p.largest = max(p.largest, len(s.Data)); took <= 2*time.Second {
-		verdict = p.pair.AskTaker(s)
+		answer = p.pair.AskTaker(s)
 	} else {
 		p.stops++
 	}
-	p.gauge.Note(len(s.Data), took, verdict != 0)
-	return verdict
+	p.gauge.Note(len(s.Data), took, answer.Verdict != 0)
+	return answer
 }
 
 func TestPartsAreSizedByWhatTheLinksCarry(t *testing.T) {

@@ -58,6 +58,7 @@ type Answer struct {
 	Verdict command.Verdict
 	*command.Shipment
 	Term uint64 // After a step that writes, this is the term of the leader that ran it.
+	Mark placement.Mark
 }
 
 // AnswerTo reads a request for a step, once that has ended.
@@ -66,7 +67,7 @@ func AnswerTo(req *group.Request) Answer {
 		return Answer{}
 	}
 	term, _, _ := req.Logged()
-	return Answer{command.Verdict(req.Reply.First().Int), req.Reply.Shipment, term}
+	return Answer{command.Verdict(req.Reply.First().Int), req.Reply.Shipment, term, req.Mark}
 }
 
 func (a Answer) err(step string) error {
@@ -90,8 +91,8 @@ func (a Answer) err(step string) error {
 type Host interface {
 	// AskGiver submits a step to this node's replica of the giver.
 	AskGiver(command.Step) Answer
-	// AskTaker sends a step to the taker's leader. If no verdict comes, it pauses, and returns 0.
-	AskTaker(command.Step) command.Verdict
+	// AskTaker sends a step to the taker's leader. If no verdict comes, it pauses, and returns the zero Answer.
+	AskTaker(command.Step) Answer
 	// Allowance is how many bytes the links can carry in one step, without holding up the taker for long.
 	Allowance() int
 	Random() uint64
@@ -109,13 +110,23 @@ type Mover struct {
 	brakes      bool  // it lets the writes have only a share of its pace
 	outruns     int
 	outranked   bool // the last run's Begin was refused
+
+	mark placement.Mark // the highest that either group has answered with
+}
+
+// ask takes a step to one of the groups with the other's mark, which that logs before the step's effects (C2 of spec/marks.md).
+func (m *Mover) ask(group func(command.Step) Answer, step command.Step) Answer {
+	step.Handoff, step.Mark = m.Handoff, m.mark
+	answer := group(step)
+	m.mark = max(m.mark, answer.Mark)
+	return answer
 }
 
 // Run returns nil once the giver has dropped the slots. After an error it can be called again.
 func (m *Mover) Run() error {
 	insists := m.outranked
 	m.outranked = false
-	resumed := m.Host.AskGiver(command.Step{Name: command.Resume, Handoff: m.Handoff})
+	resumed := m.ask(m.Host.AskGiver, command.Step{Name: command.Resume})
 	if err := resumed.err(command.Resume); err != nil {
 		return err
 	}
@@ -252,12 +263,12 @@ func (m *Mover) pace(partBytes int) error {
 	if !m.brakes {
 		return nil
 	}
-	return m.Host.AskGiver(command.Step{Name: command.Pace, Handoff: m.Handoff, Copy: m.copy, N: uint64(partBytes / brakeRatio)}).err(command.Pace)
+	return m.ask(m.Host.AskGiver, command.Step{Name: command.Pace, Copy: m.copy, N: uint64(partBytes / brakeRatio)}).err(command.Pace)
 }
 
 // askGiver asks only once. A Drain that got no answer may have emptied the backlog all the same.
 func (m *Mover) askGiver(step string) (*command.Shipment, error) {
-	answer := m.Host.AskGiver(command.Step{Name: step, Handoff: m.Handoff, Copy: m.copy, N: m.parts})
+	answer := m.ask(m.Host.AskGiver, command.Step{Name: step, Copy: m.copy, N: m.parts})
 	return answer.Shipment, answer.err(step)
 }
 
@@ -266,7 +277,7 @@ func (m *Mover) askTaker(step string, n uint64, data []byte) error {
 	var answer Answer
 	cutFor := min(len(data), m.Host.Allowance())
 	for try := 0; answer.Verdict == 0 && try < triesMax && cutFor/oversize < m.Host.Allowance(); try++ {
-		answer.Verdict = m.Host.AskTaker(command.Step{Name: step, Handoff: m.Handoff, Copy: m.copy, N: n, Data: data})
+		answer = m.ask(m.Host.AskTaker, command.Step{Name: step, Copy: m.copy, N: n, Data: data})
 	}
 	return answer.err(step)
 }

@@ -120,10 +120,10 @@ func (p *pair) AskGiver(s command.Step) Answer {
 }
 
 // AskTaker delivers every step twice.
-func (p *pair) AskTaker(s command.Step) command.Verdict {
+func (p *pair) AskTaker(s command.Step) Answer {
 	p.before(s)
 	p.taker.run(s.Batch())
-	return AnswerTo(p.taker.run(s.Batch())).Verdict
+	return AnswerTo(p.taker.run(s.Batch()))
 }
 
 func (p *pair) move(t *testing.T) {
@@ -212,9 +212,9 @@ func (m mortal) AskGiver(s command.Step) Answer {
 	return m.pair.AskGiver(s)
 }
 
-func (m mortal) AskTaker(s command.Step) command.Verdict {
+func (m mortal) AskTaker(s command.Step) Answer {
 	if !m.lives() {
-		return 0
+		return Answer{}
 	}
 	return m.pair.AskTaker(s)
 }
@@ -318,7 +318,7 @@ func TestATakerRefusesACopyWithAGapOrWithDamage(t *testing.T) {
 		{command.Step{Name: "set"}, 0},
 	} {
 		tc.step.Handoff, tc.step.Copy = order, 1
-		if got := p.AskTaker(tc.step); got != tc.want || p.taker.serves() {
+		if got := p.AskTaker(tc.step).Verdict; got != tc.want || p.taker.serves() {
 			t.Errorf("%+v got the verdict %d", tc.step, got)
 		}
 	}

@@ -97,6 +97,7 @@ var kinds = [kindsEnd]struct {
 	Enter:         {false, noKeys, (*State).enter, nil},
 	Announce:      {false, noKeys, (*State).announce, func(*Overlay, Effect, clock) {}},
 	Verdict:       {false, noKeys, (*State).verdict, nil},
+	Mark:          {false, noKeys, (*State).mark, (*Overlay).mark},
 	Detach:        {false, noKeys, (*State).detach, func(*Overlay, Effect, clock) {}}, // It does no harm to see the value for longer.
 }
 

@@ -5,6 +5,7 @@ type noteTag uint8
 
 const (
 	findingsNote noteTag = iota
+	markNote
 
 	noteTagsEnd
 )

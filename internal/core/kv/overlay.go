@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv/tree"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -33,10 +34,14 @@ type Overlay struct {
 	entry   []byte        // The open entry, which has yet to be proposed.
 	stamped time.Duration // The latest stamp.
 	sealed  time.Duration // The latest stamp that is not in the open entry.
+
+	marked, heard placement.Mark // The highest that has been logged, and the highest that is to be.
 }
 
 // NewOverlay is for a state that has the whole log, but for what the overlay is to Inherit.
-func NewOverlay(s *State) *Overlay { return &Overlay{state: s, stamped: s.now, sealed: s.now} }
+func NewOverlay(s *State) *Overlay {
+	return &Overlay{state: s, stamped: s.now, sealed: s.now, marked: s.Mark()}
+}
 
 // SetSecret gives the overlay a random number that no client knows, from which it seeds the order of new slots' keys.
 func (o *Overlay) SetSecret(random uint64) { o.secret = random }
@@ -94,6 +99,9 @@ func (o *Overlay) HasCommitted(token Token) bool {
 func (o *Overlay) Stamp(now time.Duration) {
 	if len(o.entry) == 0 || now > o.stamped {
 		o.entry, o.stamped = Effect{Kind: Stamp, N: uint64(now)}.append(o.entry), now
+	}
+	if o.heard > o.marked {
+		o.logMark()
 	}
 }
 

@@ -97,7 +97,7 @@ func (c *courier) AskGiver(step command.Step) (answer handoff.Answer) {
 	return answer
 }
 
-func (c *courier) AskTaker(step command.Step) command.Verdict {
+func (c *courier) AskTaker(step command.Step) handoff.Answer {
 	s, known := c.sim, c.view.Leaders[step.To]
 	leader, first := c.route.Next(c.view, step.To)
 	to, via := s.machine(leader), s.machine(first)
@@ -141,7 +141,7 @@ func (c *courier) AskTaker(step command.Step) command.Verdict {
 	if verdict == 0 && c.route.Failed(answer == nil, heard.Leader) {
 		c.await(stepPause, func(func()) {})
 	}
-	return verdict
+	return handoff.AnswerTo(heard)
 }
 
 // carryAlong goes directly if via is one of the ends.

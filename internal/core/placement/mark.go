@@ -1,0 +1,5 @@
+package placement
+
+// A Mark is a number that group 0 has issued, and that every group then puts in its log. Marks only rise, and 0 is none.
+// What the logs have before a mark is a state of the whole cluster. See spec/marks.md.
+type Mark uint64
