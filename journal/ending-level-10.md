@@ -32,7 +32,8 @@ Nodes pass on whom they know to be waiting, since their addresses may all have c
 A node of 1.1.0 at level 10 turns this build away just as 1.0 does. It gets its own message, since the cure is `upgrade finish`.
 
 The wait protects only the way back. No answer depends on it: a node at level 10 takes no connection from this build, and this build takes none from 1.0.
-A node of 1.1.0 that was down meanwhile is like any node whose map is behind, and it reads both forms.
+A node of 1.1.0 that was down meanwhile is like any node whose map is behind, and it reads both forms. We tried that by hand with five nodes of 1.0: three went on after 30 s, a fourth came back with 1.1.0 and was raised, and the fifth, with 1.0, was turned away until it had this build.
+That showed one gap. The fourth and the fifth had connected while both were at level 10, and kept those connections. So a node of 1.0 can be sent entries of level 11, and then it is only that level's design, of forms which 1.0 refuses, that protects its replicas. It takes two different wrong builds at once.
 
 The check of a directory's format had to move before the wait. Otherwise a directory that is too old to open would have had its map rewritten first.
 

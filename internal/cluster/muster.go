@@ -20,7 +20,7 @@ import (
 
 // This build reads a directory whose level it no longer speaks, but its first write there shuts the earlier release out.
 // The operator may have meant to restart one node at a time, and would then want to go back. So such a node writes nothing until
-// the rest of its cluster has this build too. No answer to a client depends on this: nodes of different levels never talk.
+// the rest of its cluster has this build too. Only the way back depends on this, since the peer port keeps the builds apart.
 
 const (
 	musterEvery = 250 * time.Millisecond
@@ -94,7 +94,7 @@ func (u *muster) obstacle(in *placement.Map, now time.Time) error {
 		return nil
 	}
 	const namesMax = 10
-	return fmt.Errorf("its directory is from before format level %d, so it waits until these nodes have been started with this build too: %s",
+	return fmt.Errorf("it was last at a format level below %d, and waits until these nodes have been started with this build too: %s",
 		format.Spoken.Oldest, strings.Join(absent[:min(len(absent), namesMax)], ", "))
 }
 

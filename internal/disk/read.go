@@ -31,8 +31,6 @@ func Read(dir string, witnessDirs []string) (*Stopped, error) {
 		return nil, err
 	case !used(names):
 		return nil, fmt.Errorf("%s is missing or empty", dir)
-	case who.Format < oldestFormat || who.Format > formatVersion:
-		return nil, fmt.Errorf("%s is in format %d, and this program reads only formats %d to %d", dir, who.Format, oldestFormat, formatVersion)
 	}
 	witnessed, err := d.findNote(who.ID, append([]string{defaultWitnessDir()}, witnessDirs...))
 	if err != nil {
