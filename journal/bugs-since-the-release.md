@@ -14,7 +14,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1652](bugs/1652-reset-drops-messages.md) | RESET drops the messages that are on their way | **Open** | No fix has been tried. |
 | [B1482](bugs/1482-a-pipeline-passes-waits-between-tries.md) | A pipeline could still pass waits that were between their tries | Fixed | A wait whose try has run out can be told so up to 500 ms later. |
 | [B1481](bugs/1481-a-huge-pipeline-runs-again.md) | A very long pipeline of go-redis can run up to four times | **Open** | A forwarder cannot read the rest of such a pipeline before its client's timeout. |
-| [B1373](bugs/1373-a-slow-return-reorders-a-feed.md) | A borrowed key's entry in a feed can follow that of a later write | **Open** | A whole fix would stop a feed's keys while another group lacks a majority. The partial one doubled the time of a sale beside many journeys. |
+| [B1373](bugs/1373-a-slow-return-reorders-a-feed.md) | A borrowed key's entry in a feed can follow that of a later write | Fixed | A write that changes a borrowed key of a feed locks its home's keys for one more commit, or for as long as a lender is stopped. |
 | [B970](bugs/970-given-up-nodes-serve.md) | Nodes that were given up serve until they hear from the cluster | **Open** | To the nodes, it looks like a start in which they must serve. |
 | [B971](bugs/971-half-a-journey.md) | A recovery can keep half of a write across groups | **Open** | To the survivors, it looks like a write that had no other part. |
 | [B1028](bugs/1028-a-write-outlived-its-client.md) | A node went on sending a write whose client had left | **Open** | Another address cannot tell the copy from a new write. |
@@ -50,7 +50,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1581](bugs/1581-a-taker-without-gossip.md) | Slots wait if their taker's next leader has no gossip | **Open** | It has shown only in the simulator. No fix has been tried. |
 | [B1368](bugs/1368-scrubs-left-out-retry-records.md) | Replicas did not compare their retry records | **Open** | The rest could differ for good after an upgrade, and raise false alarms. |
 | [B1369](bugs/1369-unknown-sizes-after-a-start.md) | A node that had just started took leaderless groups for empty | **Open** | No fix has been tried for what is left. |
-| [B1661](bugs/1661-a-stopped-group-slows-a-feed.md) | While another group is stopped, writes to a healthy train's feed wait | **Open** | It is the price of the partial fix of B1373. |
+| [B1661](bugs/1661-a-stopped-group-slows-a-feed.md) | While another group is stopped, writes to a healthy train's feed wait | Fixed | The whole fix of B1373 removed the wait. |
 | [B31](bugs/31-strangers-outside-their-allowance.md) | Strangers took memory and time that their allowance did not count | Fixed | A node that is both starved and flooded can keep its groups at a wait that is longer by up to 200 ms for each core, and 800 ms at most. A group that stalls is still given up. |
 | [B103](bugs/103-a-frame-put-back.md) | A log file that was put back stopped a single node | Fixed | Such a start has a few more syncs, and needs room for them. If it dies between the frame and the list, a file that is put back still stops it. |
 | [B121](bugs/121-jitter-and-snapshots.md) | Jitter shrinks a snapshot's window | Fixed | Queues are longer where several senders share a link, or a thin link has jitter. These are medians of 20 seeds on the tests' model of a link. |
