@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/forward"
+	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp"
@@ -23,6 +25,7 @@ const proxyHeapBytes = 768 << 20
 
 func init() {
 	var port proxyPort
+	var httpAddr string
 	var patience time.Duration
 	var auditFile string
 	cmd := &cobra.Command{
@@ -56,7 +59,13 @@ cluster and log in as they would at a node, and each request is sent on under it
 				debug.SetMemoryLimit(proxyHeapBytes)
 			}
 			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
-			return forward.Proxy{Cluster: cluster, TLS: secure, Patience: patience, Log: log, Audit: audit}.Serve(cmd.Context(), listener)
+			proxy := forward.Proxy{Cluster: cluster, TLS: secure, Patience: patience, Log: log, Audit: audit}
+			if httpAddr != "" {
+				if proxy.Started, err = watchProxy(cmd.Context(), httpAddr, log); err != nil {
+					return exitError{2, fmt.Errorf("%w; give --http a free HOST:PORT of this machine", err)}
+				}
+			}
+			return proxy.Serve(cmd.Context(), listener)
 		},
 	}
 	flags := cmd.Flags()
@@ -70,7 +79,26 @@ cluster and log in as they would at a node, and each request is sent on under it
 	// An audit log costs a line for each login, refusal and admin's action. It is off because it needs a file that someone rotates.
 	// Turn it on where such a record is required. See journal/least-privilege.md.
 	flags.StringVar(&auditFile, "audit-log", "", "file to which logins, refusals, flushes and admins' actions are appended, as lines of JSON")
+	// This costs requests nothing. It is off because a machine may have several proxies, which cannot share a port.
+	// Turn it on wherever something scrapes or probes the proxy. See journal/watching-the-proxy.md.
+	flags.Var(hostPort(&httpAddr, ""), "http", "address for /metrics and /healthz, which take no password")
 	root.AddCommand(cmd)
+}
+
+// watchProxy listens at once, and returns what begins to answer there.
+func watchProxy(ctx context.Context, hostPort string, log *slog.Logger) (start func(*front.Server), _ error) {
+	addr, err := net.ResolveTCPAddr("tcp", hostPort)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := tcp.Listen(addr)
+	return func(server *front.Server) {
+		go func() {
+			if err := node.ServeProxyHTTP(ctx, listener, server, log); err != nil {
+				log.Error("stopped answering at --http", "reason", err)
+			}
+		}()
+	}, err
 }
 
 // addPatience adds a flag that is unset because no one value suits all clients. Give it if all that connect are of one kind. See journal/forwarder-patience.md.

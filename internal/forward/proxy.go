@@ -24,6 +24,8 @@ type Proxy struct {
 	Patience time.Duration
 	Log      *slog.Logger
 	Audit    *auditlog.Log // It may be nil.
+	// Started, if set, is given the server just before it begins to serve. It must not block.
+	Started func(*front.Server)
 }
 
 // Serve finds the cluster, and then serves a TCP listener until ctx ends.
@@ -50,6 +52,9 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	s, err := New(config, logins)
 	if err != nil {
 		return err
+	}
+	if p.Started != nil {
+		p.Started(s.Server)
 	}
 	p.Log.Info("serving", "plain", listener.Addr(), "nodes", len(p.Cluster.Addrs))
 	return s.Serve(ctx, listener)

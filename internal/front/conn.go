@@ -299,11 +299,15 @@ func (c *conn) reply() error {
 	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
 		k.warmNext()
-		if k.repeats > 0 {
+		start, repeats, begins := len(out), k.repeats, !k.unshown.More()
+		if repeats > 0 {
 			out = k.appendRepeats(out)
+			l.meter.figures.countErrors(out[start:], repeats-k.repeats)
 			continue
 		}
-		out = k.appendReply(out)
+		if out = k.appendReply(out); begins {
+			l.meter.figures.countErrors(out[start:], 1)
+		}
 		if !k.unshown.More() {
 			c.noteReply(k)
 			l.observe(k)
@@ -324,6 +328,7 @@ func (c *conn) write(out []byte) error {
 	l := c.loop
 	c.progress()
 	l.chargeBytes(len(out))
+	l.meter.figures.OutputBytes += uint64(len(out))
 	if l.written++; l.written+c.writesAhead() > ownWritesMax && len(out) <= deferredBytesMax && !c.pipeline.Barred() {
 		l.poller.Defer(c.socket)
 	}

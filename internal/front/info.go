@@ -46,6 +46,7 @@ var infoSections = []struct {
 	{name: "Replication", fields: func(task) string { return "role:master connected_slaves:0" }},
 	{name: "CPU", fields: cpuInfo},
 	{name: "Commandstats", fields: task.commandsInfo, onlyInAll: true},
+	{name: "Errorstats", fields: task.errorsInfo},
 	{name: "Cluster", fields: func(t task) string { return fmt.Sprint("cluster_enabled:", wire.Bit(!t.isPlain())) }},
 }
 
@@ -119,7 +120,7 @@ func (t task) statsInfo() string {
 	var perSecond float64
 	t.loop.await(func() { perSecond = t.loop.meter.commandsPerSecond })
 	return fmt.Sprintf("total_connections_received:%d total_commands_processed:%d instantaneous_ops_per_sec:%.0f rejected_connections:%d "+
-		"evicted_keys:0 acl_access_denied_auth:%d", t.sessions.Load(), stats.Commands, perSecond, stats.Dropped, stats.LoginsFailed)
+		"evicted_keys:0 acl_access_denied_auth:%d %s", t.sessions.Load(), stats.Commands, perSecond, stats.Dropped, stats.LoginsFailed, t.figuresInfo())
 }
 
 func cpuInfo(task) string {

@@ -76,6 +76,7 @@ func (c *conn) receive(until time.Duration) {
 	for {
 		n, err := c.stream.Read(room)
 		if n > 0 && c.phase == serving {
+			l.meter.figures.InputBytes += uint64(n)
 			c.arrive(l.in[:n], until)
 		}
 		if err != nil {

@@ -54,7 +54,7 @@ func (l *loop) inspect(k *call) {
 }
 
 func (l *loop) sampleOf(k *call) traffic.Sample {
-	s := traffic.Sample{Commands: max(1, k.Len()), Took: k.Took, Client: traffic.Client{User: k.conn.login.Name()}}
+	s := traffic.Sample{Commands: max(1, k.Len()), Spans: k.Spans(), Took: k.Took, Client: traffic.Client{User: k.conn.login.Name()}}
 	s.Addr, s.Client.Name, _ = strings.Cut(k.Label(), " ")
 	if k.relayedFor != "" {
 		s.Client.Via = traffic.Host(k.conn.socket.RemoteAddr().String())

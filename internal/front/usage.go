@@ -27,6 +27,7 @@ type Tally struct {
 // Usage is what a server has done since its start, by the name of the command and by that of the user. It must not be changed.
 type Usage struct {
 	Commands, Users map[string]Tally
+	Figures
 }
 
 // Usage is at most a tick old. It may be called from any goroutine.
@@ -50,6 +51,7 @@ var commandNames = sync.OnceValue(func() []string {
 type meter struct {
 	byCommand []Tally // The index is a row's Number.
 	byUser    map[string]*Tally
+	figures   Figures
 
 	// These are as of the last tick.
 	tickedAt             time.Duration
@@ -58,7 +60,7 @@ type meter struct {
 }
 
 func newMeter() meter {
-	return meter{byCommand: make([]Tally, len(commandNames())), byUser: map[string]*Tally{}}
+	return meter{byCommand: make([]Tally, len(commandNames())), byUser: map[string]*Tally{}, figures: Figures{Errors: map[string]uint64{}}}
 }
 
 // nameCall notes the command that the latest call answers. One that was only queued counts with its transaction.
@@ -114,7 +116,7 @@ func (m *meter) tallyOf(user string) *Tally {
 }
 
 func (m *meter) usage() *Usage {
-	u := &Usage{map[string]Tally{}, map[string]Tally{}}
+	u := &Usage{map[string]Tally{}, map[string]Tally{}, m.figures.clone()}
 	for number, t := range m.byCommand {
 		if t.Calls > 0 && number > 0 {
 			u.Commands[commandNames()[number]] = t

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -41,6 +42,12 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 		site.handler, site.tls, site.credentials = mux, c.HTTPPort(), c
 	}
 	return n.lobby.Serve(ctx, lobby.Port{Listener: listener, Greet: func(guest *lobby.Guest) { site.greet(ctx, guest) }, Patience: httpPatience})
+}
+
+// ServeProxyHTTP answers a proxy's monitoring port until ctx ends, with the same care for strangers as a node's.
+func ServeProxyHTTP(ctx context.Context, listener net.Listener, server *front.Server, log *slog.Logger) error {
+	site := site{handler: monitor.ForProxy(server), log: log}
+	return lobby.New(log).Serve(ctx, lobby.Port{Listener: listener, Greet: func(guest *lobby.Guest) { site.greet(ctx, guest) }, Patience: httpPatience})
 }
 
 func (n *node) sample() monitor.Sample {

@@ -23,6 +23,39 @@ type Report struct {
 	Tags      []HotTag     `json:"tags"`
 	Clients   []BusyClient `json:"clients"`
 	Commands  []Slow       `json:"commands"`
+	// Spanning has the first keys of the requests that used several slots, by what comes before their first colon.
+	Spanning []SpanningPrefix `json:"spanning"`
+}
+
+// A SpanningPrefix is how often the keys with one prefix were used together with keys of other slots.
+type SpanningPrefix struct {
+	Prefix    string  `json:"prefix"`
+	PerSecond float64 `json:"per_second"`
+}
+
+func (p SpanningPrefix) identity() any { return p.Prefix }
+func (p SpanningPrefix) size() float64 { return p.PerSecond }
+
+func (p SpanningPrefix) plus(q SpanningPrefix) SpanningPrefix {
+	p.PerSecond += q.PerSecond
+	return p
+}
+
+// spanning leaves out keys with a {tag}, since whoever chose that knows of slots.
+func (recent Recent) spanning() (rows []SpanningPrefix) {
+	rates := estimates[string]{}
+	for s, perSecond := range recent.samples {
+		if i := slices.IndexFunc(s.Keys, func(k Key) bool { return k.Name != "" }); s.Spans && i >= 0 && !s.Keys[i].HasTag {
+			prefix, _, _ := strings.Cut(s.Keys[i].Name, ":")
+			rates.add(prefix, perSecond, s.chance)
+		}
+	}
+	for prefix, rate := range rates {
+		if rate.known() {
+			rows = append(rows, SpanningPrefix{printable(prefix), rate.sum})
+		}
+	}
+	return rows
 }
 
 // A HotTag is a {tag}, or a key that has none. Like all the texts of a report, its names are fit to print.
@@ -113,7 +146,7 @@ func (recent Recent) Report() (r Report) {
 			r.Clients = append(r.Clients, BusyClient{c.printable(), commands[c].sum, cost.sum, printable(busiest[c].addr), connections[busiest[c]].sum})
 		}
 	}
-	r.Tags = recent.HotTags()
+	r.Tags, r.Spanning = recent.HotTags(), recent.spanning()
 	return Merge(r)
 }
 
@@ -207,10 +240,12 @@ func Merge(reports ...Report) (all Report) {
 	for _, r := range reports {
 		all.PerSecond, all.Load = all.PerSecond+r.PerSecond, all.Load+r.Load
 		all.Tags, all.Clients, all.Commands = append(all.Tags, r.Tags...), append(all.Clients, r.Clients...), append(all.Commands, r.Commands...)
+		all.Spanning = append(all.Spanning, r.Spanning...)
 	}
 	all.Tags = rank(all.Tags)
 	all.Clients = rank(all.Clients)
 	all.Commands = rank(all.Commands)
+	all.Spanning = rank(all.Spanning)
 	return all
 }
 

@@ -29,6 +29,7 @@ type Sample struct {
 	Client   Client
 	Addr     string // This is the HOST:PORT of the client's connection.
 	Commands int
+	Spans    bool  // It used keys of several slots.
 	Keys     []Key // Some of the commands each have one here. It is zero for one that names no key.
 
 	Took time.Duration // This is how long it ran, if that is known.

@@ -65,6 +65,12 @@ func (t *Top) Print(out io.Writer, rows int) {
 		mean := time.Duration(s.Load / s.PerSecond * float64(time.Second))
 		return []string{s.Name, traffic.FormatRate(s.PerSecond), millis(mean), millis(s.Longest), cmp.Or(s.Key, "-"), describeClient(s.Client)}
 	})
+	if len(t.Spanning) > 0 {
+		printList(out, t.Spanning, rows, "PREFIXES USED ACROSS SLOTS\tOPS/S", "", func(p traffic.SpanningPrefix) []string {
+			return []string{p.Prefix, traffic.FormatRate(p.PerSecond)}
+		})
+		fmt.Fprintln(out, "Such requests are slow. Give keys that are used together one {tag}, or put a job queue in a numbered database, with a URL that ends in /1.")
+	}
 }
 
 func printList[R any](out io.Writer, list []R, rows int, header, none string, cells func(R) []string) {

@@ -20,46 +20,56 @@ const metricsFreshFor = 50 * time.Millisecond
 
 var metricsHeader = http.Header{"Content-Type": {string(expfmt.NewFormat(expfmt.TypeTextPlain))}}
 
-func metricsRenderer(sample func() Sample) func(io.Writer) error {
+func metricsDocument(collect collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector(sample), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return func(w io.Writer) error {
+	registry.MustRegister(collect, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return &document{header: metricsHeader, freshFor: metricsFreshFor, render: func(w io.Writer) error {
 		families, err := registry.Gather()
 		for _, family := range families {
 			_, failed := expfmt.MetricFamilyToText(w, family)
 			err = cmp.Or(err, failed)
 		}
 		return err
-	}
+	}}
 }
 
-// A collector makes metrics from a sample when it is scraped. A node has series for its own
-// replicas and only totals for the cluster, so their number does not grow with the cluster.
-type collector func() Sample
+// A collector makes metrics when it is scraped.
+type collector func(sink)
 
 // Describe says nothing, which lets the series come and go with the node's replicas.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
-func (sample collector) Collect(metrics chan<- prometheus.Metric) {
-	s, out := sample(), sink(metrics)
-	out.gauge("ready", "1 if /readyz passes.", bit(s.Unready == nil))
+func (collect collector) Collect(metrics chan<- prometheus.Metric) { collect(metrics) }
 
-	out.waits("read", &s.Clients.Reads)
-	out.waits("write", &s.Clients.Writes)
-	out.counter("requests_failed_total", "Requests answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN.", float64(s.Clients.Failed))
+// server gives the series that a node and a proxy both have.
+func (out sink) server(s *front.Stats, u *front.Usage) {
+	out.gauge("build_info", "Always 1. The label has the release.", 1, "version", release.Version())
+	out.waits("read", &s.Reads)
+	out.waits("write", &s.Writes)
+	out.counter("requests_failed_total", "Requests answered CLUSTERDOWN, TRYAGAIN, OOM or UNCERTAIN.", float64(s.Failed))
+	out.gauge("connections", "Open client connections.", float64(s.Connections))
+	out.counter("requests_slowed_total", "Times that the loop had to leave some connection's work for later.", float64(s.Slowed))
+	out.counter("connections_dropped_total", "Client connections refused, or closed for their conduct.", float64(s.Dropped))
+	out.counter("logins_failed_total", "Wrong user names and passwords.", float64(s.LoginsFailed))
+	out.counter("client_input_bytes_total", "Bytes read from clients that have logged in.", float64(u.InputBytes))
+	out.counter("client_output_bytes_total", "Bytes sent to them.", float64(u.OutputBytes))
+	for code, count := range u.Errors {
+		out.counter("error_replies_total", "Error replies, by their code.", float64(count), "code", code)
+	}
+	out.usage("command", u.Commands)
+}
+
+// node has series for its own replicas and only totals for the cluster, so their number does not grow with the cluster.
+func (out sink) node(s Sample) {
+	out.gauge("ready", "1 if /readyz passes.", bit(s.Unready == nil))
+	out.server(&s.Clients, &s.Usage)
 	out.counter("requests_moved_total", "Requests answered MOVED.", float64(s.Clients.Moved))
-	out.gauge("connections", "Open client connections.", float64(s.Clients.Connections))
-	out.counter("requests_slowed_total", "Times that the node's loop had to leave some connection's work for later.", float64(s.Clients.Slowed))
-	out.counter("connections_dropped_total", "Client connections refused, or closed for their conduct.", float64(s.Clients.Dropped))
-	out.counter("logins_failed_total", "Wrong user names and passwords.", float64(s.Clients.LoginsFailed))
 	out.counter("plain_commands_total", "Commands sent to the plain address.", float64(s.Plain.Commands))
 	out.counter("plain_requests_failed_total", "Those that it could not get done, or not for certain.", float64(s.Plain.Failed))
 	out.gauge("peers_unreachable", "Nodes of this one's cell that are up, but whose addresses for clients do not answer it.", float64(len(s.Unreachable)))
-	out.gauge("build_info", "Always 1. The label has the node's release.", 1, "version", release.Version())
 	if !s.CertificateEnds.IsZero() {
 		out.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate ends.", float64(s.CertificateEnds.Unix()))
 	}
-	out.usage("command", s.Usage.Commands)
 	out.usage("user", s.Usage.Users)
 	if s.Self == 0 {
 		return
@@ -74,7 +84,7 @@ func (sample collector) Collect(metrics chan<- prometheus.Metric) {
 		out.gauge("disk_free_bytes", "Room left on the file system of the node's directory.", float64(disk.FreeBytes))
 		out.gauge("disk_size_bytes", "The size of that file system.", float64(disk.SizeBytes))
 	}
-	metrics <- prometheus.MustNewConstSummary(describe("sync_seconds", "Time to make the write-ahead log durable."),
+	out <- prometheus.MustNewConstSummary(describe("sync_seconds", "Time to make the write-ahead log durable."),
 		s.Node.Syncs, s.Node.SyncTime.Seconds(), nil)
 	out.counter("scrub_passes_total", "Times that the node has reread all of its files.", float64(s.Scrub.Passes))
 	out.counter("files_damaged_total", "Files that it has found damaged or missing.", float64(s.Scrub.Found))

@@ -1,4 +1,4 @@
-// Package monitor is a node's HTTP port: health, readiness, Prometheus metrics and the status page.
+// Package monitor is the HTTP port of a node or a proxy: health, readiness, Prometheus metrics and the status page.
 //
 // It only reads what the node already keeps for itself, and asks nothing of other nodes. So it
 // costs requests nothing, works while the cluster does not, and costs the same on every node.
@@ -56,12 +56,22 @@ type Monitor struct {
 func New(sample func() Sample, ready, okToStop func() error) *Monitor {
 	m := &Monitor{sample: sample}
 	m.Handle("GET /{$}", &document{header: pageHeader, freshFor: pageFreshFor, render: m.renderPage})
-	m.Handle("GET /metrics", &document{header: metricsHeader, freshFor: metricsFreshFor, render: metricsRenderer(sample)})
-	m.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	m.Handle("GET /metrics", metricsDocument(func(out sink) { out.node(sample()) }))
+	m.HandleFunc("GET /healthz", alive)
 	m.Handle("GET /readyz", verdict(ready, "ready"))
 	m.Handle("GET /ok-to-stop", verdict(okToStop, "every group would go on without this node"))
 	return m
 }
+
+// ForProxy returns the paths of a proxy. They take no password, so they name no user.
+func ForProxy(server *front.Server) http.Handler {
+	paths := http.NewServeMux()
+	paths.HandleFunc("GET /healthz", alive)
+	paths.Handle("GET /metrics", metricsDocument(func(out sink) { out.server(new(server.Stats()), new(server.Usage())) }))
+	return paths
+}
+
+func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
 // A document is rendered once for all who ask at about the same time, so a crowd costs little more than one reader.
 type document struct {
