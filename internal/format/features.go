@@ -8,6 +8,3 @@ func (l Level) LogsVerdicts() bool { return l >= Third }
 
 // HasLooseFeeds reports whether a feed may be declared with ORDER LOOSE.
 func (l Level) HasLooseFeeds() bool { return l >= Third }
-
-// KnowsCopies reports whether a leader may be asked to recognise a write that its client has sent again through another forwarder.
-func (l Level) KnowsCopies() bool { return l >= Third }
