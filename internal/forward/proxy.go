@@ -57,7 +57,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 		p.Started(s.Server)
 	}
 	p.Log.Info("serving", "plain", listener.Addr(), "nodes", len(p.Cluster.Addrs))
-	return s.Serve(ctx, listener)
+	return s.Serve(s.Drain(ctx), listener)
 }
 
 // meetCluster has p.Cluster name the cluster that it leads to now, so that no later client can end up at another.

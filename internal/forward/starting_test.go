@@ -1,12 +1,17 @@
 package forward
 
 import (
+	"context"
+	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -70,4 +75,31 @@ func TestAStoppingForwarderFinishesThePipelinesThatItHasBegun(t *testing.T) {
 	close(stopped)
 	split.send("EXEC").expect("done", "EOF")
 	whole.expect("done", "OK", "QUEUED", "QUEUED", "done", "EOF")
+}
+
+// B1720.
+func TestAStoppingProxyLetsAWorkerFinishItsJobAndGivesItNoOther(t *testing.T) {
+	t.Parallel()
+	leader, port := startLeader(t, new(leaderState), func(attempt) string { return "+done\r\n" }), tcptest.Listen(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		Proxy{Cluster: client.Options{Addrs: []string{leader.Addr().String()}}, Log: slog.New(slog.DiscardHandler)}.Serve(ctx, port)
+	})
+	t.Cleanup(serving.Wait)
+	r := &rig{t: t, addr: port.Addr().String(), stop: stop}
+	login := "AUTH app " + clusterid.Password(clusterID, "secret")
+	worker, idle := r.send(login, "SELECT 1", "BLPOP q 5"), r.send(login, "SELECT 1")
+	worker.expect("OK", "OK", "done")
+	idle.expect("OK", "OK")
+	r.stop()
+	for v := (resp.Value{Text: "done"}); v.Text == "done"; { // The stop has begun once a pop ends the connection.
+		v, _ = idle.send("BLPOP q 5").Replies.Read()
+		if v.Kind == resp.Error {
+			t.Fatal(v.Text)
+		}
+	}
+	r.send(login, "SELECT 1", "HSET job status finished").expect("OK", "OK", "done") // RQ does each job in a new process.
+	worker.send("HSET worker state idle").expect("done")
+	worker.send("BLPOP q 5").expect("EOF")
 }

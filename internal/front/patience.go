@@ -92,6 +92,9 @@ func (k *call) admit() (refusal string) {
 		k.due += k.Timeout()
 	}
 	k.awaitsItem = k.Writes() && k.MayWait()
+	if k.hangsUpInstead() {
+		return errOverdue
+	}
 	return k.refusalBy(k.due)
 }
 

@@ -45,7 +45,8 @@ type loopPatience struct {
 	watchedAt       time.Duration
 	stoodAt, wokeAt time.Duration // The loop last stood still between these times.
 	following       []byte        // This has arrived behind the command that is being taken, if one is.
-	troubledTicks   int           // See checkTrouble.
+	draining        draining
+	troubledTicks   int // See checkTrouble.
 }
 
 func newLoopPatience() loopPatience { return loopPatience{waiting: map[*conn]bool{}} }
@@ -114,6 +115,7 @@ func (k *call) judge() {
 // noteReply is for a call whose reply is being sent.
 func (c *conn) noteReply(k *call) {
 	if k.isJudged {
+		k.notePop()
 		c.step(patience.Event{Kind: patience.Reply, Write: k.write, Blocks: k.MayBlock(), Succeeded: k.succeeded()})
 	} else if k.succeeded() {
 		c.step(patience.Event{Kind: patience.Progress})

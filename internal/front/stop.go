@@ -1,0 +1,67 @@
+package front
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// A busy worker of RQ exits if it loses its server in the middle of a job, but reconnects if that happens while it asks for the next.
+// So a proxy that is told to stop first ends its workers' waits and gives them no new job, while it goes on serving all else.
+
+const (
+	// lastJobTime is how long a worker is served after it has taken its last job.
+	lastJobTime = time.Second
+	// drainTimeMax bounds that, since a wait may hand over a job as it ends.
+	drainTimeMax = 2 * time.Second
+)
+
+// draining is the state of that. Any goroutine may use it.
+type draining struct {
+	hasBegun atomic.Bool
+	poppedAt atomic.Int64 // It is when a blocking pop last succeeded, as a time.Duration since the server's start.
+}
+
+// Drain returns a context for Serve. That ends after the given one, once the workers of job queues have had time to finish their jobs.
+func (s *Server) Drain(ctx context.Context) context.Context {
+	drained, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		defer stop()
+		d := &s.loop.draining
+		d.hasBegun.Store(true)
+		s.loop.soon(func() {
+			for c := range s.loop.conns {
+				if c.waits() {
+					c.finish()
+				}
+			}
+		})
+		isBusy := func() bool {
+			poppedAt := time.Duration(d.poppedAt.Load())
+			return s.blocked.Load() > 0 || poppedAt > 0 && time.Since(s.started) < poppedAt+lastJobTime
+		}
+		for end := time.Now().Add(drainTimeMax); isBusy() && time.Now().Before(end); {
+			time.Sleep(tickStopping)
+		}
+	})
+	return drained
+}
+
+// hangsUpInstead ends the connection of a worker that asks for a job during that time, and reports whether it did.
+// It spares a pipeline, whose other writes the client would resend.
+func (k *call) hangsUpInstead() bool {
+	c := k.conn
+	if !k.awaitsItem || !k.opens || k.follows || !c.loop.draining.hasBegun.Load() {
+		return false
+	}
+	c.finish()
+	c.checkWait()
+	return true
+}
+
+// notePop is for a call whose reply is being sent.
+func (k *call) notePop() {
+	if k.awaitsItem && k.succeeded() {
+		k.conn.loop.draining.poppedAt.Store(int64(k.conn.loop.now))
+	}
+}
