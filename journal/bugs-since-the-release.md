@@ -8,23 +8,20 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | Four designs were rejected by reasoning, and none was built. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
-| [B940](bugs/940-a-healthy-pipeline-was-cut-short.md) | A healthy pipeline of go-redis was cut short | **Open** | A forwarder cannot see its client's timeouts. |
 | [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | **Open** | Closing the subscriber harmed Celery. A cure needs a new reply between nodes. |
 | [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | **Open** | It needs the cure of B1650. |
 | [B1652](bugs/1652-reset-drops-messages.md) | RESET drops the messages that are on their way | **Open** | No fix has been tried. |
 | [B1482](bugs/1482-a-pipeline-passes-waits-between-tries.md) | A pipeline could still pass waits that were between their tries | Fixed | A wait whose try has run out can be told so up to 500 ms later. |
-| [B1481](bugs/1481-a-huge-pipeline-runs-again.md) | A very long pipeline of go-redis can run up to four times | **Open** | A forwarder cannot read the rest of such a pipeline before its client's timeout. |
 | [B1373](bugs/1373-a-slow-return-reorders-a-feed.md) | A borrowed key's entry in a feed can follow that of a later write | Fixed | A write that changes a borrowed key of a feed locks its home's keys for one more commit, or for as long as a lender is stopped. |
 | [B970](bugs/970-given-up-nodes-serve.md) | Nodes that were given up serve until they hear from the cluster | **Open** | To the nodes, it looks like a start in which they must serve. |
 | [B971](bugs/971-half-a-journey.md) | A recovery can keep half of a write across groups | **Open** | To the survivors, it looks like a write that had no other part. |
-| [B1028](bugs/1028-a-write-outlived-its-client.md) | A node went on sending a write whose client had left | **Open** | Another address cannot tell the copy from a new write. |
+| [B1028](bugs/1028-a-write-outlived-its-client.md) | A node went on sending a write whose client had left | **Open** | Another address cannot tell the copy from a new write. It is left only for clients that time out within their patience. |
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | **Open** | A fix closed sound subscribers, and was undone. |
 | [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | Fixed | `TIME` is refused until the clocks catch up, or an operator resets it. |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend | **Open** | No node can stop a client from reordering its own commands. |
 | [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused | **Open** | Replies to writes cannot be taken back. For the slow readers' own user, this is worse than in release 1.0. |
 | [B46](bugs/46-put-back.md) | Groups were left a voter short by a node that could have caught up | **Open** | It needs messages that are routed by replica, and not by node. |
 | [B788](bugs/788-stalled-jobs-stay-stuck.md) | BullMQ's own scripts passed the limits at every try | **Open** | Ranges now go at once. A long script needs a transaction that spans entries, which was not tried. |
-| [B1450](bugs/1450-a-long-cut-stops-a-worker.md) | A node that has been cut off for 15 s can stop a BullMQ worker | **Open** | Only a false report of health would spare the worker. |
 | [B1654](bugs/1654-an-even-cut-keeps-subscribers.md) | A node in the minority of only some groups keeps their subscribers | **Open** | No fix has been tried. |
 | [B1616](bugs/1616-patterns-overflow-a-tap.md) | Large messages that fit many patterns close prompt subscribers | **Open** | It needs a new form of message between nodes. No fix has been tried. |
 | [B1367](bugs/1367-feeds-that-all-find-room.md) | Feeds that are declared at the same moment can all find room | **Open** | No fix has been tried. |
@@ -434,3 +431,10 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1623](bugs/1623-no-repair-while-a-move-waits.md) | While a move waited, a node with a damaged store did not get that group back | Fixed | A snapshot may be sent to a node that is about to drop it. |
 | [B1755](bugs/1755-a-tie-in-the-middle-of-a-round.md) | A sound replica was said to be disputed in the middle of a round | Fixed | A real tie can be reported up to 20 s later. |
 | [B1756](bugs/1756-waiting-for-four-while-four-are-up.md) | Rebooted nodes said that they waited for four nodes while four were up | Fixed | Nothing. |
+| [B940](bugs/940-a-healthy-pipeline-was-cut-short.md) | A healthy pipeline of go-redis was cut short | Fixed | go-redis gets `UNCERTAIN` for a pipeline that outlasts its timeout. |
+| [B1481](bugs/1481-a-huge-pipeline-runs-again.md) | A very long pipeline of go-redis can run up to four times | Fixed | The same. |
+| [B1450](bugs/1450-a-long-cut-stops-a-worker.md) | A node that has been cut off for 15 s can stop a BullMQ worker | Fixed | A stock cluster client cannot start while every node says `fail`. |
+| [B1700](bugs/1700-a-pooled-resend-ran-twice.md) | A write that was resent on a pooled connection ran twice | Fixed | After a stall, another thread's equal write can get a needless `UNCERTAIN`. |
+| [B1701](bugs/1701-bullmq-on-node-redis-failed-good-jobs.md) | BullMQ on node-redis recorded good jobs as failed | Fixed | Every client of a proxy's numbered databases waits out an outage. |
+| [B1703](bugs/1703-a-stop-cut-a-transaction.md) | A planned stop of the proxy aborted transactions | Fixed | A stop can take a second longer. |
+| [B1720](bugs/1720-a-restart-of-the-proxy-ended-a-busy-worker.md) | A planned restart of the proxy ended a busy worker of RQ | Fixed | A proxy with busy workers takes up to 2.5 s longer to stop. |

@@ -22,3 +22,11 @@ So every rule fails one of two clients that look alike. We chose to serve the on
 **Test.** `forward.TestALateWriteIsDroppedOnceItsClientHasLeft`. `TestAWriteThatIsResentAtAnotherAddressRunsOnce` shows what is left, and is marked as expected to fail.
 
 **Cost.** A client that half-closes its connection no longer waits out an outage.
+
+## Since release 1.1
+
+We now choose the other client. A plain address answers within 1.8 s in every database, unless its patience is set, so a client with a longer timeout never resends. After a pause of its own, it begins no write that may have been resent meanwhile.
+[The decision](../forwarder-patience.md#a-copy-at-another-forwarder) has a trial of recognising the copy at the leader.
+
+What is left is a client that times out first: redis-rb with the default patience, or go-redis in a pipeline that is served for longer than its timeout. Release 1.1 spared both by guessing their libraries.
+`forward.TestAWriteThatIsResentElsewhereWithinThePatienceRunsOnce` is marked.

@@ -1,6 +1,6 @@
 # B1481: a very long pipeline of go-redis can run up to four times
 
-This bug is fixed in part. Release 1.0 has it too.
+Release 1.0 has this bug, and release 1.1 a part of it.
 
 **How it showed.** Found by a model that tested the fix of B1474. go-redis sent 500,000 `HINCRBY`s for one slot through a proxy, on a busy machine with syncs of 10 ms. In two runs of three, over 130,000 ran more than once. 100,000 ran once, and so did 500,000 on Valkey.
 
@@ -39,3 +39,8 @@ which leaves it the same half second to read all the errors. To cut sooner would
 `forward.TestAPipelineThatIsSlowToSendIsReadInTime` is marked.
 
 By reading, a pause between two commands can also still begin a new pipeline if the kernels have room for all the errors so far.
+
+## Since release 1.1
+
+The rest is fixed, and the fix above is gone with [the cut](../forwarder-patience.md). The forwarder no longer has to read a pipeline in time, since it refuses the copy.
+The test is `forward.TestAHugePipelineThatCannotBeSentInTimeRunsOnce`.

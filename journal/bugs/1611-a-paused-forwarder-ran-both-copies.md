@@ -10,3 +10,7 @@
 
 **Cost.** In that time each write takes one more system call, and a client that half-closes its connection behind a write gets `TRYAGAIN`.
 Ticks are a second apart, so a pause of under 1.85 s can go unnoticed. Of the libraries' default timeouts, only redis-rb's is shorter. The fix needs Linux.
+
+## Since release 1.1
+
+The loop looks at the clock every 0.1 s, so it notices each pause of 0.85 s, and the poller reports the end of a connection with no further system call. The test has a pause of 1.1 s too.

@@ -10,3 +10,7 @@
 
 **Cost.** More nameless clients get an error in a failover of over 0.85 s. They include Sidekiq 7, except when it waits for a job or moves one.
 A write in upper case, on a connection that began in upper case, still cannot be told from one of redis-py 4.
+
+## Since release 1.1
+
+[No library is guessed](../forwarder-patience.md). A write whose client leaves after 0.85 s is marked however it is spelt, and its copy is refused. The test is `resends.TestNoKindOfClientRunsAWriteTwice`.

@@ -21,3 +21,8 @@ To wait would save the item of the first. The second would lose its item anyway,
 
 **Cost.** A go-redis whose timeout has been lowered to under 2.7 s can resend a long pipeline, as with release 1.0.
 A client whose raised timeout runs out during such a pop now resends its pipeline. At another address, that is [B1028](1028-a-write-outlived-its-client.md).
+
+## Since release 1.1
+
+The rest is fixed. [The forwarder no longer cuts any pipeline](../forwarder-patience.md), and a pop in doubt always waits. A pipeline that its client resends is recognised instead.
+The tests are `forward.TestAPipelineLastsWhileItsCommandsSucceed` and `TestASlowPipelineThatIsResentRunsOnce`.

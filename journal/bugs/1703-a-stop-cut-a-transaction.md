@@ -1,0 +1,11 @@
+# B1703: a planned stop of the proxy aborted transactions
+
+**How it showed.** A model restarted the proxy under ioredis. Transactions whose keys were in two slots got `QUEUED` and then lost their connection, so ioredis called them aborted.
+
+**Cause.** A stopping forwarder dropped all input that it had not taken. An `EXEC` across slots is taken only once the replies before it have left.
+
+**Fix.** A connection is ended at its next pause outside a transaction, or after 1 s (`finishAtRest`). That also keeps a stop from cutting a short pipeline, all of which go-redis would resend.
+
+**Test.** `forward.TestAStoppingForwarderFinishesThePipelinesThatItHasBegun`.
+
+**Cost.** A stop can take a second longer.

@@ -1,0 +1,14 @@
+# B1720: a planned restart of the proxy ended a busy worker of RQ
+
+**How it showed.** The first test that restarted the proxy under busy job queues lost RQ's worker, with the job that it had taken. Earlier tests had idle workers.
+
+**Cause.** RQ reconnects only while it asks for its next job. The proxy handed out jobs until it stopped, and closed its port at once, so the worker was refused in the middle of one.
+
+**Fix.** A proxy that is told to stop first hangs up on pops, and serves all else until 1 s after the last job was taken ([stop.go](../../internal/front/stop.go)).
+It then ends a connection in a numbered database only once that has been quiet for 0.1 s, for up to half a second. By its code, Sidekiq would otherwise lose a scheduled job between taking it and queueing it.
+
+**Test.** `forward.TestAStoppingProxyLetsAWorkerFinishItsJobAndGivesItNoOther`, and `queues.TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker`, which failed before the fix.
+
+**Cost.** A proxy with busy workers takes up to 2.5 s longer to stop.
+
+**What is left.** A job that runs for longer, and ends while no proxy listens, still ends its worker, as it does when Redis restarts.
