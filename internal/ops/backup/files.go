@@ -102,7 +102,7 @@ type archive struct {
 	outcomes []*command.Outcome // Those in all the files, once they have been verified.
 	loans    []command.Attempt  // likewise
 	times    []time.Duration    // The log time of each file, from group 1, likewise.
-	latest   *latestCopies      // once it has been verified
+	latest   *kv.LatestCopies   // once it has been verified
 	cover    *cover             // likewise
 	contents                    // only if it is one of several in a Refill
 }

@@ -21,7 +21,7 @@ const (
 func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot uint16) bool) error {
 	chosen := make([]bool, kv.Slots)
 	for tx := range state.Used() {
-		chosen[tx.Slot()] = t.backup.latest.has(tx.Slot(), tx.Tenure()) && wanted(tx.Slot())
+		chosen[tx.Slot()] = t.backup.latest.Has(tx.Slot(), tx.Tenure()) && wanted(tx.Slot())
 	}
 	fillers := make([]filler, 1+t.groups)
 	for g := range fillers {

@@ -21,7 +21,7 @@ func Read(ctx context.Context, dir string, visit func(kv.Item)) error {
 		}
 		command.Settle(state, placement.GroupID(1+group), backup.outcomes)
 		for item := range state.All() {
-			if backup.latest.has(item.Slot, state.Tx(item.Slot).Tenure()) {
+			if backup.latest.Has(item.Slot, state.Tx(item.Slot).Tenure()) {
 				visit(item)
 			}
 		}

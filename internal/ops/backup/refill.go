@@ -91,7 +91,7 @@ func (r *Refill) HasNewer(c Copy) bool {
 func (r *Refill) HasAsNew(c Copy) bool {
 	c.At.Time--
 	return slices.ContainsFunc(r.backups, func(b *archive) bool {
-		return b.hasNewer(c) || b.Cluster == c.Cluster && c.Tenure.Stage == kv.Given && b.latest.has(c.Slot, c.Tenure)
+		return b.hasNewer(c) || b.Cluster == c.Cluster && c.Tenure.Stage == kv.Given && b.latest.Has(c.Slot, c.Tenure)
 	})
 }
 
@@ -103,7 +103,7 @@ func (a *archive) hasNewer(c Copy) bool {
 		return saved > c.Tenure.Recency()
 	case c.Tenure.Stage == kv.Given || int(c.Group) > a.Groups: // A slot that is given changes no more.
 		return false
-	case !a.latest.has(c.Slot, a.cover.tenure(c.Group, c.Slot)): // The group has handed it to one that this backup lacks.
+	case !a.latest.Has(c.Slot, a.cover.Tenure(c.Group, c.Slot)): // The group has handed it to one that this backup lacks.
 		return false
 	}
 	return a.momentOf(c.Group).after(c.At)

@@ -40,7 +40,7 @@ func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
 
 func TestABackupOfAGivenSlotIsAsNewAsAnyLogOfIt(t *testing.T) {
 	given, later := kv.Tenure{Stage: kv.Given, Version: 3}, kv.Tenure{Stage: kv.Given, Version: 5}
-	r := &Refill{backups: []*archive{{latest: &latestCopies{given.Recency()}}}}
+	r := &Refill{backups: []*archive{{latest: &kv.LatestCopies{given.Recency()}}}}
 	if at := (Moment{1, time.Hour}); !r.HasAsNew(Copy{"", 0, 1, given, at}) || r.HasAsNew(Copy{"", 0, 1, later, at}) {
 		t.Error("it is misjudged")
 	}

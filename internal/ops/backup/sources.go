@@ -33,7 +33,7 @@ func (a *archive) readContents(ctx context.Context, progress func(string)) error
 		settled.note(group, state)
 		return nil
 	})
-	a.holders = settled.holders()
+	a.holders = settled.Holders()
 	return err
 }
 
@@ -46,8 +46,8 @@ func (a *archive) copyOf(slot uint16, founder placement.GroupID) (_ Copy, ok boo
 	if int(g) > a.Groups || a.momentOf(g) == (Moment{}) { // The backup lacks the group.
 		return Copy{}, false
 	}
-	tenure := a.cover.tenure(g, slot)
-	return Copy{a.Cluster, slot, g, tenure, a.momentOf(g)}, a.latest.has(slot, tenure)
+	tenure := a.cover.Tenure(g, slot)
+	return Copy{a.Cluster, slot, g, tenure, a.momentOf(g)}, a.latest.Has(slot, tenure)
 }
 
 // A source is where a slot comes from.
@@ -130,7 +130,7 @@ func (c *choice) findFoundingTables(groupsMin int) {
 // founders returns the range of groups that may have been founded with the slot. An empty slot leaves no trace in its founder's file.
 func (c *choice) founders(slot uint16) (first, last placement.GroupID) {
 	for _, b := range c.own {
-		if g := b.holders[slot]; g != 0 && b.latest.has(slot, kv.Tenure{}) {
+		if g := b.holders[slot]; g != 0 && b.latest.Has(slot, kv.Tenure{}) {
 			return g, g
 		}
 	}

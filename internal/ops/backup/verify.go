@@ -51,10 +51,10 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 		slots.note(group, state)
 		return nil
 	})
-	if err == nil && slots.keys() != backup.Keys {
-		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, slots.keys())
+	if err == nil && slots.Keys() != backup.Keys {
+		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, slots.Keys())
 	}
-	backup.cover, backup.latest, backup.outcomes = &slots, slots.latest(), slices.Concat(outcomes...)
+	backup.cover, backup.latest, backup.outcomes = &slots, slots.Latest(), slices.Concat(outcomes...)
 	backup.loans = slices.Concat(loans...)
 	return backup, kv.Union(ran...), err
 }

@@ -57,7 +57,7 @@ func (w *Writer) Add(group placement.GroupID, state *kv.Frozen, term uint64) err
 }
 
 // Lacking returns the groups that may have been handed slots which no file has. They must be added, even if they were before.
-func (w *Writer) Lacking() []placement.GroupID { return w.cover.lacking() }
+func (w *Writer) Lacking() []placement.GroupID { return w.cover.Lacking() }
 
 // save replaces any file that the group has.
 func (w *Writer) save(group placement.GroupID, write func(io.Writer) (term uint64, _ error)) error {
@@ -130,7 +130,7 @@ func (w *Writer) finish() error {
 		}
 		sums, w.manifest.Terms = append(sums, w.sums[group]), append(w.manifest.Terms, w.terms[group])
 	}
-	w.manifest.Finished, w.manifest.Keys = time.Now().UTC(), w.cover.keys()
+	w.manifest.Finished, w.manifest.Keys = time.Now().UTC(), w.cover.Keys()
 	if err := seal(w.dir, w.manifest, sums); err != nil {
 		return err
 	}
