@@ -44,6 +44,7 @@ type Controller struct {
 	stored  []byte // the map as last read or written, already offered
 	// storedIsOld says that its level is no longer spoken. It is written anew, since an earlier release would go by that.
 	storedIsOld bool
+	cutter      cutter
 	steering
 }
 
@@ -68,7 +69,9 @@ type knowledge struct {
 }
 
 // New returns a node's controller.
-func New(host Host) *Controller { return &Controller{host: host, started: host.Now()} }
+func New(host Host) *Controller {
+	return &Controller{host: host, started: host.Now(), cutter: cutter{marked: map[placement.GroupID]bool{}, emptyIn: map[placement.GroupID]placement.Mark{}}}
+}
 
 // Round returns the next step of steering, or nil if another node leads the meta group.
 func (c *Controller) Round() *Update {
@@ -123,7 +126,7 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 	next.FinishMoves(seen)
 	next.FinishHandoffs(seen)
 	if c.unsized = c.awaitsSizes(known); !c.unsized {
-		steerSplit(next, known, leads)
+		c.steerSplit(next, known, leads)
 	}
 	if c.absences.judge(next, v, now); c.unsized {
 		return
@@ -135,6 +138,7 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 	} else if n == 0 && !c.mixed { // too slow for every round
 		c.mixed = !next.MixAgain()
 	}
+	c.cutter.holdRetirements(next, seen)
 	c.strains = c.strains.rebalance(next, v, leads, seen, now)
 	seen = append(seen, make([]placement.Sighting, len(next.Groups)-len(seen))...) // for the groups that it has added
 	next.StartMoves(v)

@@ -6,13 +6,15 @@ import (
 )
 
 // steerSplit founds the groups that a split has added, and starts the handoffs whose turn has come.
-func steerSplit(next *placement.Map, known knowledge, leads []news.Lead) {
+func (c *Controller) steerSplit(next *placement.Map, known knowledge, leads []news.Lead) {
 	if len(next.Handoffs) == 0 {
 		return
 	}
 	commits := committing(known.view, leads)
 	next.FoundGroups(volunteers(known.news), commits)
-	next.StartHandoffs(known.view, func(g placement.GroupID) bool { return commits(g) && !leads[g].Restoring })
+	next.StartHandoffs(known.view, func(g placement.GroupID) bool {
+		return commits(g) && !leads[g].Restoring && c.cutter.mayHandOver(next, g)
+	})
 }
 
 func committing(v *placement.View, leads []news.Lead) func(placement.GroupID) bool {

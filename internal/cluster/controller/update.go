@@ -53,7 +53,7 @@ func (c *Controller) Edit(edit func(next *placement.Map) error) *Update {
 func (u *Update) Next() *group.Request {
 	switch last := u.request; {
 	case last == nil:
-		return u.ask("get", mapKey)
+		return u.ask(metaRequest("get", mapKey))
 	case last.Outcome != group.Done || last.Reply.Err != command.OK:
 		return u.fail(errNoLeader)
 	case u.next == nil:
@@ -90,15 +90,24 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 		return nil
 	}
 	u.next, u.encoded = next, next.Encode()
-	if present {
-		return u.ask("set", mapKey, u.encoded, []byte("ifeq"), stored)
-	}
-	return u.ask("set", mapKey, u.encoded, []byte("nx"))
+	return u.ask(swap(mapKey, stored, present, u.encoded))
 }
 
-func (u *Update) ask(name string, args ...[]byte) *group.Request {
-	u.request = &group.Request{Group: placement.Meta, Batch: command.New(name, args...)}
-	return u.request
+func (u *Update) ask(req *group.Request) *group.Request {
+	u.request = req
+	return req
+}
+
+func metaRequest(name string, args ...[]byte) *group.Request {
+	return &group.Request{Group: placement.Meta, Batch: command.New(name, args...)}
+}
+
+// swap returns a request that sets a key of the meta group, unless that has changed since it was read.
+func swap(key, stored []byte, present bool, value []byte) *group.Request {
+	if present {
+		return metaRequest("set", key, value, []byte("ifeq"), stored)
+	}
+	return metaRequest("set", key, value, []byte("nx"))
 }
 
 func (u *Update) fail(err error) *group.Request {

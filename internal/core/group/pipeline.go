@@ -19,7 +19,7 @@ type Pipeline struct {
 // Add gives a request the next place in its stream. It changes the request's Group if earlier ones are still at another.
 func (p *Pipeline) Add(req *Request) {
 	p.added++
-	req.Mark = p.mark
+	req.Mark = max(req.Mark, p.mark)
 	stream := p.Streams.of(req)
 	req.order = order{pipeline: p, stream: stream, store: stream.store, place: p.added, seen: p.seen}
 	s := &req.stream.sender

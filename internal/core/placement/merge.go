@@ -147,13 +147,16 @@ func (r *merger) couldTake(taker, giver GroupID) bool {
 		r.room.fits(gift.Bytes, members...) && !slices.ContainsFunc(members, fills)
 }
 
+// Drained reports whether a merging group has been seen with no slot, loan or outcome. That stays true.
+func (m *Map) Drained(id GroupID, s Sighting) bool {
+	return m.Groups[id].State == Merging && s.Handed >= m.Groups[id].Gave && s.LedgerEmpty && m.Emptied(id)
+}
+
 // retireGroups ends the merges of groups that nobody can need any more.
 func (w *weighing) retireGroups() {
-	slots := w.m.countSlots()
 	for id := range GroupID(len(w.seen)) {
 		g, s := &w.m.Groups[id], w.seen[id]
-		empty := g.State == Merging && slots[id] == 0 && s.Handed >= g.Gave && s.LedgerEmpty
-		if empty && w.lasted(Strain{Group: id, Patience: min(retireAfter, w.m.Settings.MergePatience())}) && !w.backupRuns() {
+		if w.m.Drained(id, s) && w.lasted(Strain{Group: id, Patience: min(retireAfter, w.m.Settings.MergePatience())}) && !w.backupRuns() && !s.AwaitsCut {
 			*g = Group{State: Retired, Epoch: g.Epoch}
 		}
 	}

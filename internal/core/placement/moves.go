@@ -23,6 +23,8 @@ type Sighting struct {
 	LedgerEmpty bool `json:"ledger_empty,omitempty"`
 	// BackupRuns means that the leader's node has lately served a backup.
 	BackupRuns bool `json:"backup_runs,omitempty"`
+	// AwaitsCut is the controller's own word that no archived cut shows the merging group empty yet.
+	AwaitsCut bool `json:"-"`
 }
 
 // FinishMoves notes the groups that have arrived, and removes

@@ -30,6 +30,11 @@ type Settings struct {
 	ScrubEvery   time.Duration `json:"scrub_every,omitempty"`  // Read it through ScrubPeriod.
 	MergeAfter   time.Duration `json:"merge_after,omitempty"`  // Read it through MergePatience.
 	GroupsMin    int           `json:"groups_min,omitempty"`   // This is the number of groups that an operator last gave, or 0.
+
+	// Marks has every group log a mark four times a second, so that the logs can be cut at one state of the whole cluster.
+	// That is for a continuous archive. It is off, and no operator can set it, because nothing reads the cuts yet: an idle node would sync
+	// in vain, and merged groups would wait for ever to be archived. The archive is to turn it on. See journal/marks.md.
+	Marks bool `json:"marks,omitempty"`
 }
 
 // MergePatience returns how long a group must be idle to be merged, or 0 if none ever is.

@@ -6,7 +6,7 @@ func init() {
 			"core/handoff/route.go", "if silent {", "if silent && !BUG {",
 			"SlotsThatMoveOrMergeAreServedInAPartialSplit", "a moving slot was not served"},
 		{"a group retired while it has slots",
-			"core/placement/merge.go", "slots[id] == 0", "(slots[id] == 0 || BUG)",
+			"core/placement/merge.go", "m.Emptied(id)", "(m.Emptied(id) || BUG)",
 			"MergesInARush", "retired too soon|unusable cluster map"},
 		{"a retired group's replicas kept",
 			"core/engine/engine.go", "e.planned(h.id).State == placement.Retired", "e.planned(h.id).State == placement.Retired && !BUG",

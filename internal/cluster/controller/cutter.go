@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"errors"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/marks"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// The cutter issues marks, and keeps splits and merges from tearing a cut. These are C1 and C5 of spec/marks.md.
+// It does nothing unless the map IssuesMarks.
+
+// CutEvery is how often the host calls Cut.
+const CutEvery = 250 * time.Millisecond
+
+var errMapBehind = errors.New("this node's map is older than that of the latest cut")
+
+// A cutter knows only what this node has seen. A successor learns the same within a cut or two, and until then only waits.
+type cutter struct {
+	marked map[placement.GroupID]bool // It has committed the mark of a cut that lists it.
+	// emptyIn has the merging groups that were seen to be empty, each with the first cut that was issued afterwards, or 0.
+	emptyIn  map[placement.GroupID]placement.Mark
+	archived placement.Mark
+}
+
+// An Issue commits the next cut in the meta group, unless someone else has meanwhile. It may be abandoned at any step.
+type Issue struct {
+	// One of these is set once Next has returned nil.
+	Cut marks.Cut
+	Err error
+
+	controller *Controller
+	emptied    []placement.GroupID // These were seen to be empty before it began.
+	request    *group.Request      // the latest
+	next       marks.Cut           // being written
+}
+
+// Cut returns the next issue, or nil if there are no marks or another node leads the meta group.
+func (c *Controller) Cut() *Issue {
+	v := c.host.View()
+	if !v.Map.IssuesMarks() || v.Leaders[placement.Meta] != v.Self {
+		return nil
+	}
+	i := &Issue{controller: c}
+	for id, mark := range c.cutter.emptyIn {
+		if mark == 0 {
+			i.emptied = append(i.emptied, id)
+		}
+	}
+	return i
+}
+
+// Next is like that of an Update.
+func (i *Issue) Next() *group.Request {
+	switch last := i.request; {
+	case last == nil:
+		i.request = metaRequest("get", []byte(marks.Key))
+		return i.request
+	case last.Outcome != group.Done || last.Reply.Err != command.OK:
+		i.Err = errNoLeader
+	case i.next.Mark == 0:
+		i.request, i.Err = i.follow(last.Reply.First())
+		return i.request
+	case last.Reply.First().Kind != reply.Status:
+		i.Err = errNoLeader
+	default:
+		i.Cut = i.next
+		for _, id := range i.emptied {
+			i.controller.cutter.emptyIn[id] = i.Cut.Mark
+		}
+	}
+	return nil
+}
+
+// follow returns the request that puts the next cut in place of the stored one.
+func (i *Issue) follow(stored reply.Item) (_ *group.Request, err error) {
+	var latest marks.Cut
+	if stored.Kind != reply.Null {
+		if latest, err = marks.Decode(stored.Bytes); err != nil {
+			return nil, err
+		}
+	}
+	m := i.controller.host.News().Map
+	if m.Version < latest.MapVersion { // It may lack a group that has slots by now.
+		return nil, errMapBehind
+	}
+	i.next = latest.Next(m)
+	return swap([]byte(marks.Key), stored.Bytes, stored.Kind != reply.Null, i.next.Encode()), nil
+}
+
+// Marks returns a request for each group of a cut that has been issued. The host takes each to its group's leader, and gives it to Marked
+// once it has ended. None need be sent again, since the next cut's does as well.
+func (i *Issue) Marks() (all []*group.Request) {
+	for _, id := range i.Cut.Groups {
+		req := &group.Request{Group: id, Batch: command.New[string](command.LogMark)}
+		req.Mark, all = i.Cut.Mark, append(all, req)
+	}
+	return all
+}
+
+// Marked takes one of those back.
+func (c *Controller) Marked(req *group.Request) {
+	if req.Outcome == group.Done && req.Reply.Err == command.OK && !c.cutter.marked[req.Group] {
+		c.cutter.marked[req.Group], c.content = true, knowledge{}
+	}
+}
+
+// Archived says that a sealed cut is safe without the groups' own logs.
+func (c *Controller) Archived(mark placement.Mark) { c.cutter.archived = max(c.cutter.archived, mark) }
+
+// mayHandOver keeps slots from a group until no cut that lacks it could show them gone from their giver.
+func (c *cutter) mayHandOver(m *placement.Map, id placement.GroupID) bool {
+	return !m.IssuesMarks() || c.marked[id]
+}
+
+// holdRetirements keeps each emptied group until an archived cut shows it empty. Afterwards nodes answer for it, with no mark.
+func (c *cutter) holdRetirements(m *placement.Map, seen []placement.Sighting) {
+	for id := range placement.GroupID(len(seen)) {
+		if m.IssuesMarks() && m.Drained(id, seen[id]) {
+			mark := c.emptyIn[id]
+			c.emptyIn[id], seen[id].AwaitsCut = mark, mark == 0 || c.archived < mark
+		}
+	}
+}

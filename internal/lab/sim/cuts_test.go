@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+func TestRandomRunsWithCuts(t *testing.T) {
+	t.Parallel()
+	playShare(t, 40, []string{"cut read", "loan settled in a cut", "slot cut in a handoff", "group retired"}, func(s *simulation) {
+		if s.startMerging(); s.nodes > 1 { // The audit sees no entry of a single node.
+			s.startJourneys(callGap/2, (*simulation).plainCall)
+			s.startCutting(controller.CutEvery, oneOf(s.dice, s.hop, 300*ms)).keepStepping()
+		}
+	})
+}
+
+// cutsInARush splits and merges groups all the time, and kills a leader in each round. It requires that the cuts have met some things so often.
+func cutsInARush(t *testing.T, rounds int, least map[string]int, start func(*simulation) *archive) {
+	t.Parallel()
+	s := newSimulation(newDice(*first), settings{nodes: 3, groups: 2, logBytes: 64 << 10, hop: ms, sync: 5 * ms, drift: 0.001}, audience())
+	err := s.play(func() {
+		s.found(s.spreadGroups())
+		s.lostReplies, s.raging = 0.1, true
+		s.startMerging()
+		archive := start(s)
+		for range rounds {
+			s.wait(4 * sec)
+			s.withheld = append(s.withheld, kind(consensus.Post))
+			s.wait(150 * ms)
+			m := s.victim()
+			m.kill()
+			m.start()
+			s.release()
+		}
+		s.heal()
+		s.auditHealed()
+		archive.auditCuts()
+		s.auditJourneys()
+		s.auditHistory()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for mark, n := range least {
+		if t.Log(s.marks[mark], mark); s.marks[mark] < n {
+			t.Error("that tests too little")
+		}
+	}
+}
+
+// The cutter's marks are so late that letters often bring them first.
+func TestCutsAreWholeThroughLoans(t *testing.T) {
+	cutsInARush(t, 5, map[string]int{"cut read": 100, "loan settled in a cut": 20}, func(s *simulation) *archive {
+		s.startJourneys(callGap/2, (*simulation).plainCall)
+		s.watchFeedOrder(100 * ms)
+		return s.startCutting(50*ms, 500*ms)
+	})
+}
+
+// There are so many cuts that some fall between any two steps of a handoff.
+func TestCutsAreWholeThroughSplitsAndMerges(t *testing.T) {
+	cutsInARush(t, 6, map[string]int{"cut read": 300, "slot cut in a handoff": 3, "group retired": 2}, func(s *simulation) *archive {
+		archive := s.startCutting(20*ms, 500*ms)
+		archive.keepStepping()
+		return archive
+	})
+}
+
+// The groups of the scenarios for C5. The last is new.
+const homeGroup, takerGroup, newGroup = 1, 2, 3
+
+func cutScenario(t *testing.T, story func(*archive)) {
+	t.Parallel()
+	s := newSimulation(newDice(*first), settings{nodes: 5, groups: newGroup, logBytes: 1 << 20, hop: ms, sync: 5 * ms}, audience())
+	if err := s.play(func() {
+		s.found(s.spreadGroups())
+		s.roaming, s.mergesFrom = roamingTags, newGroup
+		archive := s.startCutting(controller.CutEvery, ms)
+		s.wait(3 * sec)
+		story(archive)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (a *archive) await(what string, holds func() bool) {
+	if !a.within(20*sec, ms, holds) {
+		a.violated("the script is stuck before %s\n%s", what, a.describe())
+	}
+}
+
+// split orders a handoff of all the roaming slots but the first to the new group.
+func (a *archive) split() {
+	a.edit(func(next *placement.Map) {
+		_ = next.Split(newGroup, placement.NewView(next, 0)) // It has no reason to refuse.
+		next.Handoffs = []placement.Handoff{{SlotRange: placement.SlotRange{First: roamingSlots.First + 1, Last: roamingSlots.Last, Group: homeGroup}, To: newGroup}}
+	})
+}
+
+func (a *archive) hasSplit() bool { return a.plan.GroupOf(roamingSlots.Last) == newGroup }
+
+// This is the first half of C5. The giver hears of no cut from before the new group's founding. So if it handed slots over, one of those would lack them.
+func TestCutsAreWholeThoughANewGroupGetsNoMark(t *testing.T) {
+	cutScenario(t, func(s *archive) {
+		s.unreached = []placement.GroupID{homeGroup, newGroup}
+		s.wait(sec)
+		s.split()
+		s.wait(10 * sec)
+		s.unreached = nil
+		s.await("the split", s.hasSplit)
+		s.auditCuts()
+	})
+}
+
+// This is the second half. The lender reaches a cut with its loan open, takes the Return, and is merged away. The home hears of
+// neither the cut nor the Returned. So if a node answered for the lender, the home would forget the outcome before that cut.
+func TestCutsAreWholeThoughALenderIsMergedAway(t *testing.T) {
+	const home, taker, lender = homeGroup, takerGroup, newGroup
+	cutScenario(t, func(s *archive) {
+		s.split()
+		s.await("the split", s.hasSplit)
+		s.wait(3 * sec)
+
+		s.unreached = []placement.GroupID{home}
+		var counts []command.Batch
+		for _, tag := range roamingTags {
+			counts = append(counts, command.New("incr", orderKey(tag, "count")))
+		}
+		write := s.submitToLeader(command.NewTransaction(counts...))
+		s.await("the write", func() bool { _, _, logged := write.Logged(); return logged })
+		s.withheld = []pattern{kind(consensus.Post)}
+		if s.wait(sec); !s.lends() {
+			s.violated("the script is stuck: the loan has ended")
+		}
+		s.withheld = []pattern{func(m *consensus.Message) bool {
+			l, err := command.DecodeLetter(m.Body)
+			return m.Kind == consensus.Post && err == nil && l.To == home
+		}}
+		s.edit(func(next *placement.Map) {
+			next.Settings.MergeAfter = ms
+			next.Merge([]placement.GroupID{lender}, []placement.GroupID{taker, lender}, 1, placement.NewView(next, 0), make([]placement.Sighting, len(next.Groups)))
+		})
+		s.await("the merge", func() bool { return s.plan.Emptied(lender) })
+		s.wait(5 * sec)
+
+		s.unreached, s.held = nil, nil
+		s.release()
+		s.auditCuts()
+		s.await("the retirement", func() bool { return s.ledgers[lender].retired })
+	})
+}

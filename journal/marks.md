@@ -1,0 +1,50 @@
+# Cutting the logs by marks
+
+**The problem.** A backup stops all loans for a moment, and freezes every group. A continuous archive cannot do that four times a second, and yet each second that it restores must be one state of the whole cluster.
+Groups have separate logs and separate clocks, and loans and handoffs run between them.
+
+This page is about the first step, which is the marks. [spec/marks.md](../spec/marks.md) has the rules. The archive itself is not built, so `Settings.Marks` is off, and no operator can turn it on.
+
+## The options
+
+A model studied these in a small seeded program, before anything was built.
+
+| Cut by | Seeds of 3,000 that tore a write | Verdict |
+|---|--:|---|
+| Wall clocks that are perfect | 0 | No machine has one. |
+| Wall clocks that differ a little | 1,243 | A wrong clock must not cost a right answer. |
+| Marks that travel with every letter | 0, and 0 of 30,000 | **Chosen.** In 6% of the seeds, a cut had the later of two unrelated clients' writes alone. |
+| The same, with replies held until all groups have the mark | 0 | It closes that gap, but one slow group would delay all. It was not built. |
+
+That program did not catch a group being retired too early, so that rule was only reasoned. The Murphi model finds the torn write after 101,365 states, and `TestCutsAreWholeThoughALenderIsMergedAway` plays it on the real code.
+
+## Where we left the study's design
+
+- **A mark need not begin an entry.** The study had the leader seal its open entry first, and warned that a request in slices keeps one open. Instead `Overlay.Stamp` logs the mark, since every effect follows a stamp.
+  That one place serves requests, letters, the reaper and slices alike. A reader splits the entry with `kv.BeforeMark`.
+- **A new group does not start with a mark.** Its first state comes from the map, and a mark in the map would make a new version four times a second. Instead no handoff to it starts until it has logged one, which costs a split one cut's time.
+- **The cutter does not track which cuts are sealed.** Only the archive needs to know, and it has the logs.
+
+## What was checked
+
+The simulator has a stand-in for the archive. It reads every sealed cut with the shipped reader, and requires one owner for each slot, no half of a journey, a transfer or a count,
+one client's writes in order, and all that was acknowledged before the mark. Eleven planted bugs each break one rule, and each is caught.
+
+Our first scenario cut every 250 ms, and only 2 of its 284 cuts fell between a Give and its Take. The scenario for handoffs now cuts every 20 ms.
+
+With marks off, twelve seeds gave the same fingerprints before and after the change, and six of those had journeys and merges. A request pays one comparison as it arrives, another at its stamp, and copies of one number. We did not time that, or the cost with marks on.
+
+## What is left for the archive
+
+1. **Turn marks on** by setting `Settings.Marks` together with the archive's place. It needs format level 12.
+2. **Drive the cutter** in package `cluster`, which does not call it yet. Every `controller.CutEvery`, see `Controller.Cut` through as an update is, take each of `Issue.Marks` to its group's leader, and give it back to `Marked`.
+   Until then, a cluster with marks on would start no handoff. The simulator's `archive.issue` shows the calls. A `Controller` is for one goroutine at a time.
+3. **Call `Controller.Archived`** with each sealed cut that is stored, on whichever node leads group 0. Until then no merged group is retired.
+4. **Build the tail**, which yields a group's committed entries or a snapshot. `State.Mark` tells which cuts a snapshot can serve: only those with higher marks. Group 0's log has each cut under `marks.Key`. A cut has no time yet, so add the agreed one for `restore --at`.
+5. **Pass over a cut** that lists a group which was retired before it had the mark. Later cuts do not list it.
+6. **Begin a new history** whenever marks are turned on, and after `tappet recover`. A cut that was not sealed before either must never be read, since C5 did not hold meanwhile.
+   A recovery of group 0 can also lose the latest number. It must then go on above the highest mark of any group, and nothing does that yet.
+7. **Carry marks between nodes (C6).** A connection to a node does so already, in `group.Pipeline`. The forwarder's batches and the Go client need a field for it, both ways.
+   A mark from outside must be checked before it reaches `Batch.Mark`: one that was never issued would end every cut up to it at once, so they would all lack later writes. Group 0 could sign its marks.
+8. **Read a cut** with `Cut.Replay` and `marks.Reader`. That refuses a cut in which a group is being restored. It does not yet gather the spent tokens, or begin the feeds' eras, as a restore of a backup does.
+9. **Show how far cuts are behind,** and name the slowest group. Any stopped group stops all cuts.
