@@ -35,6 +35,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [requests.md](requests.md) | one shape of request, one owner of its order, and its limits |
 | [lending.md](lending.md) | commands across groups, by lending keys |
 | [embargoes.md](embargoes.md) | the order of a feed when a key is lent: hide the write, and hold up no other |
+| [marks.md](marks.md) | cutting all groups' logs at one state, and what is left for an archive |
 | [lending-review.md](lending-review.md) | what a model's review of lending found, and what held |
 | [watch.md](watch.md) | a watch is a ticket that the client holds |
 | [booking.md](booking.md) | selling a seat once, though requests come late |
