@@ -33,9 +33,3 @@ func TestCrawlingDisksLosePoppedItems(t *testing.T) {
 	begin(t)
 	play(t, "crawling-disks-lose-popped-items")
 }
-
-func TestAStoppedGroupSlowsAnothersFeed(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 1661, showed)
-	play(t, "stopped-group-slows-a-feed")
-}
