@@ -59,7 +59,7 @@ func (s *simulation) startCutting(every, delayMax time.Duration) *archive {
 		}
 		a.readSealed()
 		for _, m := range s.machines {
-			if p := m.process; p != nil && p.paused == nil && p.controller != nil && !s.lulled {
+			if p := m.process; p != nil && p.paused == nil && p.controller != nil && (!s.lulled || s.settling) { // Handoffs and merges need cuts.
 				p.controller.Archived(a.latest)
 				a.issue(p, p.controller.Cut())
 			}
