@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 )
 
 // Figures are a loop's totals since the start, which the usual dashboards for Redis draw. Those of several loops add up.
 type Figures struct {
+	// Only a leader looks keys up, so a plain address has none of these two.
+	Hits, Misses            uint64
 	InputBytes, OutputBytes uint64
 	Errors                  map[string]uint64 // Error replies, by their codes.
 }
@@ -47,6 +52,22 @@ func (t task) figures() (f Figures) {
 	return f
 }
 
+// keyspaceFigures are the fields of INFO that come from leaders. A plain address gives the sums of the nodes'.
+var keyspaceFigures = [...]string{"keyspace_hits", "keyspace_misses", "expired_keys"}
+
+type keyspaceSums [len(keyspaceFigures)]RisingSum[string]
+
+// add takes in the INFO of the process with the given id.
+func (sums *keyspaceSums) add(id, info string) {
+	for i, name := range keyspaceFigures {
+		_, rest, _ := strings.Cut(info, "\n"+name+":")
+		digits, _, _ := strings.Cut(rest, "\r")
+		if count, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			sums[i].Note(id, count)
+		}
+	}
+}
+
 func (t task) figuresInfo() string {
 	f := t.figures()
 	var errors uint64
@@ -54,6 +75,14 @@ func (t task) figuresInfo() string {
 		errors += count
 	}
 	fields := fmt.Sprintf("total_net_input_bytes:%d total_net_output_bytes:%d total_error_replies:%d", f.InputBytes, f.OutputBytes, errors)
+	count, _ := t.keyCount()
+	ofKeyspace := [len(keyspaceFigures)]uint64{f.Hits, f.Misses, count.Expired}
+	for i, name := range keyspaceFigures {
+		if t.isPlain() {
+			ofKeyspace[i] = t.clusterKeyCount.sums[i].Total()
+		}
+		fields += fmt.Sprintf(" %s:%d", name, ofKeyspace[i])
+	}
 	return fields
 }
 
@@ -63,4 +92,38 @@ func (t task) errorsInfo() (fields string) {
 		fields += fmt.Sprintf("errorstat_%s:count=%d ", code, errors[code])
 	}
 	return fields
+}
+
+// A RisingSum adds up counters that come and go, and never falls: a dashboard would take that for a restart, and draw a spike.
+// It may be used from any goroutine.
+type RisingSum[K comparable] struct {
+	mu            sync.Mutex
+	recent, older map[K]uint64 // These have the last value of each counter.
+	total         uint64
+}
+
+// countersKept is the size of each generation. A counter that has been forgotten is counted again from 0.
+const countersKept = 4096
+
+// Note takes a counter's present value. One that has fallen has begun again.
+func (s *RisingSum[K]) Note(counter K, value uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last, known := s.recent[counter]
+	if !known {
+		if last = s.older[counter]; s.recent == nil || len(s.recent) == countersKept {
+			s.recent, s.older = map[K]uint64{}, s.recent
+		}
+	}
+	if value < last {
+		last = 0
+	}
+	s.recent[counter], s.total = value, s.total+value-last
+}
+
+// Total returns all that the counters have risen by.
+func (s *RisingSum[K]) Total() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.total
 }

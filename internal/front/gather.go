@@ -57,6 +57,7 @@ func (t task) relay(slot uint16, args [][]byte) (reply []byte, _ error) {
 // A KeyCount is a recent count of the keys in some groups, which no majority has confirmed.
 type KeyCount struct {
 	Groups    int
+	Expired   uint64 // So many keys have expired since the node started, in groups that it then led.
 	Databases [placement.Databases]struct{ Keys, Expiring int }
 }
 
@@ -107,6 +108,7 @@ type keyCountCache struct {
 	count      KeyCount
 	groups     int
 	freshUntil time.Time
+	sums       keyspaceSums
 }
 
 // get counts nothing unless it hears of every group exactly once, since a part would look like a loss.
@@ -120,9 +122,10 @@ func (cache *keyCountCache) get(t task) (KeyCount, int) {
 			_, id, _ := strings.Cut(answer.Text, "run_id:")
 			if id, _, _ = strings.Cut(id, "\r"); id != "" && !heard[id] {
 				heard[id], cache.groups = true, sum.add(answer.Text)
+				cache.sums.add(id, answer.Text)
 			}
 			return sum.Groups == 0 || sum.Groups < cache.groups
-		}, "INFO", "server", "tappet", "keyspace")
+		}, "INFO", "server", "stats", "tappet", "keyspace")
 		if sum.Groups != cache.groups {
 			sum = KeyCount{}
 		}

@@ -83,6 +83,8 @@ func (m *meter) count(k *call, wait time.Duration) {
 	if calls == 0 || k.Outcome == group.Moved {
 		return
 	}
+	m.figures.Hits += uint64(k.Reply.Lookups.Hits)
+	m.figures.Misses += uint64(k.Reply.Lookups.Misses)
 	c := k.conn
 	if c.user == nil {
 		c.user = m.tallyOf(c.login.Name())

@@ -18,7 +18,7 @@ func (n *node) keys() (count front.KeyCount) {
 		return count
 	}
 	for _, r := range l.Status().Groups {
-		if r.Serving && r.Group != placement.Meta {
+		if n.expired.Note(r.Group, r.Expired); r.Serving && r.Group != placement.Meta {
 			count.Groups++
 			count.Databases[0].Keys += r.Keys
 			count.Databases[0].Expiring += r.Expiring
@@ -29,6 +29,7 @@ func (n *node) keys() (count front.KeyCount) {
 			}
 		}
 	}
+	count.Expired = n.expired.Total()
 	return count
 }
 

@@ -25,6 +25,9 @@ type Call struct {
 	draws    uint64   // The number of random numbers so far.
 	eval     *Eval    // Every script reuses this.
 
+	onlyReads bool // The running command does, so its lookups count.
+	lookups   Lookups
+
 	work
 	clearing
 	wish   wish
@@ -69,7 +72,9 @@ func (c *Call) Run(row *Row, args [][]byte, out *Reply) {
 	if row.Flags&Dated != 0 {
 		c.needTime()
 	}
+	c.onlyReads = row.Flags&(Read|Write|Scripted|Internal) == Read
 	c.fail(row.Run(c, args))
+	c.onlyReads = false
 	if edits := c.EditsSince(savepoint); len(edits) > 0 {
 		c.guardFeeds(row, edits)
 	}

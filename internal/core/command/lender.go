@@ -19,7 +19,7 @@ const (
 
 const (
 	errLendsTooMuch Failure = "ERR a request across slots may read at most 4 MiB from other groups and write as much there, " +
-		"counting 128 bytes more for each key and element; give large keys one {tag}; nothing was done"
+		"counting 128 bytes more for each key and element; give large keys one {tag}, or put a job queue in a numbered database, with a URL that ends in /1; nothing was done"
 	errLendsFeed Failure = "ERR a feed's stream must be in the slot of the request's first key; nothing was done"
 )
 

@@ -11,8 +11,16 @@ import (
 // Commands reach keys only through the methods below, which take the place of those of the call's Tx. So no command
 // needs to know which slot a key is in, whether it is borrowed, or whether it is lent.
 
-func (c *Call) Get(key []byte) (v kv.Value, expiry int64, present bool) { return c.at(key).Get(key) }
-func (c *Call) Elements(key []byte) kv.Elements                         { return c.at(key).Elements(key) }
+func (c *Call) Get(key []byte) (v kv.Value, expiry int64, present bool) {
+	if v, expiry, present = c.at(key).Get(key); c.onlyReads && present {
+		c.lookups.Hits++
+	} else if c.onlyReads {
+		c.lookups.Misses++
+	}
+	return v, expiry, present
+}
+
+func (c *Call) Elements(key []byte) kv.Elements { return c.at(key).Elements(key) }
 func (c *Call) Create(key []byte, t kv.Type, expiry int64) {
 	c.timed(key, expiry).Create(key, t, expiry)
 }

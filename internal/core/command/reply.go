@@ -15,14 +15,18 @@ type Reply struct {
 	Letter   *Letter    // This is the answer to the batch's Letter, if it needs one.
 	Messages []Message  // The caller is to send these, if the batch turns out to be done.
 	Origin   kv.Token   // The ids of their relays are derived from this. The leader sets it.
+	Lookups  Lookups
 	// RESP3 is set by the caller. A few commands then nest pairs that they otherwise list one after another.
 	RESP3 bool
 }
 
+// Lookups counts the keys that commands which only read have found, and those that they have not.
+type Lookups struct{ Hits, Misses uint32 }
+
 // Reset empties r, and keeps its Budget and its RESP3.
 func (r *Reply) Reset() {
 	r.Values.Reset()
-	r.Err, r.Frozen, r.Shipment, r.Letter, r.Messages = OK, nil, nil, nil, nil
+	r.Err, r.Frozen, r.Shipment, r.Letter, r.Messages, r.Lookups = OK, nil, nil, nil, nil, Lookups{}
 }
 
 func (r *Reply) refuse(why Error) {

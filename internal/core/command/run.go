@@ -49,6 +49,7 @@ func (x *Runner) Read(s *kv.State, b *Batch, now time.Duration, wall int64, r *R
 	default:
 		x.run(r)
 	}
+	r.Lookups = x.call.lookups
 }
 
 // Run runs a batch against a leader's draft.
@@ -63,6 +64,7 @@ func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 	default:
 		x.run(r)
 	}
+	r.Lookups = x.call.lookups
 	if b.flags&Lends == 0 { // To lend a key takes its expiry away for a while, which is no change to a watcher.
 		x.call.forgetWritten()
 	}
@@ -81,6 +83,7 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.halt, x.call.lackedTime, x.call.strays, x.call.clearing = OK, false, nil, clearing{pause: x.pause}
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
+	x.call.onlyReads, x.call.lookups = false, Lookups{}
 	x.call.outbox, x.call.told = outbox{budget: r.Budget}, false
 	if r.Reset(); b.begun { // Nothing is left of the last run's reply, or of its messages.
 		if budget, refunds := r.Budget.(reply.Refunder); refunds {

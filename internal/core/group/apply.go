@@ -32,13 +32,18 @@ type Contents struct {
 	Ledger int `json:"ledger,omitempty"`
 	// Databases are the numbered databases' parts of Keys and Expiring.
 	Databases []kv.DatabaseKeys `json:"-"`
+
+	expired uint64
 }
 
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (g *Group) Measure() {
 	state := g.State()
 	g.replica.Finished()
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.Undecided(), state.LedgerLen(), state.Databases()}
+	if expired := state.Expired(); expired > g.contents.expired && g.replica.Serving() {
+		g.counts.Expired += expired - g.contents.expired
+	}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.Undecided(), state.LedgerLen(), state.Databases(), state.Expired()}
 }
 
 // State returns what has been applied, which may be stale. It must not be changed.

@@ -420,6 +420,8 @@ type Status struct {
 type Counts struct {
 	Ops   uint64 `json:"ops"`   // requests served
 	Reads uint64 `json:"reads"` // of which reads
+	// Expired counts the expired keys that it has dropped as leader.
+	Expired uint64 `json:"expired"`
 	// TokensRefused counts the writes whose tokens were too old or too new.
 	TokensRefused uint64 `json:"tokens_refused"`
 }

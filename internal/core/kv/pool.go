@@ -26,6 +26,9 @@ type pool struct {
 
 	effort time.Duration // See effort.go.
 
+	sweptAt int64  // This is the millisecond of the last sweep.
+	lapsed  uint64 // So many records had expired when they were dropped.
+
 	pages   int
 	written int64   // The bytes that were stored since the last sweep.
 	credit  float64 // So many pages may be swept now.
@@ -51,11 +54,12 @@ const (
 // When keys expire faster than pages are earned, they gather in their pages, and each visit frees several.
 func (p *pool) sweep(now clock, passed time.Duration) {
 	const pagesPerNanosecond, sharePerNanosecond = sweepTickPages / float64(tickGapMin), 1 / float64(sweepTime)
+	p.sweptAt = now.now.Milliseconds()
 	elapsed := float64(min(passed, 2*tickGapMin))
 	p.credit = min(p.credit+elapsed*pagesPerNanosecond, sweepTickPages)
 	p.credit = min(p.credit+elapsed*sharePerNanosecond*float64(p.pages)+float64(p.written)/sweepBytes, sweepPagesMax)
 	for p.written = 0; p.credit >= 1 && now.expired(p.schedule.soonest()); p.credit-- {
-		p.schedule[0].sweep(now.now.Milliseconds())
+		p.schedule[0].sweep(p.sweptAt)
 	}
 }
 

@@ -46,6 +46,9 @@ func New() *State { return new(State) }
 // Keys returns the number of keys in memory, which for a moment can include expired ones.
 func (s *State) Keys() int { return s.keys.records }
 
+// Expired returns how many expired keys this copy of the state has dropped. Replicas differ in it.
+func (s *State) Expired() uint64 { return s.keys.lapsed }
+
 // Expiring returns how many of those have an expiry.
 func (s *State) Expiring() int { return s.keys.expiring }
 

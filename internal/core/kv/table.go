@@ -233,7 +233,9 @@ func (t *table) drop(p *page, c cell) {
 			t.shelf.release(place)
 		}
 	}
-	t.add(tally{-1, -c.expiring(), -bytes})
+	if t.add(tally{-1, -c.expiring(), -bytes}); c.expiry <= t.pool.sweptAt {
+		t.pool.lapsed++
+	}
 }
 
 func (t *table) add(change tally) {
