@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -274,6 +275,64 @@ func TestAReplicaThatIsHealedWithNoLeaderIsElected(t *testing.T) {
 		c.n2.start()
 		c.elected(c.n2, c.n3)
 	})
+}
+
+// strayValue is empty for a machine that is down, or whose state has none.
+func (m *machine) strayValue() string {
+	if m.replica(0) == nil {
+		return ""
+	}
+	name := []byte("stray")
+	v, _, _ := m.replica(0).State().Tx(placement.Slot(name)).Get(name)
+	return string(v.Bytes())
+}
+
+// The state of n1, which the map prefers, goes wrong again and again, while nodes restart and checkpoints save whatever it has.
+func TestAReplicaGoesWrongAmidRestarts(t *testing.T) {
+	t.Parallel()
+	var named int
+	scenarios(t, 4, with(five, func(s *settings) { s.logBytes = 2 << 10 }), func(c stage) {
+		each(func(m *machine) { m.diverged = true }, c.machines...) // A snapshot may spread what no round has found yet.
+		c.compareEverySecond()
+		var value string
+		var since uint64 // n1 has had that value at every later index.
+		servesThoughNamed := func() bool {
+			if c.n1.replica(0) == nil {
+				return false
+			}
+			if now := c.n1.strayValue(); now != value {
+				value, since = now, c.status(c.n1).Applied
+			}
+			r := c.n1.replica(0)
+			logged := consensus.DecodeFindings(r.State().Findings()).Of(r.Replica().ID())
+			spread := slices.ContainsFunc(c.allBut(c.n1), func(m *machine) bool { return m.strayValue() == value })
+			if value == "" || spread || !logged.Odd || logged.Round <= since {
+				return false
+			}
+			named++
+			return r.Status().Serving
+		}
+		for step := range 150 {
+			m := oneOf(c.dice, c.machines...)
+			oneOf(c.dice, m.kill, m.start, m.start, c.n1.kill, c.n1.start, func() { each((*machine).start, c.machines...) }, func() { c.restartAll(c.n1) }, func() {
+				if c.n1.replica(0) != nil {
+					c.n1.stray(kv.Put, fmt.Sprint(step))
+				}
+			})()
+			if leader, _ := c.leader(0); leader != nil {
+				c.begin(leader, setting(fmt.Sprintf("%200d", step)))
+			}
+			c.expect(!c.within(c.upTo(2*sec), 2*ms, servesThoughNamed), "it serves a state that is known to be wrong")
+		}
+		each((*machine).start, c.machines...)
+		c.elected(c.machines...)
+		c.wait(2 * sec)
+		each(func(m *machine) { m.stray(kv.Remove, "") }, c.machines...)
+		c.expectVerdicts(slices.Repeat([]group.Verdict{group.Agrees}, 5)...)
+	})
+	if named == 0 {
+		t.Error("the script is stuck: n1 was never named")
+	}
 }
 
 // With no other copy, a start fails if anything that it needs is damaged.
