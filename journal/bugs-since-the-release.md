@@ -426,7 +426,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1660](bugs/1660-a-loan-undid-slices.md) | A request in slices was thrown away because its feed had a loan | Fixed | Such a request's entries can come before a borrowed key's, as in release 1.0. That is part of what is left of B1373. |
 | [B1702](bugs/1702-a-backup-to-a-host-stayed-local.md) | A backup to `-` or to `user@host:/path` stayed on the local machine | Fixed | A local name with a colon may need `./` first. |
 | [B1704](bugs/1704-ordinary-files-were-refused.md) | Files were refused as editors and tools really save them | Fixed | One more module. |
-| [B1564](bugs/1564-a-difference-is-forgotten.md) | A difference between replicas was forgotten when all restarted | Fixed | It needs format level 12. Restarting the voters no longer lets an odd replica lead, even if no other could. |
+| [B1564](bugs/1564-a-difference-is-forgotten.md) | A difference between replicas was forgotten when all restarted | Fixed | It needs format level 12. Salvage and recover load more states. |
 | [B1620](bugs/1620-a-healed-replica-gets-no-vote.md) | A replica that a restart had healed got no vote | Fixed | It needs format level 12. A replica that was named hashes its group once as it starts. |
 | [B1623](bugs/1623-no-repair-while-a-move-waits.md) | While a move waited, a node with a damaged store did not get that group back | Fixed | A snapshot may be sent to a node that is about to drop it. |
 | [B1755](bugs/1755-a-tie-in-the-middle-of-a-round.md) | A sound replica was said to be disputed in the middle of a round | Fixed | A real tie can be reported up to 20 s later. |
@@ -438,3 +438,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1701](bugs/1701-bullmq-on-node-redis-failed-good-jobs.md) | BullMQ on node-redis recorded good jobs as failed | Fixed | Every client of a proxy's numbered databases waits out an outage. |
 | [B1703](bugs/1703-a-stop-cut-a-transaction.md) | A planned stop of the proxy aborted transactions | Fixed | A stop can take a second longer. |
 | [B1720](bugs/1720-a-restart-of-the-proxy-ended-a-busy-worker.md) | A planned restart of the proxy ended a busy worker of RQ | Fixed | A proxy with busy workers takes up to 2.5 s longer to stop. |
+| [B1757](bugs/1757-only-an-odd-replica-had-the-log.md) | A group stopped if only an odd replica had its latest entries | Fixed | Such a failover takes two elections. |

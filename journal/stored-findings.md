@@ -39,6 +39,11 @@ A voter does not remember that claim, since the candidate may yet lose it in a c
 
 A start reads findings from the whole log. In an idle group the finding is the last entry, and no disk knows that it is committed.
 
+## When only the odd replica has the log
+
+Restarting the voters used to end this wait too, so storing the findings would have made it permanent ([B1757](bugs/1757-only-an-odd-replica-had-the-log.md)). An odd replica now stands late, serves nothing, and resigns once a majority has its log.
+That alone would also end B1620's wait, in two elections. Repeating the round stays, because a healed replica may have to send a snapshot, and because `recover` should not refuse it.
+
 ## Ties
 
 If two states differ and no majority agrees, nothing says which is right. Refusing to elect either would stop a group that has lost one node of three, on evidence that one of the two is right.
@@ -46,14 +51,15 @@ So elections go on, and the alert stays up. But `recover` and `salvage` destroy 
 
 ## What the checks found
 
-- The model has 266,000 states, and fails without any one of its six switches. At first one switch was not needed, because the modelled voter always had the whole log. A voter may lack the finding.
+- The model fails without any one of its seven switches. At first one switch was not needed, because the modelled voter always had the whole log. A voter may lack the finding.
 - `TestADivergedReplicaIsNamed` had been seen to fail on 14 of 40 other seeds, which was put down to reading verdicts in the middle of a round. The test was right: a sound replica called itself disputed
   whenever the odd one's digest came first, and so did `tappet status` ([B1755](bugs/1755-a-tie-in-the-middle-of-a-round.md)). Unchanged, it now passes on seeds 1 to 60.
+- `TestAReplicaGoesWrongAmidRestarts` mixes differences, checkpoints and restarts at random. Seeds 1 to 200 found nothing more.
 - The first test of a tie in salvage found none. Its faulty node had no snapshot, so salvage, which is a sound build, replayed the log correctly.
 
 ## What is left
 
 - A finding is stored a commit after it is made, and not at all before `tappet upgrade finish`. If every node that knows of it restarts sooner, it is unknown until the next round.
-- A healed replica needs a leader after all if its snapshot is later than the round that named it, or if the voters know of a later round than its log does.
-- If only an odd replica has the latest entries, its group waits for a node that has them too. It could pass its log on without leading, which was not tried.
+- A restarted replica gets no vote if the voters know of a finding that its own log lacks. If only it could be elected, the group waits until the leader returns or the voters restart.
+- An odd replica sends no snapshot. If a majority needs one that only it could send, the group waits.
 - `recover` compares two survivors only if their logs end at the same entry. Otherwise it goes by what scrubbing has found.

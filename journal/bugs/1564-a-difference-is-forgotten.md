@@ -12,4 +12,4 @@ Until the next round of digests, that replica could be elected, or be the source
 **Tests.** `sim.TestADifferenceIsKnownAfterEverySurvivorHasRestarted`, `TestADivergedReplicaIsNotElectedAfterAllHaveRestarted` † and `TestAFindingAtTheEndOfTheLogOutlastsARestart` †.
 On real processes, `rescue.TestSurvivorsThatDiffer` and `salvage.TestAStateThatDiffersIsNotSalvaged`.
 
-**Cost.** Restarting the voters no longer lets an odd replica lead, even if no other could. Salvage of one or two directories now loads each replica once more, and `recover` copies the state of each survivor whose log ends where the source's does. Neither was timed.
+**Cost.** Salvage of one or two directories now loads each replica once more, and `recover` copies the state of each survivor whose log ends where the source's does. Neither was timed.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
@@ -97,10 +98,23 @@ func (r *Replica) Note(news ...Finding) {
 	r.odd = r.isOdd(r.id)
 }
 
-// An odd member neither leads nor sends snapshots, so that nobody is shown its state. Its log is not in doubt, so it still votes and stores entries (D3).
+// An odd member neither serves nor sends snapshots, so that nobody is shown its state. Its log is not in doubt, so it still votes and stores entries (D3).
 func (r *Replica) isOdd(id membership.ID) bool { return r.findings.Of(id).Odd }
 
-// asksWhileOdd reports whether a request for a vote must be ignored. Its Hint is the latest round that the candidate knows itself to have passed (D4).
+// oddTicks is how long an odd replica leaves the others to elect a leader. They may lack entries that only it has, so it then
+// stands, only to pass those on. It resigns once a majority has its log, or after as long again.
+func (r *Replica) oddTicks() int { return 75 + 4*r.roundTripTicks() + 2*r.syncTicks() }
+
+// heededUpTo is the Hint of a request for a vote. The voter need not hold a finding from an earlier round against the candidate,
+// which has either passed this round (D4), or knows that it is odd and will serve nothing (D3).
+func (r *Replica) heededUpTo() (round uint64) {
+	if r.odd {
+		return math.MaxUint64
+	}
+	return r.findings.Of(r.id).Round
+}
+
+// asksWhileOdd reports whether a request for a vote must be ignored, because the candidate would serve a state that this replica knows to be wrong.
 func (r *Replica) asksWhileOdd(request *Message) bool {
 	f := r.findings.Of(request.From)
 	return f.Odd && request.Hint <= f.Round

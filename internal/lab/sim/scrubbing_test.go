@@ -277,6 +277,22 @@ func TestAReplicaThatIsHealedWithNoLeaderIsElected(t *testing.T) {
 	})
 }
 
+// B1757. No restart heals n2, and n3 cannot win against its log.
+func TestAnOddReplicaPassesOnTheWritesThatOnlyItHas(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.markOdd()
+		c.leaveN2TheLongestLog()
+		wrong := func() bool { return c.status(c.n2).Serving }
+		c.within(5*sec, 100*µs, func() bool { return wrong() || c.status(c.n3).Serving })
+		c.expect(!wrong(), "it serves a state that is known to be wrong")
+		c.expect(c.status(c.n3).Serving, "the sound replica does not serve after 5 s")
+		c.do(c.n3, reading)
+		c.neverServes(c.n2)
+		c.n2.stray(kv.Remove, "")
+	})
+}
+
 // strayValue is empty for a machine that is down, or whose state has none.
 func (m *machine) strayValue() string {
 	if m.replica(0) == nil {
