@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -102,4 +103,23 @@ func TestAStoppingProxyLetsAWorkerFinishItsJobAndGivesItNoOther(t *testing.T) {
 	r.send(login, "SELECT 1", "HSET job status finished").expect("OK", "OK", "done") // RQ does each job in a new process.
 	worker.send("HSET worker state idle").expect("done")
 	worker.send("BLPOP q 5").expect("EOF")
+}
+
+// B1703. This client's input never pauses, since each of its transactions waits for the one before.
+func TestAStoppingForwarderEndsABusyConnectionBetweenTwoTransactions(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string {
+		time.Sleep(10 * time.Millisecond)
+		return "+done\r\n"
+	})
+	u := r.send(slices.Repeat([]string{"MULTI", "INCR a", "INCR b", "EXEC"}, 1000)...)
+	u.expect("OK")
+	r.stop()
+	var last string
+	for v, err := u.Replies.Read(); err == nil; v, err = u.Replies.Read() {
+		last = v.Text
+	}
+	if last != "done" {
+		t.Fatalf("the last reply was %q", last)
+	}
 }

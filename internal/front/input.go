@@ -145,6 +145,9 @@ func (c *conn) takeCommands(in []byte, until time.Duration) (rest []byte) {
 		if c.head != nil {
 			c.head.sent += used
 		}
+		if l.stopping && c.mustStop() {
+			c.finish()
+		}
 	}
 	clear(l.args) // Each would keep all of its input alive.
 	l.following = nil

@@ -206,15 +206,6 @@ func (l *loop) tick() {
 	})
 }
 
-// finishAtRest takes no more commands once the loop is stopping. But a plain address gives a client a moment to end
-// its pipeline or transaction. ioredis would call a part of one aborted, and other libraries would resend all of it.
-func (c *conn) finishAtRest() {
-	const graceTicks = int(time.Second / tickStopping)
-	if l := c.loop; l.stopping && (!c.server.isPlain() || l.ticks >= graceTicks || c.waits() || !c.midInput() && !c.inMulti()) {
-		c.finish()
-	}
-}
-
 // warn logs one dropped client a tick for each of a few reasons. So a flood cannot fill the disk, and a common reason hides no rare one.
 func (l *loop) warn(c *conn, why string) {
 	const reasonsMax = 4

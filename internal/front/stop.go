@@ -65,3 +65,31 @@ func (k *call) notePop() {
 		k.conn.loop.draining.poppedAt.Store(int64(k.conn.loop.now))
 	}
 }
+
+// Once its loop is stopping, a plain address looks for a good moment to end each connection, and settles for a worse one as time passes.
+const (
+	// At first, a connection in a numbered database must have been quiet. Sidekiq loses a job if it is cut off between two commands.
+	quietTime, quietTicks = 100 * time.Millisecond, int(500 * time.Millisecond / tickStopping)
+	// Then any pause will do. go-redis resends all of a pipeline that is cut.
+	pauseTicks = int(750 * time.Millisecond / tickStopping)
+	// Then the end of a transaction will. ioredis calls a part of one aborted.
+	transactionTicks = int(time.Second / tickStopping)
+)
+
+// finishAtRest takes no more commands if the loop is stopping, and this is such a moment.
+func (c *conn) finishAtRest() {
+	l := c.loop
+	if !l.stopping {
+		return
+	}
+	isQuiet := c.database == 0 || l.ticks >= quietTicks || l.now-c.heardAt >= quietTime
+	if c.mustStop() || c.waits() || isQuiet && !c.midInput() && !c.inMulti() {
+		c.finish()
+	}
+}
+
+// mustStop reports whether a stopping loop will wait no longer for a pause.
+func (c *conn) mustStop() bool {
+	ticks := c.loop.ticks
+	return !c.server.isPlain() || ticks >= transactionTicks || ticks >= pauseTicks && !c.inMulti()
+}
