@@ -17,6 +17,7 @@ type Call struct {
 	clock
 	watched  watchedKeys
 	voters   func() int
+	standing func() Standing
 	hasRoom  func(bytes int64) bool
 	export   export
 	original original

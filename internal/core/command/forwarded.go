@@ -89,9 +89,17 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Ba
 	return b.CheckSlots()
 }
 
+func mayBeForwardedAlone(name []byte) bool {
+	switch string(name) {
+	case FlushSlots, EndOfSlots, Received, Confirm, Void:
+		return true
+	}
+	return false
+}
+
 func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
 	row := Lookup(args[0])
-	if name := args[0]; (string(name) == FlushSlots || string(name) == Received || string(name) == Confirm || string(name) == Void) && !b.Transaction || string(name) == Relay { // No other internal command may be forwarded.
+	if name := args[0]; string(name) == Relay || !b.Transaction && mayBeForwardedAlone(name) { // No other internal command may be forwarded.
 		row = table[string(name)]
 	}
 	if row == nil && table[string(args[0])] == nil {
