@@ -53,7 +53,7 @@ func handedOver(e kv.Effect) bool {
 	if e.Kind == kv.Remember {
 		return roamingSlots.Has(binary.BigEndian.Uint16(e.Value))
 	}
-	return roamingSlots.Has(e.Slot) || e.Kind == kv.Exhaust || e.Kind == kv.Enter
+	return roamingSlots.Has(e.Slot) || e.Kind == kv.Exhaust || e.Kind == kv.Enter || e.Kind == kv.Announce
 }
 
 // startRoaming makes every kind of call on the roaming slots, and keeps them moving.

@@ -331,6 +331,7 @@ func (s *simulation) auditHealed() {
 	}) {
 		s.violated("replicas did not converge\n%s", s.describe())
 	}
+	s.auditSubscribers()
 }
 
 // auditHistory ends every run. An inconclusive verdict fails it too.

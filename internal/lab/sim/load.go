@@ -17,6 +17,7 @@ type load struct {
 	latest                    map[string]string // what some client last learned of each key
 	holds                     map[string]hold   // by value
 	roaming                   []int             // the roaming tags, if they are in use
+	publishing                *publishing       // It is nil unless the run has subscribers.
 }
 
 // A hold is a value that was written with an expiry, and never extended.
