@@ -36,11 +36,12 @@ var layers = [][]string{
 	{"client", "ops/rescue"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "front"},
+	{"front/audience"},
 	{"cluster", "node/loop", "front/survey"},
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
-	{"cluster/view", "script"},
+	{"cluster/view", "listen", "script"},
 	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
-	{"core/pace", "core/handoff"},
+	{"core/pace", "core/pubsub", "core/handoff"},
 	{"core/group", "core/marks", "core/leading", "core/link", "core/command/commandtest", "core/reply/replytest", "script/lib"},
 	{"script/sandbox", "core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
@@ -55,12 +56,12 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/access", "core/engine", "core/pace", "core/handoff", "core/marks", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/retry", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
-		"cluster/controller", "cluster/view", "cluster/gossip/news", "base/fifo", "format", "base/glob", "base/prefetch",
+		"core/access", "core/engine", "core/pace", "core/pubsub", "core/handoff", "core/marks", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/retry", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
+		"cluster/controller", "cluster/view", "cluster/gossip/news", "base/fifo", "format", "base/glob", "base/prefetch", "base/shrink",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "client/feed", "core/access", "base/glob", "format", "base/prefetch", "base/shrink", "history", "base/pause", "net/clusterid", "typed", "typed/address", "typed/textfile", "core/placement", "core/reply", "core/retry", "resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "client/booking", "client/feed", "core/access", "base/glob", "format", "base/prefetch", "history", "base/pause", "net/clusterid", "typed", "typed/address", "typed/textfile", "core/placement", "core/reply", "core/retry", "resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

@@ -53,8 +53,7 @@ type Call struct {
 	turn       *turn            // only under Session.Go
 	recorded   func(history.Op) // takes its end, if it is being recorded
 
-	isOwn     bool // See startOwn.
-	isOverdue bool // See overdue.go.
+	isOwn bool // See startOwn.
 
 	// raw marks a question of the client's own to one node. It is never retried.
 	raw func(*reply, error)
@@ -228,10 +227,6 @@ func (c *Client) dispatch(call *Call, now time.Time) {
 func (c *Client) send(call *Call, now time.Time) {
 	if call.lacksRoom() {
 		call.cause = ErrOverloaded
-		c.rest(call, now.Add(retry.RestMin))
-		return
-	}
-	if c.overdue.holdsUp(call) {
 		c.rest(call, now.Add(retry.RestMin))
 		return
 	}

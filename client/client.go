@@ -120,8 +120,6 @@ type Client struct {
 	reading chan struct{} // see readingMax
 
 	outboxBytes   atomic.Int64 // see outboxBytesMax
-	overdue       overdue
-	losses        Losses
 	confirmations confirmations
 
 	busyLinks  atomic.Int64 // those that had work when the patrol last came by

@@ -1,62 +1,90 @@
 package client
 
 import (
-	"context"
 	"errors"
-	"strings"
-	"sync"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	typed "github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
-	"github.com/harrowgate/tappet/internal/wire"
 )
+
+// A reply may bring messages for the channels of other slots. Its caller is told of success only once each of those slots has logged them,
+// or has logged a gap in their place. Otherwise the caller's next message could overtake them. See spec/subscriptions.md.
 
 // outboxBytesMax bounds the messages that a client is passing on. Beyond it, they are reported as lost.
 const outboxBytesMax = 64 << 20
 
-// passOn publishes the messages that came with a call's reply, and then ends the call. It is done, whatever becomes of them,
-// but the subscribers are told of any that may never arrive. See also overdue.go.
+var errUnsettled = errors.New("it has run, but its messages have not reached their channels in time, and may be published late")
+
+// passOn ends a call whose reply has brought an outbox.
 func (c *Client) passOn(call *Call, outbox resp.Outbox) {
-	bytes := int64(len(outbox))
-	end := func() {
-		c.outboxBytes.Add(-bytes)
-		c.end(call)
-	}
-	batches := outbox.Batches()
-	if c.outboxBytes.Add(bytes) > outboxBytesMax || len(batches) == 0 {
-		for _, batch := range batches {
-			c.losses.Report(c.ctx, batch.Slot, c.Go)
+	c.relay(outbox, call, call.state.Deadline(), func(settled bool) {
+		if !settled {
+			call.Outcome, call.Err = Unknown, fmt.Errorf("%w: %w", ErrUnknown, errUnsettled)
 		}
-		end()
-		return
-	}
+		c.end(call)
+	})
+}
+
+// PassOn is for Tappet's own forwarder. It publishes the messages of a request that ran elsewhere. It calls done as it would Call.Finished.
+func (c *Client) PassOn(outbox resp.Outbox, deadline time.Time, done func(settled bool)) {
+	c.relay(outbox, new(Call), deadline, done)
+}
+
+// relay has as much time as the call that brought the outbox.
+func (c *Client) relay(outbox resp.Outbox, from *Call, deadline time.Time, done func(settled bool)) {
 	var left atomic.Int64
-	left.Store(int64(len(batches)))
-	for _, batch := range batches {
-		next := &Call{Batch: batch, Caller: call.Caller, Deadline: call.state.Deadline(), Finished: func(sent *Call) {
-			if ranOut := errors.Is(sent.Err, context.DeadlineExceeded) || errors.Is(sent.Err, context.Canceled); ranOut && hasRelayID(batch) {
-				c.keepRelaying(batch)
-			} else if sent.Outcome != Done || hasError(&batch.Reply) {
-				c.losses.Report(c.ctx, batch.Slot, c.Go)
-			}
-			if left.Add(-1) == 0 {
+	var unsettled atomic.Bool
+	bytes, batches := int64(len(outbox)), outbox.Batches()
+	end := func() {
+		if left.Add(-1) == 0 {
+			c.outboxBytes.Add(-bytes)
+			done(!unsettled.Load())
+		}
+	}
+	send := func(b *resp.Batch, ifNotLogged func()) {
+		if b.Waiting = from.state.Waiting; b.Sender != nil {
+			b.Sender = committedSender{b.Sender}
+		}
+		next := &Call{Batch: b, Caller: from.Caller, Deadline: deadline, Finished: func(sent *Call) {
+			if sent.Outcome == Done && !hasError(&b.Reply) {
 				end()
+			} else {
+				ifNotLogged()
 			}
 		}}
 		if now := time.Now(); c.begin(next, now) {
-			next.heed(call.ctx) // Do must still return when that ends.
+			if from.Batch == nil {
+				next.heed(from.ctx) // Do must still return when that ends.
+			}
 			c.start(next, now)
 		}
 	}
+	hasRoom := c.outboxBytes.Add(bytes) <= outboxBytesMax
+	left.Store(int64(len(batches)) + 1)
+	for _, b := range batches {
+		reportLoss := func() { // If the time has run out, this fails at once, and closes no subscriber.
+			send(resp.LossReport(b.Slot), func() {
+				unsettled.Store(true)
+				end()
+			})
+		}
+		if hasRoom {
+			send(b, reportLoss)
+		} else {
+			reportLoss()
+		}
+	}
+	end()
 }
 
-// hasRelayID reports whether a batch of an outbox is safe to send again. Before format.Second, it is a plain PUBLISH.
-func hasRelayID(batch *resp.Batch) bool {
-	d := wire.NewDecoder(batch.Commands)
-	return d.Count() > 2 && string(d.Bytes()) == "relay"
-}
+// A committedSender is that of a request which has run. Its messages are still worth sending once it has left.
+type committedSender struct{ retry.Sender }
+
+func (committedSender) IsAbandoned(time.Time) bool { return false }
 
 func hasError(values *typed.Values) bool {
 	for items := values.Cursor(); items.More(); {
@@ -65,46 +93,4 @@ func hasError(values *typed.Values) bool {
 		}
 	}
 	return false
-}
-
-// lossPace is the least time between two reports for one slot.
-const lossPace = 250 * time.Millisecond
-
-// Losses tells the leaders of slots that messages for them could not be passed on. It is for Tappet's own forwarder. The zero value is ready.
-type Losses struct {
-	mu sync.Mutex
-	// reporting has the slots that have a report under way. It is true if they need one more.
-	reporting map[uint16]bool
-}
-
-// Report goes on trying, with calls that it gives to start, until the leader knows or ctx ends. It never blocks.
-func (l *Losses) Report(ctx context.Context, slot uint16, start func(*Call)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.reporting == nil {
-		l.reporting = map[uint16]bool{}
-	}
-	_, underWay := l.reporting[slot]
-	if l.reporting[slot] = true; !underWay {
-		go l.sendNext(ctx, slot, start)
-	}
-}
-
-func (l *Losses) sendNext(ctx context.Context, slot uint16, start func(*Call)) {
-	l.mu.Lock()
-	if !l.reporting[slot] || ctx.Err() != nil {
-		delete(l.reporting, slot)
-		l.mu.Unlock()
-		return
-	}
-	l.reporting[slot] = false
-	l.mu.Unlock()
-	start(&Call{Batch: resp.LossReport(slot), Deadline: time.Now().Add(setWaitMax), Finished: func(call *Call) {
-		said, _ := errors.AsType[resp.ServerError](call.Err)
-		hopeless := errors.Is(call.Err, ErrDenied) || strings.HasPrefix(string(said), "NOPERM") || strings.HasPrefix(string(said), "ERR unknown command")
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.reporting[slot] = l.reporting[slot] || call.Outcome != Done && !hopeless
-		time.AfterFunc(lossPace, func() { l.sendNext(ctx, slot, start) })
-	}})
 }

@@ -1,71 +1,57 @@
 package client
 
 import (
-	"context"
-	"fmt"
+	"errors"
+	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// B803.
-func TestALossIsReportedUntilItsLeaderKnows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var losses Losses
-		tries := 0
-		leader := func(call *Call) {
-			if tries++; tries < 5 {
-				call.Outcome, call.Err = NotDone, fmt.Errorf("%w: %w", ErrNotDone, resp.ServerError("OOM"))
-			} else {
-				call.Outcome = Done
+// B803, B1197 and B1303. The channel's leader answers the relay and the report of its loss in these ways.
+func TestACallIsDoneOnlyOnceItsMessagesAreSettled(t *testing.T) {
+	const noLeader, full = "-CLUSTERDOWN no leader", "-OOM it is full"
+	for what, c := range map[string]struct {
+		relay    []string
+		report   string
+		err      error
+		reported bool
+	}{
+		"the relay is logged":               {relay: []string{"+OK"}},
+		"it is logged after a failover":     {relay: []string{noLeader, noLeader, noLeader, "+OK"}},
+		"it is refused, and a gap logged":   {relay: []string{full}, report: "+OK", reported: true},
+		"the gap is refused too":            {relay: []string{full}, report: "-NOPERM no", reported: true, err: ErrUnknown},
+		"the channel has no leader in time": {relay: []string{noLeader}, report: "+OK", err: ErrUnknown},
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			var reported atomic.Bool
+			relay := inTurn(c.relay...)
+			f := startFake(t, 1, func(_ int, command string) string {
+				switch {
+				case strings.Contains(command, "EVAL"):
+					outbox := resp.Outbox{}.With(placement.Slot([]byte("sales")), []byte("\x05\x05relay\x02id\x07publish\x05sales\x05first"))
+					return string(outbox.Append(nil)) + ":7"
+				case strings.Contains(command, "first"):
+					return relay(0, command)
+				case !strings.Contains(command, "relay"):
+					return "+OK"
+				}
+				reported.Store(true)
+				return c.report
+			})
+			timeout := 20 * time.Second
+			if slices.Equal(c.relay, []string{noLeader}) {
+				timeout = time.Second
 			}
-			call.Finished(call)
-		}
-		losses.Report(t.Context(), 7, leader)
-		time.Sleep(time.Minute)
-		losses.mu.Lock()
-		defer losses.mu.Unlock()
-		if tries != 5 || len(losses.reporting) > 0 {
-			t.Errorf("it was sent %d times, and %v are left", tries, losses.reporting)
-		}
-	})
-}
-
-// B1197. The channel's group has no leader until the script's caller has had its answer.
-func TestMessagesOutlastTheirCallAndKeepTheirOrder(t *testing.T) {
-	sales := placement.Slot([]byte("sales"))
-	var serves atomic.Bool
-	var mu sync.Mutex
-	var served []string
-	ctx, giveUp := context.WithCancel(t.Context())
-	c := startFake(t, 1, func(_ int, command string) string {
-		switch {
-		case strings.Contains(command, "EVAL"):
-			return string(resp.Outbox{}.With(sales, []byte("\x05\x05relay\x02id\x07publish\x05sales\x05first")).Append(nil)) + ":7"
-		case !serves.Load():
-			giveUp()
-			return "-CLUSTERDOWN no leader"
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		served = append(served, command)
-		return ":1"
-	}).dial(t, Options{})
-	if _, err := c.Eval(ctx, NewScript("sell"), []string{"seat"}); err != nil {
-		t.Fatal(err)
-	}
-	time.Sleep(300 * time.Millisecond) // The relay then rests between its attempts.
-	serves.Store(true)
-	_, err := c.Send(t.Context(), "PUBLISH", "sales", "second")
-	mu.Lock()
-	defer mu.Unlock()
-	if err != nil || len(served) < 2 || !strings.Contains(served[0], "first") || !strings.Contains(served[len(served)-1], "second") {
-		t.Errorf("the channel's leader got %q: %v", served, err)
+			_, err := f.dial(t, Options{Timeout: timeout}).Eval(t.Context(), NewScript("sell"), []string{"seat"})
+			if !errors.Is(err, c.err) || reported.Load() != c.reported {
+				t.Errorf("it ended with %v, after %q", err, f.commands())
+			}
+		})
 	}
 }

@@ -54,7 +54,7 @@ func (c *Client) GoAll(calls []*Call) {
 		switch err := c.prepare(call); {
 		case err != nil:
 			c.endings.add(func() { c.fail(call, err) })
-		case call.state.Stage() == retry.InTries || call.lacksRoom() || c.overdue.holdsUp(call) || c.over(call, now) != nil:
+		case call.state.Stage() == retry.InTries || call.lacksRoom() || c.over(call, now) != nil:
 			c.start(call, now)
 		default:
 			w.add(c.routes.target(call).linkFor(call, now), call)

@@ -108,6 +108,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [import.md](import.md) | copying a running Redis in, without overwriting the target's own writes |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [publishing.md](publishing.md) | how a message finds its subscribers without going to every node |
+| [subscriptions.md](subscriptions.md) | when an `UNSUBSCRIBE` is confirmed, and what the simulator found once it ran subscribers |
 | [delivered-or-closed.md](delivered-or-closed.md) | a message is delivered, or its subscriber is closed |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [forwarder-patience.md](forwarder-patience.md) | how long the forwarder keeps a client waiting, and how it knows a resent write |

@@ -8,21 +8,21 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | Four designs were rejected by reasoning, and none was built. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
-| [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | **Open** | Closing the subscriber harmed Celery. A cure needs a new reply between nodes. |
-| [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | **Open** | It needs the cure of B1650. |
-| [B1652](bugs/1652-reset-drops-messages.md) | RESET drops the messages that are on their way | **Open** | No fix has been tried. |
+| [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | Fixed | An UNSUBSCRIBE takes one more read, and waits out an outage of its channel's group. |
+| [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | Fixed | Such an UNSUBSCRIBE waits until the follower hears of the commit. |
+| [B1652](bugs/1652-reset-drops-messages.md) | RESET drops the messages that are on their way | Fixed | Every RESET waits for the replies before it. |
 | [B1482](bugs/1482-a-pipeline-passes-waits-between-tries.md) | A pipeline could still pass waits that were between their tries | Fixed | A wait whose try has run out can be told so up to 500 ms later. |
 | [B1373](bugs/1373-a-slow-return-reorders-a-feed.md) | A borrowed key's entry in a feed can follow that of a later write | Fixed | A write that changes a borrowed key of a feed locks its home's keys for one more commit, or for as long as a lender is stopped. |
 | [B970](bugs/970-given-up-nodes-serve.md) | Nodes that were given up serve until they hear from the cluster | **Open** | To the nodes, it looks like a start in which they must serve. |
 | [B971](bugs/971-half-a-journey.md) | A recovery can keep half of a write across groups | **Open** | To the survivors, it looks like a write that had no other part. |
 | [B1028](bugs/1028-a-write-outlived-its-client.md) | A node went on sending a write whose client had left | **Open** | Another address cannot tell the copy from a new write. It is left only for clients that time out within their patience. |
-| [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | **Open** | A fix closed sound subscribers, and was undone. |
+| [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | Fixed | Such a script gets UNCERTAIN if its channel has no leader in time. |
 | [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | Fixed | `TIME` is refused until the clocks catch up, or an operator resets it. |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend | **Open** | No node can stop a client from reordering its own commands. |
 | [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused | **Open** | Replies to writes cannot be taken back. For the slow readers' own user, this is worse than in release 1.0. |
 | [B46](bugs/46-put-back.md) | Groups were left a voter short by a node that could have caught up | **Open** | It needs messages that are routed by replica, and not by node. |
 | [B788](bugs/788-stalled-jobs-stay-stuck.md) | BullMQ's own scripts passed the limits at every try | **Open** | Ranges now go at once. A long script needs a transaction that spans entries, which was not tried. |
-| [B1654](bugs/1654-an-even-cut-keeps-subscribers.md) | A node in the minority of only some groups keeps their subscribers | **Open** | No fix has been tried. |
+| [B1654](bugs/1654-an-even-cut-keeps-subscribers.md) | A node in the minority of only some groups keeps their subscribers | Fixed | While a group is stopped, a node closes its channels' subscribers every 15 s. |
 | [B1616](bugs/1616-patterns-overflow-a-tap.md) | Large messages that fit many patterns close prompt subscribers | **Open** | It needs a new form of message between nodes. No fix has been tried. |
 | [B1367](bugs/1367-feeds-that-all-find-room.md) | Feeds that are declared at the same moment can all find room | **Open** | No fix has been tried. |
 | [B1371](bugs/1371-writes-outrun-the-moves.md) | A quick load gets OOM while another cell has room | **Open** | No fix has been tried. |
@@ -40,7 +40,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B924](bugs/924-script-flood-starves-callers.md) | A flood of one script times out its other callers | **Open** | A cure needs replies that can pass one another. |
 | [B720](bugs/720-a-wait-outlasted-its-timeout.md) | A wait was answered long after its timeout | **Open** | Its fix lost popped items (B1181). No other has been tried. |
 | [B1360](bugs/1360-a-slow-move-is-overtaken.md) | A blocked move whose loan takes over 500 ms can be overtaken | **Open** | A fix held up pushes in a healthy group. |
-| [B1411](bugs/1411-slow-subscriptions-that-did-not-catch-up.md) | Three kinds of slow subscription did not catch up | **Open** | The repeat would have to go to one connection alone, which was not tried. |
+| [B1411](bugs/1411-slow-subscriptions-that-did-not-catch-up.md) | Three kinds of slow subscription did not catch up | Fixed | The subscriptions that wait at one address keep 8 MiB of copies at most. |
 | [B1413](bugs/1413-a-lent-key-holds-up-its-neighbours.md) | Requests for a lent key make a forwarder's healthy writes fail | **Open** | A cure needs replies that can pass one another. |
 | [B58](bugs/58-unreached.md) | A node that clients cannot reach kept its groups | **Open** | The Go client and the proxy go round, but a stock cluster client cannot. |
 | [B1384](bugs/1384-disks-that-are-slow-by-turns.md) | Disks that are slow by turns move leaders every few seconds | **Open** | It conflicts with the promise that a slow leader gives way. |
@@ -439,3 +439,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1703](bugs/1703-a-stop-cut-a-transaction.md) | A planned stop of the proxy aborted transactions | Fixed | A stop can take a second longer. |
 | [B1720](bugs/1720-a-restart-of-the-proxy-ended-a-busy-worker.md) | A planned restart of the proxy ended a busy worker of RQ | Fixed | A proxy with busy workers takes up to 2.5 s longer to stop. |
 | [B1757](bugs/1757-only-an-odd-replica-had-the-log.md) | A group stopped if only an odd replica had its latest entries | Fixed | Such a failover takes two elections. |
+| [B1740](bugs/1740-a-snapshot-hid-a-gap.md) | A snapshot hid the messages of a slot that had left meanwhile | Fixed | Nothing that we know of. |

@@ -61,5 +61,5 @@ Valkey's own `pubsub` tests pass 17 of 34. Of the rest, 15 need keyspace notific
 ## Not done
 
 The test of a pipeline's order once took 15 s in place of one, on an overloaded machine, and some sixty more runs did not show why.
-The simulator has no `front`, so only tests on real processes cover publishing, and there is no model of it. It has not been tried on more than three nodes.
+There is no model of publishing, and the simulator ran none of it until [later](subscriptions.md). It has not been tried on more than three nodes.
 A pattern costs its forwarder a connection to every leader, and ten small questions a second on each. The Go client can publish with `Send`, but cannot subscribe.

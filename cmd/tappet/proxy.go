@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/net/tcp"
 	"github.com/harrowgate/tappet/internal/node"
+	"github.com/harrowgate/tappet/internal/typed"
 )
 
 // proxyHeapBytes is what the collector aims to stay within. It is about twice what the pools of clients' memory can hold.
@@ -26,7 +28,7 @@ const proxyHeapBytes = 768 << 20
 func init() {
 	var port proxyPort
 	var httpAddr string
-	var patience time.Duration
+	var patience, subscriberSilence time.Duration
 	var auditFile string
 	cmd := &cobra.Command{
 		Use:   "proxy URL...",
@@ -59,7 +61,7 @@ cluster and log in as they would at a node, and each request is sent on under it
 				debug.SetMemoryLimit(proxyHeapBytes)
 			}
 			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
-			proxy := forward.Proxy{Cluster: cluster, TLS: secure, Patience: patience, Log: log, Audit: audit}
+			proxy := forward.Proxy{Cluster: cluster, TLS: secure, Patience: patience, SubscriberSilence: subscriberSilence, Log: log, Audit: audit}
 			if httpAddr != "" {
 				if proxy.Started, err = watchProxy(cmd.Context(), httpAddr, log); err != nil {
 					return exitError{2, fmt.Errorf("%w; give --http a free HOST:PORT of this machine", err)}
@@ -71,6 +73,9 @@ cluster and log in as they would at a node, and each request is sent on under it
 	flags := cmd.Flags()
 	flags.Var(hostPort(&port.addr, "127.0.0.1:6379"), "listen", "address for clients")
 	addPatience(cmd, &patience, "unlimited in numbered databases and for BullMQ, or else 1.7s")
+	// This sends subscribers to another proxy when theirs is cut off from a group. It is off because a group that has only stopped looks the
+	// same, and Celery can lose tasks when it reconnects. Give it if a balancer offers clients several proxies. See journal/subscriptions.md.
+	addSubscriberSilence(cmd, &subscriberSilence, 0)
 	// TLS is off because the proxy belongs on loopback, where it protects nothing. Give it if other machines connect. See journal/plain-address.md.
 	flags.StringVar(&port.certificate, "certificate", "", "PEM file with a certificate and its key; clients must then use TLS")
 	// This saves making a certificate. It is off because passwords and data would cross the network in the clear. Turn it on
@@ -107,6 +112,17 @@ func addPatience(cmd *cobra.Command, to *time.Duration, byDefault string) {
 	cmd.Flags().Func("patience", usage, func(text string) (err error) {
 		*to, err = security.ParsePatience(text)
 		return err
+	})
+}
+
+func addSubscriberSilence(cmd *cobra.Command, to *time.Duration, byDefault time.Duration) {
+	*to = byDefault
+	usage := fmt.Sprintf("`time` for which a channel's group may be out of reach before its subscribers are closed: at least 3s, or 0 for ever (default: %v)", byDefault)
+	cmd.Flags().Func("subscriber-silence", usage, func(text string) (err error) {
+		if *to, err = time.ParseDuration(typed.Trim(text)); err != nil || *to != 0 && *to < 3*time.Second {
+			return errors.New("give a time of at least 3s, which outlasts a failover, or 0 to keep subscribers for ever")
+		}
+		return nil
 	})
 }
 

@@ -37,7 +37,6 @@ const (
 type Logins struct {
 	options func() client.Options
 	clients sync.Map // It maps front.Credentials to *client.Client.
-	losses  sync.Map // It maps front.Credentials to *client.Losses.
 	dialing singleflight.Group
 	clock   clock
 

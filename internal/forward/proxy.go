@@ -22,8 +22,11 @@ type Proxy struct {
 	TLS     *security.Port // If set, it is required of every client.
 	// Patience is how long a client is kept waiting, unless its login says. With 0, that depends on the request. See package patience.
 	Patience time.Duration
-	Log      *slog.Logger
-	Audit    *auditlog.Log // It may be nil.
+	// SubscriberSilence is that of front.Config.
+	SubscriberSilence time.Duration
+
+	Log   *slog.Logger
+	Audit *auditlog.Log // It may be nil.
 	// Started, if set, is given the server just before it begins to serve. It must not block.
 	Started func(*front.Server)
 }
@@ -46,6 +49,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	id, _ := clusterid.Split(p.Cluster.Password)
 	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }, Patience: p.Patience, IsProxy: true}
 	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, Audit: p.Audit, AgreedTime: logins.clock.now, DisputesTime: logins.clock.isDisputed}
+	config.SubscriberSilence = p.SubscriberSilence
 	if hasUsers {
 		config.Users, plain.LearnLogin = logins.users.Load, loginLearner(logins)
 	}

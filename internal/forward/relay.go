@@ -1,13 +1,18 @@
 package forward
 
 import (
+	"context"
+	"net"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/pubsub"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/listen"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -28,13 +33,69 @@ func (s *Server) Forward(requests []*group.Request) {
 	}
 }
 
-// ReportLoss is part of front.Relay.
-func (s *Server) ReportLoss(who front.Credentials, slot uint16) {
-	losses, _ := s.logins.losses.LoadOrStore(who, new(client.Losses))
-	losses.(*client.Losses).Report(s.logins.ctx, slot, func(call *client.Call) { s.logins.start(who, call) })
+// PassOn is part of front.Relay.
+func (s *Server) PassOn(who front.Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool)) {
+	if c := s.logins.known(who); c != nil {
+		c.PassOn(outbox, deadline, done)
+		return
+	}
+	go func() {
+		if c, err := s.logins.await(who, deadline); err != nil {
+			done(false)
+		} else {
+			c.PassOn(outbox, deadline, done)
+		}
+	}()
 }
 
 // Listen is part of front.Relay. The listener lasts until the logins are closed.
-func (s *Server) Listen(who front.Credentials, to resp.Recipient) front.Listener {
-	return client.NewListener(s.logins.ctx, func() (*client.Client, error) { return s.logins.await(who, time.Now().Add(patience)) }, to)
+func (s *Server) Listen(who front.Credentials, to listen.Recipient, silenceMax time.Duration) *listen.Listener {
+	return listen.New(s.logins.ctx, reach{s.logins, who}, to, silenceMax)
+}
+
+// known returns a user's client, or nil while there is none.
+func (l *Logins) known(who front.Credentials) *client.Client {
+	stored, _ := l.clients.Load(who)
+	c, _ := stored.(*client.Client)
+	return c
+}
+
+// reach is the cluster as one user's listener sees it.
+type reach struct {
+	*Logins
+	who front.Credentials
+}
+
+func (r reach) Ask(b *resp.Batch, deadline time.Time, done func(pubsub.Node, error)) {
+	r.start(r.who, &client.Call{Batch: b, Deadline: deadline, Finished: func(call *client.Call) {
+		var by pubsub.Node
+		if call.Outcome == client.Done {
+			by.Addr, by.Plain, by.WayRound = call.AnsweredBy()
+		}
+		done(by, call.Err)
+	}})
+}
+
+func (r reach) RangeOf(slot uint16) placement.SlotRange {
+	if c := r.known(r.who); c != nil {
+		return c.RangeOf(slot)
+	}
+	return placement.SlotRange{Last: placement.Slots - 1}
+}
+
+func (r reach) Nodes() (nodes []pubsub.Node) {
+	if c := r.known(r.who); c != nil {
+		for _, addr := range c.ClusterAddrs() {
+			nodes = append(nodes, pubsub.Node{Addr: addr})
+		}
+	}
+	return nodes
+}
+
+func (r reach) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := r.await(r.who, time.Now().Add(pubsub.ConfirmWithin))
+	if err != nil {
+		return nil, err
+	}
+	return c.Connect(ctx, addr)
 }

@@ -3,12 +3,13 @@ package front
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"net"
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/pubsub"
+	"github.com/harrowgate/tappet/internal/listen"
 	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -76,12 +77,12 @@ func (s *standing) checkArguments(cmd *row, p *command.Parsed) *access.Denial {
 
 // checkSubscription lets any user unsubscribe. LISTEN has its topics checked as it reads them.
 func (s *standing) checkSubscription(name string, topics [][]byte) *access.Denial {
-	for kind := range resp.TopicKinds {
+	for kind := range pubsub.TopicKinds {
 		if name != kind.Prefix()+"subscribe" {
 			continue
 		}
 		for _, topic := range topics {
-			if !allowsTopic(s.rights.Limits, resp.Topic{Kind: kind, Name: string(topic)}) {
+			if !allowsTopic(s.rights.Limits, pubsub.Topic{Kind: kind, Name: string(topic)}) {
 				return access.DenyName(name, access.Channel, topic)
 			}
 		}
@@ -89,17 +90,17 @@ func (s *standing) checkSubscription(name string, topics [][]byte) *access.Denia
 	return nil
 }
 
-func allowsTopic(limits *access.Limits, t resp.Topic) bool {
+func allowsTopic(limits *access.Limits, t pubsub.Topic) bool {
 	switch {
 	case limits == nil:
 		return true
-	case t.Kind == resp.Pattern:
+	case t.Kind == pubsub.Pattern:
 		return limits.AllowsChannelPattern([]byte(t.Name))
 	}
 	return limits.AllowsChannel([]byte(t.Name))
 }
 
-func allowsTopics(rights security.Rights, topics iter.Seq[resp.Topic]) bool {
+func allowsTopics(rights security.Rights, topics iter.Seq[pubsub.Topic]) bool {
 	if rights.Limits != nil {
 		for t := range topics {
 			if !allowsTopic(rights.Limits, t) {
@@ -110,21 +111,12 @@ func allowsTopics(rights security.Rights, topics iter.Seq[resp.Topic]) bool {
 	return rights.Role != security.Nobody
 }
 
-// mayHear is for the topics that a forwarder's LISTEN asks for.
-func (c *conn) mayHear(topics iter.Seq[resp.Topic]) error {
-	for t := range topics {
-		if !allowsTopic(c.rights.Limits, t) {
-			return c.deny(access.DenyName(resp.Listen, access.Channel, []byte(t.Name)))
-		}
+// mayHear is for a topic that a forwarder's LISTEN asks for.
+func (c *conn) mayHear(t pubsub.Topic) error {
+	if allowsTopic(c.rights.Limits, t) {
+		return nil
 	}
-	return nil
-}
-
-// hideTopics leaves only those that the user may hear.
-func (t task) hideTopics(kind resp.TopicKind, found topicCounts) {
-	maps.DeleteFunc(found, func(name string, _ int) bool {
-		return !allowsTopic(t.rights.Limits, resp.Topic{Kind: kind, Name: name})
-	})
+	return c.deny(access.DenyName(listen.Command, access.Channel, []byte(t.Name)))
 }
 
 // authorize returns why the connection may not send the command.

@@ -3,6 +3,8 @@ package front
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/harrowgate/tappet/internal/front/audience"
 )
 
 // A node's two addresses have a loop each, but share its memory. Each counts what the other holds of a pool as taken, up to half of
@@ -26,16 +28,14 @@ type side struct {
 	index int
 
 	shownBuffers, shownParcels, shownReplies atomic.Int64 // The other loop reads these.
-	// These are what the other loop leaves of the pools.
-	limits         [pools]int
-	parcelBytesMax int
+	limits                                   [pools]int   // These are what the other loop leaves of the pools.
 
 	overdraft replyAccount // These replies of writes found no room in the pool, and take nothing of its reserve.
 }
 
 // joinPair is for a loop that has yet to run.
 func (l *loop) joinPair(beside *Server) {
-	l.pair, l.limits, l.parcelBytesMax = new(addressPair), poolBytes, parcelPoolBytes
+	l.pair, l.limits = new(addressPair), poolBytes
 	if beside != nil {
 		l.pair, l.index = beside.loop.pair, 1
 	}
@@ -60,14 +60,14 @@ func (l *loop) divideMemory() {
 		}
 	}
 	show(&l.shownBuffers, l.held[buffers])
-	show(&l.shownParcels, l.parcelBytes)
+	show(&l.shownParcels, l.room.ParcelBytes)
 	show(&l.shownReplies, l.replies.bytes())
 	// Replies that have passed their pool cannot be taken back. So the buffers and messages of both addresses each make room for a quarter of those.
 	excess := max(0, l.replies.bytes()+int(other.shownReplies.Load())-replyPoolBytes-replyReserveBytes)
 	takenOf := func(pool int, shown *atomic.Int64) int { return takenBeside(shown.Load(), pool) + min(excess, pool)/4 }
 	taken := takenOf(poolBytes[buffers], &other.shownBuffers)
 	l.limits[buffers], l.limits[calls] = poolBytes[buffers]-taken, poolBytes[calls]-taken/2 // Calls alone must not fill the buffers.
-	l.parcelBytesMax = parcelPoolBytes - takenOf(parcelPoolBytes, &other.shownParcels)
+	l.room.ParcelBytesMax = audience.ParcelPoolBytes - takenOf(audience.ParcelPoolBytes, &other.shownParcels)
 }
 
 // repliesBeside returns what the other address takes of the pool of replies. Any goroutine may ask.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/audience"
 	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -113,9 +114,9 @@ func TestTwoAddressesShareThePoolsOfBuffersAndMessages(t *testing.T) {
 	for _, l := range loops {
 		for host := range 200 {
 			writer, reader := l.logIn("app", host), l.logIn("reader", host)
-			writer.in, reader.subscriber = megabyte, new(subscriber)
+			writer.in = megabyte
 			writer.countBuffers()
-			reader.queueReplies(megabyte)
+			reader.asSubscriber().QueueReplies(megabyte)
 			l.shed()
 			loops[0].turn(func([]*group.Request) bool { return false })
 		}
@@ -124,7 +125,7 @@ func TestTwoAddressesShareThePoolsOfBuffersAndMessages(t *testing.T) {
 		if held := l.held[buffers]; held > poolBytes[buffers]/2+2<<20 || held < poolBytes[buffers]/2-4<<20 {
 			t.Errorf("an address has %d MiB of buffers", held>>20)
 		}
-		if held := l.parcelBytes; held > parcelPoolBytes/2+2<<20 || held < parcelPoolBytes/2-4<<20 {
+		if held := l.room.ParcelBytes; held > audience.ParcelPoolBytes/2+2<<20 || held < audience.ParcelPoolBytes/2-4<<20 {
 			t.Errorf("an address has %d MiB of messages", held>>20)
 		}
 	}
@@ -135,7 +136,7 @@ func TestAnOverdraftIsTakenFromTheOtherPools(t *testing.T) {
 	room := func() (bytes int) {
 		for _, l := range []*loop{loops[1], loops[0]} {
 			l.divideMemory()
-			bytes += l.limits[buffers] + l.parcelBytesMax
+			bytes += l.limits[buffers] + l.room.ParcelBytesMax
 		}
 		return bytes
 	}

@@ -68,8 +68,8 @@ func (l *loop) checkTrouble() {
 		for c := range l.conns {
 			if c.waits() && l.server.isPlain() { // At a cluster address, its group ends it.
 				c.cutWait(resp.ErrRecalled)
-			} else if c.isSubscribed() && c.subscriber.audience != l.hub && c.head == nil && !c.hasBacklog() { // It first gets what it is owed.
-				c.close()
+			} else {
+				c.leaveTroubledNode()
 			}
 		}
 	}

@@ -40,7 +40,9 @@ type row struct {
 }
 
 // runsAlone reports whether the command waits for all the replies before it, and the next command for its reply.
-func (r *row) runsAlone() bool { return r.slow != nil || r.subscribes != nil || r.Name == "watch" }
+func (r *row) runsAlone() bool {
+	return r.slow != nil || r.subscribes != nil || r.Name == "watch" || r.Name == "reset"
+}
 
 // commands begins with the store's rows. Each family of front's own commands registers its rows, in its own file.
 var commands = storeRows()
@@ -185,6 +187,8 @@ func (c *conn) run(cmd *row, p *command.Parsed) error {
 	case p.Row.Name == command.Forwarded:
 		return c.runBatch(p)
 	case c.server.isPlain() && c.runPlain(cmd):
+	case cmd.Name == "reset" && c.subscriber.HasTopics():
+		c.resetSubscriber()
 	case cmd.subscribes != nil:
 		return cmd.subscribes(c, p.Args)
 	case cmd.local != nil:

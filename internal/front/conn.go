@@ -233,7 +233,7 @@ func (c *conn) settle() {
 	if c.wrote && c.oldest.Load() != c.head {
 		c.oldest.Store(c.head)
 	}
-	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 && !c.hasBacklog() {
+	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 && !c.subscriber.HasBacklog() {
 		if c.ended {
 			c.close()
 			return
@@ -263,9 +263,7 @@ func (c *conn) countBuffers() {
 	if c.txn != nil {
 		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.Scripts()...)
 	}
-	if c.subscriber != nil {
-		bytes += c.subscriber.heldBytes()
-	}
+	bytes += c.subscriber.HeldBytes()
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()
 	}
@@ -340,7 +338,7 @@ func (c *conn) write(out []byte) error {
 
 // canReply leaves a large reply where it is until the client reads: there it is no copy.
 func (c *conn) canReply() bool {
-	if c.head == nil || !c.head.done || c.hasBacklog() && c.behind() > replyBehindMax {
+	if c.head == nil || !c.head.done || c.subscriber.HasBacklog() && c.subscriber.Behind() > replyBehindMax {
 		return false
 	}
 	if c.head.replyBytes > 0 || c.head.repeats > 0 {
@@ -366,7 +364,7 @@ func (c *conn) checkProgress() {
 	case c.phase == lingering, (c.phase == finishing || c.refusing) && unread:
 		c.close()
 	case unread && c.subscriber != nil:
-		c.dropBehind()
+		c.subscriber.DropAsBehind()
 	case c.phase == finishing: // waits for the store
 	case unread:
 		c.refuseRest()
@@ -385,7 +383,7 @@ func (c *conn) fail(why string) {
 func (c *conn) finish() {
 	if c.phase == serving {
 		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{inAt: c.inAt}, c.loop.ticks
-		c.unsubscribeAll()
+		c.subscriber.End()
 		c.loop.enqueue(c)
 	}
 }
@@ -406,8 +404,7 @@ func (c *conn) close() {
 	l := c.loop
 	c.phase, c.input, c.stream, c.shutOut = closed, input{}, nil, 0
 	c.endTransaction()
-	c.unsubscribeAll()
-	c.dropBacklog()
+	c.subscriber.Close()
 	c.checkWait()
 	for c.head != nil {
 		if k := c.pop(); k.done {

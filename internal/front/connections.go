@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/pubsub"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -63,7 +64,7 @@ func (c *conn) setInfo(attribute, value []byte) error {
 
 // kind is the connection's type in CLIENT LIST and CLIENT KILL.
 func (c *conn) kind() string {
-	if c.isSubscribed() {
+	if c.subscriber.HasTopics() {
 		return "pubsub"
 	}
 	return "normal"
@@ -75,7 +76,7 @@ func (c *conn) appendLine(b []byte) []byte {
 	if c.inMulti() {
 		flags, queued = "x", c.txn.Len()
 	}
-	if c.isSubscribed() {
+	if c.subscriber.HasTopics() {
 		flags += "P"
 	}
 	if c.waits() {
@@ -87,8 +88,8 @@ func (c *conn) appendLine(b []byte) []byte {
 	return fmt.Appendf(b, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=%s db=%d sub=%d psub=%d ssub=%d multi=%d qbuf=%d omem=%d tot-mem=%d "+
 		"cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s tot-cmds=%d\n",
 		c.session, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, (now-c.openedAt)/time.Second, (now-max(c.openedAt, c.readableAt))/time.Second,
-		cmp.Or(flags, "N"), c.database, c.subscriptions(resp.Channel), c.subscriptions(resp.Pattern), c.subscriptions(resp.ShardChannel),
-		queued, len(c.in)+c.aheadBytes, len(c.socket.Unsent())+c.behind(), c.held[buffers],
+		cmp.Or(flags, "N"), c.database, c.subscriber.Count(pubsub.Channel), c.subscriber.Count(pubsub.Pattern), c.subscriber.Count(pubsub.ShardChannel),
+		queued, len(c.in)+c.aheadBytes, len(c.socket.Unsent())+c.subscriber.Behind(), c.held[buffers],
 		latest, c.login.Name(), c.version, c.library, c.libraryVersion, c.commands)
 }
 
@@ -260,7 +261,6 @@ func (l *loop) await(errand func()) bool {
 // reset is RESET. The connection goes on naming its cluster, since it still leads to the same one.
 func reset(c *conn, _ [][]byte, b []byte) []byte {
 	c.endTransaction()
-	c.unsubscribeAll()
 	c.version, c.database, c.name, c.ownLabel, c.unordered = resp.V2, 0, "", "", false
 	if c.server.config.Users != nil {
 		c.login, c.user, c.credentials = security.Login{}, nil, new(Credentials)

@@ -2,6 +2,7 @@ package front
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -97,4 +98,11 @@ func TestTheCacheKeepsToItsSizeWhateverTheScriptsCompileTo(t *testing.T) {
 	if grown := liveBytes() - before; grown > script.CacheBytesMax {
 		t.Errorf("it holds %d MiB", grown>>20)
 	}
+}
+
+func liveBytes() int {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
 }

@@ -87,9 +87,10 @@ func newLoop(s *Server) *loop {
 	l := &loop{
 		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(),
 		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		loopPatience: newLoopPatience(), loopPublishing: newLoopPublishing(),
+		loopPatience: newLoopPatience(),
 	}
 	l.laggedAt = map[origin]int{}
+	l.openRoom()
 	l.joinPair(s.config.Beside)
 	latestServer.Store(s)
 	return l
@@ -178,7 +179,7 @@ func (l *loop) tick() {
 	l.spare.shrink()
 	l.readClock()
 	l.watchWaiting()
-	l.trimRecent()
+	l.room.Tick()
 	l.forgetMarks()
 	l.measure()
 	l.checkTrouble()
@@ -197,6 +198,7 @@ func (l *loop) tick() {
 		if l.users != before {
 			c.checkLogin()
 		}
+		c.checkLeaver()
 		c.checkProgress()
 	}
 	l.shedLaggards()

@@ -52,7 +52,7 @@ func (l *loop) checkEarlySubscribers() {
 	}
 	l.knowsCluster = true
 	for c := range l.conns {
-		if !c.isSubscribed() {
+		if !c.subscriber.HasTopics() {
 			continue
 		}
 		if err := c.checkCluster(commands["subscribe"], nil); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/audience"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -36,7 +37,7 @@ type Plain struct {
 }
 
 // Credentials are what a client logged in with. They are empty if the cluster has no users.
-type Credentials struct{ Username, Secret string }
+type Credentials = audience.User
 
 // A Sender is the Caller of each request that a plain address takes.
 type Sender interface {
@@ -150,7 +151,7 @@ func (s *Server) unknownLogin(cmd *row, args [][]byte) (_ Credentials, unknown b
 		name, password = password, args[at+2]
 	}
 	_, secret := clusterid.Split(string(password))
-	return Credentials{string(name), secret}, s.config.Users().RoleOf(security.NewLogin(string(name), secret)) == security.Nobody
+	return Credentials{Username: string(name), Secret: secret}, s.config.Users().RoleOf(security.NewLogin(string(name), secret)) == security.Nobody
 }
 
 // waitsForLogin reports whether a command must wait until the cluster has been asked about its login.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/audience"
+	"github.com/harrowgate/tappet/internal/listen"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -14,10 +16,10 @@ import (
 type Relay interface {
 	// Forward sends requests to their leaders, and answers earlier ones. A cluster address calls it in every turn.
 	Forward([]*group.Request)
-	// ReportLoss has the subscribers of a slot told that they may have missed a message.
-	ReportLoss(who Credentials, slot uint16)
-	// Listen returns a Listener that works under the given login.
-	Listen(who Credentials, to resp.Recipient) Listener
+	// PassOn publishes the messages of a request that has run. It calls done from any goroutine. They are settled if each slot has logged them, or a gap.
+	PassOn(who Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool))
+	// Listen returns a listener that works under the given login.
+	Listen(who Credentials, to listen.Recipient, silenceMax time.Duration) *listen.Listener
 }
 
 // A route is a way by which a connection's messages reach their leaders. Each keeps its own order.
@@ -54,7 +56,7 @@ func (c *conn) changesRoute(next route) bool {
 // as a key. A cluster address forwards a lone PUBLISH even to itself, so that its order does not depend on who leads.
 func (k *call) readyToPublish(keys int) int {
 	plain := k.conn.server.isPlain()
-	k.Audience = k.conn.loop.hub
+	k.Audience = k.conn.loop.room.Receivers()
 	switch {
 	case k.Flags()&command.Scripted != 0 || k.HasToken() || k.version == resp.Exact:
 		return keys
@@ -70,116 +72,66 @@ func (k *call) readyToPublish(keys int) int {
 // mayPublish does not go by the flags of the request, which the store may be changing (B621).
 func (k *call) mayPublish() bool { return k.Audience != nil }
 
-// sendMessages is for a call that is done. Those for the channels of other slots go to their leaders before the client
-// has its reply, and so ahead of its next ones. It reports whether the reply has to wait for that here.
+// sendMessages is for a call that is done, and has published on the channels of other slots. Those messages go to their leaders before
+// the client has its reply, and so ahead of its next ones. It reports whether the reply has to wait for that here.
 func (k *call) sendMessages() (waits bool) {
-	l, messages := k.conn.loop, k.Reply.Messages
-	k.Reply.Messages = nil
-	term, _, _ := k.Logged()
-	l.readClock()
-	l.announcing.compared = 0
-	messages = slices.DeleteFunc(messages, func(m command.Message) bool {
-		if m.Slot == k.Slot { // It has not been logged, as the cluster is not yet at format.Second.
-			l.announce(recentMessage{m, resp.Place{Reign: resp.Reign{Handoff: m.Handoff, Term: term}}, l.now})
-		}
-		return m.Slot == k.Slot
-	})
-	l.finishAnnouncing()
-	relays := command.RelaysFor(messages, k.Reply.Origin)
-	if len(relays) == 0 {
-		return false
+	var outbox resp.Outbox
+	for _, batch := range command.RelaysFor(k.Reply.Messages, k.Reply.Origin) {
+		outbox = outbox.With(batch.Slot, batch.Encoded())
 	}
-	if k.version == resp.Exact {
-		var outbox resp.Outbox
-		for _, batch := range relays {
-			outbox = outbox.With(batch.Slot, batch.Encoded())
-		}
+	if k.Reply.Messages = nil; k.version == resp.Exact { // The forwarder or Go client that sent it passes them on.
 		k.text = outbox.Append(k.text)
 		return false
 	}
-	wait := &relayWait{call: k}
-	wait.timer = time.AfterFunc(wait.timeLeft(), func() { l.soon(wait.expire) })
-	for _, batch := range relays {
-		wait.relay(batch)
+	c := k.conn
+	k.bytes += len(outbox)
+	c.hold(calls, len(outbox))
+	if c.relays = append(c.relays, relay{k, outbox}); len(c.relays) == 1 {
+		c.relayNext()
 	}
 	return true
 }
 
-// A relayWait holds the reply of a script or a transaction that has published on the channels of other slots.
-// It lasts for as long as the connection's messages are getting through, so a pipeline goes no faster than those do.
-type relayWait struct {
-	call  *call // It is nil once the wait is over.
-	left  int
-	timer *time.Timer
-}
-
-func (w *relayWait) timeLeft() time.Duration {
-	c := w.call.conn
-	return max(w.call.arrived, c.relayedAt) + group.Deadline - c.loop.now
-}
-
-func (w *relayWait) expire() {
-	if w.call == nil {
-		return
-	}
-	if w.call.conn.loop.readClock(); w.timeLeft() > 0 {
-		w.timer.Reset(w.timeLeft())
-	} else {
-		w.end()
-	}
-}
-
-// relay sends messages on behalf of the call's client, who is charged for it but gets no reply.
-func (w *relayWait) relay(batch command.Batch) {
-	c := w.call.conn
-	k := c.newCall()
-	k.Batch, k.Session, k.Caller, k.credentials = batch, c.session, relayedMessage{k, w}, w.call.credentials
-	k.bytes = 2*callBytesMin + k.Bytes()
-	c.hold(calls, k.bytes)
-	c.loop.relayed = append(c.loop.relayed, &k.Request)
-	w.left++
-}
-
-func (w *relayWait) end() {
-	if k := w.call; k != nil {
-		w.call = nil
-		w.timer.Stop()
-		k.Answered(nil)
-	}
-}
-
-// A relayedMessage is the Sender of such a batch.
-type relayedMessage struct {
+// A relay is a call whose reply waits for its messages.
+type relay struct {
 	*call
-	wait *relayWait
+	outbox resp.Outbox
 }
 
-func (m relayedMessage) MindsOrder() bool { return true }
+// joinedOutboxBytesMax bounds the relays that go together.
+const joinedOutboxBytesMax = 64 << 10
 
-// Deadline leaves that open until the message is sent, since it has been committed, and may have a long queue before it.
-func (m relayedMessage) Deadline() (_ time.Time, patience time.Duration) {
-	return time.Time{}, UsualPatience
+// relayNext sends the oldest relays. A connection has one lot on its way at a time, which keeps its messages in order.
+// Each success puts off the deadline of the rest, so a pipeline lasts for as long as its messages are getting through.
+func (c *conn) relayNext() {
+	first, n := c.relays[0], 1
+	outbox := first.outbox
+	for ; n < len(c.relays) && len(outbox)+len(c.relays[n].outbox) <= joinedOutboxBytesMax && c.relays[n].credentials == first.credentials; n++ {
+		outbox = append(outbox, c.relays[n].outbox...)
+	}
+	deadline := c.server.started.Add(max(first.arrived, c.relayedAt) + UsualPatience)
+	c.server.config.Relay.PassOn(*first.credentials, outbox, deadline, func(settled bool) {
+		c.loop.soon(func() { c.endRelays(n, settled) })
+	})
 }
 
-// Refuse leaves the request without an outcome, which is all that Answered needs.
-func (m relayedMessage) Refuse(string) {}
+const errMessagesLate = "UNCERTAIN it has run, but its messages have not reached their channels in time, and may be published late"
 
-func (m relayedMessage) Answered(*group.Request) {
-	c := m.conn
-	if m.Outcome != group.Done || m.Reply.First().Kind == reply.Error {
-		c.server.config.Relay.ReportLoss(*m.credentials, m.Slot)
-	} else if m.wait.left == 1 { // A request's own messages do not put off its deadline.
-		c.loop.readClock()
+func (c *conn) endRelays(n int, settled bool) {
+	if c.loop.readClock(); settled {
 		c.relayedAt = c.loop.now
 	}
-	m.release()
-	if c.phase == closed {
-		c.leaveIfDone()
-	} else if c.paused {
-		c.loop.enqueue(c)
+	ended := slices.Clone(c.relays[:n])
+	if c.relays = slices.Delete(c.relays, 0, n); len(c.relays) > 0 {
+		c.relayNext()
+	} else {
+		c.relays = nil
 	}
-	if m.wait.left--; m.wait.left == 0 {
-		m.wait.end()
+	for _, r := range ended {
+		if !settled {
+			r.Refuse(errMessagesLate)
+		}
+		r.Answered(nil)
 	}
 }
 
@@ -195,27 +147,18 @@ func (l *loop) relay() {
 
 // connPublishing is what a connection keeps as a publisher and as a subscriber.
 type connPublishing struct {
-	subscriber *subscriber
-	relayedAt  time.Duration // See relayWait.
-	route      route         // It is that of the latest command that may have published.
+	route     route // It is that of the latest command that may have published.
+	relays    []relay
+	relayedAt time.Duration // This is when some last succeeded.
+
+	subscriber   *audience.Subscriber // It is nil until the connection subscribes.
+	subscribedAs security.Login
+	publishedBy  time.Duration // The connection's own messages were out by then. A subscription that waited behind them must not hear them.
 }
 
 // loopPublishing is what a loop keeps for its publishers and subscribers.
 type loopPublishing struct {
-	knowsCluster bool // See checkEarlySubscribers.
-
-	hub         *audience
-	audiences   map[Credentials]*audience // It changes only under the loop's mu, since PUBSUB reads it.
-	coverage    *coverage
-	recent      recentMessages
-	announcing  announcement
-	deliveries  []*delivery
-	relayed     []*group.Request // These are for the Relay.
-	parcelBytes int
-	claimed     resp.Claim
-	claimUntil  time.Duration
-}
-
-func newLoopPublishing() loopPublishing {
-	return loopPublishing{hub: newAudience(), coverage: newCoverage(), audiences: map[Credentials]*audience{}}
+	room         *audience.Room
+	relayed      []*group.Request // These are for the Relay.
+	knowsCluster bool             // See checkEarlySubscribers.
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/core/pubsub"
+	"github.com/harrowgate/tappet/internal/listen"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -20,37 +21,33 @@ func (r *rig) announceSale(stamp time.Duration, bytes int) {
 }
 
 // listen returns the messages that come before the reply.
-func (u user) listen(args ...string) (messages []resp.Message) {
-	_, err := u.Write(resp.AppendCommand(nil, append([]string{resp.Listen}, args...)...))
+func (u user) listen(args ...string) (messages []pubsub.Message) {
+	_, err := u.Write(resp.AppendCommand(nil, append([]string{listen.Command}, args...)...))
 	must(u.t, err)
 	for {
 		v, err := u.Replies.Read()
 		if must(u.t, err); len(v.Items) == 0 {
 			return messages
 		}
-		f := v.Items
-		m := resp.Message{Topic: resp.Topic{Kind: resp.TopicKind(f[0].Int), Name: f[1].Text}, Channel: f[2].Text, Payload: f[3].Text, Replayed: f[6].Int != 0}
-		m.Place.Stamp = uint64(f[7].Int)
+		m, _ := listen.ParseMessage(v)
 		messages = append(messages, m)
 	}
 }
 
 func TestAHubsProgressCoversWhatItRepeats(t *testing.T) {
 	r := newRig(t, Config{})
-	r.loop.soon(func() { r.view.Map.Level = format.Second })
 	u := r.dial()
 	for stamp := range time.Duration(20) {
 		u.listen("0", "sales", "1")
 		r.announceSale(1+stamp, 1)
 		_, err := u.Replies.Read()
 		must(t, err)
-		got := u.listen(resp.Repeat, "0", "sales", fmt.Sprint(int64(time.Minute)))
+		got := u.listen("REPEAT", "0", "sales", fmt.Sprint(int64(time.Minute)))
 		for _, e := range got[len(got)-1].Extents() {
 			if e.First <= salesSlot && salesSlot <= e.Last && e.Place.Stamp <= uint64(stamp) {
 				t.Fatalf("it has repeated message %d, and tells of progress to %d", 1+stamp, e.Place.Stamp)
 			}
 		}
-		time.Sleep(claimLasts)
 	}
 }
 
@@ -63,7 +60,7 @@ func TestAHubSaysThatItCannotRepeatAll(t *testing.T) {
 		_, err := u.Replies.Read()
 		must(t, err)
 	}
-	if first := u.listen(resp.Repeat, "0", "sales", fmt.Sprint(int64(time.Minute)))[0]; !first.Replayed || first.Place.Stamp != 0 {
+	if first := u.listen("REPEAT", "0", "sales", fmt.Sprint(int64(time.Minute)))[0]; !first.Replayed || first.Place.Stamp != 0 {
 		t.Fatalf("it began with message %d", first.Place.Stamp)
 	}
 }
@@ -78,24 +75,7 @@ func TestAHubLacksNothingOfAQuietChannelInABusySlot(t *testing.T) {
 		_, err := u.Replies.Read()
 		must(t, err)
 	}
-	if got := u.listen(resp.Repeat, "0", "{sales}:quiet", fmt.Sprint(int64(time.Minute))); len(got) > 0 && got[0].Replayed {
+	if got := u.listen("REPEAT", "0", "{sales}:quiet", fmt.Sprint(int64(time.Minute))); len(got) > 0 && got[0].Replayed {
 		t.Fatal("it said that it cannot repeat all")
-	}
-}
-
-func TestNoDroppedMessageIsForgottenWithItsChannel(t *testing.T) {
-	var d droppedChannels
-	const last = 5 * droppedChannelsMax / 2
-	for at := time.Duration(1); at <= last; at++ {
-		d.note([]byte(at.String()), at)
-	}
-	for range 2 {
-		for at := time.Duration(1); at <= last; at++ {
-			if got := d.latest(at.String()); got < at {
-				t.Fatalf("the message of %v is dated %v", at, got)
-			}
-		}
-		d.forget()
-		d.note(nil, last)
 	}
 }

@@ -68,6 +68,8 @@ type Config struct {
 	Plain *Plain
 	// Relay is needed for publishing and subscribing.
 	Relay Relay
+	// SubscriberSilence is how long a slot's messages may be out of reach before its subscribers are closed. With 0, they never are for that.
+	SubscriberSilence time.Duration
 	// Beside is another server of the process, if there is one. The two then share ConnectionsMax, and the pools of memory.
 	Beside *Server
 	Log    *slog.Logger

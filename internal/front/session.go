@@ -102,7 +102,7 @@ func (c *conn) logIn(name, password []byte) error {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.login, c.user, c.credentials = login, nil, &Credentials{string(name), secret}
+	c.login, c.user, c.credentials = login, nil, &Credentials{Username: string(name), Secret: secret}
 	c.setRights(rights)
 	return nil
 }

@@ -55,7 +55,7 @@ func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) 
 	l.deliver()
 	l.shed() // The other address may have come to need its half.
 	hasRoom = trade(nil)
-	if l.readBulletins(); hasRoom {
+	if l.room.ReadBulletins(); hasRoom {
 		l.serve(turnTimeMax)
 		l.publishWaits()
 	}

@@ -28,7 +28,7 @@ const (
 // But it would send again the writes that a forwarder has run for them. So there it has large commands refused, and is then held back.
 func (l *loop) shed() {
 	l.divideMemory()
-	l.shedParcels()
+	l.room.Shed()
 	for l.held[buffers] > l.limits[buffers] {
 		dire := l.held[buffers]+min(l.replies.bytes(), heldBytesMax-poolBytes[buffers]-reply.BytesMax) > heldBytesMax
 		if l.holdsBackSince > 0 && l.now-l.holdsBackSince < shedPause && !dire {

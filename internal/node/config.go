@@ -35,6 +35,8 @@ type Config struct {
 	Plain, AdvertisePlain string
 	// Patience is the setting of that address, or 0. See package patience.
 	Patience time.Duration
+	// SubscriberSilence is that of front.Config, for both addresses.
+	SubscriberSilence time.Duration
 
 	// Credentials turn on TLS and AUTH. Without them a node listens only on
 	// loopback, unless it is told that it may be Insecure.

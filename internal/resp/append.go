@@ -79,3 +79,11 @@ func appendLine[S string | []byte](b []byte, kind byte, s S) []byte {
 	}
 	return append(b, '\r', '\n')
 }
+
+// AppendPush starts an array that answers no command. Its n elements must follow.
+func (v Version) AppendPush(b []byte, n int) []byte {
+	if v == V3 {
+		return appendNumber(b, '>', int64(n))
+	}
+	return AppendArray(b, n)
+}

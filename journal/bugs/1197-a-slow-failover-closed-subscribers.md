@@ -12,3 +12,5 @@ Leaving the message to [its dispatch](955-messages-of-an-unanswered-request.md) 
 
 **Cost.** After such a failover, writes to the channel's slot can wait for another 160 ms and a commit.
 A cluster address still reports a loss after 1.7 s of its own, because its clients' requests go straight to the store, and cannot be held in this way.
+
+**Since then,** the fix of [B1303](1303-an-overdue-message-was-overtaken.md) has replaced this one and its test. Such a script gets `UNCERTAIN`, its dispatch publishes the message, and nobody is closed.

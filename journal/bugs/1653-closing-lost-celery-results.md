@@ -8,4 +8,4 @@
 
 **Test.** `publishing.TestASubscriberThatLeavesAChannelInAnOutageStaysConnected`. It replaces the test that required the closing.
 
-**Cost.** If a proxy is cut off while others publish, a subscriber that leaves there cannot tell that it has missed some. That is part of [B1650](1650-a-woken-leader-confirms.md).
+**Cost.** A subscriber that left at a proxy which was cut off could not tell that it had missed some messages. Since the fix of [B1650](1650-a-woken-leader-confirms.md), it waits for its confirmation instead.

@@ -330,7 +330,9 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	g.reign.mail = inheritMail(g.state)
 	g.reign.findings = consensus.DecodeFindings(g.state.Findings())
 	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
-	g.reign.runner.TellStandingWith(func() command.Standing { return command.Standing{Term: term, Stamp: g.state.Now(), Slots: g.host.Slots()} })
+	g.reign.runner.TellStandingWith(func() command.Standing {
+		return command.Standing{Term: term, Stamp: g.state.Now(), Slots: g.host.Slots()}
+	})
 	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
 }
 

@@ -132,7 +132,7 @@ func (m *machine) launch(found bool) {
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(), Found: found,
 		Leases: m.leases, LogBytesMin: s.logBytes, ParallelRequestsMin: 2, Random: s.rand.Uint64, Log: d.Log,
 		Announce: s.hubFor(p),
-		Watch: func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
+		Watch:    func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
 	}, m.clock.read(s.now))
 	for _, peer := range s.machines {
 		s.redial(m, peer)

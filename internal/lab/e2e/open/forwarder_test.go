@@ -6,12 +6,6 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
-func TestDispatchedMessageIsOvertaken(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 1303, showed)
-	play(t, "dispatched-message-is-overtaken")
-}
-
 func TestLentKeyHoldsUpItsNeighbours(t *testing.T) {
 	begin(t)
 	known.Sometimes(t, 1413, showed)

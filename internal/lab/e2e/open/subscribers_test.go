@@ -12,32 +12,14 @@ func TestPatternsOverflowATap(t *testing.T) {
 	play(t, "patterns-overflow-a-tap")
 }
 
-func TestAWokenLeaderConfirmsAnUnsubscribe(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 1650, showed)
-	play(t, "woken-leader-confirms-unsubscribe")
-}
-
-func TestAFollowerConfirmsAnUnsubscribe(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 1651, showed)
-	play(t, "follower-confirms-unsubscribe")
-}
-
-func TestResetDropsMessages(t *testing.T) {
-	begin(t)
-	known.Sometimes(t, 1652, showed)
-	play(t, "reset-drops-messages")
-}
-
 // B1600.
 func TestUnsubscribingAfterAFailover(t *testing.T) {
 	begin(t)
 	play(t, "unsubscribing-after-a-failover")
 }
 
+// B1654.
 func TestAnEvenCutKeepsSubscribers(t *testing.T) {
 	begin(t)
-	known.Sometimes(t, 1654, showed)
 	play(t, "even-cut-keeps-subscribers")
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/forward"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/fault"
@@ -165,15 +162,14 @@ func (c censoredConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// B1197.
+// B1197 and B1303. The publisher is not told of success, and the cluster publishes the message by itself.
 func TestSubscriptionsOutlastARelayThatIsOverdue(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, lab.Config{})
 	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
 	ctx, giveUp := context.WithCancel(t.Context())
-	var healed atomic.Bool
 	refuses := func(written string) bool {
-		refused := !healed.Load() && strings.Contains(written, command.Relay)
+		refused := strings.Contains(written, command.Relay)
 		if refused {
 			giveUp()
 		}
@@ -186,11 +182,13 @@ func TestSubscriptionsOutlastARelayThatIsOverdue(t *testing.T) {
 	e2e.NoError(t, err)
 	defer store.Close()
 	_, err = store.Eval(ctx, client.NewScript("redis.call('PUBLISH', 'sales', 'ann')"), []string{"seat"})
-	e2e.NoError(t, err)
-	healed.Store(true)
+	if !errors.Is(err, client.ErrUnknown) {
+		t.Fatalf("its message has not been published, but it ended with %v", err)
+	}
+	sub.expect("message sales ann")
 	_, err = store.Send(t.Context(), "PUBLISH", "sales", "bob")
 	e2e.NoError(t, err)
-	sub.expect("message sales ann", "message sales bob")
+	sub.expect("message sales bob")
 }
 
 // B1133. The password changes between the commit and the relay.
@@ -222,14 +220,7 @@ func TestSubscriptionsOutlastADetour(t *testing.T) {
 		}
 		return conn, err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	e2e.NoError(t, err)
-	served := make(chan error, 1)
-	proxy := forward.Proxy{Cluster: client.Options{Addrs: c.Addrs(), Dial: dial}, Log: slog.New(slog.DiscardHandler)}
-	go func() { served <- proxy.Serve(t.Context(), listener) }()
-	t.Cleanup(func() { e2e.NoError(t, <-served) })
-
-	sub := connect(t, listener.Addr().String()).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	sub := connect(t, serveProxy(t, client.Options{Addrs: c.Addrs(), Dial: dial})).send("SUBSCRIBE sales").expect("subscribe sales 1")
 	cut()
 	for _, buyer := range []string{"ann", "bob", "cy"} {
 		connect(t, leader.Addr).send("PUBLISH sales " + buyer).read()
@@ -247,15 +238,4 @@ func TestASubscriberIsSentAwayFromANodeThatStaysInAMinority(t *testing.T) {
 	s.Nodes[2].Kill()
 	plain.expectClosed()
 	direct.expectClosed()
-}
-
-// B1653. Celery would miss the results on its other channels.
-func TestASubscriberThatLeavesAChannelInAnOutageStaysConnected(t *testing.T) {
-	t.Parallel()
-	s := startSite(t, lab.Config{Nodes: 3})
-	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
-	for _, n := range s.Nodes {
-		n.Kill()
-	}
-	sub.send("UNSUBSCRIBE sales").expect("unsubscribe sales 0").send("PING").expect("PONG")
 }

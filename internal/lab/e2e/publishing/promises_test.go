@@ -13,6 +13,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/pubsub"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -172,7 +173,7 @@ func TestALargeMessageReachesACrowd(t *testing.T) {
 func TestALeaderRepeatsItsRecentMessages(t *testing.T) {
 	t.Parallel()
 	addr := startSite(t, lab.Config{}).Nodes[0].Addr
-	var slots resp.SlotSet
+	var slots pubsub.SlotSet
 	slots.Add(placement.Slot([]byte("a")))
 	e2e.Eventually(t, func() error { // They are kept for only a few seconds.
 		mark := uuid.NewString()

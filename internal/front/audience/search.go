@@ -1,4 +1,4 @@
-package front
+package audience
 
 import (
 	"bytes"
@@ -11,17 +11,10 @@ import (
 	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/pubsub"
 	"github.com/harrowgate/tappet/internal/front/survey"
-	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
-
-func init() {
-	register(
-		row{Row: named("pubsub", -2), role: security.ReadOnly, slow: pubsub, weight: surveyWeight},
-		row{Row: named("cluster|topics", 6), role: security.ReadOnly, slow: hubTopics, weight: surveyWeight},
-	)
-}
 
 // PUBSUB tells of the whole cluster at a plain address. At a cluster address it tells of that address's own clients,
 // as in Redis Cluster, where clients add up the answers of all the nodes.
@@ -40,12 +33,21 @@ const (
 // topicComparisonsMax bounds one search to about a quarter of a second.
 const topicComparisonsMax = 64 << 20
 
-var topicSearcher = make(core, 1)
+// A Search is one command that asks about topics. It runs off the loop.
+type Search struct {
+	Room *Room
+	Host survey.Host
+	// MayHear reports whether the command's user may know of a topic.
+	MayHear func(pubsub.Topic) bool
+	// InTurn runs work that can take long, and reports false if too much other such work is waiting.
+	InTurn func(work func()) bool
+}
 
-func pubsub(t task, args [][]byte) ([]byte, error) {
-	verb, operands, kind := strings.ToLower(string(args[1])), args[2:], resp.Channel
+// Pubsub is PUBSUB.
+func (t Search) Pubsub(args [][]byte) ([]byte, error) {
+	verb, operands, kind := strings.ToLower(string(args[1])), args[2:], pubsub.Channel
 	if strings.HasPrefix(verb, "shard") {
-		kind = resp.ShardChannel
+		kind = pubsub.ShardChannel
 	}
 	switch {
 	case verb == "numsub" || verb == "shardnumsub":
@@ -55,7 +57,7 @@ func pubsub(t task, args [][]byte) ([]byte, error) {
 		found, err := t.findTopics(q)
 		return resp.AppendCommand(nil, slices.Sorted(maps.Keys(found))...), err
 	case verb == "numpat" && len(operands) == 0:
-		found, err := t.findTopics(topicQuery{kind: resp.Pattern, text: "*"})
+		found, err := t.findTopics(topicQuery{kind: pubsub.Pattern, text: "*"})
 		return resp.AppendInt(nil, int64(len(found))), err
 	case verb == "help" && len(operands) == 0:
 		b := resp.AppendArray(nil, len(pubsubHelp))
@@ -71,7 +73,7 @@ func pubsub(t task, args [][]byte) ([]byte, error) {
 	return nil, command.Failure(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try PUBSUB HELP.", args[1]))
 }
 
-func (t task) countSubscribers(kind resp.TopicKind, channels [][]byte) ([]byte, error) {
+func (t Search) countSubscribers(kind pubsub.Kind, channels [][]byte) ([]byte, error) {
 	b := resp.AppendArray(nil, 2*len(channels))
 	for _, channel := range channels {
 		found, err := t.findTopics(topicQuery{kind, string(channel), true})
@@ -83,9 +85,14 @@ func (t task) countSubscribers(kind resp.TopicKind, channels [][]byte) ([]byte, 
 	return b, nil
 }
 
+// hideTopics leaves only those that the user may hear.
+func (t Search) hideTopics(kind pubsub.Kind, found topicCounts) {
+	maps.DeleteFunc(found, func(name string, _ int) bool { return !t.MayHear(pubsub.Topic{Kind: kind, Name: name}) })
+}
+
 // A topicQuery asks for the topics of one kind that fit a pattern, or for the one with an exact name.
 type topicQuery struct {
-	kind  resp.TopicKind
+	kind  pubsub.Kind
 	text  string
 	exact bool
 }
@@ -105,17 +112,17 @@ func (found topicCounts) check() error {
 }
 
 // findTopics is for PUBSUB.
-func (t task) findTopics(q topicQuery) (topicCounts, error) {
+func (t Search) findTopics(q topicQuery) (topicCounts, error) {
 	if !q.exact && len(q.text) > glob.PatternBytesMax {
 		return nil, errPatternSize
 	}
 	found := topicCounts{}
 	defer t.hideTopics(q.kind, found)
-	if !t.isPlain() {
-		t.loop.mu.Lock()
-		audiences := slices.Collect(maps.Values(t.loop.audiences))
-		t.loop.mu.Unlock()
-		return found, found.search(q, 0, placement.Slots-1, audiences...)
+	if !t.Room.plain {
+		t.Room.mu.Lock()
+		tables := slices.Collect(maps.Values(t.Room.tables))
+		t.Room.mu.Unlock()
+		return found, t.search(found, q, 0, placement.Slots-1, tables...)
 	}
 	first, last := placement.PatternSlots([]byte(q.text))
 	if q.exact {
@@ -131,23 +138,23 @@ func (t task) findTopics(q topicQuery) (topicCounts, error) {
 	return found, nil
 }
 
-// search adds the audiences' topics that belong to a range of slots. Patterns belong to all.
-func (found topicCounts) search(q topicQuery, first, last uint16, audiences ...*audience) (err error) {
+// search adds the tables' topics that belong to a range of slots. Patterns belong to all.
+func (t Search) search(found topicCounts, q topicQuery, first, last uint16, tables ...*table) (err error) {
 	if q.exact {
-		return found.match(q, first, last, audiences)
+		return found.match(q, first, last, tables)
 	}
-	if !topicSearcher.run(func() { err = found.match(q, first, last, audiences) }) {
+	if !t.InTurn(func() { err = found.match(q, first, last, tables) }) {
 		return errBusySearching
 	}
 	return err
 }
 
-func (found topicCounts) match(q topicQuery, first, last uint16, audiences []*audience) error {
+func (found topicCounts) match(q topicQuery, first, last uint16, tables []*table) error {
 	work := 0
-	for _, a := range audiences {
+	for _, a := range tables {
 		for name, n := range a.snapshot(q) {
 			slot := placement.Slot([]byte(name))
-			fits, compared := q.kind == resp.Pattern || first <= slot && slot <= last, 0
+			fits, compared := q.kind == pubsub.Pattern || first <= slot && slot <= last, 0
 			if fits && !q.exact {
 				fits, compared = glob.Compare([]byte(q.text), []byte(name))
 			}
@@ -162,12 +169,12 @@ func (found topicCounts) match(q topicQuery, first, last uint16, audiences []*au
 }
 
 // snapshot leaves the matching to its caller, since the loop may be waiting for the lock.
-func (a *audience) snapshot(q topicQuery) topicCounts {
+func (a *table) snapshot(q topicQuery) topicCounts {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	topics, counts := a.topics, topicCounts{}
-	if name := (resp.Topic{Kind: q.kind, Name: q.text}); q.exact {
-		topics = map[resp.Topic]*topic{name: a.topics[name]}
+	if name := (pubsub.Topic{Kind: q.kind, Name: q.text}); q.exact {
+		topics = map[pubsub.Topic]*topic{name: a.topics[name]}
 	}
 	for name, t := range topics {
 		if name.Kind == q.kind && t != nil && t.subscribers > 0 {
@@ -178,9 +185,9 @@ func (a *audience) snapshot(q topicQuery) topicCounts {
 }
 
 // askHub adds what a slot's leader knows, and returns the last slot that this covers.
-func (t task) askHub(slot uint16, q topicQuery, found topicCounts) (last uint16, err error) {
-	if t.isPlain() {
-		items, err := survey.AskLeader(surveyHost{t}, slot, "CLUSTER", "TOPICS", fmt.Sprint(slot), fmt.Sprint(q.kind), fmt.Sprint(q.exact), q.text)
+func (t Search) askHub(slot uint16, q topicQuery, found topicCounts) (last uint16, err error) {
+	if t.Room.plain {
+		items, err := survey.AskLeader(t.Host, slot, "CLUSTER", "TOPICS", fmt.Sprint(slot), fmt.Sprint(q.kind), fmt.Sprint(q.exact), q.text)
 		if err != nil {
 			return 0, err
 		}
@@ -190,20 +197,20 @@ func (t task) askHub(slot uint16, q topicQuery, found topicCounts) (last uint16,
 		}
 		return last, found.check()
 	}
-	if last, err = survey.ConfirmLead(surveyHost{t}, slot); err != nil {
+	if last, err = survey.ConfirmLead(t.Host, slot); err != nil {
 		return 0, err
 	}
-	return last, found.search(q, slot, last, t.loop.hub)
+	return last, t.search(found, q, slot, last, t.Room.hubTable)
 }
 
-// hubTopics is `CLUSTER TOPICS slot kind exact text`, which is askHub for a plain address. The names and their counts follow the last slot.
-func hubTopics(t task, args [][]byte) ([]byte, error) {
+// HubTopics is `CLUSTER TOPICS slot kind exact text`, which is askHub for a plain address. The names and their counts follow the last slot.
+func (t Search) HubTopics(args [][]byte) ([]byte, error) {
 	slot, err := survey.ParseSlot(args[2])
 	if err != nil {
 		return nil, err
 	}
 	kind, err := strconv.ParseUint(string(args[3]), 10, 8)
-	q, found := topicQuery{resp.TopicKind(kind), string(args[5]), bytes.EqualFold(args[4], []byte("true"))}, topicCounts{}
+	q, found := topicQuery{pubsub.Kind(kind), string(args[5]), bytes.EqualFold(args[4], []byte("true"))}, topicCounts{}
 	if err != nil || !q.exact && len(q.text) > glob.PatternBytesMax {
 		return nil, command.ErrSyntax
 	}

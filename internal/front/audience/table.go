@@ -1,28 +1,31 @@
-package front
+// Package audience is the subscribers of one client port: who has which topics, and what each has yet to be sent.
+// A message passes through two tables of subscriptions:
+//
+//	publisher -> the leader of the channel's slot -> its hub's table -> a listener -> one user's table -> subscribers
+//
+// The hub's table has the listeners, each of which has one connection to it and gets one copy. Every address has a table
+// for each user that has subscribed there, and a listener that keeps its topics at the right hubs under that user's login.
+// So a message reaches only processes that want it, and subscribers never notice that a leader has changed.
+// What may be sent or confirmed is decided in package pubsub.
+package audience
 
 import (
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/base/shrink"
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/resp"
+	"github.com/harrowgate/tappet/internal/core/pubsub"
+	"github.com/harrowgate/tappet/internal/listen"
 )
 
-// An audience is a table of subscriptions. A message passes through two of them:
-//
-//	publisher -> the leader of the channel's slot -> its hub -> a Listener -> one user's audience -> subscribers
-//
-// The hub is the audience of forwarders, each of which has one connection to it and gets one copy. Every address has an audience
-// for each user that has subscribed there, and a Listener that keeps its topics at the right hubs under that user's login.
-// So a message reaches only processes that want it, and subscribers never notice that a leader has changed.
-type audience struct {
-	listener Listener // A hub has none.
+// A table has the subscriptions of a hub or of one user.
+type table struct {
+	listener *listen.Listener // A hub has none.
 
 	mu     sync.RWMutex // Only the loop changes the table, so it reads without the lock.
-	topics map[resp.Topic]*topic
+	topics map[pubsub.Topic]*topic
 	// patterns goes by the text before a pattern's first wildcard, so that a message is tried only against those that it may fit.
 	patterns      map[string]alike
 	prefixLengths [glob.PatternBytesMax + 1]int  // How many keys of patterns have each length.
@@ -37,29 +40,23 @@ type alike struct {
 }
 
 type topic struct {
-	resp.Topic
-	subscribers int                // This counts each client of a forwarder, and counts a change before it is confirmed.
-	conns       map[*conn]struct{} // These get its messages now.
-	departures  int                // See shrink.Delete.
+	pubsub.Topic
+	subscribers int                      // This counts each client of a forwarder, and counts a change before it is confirmed.
+	seated      map[*Subscriber]struct{} // These get its messages now.
+	departures  int                      // See shrink.Delete.
 }
 
-// A Listener subscribes at the leaders for one audience. See client.Listener.
-type Listener interface {
-	Set(subscribers map[resp.Topic]int, waited time.Duration, done func())
-	Drain(topics []resp.Topic, done func())
-}
-
-func newAudience() *audience {
-	return &audience{topics: map[resp.Topic]*topic{}, patterns: map[string]alike{}}
+func newTable() *table {
+	return &table{topics: map[pubsub.Topic]*topic{}, patterns: map[string]alike{}}
 }
 
 // alikeBytesMax bounds one user's patterns with one prefix, since each is tried on every message that has the prefix.
 const alikeBytesMax = command.ComparedMax / 64
 
-func (a *audience) hasRoomFor(topics []resp.Topic) bool {
+func (a *table) hasRoomFor(topics []pubsub.Topic) bool {
 	more := map[string]int{}
 	for _, t := range topics {
-		if t.Kind == resp.Pattern && a.topics[t] == nil {
+		if t.Kind == pubsub.Pattern && a.topics[t] == nil {
 			prefix := literalPrefix(t.Name)
 			if more[prefix] += len(t.Name) - len(prefix); a.patterns[prefix].bytes+more[prefix] > alikeBytesMax {
 				return false
@@ -77,20 +74,20 @@ func literalPrefix(pattern string) string {
 }
 
 // count adds so many subscribers to a topic, and returns how many it has then.
-func (a *audience) count(name resp.Topic, more int) int {
+func (a *table) count(name pubsub.Topic, more int) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t := a.topics[name]
 	if t == nil {
-		t = &topic{Topic: name, conns: map[*conn]struct{}{}}
+		t = &topic{Topic: name, seated: map[*Subscriber]struct{}{}}
 		a.add(t)
 	}
 	t.subscribers += more
 	return t.subscribers
 }
 
-func (a *audience) add(t *topic) {
-	if a.topics[t.Topic] = t; t.Kind != resp.Pattern {
+func (a *table) add(t *topic) {
+	if a.topics[t.Topic] = t; t.Kind != pubsub.Pattern {
 		return
 	}
 	prefix := literalPrefix(t.Name)
@@ -105,23 +102,23 @@ func (a *audience) add(t *topic) {
 }
 
 // seat starts or stops the sending of a topic's messages to a connection that has been counted in or out.
-func (a *audience) seat(c *conn, name resp.Topic, subscribed bool) {
+func (a *table) seat(s *Subscriber, name pubsub.Topic, subscribed bool) {
 	t := a.topics[name]
 	switch {
 	case t == nil:
 	case subscribed:
-		t.conns[c] = struct{}{}
+		t.seated[s] = struct{}{}
 	default:
-		if shrink.Delete(&t.conns, c, &t.departures); t.subscribers == 0 && len(t.conns) == 0 {
+		if shrink.Delete(&t.seated, s, &t.departures); t.subscribers == 0 && len(t.seated) == 0 {
 			a.remove(t)
 		}
 	}
 }
 
-func (a *audience) remove(t *topic) {
+func (a *table) remove(t *topic) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if shrink.Delete(&a.topics, t.Topic, &a.removals.topics); t.Kind != resp.Pattern {
+	if shrink.Delete(&a.topics, t.Topic, &a.removals.topics); t.Kind != pubsub.Pattern {
 		return
 	}
 	prefix := literalPrefix(t.Name)
@@ -138,10 +135,10 @@ func (a *audience) remove(t *topic) {
 const tryCost = 32
 
 // match visits the topics that a message reaches. It returns how many bytes it has compared, and stops beyond the limit.
-func (a *audience) match(m command.Message, comparedMax int, visit func(*topic)) (compared int) {
-	own := resp.Topic{Kind: resp.Channel, Name: string(m.Channel)}
+func (a *table) match(m command.Message, comparedMax int, visit func(*topic)) (compared int) {
+	own := pubsub.Topic{Kind: pubsub.Channel, Name: string(m.Channel)}
 	if m.Sharded {
-		own.Kind = resp.ShardChannel
+		own.Kind = pubsub.ShardChannel
 	}
 	if t := a.topics[own]; t != nil {
 		visit(t)
@@ -166,8 +163,8 @@ func (a *audience) match(m command.Message, comparedMax int, visit func(*topic))
 	return compared
 }
 
-// Receivers makes a hub a command.Audience. The store calls it, on other threads.
-func (a *audience) Receivers(m command.Message, comparedMax int) (receivers, compared int) {
+// Receivers makes a hub's table a command.Audience. The store calls it, on other threads.
+func (a *table) Receivers(m command.Message, comparedMax int) (receivers, compared int) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	compared = a.match(m, comparedMax, func(t *topic) { receivers += t.subscribers })
