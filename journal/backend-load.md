@@ -1,0 +1,48 @@
+# The load of a real backend
+
+**The problem.** Our headline of two million requests a second came from 25 deeply pipelined connections with no TLS. A model that tried the store as a booking backend would use it got about a twentieth of that.
+We could not work on that gap without a benchmark that shows it, and that Valkey can run too.
+
+## What it is
+
+`tappet bench backend` is [package backend](../internal/lab/backend). It has 10,000 connections with TLS and a login, each with one request at a time, and sends at random times whether or not it has been answered.
+There are 4,000 trains of 512 seats on six legs, with a Zipf exponent of 1.1. Other trains become the popular ones every 10 s.
+A fifth of the requests are scripts of four to nine commands, which hold a party on several legs, confirm it or release it. The rest are `HGET`, `HMGET` and `GET`.
+
+| Choice | Why |
+|---|---|
+| A pool's connections are used in turn, and not last in, first out | A backend is many small processes, so all of its connections are busy. With a stack, a few hundred would carry the load and the rest would cost nothing. |
+| The oldest sale of a train is refunded once it has 64 bookings | The most popular train gets thousands of scripts a second. It would be sold out in the warm-up, and the run would time refusals, which cost a quarter as much. About nine scripts in ten now change something. |
+| Each train has a version, which its scripts raise and return | It gives the checker the order of the writes. Real backends often have one, for caches. It costs one more command in each script. |
+| Its own loop on `net/poll`, with no goroutine for a connection | An echo server with a goroutine for each connection had cost 18 µs a request, against 13 with epoll. |
+
+We did not extend `lab/load`. That has one key for each seat, customers that are coroutines, and a history for the general checker, which has no model of scripts on hashes.
+The two share the report, the meter, the events and the search for a capacity.
+
+## Checking every answer without a search
+
+The general checker costs 10.7 µs an operation, so the pipelined load checks a sample of 1%. Here the versions make a search unnecessary.
+A run keeps 48 bytes for each request. Afterwards the checker replays each train's changes in the order of their versions, which must have no gap and no repeat.
+It then goes through the requests in the order sent, and gives each the earliest version that explains its answer and is not before that of any request which had already returned.
+That is exact for one train, and linearizability holds for all if it holds for each. A read is compared by a hash of its whole reply, so every byte counts.
+
+A script with no answer is never resent, and its booking is not used again. After the run, the booking's record says whether it ran, and at which version.
+The check therefore still works through kills and pauses. It does not read the trains back at the end, so it would miss the loss of a train's last writes if nothing touched that train again.
+
+## Giving Valkey its best
+
+Valkey 9.1 has five primaries with two replicas each, on the same five sets of four cores. It syncs every write, never rewrites its log, and waits for no replica.
+Our first runs gave the I/O threads to its replicas too. Those spun on the primaries' cores, and it missed 10 ms even at 50,000 a second. That was our mistake, and would have flattered us.
+
+These are its write p99s in ms, from one run of 6 s each, with the threads on the primaries alone.
+
+| Requests a second | 15,000 | 25,000 | 35,000 | 50,000 | 75,000 | 100,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| No I/O threads | 2.9 | 4.0 | 16 | 65 | 696 | 1,516 |
+| `io-threads 2` | 2.9 | 4.5 | 5.7 | 8.4 | 16 | 55 |
+| `io-threads 3`, with up to 4% steal time | 3.7 | 5.3 | 7.0 | 13 | 15 | 22 |
+| `io-threads 4` | 2.9 | 5.9 | 40 | 471 | 856 | 758 |
+| None, and ten primaries | 2.8 | 3.9 | 11 | 21 | 164 | 205 |
+| None, and 2,000 connections | 2.5 | 3.3 | 6.3 | 51 | 149 | 153 |
+
+Two is the default of `compare backend`. Three is close, and may be better on a quiet machine at higher rates, so a claim of a ratio should try both.
