@@ -65,6 +65,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [exhaustion.md](exhaustion.md) | one client that wants all of a node |
 | [effects.md](effects.md) | the leader decides, and the log carries effects |
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
+| [frozen-state.md](frozen-state.md) | one way to read a frozen state, for the archive and for memory that we manage |
 | [hashed-pages.md](hashed-pages.md) | making a write cheap to apply, and a seat small |
 | [large-nodes.md](large-nodes.md) | 100M seats on three nodes |
 | [range-removal.md](range-removal.md) | how one effect removes any number of elements |
@@ -87,6 +88,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
 | [release-figures.md](release-figures.md) | the figures in the manual, checked runs at 2.5M, quicker backups, and a tuning of scripts that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
+| [backend-load.md](backend-load.md) | the load of a real backend, its checker, and Valkey at its best |
 
 | Running a cluster | |
 |---|---|
