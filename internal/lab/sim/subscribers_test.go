@@ -76,6 +76,15 @@ func TestADeposedLeaderConfirmsNoUnsubscribe(t *testing.T) {
 	})
 }
 
+// B812. The message is published before the listener has noticed that its source is silent.
+func TestANewSourceReplaysWhatWasMissed(t *testing.T) {
+	playBroadcast(t, func(b broadcast) {
+		b.address.unreached, b.address.goesRound = b.leader, true
+		b.sell()
+		b.leaveAndStay()
+	})
+}
+
 // B1651. The follower that stands in hears of each commit late.
 func TestAFollowerConfirmsNoUnsubscribe(t *testing.T) {
 	playBroadcast(t, func(b broadcast) {

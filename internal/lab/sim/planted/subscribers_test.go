@@ -16,6 +16,6 @@ func init() {
 			"AFollowerConfirmsNoUnsubscribe", wrongSubscription},
 		{"a new source that replays nothing",
 			"core/pubsub/source.go", "p.askToReplay(slot)", "if !BUG { p.askToReplay(slot) }",
-			"ADeposedLeaderConfirmsNoUnsubscribe", wrongSubscription},
+			"ANewSourceReplaysWhatWasMissed", wrongSubscription},
 	}...)
 }
