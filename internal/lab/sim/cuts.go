@@ -97,11 +97,13 @@ func (a *archive) carryMark(from *process, sent group.Request) {
 	}
 }
 
-// keepStepping repeats a step until it is acknowledged. A late copy of one must not undo a later one, so each has a key's old value as its condition.
+// keepStepping repeats a step until it is acknowledged. Each has the key's old value as its condition, so a late copy cannot undo a later step.
 func (a *archive) keepStepping() {
 	var seen placement.Mark
-	var next func()
-	next = func() {
+	a.every(20*ms+a.sync, func() {
+		if a.lulled {
+			return
+		}
 		n := len(a.steps)
 		tag := roamingTags[n%len(roamingTags)]
 		batch := command.New("set", stepKey(tag), strconv.Itoa(n), "nx")
@@ -115,11 +117,6 @@ func (a *archive) keepStepping() {
 				a.steps, seen = append(a.steps, step{tag, a.issued}), req.Mark
 			}
 		})
-	}
-	a.every(20*ms+a.sync, func() {
-		if !a.lulled {
-			next()
-		}
 	})
 }
 

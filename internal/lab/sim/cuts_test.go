@@ -12,23 +12,35 @@ import (
 func TestRandomRunsWithCuts(t *testing.T) {
 	t.Parallel()
 	playShare(t, 40, []string{"cut read", "loan settled in a cut", "slot cut in a handoff", "group retired"}, func(s *simulation) {
-		if s.startMerging(); s.nodes > 1 { // The audit sees no entry of a single node.
+		if s.nodes > 1 { // The audit sees no entry of a single node.
+			s.startMerging()
 			s.startJourneys(callGap/2, (*simulation).plainCall)
 			s.startCutting(controller.CutEvery, oneOf(s.dice, s.hop, 300*ms)).keepStepping()
 		}
 	})
 }
 
-// cutsInARush splits and merges groups all the time, and kills a leader in each round. It requires that the cuts have met some things so often.
-func cutsInARush(t *testing.T, rounds int, least map[string]int, start func(*simulation) *archive) {
+// cutsInARush splits and merges groups all the time, and kills a leader in each round. It goes on until the cuts have met some things so often.
+func cutsInARush(t *testing.T, least map[string]int, start func(*simulation) *archive) {
 	t.Parallel()
 	s := newSimulation(newDice(*first), settings{nodes: 3, groups: 2, logBytes: 64 << 10, hop: ms, sync: 5 * ms, drift: 0.001}, audience())
+	lacking := func() string {
+		for mark, n := range least {
+			if s.marks[mark] < n {
+				return mark
+			}
+		}
+		return ""
+	}
 	err := s.play(func() {
 		s.found(s.spreadGroups())
 		s.lostReplies, s.raging = 0.1, true
 		s.startMerging()
 		archive := start(s)
-		for range rounds {
+		for round := 0; round < 4 || lacking() != ""; round++ {
+			if round == 40 {
+				s.violated("that tests too little: only %d times %s", s.marks[lacking()], lacking())
+			}
 			s.wait(4 * sec)
 			s.withheld = append(s.withheld, kind(consensus.Post))
 			s.wait(150 * ms)
@@ -46,16 +58,11 @@ func cutsInARush(t *testing.T, rounds int, least map[string]int, start func(*sim
 	if err != nil {
 		t.Fatal(err)
 	}
-	for mark, n := range least {
-		if t.Log(s.marks[mark], mark); s.marks[mark] < n {
-			t.Error("that tests too little")
-		}
-	}
 }
 
 // The cutter's marks are so late that letters often bring them first.
 func TestCutsAreWholeThroughLoans(t *testing.T) {
-	cutsInARush(t, 5, map[string]int{"cut read": 100, "loan settled in a cut": 20}, func(s *simulation) *archive {
+	cutsInARush(t, map[string]int{"loan settled in a cut": 150}, func(s *simulation) *archive {
 		s.startJourneys(callGap/2, (*simulation).plainCall)
 		s.watchFeedOrder(100 * ms)
 		return s.startCutting(50*ms, 500*ms)
@@ -64,7 +71,7 @@ func TestCutsAreWholeThroughLoans(t *testing.T) {
 
 // There are so many cuts that some fall between any two steps of a handoff.
 func TestCutsAreWholeThroughSplitsAndMerges(t *testing.T) {
-	cutsInARush(t, 6, map[string]int{"cut read": 300, "slot cut in a handoff": 3, "group retired": 2}, func(s *simulation) *archive {
+	cutsInARush(t, map[string]int{"slot cut in a handoff": 20, "group retired": 3}, func(s *simulation) *archive {
 		archive := s.startCutting(20*ms, 500*ms)
 		archive.keepStepping()
 		return archive
@@ -137,10 +144,7 @@ func TestCutsAreWholeThoughALenderIsMergedAway(t *testing.T) {
 		if s.wait(sec); !s.lends() {
 			s.violated("the script is stuck: the loan has ended")
 		}
-		s.withheld = []pattern{func(m *consensus.Message) bool {
-			l, err := command.DecodeLetter(m.Body)
-			return m.Kind == consensus.Post && err == nil && l.To == home
-		}}
+		s.withheld = []pattern{letters(func(l *command.Letter) bool { return l.To == home })}
 		s.edit(func(next *placement.Map) {
 			next.Settings.MergeAfter = ms
 			next.Merge([]placement.GroupID{lender}, []placement.GroupID{taker, lender}, 1, placement.NewView(next, 0), make([]placement.Sighting, len(next.Groups)))
