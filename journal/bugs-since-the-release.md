@@ -440,3 +440,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1720](bugs/1720-a-restart-of-the-proxy-ended-a-busy-worker.md) | A planned restart of the proxy ended a busy worker of RQ | Fixed | A proxy with busy workers takes up to 2.5 s longer to stop. |
 | [B1757](bugs/1757-only-an-odd-replica-had-the-log.md) | A group stopped if only an odd replica had its latest entries | Fixed | Such a failover takes two elections. |
 | [B1740](bugs/1740-a-snapshot-hid-a-gap.md) | A snapshot hid the messages of a slot that had left meanwhile | Fixed | Nothing that we know of. |
+| [B1721](bugs/1721-a-lone-sadd-was-taken-for-a-copy.md) | After a stall, Sidekiq's pushes were taken for copies | Fixed | A lone write that equals the start of a stalled pipeline gets its error 0.25 s later. |

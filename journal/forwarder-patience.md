@@ -27,7 +27,7 @@ The cut failed healthy pipelines (B940), and could not be made in time for very 
 A model that reviewed the forwarder proposed three clauses: patience is a setting, nothing is sent for a client that has left, and a possible copy of a stalled write does not run.
 We had rejected both a setting and recognising a resend by its bytes. A setting left the defaults wrong, and another thread's `INCR` has the same bytes. Together they work, because `UNCERTAIN` is true of both the copy and the other thread's write, and is only given after a stall.
 
-We changed the proposal in these ways. The test named below found the last two.
+We changed the proposal in these ways. Tests found the last three.
 
 | Proposed | Built | Why |
 |---|---|---|
@@ -39,6 +39,7 @@ We changed the proposal in these ways. The test named below found the last two.
 | The end of a connection is found by reading. | The poller reports it. | A copy on a pooled connection can be read in the same turn. |
 | | A read does not end the time in which a connection's own marks apply. | `GET`, `INCR`, resent on the same connection, ran up to three times. |
 | | After a pause of the forwarder, repeats within one input are copies. | The first attempt and its copy were read as one pipeline. |
+| | A write that has come ahead of its pipeline waits for the rest. | Sidekiq's pushes were refused ([B1721](bugs/1721-a-lone-sadd-was-taken-for-a-copy.md)). |
 
 `resends.TestNoKindOfClientRunsAWriteTwice` has 140 kinds of client, at a proxy, at one plain address and at two in turn. It makes 380 calls in each of five stalls. These are single runs on four cores.
 
@@ -66,7 +67,7 @@ We tried three rules for the leader in a model, over 1,125 orders of arrival, co
 The second rule fails when the write commits promptly and only its reply is late. The leader then sees exactly what it sees when a client has had its reply and repeats the write. So the records alone cannot do it.
 The third is right in the model, but is a new protocol. Every forwarded write would need a confirmation in the log, as pops have, for which [B711](bugs/711-errors-harmed-job-queues.md) measured 11% of the throughput.
 It would need a second index of the records too, since a fingerprint is that of a whole batch, and a forwarder joins writes as they happen to arrive. We did not build that.
-The trial is the commit "Try recognising a resent write at its group's leader", and "Drop the trial of recognising copies at the leader" removes it.
+The trial is the commit "Try recognising a resent write at its group's leader" (`024c42c9`), and "Drop the trial of recognising copies at the leader" (`7dbdfcfc`) removes it.
 
 So we chose the error. A plain address answers within 1.8 s in every database, and a job queue there needs its patience set. A default of 0.85 s would also cover redis-rb, but would give every other client errors in failovers that it now rides out.
 

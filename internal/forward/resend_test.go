@@ -112,6 +112,34 @@ func TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRuns(t *testing.T) {
 	r.send("select 1", "sadd queues mail", "lpush queue:mail first").expect("OK", errResent, errResent)
 }
 
+// B1721. redis-rb 4 writes each command of a pipeline by itself.
+func TestAWriteThatComesAheadOfItsPipelineIsJudgedWithIt(t *testing.T) {
+	t.Parallel()
+	var over atomic.Bool
+	r := newRig(t, func(a attempt) string {
+		if !over.Load() {
+			return "-UNCERTAIN the leader was lost\r\n"
+		}
+		if strings.Contains(a.commands, "queues") && strings.Contains(a.commands, "queue:mail") {
+			return "*2\r\n+done\r\n+done\r\n"
+		}
+		return "+done\r\n"
+	})
+	push := func(job string) user {
+		u := r.send("select 1")
+		u.expect("OK")
+		u.send("sadd queues mail")
+		time.Sleep(10 * time.Millisecond)
+		return u.send("lpush queue:mail " + job)
+	}
+	hasty := push("first")
+	time.Sleep(time.Second)
+	hasty.leave()
+	over.Store(true)
+	push("second").expect("done", "done")
+	push("first").expect(errResent, errResent)
+}
+
 // B1700.
 func TestAWriteThatIsResentWhileItsConnectionStaysOpenIsNotRunAgain(t *testing.T) {
 	t.Parallel()

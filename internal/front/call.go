@@ -31,6 +31,7 @@ type call struct {
 	usesScripts bool // see scriptsInUse
 	awaitsItem  bool // see WaitsForItem
 	waitsOut    bool // see WaitsOutTrouble
+	wasParked   bool // see parks
 	isJudged    bool // see judge
 	isCopy      bool // likewise
 	watch       watchRole

@@ -229,6 +229,7 @@ func (c *conn) settle() {
 		c.finish()
 	}
 	c.finishAtRest()
+	c.checkParked()
 	c.checkWait()
 	if c.wrote && c.oldest.Load() != c.head {
 		c.oldest.Store(c.head)

@@ -38,6 +38,7 @@ type connPatience struct {
 	gaveUp  atomic.Bool // This is rule.GaveUp, for any goroutine.
 
 	arrival
+	parked *parked
 }
 
 // noteQueue remembers the slot of a command with which BullMQ waits for a job, or adds, takes or finishes one.
@@ -111,7 +112,7 @@ func (k *call) admitTask(cmd *row) bool {
 
 func (k *call) refusalBy(due time.Duration) string {
 	c := k.conn
-	switch k.judge(); {
+	switch k.judge(false); {
 	case k.isCopy && k.Writes():
 		return errResent
 	case k.isCopy, c.rule.GaveUp(), c.hasNoPlace, due-timeLeftMin <= c.loop.now:

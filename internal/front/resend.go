@@ -93,23 +93,24 @@ func (c *conn) noteInput(piece []byte) {
 
 var writeSeed = maphash.MakeSeed()
 
-// judge tells the rule of a call, once.
-func (k *call) judge() {
+// judge tells the rule of a call, unless that has taken it already.
+func (k *call) judge(canWait bool) patience.Verdict {
 	c := k.conn
 	if k.isJudged {
-		return
+		return patience.Run
 	}
 	if k.Writes() && !k.MayBlock() && !k.HasToken() {
 		k.write = (c.parent.hash + uint64(k.Slot)<<1) ^ maphash.Bytes(writeSeed, k.Encoded()) | 1
 	}
 	following := c.loop.following
-	if following == nil { // The call has waited for its scripts.
+	if following == nil { // The call has waited.
 		following = c.in
 	}
 	verdict := c.step(patience.Event{
-		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter, Bytes: following,
+		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter, CanWait: canWait, Bytes: following,
 	})
-	k.isJudged, k.isCopy = verdict != patience.Gone, verdict == patience.Copy
+	k.isJudged, k.isCopy = verdict == patience.Run || verdict == patience.Copy, verdict == patience.Copy
+	return verdict
 }
 
 // noteReply is for a call whose reply is being sent.

@@ -47,15 +47,18 @@ func (s *Server) Drain(ctx context.Context) context.Context {
 	return drained
 }
 
-// hangsUpInstead ends the connection of a worker that asks for a job during that time, and reports whether it did.
-// It spares a pipeline, whose other writes the client would resend.
+// asksForJobInDrain is false of a pop in a pipeline, whose other writes the client would resend if it were hung up on.
+func (k *call) asksForJobInDrain() bool {
+	return k.conn.loop.draining.hasBegun.Load() && k.Writes() && k.MayWait() && k.opens && !k.follows
+}
+
+// hangsUpInstead ends the connection of such a pop, which has been parked until now, and reports whether it did.
 func (k *call) hangsUpInstead() bool {
-	c := k.conn
-	if !k.awaitsItem || !k.opens || k.follows || !c.loop.draining.hasBegun.Load() {
+	if !k.asksForJobInDrain() {
 		return false
 	}
-	c.finish()
-	c.checkWait()
+	k.conn.finish()
+	k.conn.checkWait()
 	return true
 }
 
@@ -83,7 +86,7 @@ func (c *conn) finishAtRest() {
 		return
 	}
 	isQuiet := c.database == 0 || l.ticks >= quietTicks || l.now-c.heardAt >= quietTime
-	if c.mustStop() || c.waits() || isQuiet && !c.midInput() && !c.inMulti() {
+	if c.mustStop() || c.waits() || c.parked != nil && c.parked.call.MayWait() || isQuiet && !c.midInput() && !c.inMulti() {
 		c.finish()
 	}
 }

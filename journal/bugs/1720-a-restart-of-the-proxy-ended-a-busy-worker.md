@@ -4,8 +4,10 @@
 
 **Cause.** RQ reconnects only while it asks for its next job. The proxy handed out jobs until it stopped, and closed its port at once, so the worker was refused in the middle of one.
 
-**Fix.** A proxy that is told to stop first hangs up on pops, and serves all else until 1 s after the last job was taken ([stop.go](../../internal/front/stop.go)).
+**Fix.** A proxy that is told to stop first ends the waiting pops and holds back new ones. It serves all else until 1 s after the last job was taken ([stop.go](../../internal/front/stop.go)).
 It then ends a connection in a numbered database only once that has been quiet for 0.1 s, for up to half a second. By its code, Sidekiq would otherwise lose a scheduled job between taking it and queueing it.
+
+**What failed.** At first it hung up on each new pop at once. Celery then reconnected seven times in a second, and ran no job after the restart.
 
 **Test.** `forward.TestAStoppingProxyLetsAWorkerFinishItsJobAndGivesItNoOther`, and `queues.TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker`, which failed before the fix.
 

@@ -20,6 +20,8 @@ const (
 	ResendWithin = 3500 * time.Millisecond
 	// resendAgainWithin covers the later pauses, which grow. Those of redis-py reach 10 s.
 	resendAgainWithin = 12 * time.Second
+	// RestWithin is how long a client may take between two commands of a pipeline. redis-rb 4 writes each by itself, and its thread may lose its turn.
+	RestWithin = 250 * time.Millisecond
 	// crossingTime is for how long a reply and the end of its connection may be on their way past each other.
 	crossingTime = 100 * time.Millisecond
 
@@ -63,6 +65,8 @@ type Event struct {
 	Since time.Duration
 	// Unseen is for Take. The request arrived while the forwarder stood still for StalledAfter, so a copy may have come right behind it.
 	Unseen bool
+	// CanWait is for Take. It allows the verdict Wait.
+	CanWait bool
 	// Bytes is for Input and Take. For Take, it is what has arrived behind the request. It is not kept.
 	Bytes []byte
 }
@@ -74,6 +78,7 @@ const (
 	Run  Verdict = iota
 	Copy         // It may be a copy, or part of one. A write is answered UNCERTAIN, and a read is refused.
 	Gone         // Its client has given up. It is refused as not done.
+	Wait         // Only what follows it can tell. It is to be taken again once more has arrived, or after RestWithin.
 )
 
 // A Conn is the rule's state for one client's connection. The zero value is ready.
@@ -169,8 +174,8 @@ func (c *Conn) input(now time.Duration, e *Event) {
 	if k.of != nil {
 		// Refusals are quick, so a long copy may seem to pause. Past the bytes that are known, only time can show that it has ended.
 		pastKnown := len(k.expected) == 0 && len(k.of.following) == followingBytesMax && now-c.inputAt < GiveUpAfter && now <= k.until
-		continues := k.left > 0 && (pastKnown || len(k.expected) > 0 && agree(k.expected, e.Bytes))
-		if k.expected = k.expected[min(len(k.expected), len(e.Bytes)):]; e.Paused && !continues {
+		differs, continues := !agree(k.expected, e.Bytes), k.left > 0 && (pastKnown || len(k.expected) > 0)
+		if k.expected = k.expected[min(len(k.expected), len(e.Bytes)):]; differs || e.Paused && !continues {
 			*k = copying{}
 		}
 	}
@@ -200,8 +205,11 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 		v.begun, v.began = true, e.Since
 	}
 	verdict := Run
-	if (c.copying.of != nil || e.Write != 0 && !shared.IsEmpty()) && c.isCopy(e, shared) {
-		verdict, v.hasCopy = Copy, true
+	if c.copying.of != nil || e.Write != 0 && !shared.IsEmpty() {
+		if verdict = c.compare(e, shared); verdict == Wait {
+			return Wait
+		}
+		v.hasCopy = v.hasCopy || verdict == Copy
 	}
 	if e.Write != 0 {
 		c.unanswered = c.memory.Append(c.unanswered, write{e.Write, e.Since, v.first == 0})
@@ -219,14 +227,17 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	return verdict
 }
 
-// isCopy uses up a mark only once all the requests that it stands for have been refused. Otherwise the true copy may be yet to come.
-func (c *Conn) isCopy(e *Event, shared Shared) bool {
+// compare uses up a mark only once all the requests that it stands for have been refused. Otherwise the true copy may be yet to come.
+func (c *Conn) compare(e *Event, shared Shared) Verdict {
 	marks, k := shared.Lock(), &c.copying
 	defer shared.Unlock()
 	if k.of == nil {
 		m := marks.find(e, func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen })
 		if m == nil {
-			return false
+			return Run
+		}
+		if e.CanWait && len(e.Bytes) == 0 && len(m.following) > 0 { // Every push of Sidekiq's begins with the same write.
+			return Wait
 		}
 		*k = copying{m, m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.lease.until}
 	} else if own := marks.find(e, func(m *mark) bool { return m.lease == k.of.lease && !m.isVolley }); own != nil {
@@ -238,7 +249,7 @@ func (c *Conn) isCopy(e *Event, shared Shared) bool {
 	if k.left <= 0 && !k.of.goesOn {
 		*k = copying{}
 	}
-	return true
+	return Copy
 }
 
 func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {

@@ -157,6 +157,18 @@ func TestTheRule(t *testing.T) {
 			f.connect().send("sadd job2", "RR")
 			f.connect().send("sadd job1", "CC")
 		},
+		"a write that has come without its pipeline waits for that": func(f *forwarder) {
+			f.connect().send("sadd job1", "RR")
+			f.wait(3 * time.Second)
+			c := f.connect()
+			if c.step(Event{Kind: Take, Write: hashOf("sadd"), Since: f.now, CanWait: true}) != Wait {
+				f.t.Error("it was judged at once")
+			}
+			c.send("sadd", "C").step(Event{Kind: Input, Bytes: []byte("job2 ")}) // It has waited in vain, and the rest comes with no pause.
+			if c.step(Event{Kind: Take, Write: hashOf("job2"), Since: f.now}) != Run {
+				f.t.Error("another job was refused")
+			}
+		},
 		"a shorter volley does not use up the mark": func(f *forwarder) {
 			c := f.connect().send("a b get", "RRR").answer(2)
 			f.wait(time.Second)
