@@ -53,3 +53,33 @@ After the writers had stopped, an import with `--replace --prune` wrote 275 keys
 Every history was valid. Releases before Redis 7 have no counters in their streams. The import allows for that, but was not run against one.
 
 The tests' first run hung for ten minutes. The fault was theirs: a blank line in a script became an empty command, which no server answers.
+
+## Making it faster
+
+The aim was 200,000 keys a second. It was not reached on three cores, and was not tried on more.
+
+`go test ./internal/lab/e2e/imports -run xxx -bench Import -benchtime 1x` imports 500,000 keys, and compares them. The Valkey, the importer and the nodes shared three cores of a machine whose other cores were busy, so the same build varied by a quarter. Each row is one run.
+The times are CPU for one key, over both passes and the sweep.
+
+| Keys, and nodes | Build | Keys a second | Importer | Source | All nodes |
+|---|---|---|---|---|---|
+| Strings of 64 bytes, one node | 1.1.0 | 7,900 | 169 µs | 49 µs | 68 µs |
+| | Bundles, and 4,096 goroutines | 23,900 and 19,900 | 72 and 86 | 11 and 12 | 29 and 34 |
+| | Bulks | 41,900 and 32,300 | 24 and 26 | 10 and 11 | 23 and 26 |
+| Hashes of three fields, one node | 1.1.0 | 3,800 | 253 | 86 | 114 |
+| | Bundles | 11,700 | 137 | 27 | 64 |
+| | Bulks | 14,900 | 51 | 28 | 62 |
+| Strings, five nodes | Bundles | 12,900 | 87 | 12 | 121 |
+| | Bulks | 19,700 | 24 | 9 | 84 |
+| Hashes, five nodes | Bundles | 7,100 | 146 | 29 | 222 |
+| | Bulks | 10,000 | 49 | 28 | 174 |
+
+*Bundles* ("Let an import follow its source, and add tappet export", d1e409f6) send all the questions that have gathered with one `INFO replication`, where each had its own. They also read a string of up to 512 bytes without weighing it first, and allow 1 MiB of unanswered writes.
+We guessed that more goroutines would then be enough. But each key woke a goroutine five times or more, on any core, and its stack had left the cache by then.
+
+*Bulks* ("Take small keys through each step of an import together", 8df512ea) take 256 keys through each step on one goroutine. They share the code that reads and writes a key with the jobs, which still get every key that is large, changes or differs.
+A source with under 32 MiB to spare, and an import with `--rate`, use no bulks.
+
+What is left: the source's one thread spends 10 µs on a string's seven commands and two scans, which alone would hold this machine to 100,000 keys a second. `MGET` would be cheaper, but nothing bounds its reply, which is how [B796](bugs/796-an-import-made-its-source-evict.md) made a source evict.
+A quarter of the importer's time is cache misses in its ledger. The nodes get one request for each key, since a scan gives keys in no order of slots.
+The effect of the larger window on other clients' latency was not measured again.

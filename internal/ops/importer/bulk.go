@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -33,8 +34,9 @@ type smallKey struct {
 	job
 	original, copied reading
 	draft            draft
-	names            words // These are the fields of a hash.
-	isLeft           bool  // The bulk has given it up.
+	names            words  // These are the fields of a hash.
+	ticket           string // If it is set, the target's key is watched.
+	isLeft           bool   // The bulk has given it up.
 }
 
 // A bulk is keys that come from one store, and go to one.
@@ -82,7 +84,10 @@ func (b *bulk) step(of bulkStore, commandsFor func(*smallKey) []words, take func
 		if err == nil {
 			err = take(b.asking[i], q.replies)
 		}
-		b.asking[i].isLeft = err != nil
+		if k := b.asking[i]; err != nil {
+			k.isLeft = true
+			k.ledger.noteFailure(k.name, err)
+		}
 		if _, refused := err.(refusal); err != nil && !refused && !isWorthAnotherTry(err) {
 			failure = err
 		}
@@ -100,12 +105,12 @@ func (b *bulk) readOriginals(room *room, onlyCompares bool) error {
 		}
 		return k.original.checkName()
 	})
-	ofCollection := func(command func(*smallKey) words) func(*smallKey) []words {
+	ofCollection := func(commandFor func(*smallKey) words) func(*smallKey) []words {
 		return func(k *smallKey) []words {
 			if k.original.kind == "string" {
 				return nil
 			}
-			return b.list(command(k))
+			return b.list(commandFor(k))
 		}
 	}
 	if err == nil {
@@ -139,10 +144,13 @@ func (b *bulk) readOriginals(room *room, onlyCompares bool) error {
 
 var bulkPageSize = strconv.Itoa(2 * bulkElements)
 
-// read is for readings that know their types, and reads each key in one page.
+// read is for readings that know their types, and reads each key in one page. It skips a key that has no reading.
 func (b *bulk) read(from bulkStore, readingOf func(*smallKey) *reading, onlyCompares bool) error {
 	sent := nowMillis()
 	err := b.step(from, func(k *smallKey) []words {
+		if readingOf(k) == nil {
+			return nil
+		}
 		var page words
 		switch kind := readingOf(k).kind; kind {
 		case "string":
@@ -183,21 +191,34 @@ func (b *bulk) read(from bulkStore, readingOf func(*smallKey) *reading, onlyComp
 		return err
 	}
 	return b.step(from, func(k *smallKey) []words {
-		if command := readingOf(k).askFieldExpiries(k.names); command != nil {
-			return b.list(command)
+		if r := readingOf(k); r != nil {
+			if hpttl := r.askFieldExpiries(k.names); hpttl != nil {
+				return b.list(hpttl)
+			}
 		}
 		return nil
 	}, func(k *smallKey, replies []resp.Value) error { return readingOf(k).takeFieldExpiries(replies[0]) })
 }
 
-// create is job.create for the keys that it does not give up.
-func (b *bulk) create(room *room) error {
+// readDrafts reads the source's keys in order to write them.
+func (b *bulk) readDrafts(room *room) error {
 	for i := range b.keys {
 		k := &b.keys[i]
 		k.draft = draft{ctx: k.ctx, to: k.to, key: k.key}
 		k.original.build = k.draft.add
 	}
-	if err := b.readOriginals(room, false); err != nil {
+	return b.readOriginals(room, false)
+}
+
+// blankCopy begins a reading of the target's key.
+func (k *smallKey) blankCopy() *reading {
+	k.copied.kind = k.original.kind
+	return &k.copied
+}
+
+// create is job.create for the keys that it does not give up.
+func (b *bulk) create(room *room) error {
+	if err := b.readDrafts(room); err != nil {
 		return err
 	}
 	return b.step(b.to, func(k *smallKey) []words {
@@ -219,16 +240,64 @@ func (b *bulk) create(room *room) error {
 func (b *bulk) compare(room *room, onEqual func(j job, original *reading, copied summary)) error {
 	err := b.readOriginals(room, true)
 	if err == nil {
-		err = b.read(b.to, func(k *smallKey) *reading {
-			k.copied.kind = k.original.kind
-			return &k.copied
-		}, true)
+		err = b.read(b.to, (*smallKey).blankCopy, true)
 	}
 	for i := range b.keys {
 		k := &b.keys[i]
 		if k.isLeft = k.isLeft || err != nil || !k.copied.isCopyOf(k.original.summary); !k.isLeft && k.ledger.visit(k.name) {
 			onEqual(k.job, &k.original, k.copied.summary)
 		}
+	}
+	return err
+}
+
+// replace is job.replace for the keys that it does not give up. A key that has no copy yet is written only if it is absent, and so needs no watch.
+func (b *bulk) replace(room *room) error {
+	if err := b.readDrafts(room); err != nil {
+		return err
+	}
+	err := b.step(b.to, func(k *smallKey) []words {
+		e := k.ledger.get(k.name)
+		if k.isLeft = e.wasPresent; k.isLeft || k.Replace || !e.written.exists() {
+			return nil
+		}
+		return b.list(b.command(command.WatchTicket, k.key))
+	}, func(k *smallKey, replies []resp.Value) error {
+		k.ticket = replies[0].Text
+		return nil
+	})
+	if err == nil {
+		err = b.read(b.to, func(k *smallKey) *reading {
+			if k.ticket == "" {
+				return nil
+			}
+			return k.blankCopy()
+		}, true)
+	}
+	if err == nil {
+		err = b.step(b.to, func(k *smallKey) []words {
+			if k.ticket == "" {
+				return k.draft.publication(&k.original, guard{replaces: k.Replace})
+			}
+			if k.isLeft = !k.ledger.explains(k.name, k.copied.summary); k.isLeft {
+				return nil
+			}
+			return watchedBy(k.ticket, k.key, k.draft.publication(&k.original, guard{replaces: true}))
+		}, func(k *smallKey, replies []resp.Value) error {
+			if len(replies) == 0 || !wasPublished(k.original.kind, replies) {
+				return errChanged
+			}
+			k.noteWritten(k.original.summary)
+			k.copied.summary = summary{}
+			return nil
+		})
+	}
+	if err == nil {
+		err = b.read(b.to, (*smallKey).blankCopy, true)
+	}
+	for i := range b.keys {
+		k := &b.keys[i]
+		k.isLeft = k.isLeft || !k.copied.isCopyOf(k.original.summary)
 	}
 	return err
 }

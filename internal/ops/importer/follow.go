@@ -128,7 +128,7 @@ func (f *follower) round(ctx context.Context) (isDone bool, _ error) {
 	}
 	f.gone = nil
 	due := f.due(began)
-	if err := each(ctx, f.run, f.workersMax(), withoutErrors(due), func(w *worker, n name) error { return f.refresh(w.jobFor(n)) }); err != nil {
+	if err := f.refreshAll(ctx, due); err != nil {
 		return false, err
 	}
 	if err := f.removeGone(ctx); err != nil {
@@ -221,7 +221,7 @@ func (f *follower) compareAll(ctx context.Context, counts unseen, began time.Tim
 		}
 		f.hasCopied, f.gap, f.compared = true, "", counts
 	} else {
-		f.tell("comparing all keys again, because %s; do not stop the writers yet", f.gap)
+		f.tell("comparing all keys again, because %s; it is not following until that is done", f.gap)
 	}
 	f.gap = cmp.Or(f.gap, "the last comparison was cut short")
 	f.ledger.check++

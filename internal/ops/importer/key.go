@@ -97,6 +97,7 @@ func (j job) copy(g guard) (r reading, written bool, err error) {
 	}
 	if err == nil && r.exists() {
 		written, err = d.publish(&r, g)
+		j.ledger.noteFailure(j.name, err)
 	}
 	if written {
 		j.noteWritten(r.summary)

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"hash/maphash"
 	"sync"
 )
@@ -24,6 +25,7 @@ type entry struct {
 	visitedIn  uint32  // This is the last check that has come to it.
 	equalIn    uint32  // A follower has found it equal since this check began.
 	met        bool    // The first pass has come to it.
+	isInDoubt  bool    // The target has not said whether it took a write of it.
 	wasPresent bool    // The first pass found that the target had the key.
 }
 
@@ -65,6 +67,19 @@ func (l *ledger) notePresent(n name, original summary) {
 		return e
 	})
 }
+
+// noteFailure takes the error of a write.
+func (l *ledger) noteFailure(n name, err error) {
+	if errors.Is(err, errUncertain) {
+		l.edit(n, func(e entry) entry {
+			e.isInDoubt = true
+			return e
+		})
+	}
+}
+
+// mayHaveCopy reports whether the target may have a value that this run has written.
+func (e entry) mayHaveCopy() bool { return e.written.exists() || e.isInDoubt }
 
 // vanished is for a key that the source lacks. It reports whether the source had it during this run, and it was not yet due to expire.
 func (e entry) vanished() bool {

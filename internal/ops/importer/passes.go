@@ -46,9 +46,8 @@ func (r *run) pass(ctx context.Context, t task) error {
 			return err
 		}
 		names := r.placesOf(s.database, keys, t.refuse)
-		// A source with little memory to spare is asked about few keys at a time, and a rate is kept key by key.
-		if r.isImport() && r.limiter == nil && r.source.room.bytes == roomBytesMax {
-			names = r.inBulks(ctx, from, names, t)
+		if r.usesBulks() {
+			names = r.inBulks(ctx, from, names, t.inBulk)
 		}
 		err = each(ctx, r, r.workersMax(), names, func(w *worker, n name) error {
 			defer r.done.Add(1)
@@ -86,8 +85,13 @@ func (r *run) placesOf(database int, keys iter.Seq2[string, error], refuse func(
 	}
 }
 
-// inBulks does a task for the small keys, and yields the others.
-func (r *run) inBulks(ctx context.Context, from store, names iter.Seq2[name, error], t task) iter.Seq2[name, error] {
+// usesBulks is false for a source with little memory to spare, which is asked about few keys at a time. A rate is also kept key by key.
+func (r *run) usesBulks() bool {
+	return r.isImport() && r.limiter == nil && r.source.room.bytes == roomBytesMax
+}
+
+// inBulks does something with the small keys, and yields the others.
+func (r *run) inBulks(ctx context.Context, from store, names iter.Seq2[name, error], do func(*bulk, *room) error) iter.Seq2[name, error] {
 	return func(yield func(name, error) bool) {
 		left, stopped := make(chan []name, bulkWorkers), new(atomic.Bool)
 		var failure error
@@ -100,7 +104,7 @@ func (r *run) inBulks(ctx context.Context, from store, names iter.Seq2[name, err
 					j := job{w, n, from, to}
 					b.keys = append(b.keys, smallKey{job: j, original: j.original(""), copied: j.copied("")})
 				}
-				err, rest := t.inBulk(b, r.source.room), chunk[:0]
+				err, rest := do(b, r.source.room), chunk[:0]
 				for i := range b.keys {
 					if b.keys[i].isLeft {
 						rest = append(rest, b.keys[i].name)
@@ -180,7 +184,7 @@ func (r *run) sweep(ctx context.Context, do func(job) error) error {
 				n := name{s.database, key}
 				switch e := r.ledger.get(n); {
 				case err == nil && (e.visitedIn == r.ledger.check || isDraft(key) || !r.covers(n)):
-				case err == nil && !e.written.exists() && (!r.Prune || r.DryRun):
+				case err == nil && !e.mayHaveCopy() && (!r.Prune || r.DryRun):
 					r.others.Add(1)
 				case !yield(n, err):
 					return

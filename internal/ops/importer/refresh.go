@@ -128,27 +128,82 @@ func (f *follower) refuse(database int, key string, why refusal) {
 	f.refused[o] = why
 }
 
-// refresh makes one attempt to pay a debt.
+// refreshAll makes one attempt to pay each of some debts.
+func (f *follower) refreshAll(ctx context.Context, due []name) error {
+	var rest []name
+	byLocation := map[location][]name{}
+	for _, n := range due {
+		if from := f.Moves.sourceOf(n); f.usesBulks() && f.databases[from] && f.Moves.placeOf(from, n.key) == n {
+			at := redisDatabase{f.redis, from}.locate(n.key)
+			byLocation[at] = append(byLocation[at], n)
+		} else {
+			rest = append(rest, n)
+		}
+	}
+	for at, names := range byLocation {
+		from, err := f.redis.pipeTo(ctx, at)
+		if err != nil { // Each key's job meets the error again, and knows what it means.
+			rest = append(rest, names...)
+			continue
+		}
+		for n, err := range f.inBulks(ctx, from, withoutErrors(names), f.refreshBulk) {
+			if err != nil {
+				return err
+			}
+			rest = append(rest, n)
+		}
+	}
+	return each(ctx, f.run, f.workersMax(), withoutErrors(rest), func(w *worker, n name) error { return f.refresh(w.jobFor(n)) })
+}
+
+func (f *follower) refreshBulk(b *bulk, room *room) error {
+	before := make([]summary, len(b.keys))
+	for i := range b.keys {
+		before[i] = f.ledger.get(b.keys[i].name).written
+	}
+	err := b.replace(room)
+	for i := 0; i < len(b.keys) && err == nil; i++ {
+		if k := &b.keys[i]; !k.isLeft || k.original.kind == "none" {
+			k.isLeft, k.original.pages = false, 1
+			err = f.noteAttempt(k.name, attempt{before: before[i], original: &k.original, copied: k.original.summary})
+		}
+	}
+	return err
+}
+
 func (f *follower) refresh(j job) error {
 	began, before := time.Now(), j.ledger.get(j.name).written
 	original, copied, err := j.replace()
-	if err == nil && original.exists() {
-		f.adopt(j.name, &original, copied)
+	return f.noteAttempt(j.name, attempt{before, &original, copied, time.Since(began), err})
+}
+
+// An attempt is one at bringing a key up to date.
+type attempt struct {
+	before   summary // This is what the import had written until then.
+	original *reading
+	copied   summary
+	took     time.Duration
+	err      error
+}
+
+func (f *follower) noteAttempt(n name, a attempt) error {
+	if a.err == nil && a.original.exists() {
+		f.adopt(n, a.original, a.copied)
 	}
 	f.mu.Lock()
-	if err != errChanged || original.pages > largePages || f.costs[j.name] == 0 { // An attempt that is cut short says little.
-		f.noteCost(j.name, &original, time.Since(began))
+	if a.err != errChanged || a.original.pages > largePages { // An attempt that is cut short says little.
+		f.noteCost(n, a.original, a.took)
 	}
 	switch {
-	case err == nil && !original.exists():
-		f.gone = append(f.gone, j.name)
+	case a.err == nil && !a.original.exists():
+		f.gone = append(f.gone, n)
 		f.mu.Unlock()
 		return nil
-	case err == nil && !before.isCopyOf(original.summary):
-		f.noteWrite(j.name)
+	case a.err == nil && !a.before.isCopyOf(a.original.summary):
+		f.noteWrite(n)
 	}
 	f.mu.Unlock()
-	return f.conclude(j.name, err)
+	return f.conclude(n, a.err)
 }
 
 // noteWrite is for an owed key that a client has changed, unlike one that has expired. It needs the lock.
@@ -234,7 +289,7 @@ const errKept refusal = "the source has deleted it, but the target has changed i
 func (f *follower) removeGone(ctx context.Context) error {
 	var gone []name
 	for _, n := range f.gone {
-		if e := f.ledger.get(n); e.written.exists() || e.wasPresent || f.Prune {
+		if e := f.ledger.get(n); e.mayHaveCopy() || e.wasPresent || f.Prune {
 			gone = append(gone, n)
 		} else {
 			f.forget(n)
@@ -252,7 +307,7 @@ func (f *follower) removeGone(ctx context.Context) error {
 		stays, err := w.jobFor(n).remove(f.Prune)
 		switch {
 		case err != nil:
-		case stays && e.written.exists():
+		case stays && e.mayHaveCopy():
 			err = errKept
 		case stays:
 			f.others.Add(1)

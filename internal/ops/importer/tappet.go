@@ -113,7 +113,11 @@ type tappetWatch struct {
 }
 
 func (w tappetWatch) do(ctx context.Context, key string, commands ...words) ([]resp.Value, error) {
-	return w.tappetDatabase.do(ctx, key, slices.Insert(commands, 0, words{command.WatchSince, w.ticket, key})...)
+	return w.tappetDatabase.do(ctx, key, watchedBy(w.ticket, key, commands)...)
+}
+
+func watchedBy(ticket, key string, commands []words) []words {
+	return slices.Insert(commands, 0, words{command.WatchSince, ticket, key})
 }
 
 // A request is what one call needs.

@@ -21,7 +21,7 @@ import (
 
 // A follower is a running `tappet import --follow`.
 type follower struct {
-	t     *testing.T
+	t     testing.TB
 	cmd   *exec.Cmd
 	input io.Writer
 	ended chan struct{} // It is closed once all of the output has been read.
@@ -32,6 +32,12 @@ type follower struct {
 
 // follow returns once the import has begun to follow.
 func follow(t *testing.T, c *lab.Cluster, source string, flags ...string) *follower {
+	f := startFollower(t, c, source, flags...)
+	f.await("s behind")
+	return f
+}
+
+func startFollower(t testing.TB, c *lab.Cluster, source string, flags ...string) *follower {
 	f := &follower{t: t, ended: make(chan struct{})}
 	f.cmd = exec.CommandContext(t.Context(), e2e.Binary, append([]string{"import", "--follow", source, c.URL(c.Nodes[0].Addr)}, flags...)...)
 	output, err := f.cmd.StdoutPipe()
@@ -48,7 +54,6 @@ func follow(t *testing.T, c *lab.Cluster, source string, flags ...string) *follo
 			f.mu.Unlock()
 		}
 	}()
-	f.await("s behind")
 	return f
 }
 
@@ -140,6 +145,7 @@ func TestABusyValkeyMovesInAndOutAgain(t *testing.T) {
 
 	f := follow(t, c, addr, "--into", "bull:*=1")
 	f.await(`"big:list" is large and busy`)
+	c.Nodes[1].Kill()
 	target.do("SELECT", "1")
 	target.await("1", "EXISTS", fmt.Sprint("bull:mail:job", source.do("ZCARD", "bull:mail:completed").Int+200))
 	added := strings.TrimSpace(stopQueue())

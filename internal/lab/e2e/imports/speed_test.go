@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -58,5 +61,41 @@ func BenchmarkImport(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkSwitch gives the time for which writers must stop, with a million keys of which they change and delete some each second. Run it with -benchtime 1x.
+func BenchmarkSwitch(b *testing.B) {
+	for _, perSecond := range []int{2000, 10_000, 20_000} {
+		b.Run(fmt.Sprint("writes=", perSecond), func(b *testing.B) {
+			addr := e2e.StartRedisAs(b, valkey)
+			source, err := resp.Dialer{}.Dial(b.Context(), addr)
+			e2e.NoError(b, err)
+			defer source.Close()
+			_, err = source.Do(b.Context(), "EVAL", "for i = 1, 1e6 do redis.call('set', 'seat:' .. i, 'free') end", "0")
+			e2e.NoError(b, err)
+			c, err := lab.Start(b.Context(), lab.Config{Binary: e2e.Binary, Nodes: 3})
+			e2e.NoError(b, err)
+			defer c.Close()
+			f := startFollower(b, c, addr)
+			const write = `for i = 1, ARGV[1] do
+				local key = 'seat:' .. (ARGV[2] * 7919 + i * 104729) % 1.2e6
+				if i % 10 == 0 then redis.call('del', key) else redis.call('set', key, ARGV[2], 'ex', 3600) end
+			end`
+			for i := 0; strings.Count(f.said(), "s behind") < 8 && !strings.Contains(f.said(), "not complete"); i++ {
+				_, err := source.Do(b.Context(), "EVAL", write, "0", fmt.Sprint(perSecond/100), fmt.Sprint(i))
+				e2e.NoError(b, err)
+				pause.Until(b.Context(), pause.Beat(10*time.Millisecond))
+			}
+			stopped := time.Now()
+			e2e.NoError(b, f.finish())
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(time.Since(stopped).Seconds(), "stop-s")
+			b.Log(f.said()[len(f.said())-600:])
+			keys, err := source.Do(b.Context(), "DBSIZE")
+			if e2e.NoError(b, err); !strings.Contains(f.said(), humanize.Comma(keys.Int)+" keys are verified") {
+				b.Errorf("the source has %d keys", keys.Int)
+			}
+		})
 	}
 }
