@@ -107,7 +107,9 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [security.md](security.md) | keeping strangers out |
 | [strangers.md](strangers.md) | one allowance for all who have not logged in |
 | [sampling.md](sampling.md) | finding hot tags, busy clients and slow commands, also behind a proxy |
-| [import.md](import.md) | copying a running Redis in, without overwriting the target's own writes |
+| [import.md](import.md) | copying a running Redis in, without overwriting the target's own writes, and making that fast |
+| [following.md](following.md) | keeping up with a Redis until its writers stop, what its tracking misses, and moving out again |
+| [watching-the-proxy.md](watching-the-proxy.md) | the proxy's metrics, and where hits, misses, expiries and errors are counted |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [publishing.md](publishing.md) | how a message finds its subscribers without going to every node |
 | [subscriptions.md](subscriptions.md) | when an `UNSUBSCRIBE` is confirmed, and what the simulator found once it ran subscribers |

@@ -14,3 +14,10 @@ A proxy had no HTTP port, so nothing could probe or scrape it. The usual dashboa
 
 ## Cost
 
+The builds before and after ran alternately, five times each, on three cores of a busy machine. These are the medians and the ranges. No whole cluster was timed.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `front.BenchmarkInspect` | 9.4 ns (7.6 to 10.8) | 8.5 ns (7.5 to 11.9) |
+| `front.BenchmarkPipeline/depth=100` | 3,041 ns (2,833 to 3,445) | 2,796 ns (2,416 to 3,200) |
+| `command.BenchmarkCommand/read` | 268 ns (260 to 421) | 281 ns (253 to 426) |
