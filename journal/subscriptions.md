@@ -49,6 +49,7 @@ The hub and the listener are now in `core/pubsub`, and `TestRandomRunsWithSubscr
 | 1 of the first 250 | A snapshot hid the messages of a slot that had left meanwhile: [B1740](bugs/1740-a-snapshot-hid-a-gap.md). | Release 1.1 |
 | 3 of the next 800 | The fix of that took a snapshot of group 0 for one of every slot that had only been seen to leave, since the hub uses 0 for no group. The gaps had another group's term, so listeners dropped good messages as old. | The fix, before it was committed |
 | 1 of those 800 | A subscription that had been confirmed early got a message just before it was closed for the ones that it had missed. | Release 1.1, though that never promised otherwise |
+| 1 of 700 more | A subscriber went on getting a topic until its leaving was confirmed, though the hub had dropped the topic. When another subscriber brought it back, the first got a message after a gap. Its messages now stop before the hubs are told. | Release 1.1, by reading |
 
 It has no plain address as a source, no relays, and nothing of `front`. Tests on real processes cover those.
 

@@ -19,7 +19,10 @@ type Change struct {
 	Edits      []Edit
 	// Waited is how long the command has already waited behind others of its connection.
 	Waited time.Duration
-	// Done confirms it. From that call on, the subscriber gets the messages of its new topics and none of those that it has left.
+	// Left, if set, is called before the hubs are told. From then on, the subscriber must get no messages of the topics that it is leaving.
+	// Otherwise it could get some after a gap, if another subscriber brought the topic back.
+	Left func()
+	// Done confirms it. From that call on, the subscriber gets the messages of its new topics.
 	// It is first to be sent those that it has missed while it waited. If some of those are lost, it is to be closed.
 	Done func(missed []Message, lost bool)
 
@@ -77,7 +80,12 @@ func (l *Listener) apply(c *Change) {
 		}
 		if e.To > 0 {
 			c.need(t.slots)
+		} else if t.hasOneSlot() {
+			l.noteEnding(c.Subscriber, t)
 		}
+	}
+	if c.Left != nil {
+		c.Left()
 	}
 	if len(c.needed) == 0 && c.versions.areConfirmed() {
 		l.confirm(c)
@@ -122,10 +130,7 @@ func (l *Listener) confirm(c *Change) {
 		}
 	}
 	for i, t := range c.topics {
-		switch e := c.Edits[i]; {
-		case e.To == 0 && t.hasOneSlot():
-			l.noteEnding(c.Subscriber, t)
-		case e.joins():
+		if c.Edits[i].joins() {
 			t.joining = slices.DeleteFunc(t.joining, func(other *Change) bool { return other == c })
 			known := lacking == nil || t.hasOneSlot() && !lacking.Has(t.slots.First)
 			if t.established = t.established || known; !t.established && t.lacking == nil {

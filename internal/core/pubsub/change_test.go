@@ -66,7 +66,7 @@ func TestASlowSubscriptionGetsWhatWasPublishedSinceItWasAskedFor(t *testing.T) {
 	}
 }
 
-// B1210 and B1414. One that leaves gets its topic's messages until that is confirmed.
+// B1210 and B1414. A message that comes while its leaving is being confirmed does not reach it then.
 func TestASubscriberThatComesBackGetsNothingTwice(t *testing.T) {
 	for _, others := range []int{0, endingsMax} {
 		for _, hearsLate := range []bool{false, true} {
@@ -75,12 +75,17 @@ func TestASubscriberThatComesBackGetsNothingTwice(t *testing.T) {
 			heard, missed := messageOn(topicA, 2, "heard"), messageOn(topicA, 3, "missed")
 			r.join(0, topicA)
 			r.answer(p, topicA, 1)
-			steps := []func(){func() { r.publish(p, heard) }, func() { r.drop(topicA) }}
-			if hearsLate {
-				slices.Reverse(steps)
+			want := []string{"missed"}
+			if !hearsLate {
+				r.publish(p, heard)
 			}
-			steps[0]()
-			steps[1]()
+			if left := r.drop(topicA); !left.left || left.done {
+				t.Fatalf("before its hub knows, it is %+v", *left)
+			}
+			if hearsLate {
+				r.publish(p, heard)
+				want = []string{"heard", "missed"}
+			}
 			r.answer(p, topicA, 2)
 			for i := range others {
 				r.noteEnding(&r.subscriber, &topic{Topic: Topic{Name: strconv.Itoa(i)}})
@@ -88,7 +93,7 @@ func TestASubscriberThatComesBackGetsNothingTwice(t *testing.T) {
 			joined := r.join(time.Second, topicA)
 			r.answer(p, topicA, 3)
 			r.answer(p, topicA, 3, heard, missed)
-			r.expectMissed(joined, "missed")
+			r.expectMissed(joined, want...)
 		}
 	}
 }

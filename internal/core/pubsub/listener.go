@@ -34,7 +34,7 @@ type World interface {
 	Close(*Tap)
 }
 
-// A Recipient stands for the subscribers. It must act on its calls, and on those of Change.Done, in the order in which they are made.
+// A Recipient stands for the subscribers. It must act on its calls, and on those of each Change, in the order in which they are made.
 type Recipient interface {
 	// Deliver passes messages to the confirmed subscribers of their topics.
 	Deliver([]Message)

@@ -105,9 +105,9 @@ func (r *rig) tellEnd(t Topic, stamp uint64) {
 // An outcome is what became of a change.
 type outcome struct {
 	*Change
-	done, lost bool
-	missed     []string
-	delivered  int // So many messages had been delivered when it was done.
+	left, done, lost bool
+	missed           []string
+	delivered        int // So many messages had been delivered when it was done.
 }
 
 func (r *rig) change(who *Subscriber, waited time.Duration, edit Edit, topics []Topic) *outcome {
@@ -115,6 +115,7 @@ func (r *rig) change(who *Subscriber, waited time.Duration, edit Edit, topics []
 	for _, edit.Topic = range topics {
 		o.Edits = append(o.Edits, edit)
 	}
+	o.Left = func() { o.left = true }
 	o.Done = func(missed []Message, lost bool) {
 		for _, m := range missed {
 			if o.missed = append(o.missed, m.Payload); m.Replayed {

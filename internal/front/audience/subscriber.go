@@ -218,8 +218,8 @@ func (s *Subscriber) set(q *Request, t pubsub.Topic, n int) {
 	q.edits = append(q.edits, pubsub.Edit{Topic: t, From: before, To: n, Drain: n == 0 && !s.listens && !s.ended})
 }
 
-// Confirm queues a request's replies once the hubs know of it, and then calls done. Messages start and stop at that very place
-// among the replies. The command has already waited so long behind others. If the subscriber ends while it is leaving, it gets no replies.
+// Confirm queues a request's replies once the hubs know of it, and then calls done. Messages start at that very place
+// among the replies, and stop before it. The command has already waited so long behind others. If the subscriber ends while it is leaving, it gets no replies.
 func (s *Subscriber) Confirm(q *Request, waited time.Duration, done func(confirmed bool)) {
 	a, leaves := s.table, slices.ContainsFunc(q.edits, func(e pubsub.Edit) bool { return e.Drain })
 	finish := func(missed []pubsub.Message, lost bool) {
@@ -246,7 +246,19 @@ func (s *Subscriber) Confirm(q *Request, waited time.Duration, done func(confirm
 	s.change = &pubsub.Change{Subscriber: &s.past, Edits: q.edits, Waited: waited, Done: func(missed []pubsub.Message, lost bool) {
 		recipient{s.room, a}.queue(nil, func() { finish(missed, lost) })
 	}}
+	if slices.ContainsFunc(q.edits, func(e pubsub.Edit) bool { return e.To == 0 }) {
+		s.change.Left = func() { recipient{s.room, a}.queue(nil, func() { s.unseat(a, q) }) }
+	}
 	a.listener.Change(s.change)
+}
+
+// unseat stops the messages of the topics that a request leaves.
+func (s *Subscriber) unseat(a *table, q *Request) {
+	for _, e := range q.edits {
+		if e.To == 0 {
+			a.seat(s, e.Topic, false)
+		}
+	}
 }
 
 func (s *Subscriber) interrupt() {
@@ -266,9 +278,7 @@ func (s *Subscriber) End() {
 		s.table.listener.Abandon(s.change)
 	}
 	q := s.LeaveAll()
-	for _, e := range q.edits {
-		s.table.seat(s, e.Topic, false)
-	}
+	s.unseat(s.table, q)
 	if s.topics = nil; len(q.edits) > 0 && s.table.listener != nil {
 		s.table.listener.Change(&pubsub.Change{Subscriber: &s.past, Edits: q.edits, Done: func([]pubsub.Message, bool) {}})
 	}

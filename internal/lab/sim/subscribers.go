@@ -222,8 +222,9 @@ func (u *subscriber) leave(topics ...pubsub.Topic) {
 	for _, t := range topics {
 		c.Edits = append(c.Edits, pubsub.Edit{Topic: t, From: 1, Drain: true})
 	}
-	c.Done = func([]pubsub.Message, bool) {
-		if l.change = nil; l != u.listening {
+	c.Done = func([]pubsub.Message, bool) { l.change = nil }
+	c.Left = func() {
+		if l != u.listening {
 			return
 		}
 		s.note("%v has left %v", u, topics)
