@@ -21,6 +21,8 @@ Two of the losers were tried for release 1.1. The rest were turned down by reaso
 The end is a place, and a hub's progress must reach it. Progress used to be cached for 5 ms, since it took a pass over 16,384 slots. That would have made most confirmations on a busy group wait for the listener's next tick of 20 ms, and Celery leaves a channel for every task.
 So a hub now keeps its ranges of slots, and its progress is always fresh.
 
+It still costs time. Through a proxy, on a busy machine, the median `UNSUBSCRIBE` that followed a `PUBLISH` took 0.8, 1.5 and 2.0 ms with release 1.1, and 3.2, 3.3 and 3.4 ms after the change. Those were alternate runs of 300 each, against `tappet dev`.
+
 The same read now serves as the probe that finds a leader. The old probe read a key, which a user who is limited to some keys may not do.
 
 ## One queue, and copies for each subscriber

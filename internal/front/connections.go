@@ -261,6 +261,9 @@ func (l *loop) await(errand func()) bool {
 // reset is RESET. The connection goes on naming its cluster, since it still leads to the same one.
 func reset(c *conn, _ [][]byte, b []byte) []byte {
 	c.endTransaction()
+	if c.subscriber != nil { // It has no topics by now, but a listener is also told of gaps.
+		c.subscriber.LeaveAll()
+	}
 	c.version, c.database, c.name, c.ownLabel, c.unordered = resp.V2, 0, "", "", false
 	if c.server.config.Users != nil {
 		c.login, c.user, c.credentials = security.Login{}, nil, new(Credentials)

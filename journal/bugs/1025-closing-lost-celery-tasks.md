@@ -6,7 +6,7 @@
 
 **Fix.** A listener resumes by place at the same leader too. If a leader is out of its reach, it listens to a follower, which has the same log. Below format level 11 it closes nobody at a change of leader, as the earlier release did not.
 
-**Test.** `publishing.TestSubscriptionsOutlastADetour`, `TestASubscriberMissesNothingIfItsLeaderHangsUpOnItsForwarder` and `client.TestWhereSubscriptionsMayGoOn`.
+**Test.** `publishing.TestSubscriptionsOutlastADetour`, `TestASubscriberMissesNothingIfItsLeaderHangsUpOnItsForwarder` and `pubsub.TestWhereSubscriptionsMayGoOn`.
 
 **Cost.** B812 remains until `upgrade finish`, and until then a lost connection to the same leader still closes subscribers. A worker can still lose a task when it is closed for a real gap,
 which includes a restart of all of a group's nodes before it has heard their last word. A hub keeps its 8 MiB for a minute.

@@ -6,6 +6,6 @@
 
 **Fix.** The second waits for the first, so only messages that come before any confirmation are held or dropped.
 
-**Test.** `client.TestNoMessageIsKeptFromAConfirmedSubscriber`.
+**Test.** `pubsub.TestNoMessageIsKeptFromAConfirmedSubscriber`.
 
 **Cost.** That wait can take 1.6 s, though its own channel has a leader.

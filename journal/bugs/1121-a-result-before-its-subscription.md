@@ -7,6 +7,6 @@
 **Fix.** A hub gives the age of each message that it repeats. A subscription that has taken over 10 ms asks for its slot's, and gets those that are younger than itself.
 Going by the last place heard was rejected: a new listener has none, and it would bring messages from before the `SUBSCRIBE`.
 
-**Test.** `client.TestASlowSubscriptionGetsWhatWasPublishedSinceItWasAskedFor`.
+**Test.** `pubsub.TestASlowSubscriptionGetsWhatWasPublishedSinceItWasAskedFor`.
 
 **Cost.** Such a subscription takes one more round trip. Patterns that need every slot are left out, and so is everything below format level 11.

@@ -6,6 +6,6 @@
 
 **Fix.** Each topic goes by its own slot, and a pattern by the first of its missing slots to be found.
 
-**Test.** `client.TestEachEarlySubscriptionEndsWhenItsOwnLeaderKnows`.
+**Test.** `pubsub.TestEachEarlySubscriptionEndsWhenItsOwnLeaderKnows`.
 
 **Cost.** A pattern's subscriber can be closed once for each group that comes back.

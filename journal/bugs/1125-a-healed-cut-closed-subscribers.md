@@ -6,6 +6,6 @@
 
 **Fix.** A connection that had long been silent counts as cut off, so the subscriptions go on by place at the same node.
 
-**Test.** `client.TestWhereSubscriptionsMayGoOn`.
+**Test.** `pubsub.TestWhereSubscriptionsMayGoOn`.
 
 **Cost.** None. Messages still wait until the stuck connection is given up, which is 5 s after its last word.

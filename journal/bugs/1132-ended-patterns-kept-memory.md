@@ -6,6 +6,6 @@
 
 **Fix.** All of these delete through `shrink.Delete`, which the front end and the client now share.
 
-**Tests.** `front.TestEndedPatternsKeepNoMemory` and `client.TestAListenerKeepsNoMemoryForEndedSubscriptions`.
+**Tests.** `audience.TestEndedPatternsKeepNoMemory` and `pubsub.TestAListenerKeepsNoMemoryForEndedSubscriptions`.
 
 **Cost.** A listener has 128 KiB more of counters.

@@ -7,6 +7,6 @@
 **Fix.** The listener notes the place at which a topic lost its last subscriber, and repeats nothing up to there.
 A note in the connection was rejected: one that comes back can also share the repeats of another's slow subscription.
 
-**Test.** `client.TestASubscriberThatComesBackGetsNothingTwice`.
+**Test.** `pubsub.TestASubscriberThatComesBackGetsNothingTwice`.
 
 **Cost.** After every 4,096 topics, the notes are merged by slot. A subscription to the same slot that is unconfirmed just then may catch up on less.

@@ -6,6 +6,6 @@
 
 **Fix.** It asks for its own topics only, up to its own age, with `LISTEN REPEAT`.
 
-**Test.** `client.TestASlowSubscriptionAsksOnlyForItsOwnMessages`.
+**Test.** `pubsub.TestASlowSubscriptionAsksOnlyForItsOwnMessages`.
 
 **Cost.** That is a new form of `LISTEN`. It goes only to nodes that tell their progress, which none does below format level 11.

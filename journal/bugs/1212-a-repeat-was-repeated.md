@@ -6,6 +6,6 @@
 
 **Fix.** The note counts them too.
 
-**Test.** `client.TestARepeatedMessageIsNotRepeatedForTheNextSubscription`. On crowded cores the tester's script failed 8 runs of 8 before the fix, and none of 8 after it. No other tester has tried the change.
+**Test.** `pubsub.TestARepeatedMessageIsNotRepeatedForTheNextSubscription`. On crowded cores the tester's script failed 8 runs of 8 before the fix, and none of 8 after it. No other tester has tried the change.
 
 **Cost.** A listener keeps one more place for each slot.

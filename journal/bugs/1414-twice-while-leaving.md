@@ -6,6 +6,6 @@
 
 **Fix.** It notes that at once, and again for each message that it passes on while the topic has no subscriber.
 
-**Test.** `client.TestASubscriberThatIsLeavingGetsNothingTwice`. The tester's script with no fault failed 3 runs of 7 before, and neither of 2 afterwards.
+**Test.** `pubsub.TestASubscriberThatComesBackGetsNothingTwice`. The tester's script with no fault failed 3 runs of 7 before, and neither of 2 afterwards.
 
 **Cost.** The second client does not catch up on what the first has heard, as with any channel that has another subscriber (B1411).

@@ -8,6 +8,6 @@
 
 **Fix.** We undid the fix of B1301.
 
-**Test.** `client.TestWhereSubscriptionsMayGoOn` requires that a subscription passes from such a node to another.
+**Test.** `pubsub.TestWhereSubscriptionsMayGoOn` requires that a subscription passes from such a node to another.
 
 **Cost.** B1301 is open again.

@@ -7,7 +7,7 @@
 **Fix.** A connection that leaves stays counted until a sound source has answered one more round (`Listener.Drain`). It waits for 1.6 s at most.
 To drop the topic at once and bring it back after a failure would save the round, but needs a second way of keeping topics.
 
-**Tests.** `open.TestUnsubscribingAfterAFailover` plays the tester's script, which fails without the fix. `client.TestATopicIsDrainedOnlyOnceItsNewLeaderHasRepeatedItsMessages` covers the new method.
+**Tests.** `open.TestUnsubscribingAfterAFailover` plays the tester's script, which fails without the fix. `pubsub.TestATopicIsDrainedOnlyOnceItHasBeenHeardToItsEnd` covers the new method.
 
 **What is left.** A model that tested the fix found [B1650](1650-a-woken-leader-confirms.md), [B1651](1651-a-follower-confirms.md) and [B1652](1652-reset-drops-messages.md). Its first form caused [B1653](1653-closing-lost-celery-results.md).
 

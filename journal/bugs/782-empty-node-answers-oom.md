@@ -6,6 +6,6 @@
 
 **Fix.** A script is weighed once it is compiled, and the cache, open transactions and sandboxes go by that weight. The maps of topics and of their connections are copied once they have lost more entries than they hold.
 
-**Test.** `front.TestTheCacheKeepsToItsSizeWhateverTheScriptsCompileTo` and `front.TestEndedSubscriptionsKeepNoMemory`.
+**Test.** `front.TestTheCacheKeepsToItsSizeWhateverTheScriptsCompileTo` and `audience.TestEndedSubscriptionsKeepNoMemory`.
 
 **Cost.** Compiling makes one empty Lua state more.

@@ -7,8 +7,8 @@
 **Fix.** Messages are logged, so the next leader repeats them. If it cannot, the subscriber is closed.
 That was not enough: with frozen nodes, ten calls still hung. Celery does not wait for its `SUBSCRIBE` to be confirmed, and in a failover the result can reach the new leader first.
 So a listener has that leader repeat what it has had since the old one's last word, and delivers it right after the confirmation. Holding only the repeated messages left four hangs in one run of two, so it holds the new ones too.
-`client.TestASubscriptionThatMeetsAFailoverGetsWhatTheNewLeaderHadFirst` covers the repeat.
+`pubsub.TestASubscriptionThatMeetsAFailoverGetsWhatTheNewLeaderHadFirst` covers the repeat.
 
-**Test.** `publishing.TestSubscriptionsOutlastFailuresAndMoves` now allows no confirmed message to be missed. `TestASubscriberIsClosedIfNoNodeCanRepeatWhatItHasMissed` and `client.TestAListenerInterruptsOnlyForWhatItMayHaveMissed` cover the closing.
+**Test.** `publishing.TestSubscriptionsOutlastFailuresAndMoves` now allows no confirmed message to be missed. `TestASubscriberIsClosedIfNoNodeCanRepeatWhatItHasMissed` and `pubsub.TestAListenerInterruptsOnlyForWhatItMayHaveMissed` cover the closing.
 
 **Cost.** [The design](../delivered-or-closed.md) has the costs.

@@ -35,10 +35,8 @@ const (
 type Message struct {
 	Channel, Payload []byte
 	Sharded          bool
-	// Handoff is the version of the one that brought the batch's slot to its group.
-	Handoff   uint64
-	Slot      uint16 // This is the channel's.
-	forgotten bool   // A retry record has kept only its slot.
+	Slot             uint16 // This is the channel's.
+	forgotten        bool   // A retry record has kept only its slot.
 }
 
 // Command returns the name of the command that sends the message.
@@ -81,7 +79,7 @@ func publish(c *Call, args [][]byte) error {
 		return ErrChannelSize
 	}
 	text := slices.Concat(channel, payload)
-	m := Message{Channel: text[:len(channel)], Payload: text[len(channel):], Sharded: string(args[0]) == "spublish", Handoff: c.Tenure().Version, Slot: placement.Slot(channel)}
+	m := Message{Channel: text[:len(channel)], Payload: text[len(channel):], Sharded: string(args[0]) == "spublish", Slot: placement.Slot(channel)}
 	var receivers, compared int
 	if c.Batch.Audience != nil {
 		receivers, compared = c.Batch.Audience.Receivers(m, min(ComparedMax-c.outbox.compared, MessageComparedMax))

@@ -12,6 +12,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/pubsub"
 	"github.com/harrowgate/tappet/internal/lab"
@@ -97,6 +98,22 @@ func TestRolesApply(t *testing.T) {
 	e2e.NoError(t, s.Credentials.AddUser("viewer", security.ReadOnly)) // This changes the password.
 	for _, sub := range subs {
 		sub.expect("-NOAUTH")
+	}
+}
+
+// A listener finds its leaders, and the ends of their messages, without reading any key.
+func TestAUserWhoHasNoKeysCanSubscribeAndLeave(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{Secure: true})
+	limits, err := access.NewLimits(nil, []string{"crm:*"})
+	e2e.NoError(t, err)
+	e2e.NoError(t, s.Credentials.Grant("crm", security.Rights{Role: security.ReadOnly, Limits: limits}))
+	crm, app := e2e.LoginOf(t, s.Credentials, "crm"), e2e.LoginOf(t, s.Credentials, "app")
+	for _, addr := range s.addresses() {
+		e2e.Eventually(t, func() error { return e2e.Attempt(t.Context(), crm, addr, "PING") })
+		sub := connectAs(t, crm, addr).send("GET seat", "SUBSCRIBE sales", "PSUBSCRIBE crm:*").expect("-NOPERM", "-NOPERM", "psubscribe crm:* 1")
+		connectAs(t, app, addr).send("PUBLISH crm:news x").expect("1")
+		sub.send("RESET", "PING").expect("pmessage crm:* crm:news x", "RESET", "-NOAUTH")
 	}
 }
 
