@@ -29,8 +29,10 @@ That program did not catch a group being retired too early, so that rule was onl
 
 The simulator has a stand-in for the archive. It reads every sealed cut with the shipped reader, and requires one owner for each slot, no half of a journey, a transfer or a count,
 one client's writes in order, and all that was acknowledged before the mark. Eleven planted bugs each break one rule, and each is caught.
+In 400 random runs with every kind of fault, it read 12,450 cuts, with 1,648 loans settled, 301 slots cut in a handoff and 173 groups retired. None was torn.
 
 Our first scenario cut every 250 ms, and only 2 of its 284 cuts fell between a Give and its Take. The scenario for handoffs now cuts every 20 ms.
+The stand-in also stopped cutting while clients rested, and clusters then never settled, since their handoffs waited for a mark. The real cutter must never rest either.
 
 With marks off, twelve seeds gave the same fingerprints before and after the change, and six of those had journeys and merges. A request pays one comparison as it arrives, another at its stamp, and copies of one number. We did not time that, or the cost with marks on.
 

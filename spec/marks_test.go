@@ -18,6 +18,7 @@ func TestMarks(t *testing.T) {
 // Each case costs a run of the C compiler, so without -large only a few rules are turned off.
 func TestMarksNeedEachRule(t *testing.T) {
 	const half, owner, sealed = "no write is there in half", "each slot has one owner", "every cut can be sealed"
+	const order = "a client's writes keep their order"
 	cases := map[string]string{"OnReturned": half, "MarkedBeforeTaking": owner, "RetiresAfterCut": half}
 	if *large {
 		maps.Copy(cases, map[string]string{
@@ -26,11 +27,11 @@ func TestMarksNeedEachRule(t *testing.T) {
 			"OnReturn":        half,
 			"OnTake":          owner,
 			"OnTaken":         owner,
-			"MarkComesFirst":  half,
+			"MarkComesFirst":  order,
 			"OrMore":          sealed,
 			"SettlesLoans":    half,
 			"GivenCopyCounts": owner,
-			"ClientCarries":   "a client's writes keep their order",
+			"ClientCarries":   order,
 			"OnlyIssuedMarks": "what was acknowledged before is there",
 		})
 	}
