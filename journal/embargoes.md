@@ -38,6 +38,14 @@ Most of the work was in finding every way by which a client can learn of a write
 The partial fix had declined to wait for the Return without limit, since each planned change of leader would then turn such writes into `UNCERTAIN`.
 A reply that is held now outlasts its reign. The old leader watches its own copy of the ledger, and answers when the embargo has left it.
 
+## What was checked
+
+`sim.TestFeedsKeepTheirOrderThroughLoans` has watchers sell a seat as soon as they learn of a journey, and catches each of three planted bugs with each of the six seeds that we tried.
+Its first version missed the one about a second lender with two seeds of four, since the slots were seldom in three groups and all letters were held up together.
+
+On real processes, the script of B1661 now finds a median sale of 4 ms, where it had found 410. Three nodes went back and forth between release 1.1.0 and this build six times under 23,538 journeys on three trains. None failed, and each feed had exactly that many entries.
+`journeys.TestASaleFollowsTheJourneyThatCausedItInTheFeed` uses go-redis with no fault, so 1.1.0 passes it too. It guards the new way that messages take.
+
 ## What it costs
 
 Three nodes and 32 clients shared four cores. Sixteen sold single seats and sixteen sold journeys on two trains, among four trains with feeds. These are the ranges of three alternating runs of 5 s, on a machine whose other cores were busy.
