@@ -49,7 +49,7 @@ func (c *conn) checkPace() {
 	}
 }
 
-// shedLaggards runs in each tick. It closes no connection that has written: its client might write again, or lose an item that it has popped.
+// shedLaggards runs in each tick.
 func (l *loop) shedLaggards() {
 	maps.DeleteFunc(l.laggedAt, func(_ origin, at int) bool { return l.ticks-at > laggardTicks })
 	wanted := l.repliesWanted.Swap(false)
@@ -64,15 +64,44 @@ func (l *loop) shedLaggards() {
 	}
 	slices.SortFunc(lagging, func(a, b *conn) int { return b.pooledReplies() - a.pooledReplies() })
 	for _, c := range lagging {
-		if c.sentWrite || l.freeReplies() >= replyPoolBytes/2 {
+		if l.freeReplies() >= replyPoolBytes/2 || c.owesItem() {
 			continue
 		}
 		if len(l.laggedAt) < laggardsMax {
 			l.laggedAt[c.origin] = l.ticks
 		}
-		l.warn(c, "others need the memory for replies, and this client reads its own too slowly")
-		c.close()
+		c.hangUp()
 	}
+}
+
+// owesItem reports whether a reply that the connection holds may be the only copy of data that its command has removed.
+func (c *conn) owesItem() bool {
+	for k := c.head; k != nil; k = k.next {
+		if k.done && k.MayTake() && k.Reply.Len() > 0 && k.Reply.First().Kind != reply.Null && k.Reply.First().Kind != reply.NullArray {
+			return true
+		}
+	}
+	return false
+}
+
+// hangUp ends a connection without the replies that it holds. It still sends what it has written, where closing could reset an item away.
+// If a command is under way, that may yet take one, so the replies stay until a later tick.
+func (c *conn) hangUp() {
+	if c.phase == serving {
+		c.loop.warn(c, "others need the memory for replies, and this client reads its own too slowly")
+	}
+	c.finish()
+	for k := c.head; k != nil; k = k.next {
+		if !k.done {
+			return
+		}
+	}
+	c.subscriber.Close() // The client would take a message for the rest of a reply.
+	for c.head != nil {
+		c.pop().release()
+	}
+	c.countBuffers()
+	c.loop.enqueue(c)
 }
 
 // checkProbation is for a connection that is new, or is on probation already.

@@ -77,11 +77,49 @@ func TestSlowReadersGiveUpThePoolOfRepliesAndCannotTakeItAgain(t *testing.T) {
 	t.Error("they take the pool again whenever they connect")
 }
 
-func TestASlowReaderThatHasWrittenKeepsItsConnection(t *testing.T) {
-	r := newHoardedRig(t, "SET k v\r\n")
-	if r.servedWithin(paceTicks + 1); r.Stats().Dropped > 0 {
-		t.Errorf("%d were closed", r.Stats().Dropped)
+// B104
+func TestSlowReadersThatHaveWrittenGiveUpThePoolToo(t *testing.T) {
+	for _, first := range []string{"SET k v\r\n", "RPUSH q item\r\nLPOP q\r\n", strings.Repeat("GET part\r\nLPOP {part}none\r\nINCR {part}n\r\n", 100)} {
+		if r := newHoardedRig(t, first); !r.servedWithin(2*paceTicks + 1) {
+			t.Errorf("slow readers that begin with %.30q keep the pool", first)
+		}
 	}
+}
+
+func TestASlowReaderLosesNoItemThatItHasPopped(t *testing.T) {
+	const gets = 60
+	r := newRig(t, Config{tick: time.Hour})
+	r.narrow()
+	u := r.dial()
+	u.send(encode("SET", "part", bigValue[:256<<10]) + "RPUSH {part}q first last\r\n")
+	u.expect("OK", "2")
+	early, late := r.dialFrom(50), r.dialFrom(51)
+	early.send("LPOP {part}q\r\n" + strings.Repeat("GET part\r\n", gets))
+	await(t, "the first item is taken", func() bool { return u.ask("LLEN {part}q") == "1" })
+	late.send(strings.Repeat("GET part\r\n", gets/2) + "LPOP {part}q\r\n")
+	await(t, "the last item is taken", func() bool { return u.ask("LLEN {part}q") == "0" })
+	r.hoard("")
+	for range 3 * paceTicks { // This goes on as if the pool were never free enough, so that every laggard has its turn.
+		r.onLoop(func() {
+			r.loop.repliesWanted.Store(true)
+			r.loop.replies.Add(replyPoolBytes)
+			r.loop.tick()
+			r.loop.replies.Add(-replyPoolBytes)
+		})
+		r.settleDown()
+	}
+
+	early.expect(`"first"`)
+	whole := 0
+	for ; strings.HasPrefix(early.reply(), `"`); whole++ {
+	}
+	if whole >= gets {
+		t.Error("the reader that was owed no item was not cut off")
+	}
+	for range gets / 2 {
+		late.expect(`"…`)
+	}
+	late.expect(`"last"`)
 }
 
 func TestASlowReaderCostsItsHostsOtherConnectionsNothing(t *testing.T) {

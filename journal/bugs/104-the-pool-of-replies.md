@@ -34,12 +34,11 @@ A connection now *lags* if, at its pace over the last 2 s, it would need over 10
 Then the largest laggards are closed until half of the pool is free. For ten minutes their clients' new connections get over 64 KiB only if that leaves half of it free, so to connect again gains them little.
 The first attempt above closed honest readers because it judged them by what they held in one instant. This one goes by their pace.
 
-**Tests.** `front.TestSlowReadersGiveUpThePoolOfRepliesAndCannotTakeItAgain` and `TestASlowReaderThatHasWrittenKeepsItsConnection`.
+**Tests.** `front.TestSlowReadersGiveUpThePoolOfRepliesAndCannotTakeItAgain`.
 
 **Cost.** While the pool is used up, a slow reader that has never written on its connection can lose that connection.
 
-**Still open.** A connection that has written is not closed, because its client might write again, or lose an item that it has popped. That would trade a refusal for a wrong answer.
-So users who may write can still keep the pool from their own user, as they can fill the store. And every few addresses that are new to the node keep it for about 3 s, since nothing tells them from honest ones sooner. So do thousands of connections that each hold 64 KiB.
+**Still open.** At first a connection that had written was spared; see [below](#slow-readers-that-write). Every few addresses that are new to the node keep it for about 3 s, since nothing tells them from honest ones sooner. So do thousands of connections that each hold 64 KiB.
 `front.TestSlowReadersLeaveAnotherALargeReply` allows neither a wait nor a closing, and keeps its mark.
 
 ## The overdraft used up the reserve
@@ -59,3 +58,18 @@ Other users' pops can add to a full overdraft, until the shares of all users tog
 **Still open.** Once such readers hold 208 MiB, which takes 18 addresses, that forwarder also begins no pop and no script that may write, for their user, or for anybody if there are no logins. Those get `TRYAGAIN`, and release 1.0 served them.
 Their replies may be the only copy of an item, and their size is not known beforehand. So to begin them would either take memory without bound, or lose items as that release did.
 `front.TestAnOverdraftHoldsBackNoPopOfAnotherClient` is marked.
+
+## Slow readers that write
+
+One `SET` made a slow reader immune for good, because its client might write again if it were closed, or lose an item that it had popped. A review proposed to close those too, as Valkey's limit on output does, and to accept the loss of items.
+
+**Fix** ([laggards.go](../../internal/front/laggards.go)). A laggard is now spared only while it holds a reply that may carry an item: that of a pop or of a script that may write, unless it is a null. Any other is hung up on, in two steps.
+It first takes no more commands. Once none is under way, and none has brought an item, its replies are dropped. What has been written is still sent, since to close the socket could reset away an item that is in the kernel's buffers.
+
+To replace only the replies of reads with errors was considered, and not built. A reply that has been begun cannot be replaced, and one such reply can have 16 MiB.
+
+**Tests.** `front.TestSlowReadersThatHaveWrittenGiveUpThePoolToo` and `TestASlowReaderLosesNoItemThatItHasPopped` both failed before. They replace `TestASlowReaderThatHasWrittenKeepsItsConnection`, which required the hole.
+
+**Cost.** While the pool is used up, a slow reader can lose the replies of its writes, which are then as uncertain as after any broken connection.
+
+**Still open.** A reader that keeps a real pop or a script's reply behind its large ones is spared, so it can still keep the pool from its own user. The two marked tests are unchanged.
