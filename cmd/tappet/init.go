@@ -123,7 +123,7 @@ func printFoundedEarlier(id, addr string) {
 
 func printURL(id, addr string) {
 	if login.TLS != nil {
-		fmt.Printf("Use this URL with a login, or put a user's secret into it: USER:%s.\n", clusterid.Password(id, "SECRET"))
+		fmt.Println("Use this URL with a login. For a Redis client, 'tappet credentials url' puts the login's secret into it.")
 	}
 	fmt.Println(security.URL(id, addr, login.TLS != nil))
 }

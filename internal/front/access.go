@@ -1,7 +1,6 @@
 package front
 
 import (
-	"cmp"
 	"iter"
 	"net"
 	"strings"
@@ -53,7 +52,7 @@ func (s *standing) checkRole(cmd *row, p *command.Parsed, queued command.Flags) 
 	if p.Row.Name == command.Forwarded {
 		needed = security.ReadOnly // It may have a token and yet only read. runBatch goes by its commands.
 	}
-	if needed <= s.rights.Role || cmd.role == security.Nobody || cmd.duty != security.NoDuty && s.rights.HasDuty(cmd.duty) {
+	if needed <= s.rights.Role || cmd.role == security.Nobody || cmd.use != nil && s.rights.Duty != security.NoDuty {
 		return nil
 	}
 	return s.roleTooLow(cmd.Name, needed.String())
@@ -223,51 +222,4 @@ func (c *conn) recordFlush(k *call) {
 			return
 		}
 	}
-}
-
-// recordTask notes an admin's command that runs off the loop. One that a duty shares records what it does by itself.
-func (c *conn) recordTask(cmd *row) {
-	if cmd.role != security.Admin || cmd.duty != security.NoDuty {
-		return
-	}
-	kind := auditlog.Admin
-	if strings.Contains(cmd.Name, "flush") {
-		kind = auditlog.Flush
-	}
-	c.actor().record(auditlog.Event{Kind: kind, Command: cmd.Name})
-}
-
-// requireAdmin is for a subcommand that changes what others may only look at.
-func (t task) requireAdmin(name string) error {
-	if t.rights.Role < security.Admin {
-		return t.deny(t.roleTooLow(name, security.Admin.String()))
-	}
-	t.actor.record(auditlog.Event{Kind: auditlog.Admin, Command: name})
-	return nil
-}
-
-func (t task) deny(denial *access.Denial) error {
-	t.actor.refused(denial, "toplevel")
-	return denial
-}
-
-// A VerbUse describes one `TAPPET verb argument`. The zero value is for an admin alone.
-type VerbUse struct {
-	Duty    security.Duty // If it is set, a user with that duty may send it too.
-	Routine bool          // See auditlog.Event.
-	Detail  string        // It is for the audit log, so it holds no data.
-}
-
-// authorizeVerb also records the verb.
-func (t task) authorizeVerb(verb string, argument []byte) error {
-	var use VerbUse
-	if t.config.UseOfVerb != nil && (t.rights.Role < security.Admin || t.actor.log.HasFile()) {
-		use = t.config.UseOfVerb(verb, argument)
-	}
-	name := "tappet|" + verb
-	if t.rights.Role < security.Admin && (use.Duty == security.NoDuty || !t.rights.HasDuty(use.Duty)) {
-		return t.deny(t.roleTooLow(name, cmp.Or(use.Duty.String(), security.Admin.String())))
-	}
-	t.actor.record(auditlog.Event{Kind: auditlog.Admin, Command: name, Object: use.Detail, Routine: use.Routine})
-	return nil
 }

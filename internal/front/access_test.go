@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ type guardedRig struct {
 }
 
 // newGuardedRig takes each user's rights as the file of users has them. It adds the admin root.
-func newGuardedRig(t *testing.T, config Config, rights map[string]string) *guardedRig {
+func newGuardedRig(t testing.TB, config Config, rights map[string]string) *guardedRig {
 	g, users := new(guardedRig), new(security.Users)
 	g.passwords = map[string]string{"root": users.Add("root", security.Admin)}
 	g.users.Store(users)
@@ -165,7 +166,7 @@ func TestNoCommandReachesPastAUsersLimits(t *testing.T) {
 	}
 	for _, cmd := range rows {
 		switch {
-		case cmd.subscribes != nil: // The rig has no forwarder. These name no key, and are tried on a cluster, in package e2e/access.
+		case cmd.subscribes != nil: // The rig has no forwarder. These name no key, and are tried on a cluster, in package e2e/plain.
 		case !cmd.isOfStore():
 			for _, words := range shapesOf(cmd.Name, cmd.Arity, "*", "0", "15891") { // That is the slot of {t}.
 				alone(words)
@@ -273,4 +274,21 @@ func TestAReaderCannotFlushScripts(t *testing.T) {
 	reader.play("SCRIPT FLUSH -> NOPERM…\nMULTI -> OK\nSCRIPT FLUSH ASYNC -> NOPERM…\nDISCARD -> OK")
 	reader.askAll([]string{"BATCH", "{t}", "0", string(flush.Encoded())})
 	app.play(exists + "[1]\nSCRIPT FLUSH -> OK\n" + exists + "[0]")
+}
+
+func BenchmarkLimits(b *testing.B) {
+	for _, rights := range []string{"read-write", "read-write ~crm:* ~{crm}:* ~{train:*"} {
+		b.Run(rights, func(b *testing.B) {
+			const depth = 100
+			u := newGuardedRig(b, Config{}, map[string]string{"app": rights}).as("app")
+			batch := []byte(strings.Repeat(encode("SET", "{train:12}:seat:4", bigValue[:64], "XX", "PX", "600000"), depth))
+			replies := make([]byte, depth*len("$-1\r\n"))
+			b.ReportAllocs()
+			for i := 0; i < b.N; i += depth {
+				u.Write(batch)
+				_, err := io.ReadFull(u.Conn, replies)
+				must(b, err)
+			}
+		})
+	}
 }

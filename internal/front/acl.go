@@ -16,7 +16,7 @@ import (
 
 // ACL only shows things. Users are changed in their file.
 func init() {
-	aboutUsers := func(name string, arity int, run func(*security.Users, [][]byte) ([]byte, error)) row {
+	forAdmins := func(name string, arity int, run aboutUsers) row {
 		return row{Row: named(name, arity), role: security.Admin, slow: withUsers(run), weight: surveyWeight, ofProcess: true}
 	}
 	register(
@@ -26,27 +26,30 @@ func init() {
 		row{Row: named("acl|whoami", 2), role: security.ReadOnly, local: func(c *conn, _ [][]byte, b []byte) []byte {
 			return resp.AppendBulk(b, c.login.Name())
 		}},
-		aboutUsers("acl|users", 2, listNames),
-		aboutUsers("acl|list", 2, listUsers),
-		aboutUsers("acl|dryrun", -4, dryRun),
-		row{Row: named("acl|log", -2), role: security.Admin, duty: security.Monitor, slow: refusalLog, weight: surveyWeight, ofProcess: true},
+		forAdmins("acl|users", 2, listNames),
+		forAdmins("acl|list", 2, listUsers),
+		forAdmins("acl|dryrun", -4, dryRun),
+		row{Row: named("acl|log", -2), role: security.Admin, use: useOfRefusalLog, slow: refusalLog, weight: surveyWeight, ofProcess: true},
 	)
 }
 
-// withUsers has a node answer for a proxy, which knows only the users who have come to it.
-func withUsers(run func(*security.Users, [][]byte) ([]byte, error)) func(task, [][]byte) ([]byte, error) {
+// aboutUsers is a subcommand that needs them all.
+type aboutUsers func(s *Server, users *security.Users, args [][]byte) ([]byte, error)
+
+// withUsers has a node answer for a plain address. A proxy knows only the users who have come to it, and none of the verbs.
+func withUsers(run aboutUsers) func(task, [][]byte) ([]byte, error) {
 	return func(t task, args [][]byte) ([]byte, error) {
 		switch {
 		case t.config.Users == nil:
-			return run(new(security.Users).With(security.NewLogin("", ""), security.Rights{Role: security.Admin}), args)
-		case t.isPlain() && t.config.Plain.LearnLogin != nil:
+			return run(t.Server, new(security.Users).With(security.NewLogin("", ""), security.Rights{Role: security.Admin}), args)
+		case t.isPlain():
 			return t.relay(0, args)
 		}
-		return run(t.config.Users(), args)
+		return run(t.Server, t.config.Users(), args)
 	}
 }
 
-func listNames(users *security.Users, _ [][]byte) ([]byte, error) {
+func listNames(_ *Server, users *security.Users, _ [][]byte) ([]byte, error) {
 	return resp.AppendCommand(nil, users.Names()...), nil
 }
 
@@ -54,7 +57,7 @@ func listNames(users *security.Users, _ [][]byte) ([]byte, error) {
 var commandRules = map[security.Role]string{security.ReadOnly: "+@all -@admin -@write", security.ReadWrite: "+@all -@admin", security.Admin: "+@all"}
 
 // listUsers is ACL LIST. It leaves out the hashes of the passwords.
-func listUsers(users *security.Users, _ [][]byte) ([]byte, error) {
+func listUsers(_ *Server, users *security.Users, _ [][]byte) ([]byte, error) {
 	var lines []string
 	for _, name := range users.Names() {
 		rights, _ := users.Find(name)
@@ -69,7 +72,7 @@ func listUsers(users *security.Users, _ [][]byte) ([]byte, error) {
 }
 
 // dryRun is `ACL DRYRUN user command args…`.
-func dryRun(users *security.Users, args [][]byte) ([]byte, error) {
+func dryRun(server *Server, users *security.Users, args [][]byte) ([]byte, error) {
 	name, args := string(args[2]), args[3:]
 	rights, exists := users.Find(name)
 	if !exists {
@@ -85,10 +88,25 @@ func dryRun(users *security.Users, args [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	s := newStanding(name, rights)
-	if denial := cmp.Or(s.checkRole(cmd, &p, 0), s.checkArguments(cmd, &p)); denial != nil {
+	denial := cmp.Or(s.checkRole(cmd, &p, 0), s.checkArguments(cmd, &p))
+	if denial == nil && cmd.use != nil {
+		_, _, denial = s.checkUse(server, cmd, args)
+	}
+	if denial != nil {
 		return resp.AppendBulk(nil, denial.Explain(name)), nil
 	}
 	return []byte(ok), nil
+}
+
+func resetsRefusals(args [][]byte) bool {
+	return len(args) == 3 && strings.EqualFold(string(args[2]), "reset")
+}
+
+func useOfRefusalLog(_ *Server, args [][]byte) (name string, _ VerbUse) {
+	if resetsRefusals(args) {
+		return "acl|log|reset", VerbUse{}
+	}
+	return "acl|log", VerbUse{Duty: security.Monitor, Routine: true}
 }
 
 // refusalLog is `ACL LOG [count | RESET]`.
@@ -97,8 +115,9 @@ func refusalLog(t task, args [][]byte) ([]byte, error) {
 	switch {
 	case len(args) > 3:
 		return nil, command.Failure("ERR unknown subcommand or wrong number of arguments for 'log'. Try ACL HELP.")
-	case len(args) == 3 && strings.EqualFold(string(args[2]), "reset"):
-		return []byte(ok), t.forgetRefusals()
+	case resetsRefusals(args):
+		t.forgetRefusals()
+		return []byte(ok), nil
 	case len(args) == 3:
 		most, isNumber = resp.ParseInt(args[2])
 	}
@@ -154,13 +173,9 @@ func parseRefusal(entry resp.Value) (r auditlog.Refusal) {
 	return r
 }
 
-func (t task) forgetRefusals() error {
-	if err := t.requireAdmin("acl|log|reset"); err != nil {
-		return err
-	}
+func (t task) forgetRefusals() {
 	t.config.Audit.ForgetRefusals()
 	if t.isPlain() {
 		t.gather(func(resp.Value) bool { return true }, "ACL", "LOG", "RESET")
 	}
-	return nil
 }

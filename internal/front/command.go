@@ -18,9 +18,10 @@ import (
 type row struct {
 	*command.Row
 	role   security.Role // The least that may send it.
-	duty   security.Duty // If it is set, a user with that duty may send it too.
 	weight int           // Its weight in the window, if that is more than its size shows. It may then be no larger.
 
+	// use, if set, describes an admin's command that a user with a duty may be allowed. See checkUse.
+	use func(s *Server, args [][]byte) (name string, _ VerbUse)
 	// needsAllKeys marks a command whose reply would be of no use without the keys that a user may not see.
 	needsAllKeys bool
 

@@ -50,5 +50,8 @@ func (t task) run(cmd *row, args [][]byte) (text []byte, err error) {
 			err = errTaskPanicked
 		}
 	}()
+	if err := t.authorizeUse(cmd, args); err != nil {
+		return nil, err
+	}
 	return cmd.slow(t, args)
 }

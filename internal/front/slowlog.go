@@ -14,7 +14,10 @@ import (
 )
 
 func init() {
-	register(row{Row: named("slowlog", -2), role: security.ReadOnly, slow: slowlog, weight: surveyWeight})
+	register(
+		row{Row: named("slowlog", -2), role: security.ReadOnly, slow: slowlog, weight: surveyWeight},
+		row{Row: named("slowlog|reset", -2), role: security.Admin, slow: slowlog, weight: surveyWeight},
+	)
 }
 
 // These are Redis's defaults. As there, a command is slow by the time that it takes to run, and not by how long its client waits.
@@ -162,9 +165,6 @@ func (t task) getSlowEntries(most uint64) ([]byte, error) {
 }
 
 func (t task) resetSlowLog() (err error) {
-	if err := t.requireAdmin("slowlog|reset"); err != nil {
-		return err
-	}
 	if t.isPlain() {
 		err = errNoNodeAnswered
 		t.gather(func(answer resp.Value) bool {

@@ -16,7 +16,7 @@ import (
 )
 
 func init() {
-	register(row{Row: named("tappet", -2), role: security.Admin, duty: security.Monitor, slow: administer})
+	register(row{Row: named("tappet", -2), role: security.Admin, use: useOfVerb, slow: administer})
 }
 
 // A task is what a command that runs off the loop may use.
@@ -75,19 +75,27 @@ func (k *call) finishTask() {
 	k.Answered(nil)
 }
 
+// useOfVerb does not name a verb that is unknown, since that may be anything.
+func useOfVerb(s *Server, args [][]byte) (name string, use VerbUse) {
+	verb := strings.ToLower(string(args[1]))
+	if s.config.Admin[verb] == nil {
+		return "tappet", VerbUse{Duty: security.Monitor, Routine: true}
+	}
+	if s.config.UseOfVerb != nil {
+		use = s.config.UseOfVerb(verb, bytes.Join(args[2:], nil))
+	}
+	return "tappet|" + verb, use
+}
+
 // administer is `TAPPET verb [argument]`.
 func administer(t task, args [][]byte) ([]byte, error) {
-	verb := strings.ToLower(string(args[1]))
-	work := t.config.Admin[verb]
+	work := t.config.Admin[strings.ToLower(string(args[1]))]
 	if work == nil || len(args) > 3 {
 		return appendUnknownSubcommand(nil, args, strings.Join(slices.Sorted(maps.Keys(t.config.Admin)), ", ")), nil
 	}
 	var argument []byte
 	if len(args) == 3 {
 		argument = args[2]
-	}
-	if err := t.authorizeVerb(verb, argument); err != nil {
-		return nil, err
 	}
 	result, err := work(t.tasks, argument)
 	var text []byte

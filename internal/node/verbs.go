@@ -31,7 +31,7 @@ func useOfVerb(verb string, argument []byte) front.VerbUse {
 			return front.VerbUse{Duty: security.Backup, Routine: true, Detail: "count"}
 		}
 		return front.VerbUse{Routine: true}
-	case "config", "remove", "split", "upgrade", "vouch":
+	case "config", "remove", "reset-time", "split", "upgrade", "vouch":
 		return front.VerbUse{Detail: string(argument[:min(len(argument), detailBytesMax)])}
 	}
 	return front.VerbUse{}

@@ -12,6 +12,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/harrowgate/tappet/client/feed"
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (
@@ -85,8 +87,8 @@ func (f *Follower) Run(ctx context.Context) error {
 		if err := f.save(); err != nil {
 			return err
 		}
-		switch {
-		case errors.As(err, new(fatal)) || errors.Is(err, client.ErrDenied):
+		switch said, _ := errors.AsType[resp.ServerError](err); {
+		case errors.As(err, new(fatal)) || errors.Is(err, client.ErrDenied) || strings.HasPrefix(string(said), "NOPERM"):
 			return err
 		case err != nil && ctx.Err() == nil:
 			f.Warn(err)

@@ -74,9 +74,5 @@ func TestAReaderCanUseSendAndEval(t *testing.T) {
 // addViewer returns the login of a new user who may only read, once every node knows it.
 func addViewer(t *testing.T, c *lab.Cluster) resp.Dialer {
 	e2e.NoError(t, c.Credentials.AddUser("viewer", security.ReadOnly))
-	viewer := e2e.LoginOf(t, c.Credentials, "viewer")
-	for _, n := range c.Nodes {
-		e2e.Eventually(t, func() error { return e2e.Attempt(t.Context(), viewer, n.Addr, "PING") })
-	}
-	return viewer
+	return awaitLogin(t, c, "viewer")
 }
