@@ -105,6 +105,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [slow-nodes.md](slow-nodes.md) | superseded: a node that is up, but short of CPU |
 | [idle.md](idle.md) | what an idle node pays for |
 | [security.md](security.md) | keeping strangers out |
+| [least-privilege.md](least-privilege.md) | limits on keys and channels, roles for backups and monitoring, and the audit log |
 | [strangers.md](strangers.md) | one allowance for all who have not logged in |
 | [sampling.md](sampling.md) | finding hot tags, busy clients and slow commands, also behind a proxy |
 | [import.md](import.md) | copying a running Redis in, without overwriting the target's own writes, and making that fast |

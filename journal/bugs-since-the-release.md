@@ -19,7 +19,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | Fixed | Such a script gets UNCERTAIN if its channel has no leader in time. |
 | [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | Fixed | `TIME` is refused until the clocks catch up, or an operator resets it. |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend | **Open** | No node can stop a client from reordering its own commands. |
-| [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused | **Open** | Replies to writes cannot be taken back. For the slow readers' own user, this is worse than in release 1.0. |
+| [B104](bugs/104-the-pool-of-replies.md) | Slow readers at many addresses had everybody's larger replies refused | **Open** | A slow reader can lose the replies of its writes. One that is owed a popped item is spared, and can still keep the pool. |
 | [B46](bugs/46-put-back.md) | Groups were left a voter short by a node that could have caught up | **Open** | It needs messages that are routed by replica, and not by node. |
 | [B788](bugs/788-stalled-jobs-stay-stuck.md) | BullMQ's own scripts passed the limits at every try | **Open** | Ranges now go at once. A long script needs a transaction that spans entries, which was not tried. |
 | [B1654](bugs/1654-an-even-cut-keeps-subscribers.md) | A node in the minority of only some groups keeps their subscribers | Fixed | While a group is stopped, a node closes its channels' subscribers every 15 s. |
@@ -441,3 +441,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1757](bugs/1757-only-an-odd-replica-had-the-log.md) | A group stopped if only an odd replica had its latest entries | Fixed | Such a failover takes two elections. |
 | [B1740](bugs/1740-a-snapshot-hid-a-gap.md) | A snapshot hid the messages of a slot that had left meanwhile | Fixed | Nothing that we know of. |
 | [B1721](bugs/1721-a-lone-sadd-was-taken-for-a-copy.md) | After a stall, Sidekiq's pushes were taken for copies | Fixed | A lone write that equals the start of a stalled pipeline gets its error 0.25 s later. |
+| [B1765](bugs/1765-a-reader-flushes-the-scripts.md) | A read-only user could flush every user's scripts | Fixed | Such a user's `SCRIPT FLUSH` gets `NOPERM`. |

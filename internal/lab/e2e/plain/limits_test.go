@@ -79,7 +79,7 @@ func TestLimitsHoldThroughAForwarder(t *testing.T) {
 		others, listener := connect(t, resp.Dialer(c.Login), addr), connect(t, login, addr)
 		others.expect("SUBSCRIBE hr:news", "[subscribe hr:news 1]")
 		listener.expect("SUBSCRIBE hr:news", noChannel, "PSUBSCRIBE *", noChannel, "PSUBSCRIBE crm:*", "[psubscribe crm:* 1]", "SUBSCRIBE crm:own", "[subscribe crm:own 2]")
-crm.expect("PUBSUB CHANNELS", "[crm:own]", "PUBSUB NUMSUB hr:news", "[hr:news 0]", "PUBLISH hr:news x", noChannel,
+		crm.expect("PUBSUB CHANNELS", "[crm:own]", "PUBSUB NUMSUB hr:news", "[hr:news 0]", "PUBLISH hr:news x", noChannel,
 			`EVAL "redis.call('publish','crm:news','hello')" 1 crm:a`, "nil")
 		listener.expectNext("[pmessage crm:* crm:news hello]")
 
