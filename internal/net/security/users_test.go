@@ -1,6 +1,8 @@
 package security
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -89,6 +91,19 @@ func TestTwoPasswords(t *testing.T) {
 	for _, after := range []*Users{usersOf(t, s), both.With(old, Rights{})} {
 		if got := []Role{both.RoleOf(old), both.RoleOf(fresh), after.RoleOf(old), after.RoleOf(fresh)}; !slices.Equal(got, []Role{ReadWrite, ReadWrite, Nobody, ReadWrite}) {
 			t.Errorf("the roles are %v", got)
+		}
+	}
+}
+
+func TestTheStatusPageNeedsAMonitorOrEveryKey(t *testing.T) {
+	for text, want := range map[string]int{"monitor": 200, "read-only": 200, "read-write ~*": 200, "read-write ~crm:*": 403} {
+		n, users := new(Node), new(Users)
+		request, answer := httptest.NewRequest("GET", "/", nil), httptest.NewRecorder()
+		request.SetBasicAuth("ann", users.Grant("ann", rightsOf(t, text)))
+		n.users.Store(users)
+		n.RequireUser(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(answer, request)
+		if answer.Code != want {
+			t.Errorf("%s got %d", text, answer.Code)
 		}
 	}
 }

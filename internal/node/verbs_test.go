@@ -1,0 +1,30 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/net/security"
+)
+
+func TestABackupUserCanSendNothingThatWrites(t *testing.T) {
+	ops := func(names ...any) string {
+		return fmt.Sprintf(map[int]string{1: `{"ops":[{"name":%q}]}`, 2: `{"ops":[{"name":%q},{"name":%q}]}`}[len(names)], names...)
+	}
+	for _, c := range []struct {
+		verb, argument string
+		want           security.Duty
+	}{
+		{"backup", "{}", security.Backup},
+		{"restore", ops(command.Count), security.Backup},
+		{"restore", ops(command.Close), security.NoDuty},
+		{"restore", ops(command.Count, command.Close), security.NoDuty},
+		{"split", "{}", security.NoDuty},
+	} {
+		relayed := fmt.Sprintf(`{"verb":%q,"arg":%s}`, c.verb, c.argument)
+		if direct, indirect := useOfVerb(c.verb, []byte(c.argument)), useOfVerb("relay", []byte(relayed)); direct.Duty != c.want || indirect != direct {
+			t.Errorf("%s %s is %+v, and by way of another node %+v", c.verb, c.argument, direct, indirect)
+		}
+	}
+}
