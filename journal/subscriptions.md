@@ -53,7 +53,20 @@ The hub and the listener are now in `core/pubsub`, and `TestRandomRunsWithSubscr
 | 1 of those 800 | A subscription that had been confirmed early got a message just before it was closed for the ones that it had missed. | Release 1.1, though that never promised otherwise |
 | 1 of 700 more | A subscriber went on getting a topic until its leaving was confirmed, though the hub had dropped the topic. When another subscriber brought it back, the first got a message after a gap. Its messages now stop before the hubs are told. | Release 1.1, by reading |
 
-It has no plain address as a source, no relays, and nothing of `front`. Tests on real processes cover those.
+After the last of those fixes, 1,200 runs passed. The simulator has no plain address as a source, no relays, and nothing of `front`. Tests on real processes cover those.
+
+## What it cost
+
+The rate of messages did not change by more than the noise. These are deliveries a second through a proxy, from `BenchmarkRate` with 16 publishers and pipelines of 100, in three alternate runs on four cores of a busy machine.
+
+| Subscribers | Before | After |
+|---|---|---|
+| 1 | 188,000, 187,000, 160,000 | 191,000, 165,000, 211,000 |
+| 100 | 6.0M, 5.8M, 5.9M | 5.0M, 6.3M, 5.8M |
+
+We feared that Celery would suffer from an `UNSUBSCRIBE` that waits. Through twelve stalls of a majority, of 3 s and 7 s, no caller waited over 10 s for a stored result.
+
+We had hoped for less code. Without tests, `front`, `forward` and `client` lost about 1,200 lines, but `core/pubsub` and `listen` have 2,150 and `resp` lost only 170. So the whole grew by about 780.
 
 ## Not done
 
