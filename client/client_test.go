@@ -16,6 +16,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/history"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -418,7 +419,7 @@ func BenchmarkGo(b *testing.B) {
 		go func() {
 			in, oks := make([]byte, 2*batchBytesMax), []byte(strings.Repeat("+OK\r\n", batchBytesMax))
 			far.Read(in) // the greeting
-			fmt.Fprintf(far, "$40\r\n%040d\r\n$1\r\nt\r\n", 0)
+			fmt.Fprintf(far, "$40\r\n%08x%s\r\n$1\r\nt\r\n", 1, clusterid.Mark(f.id()))
 			for n, err := far.Read(in); err == nil; n, err = far.Read(in) {
 				far.Write(oks[:n/size*5])
 			}
