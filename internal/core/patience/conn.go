@@ -274,7 +274,7 @@ func (c *Conn) reply(now time.Duration, e *Event, shared Shared) {
 	if c.lease != nil && !c.ended {
 		c.lease, c.marked, c.movedOn = nil, 0, false
 	}
-	if e.Write != 0 {
+	if e.Write != 0 && !c.ended { // A client that has closed may never read it, and a reset then marks the write again.
 		c.unanswered, c.marked = c.unanswered[1:], max(0, c.marked-1)
 	}
 	if c.repliedAt = now; e.Succeeded {
