@@ -7,6 +7,7 @@ The costs are the opening words of what each page says, and few were measured. [
 |---|---|---|---|
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | Four designs were rejected by reasoning, and none was built. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes. |
+| [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | Until a reset comes, such a client looks like one that has read all its replies. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
 | [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | Fixed | An UNSUBSCRIBE takes one more read, and waits out an outage of its channel's group. |
 | [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | Fixed | Such an UNSUBSCRIBE waits until the follower hears of the commit. |
@@ -442,3 +443,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1740](bugs/1740-a-snapshot-hid-a-gap.md) | A snapshot hid the messages of a slot that had left meanwhile | Fixed | Nothing that we know of. |
 | [B1721](bugs/1721-a-lone-sadd-was-taken-for-a-copy.md) | After a stall, Sidekiq's pushes were taken for copies | Fixed | A lone write that equals the start of a stalled pipeline gets its error 0.25 s later. |
 | [B1765](bugs/1765-a-reader-flushes-the-scripts.md) | A read-only user could flush every user's scripts | Fixed | Such a user's `SCRIPT FLUSH` gets `NOPERM`. |
+| [B1731](bugs/1731-a-reset-dropped-marks.md) | A reset dropped the marks of writes that were answered after the close | Fixed | A connection that has closed its half keeps 24 bytes for each write that was still to be answered. |

@@ -20,6 +20,7 @@ type clients struct {
 	queues   map[int]*queueAudit
 	feeds    []*feedReader
 	travel
+	forwarding
 	load
 	clientClocks
 }

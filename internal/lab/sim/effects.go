@@ -56,7 +56,7 @@ func (s *simulation) auditEffects(l *ledger, term uint64, entry []byte) {
 	if s.marks["script ran"]+s.marks["blocking pop sent"] > 0 {
 		s.orderAsRun(l, term)
 	}
-	logged := slices.DeleteFunc(slices.Collect(kv.Effects(entry)), s.unaudited)
+	logged := slices.DeleteFunc(slices.Collect(kv.Effects(entry)), func(e kv.Effect) bool { return s.unaudited(e) || s.isOfAShop(e) })
 	for len(logged) > 0 {
 		if logged[0].Kind != kv.Stamp {
 			s.violated("the log holds a write that no client sent: %+v", logged[0])

@@ -101,6 +101,7 @@ func runWith(seed uint64, trace io.Writer, start func(*simulation)) (Result, err
 		s.startOperator()
 		s.startJudge()
 		s.torment()
+		s.auditShops()
 		s.auditHealed()
 		s.auditJourneys()
 		s.auditFeeds()

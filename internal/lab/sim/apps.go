@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/patience"
+	"github.com/harrowgate/tappet/internal/core/retry"
+)
+
+// An app is one thread of a program that uses a stock Redis client through a forwarder. It sends a volley of
+// commands, waits for their replies, and thinks for a while. All apps are on one host, and have one login.
+type app struct {
+	*simulation
+	habits
+	name string
+	at   *shop
+	via  *forwarder
+	conn *appConn
+
+	volley  []*order // It is empty while the app thinks.
+	resends int      // The volley has been sent again so often.
+}
+
+// habits are what differs between libraries and their settings.
+type habits struct {
+	isWorker  bool          // It sends blocking pops, one at a time.
+	volleyMax int           // A volley has up to so many commands.
+	alike     bool          // Its writes are all the same, and the same as other apps'.
+	pause     time.Duration // It thinks for up to so long.
+	distance  time.Duration // This is its way to any forwarder.
+
+	timeout     time.Duration // It is 0 for an app that waits without end.
+	timesVolley bool          // The timeout is for the whole volley, and not for each reply.
+	closes      bool          // It closes a connection that has timed out.
+
+	resendsMax      int
+	resendsAfter    time.Duration // It pauses for up to so long first.
+	resendsAnswered bool          // It sends the whole volley again, and not only what is unanswered.
+	roams           bool          // It resends at another forwarder.
+}
+
+// someHabits keeps to the clients for which spec/patience.md promises that no write runs twice.
+func (s *simulation) someHabits(at *shop, via *forwarder, pipelineMax int) habits {
+	h := habits{
+		isWorker: s.chance(0.3), volleyMax: min(pipelineMax, oneOf(s.dice, 1, 1, 3, 10, 200)), alike: s.chance(0.25),
+		pause: oneOf(s.dice, 100*ms, sec, 3*sec), distance: oneOf(s.dice, 100*µs, ms, 20*ms),
+		timeout: oneOf(s.dice, 0, 0, 0, sec, sec, 1500*ms, 2*sec, 3*sec, 5*sec), closes: s.chance(0.8),
+		resendsMax: oneOf(s.dice, 0, 1, 3, 3), resendsAfter: oneOf(s.dice, 0, 100*ms, 3*sec), resendsAnswered: s.chance(0.6),
+	}
+	h.closes = h.closes || h.timeout < 3*sec
+	h.timesVolley = h.closes && s.chance(0.4)
+	if h.timesVolley && h.volleyMax > via.window { // The forwarder knows what it has yet to take only as the rest of a whole volley (B1730).
+		h.resendsAnswered = true
+	}
+	h.roams = !h.timesVolley && h.timeout >= via.patienceFor(at, false)+300*ms && s.chance(0.5)
+	h.pause *= time.Duration(1 + h.volleyMax/50)
+	return h
+}
+
+// An appConn is the app's end of a connection.
+type appConn struct {
+	far    *plainConn
+	owed   []*order // The app waits for the replies to these, unless it has left the connection.
+	closed bool
+	reset  bool
+	timer  int // This tells the latest timeout from those that no longer count.
+	length int // The sales had this length after the connection's last write.
+}
+
+func (s *simulation) addApp(at *shop, via *forwarder, h habits) *app {
+	a := &app{simulation: s, habits: h, name: fmt.Sprint("a", len(s.apps)+1), at: at, via: via}
+	s.apps = append(s.apps, a)
+	s.note("%s uses %v with %+v", a.name, via, h)
+	return a
+}
+
+func (a *app) think() {
+	a.after(a.upTo(a.pause), func() {
+		switch {
+		case a.shopsClosed:
+		case a.lulled:
+			a.think()
+		default:
+			a.begin(a.someVolley()...)
+		}
+	})
+}
+
+func (a *app) someVolley() (volley []*order) {
+	if a.isWorker {
+		return []*order{a.at.pop(oneOf(a.dice, 500*ms, 2*sec, 15*sec))}
+	}
+	for range 1 + a.rand.IntN(a.volleyMax) {
+		switch value := fmt.Sprint(a.name, ".", a.at.orders); {
+		case a.alike:
+			volley = append(volley, a.at.sell("alike"))
+		case a.volleyMax <= 10 && a.chance(0.3):
+			volley = append(volley, a.at.enqueue(value))
+		default:
+			volley = append(volley, a.at.sell(value))
+		}
+	}
+	return volley
+}
+
+func (a *app) begin(volley ...*order) {
+	a.volley, a.resends = volley, 0
+	for _, o := range volley {
+		o.sentAt, o.restarts = a.now, a.restarts()
+	}
+	a.send(volley)
+}
+
+func (a *app) send(orders []*order) {
+	if a.conn == nil {
+		a.connect()
+	}
+	c := a.conn
+	var pipeline []*plainRequest
+	for _, o := range orders {
+		r := &plainRequest{Batch: command.New(o.words[0], o.words[1:]...)}
+		o.requests, o.answer, pipeline = append(o.requests, r), nil, append(pipeline, r)
+	}
+	a.note("%s sends %d commands to %v, from %v", a.name, len(orders), a.via, orders[0].words)
+	c.owed = orders
+	a.after(a.distance, func() { c.far.receive(pipeline) })
+	a.setTimer(c)
+}
+
+func (a *app) connect() {
+	c := new(appConn)
+	a.conn = c
+	c.far = a.via.accept(a.at, func(r *plainRequest) { a.after(a.distance, func() { a.hear(c, r) }) })
+}
+
+func (a *app) setTimer(c *appConn) {
+	if c.timer++; a.timeout > 0 && len(c.owed) > 0 {
+		timer := c.timer
+		a.after(a.timeout+c.owed[0].blocks, func() {
+			if c.timer == timer && len(c.owed) > 0 {
+				a.timeOut(c)
+			}
+		})
+	}
+}
+
+func (a *app) hear(c *appConn, r *plainRequest) {
+	if c.closed && !c.reset {
+		c.reset = true
+		a.after(a.distance, func() { c.far.end(true) })
+	}
+	if c != a.conn {
+		return
+	}
+	o := c.owed[0]
+	o.answer, c.owed = r, c.owed[1:]
+	a.auditAnswer(c, o)
+	if len(c.owed) == 0 {
+		c.timer++
+		a.finish()
+	} else if !a.timesVolley {
+		a.setTimer(c)
+	}
+}
+
+func (a *app) timeOut(c *appConn) {
+	a.marks["app timed out"]++
+	a.note("%s times out", a.name)
+	again := c.owed
+	if a.conn, c.owed = nil, nil; a.closes {
+		c.closed = true
+		volley, first := a.volley, again[0].requests[len(again[0].requests)-1]
+		a.after(a.distance, func() {
+			a.excuseCrossing(volley, first)
+			c.far.end(false)
+		})
+	}
+	if a.resendsAnswered {
+		again = a.volley
+	}
+	if a.resends++; a.resends > a.resendsMax {
+		a.finish()
+		return
+	}
+	if a.roams {
+		a.via = a.forwarders[a.via.number%len(a.forwarders)]
+	}
+	a.after(a.upTo(a.resendsAfter), func() { a.send(again) })
+}
+
+// excuseCrossing is for when the forwarder sees the end of a connection, on which the app had yet to read the reply to a request.
+// If that reply has left, the forwarder may take the end for that of a client which has all that it wants, or may not know where the copy begins (B1730).
+func (a *app) excuseCrossing(volley []*order, unread *plainRequest) {
+	far := unread.conn
+	hasLeft := unread.ended && !slices.Contains(far.taken, unread)
+	isKnown := a.resendsAnswered && (far.isOwed() || !a.timesVolley)
+	if hasLeft && !isKnown && !a.excusesNothing {
+		a.marks["reply crossed a timeout"]++
+		for _, o := range volley {
+			o.crossings++
+		}
+	}
+}
+
+func (a *app) finish() {
+	a.volley = nil
+	if a.pause > 0 {
+		a.think()
+	}
+}
+
+// auditAnswer judges a reply by itself. auditShops judges them all together.
+func (a *app) auditAnswer(c *appConn, o *order) {
+	r := o.answer
+	if r.fate == retry.Served {
+		a.at.noteServed(a.simulation, o)
+		if length := int(r.items[0].Int); o.words[1] == a.at.sales() && length <= c.length {
+			a.violated("a forwarder lost the order of a connection: %v made the length %d, after %d", o.words, length, c.length)
+		} else if o.words[1] == a.at.sales() {
+			c.length = length
+		}
+		return
+	}
+	a.marks["app got an error"]++
+	if !a.mildFaults || a.alike || a.resends > 0 || r.recalled {
+		return
+	}
+	if o.sentAt > a.troubledUntil+patience.Usual {
+		a.violated("a forwarder failed a request while all was well: %v of %s, since %q", o.words, a.name, r.cause)
+	}
+	if r.patience == longPatience && o.restarts == a.restarts() {
+		a.violated("a forwarder failed a client that would have waited: %v of %s, since %q", o.words, a.name, r.cause)
+	}
+}
+
+// restarts counts the times that a replica has lost what it kept of awaited tokens.
+func (s *simulation) restarts() int { return s.marks["started"] + s.marks["took in a snapshot"] }

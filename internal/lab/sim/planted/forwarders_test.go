@@ -1,0 +1,29 @@
+package planted
+
+const (
+	tooManyRuns = "runs outnumber calls"
+	lostItem    = "an item is not accounted for"
+)
+
+func init() {
+	plantedBugs = append(plantedBugs, []plantedBug{
+		{"a client that is not expected to resend before the usual patience has run out (B710)",
+			"core/patience/conn.go", "isLate := e.Owed && now-v.began >= GiveUpAfter ||", "isLate := e.Owed && now-v.began >= GiveUpAfter && (!BUG || now-v.began >= Usual) ||",
+			"AClientThatResendsAfterOneSecond", tooManyRuns},
+		{"patience that is for a whole pipeline (B940)",
+			"core/patience/conn.go", "return max(arrived, c.servedAt)", "if BUG { return arrived }\nreturn max(arrived, c.servedAt)",
+			"APipelineThatIsBeingServedRunsToItsEnd", "failed a request while all was well"},
+		{"a patient write whose token is not marked as awaited (B711)",
+			"core/retry/token.go", "if c.awaitsToken() {", "if c.awaitsToken() && !BUG {",
+			"AJobQueueOutlastsACutOfItsForwarder/requests", "failed a client that would have waited"},
+		{"a wait that runs behind a claim (B1482)",
+			"core/group/blocked.go", "case g.awaitsItsTurn(next):", "case g.awaitsItsTurn(next) && !BUG:",
+			"APipelineDoesNotPassWaitsBetweenTheirTries", "a later pop passed a wait"},
+		{"an awaited record that is dropped without a note",
+			"core/kv/awaited.go", "a.late.put(Token(r.key), r.value, r.expiry+KeptMillis)", "if !BUG { a.late.put(Token(r.key), r.value, r.expiry+KeptMillis) }",
+			"AJobQueueOutlastsACutOfItsForwarder/replies", tooManyRuns},
+		{"a recalled pop that does not fetch what its last try took",
+			"core/retry/call.go", "if c.MayHaveRun() && c.IsRecalledPop() {", "if c.MayHaveRun() && c.IsRecalledPop() && !BUG {",
+			"ARecalledPopFetchesItsItem", lostItem},
+	}...)
+}
