@@ -1,0 +1,74 @@
+# Four bugs that are said to have no cure
+
+A review argued that no server can cure B9, B970, B971 or B1614. A model that had written none of the code then tried to refute each argument.
+This page is reasoning alone: none of the designs below was built or measured.
+
+| Bug | Does the argument stand? | What a user should do |
+|---|---|---|
+| [B9](bugs/09-pipeline-order.md) | Yes | Use the proxy, or turn the client's resending off. |
+| [B970](bugs/970-given-up-nodes-serve.md) | Yes | Erase the given-up nodes' directories before those machines start again. |
+| [B971](bugs/971-half-a-journey.md) | Only as a choice between two losses | If whole writes matter more than recent ones, restore a backup and do not recover. |
+| [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | **Not for the case that is listed.** A narrower loss has no cure | Take jobs with `BLMOVE` or a consumer group, or give the client no timeout. |
+
+## B9: a resent read sees the write that followed it
+
+**The argument.** A client sends `GET k` and `INCR k`, gets no replies, and resends the `GET` on a new connection. The node gets the same bytes if the first client died and a second one reads `k`, and that one must see the `INCR`.
+
+| Attempt | Why it fails |
+|---|---|
+| Refuse the second read. The argument overlooks this, and a forwarder does just that with a possible copy of a write. | The copy goes to a new leader, which cannot know whether the old one's replies arrived. It would have to refuse that host's reads after every such pipeline, for as long as any client's timeout, and then the client's next try would see the write. Correct clients on that host would be refused too. |
+| Run the write only once the read's reply has left. | The client resends the whole pipeline if any of its replies is missing, so it reads again. A reply that has left may also never arrive. |
+| Look ahead, and recognise the token of the resent write. | That needs a token, and the network may deliver the `GET` alone. The node must answer it, since a client that sent only a `GET` waits for that. |
+| Announce forwarders as the cluster's addresses. | The forwarder's own node can fail, and the client then resends at another. |
+
+**It stands.** Both commands are still under way when they swap, so each takes effect between its call and its reply. What breaks is only the order of a pipeline.
+
+**What to do.** Use the proxy, where no failure of a node makes a client resend. Otherwise turn resending off, or put the read and the write into one script with a token, whose repeat gets the first reply.
+
+## B970: nodes that were given up sell seats again
+
+**The argument.** Given-up nodes that start behind a cut have the same disks, and get the same messages, as a lawful majority after a power cut. The lawful one must serve.
+
+| Attempt | Why it fails |
+|---|---|
+| Let `recover` wait until a lease of the lost nodes has run out. | They are a majority, so they renew it among themselves. |
+| Make every quorum meet every set that may be recovered from. | One survivor may be enough for a recovery, so a quorum would be all five nodes, and no failure would be tolerated. |
+| Give the recovered cluster a new name, so that its clients refuse the old nodes. | That protects only clients that have the new URL. One that is cut off with the old nodes still buys from them, and every other client stops until it is reconfigured. |
+| Have each node ask an outside service for permission. | That does cure it, but only by making the service one more member whose absence stops the cluster. When that is lost too, the same question returns. |
+
+**It stands.** The only cure is to have no `recover`, and a restore into a new cluster has the same danger. The fence has to come from outside the cluster.
+
+**What to do.** Power the lost machines off before you recover. Erase their data directories before `tappet` can start on them again, and do not let a service manager start it at boot. If you cannot reach them, take their addresses away from clients, in DNS, load balancers and firewalls.
+
+## B971: a recovery keeps half of a write across groups
+
+**The argument.** One part was only on disks that are gone, so nothing can bring it back, unless all groups go back to one earlier cut.
+
+| Attempt | Why it fails |
+|---|---|
+| Keep the whole write in each of its groups, and redo the lost part. | The bug's page says that this needs unbounded room. That is the weaker objection, since a backup or an archive could bound it. But the part may rest on earlier writes that only the lost group had, such as the hold that a sale confirms. Redoing it alone makes a state that never was. |
+| Undo the part that survived. | Later acknowledged writes in a healthy group may have read it, so they must go too, and then those that read them. That ends at a cut of the whole cluster. |
+| Take every group back to such a cut. | This does cure it, and a restore does that today. It discards acknowledged writes of groups that lost nothing. |
+| Say which writes are torn. | This is possible, if each group notes the other groups' log positions with its part. It would help an operator, but mends nothing. |
+
+**It stands as a choice, and not as an impossibility.** Once a majority of a group's disks is gone, one can keep every write whole, or keep all that survived, but not both. `recover` chooses the second, and `restore` the first.
+
+**What to do.** If whole writes matter more than recent ones, restore the last backup into a new cluster. Otherwise recover, and then compare the parts, which is easy if each holds the booking's id. Keys that share a `{tag}` are never torn.
+
+## B1614: a pop commits after its client has timed out
+
+**The argument.** A pop whose outcome is in doubt must either wait or risk its item. The bug's page rejects putting the item back, since others may have seen the queue without it.
+
+**The argument misses a design.** Others need not see that. Let a pop commit as a *reservation*, which locks the key as a loan does. The forwarder then commits either "delivered", once it has written the reply, or "undone", if its client has left.
+An undone pop never took effect, which a timed-out command is allowed, and nobody saw the queue in between. If the forwarder says nothing for some time, the reservation counts as delivered, as it does today.
+In the listed case the client closes its connection seconds before the pop commits, so the forwarder knows, and no job would be lost.
+
+That design has costs. Each pop needs a second commit, and the pops of one queue wait for each other, where today any number share one commit. A forwarder that dies locks the queue until the time is up.
+Reserving only those pops that commit late would spare the usual path, but the entries behind them in the log have already been run on the queue without the item, and would have to be run again.
+
+**What no server can cure is narrower.** A client may time out while its reply is on the way, or just after its kernel has accepted it. The server sees the same as when the client read the job and then closed, and to put that job back would give it to two workers.
+So reservations would shrink the danger from the length of an outage to about one round trip, or a stall of the forwarder itself. They cannot end it, and Redis has the same loss.
+
+**So B1614 is open by choice,** and should not be called incurable. The choice is defensible, since a worker that dies after a pop loses the job anyway, and a queue that must not lose jobs needs the remedy below in any case.
+
+**What to do.** Take jobs with `BLMOVE` or a consumer group, which keep a job until it is acknowledged. With a library that only pops, use the proxy and a numbered database, and set the client's read timeout longer than any outage.
