@@ -81,12 +81,7 @@ func TestAStoppingForwarderFinishesThePipelinesThatItHasBegun(t *testing.T) {
 // B1720.
 func TestAStoppingProxyLetsAWorkerFinishItsJobAndGivesItNoOther(t *testing.T) {
 	t.Parallel()
-	leader, port := startLeader(t, new(leaderState), func(a attempt) string {
-		if strings.Contains(a.commands, "empty") {
-			return pending(time.Hour)
-		}
-		return "+done\r\n"
-	}), tcptest.Listen(t)
+	leader, port := startLeader(t, new(leaderState), func(attempt) string { return "+done\r\n" }), tcptest.Listen(t)
 	ctx, stop := context.WithCancel(t.Context())
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -95,11 +90,14 @@ func TestAStoppingProxyLetsAWorkerFinishItsJobAndGivesItNoOther(t *testing.T) {
 	t.Cleanup(serving.Wait)
 	r := &rig{t: t, addr: port.Addr().String(), stop: stop}
 	login := "AUTH app " + clusterid.Password(clusterID, "secret")
-	worker, idle := r.send(login, "SELECT 1", "BLPOP q 5"), r.send(login, "SELECT 1", "BLPOP empty 0")
+	worker, idle := r.send(login, "SELECT 1", "BLPOP q 5"), r.send(login, "SELECT 1")
 	worker.expect("OK", "OK", "done")
 	idle.expect("OK", "OK")
 	r.stop()
-	idle.expect("EOF")                                                               // So the stop has begun.
+	for err := error(nil); err == nil; { // The stop has begun once a pop is held back.
+		idle.SetDeadline(time.Now().Add(100 * time.Millisecond))
+		_, err = idle.send("BLPOP q 5").Replies.Read()
+	}
 	r.send(login, "SELECT 1", "HSET job status finished").expect("OK", "OK", "done") // RQ does each job in a new process.
 	worker.send("HSET worker state idle").expect("done")
 	worker.send("BLPOP q 5").expect("EOF")

@@ -7,12 +7,12 @@ import (
 )
 
 // A busy worker of RQ exits if it loses its server in the middle of a job, but reconnects if that happens while it asks for the next.
-// So a proxy that is told to stop first ends its workers' waits and gives them no new job, while it goes on serving all else.
+// So a proxy that is told to stop first holds back its workers' new pops, while it goes on serving all else.
 
 const (
 	// lastJobTime is how long a worker is served after it has taken its last job.
 	lastJobTime = time.Second
-	// drainTimeMax bounds that, since a wait may hand over a job as it ends.
+	// drainTimeMax bounds that, since a pop that was already waiting may still get a job.
 	drainTimeMax = 2 * time.Second
 )
 
@@ -29,16 +29,9 @@ func (s *Server) Drain(ctx context.Context) context.Context {
 		defer stop()
 		d := &s.loop.draining
 		d.hasBegun.Store(true)
-		s.loop.soon(func() {
-			for c := range s.loop.conns {
-				if c.waits() {
-					c.finish()
-				}
-			}
-		})
 		isBusy := func() bool {
 			poppedAt := time.Duration(d.poppedAt.Load())
-			return s.blocked.Load() > 0 || poppedAt > 0 && time.Since(s.started) < poppedAt+lastJobTime
+			return poppedAt > 0 && time.Since(s.started) < poppedAt+lastJobTime
 		}
 		for end := time.Now().Add(drainTimeMax); isBusy() && time.Now().Before(end); {
 			time.Sleep(tickStopping)
