@@ -4,39 +4,45 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
-// None of these libraries is told anything but a URL, and each has a database of its own.
-func TestLibrariesWithNoClusterModeRunEveryJobThroughAKilledLeader(t *testing.T) {
+// None of these libraries is told anything but a URL. No worker is started again, so one that exits stops its jobs.
+func TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker(t *testing.T) {
 	t.Parallel()
 	e2e.RequireTool(t, "sidekiq")
 	if err := exec.Command("/usr/bin/python3", "-c", "import celery, rq").Run(); err != nil {
 		e2e.Missing(t, fmt.Errorf("python3-celery and python3-rq: %w", err))
 	}
-	if _, err := os.Stat("testdata/node_modules"); err != nil {
+	if _, err := os.Stat("testdata/node_modules/redis"); err != nil {
 		e2e.Missing(t, fmt.Errorf("%w; run npm install in testdata", err))
 	}
 	s := startSite(t)
 	libraries := []struct {
 		name, program, count string
+		database             int
 		store                *redis.Client
 		stop                 func() string
 	}{
-		{name: "Sidekiq", program: "ruby testdata/jobs.rb", count: "SCARD ran"},
-		{name: "Celery", program: "/usr/bin/python3 -B testdata/jobs.py celery", count: "SCARD ran"},
-		{name: "RQ", program: "/usr/bin/python3 -B testdata/jobs.py rq", count: "SCARD ran"},
-		{name: "BullMQ", program: "node testdata/jobs.mjs database $REDIS_URL", count: "ZCARD bull:database:completed"},
+		{name: "Sidekiq", database: 1, program: "ruby testdata/jobs.rb", count: "SCARD ran"},
+		{name: "Celery", database: 2, program: "/usr/bin/python3 -B testdata/jobs.py celery", count: "SCARD ran"},
+		{name: "RQ", database: 3, program: "/usr/bin/python3 -B testdata/jobs.py rq", count: "SCARD ran"},
+		{name: "BullMQ on ioredis", database: 4, program: "node testdata/jobs.mjs database $REDIS_URL", count: "ZCARD bull:database:completed"},
+		{name: "BullMQ on node-redis", database: 5, program: "node testdata/jobs.mjs database $REDIS_URL node-redis", count: "ZCARD bull:database:completed"},
+		{name: "BullMQ on node-redis, under a tag", program: "node testdata/jobs.mjs plain $REDIS_URL node-redis", count: "ZCARD {q}:plain:completed"},
 	}
 	for i := range libraries {
-		l, url := &libraries[i], fmt.Sprintf("redis://%s/%d", s.proxy.Addr, i+1)
+		l, url := &libraries[i], fmt.Sprintf("redis://%s/%d", s.proxy.Addr, libraries[i].database)
 		l.stop = e2e.StartProgram(t, strings.Fields("env REDIS_URL="+url+" "+strings.Replace(l.program, "$REDIS_URL", url, 1))...)
-		l.store = redis.NewClient(&redis.Options{Addr: s.proxy.Addr, DB: i + 1})
+		l.store = redis.NewClient(&redis.Options{Addr: s.proxy.Addr, DB: l.database})
 		defer l.store.Close()
 	}
 	awaitJobs := func() {
@@ -59,6 +65,23 @@ func TestLibrariesWithNoClusterModeRunEveryJobThroughAKilledLeader(t *testing.T)
 	heal := faults["killed"](s, s.leader())
 	awaitJobs()
 	heal()
+	awaitJobs()
+	for _, spared := range s.Nodes {
+		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *lab.Node) bool { return n == spared })
+		others[0].Pause()
+		others[1].Pause()
+		time.Sleep(3 * time.Second)
+		others[0].Resume()
+		others[1].Resume()
+		awaitJobs()
+	}
+	for _, n := range s.Nodes {
+		faults["stopped"](s, n)()
+		e2e.NoError(t, s.WaitServing(t.Context()))
+		awaitJobs()
+	}
+	s.proxy.Stop()
+	e2e.NoError(t, s.proxy.Start())
 	awaitJobs()
 	for _, l := range libraries {
 		report := l.stop()

@@ -11,12 +11,23 @@ import redis
 import rq
 
 URL = os.environ["REDIS_URL"]
+# Without these, a worker of Celery 5.2 often takes no more jobs once it has reconnected, on Valkey too.
+RECONNECTING = ["--without-mingle", "--without-gossip", "--without-heartbeat"]
 store = redis.Redis.from_url(URL)
 app = celery.Celery("jobs", broker=URL, backend=URL)
 
 
+def insist(call):
+    """An application's own calls fail while the proxy restarts. The libraries' workers get no such help."""
+    while True:
+        try:
+            return call()
+        except redis.ConnectionError:
+            time.sleep(0.1)
+
+
 def book(number):
-    store.sadd("ran", number)
+    insist(lambda: store.sadd("ran", number))
     return number
 
 
@@ -35,13 +46,13 @@ def add_to_rq(number):
 
 def main(library):
     add, arguments = {
-        "celery": (add_to_celery, ["-m", "celery", "--quiet", "--app", "jobs", "worker", "--concurrency", "2"]),
+        "celery": (add_to_celery, ["-m", "celery", "--quiet", "--app", "jobs", "worker", "--concurrency", "2", *RECONNECTING]),
         "rq": (add_to_rq, ["-m", "rq.cli", "worker", "--quiet", "--url", URL, "--worker-class", "rq.SimpleWorker"]),
     }[library]
     subprocess.Popen(["setpriv", "--pdeathsig", "KILL", sys.executable, "-B", *arguments], cwd=os.path.dirname(__file__), stdout=sys.stderr)
     results = []
     while not select.select([sys.stdin], [], [], 0.03)[0]:
-        results.append(add(len(results)))
+        results.append(insist(lambda: add(len(results))))
     # RQ's worker is slower than this program, so the wait ends only once no job has run for a minute.
     missing, deadline = 0, time.monotonic() + 60
     for number, result in enumerate(results):

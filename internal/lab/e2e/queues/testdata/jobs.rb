@@ -4,9 +4,17 @@ require "sidekiq"
 
 Redis.silence_deprecations = true # Debian pairs Sidekiq with a later client than it was written for.
 
+# An application's own calls fail while the proxy restarts. The library's worker gets no such help.
+def insist
+  yield
+rescue Redis::BaseConnectionError
+  sleep 0.1
+  retry
+end
+
 class Book
   include Sidekiq::Worker
-  def perform(number) = Sidekiq.redis { |redis| redis.sadd("ran", [number]) }
+  def perform(number) = insist { Sidekiq.redis { |redis| redis.sadd("ran", [number]) } }
 end
 
 if Sidekiq.server?
@@ -17,7 +25,7 @@ else
   input, added = Thread.new { $stdin.read }, 0
   until input.join(0.01)
     added += 1
-    added % 4 == 0 ? Book.perform_in(0.1, added) : Book.perform_async(added)
+    insist { added % 4 == 0 ? Book.perform_in(0.1, added) : Book.perform_async(added) }
   end
   missing = -> { added - Sidekiq.redis { |redis| redis.scard("ran") } }
   600.times { missing.() == 0 ? break : sleep(0.1) }
