@@ -121,3 +121,18 @@ func TestAStoppingForwarderEndsABusyConnectionBetweenTwoTransactions(t *testing.
 		t.Fatalf("the last reply was %q", last)
 	}
 }
+
+// B1720. This is Sidekiq's poller with a backlog, so it is never quiet.
+func TestAStoppingForwarderLetsAScheduledJobThatWasTakenBeQueued(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string { return "+done\r\n" })
+	u := r.send("SELECT 1", "EVAL return 1 schedule")
+	u.expect("OK", "done")
+	for r.stop(); ; {
+		time.Sleep(10 * time.Millisecond)
+		u.send("LPUSH queue job").expect("done")
+		if _, err := u.send("EVAL return 1 schedule").Replies.Read(); err != nil {
+			return
+		}
+	}
+}

@@ -174,6 +174,8 @@ func (c *conn) takeCommand(in []byte) int {
 		c.refused++
 	case err != nil:
 		c.reject(nil, err)
+	case c.loop.stopping && c.stopsBefore(args):
+		c.finish()
 	case !c.hasRoom() || !c.accept(args, used):
 		c.paused = true
 		return 0

@@ -2,8 +2,11 @@ package front
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
 )
 
 // A busy worker of RQ exits if it loses its server in the middle of a job, but reconnects if that happens while it asks for the next.
@@ -64,12 +67,13 @@ func (k *call) notePop() {
 
 // Once its loop is stopping, a plain address looks for a good moment to end each connection, and settles for a worse one as time passes.
 const (
-	// At first, a connection in a numbered database must have been quiet. Sidekiq loses a job if it is cut off between two commands.
-	quietTime, quietTicks = 100 * time.Millisecond, int(500 * time.Millisecond / tickStopping)
+	// At first, a connection in a numbered database must have been quiet, or be about to run a script. Sidekiq takes
+	// each scheduled job with a script, and loses it if it is cut off before it has queued that.
+	quietTime, quietTicks = 300 * time.Millisecond, int(750 * time.Millisecond / tickStopping)
 	// Then any pause will do. go-redis resends all of a pipeline that is cut.
-	pauseTicks = int(750 * time.Millisecond / tickStopping)
+	pauseTicks = int(time.Second / tickStopping)
 	// Then the end of a transaction will. ioredis calls a part of one aborted.
-	transactionTicks = int(time.Second / tickStopping)
+	transactionTicks = int(1250 * time.Millisecond / tickStopping)
 )
 
 // finishAtRest takes no more commands if the loop is stopping, and this is such a moment.
@@ -78,10 +82,17 @@ func (c *conn) finishAtRest() {
 	if !l.stopping {
 		return
 	}
-	isQuiet := c.database == 0 || l.ticks >= quietTicks || l.now-c.heardAt >= quietTime
+	isQuiet := c.database == 0 || l.ticks >= quietTicks || c.head == nil && l.now-c.rule.WaitsSince(c.heardAt) >= quietTime
 	if c.mustStop() || c.waits() || c.parked != nil && c.parked.call.MayWait() || isQuiet && !c.midInput() && !c.inMulti() {
 		c.finish()
 	}
+}
+
+// stopsBefore reports whether a stopping loop ends the connection rather than take its next command.
+func (c *conn) stopsBefore(args [][]byte) bool {
+	cmd := rowOf(args)
+	return c.database != 0 && c.head == nil && !c.follows && !c.inMulti() && cmd != nil && cmd.Flags&command.Scripted != 0 &&
+		!slices.ContainsFunc(args, isBullKey) // On node-redis, BullMQ would record the job as failed.
 }
 
 // mustStop reports whether a stopping loop will wait no longer for a pause.

@@ -4,11 +4,11 @@
 
 **Cause.** A stopping forwarder dropped all input that it had not taken. An `EXEC` across slots is taken only once the replies before it have left.
 
-**Fix.** A connection is ended at its next pause outside a transaction, or after 0.75 s at the end of any transaction, or after 1 s in any case ([stop.go](../../internal/front/stop.go)).
+**Fix.** A connection is ended at its next pause outside a transaction, or after 1 s at the end of any transaction, or after 1.25 s in any case ([stop.go](../../internal/front/stop.go)).
 That also keeps a stop from cutting a short pipeline, all of which go-redis would resend.
 
 **What failed.** The first fix only waited for a pause. Sixteen callers on one connection never made one, and 7 transactions were still aborted in ten restarts.
 
 **Test.** `forward.TestAStoppingForwarderFinishesThePipelinesThatItHasBegun` and `TestAStoppingForwarderEndsABusyConnectionBetweenTwoTransactions`.
 
-**Cost.** A stop can take a second longer.
+**Cost.** A stop can take about a second longer.

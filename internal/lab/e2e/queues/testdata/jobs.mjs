@@ -14,6 +14,8 @@ const added = new Set(), ran = new Set(), announced = new Set();
 const queue = new Queue(mode, options);
 const events = new QueueEvents(mode, { ...options, lastEventId: "0" });
 events.on("completed", ({ jobId }) => announced.add(jobId));
+// node-redis resends nothing, so BullMQ records a job as failed if its connection closes just as it reports success. It must still have run.
+events.on("failed", ({ jobId, failedReason }) => library === "node-redis" && failedReason === "Socket closed unexpectedly" && announced.add(jobId));
 
 // A job whose reply was lost is found again as stalled, which by default takes a minute.
 const worker = new Worker(mode, async (job) => {

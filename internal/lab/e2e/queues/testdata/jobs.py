@@ -13,6 +13,8 @@ import rq
 URL = os.environ["REDIS_URL"]
 # Without these, a worker of Celery 5.2 often takes no more jobs once it has reconnected, on Valkey too.
 RECONNECTING = ["--without-mingle", "--without-gossip", "--without-heartbeat"]
+# RQ's worker is slower than this program. It stays busy with so many jobs, and finishes them soon.
+BACKLOG_MAX = 50
 store = redis.Redis.from_url(URL)
 app = celery.Celery("jobs", broker=URL, backend=URL)
 
@@ -52,8 +54,9 @@ def main(library):
     subprocess.Popen(["setpriv", "--pdeathsig", "KILL", sys.executable, "-B", *arguments], cwd=os.path.dirname(__file__), stdout=sys.stderr)
     results = []
     while not select.select([sys.stdin], [], [], 0.03)[0]:
-        results.append(insist(lambda: add(len(results))))
-    # RQ's worker is slower than this program, so the wait ends only once no job has run for a minute.
+        if insist(lambda: store.llen("rq:queue:default")) < BACKLOG_MAX:
+            results.append(insist(lambda: add(len(results))))
+    # The wait ends only once no job has run for a minute.
     missing, deadline = 0, time.monotonic() + 60
     for number, result in enumerate(results):
         while not (ran := result() == number) and time.monotonic() < deadline:
