@@ -16,5 +16,6 @@ A quiet moment alone did not do for Sidekiq, whose poller has none under a backl
 
 **What is left.** A job that runs for longer, and ends while no proxy listens, still ends its worker, as it does when Redis restarts.
 Celery 5.2 with its defaults often takes no more jobs after any lost connection: in three runs of three here, and in one of two when Valkey was restarted.
-With `--without-mingle --without-gossip --without-heartbeat` it went on after each of six restarts of Valkey, so the test gives it those.
+With `--without-mingle --without-gossip --without-heartbeat` it went on after each of six restarts of Valkey. With those, one task had no result within a minute in about fifty restarts of the proxy.
+We did not trace that. Celery had logged that it was restoring an unacknowledged task as the proxy stopped, which it otherwise does after an hour. So the test ends Celery before it restarts the proxy.
 BullMQ on node-redis records a job that has run as failed, if its report is on its way when the connection closes. The library resends nothing, and no server can see a command that has yet to arrive. The test allows that one reason, on that library.

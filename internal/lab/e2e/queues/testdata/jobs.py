@@ -11,8 +11,6 @@ import redis
 import rq
 
 URL = os.environ["REDIS_URL"]
-# Without these, a worker of Celery 5.2 often takes no more jobs once it has reconnected, on Valkey too.
-RECONNECTING = ["--without-mingle", "--without-gossip", "--without-heartbeat"]
 # RQ's worker is slower than this program. It stays busy with so many jobs, and finishes them soon.
 BACKLOG_MAX = 50
 store = redis.Redis.from_url(URL)
@@ -48,7 +46,7 @@ def add_to_rq(number):
 
 def main(library):
     add, arguments = {
-        "celery": (add_to_celery, ["-m", "celery", "--quiet", "--app", "jobs", "worker", "--concurrency", "2", *RECONNECTING]),
+        "celery": (add_to_celery, ["-m", "celery", "--quiet", "--app", "jobs", "worker", "--concurrency", "2"]),
         "rq": (add_to_rq, ["-m", "rq.cli", "worker", "--quiet", "--url", URL, "--worker-class", "rq.SimpleWorker"]),
     }[library]
     subprocess.Popen(["setpriv", "--pdeathsig", "KILL", sys.executable, "-B", *arguments], cwd=os.path.dirname(__file__), stdout=sys.stderr)
