@@ -444,3 +444,5 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1721](bugs/1721-a-lone-sadd-was-taken-for-a-copy.md) | After a stall, Sidekiq's pushes were taken for copies | Fixed | A lone write that equals the start of a stalled pipeline gets its error 0.25 s later. |
 | [B1765](bugs/1765-a-reader-flushes-the-scripts.md) | A read-only user could flush every user's scripts | Fixed | Such a user's `SCRIPT FLUSH` gets `NOPERM`. |
 | [B1731](bugs/1731-a-reset-dropped-marks.md) | A reset dropped the marks of writes that were answered after the close | Fixed | A connection that has closed its half keeps 24 bytes for each write that was still to be answered. |
+| [B1785](bugs/1785-a-large-write-ran-twice-after-a-pause.md) | A large write ran twice after a pause of the proxy | Fixed | After such a pause, an equal large write can get a needless `UNCERTAIN`. |
+| [B1786](bugs/1786-a-write-behind-a-stalled-request-ran-twice.md) | A write behind a stalled `WATCH` or pop ran twice | Fixed | After a stall, an equal pipeline can be refused needlessly. |

@@ -140,6 +140,38 @@ func TestAWriteThatComesAheadOfItsPipelineIsJudgedWithIt(t *testing.T) {
 	push("first").expect(errResent, errResent)
 }
 
+// B1786. The write is not taken while the pop before it is unanswered.
+func TestAWriteThatIsHeldUpByAStalledRequestIsNotRunAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string { return silence })
+	pipeline := []string{"SELECT 1", "BLPOP q 0.1", "INCR sales"}
+	r.send(pipeline...)
+	time.Sleep(3 * time.Second)
+	r.send(pipeline...).expect("OK", errResent, errResent)
+}
+
+// B1785. The write takes several reads, and the end of its connection is stuck behind it.
+func TestALargeWriteThatIsResentWhileItsForwarderStandsStillRunsOnce(t *testing.T) {
+	t.Parallel()
+	var runs atomic.Int64
+	r := newRig(t, func(attempt) string {
+		runs.Add(1)
+		return "+done\r\n"
+	})
+	write, hasty, again := "RPUSH q "+strings.Repeat("v", 200_000), r.send("PING"), r.send("PING")
+	hasty.expect("PONG")
+	again.expect("PONG")
+	r.standStill(1200*time.Millisecond, func() {
+		go func() { hasty.send(write).Close() }()
+		go again.send(write)
+		time.Sleep(100 * time.Millisecond)
+	})
+	again.expect("")
+	if time.Sleep(300 * time.Millisecond); runs.Load() > 1 {
+		t.Fatal("both ran")
+	}
+}
+
 // B1700.
 func TestAWriteThatIsResentWhileItsConnectionStaysOpenIsNotRunAgain(t *testing.T) {
 	t.Parallel()

@@ -16,6 +16,8 @@ import (
 const (
 	errResent = "UNCERTAIN a client may have just given up waiting for the same write, which may or may not take effect; read the key to learn which"
 
+	// hidingBytes of input may have filled a socket, so that the end of its connection has yet to be sent.
+	hidingBytes = 16 << 10
 	// catchUpTime is how long the loop may need to look at every connection, after it has stood still.
 	catchUpTime = 500 * time.Millisecond
 )
@@ -56,6 +58,7 @@ type arrival struct {
 	afterPause, wasOwed bool          // See patience.Input.
 	heardAt             time.Duration // when it was read
 	missed              time.Duration // It may have lain unread for so long, while the loop stood still.
+	missedBytes         int           // So much has been read of such input.
 	endIsKnown          bool
 }
 
@@ -76,10 +79,11 @@ func (c *conn) isOwed() bool { return c.head != nil || len(c.socket.Unsent()) > 
 // noteArrival is for each read.
 func (c *conn) noteArrival() {
 	l := c.loop
-	if l.watchWaiting(); c.heardAt < l.wokeAt && c.inAt < l.wokeAt+catchUpTime {
+	l.watchWaiting()
+	if goesOn := c.missed > 0 && !c.afterPause; (c.heardAt < l.wokeAt || goesOn) && c.inAt < l.wokeAt+catchUpTime {
 		c.missed = max(0, c.inAt-l.stoodAt)
 	} else {
-		c.missed = 0
+		c.missed, c.missedBytes = 0, 0
 	}
 	c.heardAt = l.now
 }
@@ -87,7 +91,9 @@ func (c *conn) noteArrival() {
 func (c *conn) noteInput(piece []byte) {
 	if len(piece) > 0 && c.server.isPlain() {
 		c.step(patience.Event{Kind: patience.Input, Paused: c.afterPause, Owed: c.wasOwed, Bytes: piece})
-		c.afterPause = false
+		if c.afterPause = false; c.missed > 0 {
+			c.missedBytes += len(piece)
+		}
 	}
 }
 
@@ -99,25 +105,32 @@ func (k *call) judge(canWait bool) patience.Verdict {
 	if k.isJudged {
 		return patience.Run
 	}
-	if k.Writes() && !k.MayBlock() && !k.HasToken() {
-		k.write = (c.parent.hash + uint64(k.Slot)<<1) ^ maphash.Bytes(writeSeed, k.Encoded()) | 1
-	}
 	following := c.loop.following
 	if following == nil { // The call has waited.
 		following = c.in
 	}
+	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
+	if k.Writes() && !k.MayBlock() && !k.HasToken() || holdsUpRest {
+		k.write = (c.parent.hash + uint64(k.Slot)<<1) ^ maphash.Bytes(writeSeed, k.Encoded()) | 1
+	}
 	verdict := c.step(patience.Event{
-		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter, CanWait: canWait, Bytes: following,
+		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
+		Backlogged: c.missedBytes >= hidingBytes, CanWait: canWait, Bytes: following,
 	})
 	k.isJudged, k.isCopy = verdict == patience.Run || verdict == patience.Copy, verdict == patience.Copy
 	return verdict
+}
+
+// mayStillBlock is false once a blocking call's own timeout is well past, so that its silence is a stall.
+func (k *call) mayStillBlock() bool {
+	return k.MayBlock() && (k.Blocking.InTries || k.conn.loop.now-patience.GiveUpAfter < k.due-k.patience)
 }
 
 // noteReply is for a call whose reply is being sent.
 func (c *conn) noteReply(k *call) {
 	if k.isJudged {
 		k.notePop()
-		c.step(patience.Event{Kind: patience.Reply, Write: k.write, Blocks: k.MayBlock(), Succeeded: k.succeeded()})
+		c.step(patience.Event{Kind: patience.Reply, Write: k.write, Blocks: k.mayStillBlock(), Succeeded: k.succeeded()})
 	} else if k.succeeded() {
 		c.step(patience.Event{Kind: patience.Progress})
 	}
@@ -144,7 +157,7 @@ func (l *loop) watchWaiting() {
 	l.watchedAt = l.now
 	for c := range l.waiting {
 		switch k := c.head; {
-		case k != nil && !k.done && !k.MayBlock(), k == nil && c.shutOut > 0:
+		case k != nil && !k.done && !k.mayStillBlock(), k == nil && c.shutOut > 0:
 			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged()})
 		default:
 			delete(l.waiting, c)

@@ -56,10 +56,11 @@ type Event struct {
 	Reset      bool // End: the client has thrown replies away.
 	Blocks     bool // Reply, Tick: the request is one that may wait for data, so silence is no stall.
 	Succeeded  bool // Reply
-	Backlogged bool // Tick: there is input that cannot be read yet, behind which the client may have closed.
+	Backlogged bool // Take, Tick: there is input that cannot be read yet, behind which the client may have closed.
 
 	// Write is for Take and Reply. It is a hash of the client's host and login and of the request, if that
 	// would take effect again when resent. It is 0 for a read, a request that blocks, and one with a token.
+	// But a request that keeps the input behind it from being taken stands for the writes that may be there.
 	Write uint64
 	// Since is for Take. It is the earliest time at which the request may have arrived.
 	Since time.Duration
@@ -69,6 +70,13 @@ type Event struct {
 	CanWait bool
 	// Bytes is for Input and Take. For Take, it is what has arrived behind the request. It is not kept.
 	Bytes []byte
+}
+
+func (e *Event) stalledAfter() time.Duration {
+	if e.Backlogged {
+		return GiveUpAfter
+	}
+	return StalledAfter
 }
 
 // A Verdict says what to do with a request.
@@ -221,7 +229,7 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	if v.first != 0 {
 		v.requests++
 	}
-	if c.mayRepeat, c.movedOn = c.mayRepeat && e.Write == 0, true; e.Unseen || waited >= StalledAfter { // Its copy may be waiting to be taken too.
+	if c.mayRepeat, c.movedOn = c.mayRepeat && e.Write == 0, true; e.Unseen || waited >= e.stalledAfter() { // Its copy may be waiting to be taken too.
 		c.mark(now, e.Since, shared)
 	}
 	return verdict
@@ -253,10 +261,7 @@ func (c *Conn) compare(e *Event, shared Shared) Verdict {
 }
 
 func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {
-	limit := StalledAfter
-	if e.Backlogged {
-		limit = GiveUpAfter
-	}
+	limit := e.stalledAfter()
 	switch silence := c.silence(now); {
 	case e.Blocks:
 	case c.ended: // It closed too soon to have timed out, and may only have closed its own half.
