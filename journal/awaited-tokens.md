@@ -33,3 +33,11 @@ A leader repeats a reply that it has kept, and voids a later token for which it 
 [void.murphi](../spec/void.murphi) has the rules, and shows that each is needed. One of them is that only a token's maker may confirm it, so a forwarder on a detour does not.
 
 The price is that a snapshot does not have these records. So a leader that has restarted during a long cut knows no more than before. Pops keep their copy in the log for that reason.
+
+## What it measured
+
+With three nodes and a proxy, we dropped all that the nodes sent to the proxy for 45 s, while ten clients in database 1 each had a write under way and one waited in `XREADGROUP`.
+Before, all ten got `UNCERTAIN` although their writes had run, and the reader lost its connection and its entry. After, all eleven got their replies, and each write had run once. Only the simulator has tried a write that never arrived, or a cut of minutes.
+
+`valkey-benchmark --dbnum 1 -c 50 -n 100000 -r 1000 -t incr`, through a proxy with three nodes on four cores of a busy machine, made 9,700, 10,100 and 11,500 a second before, and 10,000, 12,900 and 10,500 after, in turns.
+So any cost was within the noise. Confirmations gather for each slot, though. A patient login whose writes are all for different slots makes one more small write for each, which we did not measure.

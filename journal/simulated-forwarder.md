@@ -31,3 +31,9 @@ An item may be lost only to a pop whose client has left. `TestForwarderSeeds` ha
 - It found nothing in the rules for tokens, tries and awaited records.
 
 Six bugs are [planted](../internal/lab/sim/planted/forwarders_test.go), among them B710, B940, B711 and B1482, and a scenario catches each.
+The random runs find them too: of 100 seeds of `TestForwarderSeeds`, 42 failed with B710 put back, and 4 with B940.
+
+## What it cost
+
+The client's `BenchmarkGo` turned out to be broken: its mock named another cluster, so it had measured only timeouts. Once mended, it took 710 to 961 ns a call before the move, and 722 to 898 ns after, in five runs each by turns on a busy machine. Neither allocates.
+`client` and `forward` lost 167 lines, and package retry has 511, so the whole is larger. Each of the two seeded tests plays 100 seeds by default.

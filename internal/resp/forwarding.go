@@ -94,7 +94,7 @@ type Greeting struct {
 	Role      string // The connection's, with any limits after it, so that a proxy of release 1.1 refuses such a user. It is empty if the cluster has no users.
 	Plain     string // The node's plain address, if it has one.
 	UnixMilli int64  // The time by most of the node's peers, which is what tokens are judged by.
-	Guessed   bool   // The node has heard too few clocks to know that time. It is sent as 0 or 1, and not at all by release 1.0.
+	Guessed   bool   // The node has heard too few clocks to know that time. It is sent as 0 or 1.
 	Disputed  bool   // The clocks that it has heard disagree, so TIME must not tell that time. It is sent likewise.
 
 	Patience time.Duration // The login's, or 0. It is sent in nanoseconds, and not at all by release 1.1.
