@@ -73,7 +73,8 @@ So we chose the error. A plain address answers within 1.8 s in every database, a
 
 ## Who is worse off than with release 1.1
 
-- Job queues at plain addresses get errors in an outage, until their user or listener is made patient.
+- Job queues at plain addresses get errors in an outage, until their user or listener is made patient. The same goes for a node that takes over 1.7 s to start.
+  At first such a node refused them at once. An idle worker of RQ then stopped in one of fourteen restarts of its node, on a busy machine. We inferred that cause from the code, and did not catch its error.
 - Behind a load balancer, redis-rb doubles a write in a stall of 1 to 1.7 s until its patience is set, and so does a pipeline of go-redis that is served for longer than its timeout.
 - A go-redis pipeline that outlasts its timeout at a proxy runs once, but its caller gets `UNCERTAIN` for what had been taken, where it got replies for the first 2.6 s.
 - After a stall of 2.7 s, a thread that repeats a write can get one needless `UNCERTAIN`.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -135,4 +136,16 @@ func TestAStoppingForwarderLetsAScheduledJobThatWasTakenBeQueued(t *testing.T) {
 			return
 		}
 	}
+}
+
+// An idle worker of RQ reconnects a second after its node has stopped, and exits if its heartbeat then gets an error.
+func TestANumberedDatabaseWaitsForItsNodeToStartWithinItsPatience(t *testing.T) {
+	t.Parallel()
+	r := newRigAt(t, new(front.Plain), nil, func(attempt) string { return "+done\r\n" })
+	r.cluster.Store("")
+	r.send("SELECT 1", "INCR n").expect("OK", "NOTDONE")
+	u := r.send("SELECT 1", "EXPIRE worker 480")
+	u.expect("OK")
+	r.cluster.Store("test")
+	u.expect("done")
 }

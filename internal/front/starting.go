@@ -9,7 +9,7 @@ import (
 // startPace is how often a call that waits for its node to start looks again.
 const startPace = 50 * time.Millisecond
 
-// awaitsStart is for a call that came before the node had a cluster. It reports whether the call waits for that, which it does only with unlimited patience.
+// awaitsStart is for a call that came before the node had a cluster. It reports whether the call waits for that, which it does in a numbered database, or with unlimited patience.
 // The connection runs nothing else meanwhile, and the call is then dispatched again.
 func (c *conn) awaitsStart(k *call, keys int) bool {
 	s := c.server
@@ -19,13 +19,14 @@ func (c *conn) awaitsStart(k *call, keys int) bool {
 	case k.patience != 0: // It has waited.
 		_ = c.checkCluster(commands["get"], nil) // If that fails, the call is turned away, and the next command is told why.
 		return false
-	case c.patience(&k.Batch) != patience.Unlimited || k.admit() != "":
+	case c.database == 0 && c.patience(&k.Batch) != patience.Unlimited || k.admit() != "":
 		return false
 	}
 	k.alone = true
 	again, until := preparation{call: k, ready: true, slot: k.Slot, keys: keys}, min(k.due, c.loop.now+longPatience)
+	isStarting := func() bool { return s.clusterID() == "" || !k.waitsOut && s.config.Plain.Trouble() != "" } // At first it has heard no peer.
 	go func() {
-		for s.clusterID() == "" && !c.leaving.Load() && time.Since(s.started) < until {
+		for isStarting() && !c.leaving.Load() && time.Since(s.started) < until {
 			time.Sleep(startPace)
 		}
 		c.loop.post(func(in *inbox) { in.prepared = append(in.prepared, again) })
