@@ -156,13 +156,15 @@ func (c *conn) setRights(rights security.Rights) {
 	c.policy.Witness = c.actor().witnessScript
 }
 
-// policyFor returns the policy of a call that is about to be submitted.
+// policyFor returns the policy of a call that is about to be submitted. A script that could be refused a key, or could flush,
+// has one of its own if it has come through a forwarder, so that its records have its client and its database.
 func (c *conn) policyFor(k *call) *command.Policy {
-	if c.rights.Limits == nil || k.relayedFor == "" || k.Flags()&command.Scripted == 0 {
+	if k.relayedFor == "" || k.Flags()&command.Scripted == 0 || c.rights.Limits == nil && (c.rights.Role != security.Admin || !c.server.config.Audit.HasFile()) {
 		return c.policy
 	}
-	own := *c.policy
-	own.Witness = c.actor().onBehalfOf(k.relayedFor).witnessScript
+	own, who := *c.policy, c.actor().onBehalfOf(k.relayedFor)
+	who.database = int(k.Database())
+	own.Witness = who.witnessScript
 	return &own
 }
 
@@ -172,6 +174,8 @@ type actor struct {
 	user    string
 	address net.Addr
 	client  string
+	// database is that of a script.
+	database int
 }
 
 func (c *conn) actor() actor {
@@ -197,7 +201,7 @@ func (a actor) witnessScript(row *command.Row, denial *access.Denial) {
 	if denial != nil {
 		a.refused(denial, scriptContext)
 	} else {
-		a.record(auditlog.Event{Kind: auditlog.Flush, Command: row.Name, Context: scriptContext})
+		a.record(auditlog.Event{Kind: auditlog.Flush, Command: row.Name, Database: a.database, Context: scriptContext})
 	}
 }
 
