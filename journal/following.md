@@ -38,6 +38,7 @@ We did not try the commands of modules. One that changes a key of a plain type w
 - A collection of over eight pages is left alone while it keeps changing, and is named with the time that its last copy took. Patching it in place would shorten the stop, but clients could then see a mix. That was not built.
 
 The operator says when the writers have stopped. To finish by itself at a quiet moment would end an import in any lull. If keys are still written a second after that word, the import names one, and waits for 5 s of stillness in place of 0.2 s.
+A key counts as written if its value has changed, or if the source names it more often than expiries could explain ([B1795](bugs/1795-a-writer-went-unseen.md)).
 Expiries do not count as writes, or a source with holds would never be still. A writer that is silent for longer than the wait is missed, so the last lines give the time up to which the copy is whole.
 
 ## Figures

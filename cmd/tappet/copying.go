@@ -76,6 +76,12 @@ func (f *copyFlags) run(cmd *cobra.Command, addr string, run copier, sides func(
 		return err
 	}
 	defer cluster.Close()
+	var notes []string
+	if f.role == "target" {
+		if notes, err = checkReader(cmd.Context(), cluster); err != nil {
+			return err
+		}
+	}
 	f.Source, f.Target = sides(importer.Tappet{Client: cluster})
 	f.Progress = operator().Progress
 	f.LeftOut = func(database int, key, why string) { fmt.Printf("db%d %.200q: %s\n", database, key, why) }
@@ -83,7 +89,7 @@ func (f *copyFlags) run(cmd *cobra.Command, addr string, run copier, sides func(
 	if err != nil {
 		return fmt.Errorf("the %s is not complete, and can be run again: %w", cmd.Name(), err)
 	}
-	for _, note := range r.Notes {
+	for _, note := range append(r.Notes, notes...) {
 		fmt.Println(note)
 	}
 	switch others := humanize.Comma(r.Others); {

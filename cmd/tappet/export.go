@@ -1,8 +1,13 @@
 package main
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/importer"
 )
 
@@ -33,4 +38,19 @@ It lists each key that it could not copy, and the exit status is then 1.`,
 	}
 	flags.add(cmd, "target")
 	root.AddCommand(cmd)
+}
+
+// checkReader is for the login of an export. A scan shows only the keys that its user may read, and says nothing of the others.
+func checkReader(ctx context.Context, cluster *client.Client) (notes []string, _ error) {
+	greeting, err := cluster.Greeting(ctx)
+	if err != nil || greeting.Role == "" { // A cluster without users names no role.
+		return nil, err
+	}
+	switch rights, err := security.ParseRights(greeting.Role); {
+	case err != nil || rights.Limits.AllowsAllKeys():
+		return nil, err
+	case !rights.Limits.AllowsAnyKey():
+		return nil, fmt.Errorf("the login is %s, and may read no key; export as a read-only user", greeting.Role)
+	}
+	return []string{fmt.Sprintf("The login is %s, so any other keys are left out.", greeting.Role)}, nil
 }

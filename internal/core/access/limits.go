@@ -60,6 +60,9 @@ func (l *Limits) AllowsKey(key []byte) bool { return l == nil || l.keys.match(ke
 // AllowsAllKeys reports whether only the user's channels are limited, if anything is.
 func (l *Limits) AllowsAllKeys() bool { return l == nil || l.keys.matchAll() }
 
+// AllowsAnyKey is false for a user who has no key at all.
+func (l *Limits) AllowsAnyKey() bool { return l == nil || len(l.keys) > 0 }
+
 // AllowsPrefix reports whether one pattern allows every key that begins with the prefix.
 func (l *Limits) AllowsPrefix(prefix []byte) bool {
 	return l == nil || slices.ContainsFunc(l.keys, func(pattern []byte) bool { return glob.EndsInStar(pattern) && glob.Match(pattern, prefix) })

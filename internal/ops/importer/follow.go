@@ -40,6 +40,9 @@ type follower struct {
 	streamsIn time.Duration // This is how long that took last time.
 	askedAt   time.Time     // This is when the writers were said to have stopped.
 	toldAt    time.Time
+	// namedSince counts how often the source has named each key since the last change that came before askedAt. It is nil until that has been heard.
+	namedSince map[string]int
+	samples    samples
 
 	mu        sync.Mutex // It guards the rest while workers run.
 	owed      map[name]debt
@@ -47,6 +50,7 @@ type follower struct {
 	costs     map[name]time.Duration // This has what the large keys took to copy.
 	streams   map[name]groupState
 	refused   map[original]refusal
+	longer    map[name]bool // The target's key has the same value, and stays although it expires later.
 	lastWrite struct {
 		key   string
 		heard time.Time
@@ -68,7 +72,7 @@ func (c Copy) Follow(ctx context.Context, finish <-chan struct{}) (Result, error
 	}
 	f := &follower{
 		run: r, redis: r.source.server.(*redis), masters: slices.Sorted(maps.Keys(r.source.origins)), trackers: map[string]*tracker{}, databases: map[int]bool{},
-		owed: map[name]debt{}, costs: map[name]time.Duration{}, streams: map[name]groupState{}, refused: map[original]refusal{},
+		owed: map[name]debt{}, costs: map[name]time.Duration{}, streams: map[name]groupState{}, refused: map[original]refusal{}, longer: map[name]bool{},
 	}
 	defer func() {
 		for _, t := range f.trackers {
@@ -115,7 +119,7 @@ func (f *follower) isFinishing() bool { return !f.askedAt.IsZero() }
 
 // round reports whether the import is done. After an error, the next round makes up for it.
 func (f *follower) round(ctx context.Context) (isDone bool, _ error) {
-	began := time.Now()
+	began, seesWriters := time.Now(), f.namedSince != nil
 	counts, err := f.listen(ctx, began)
 	if err != nil {
 		return false, err
@@ -135,12 +139,40 @@ func (f *follower) round(ctx context.Context) (isDone bool, _ error) {
 		return false, err
 	}
 	f.equalAsOf = began
-	f.tellOfLag(len(due))
 	still := stillMin
 	if f.hasStragglers() {
 		still = stillAfterWriters
 	}
-	return f.isFinishing() && len(f.owed) == 0 && began.Sub(f.askedAt) >= still && began.Sub(f.lastWrite.heard) >= still, nil
+	isDone = seesWriters && len(f.owed) == 0 && began.Sub(f.askedAt) >= still && began.Sub(f.lastWrite.heard) >= still
+	if !isDone && time.Since(f.toldAt) < progressEvery {
+		return false, nil
+	}
+	if err := f.checkSamples(ctx); err != nil || f.gap != "" {
+		return false, err
+	}
+	if !isDone {
+		f.tellOfLag(len(due))
+	}
+	return isDone, nil
+}
+
+// namedSinceMax bounds the memory for a source whose writers never stop.
+const namedSinceMax = 100_000
+
+// noteRepeats finds a writer whose key is the same again by the time that it is read, as a queue is whose consumer keeps up.
+// A key that nobody writes is named at most once for each database, when it expires there.
+func (f *follower) noteRepeats(named map[string]int, now time.Time) {
+	switch {
+	case !f.isFinishing():
+	case f.namedSince == nil || len(f.namedSince) > namedSinceMax:
+		f.namedSince = map[string]int{}
+	case f.Database == nil: // Otherwise the names may be those of databases that stay in use.
+		for key, times := range named {
+			if f.namedSince[key] += times; f.namedSince[key] > max(len(f.databases), 1) {
+				f.lastWrite.key, f.lastWrite.heard = key, now
+			}
+		}
+	}
 }
 
 // hasStragglers reports whether the source has been written to well after its writers were said to have stopped.
@@ -182,6 +214,7 @@ func (f *follower) listen(ctx context.Context, now time.Time) (counts unseen, er
 			f.databases[s.database] = true
 		}
 	}
+	f.noteRepeats(keys, now)
 	var clashes []name
 	for key := range keys {
 		for database := range f.databases {
@@ -229,6 +262,7 @@ func (f *follower) compareAll(ctx context.Context, counts unseen, began time.Tim
 	f.hyperLogLogs.Store(0)
 	clear(f.refused)
 	clear(f.streams)
+	f.samples = samples{}
 	err := f.pass(ctx, checking(f.check, f.countEqual, f.refuse))
 	if err == nil {
 		err = f.sweep(ctx, func(j job) error {
@@ -277,9 +311,6 @@ func (f *follower) compareStreams(ctx context.Context, counts unseen) error {
 }
 
 func (f *follower) tellOfLag(keys int) {
-	if time.Since(f.toldAt) < progressEvery {
-		return
-	}
 	f.toldAt = time.Now()
 	if f.hasStragglers() {
 		f.tell("not finished: the source is still being written to, as at %.200q; this ends once it has been still for %v", f.lastWrite.key, stillAfterWriters)
@@ -299,6 +330,7 @@ func (f *follower) tellOfLag(keys int) {
 }
 
 func (f *follower) result() Result {
+	f.outlasting.Store(int64(len(f.longer)))
 	for _, o := range slices.SortedFunc(maps.Keys(f.refused), func(a, b original) int { return cmp.Or(a.database-b.database, cmp.Compare(a.key, b.key)) }) {
 		f.leaveOut(o.database, o.key, f.refused[o])
 	}

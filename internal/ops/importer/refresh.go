@@ -95,6 +95,7 @@ func (f *follower) adopt(n name, original *reading, copied summary) {
 		e.written, e.expires, e.wasPresent = copied, original.earliest, false
 		return e
 	})
+	f.samples.offer(n)
 	if f.setEqual(n, true); original.kind == "stream" {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -191,6 +192,9 @@ func (f *follower) noteAttempt(n name, a attempt) error {
 		f.adopt(n, a.original, a.copied)
 	}
 	f.mu.Lock()
+	if delete(f.longer, n); a.err == nil && a.copied.outlasts(a.original.summary) && !a.copied.isCopyOf(a.original.summary) {
+		f.longer[n] = true
+	}
 	if a.err != errChanged || a.original.pages > largePages { // An attempt that is cut short says little.
 		f.noteCost(n, a.original, a.took)
 	}
@@ -327,6 +331,7 @@ func (f *follower) removeGone(ctx context.Context) error {
 func (f *follower) forget(n name) {
 	f.setEqual(n, false)
 	f.ledger.edit(n, func(entry) entry { return entry{} })
+	f.samples.drop(n)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.streams, n)

@@ -19,7 +19,7 @@ const changedBytesMax, nameBytes = 256 << 20, 64
 // changes are what the source's masters have reported, and no round has yet taken.
 type changes struct {
 	mu    sync.Mutex
-	keys  map[string]struct{} // CLIENT TRACKING does not say in which database.
+	keys  map[string]int // Each has been named so often. CLIENT TRACKING does not say in which database.
 	bytes int
 	gap   string // If it is set, it says why the keys are not all that has changed.
 }
@@ -28,11 +28,11 @@ func (c *changes) add(keys iter.Seq[string]) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.keys == nil {
-		c.keys = map[string]struct{}{}
+		c.keys = map[string]int{}
 	}
 	for key := range keys {
-		if _, has := c.keys[key]; !has {
-			c.keys[key], c.bytes = struct{}{}, c.bytes+len(key)+nameBytes
+		if c.keys[key]++; c.keys[key] == 1 {
+			c.bytes += len(key) + nameBytes
 		}
 	}
 	if c.bytes > changedBytesMax {
@@ -46,7 +46,7 @@ func (c *changes) miss(why string) {
 	c.gap = why
 }
 
-func (c *changes) take() (keys map[string]struct{}, gap string) {
+func (c *changes) take() (keys map[string]int, gap string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	keys, gap = c.keys, c.gap
