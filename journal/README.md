@@ -110,6 +110,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [sampling.md](sampling.md) | finding hot tags, busy clients and slow commands, also behind a proxy |
 | [import.md](import.md) | copying a running Redis in, without overwriting the target's own writes, and making that fast |
 | [following.md](following.md) | keeping up with a Redis until its writers stop, what its tracking misses, and moving out again |
+| [trying-limits-and-moves.md](trying-limits-and-moves.md) | what a model that wrote none of them did to limits, the audit log, following and export, and what held |
 | [watching-the-proxy.md](watching-the-proxy.md) | the proxy's metrics, and where hits, misses, expiries and errors are counted |
 | [watching.md](watching.md) | metrics, the status page, and one judgement of health for all signals |
 | [publishing.md](publishing.md) | how a message finds its subscribers without going to every node |

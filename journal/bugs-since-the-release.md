@@ -446,3 +446,8 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1731](bugs/1731-a-reset-dropped-marks.md) | A reset dropped the marks of writes that were answered after the close | Fixed | A connection that has closed its half keeps 24 bytes for each write that was still to be answered. |
 | [B1785](bugs/1785-a-large-write-ran-twice-after-a-pause.md) | A large write ran twice after a pause of the proxy | Fixed | After such a pause, an equal large write can get a needless `UNCERTAIN`. |
 | [B1786](bugs/1786-a-write-behind-a-stalled-request-ran-twice.md) | A write behind a stalled `WATCH` or pop ran twice | Fixed | After a stall, an equal pipeline can be refused needlessly. |
+| [B1795](bugs/1795-a-writer-went-unseen.md) | An import finished while a writer was left, if its key ended up the same | Fixed | The finish can take one more round. |
+| [B1796](bugs/1796-an-emptied-target-was-verified.md) | An import called its keys verified after the target had been emptied | Fixed | The finish takes one more round trip. |
+| [B1797](bugs/1797-longer-copies-went-unmentioned.md) | A follower did not tell of copies that expire later | Fixed | It keeps one more name for each such key. |
+| [B1798](bugs/1798-an-export-of-no-keys.md) | An export by a user with limits left keys out, and did not say so | Fixed | An export sends one more request. |
+| [B1799](bugs/1799-a-scripts-flush-named-no-database.md) | The audit log gave no database or client for a script's flush | Fixed | An admin's forwarded script allocates a little more if there is an audit log. |
