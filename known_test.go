@@ -5,7 +5,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -17,16 +16,17 @@ func TestTheKnownIssuesAreTheBugsThatAreMarked(t *testing.T) {
 			marked["B"+string(match[1])] = true
 		}
 	})
-	page, err := os.ReadFile("README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, match := range regexp.MustCompile(`(?m)^- \*\*(B\d.*?)\.\*\*`).FindAllSubmatch(page, -1) {
-		for bug := range strings.SplitSeq(string(match[1]), ", ") {
-			listed[bug] = true
+	entry := regexp.MustCompile(`(?m)^- \*\*(B\d+)\.\*\*`)
+	for _, name := range []string{"README.md", "docs/known-issues.md"} {
+		page, err := os.ReadFile(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range entry.FindAllSubmatch(page, -1) {
+			listed[string(match[1])] = true
 		}
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("tests are marked for %v, but the README lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("tests are marked for %v, but the known issues list %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }
