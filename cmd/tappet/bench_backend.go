@@ -51,6 +51,11 @@ Exit status: 0 valid; 1 invalid, or the run went wrong; 2 bad flags.`,
 			if err != nil {
 				return err
 			}
+			for _, name := range []string{"proxy", "nodes", "groups", "cores-per-node", "down", "dir", "secure", "binary", "serve-flag", "event"} {
+				if len(addrs) > 0 && cmd.Flags().Changed(name) {
+					return exitError{2, fmt.Errorf("--%s is for a cluster that bench starts itself, so it cannot go with an address", name)}
+				}
+			}
 			f.asJSON = *asJSON
 			if err = f.run(cmd.Context(), addrs); errors.As(err, new(bench.Misuse)) {
 				return exitError{2, err}
@@ -81,15 +86,10 @@ Exit status: 0 valid; 1 invalid, or the run went wrong; 2 bad flags.`,
 }
 
 func (f *backendFlags) run(ctx context.Context, addrs []string) error {
-	times := &f.options.Plan
-	stretch := backend.Stretch{Rate: times.Rate, Warmup: times.Warmup, Duration: times.Duration}
-	if err := errors.Join(f.plan.Validate(), stretch.Validate()); err != nil {
+	if err := errors.Join(f.plan.Validate(), f.options.ValidateBackend(f.rates...)); err != nil {
 		return exitError{2, err}
 	}
 	if len(addrs) > 0 {
-		if f.proxy {
-			return exitError{2, errors.New("--proxy is for a cluster that bench starts; give the address of your own proxy instead")}
-		}
 		access := benchAccess(addrs)
 		return f.measure(ctx, bench.Remote(ctx, addrs, access, true), access)
 	}

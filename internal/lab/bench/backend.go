@@ -20,15 +20,25 @@ func stretchOf(plan *load.Plan) backend.Stretch {
 	return backend.Stretch{Rate: plan.Rate, Warmup: plan.Warmup, Duration: plan.Duration}
 }
 
+// ValidateBackend returns what keeps the backend load from running with these options, or at any of the further rates.
+func (o *Options) ValidateBackend(rates ...float64) error {
+	if o.Event != "" && !o.Event.needsProcesses() {
+		return fmt.Errorf("the backend load has only the events that strike nodes, and %q does not", o.Event)
+	}
+	stretch := stretchOf(&o.Plan)
+	for _, stretch.Rate = range append(rates, o.Plan.Rate) {
+		if err := stretch.Validate(); err != nil {
+			return err
+		}
+	}
+	return o.Event.validate()
+}
+
 // RunBackend measures the target under the backend load, at the rate and for the times of the options' plan, and checks every answer.
 func RunBackend(ctx context.Context, target *Target, b *backend.Backend, options Options) (*Result, error) {
 	plan, event := &options.Plan, options.Event
-	stretch := stretchOf(plan)
-	if err := errors.Join(stretch.Validate(), event.validate()); err != nil {
+	if err := options.ValidateBackend(); err != nil {
 		return nil, Misuse{err}
-	}
-	if event != "" && !(event.needsProcesses() && event.suits(target)) {
-		return nil, Misuse{fmt.Errorf("the backend load has only the events that strike nodes, on a cluster that bench starts itself; %q cannot be used here", event)}
 	}
 	start := time.Now().Add(plan.Warmup)
 	result := &Result{Job: options.Job, Start: start, Generators: 1}
@@ -43,7 +53,7 @@ func RunBackend(ctx context.Context, target *Target, b *backend.Backend, options
 		result.GeneratorCPU = lab.UsageOf(os.Getpid()).CPU - before
 		return nil
 	})
-	b.Run(ctx, stretch, start)
+	b.Run(ctx, stretchOf(plan), start)
 	if err := errors.Join(watching.Wait(), ctx.Err()); err != nil {
 		return nil, errors.Join(err, target.crashed())
 	}
