@@ -166,11 +166,7 @@ func (c *Call) guardFeeds(row *Row, edits []kv.Edit) {
 
 func fillFeeds(c *Call, args [][]byte) error {
 	if len(c.Declarations().Feeds) == 0 {
-		d := kv.DecodeDeclarations(args[1])
-		for i := range d.Feeds {
-			d.Feeds[i].Loose = d.Feeds[i].Loose && c.level.HasLooseFeeds()
-		}
-		c.Declare(d)
+		c.Declare(kv.DecodeDeclarations(args[1]).AtLevel(c.level))
 	}
 	c.Reply.OK()
 	return nil

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -49,6 +50,15 @@ const sumFollows = 1 << 63
 
 // looseFeed is set in the stored BytesMax of a feed that is Loose.
 const looseFeed = 1 << 41
+
+// AtLevel returns a copy in which every feed is strict, unless the level has loose ones.
+func (d Declarations) AtLevel(level format.Level) Declarations {
+	d.Feeds = slices.Clone(d.Feeds)
+	for i := range d.Feeds {
+		d.Feeds[i].Loose = d.Feeds[i].Loose && level.HasLooseFeeds()
+	}
+	return d
+}
 
 // Encode returns the attribute.
 func (d Declarations) Encode() []byte {

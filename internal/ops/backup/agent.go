@@ -84,7 +84,7 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 		err = refusal(command.Malformed) // an earlier version, which would not check the file
 	case req.Cluster != view.Map.Cluster:
 		return chunk{OtherCluster: view.Map.Cluster}, nil
-	case req.Begin != "" && req.Format < format:
+	case req.Begin != "" && req.Format < formatFor(view.Map.Level):
 		err = refusal(command.Malformed)
 	case req.Step != "":
 		stepped, err = a.stepAll(req)

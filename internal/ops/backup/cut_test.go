@@ -32,6 +32,7 @@ type busyNode struct {
 	losses               int // So many cuts will be lost before their second transfer.
 	hushes, hushRequests int
 	level                levels.Level
+	levelOnceBegun       levels.Level
 	// If set, this is shown each batch of a restore, which fails with its error.
 	beforeBatch func(batch) error
 }
@@ -110,6 +111,7 @@ func (n *busyNode) before(req chunkRequest) {
 	if req.Begin == "" {
 		return
 	}
+	n.level = cmp.Or(n.levelOnceBegun, n.level)
 	n.writeToBoth()
 	if req.Cut != "" && req.Group == 2 && n.losses > 0 {
 		n.losses--

@@ -31,13 +31,23 @@ import (
 // format 2 summed whatever had arrived, so a file that lost a chunk on its way still matches its checksum.
 //
 // Format 4 has the same files too, but its snapshots have forms that release 1.0 would misread.
+// Format 5 is that of a cluster at format level 12, whose loose feeds release 1.1 would misread.
 const (
-	format            = 4
+	format            = 5
+	formatOfLevel11   = 4
 	firstProvenFormat = 3
 
 	manifestName = "manifest.json"
 	sumsName     = "SHA256SUMS"
 )
+
+// formatFor returns the earliest format that a backup of a cluster at the level can have.
+func formatFor(level levels.Level) int {
+	if level.HasLooseFeeds() {
+		return format
+	}
+	return formatOfLevel11
+}
 
 // writeGroup writes a group's file.
 func writeGroup(w io.Writer, cluster string, state *kv.Frozen) error {

@@ -27,7 +27,7 @@ func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot ui
 	for g := range fillers {
 		fillers[g].send = func(ops []op) error { return t.step(ctx, placement.GroupID(g), ops...) }
 	}
-	if err := t.eachFed(state, chosen, fillers, fillFeeds); err != nil {
+	if err := t.eachFed(state, chosen, fillers, t.fillFeeds); err != nil {
 		return err
 	}
 	for item := range state.All() {
@@ -44,7 +44,10 @@ func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot ui
 	return t.eachFed(state, chosen, fillers, renewFeeds)
 }
 
-func fillFeeds(d kv.Declarations) op { return op{Name: command.FillFeeds, Args: [][]byte{d.Encode()}} }
+// fillFeeds sends no later form than the cluster's level allows, since its nodes may be of an earlier release.
+func (t *target) fillFeeds(d kv.Declarations) op {
+	return op{Name: command.FillFeeds, Args: [][]byte{d.AtLevel(t.level).Encode()}}
+}
 
 func renewFeeds(d kv.Declarations) op { return opOf(command.RenewFeeds, int64(d.Era)) }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -47,11 +48,24 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 	}
 	if err := Write(dir, m, func(w *Writer) error {
 		c.writer = w
-		return c.copyWhole(ctx)
+		err := c.copyWhole(ctx)
+		return cmp.Or(c.checkSameFormat(ctx), err)
 	}); err != nil {
 		return nil, err
 	}
 	return m, nil
+}
+
+// checkSameFormat fails if the files may have forms that the manifest's format lacks.
+func (c *copier) checkSameFormat(ctx context.Context) error {
+	m := c.writer.manifest
+	isLater := func(o *cluster.Overview) bool {
+		return o != nil && o.Cluster == m.Cluster && formatFor(o.Level) > m.Format
+	}
+	if m.Format < format && slices.ContainsFunc(c.askAround(ctx), isLater) {
+		return errors.New("the cluster's upgrade was finished meanwhile, which changes the format of its backups")
+	}
+	return nil
 }
 
 // copyCluster begins with the group that a restore closes first and opens last, so that it can tell if one has come between.

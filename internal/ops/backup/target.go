@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	levels "github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
@@ -16,6 +17,7 @@ import (
 type target struct {
 	*leaders
 	cluster   string
+	level     levels.Level
 	groups    int                 // with data
 	members   []placement.GroupID // that take part, in order
 	slots     *placement.SlotTable
@@ -33,7 +35,7 @@ func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive
 	if l.Slots == nil {
 		return nil, errors.New("the cluster runs an earlier version of Tappet; upgrade it first")
 	}
-	t := &target{leaders: l, cluster: l.Cluster, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.id()}
+	t := &target{leaders: l, cluster: l.Cluster, level: l.Level, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.id()}
 	for _, g := range l.Groups[Coordinator:] {
 		if g.Needed() || g.Founding { // It has not merged into others.
 			t.members = append(t.members, g.ID)

@@ -34,7 +34,7 @@ func Write(dir string, m *Manifest, fill func(*Writer) error) error {
 	if err := claim(dir); err != nil {
 		return err
 	}
-	m.Format = format
+	m.Format = formatFor(m.Level)
 	w := &Writer{dir: dir, manifest: m, sums: map[placement.GroupID]string{}, terms: map[placement.GroupID]uint64{}, origins: map[placement.GroupID]kv.BackupID{}}
 	err := fill(w)
 	if err == nil {
