@@ -108,9 +108,10 @@ func TestAFeedReportsAHoldThatEndedBeforeItsReturn(t *testing.T) {
 	w := newTrio(t)
 	w.play("feed {c}feed prefix {c}s", "OK")
 	w.keep(command.Return)
-	w.send("incr b; set {c}s1 held px 100")
+	hold := w.send("incr b; set {c}s1 held px 100")
 	w.pass(time.Second)
 	w.release()
+	w.replied(hold, "[1 OK]")
 	w.endsClean()
 	w.play("xrange {c}feed - +", "[['1000-1' ['op' 'set' 'key' '{c}s1' 'value' 'held']] ['1000-2' ['op' 'expired' 'key' '{c}s1' 'old' 'held' 'last' '1']]]")
 }

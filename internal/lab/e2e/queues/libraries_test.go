@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,7 @@ func TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker(t *testing.T) {
 	if _, err := os.Stat("testdata/node_modules/redis"); err != nil {
 		e2e.Missing(t, fmt.Errorf("%w; run npm install in testdata", err))
 	}
-	s := startSite(t)
+	s, eased := startSite(t), filepath.Join(t.TempDir(), "eased")
 	libraries := []struct {
 		name, program, count string
 		database             int
@@ -41,7 +42,7 @@ func TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker(t *testing.T) {
 	}
 	for i := range libraries {
 		l, url := &libraries[i], fmt.Sprintf("redis://%s/%d", s.proxy.Addr, libraries[i].database)
-		l.stop = e2e.StartProgram(t, strings.Fields("env REDIS_URL="+url+" "+strings.Replace(l.program, "$REDIS_URL", url, 1))...)
+		l.stop = e2e.StartProgram(t, strings.Fields("env EASED="+eased+" REDIS_URL="+url+" "+strings.Replace(l.program, "$REDIS_URL", url, 1))...)
 		l.store = redis.NewClient(&redis.Options{Addr: s.proxy.Addr, DB: l.database})
 		defer l.store.Close()
 	}
@@ -66,6 +67,7 @@ func TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker(t *testing.T) {
 	awaitJobs()
 	heal()
 	awaitJobs()
+	e2e.NoError(t, os.WriteFile(eased, nil, 0o600)) // Only from now on may the programs hold jobs back, or try a call again.
 	for _, spared := range s.Nodes {
 		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *lab.Node) bool { return n == spared })
 		others[0].Pause()

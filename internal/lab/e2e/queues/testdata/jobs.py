@@ -1,5 +1,6 @@
-"""Usage: REDIS_URL=… python3 jobs.py celery|rq
-It starts a worker, and adds jobs until its input ends. Each job records itself in the set "ran", and has a result."""
+"""Usage: REDIS_URL=… EASED=FILE python3 jobs.py celery|rq
+It starts a worker, and adds jobs until its input ends. Each job records itself in the set "ran", and has a result.
+Until that file exists, it holds no job back, and a lost connection ends it."""
 import os
 import select
 import subprocess
@@ -17,12 +18,18 @@ store = redis.Redis.from_url(URL)
 app = celery.Celery("jobs", broker=URL, backend=URL)
 
 
+def is_eased():
+    return os.path.exists(os.environ["EASED"])
+
+
 def insist(call):
     """An application's own calls fail while the proxy restarts. The libraries' workers get no such help."""
     while True:
         try:
             return call()
         except redis.ConnectionError:
+            if not is_eased():
+                raise
             time.sleep(0.1)
 
 
@@ -52,7 +59,7 @@ def main(library):
     subprocess.Popen(["setpriv", "--pdeathsig", "KILL", sys.executable, "-B", *arguments], cwd=os.path.dirname(__file__), stdout=sys.stderr)
     results = []
     while not select.select([sys.stdin], [], [], 0.03)[0]:
-        if insist(lambda: store.llen("rq:queue:default")) < BACKLOG_MAX:
+        if not is_eased() or insist(lambda: store.llen("rq:queue:default")) < BACKLOG_MAX:
             results.append(insist(lambda: add(len(results))))
     # The wait ends only once no job has run for a minute.
     missing, deadline = 0, time.monotonic() + 60

@@ -1,5 +1,6 @@
-# Usage: REDIS_URL=… ruby jobs.rb
+# Usage: REDIS_URL=… EASED=FILE ruby jobs.rb
 # It starts a worker, and adds jobs until its input ends. Each job records itself in the set "ran".
+# Until that file exists, a lost connection ends it.
 require "sidekiq"
 
 Redis.silence_deprecations = true # Debian pairs Sidekiq with a later client than it was written for.
@@ -8,6 +9,7 @@ Redis.silence_deprecations = true # Debian pairs Sidekiq with a later client tha
 def insist
   yield
 rescue Redis::BaseConnectionError
+  raise unless File.exist?(ENV.fetch("EASED"))
   sleep 0.1
   retry
 end
