@@ -84,3 +84,5 @@ None has a test yet.
 - **Contended requests across groups timed out over 5 s into a fault** in six of 49 runs of a tester's load, on saturated cores.
 - **Sidekiq 7 lost one scheduled job of 1,690** at a plain address whose node was stalled and restarted. Five restarts without stalls lost none.
 - **B1620's script failed one run of three** after its partial fix. The healed node's digest may have been lost, and is resent only after 10 s.
+- **A single node's mover stalls in the simulator** (`runWith(637, …)` with `startMerging` alone). That is the simulator's fault. Its random cuts can cut a machine off from itself, and its courier sends a step to its own node over that link,
+  while the real courier calls the step directly. With `from != to` in `simulation.cut`, the seed passes. That is not committed, because it changes every seed's run in which a mover meets such a cut.

@@ -30,7 +30,10 @@ const (
 )
 
 // scope is what is mutated: packages under internal. A new file in one is in scope until it is spared.
-var scope = []string{"core/kv", "core/kv/tree", "core/command", "core/group", "disk", "disk/wal", "core/engine", "core/recovery", "core/membership", "core/consensus", "core/retry"}
+var scope = []string{
+	"core/kv", "core/kv/tree", "core/command", "core/group", "disk", "disk/wal", "core/engine", "core/recovery", "core/membership", "core/consensus",
+	"core/retry", "core/patience", "core/pubsub", "core/access", "core/marks",
+}
 
 // spared has the files that are only about speed, who leads or what is reported; and a pattern for any of their functions that are not.
 var spared = map[string]string{
@@ -47,7 +50,8 @@ var spared = map[string]string{
 // judges are the packages whose tests may kill a mutant.
 var judges = []string{
 	"internal/core/recovery", "internal/core/membership", "internal/core/consensus", "internal/core/group", "internal/core/kv", "internal/core/kv/tree",
-	"internal/core/command", "internal/disk", "internal/disk/wal", "internal/core/engine", simulator,
+	"internal/core/command", "internal/disk", "internal/disk/wal", "internal/core/engine",
+	"internal/core/retry", "internal/core/patience", "internal/core/pubsub", "internal/core/access", "internal/core/marks", simulator,
 }
 
 var (
