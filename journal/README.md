@@ -168,6 +168,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [audit-release.md](audit-release.md) | the audit of release 1.0: pipelines across groups, operators' commands, the manual and changed tests |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | what the fixes since release 1.0 cost the request path |
 | [bugs-since-the-release.md](bugs-since-the-release.md) | one table of what was fixed since release 1.0, what that cost, and what is open and why |
+| [changed-tests.md](changed-tests.md) | whether the tests that changed since release 1.1 are as strict |
 | [incurable.md](incurable.md) | four bugs that are said to have no cure, and attempts to cure them |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |

@@ -106,7 +106,8 @@ func (c *Call) PassedLimit() error {
 	case c.lackedTime:
 		c.passed = c.whyNoTime
 	case c.overworked():
-		c.passed, c.ranOut = errTooMuchWork, true
+		c.passed = errTooMuchWork
+		c.ranOut = true
 	case c.unbounded:
 	case c.Written() > WrittenBytesMax:
 		c.passed = errWritesTooMuch
