@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -143,7 +144,7 @@ func (s *simulation) troubleForwarders() {
 	case 1:
 		each((*machine).kill, s.machines...)
 	case 2:
-		oneOf(s.dice, leader, s.machines[0]).kill()
+		cmp.Or(oneOf(s.dice, leader, nil), s.machines[0]).kill()
 	default:
 		s.cutForwarder(f, length)
 	}
