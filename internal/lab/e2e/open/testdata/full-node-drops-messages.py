@@ -26,14 +26,15 @@ got = subscriber(addr, channel)
 
 
 def chatter():
-    other, end = Conn(addr), time.time() + 10
+    other, end = Conn(addr), time.time() + (10 if CONTROL else 40)
     while time.time() < end and not isinstance(other.do("PUBLISH", f"{{{channel}}}:progress", "x"), Error):
         pass
 
 
 for t in [background(chatter) for _ in range(16)]:
     t.join()
-print("a lone PUBLISH gets:", repr(c.do("PUBLISH", channel, "lone")))
+lone = c.do("PUBLISH", channel, "lone")
+CONTROL or str(lone).startswith("OOM") or give_up(f"the retry records have not passed their share: a lone PUBLISH gets {lone!r}")
 sent = [str(i) for i in range(100) if isinstance(reply := c.pipeline(["MULTI"], ["LPOP", "jobs"], ["PUBLISH", channel, i], ["EXEC"])[-1], list)
         and not isinstance(reply[1], Error)]
 until(lambda: set(sent) <= set(got), 3)
