@@ -32,8 +32,12 @@ func relay(c *Call, args [][]byte) error {
 	}
 	c.Reply.OK()
 	if len(id) > 0 {
-		if _, seen := c.draft.Recall(kv.Token(id)); seen || !c.spendRelayID(kv.Token(id)) {
-			return nil // If one that is too old has never come, its Dispatch ends as a gap.
+		if _, seen := c.draft.Recall(kv.Token(id)); seen {
+			return nil
+		}
+		if !c.spendRelayID(kv.Token(id)) { // It may never have come before, and its publisher is about to be told of success.
+			c.Announce(kv.Missed, nil, nil)
+			return nil
 		}
 	}
 	if len(messages) == 0 {

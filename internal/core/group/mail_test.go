@@ -126,6 +126,18 @@ func TestARelayThatWasSentBeforeALossWasReportedPublishesNothing(t *testing.T) {
 	w.published(w.C, "gap bob gap cy")
 }
 
+// B1775. Its publisher is told of success next, so the gap cannot wait for the dispatch.
+func TestARelayWhoseIDCannotBeJudgedLeavesAGapAtOnce(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-time.Hour, time.Hour} {
+		w := newTrio(t)
+		req := w.sell("ann")
+		req.Reply.Origin = command.StandInToken(w.C.AgreedWall()+wrongBy.Milliseconds(), 1, 1)
+		w.relay(req)
+		w.relay(w.sell("bob"))
+		w.published(w.C, "gap bob")
+	}
+}
+
 func TestMessagesThatAreTooLongToKeepWaitForTheirRelayAndThenLeaveAGap(t *testing.T) {
 	w, long := newTrio(t), strings.Repeat("x", batchTextBytesMax)
 	slow := w.sell("ann" + long)
