@@ -169,6 +169,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | what the fixes since release 1.0 cost the request path |
 | [bugs-since-the-release.md](bugs-since-the-release.md) | one table of what was fixed since release 1.0, what that cost, and what is open and why |
 | [changed-tests.md](changed-tests.md) | whether the tests that changed since release 1.1 are as strict |
+| [check-after-1.1.md](check-after-1.1.md) | an independent check of patience, subscriptions, feeds, imports and limits under faults |
 | [incurable.md](incurable.md) | four bugs that are said to have no cure, and attempts to cure them |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |

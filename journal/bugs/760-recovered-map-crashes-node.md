@@ -9,6 +9,6 @@
 **Fix.** No node adopts such a map. The recovered cluster will use those numbers again, so it tells the node to end, as it does a lost one.
 
 **Test:** `TestAMapThatLacksKnownGroupsIsNotAdopted`.
-The first script can no longer tell, since `recover` now asks that the far node be started or given up. A copy that adds `--give-up` when asked passes, and so does its control. On release 1.0 its node panicked at all three starts.
+The first script can no longer tell, since `recover` now asks that the far node be started or given up. A copy that adds `--give-up` when asked passes, and so does its control. On release 1.0 its node panicked at all three starts. `open.TestARecoveredMapThatLacksGroups` plays such a copy.
 
 **Cost.** That node must be wiped and join again.

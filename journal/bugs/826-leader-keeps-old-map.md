@@ -19,7 +19,7 @@ The report also suggested counting free inodes. We left that out, since some fil
 `cluster.TestAFailedSyncOfTheMapEndsTheNodeAndAFullDiskDoesNot` and `engine.TestAMapThatCannotBeSavedCountsAsAFullDisk`.
 
 The tester's script can no longer set its case up, since no merge begins beside a full disk. We ran a copy that fills the disk once the first merges have been ordered. It fails on 0d1a02ad, and passes now.
-A second copy, made later in the same way, gave the same results, and its control passes.
+A second copy, made later in the same way, gave the same results, and its control passes. `open.TestALeaderThatCannotSaveTheMap` plays a third.
 
 ## Cost
 
