@@ -106,7 +106,7 @@ func (s *source) resume(slot uint16, now time.Duration) {
 // appendBroken appends the slots in which a tap's gap has messages that the listener has not had.
 func (l *Listener) appendBroken(broken []uint16, p *Tap, gap *Message) []uint16 {
 	for _, e := range gap.Extents() {
-		for slot := e.First; slot <= min(e.Last, placement.Slots-1); slot++ {
+		for slot := e.First; slot <= min(e.Last, uint16(placement.Slots-1)); slot++ {
 			if s := &l.sources[slot]; s.listensTo(p, gap) && s.assured && s.advance(e.Place) {
 				broken = append(broken, slot)
 			}
