@@ -9,6 +9,7 @@ The verdicts come from reading, except where a run is named. No seed of a fault 
 |---|---|---|
 | Two tests of backups went with level 10 | They also guard level 12, whose loose feeds release 1.1 would misread. That is [B1810](bugs/1810-release-1-1-misread-a-loose-feed.md). | Both are back, with the code that they test. |
 | The test of job queues gained stalls and restarts | For those, its programs try again after a lost connection, and RQ's adds no job while 50 wait. Both also held for the killed leader, which the old test met with neither. | Both begin only after that fault. |
+| B1653's test now pauses one node, as an `UNSUBSCRIBE` waits out an outage | It used to kill all three, which closes the proxy's connections. | A second test does that. It passed six runs of six. |
 | `TestAFeedReportsAHoldThatEndedBeforeItsReturn` | It no longer looked at the write's reply. | It does. |
 
 ## The behaviour was meant to change
@@ -27,8 +28,11 @@ The verdicts come from reading, except where a run is named. No seed of a fault 
 | A slow reader that has written keeps its connection | It gives up the pool, and loses no popped item | That was B104. |
 | A node that is cut off never says `cluster_state:fail` | It does say so, and ioredis must connect 30 times of 30 | The old test was marked, and asked for one cure. The new one asks for what the user needs. |
 | Those of level 10: unlogged messages, a relay or a TIME before the upgrade, tickets, and ranges that were too much work | Refusals of that level, and its archives in `e2e/releases` | Nothing runs at that level. The tests of slices now name 24,000 members, to do the same work. |
-| Six scripts of open bugs (B1303, B1482, B1650 to B1652, B1661) | Tests at a lower level, as their package asks, and `publishing/leaving_test.go` | As strict on answers. B1661's limits in seconds are now steps of a simulated clock. |
+| Six scripts of open bugs (B1303, B1482, B1650 to B1652, B1661) | Tests at a lower level, as their package asks, and `publishing/leaving_test.go` | As strict on answers. B1661's limits in seconds are now steps of a simulated clock. The old scripts were also run, as told below. |
 | UTF-16 in a file of users is refused | It is read if it has a byte order mark, and refused if not | That was B1704. |
+
+Each of those six scripts was run once against the new build, and five passed. With a group stopped, a sale on a healthy train took 3 ms. B1303's still prints "out of order",
+but its first script now gets `UNCERTAIN`, which it does not look at. A write with that answer may take effect later, so no promise is broken.
 
 ## Only moved, or fitted to other code
 
@@ -42,3 +46,5 @@ The simulator's audit of effects skips marks, verdicts, announcements and the sh
 - **The forwarder's test rig is now a proxy** unless a test asks for a plain address. A plain address has other patience, and only a few of those tests and `e2e/resends` try it.
 - **Two tests had their set-up changed.** In `TestAProxyAdmitsANewLoginAfterItsFirstNodesHaveGone`, the node that redirects now also names its successor in its table, as a real one does.
   In `TestReplicaWithADamagedSnapshotIsGivenUpOnceItIsReplaced`, the move now ends first, since during a move a node starts an empty replica (B1623). Both keep their assertions.
+
+The mutation tool's list of harmless mutants is out of date: 33 of its 160 names no longer exist. No full run of it was made.

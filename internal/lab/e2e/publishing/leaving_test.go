@@ -98,6 +98,20 @@ func TestASubscriberThatLeavesAChannelInAnOutageStaysConnected(t *testing.T) {
 	sub.expect("unsubscribe sales 0").send("PING").expect("PONG")
 }
 
+// B1653 again. Killed nodes close their connections to the proxy, which a paused one does not.
+func TestASubscriberThatLeavesAChannelWhileAllNodesAreDownStaysConnected(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, lab.Config{Nodes: 3})
+	sub := connect(t, s.proxy.Addr).send("SUBSCRIBE sales").expect("subscribe sales 1")
+	s.Each((*lab.Node).Kill)
+	e2e.NoError(t, sub.send("UNSUBSCRIBE sales").SetReadDeadline(time.Now().Add(3*time.Second)))
+	if v, err := sub.Replies.Read(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("in the outage it got %s, %v", show(v), err)
+	}
+	e2e.Restart(t, s.Cluster)
+	sub.expect("unsubscribe sales 0").send("PING").expect("PONG")
+}
+
 func TestAClientThatHangsUpWhileItWaitsToLeaveIsForgotten(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, lab.Config{})
