@@ -451,4 +451,5 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1797](bugs/1797-longer-copies-went-unmentioned.md) | A follower did not tell of copies that expire later | Fixed | It keeps one more name for each such key. |
 | [B1798](bugs/1798-an-export-of-no-keys.md) | An export by a user with limits left keys out, and did not say so | Fixed | An export sends one more request. |
 | [B1799](bugs/1799-a-scripts-flush-named-no-database.md) | The audit log gave no database or client for a script's flush | Fixed | An admin's forwarded script allocates a little more if there is an audit log. |
+| [B1800](bugs/1800-an-outage-kept-deleted-holds.md) | After an outage of the target, even `--replace` kept the copies of deleted holds | Fixed | With `--replace`, a hold that was extended in the target goes when the source deletes it. |
 | [B1810](bugs/1810-release-1-1-misread-a-loose-feed.md) | Release 1.1 would have misread a loose feed in a backup | Fixed | Release 1.1 can neither take nor read a backup at level 12. |

@@ -12,8 +12,9 @@ It used clusters of three nodes and Valkey 9.1 on one machine, a small client of
 | [B1797](bugs/1797-longer-copies-went-unmentioned.md) | It did not mention copies that expire later. |
 | [B1798](bugs/1798-an-export-of-no-keys.md) | An export with a backup user's login found no keys, and succeeded. |
 | [B1799](bugs/1799-a-scripts-flush-named-no-database.md) | A script's flush was recorded without its database. |
+| [B1800](bugs/1800-an-outage-kept-deleted-holds.md) | After an outage of the target, `--replace` did not delete the holds that the source had deleted. |
 
-Random commands at the source found none of these. All came from asking what an operator might get wrong, or where two new features meet.
+Random commands at the source found only the last, and only with faults in the target. The others came from asking what an operator might get wrong, or where two new features meet.
 
 **A wrong start.** The first scenarios all passed, even the one that emptied the target. They waited for the word `following`, which is also in the import's first line of instructions, and so did their harm before the copy began.
 
@@ -28,6 +29,8 @@ Random commands at the source found none of these. All came from asking what an 
 | One key of the user's among 60,000 others | `RANDOMKEY` and `KEYS` found it, also in a script. |
 | `SLOWLOG`, `CLIENT LIST`, `top`, `status`, `backup`, `config` and `changes`, by limited, `monitor` and `backup` users | They did as the manual says. |
 | Two new nodes, one of release 1.1, and a proxy of each | The old ones refused the login. At the new ones, the keys that the old node led gave `NOTDONE` or `UNCERTAIN`. Nothing leaked. |
+| 21 scripts that tried to leave something for the next user's script, or to get past the check | The next script saw nothing, and no hidden key was read. |
+| An audit log that was renamed, or could not be written for a moment | The lines arrived in the new file. |
 | The status page, `/metrics` and profiles on an address beyond loopback | A limited user got 403 for all. Only an admin got a profile. |
 | Two passwords, and dropping the old one under open connections | Only the connections with the old one were ended. |
 | Passwords and values in twelve wrong places, and 60,000 refusals | The four audit logs had none of them, and 350 lines in all. Later flushes and an admin's commands had their lines. |
@@ -36,10 +39,12 @@ Random commands at the source found none of these. All came from asking what an 
 
 | Trial | Result |
 |---|---|
-| Eight runs of random commands on all types in four databases, with binary and empty keys, short expiries, `MOVE`, `COPY`, `RENAME` and streams' groups. Half could also draw `SWAPDB`, flushes, `DEBUG RELOAD` and killed connections | Another program found both sides equal each time, and again after an export. |
+| Twenty runs, eight of them before the fixes, of random commands on all types in four databases, with binary and empty keys, short expiries, `MOVE`, `COPY`, `RENAME` and streams' groups. Half could also draw `SWAPDB`, flushes, `DEBUG RELOAD` and killed connections | Another program found both sides equal each time, and again after an export. |
 | `CLIENT PAUSE`, `SWAPDB` hidden by `CONFIG RESETSTAT`, a reload of an older file, and keys renamed across the prefix of `--into` | The copy was right. |
 | `FAILOVER` or `REPLICAOF` at the source, and a full target | The import failed, and said why. |
 | A Valkey Cluster with numbered databases: a failover, and `CLUSTER MIGRATESLOTS` to an empty master | The import failed, and said why. Slots that moved away and back while it was paused lost no change. |
+| 80,000 keys that expired during the switch, after the fixes | They were not taken for writers or for lost copies, and the finish took 0.5 s. |
+| An export to a Valkey with too little memory | It failed, and said why. |
 | A value of 80 MiB, a name of 100 kB, and a field that began to expire | Each was listed, with the status 1. |
 | Under those random commands, the target split its groups, lost a node, had one paused, and lost its majority for 5 s | Every key that differed was listed. There were three, all with an expiry: see the first point below. |
 | `tappet bench backend` with 41 odd flags and targets | None crashed or hung. With a URL, `--down` is ignored without a word. |

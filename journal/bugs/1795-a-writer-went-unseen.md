@@ -1,6 +1,6 @@
 # B1795. An import finished while a writer was left, if its key ended up the same
 
-**Found by:** a model that [tested the new features](trying-limits-and-moves.md) before their release.
+**Found by:** a model that [tested the new features](../trying-limits-and-moves.md) before their release.
 
 **How it showed.** A client pushed to a list and popped from it every 5 ms, as happens in a queue whose consumer keeps up. `tappet import --follow` was told that the writers had stopped, and exited with 0 after 0.2 s. The next job that stayed in the list was lost. A client that kept renewing a lock was missed too.
 

@@ -1,6 +1,6 @@
 # B1796. An import called its keys verified after the target had been emptied
 
-**Found by:** a model that [tested the new features](trying-limits-and-moves.md) before their release.
+**Found by:** a model that [tested the new features](../trying-limits-and-moves.md) before their release.
 
 **How it showed.** While an import followed its source, somebody sent `FLUSHALL` to the target. The import ended with `20 keys are verified to be equal` and the status 0, and the target had none.
 

@@ -1,6 +1,6 @@
 # B1798. An export by a user with limits left keys out, and did not say so
 
-**Found by:** a model that [tested the new features](trying-limits-and-moves.md) before their release.
+**Found by:** a model that [tested the new features](../trying-limits-and-moves.md) before their release.
 
 **How it showed.** With the login of a `backup` user, which is the one that an operator would try first, an export of 90,000 keys found none and exited with 0. With a limited user it found only that user's keys.
 

@@ -1,6 +1,6 @@
 # B1799. The audit log gave no database or client for a script's flush
 
-**Found by:** a model that [tested the new features](trying-limits-and-moves.md) before their release.
+**Found by:** a model that [tested the new features](../trying-limits-and-moves.md) before their release.
 
 **How it showed.** An admin's script emptied database 4 through a plain address. Its line had no `database`, which is how database 0 is shown, and had only the forwarder's address.
 

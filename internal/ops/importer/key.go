@@ -285,7 +285,9 @@ func (j job) tryRemoving(evenOthers bool) (stays bool, _ error) {
 	if err != nil || !copied.exists() {
 		return false, err
 	}
-	if !evenOthers && !j.ledger.explains(j.name, copied.summary) {
+	// An outage makes a copy expire later. So may a client, which is why that takes Replace.
+	mayGo := evenOthers || j.Replace && copied.outlasts(j.ledger.get(j.name).written)
+	if !mayGo && !j.ledger.explains(j.name, copied.summary) {
 		return true, nil
 	}
 	ran, err := j.delete(watch)

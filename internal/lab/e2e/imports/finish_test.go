@@ -90,3 +90,17 @@ func TestAnExportSaysIfItsLoginCannotReadEveryKey(t *testing.T) {
 		t.Errorf("a limited user's export gave %v:\n%s", err, out)
 	}
 }
+
+// An outage of the target leaves its copies as these EXPIREs do.
+func TestReplaceAlsoDeletesACopyThatOnlyExpiresLater(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	source.run("SET released ann EX 900\nSET resold bob EX 900")
+	f := follow(t, c, addr, "--replace")
+	target.run("EXPIRE released 960\nSET resold eve EX 960")
+	source.run("DEL released resold")
+	e2e.FailWith(t, f.finish(), "and 1 could not be copied")
+	target.await("resold", "KEYS", "*")
+}
