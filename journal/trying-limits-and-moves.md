@@ -31,6 +31,7 @@ Random commands at the source found only the last, and only with faults in the t
 | Two new nodes, one of release 1.1, and a proxy of each | The old ones refused the login. At the new ones, the keys that the old node led gave `NOTDONE` or `UNCERTAIN`. Nothing leaked. |
 | 21 scripts that tried to leave something for the next user's script, or to get past the check | The next script saw nothing, and no hidden key was read. |
 | An audit log that was renamed, or could not be written for a moment | The lines arrived in the new file. |
+| A limited user's writes across groups, scripts and messages through a proxy, while a node was paused for 6 s | None was refused. |
 | The status page, `/metrics` and profiles on an address beyond loopback | A limited user got 403 for all. Only an admin got a profile. |
 | Two passwords, and dropping the old one under open connections | Only the connections with the old one were ended. |
 | Passwords and values in twelve wrong places, and 60,000 refusals | The four audit logs had none of them, and 350 lines in all. Later flushes and an admin's commands had their lines. |
@@ -45,6 +46,7 @@ Random commands at the source found only the last, and only with faults in the t
 | A Valkey Cluster with numbered databases: a failover, and `CLUSTER MIGRATESLOTS` to an empty master | The import failed, and said why. Slots that moved away and back while it was paused lost no change. |
 | 80,000 keys that expired during the switch, after the fixes | They were not taken for writers or for lost copies, and the finish took 0.5 s. |
 | An export to a Valkey with too little memory | It failed, and said why. |
+| Six times, an import was killed thrice while the source changed, and run again with `--replace --prune` | Both sides were equal, apart from any temporary keys. |
 | A value of 80 MiB, a name of 100 kB, and a field that began to expire | Each was listed, with the status 1. |
 | Under those random commands, the target split its groups, lost a node, had one paused, and lost its majority for 5 s | Every key that differed was listed. There were three, all with an expiry: see the first point below. |
 | `tappet bench backend` with 41 odd flags and targets | None crashed or hung. With a URL, `--down` is ignored without a word. |
@@ -57,3 +59,5 @@ Random commands at the source found only the last, and only with faults in the t
 - **Evictions that are followed by `CONFIG RESETSTAT` before the import next looks are taken for deletions.** The copy is then equal to the source, but no longer has what that lost.
 - **A consumer that has only ever blocked in `XREADGROUP` may be missing from the copy.** The source counts the command only when it ends. Such a consumer has no pending entries, and its next read makes it again.
 - **A rule of `--into` that fits no key is not pointed out,** so a mistyped prefix leaves its keys in their database.
+- **An import by a limited user failed at its first large key,** whose temporary name is outside the limits. The manual now names the pattern that it needs.
+- **`INFO errorstats` shows every user the first word of an error that a script has returned.**
