@@ -57,3 +57,8 @@ return {1, version}`),
 var states = [...]string{hold: "held:", confirm: "sold:", release: "free:"}
 
 const details = `{"passenger":"A. N. Other","fare":"advance single","pence":4650}`
+
+// Sources returns the scripts, for a benchmark that runs them with no server.
+func Sources() (holding, confirming, releasing string) {
+	return scripts[hold].source, scripts[confirm].source, scripts[release].source
+}
