@@ -14,6 +14,9 @@ import (
 
 const commandBytesMax = 8 << 20
 
+// A call between Lua and Go costs far more than a value does, so one call carries many of an array's. This bounds its work.
+const bytesAtOnce = 16 << 10
+
 var errCommandSize = errors.New("ERR the script sent a command that is too large, as the limit is 8 MiB, and changed nothing")
 
 // marks are how redis.lua names the kinds of items that a script sees as tables. They are RESP's.

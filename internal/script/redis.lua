@@ -1,7 +1,8 @@
 -- This is the library that scripts know as redis or server. It returns the driver, which runs one script.
 local go, box = ...
-local call, take, put, putSpecial = go.call, go.take, go.put, go.putSpecial
+local call, take, put, putArray, putSpecial = go.call, go.take, go.put, go.putArray, go.putSpecial
 local error, next, rawget, select, tonumber, tostring, type, xpcall = error, next, rawget, select, tonumber, tostring, type, xpcall
+local getmetatable, unpack = getmetatable, unpack
 local globals, guard = box.globals, box.guard
 
 -- A script sees each of these types of RESP as a table with one field.
@@ -125,9 +126,26 @@ end
 
 local depthMax = 12 -- With the levels that a transaction adds, this is as deep as our own client reads.
 
-local function write(t, depth)
+local write
+
+-- This is the quick way, for a table that has no metatable.
+local function writeArray(t, depth)
+  local length = 0
+  while t[length + 1] ~= nil do
+    length = length + 1
+    if length % 256 == 0 then guard() end
+  end
+  for i = putArray(length, unpack(t, 1, length < 256 and length or 256)) + 1, length do write(t[i], depth + 1) end
+end
+
+function write(t, depth)
   if not put(t) then return end
   if depth > depthMax then go.tooDeep() end
+  if getmetatable(t) == nil and not (t.err or t.ok or t.double or t.big_number or t.verbatim_string or t.map or t.set) then
+    writeArray(t, depth)
+    return
+  end
+
   local v = field(t, "err", "string")
   if v then return putSpecial("-", v) end
   v = field(t, "ok", "string")
@@ -153,7 +171,7 @@ local function write(t, depth)
     length = length + 1
     if length % 256 == 0 then guard() end
   end
-  putSpecial("*", length)
+  putArray(length)
   for i = 1, length do write(rawget(t, i), depth + 1) end
 end
 

@@ -23,25 +23,43 @@ var (
 
 // put writes any value but a table, for which it returns true.
 func (m *vm) put(f lua.Frame) lua.Outcome {
-	it := reply.Item{Kind: reply.Null}
-	switch f.Kind(0) {
-	case lua.TableKind:
+	if f.Kind(0) == lua.TableKind {
 		return f.ReturnBool(true)
+	}
+	return m.emit(f, m.itemAt(f, 0))
+}
+
+// putArray takes an array's length and its first values. It writes those that are not tables, as far as one call may, and returns how many it has.
+func (m *vm) putArray(f lua.Frame) lua.Outcome {
+	length, _ := f.Number(0)
+	m.add(f, reply.Item{Kind: reply.Array, Int: int64(length)})
+	done := 0
+	for given, bytes := f.ArgumentCount()-1, 0; done < given && bytes < bytesAtOnce && f.Kind(1+done) != lua.TableKind; done++ {
+		it := m.itemAt(f, 1+done)
+		m.add(f, it)
+		bytes += len(it.Bytes)
+	}
+	return f.ReturnNumber(float64(done))
+}
+
+// itemAt converts an argument that is not a table.
+func (m *vm) itemAt(f lua.Frame, i int) reply.Item {
+	switch f.Kind(i) {
 	case lua.StringKind:
-		s, _ := f.String(0)
-		it = m.textItem(reply.Bulk, s)
+		s, _ := f.String(i)
+		return m.textItem(reply.Bulk, s)
 	case lua.NumberKind:
-		n, _ := f.Number(0)
-		it = reply.Item{Kind: reply.Int, Int: sandbox.Truncate(n)}
+		n, _ := f.Number(i)
+		return reply.Item{Kind: reply.Int, Int: sandbox.Truncate(n)}
 	case lua.BoolKind:
-		truth, _ := f.Bool(0)
+		truth, _ := f.Bool(i)
 		if m.eval.RESP3 {
-			it = reply.Item{Kind: reply.Bool, Int: int64(wire.Bit(truth))}
+			return reply.Item{Kind: reply.Bool, Int: int64(wire.Bit(truth))}
 		} else if truth {
-			it = reply.Item{Kind: reply.Int, Int: 1}
+			return reply.Item{Kind: reply.Int, Int: 1}
 		}
 	}
-	return m.emit(f, it)
+	return reply.Item{Kind: reply.Null}
 }
 
 // putSpecial takes a mark, and then the item's text, its number or its length.
@@ -51,7 +69,7 @@ func (m *vm) putSpecial(f lua.Frame) lua.Outcome {
 	n, _ := f.Number(1)
 	kind := reply.Kind(slices.Index(marks[:], mark))
 	switch kind {
-	case reply.Array, reply.Set, reply.Map:
+	case reply.Set, reply.Map:
 		return m.emit(f, reply.Item{Kind: kind, Int: int64(n)})
 	case reply.Double:
 		return m.emit(f, reply.Item{Kind: kind, Bytes: reply.AppendFloat(m.text[:0], n)})
@@ -74,10 +92,14 @@ func (m *vm) textItem(kind reply.Kind, text string) reply.Item {
 }
 
 func (m *vm) emit(f lua.Frame, it reply.Item) lua.Outcome {
+	m.add(f, it)
+	return f.Return()
+}
+
+func (m *vm) add(f lua.Frame, it reply.Item) {
 	if err := m.eval.Return(it); err != nil {
 		sandbox.Stop(f, err)
 	}
-	return f.Return()
 }
 
 // raise takes the text of an error that the script did not catch, and words that say where it was. Only the first call counts.

@@ -58,7 +58,7 @@ func takeVM() *vm {
 	lib.Install(m.sandbox)
 	m.driver = m.sandbox.Install(redisLibrary, sandbox.Natives{
 		"call": m.call, "take": m.take, "setresp": m.setVersion, "permits": m.permits,
-		"put": m.put, "putSpecial": m.putSpecial, "raise": m.raise, "tooDeep": tooDeep,
+		"put": m.put, "putArray": m.putArray, "putSpecial": m.putSpecial, "raise": m.raise, "tooDeep": tooDeep,
 		"sha1hex": sha1hex, "log": m.writeLog,
 	})
 	return m
