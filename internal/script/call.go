@@ -30,10 +30,30 @@ func newString(f lua.Frame, s []byte) lua.Value {
 	return lua.String(string(s))
 }
 
-// call runs a command, and returns the first item of its reply as take does.
+// call runs a command, and returns its reply if that is a string or an integer. Otherwise it returns nothing, and leaves the reply to take.
 func (m *vm) call(f lua.Frame) lua.Outcome {
+	m.runCommand(f)
+	switch it := m.peek(); it.Kind {
+	case reply.Bulk:
+		return f.ReturnValue(newString(f, it.Bytes))
+	case reply.Int:
+		return f.ReturnNumber(float64(it.Int))
+	}
+	return f.Return()
+}
+
+// fails runs a command whose reply the script does not use, and returns whether that is an error.
+func (m *vm) fails(f lua.Frame) lua.Outcome {
+	m.runCommand(f)
+	return f.ReturnBool(m.peek().Kind == reply.Error)
+}
+
+func (m *vm) runCommand(f lua.Frame) {
 	if why := m.readArguments(f); why != "" {
-		return f.ReturnValues(lua.String(why), lua.String(marks[reply.Error]))
+		var refusal reply.Values
+		refusal.Add(reply.Item{Kind: reply.Error, Bytes: []byte(why)})
+		m.unread = refusal.Cursor()
+		return
 	}
 	m.inCommand = true
 	items, err := m.eval.Call(m.args)
@@ -41,7 +61,26 @@ func (m *vm) call(f lua.Frame) lua.Outcome {
 	if err != nil {
 		sandbox.Stop(f, err)
 	}
-	return m.take(f)
+	m.mayPause()
+}
+
+func (m *vm) mayPause() {
+	if m.eval.InSlices() && m.eval.Worked(m.sandbox.Lap()) {
+		m.sandbox.Lap()
+	}
+}
+
+// next moves a cursor past an item, and returns that as the script's version of RESP has it.
+func (m *vm) next(items *reply.Cursor) reply.Item {
+	if m.eval.RESP3 {
+		return items.Next()
+	}
+	return items.Next().InRESP2()
+}
+
+func (m *vm) peek() reply.Item {
+	items := m.unread
+	return m.next(&items)
 }
 
 // readArguments fills m.args, or says why it cannot.
@@ -74,13 +113,8 @@ func (m *vm) readArguments(f lua.Frame) (why string) {
 // take returns the next item of a command's reply. If redis.lua has to build a table for it, the second
 // result is its mark, and the first is its text, its number or its length.
 func (m *vm) take(f lua.Frame) lua.Outcome {
-	if m.eval.InSlices() && m.eval.Worked(m.sandbox.Lap()) {
-		m.sandbox.Lap()
-	}
-	it := m.unread.Next()
-	if !m.eval.RESP3 {
-		it = it.InRESP2()
-	}
+	m.mayPause()
+	it := m.next(&m.unread)
 	var value lua.Value
 	switch it.Kind {
 	case reply.Bulk:

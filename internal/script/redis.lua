@@ -37,20 +37,19 @@ local function insist(condition, why)
   if not condition then error({err = "ERR " .. why}) end
 end
 
-local function reply(value, kind)
+-- This finishes a command whose reply Go has not returned.
+local function reply()
+  local value, kind = take()
   if not kind then return value elseif kind == "-" then error({err = value}) end
   return build(value, kind)
 end
 
-function redis.call(...) return reply(call(...)) end
+function redis.call(...) return call(...) or reply() end
 
 -- Rewritten scripts call these in place of redis.call.
-box.call, box.reply = call, reply
-function box.check(value, kind)
-  if kind == "-" then error({err = value}) end
-end
+box.call, box.reply, box.fails = call, reply, go.fails
 
-function redis.pcall(...) return build(call(...)) end
+function redis.pcall(...) return call(...) or build(take()) end
 
 local function replier(make)
   return function(...)

@@ -57,7 +57,7 @@ func takeVM() *vm {
 	m := &vm{sandbox: sandbox.New()}
 	lib.Install(m.sandbox)
 	m.driver = m.sandbox.Install(redisLibrary, sandbox.Natives{
-		"call": m.call, "take": m.take, "setresp": m.setVersion, "permits": m.permits,
+		"call": m.call, "fails": m.fails, "take": m.take, "setresp": m.setVersion, "permits": m.permits,
 		"put": m.put, "putArray": m.putArray, "putSpecial": m.putSpecial, "raise": m.raise, "tooDeep": tooDeep,
 		"sha1hex": sha1hex, "log": m.writeLog,
 	})

@@ -8,9 +8,9 @@ import (
 // A script reads its globals through a proxy that refuses writes, and redis.call is a function in Lua around one in Go.
 // Together those are a third of a short script's time, so the rewriter goes round them where that cannot change the meaning.
 
-// These are the names by which a rewritten script sends a command: redis.call(…) becomes Reply(Call(…)).
-// If it is a statement by itself, Check takes the place of Reply, and need not build the value.
-const Call, Reply, Check = Guard + "_call", Guard + "_reply", Guard + "_check"
+// These are the names by which a rewritten script sends a command: redis.call(…) becomes (Call(…) or Reply()), since most replies need no table.
+// If it is a statement by itself, it becomes "if Fails(…) then Reply() end". Lunar is quickest when a call has a fixed number of arguments and results.
+const Call, Reply, Fails = Guard + "_call", Guard + "_reply", Guard + "_fails"
 
 // A Script is one that has been rewritten.
 type Script struct {
@@ -40,22 +40,28 @@ func (r *rewriter) command(beginsStatement bool) bool {
 		return false
 	}
 	first, start := r.pos, r.tokens[r.pos:min(r.pos+4, len(r.tokens))]
-	oneLine := !strings.ContainsAny(r.source[start[0].start:start[len(start)-1].end], "\r\n") // Lua refuses a "(" that begins a line.
-	if !r.redisIsGlobal || !oneLine || !slices.EqualFunc(start, []string{"redis", ".", "call", "("}, func(t token, text string) bool { return t.text == text }) {
+	if !r.redisIsGlobal || !slices.EqualFunc(start, []string{"redis", ".", "call", "("}, func(t token, text string) bool { return t.text == text }) {
 		return false
 	}
 	if r.skip(len(start)); r.peek() != ")" {
 		r.list()
 	}
 	r.skip(1)
-	outer := Reply
-	if beginsStatement && !slices.Contains([]string{".", ":", "[", "(", "{", `"`}, r.peek()) {
-		outer = Check
+	r.since, r.calls = 0, r.calls+1
+	switch {
+	case strings.ContainsAny(r.source[start[0].start:r.tokens[r.pos-1].end], "\r\n"): // An error would name the last line, and not the first.
+	case !beginsStatement:
+		r.redirect(first, "(", Call, " or "+Reply+"())")
+	case !slices.Contains([]string{".", ":", "[", "(", "{", `"`}, r.peek()):
+		r.redirect(first, "if ", Fails, " then "+Reply+"() end ")
 	}
-	for i, text := range []string{outer, "(", Call} { // These take the places of the first three tokens.
+	return true
+}
+
+// redirect has the call of redis.call that has just been read go to another function, and adds text around it.
+func (r *rewriter) redirect(first int, before, function, after string) {
+	for i, text := range []string{before, "", function} {
 		r.replace(first+i, text)
 	}
-	r.edits = append(r.edits, edit{at: r.tokens[r.pos-1].end, text: ")"})
-	r.since, r.calls = 0, r.calls+1
-	return true
+	r.edits = append(r.edits, edit{at: r.tokens[r.pos-1].end, text: after})
 }

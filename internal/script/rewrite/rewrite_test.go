@@ -82,7 +82,7 @@ func run(t *testing.T, program *lua.Prototype) (results string, stopped bool) {
 	state := must(lua.New(lua.Options{Libraries: lua.LibrarySet{lua.BaseLibrary}, MaxFrames: 200}))
 	const confine = `local program, guard = ...
 		local function call(...) guard.poll() return {select("#", ...), ...} end
-		return setfenv(program, {redis={call=call}, ` + Call + `=call, ` + Reply + `=function(v) return v end, ` + Check + `=function() end, ` +
+		return setfenv(program, {redis={call=call}, ` + Call + `=call, ` + Reply + `=error, ` + Fails + `=function(...) return not call(...) end, ` +
 		Helpers + `={power=function(a, b) return a^b end, raise=function(b, a) return a^b end,
 		powers=function(n, ...) local p = select(n, ...) for i = n - 1, 1, -1 do p = select(i, ...)^p end return p end,
 			number=function(v) return v end, checkMode=function() end}, ` +

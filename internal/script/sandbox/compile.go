@@ -74,7 +74,7 @@ var constantGlobals = strings.Fields("KEYS ARGV redis cjson string table math to
 
 // enclose returns a chunk that takes what the rewritten script calls, and returns the script as a function. All that it adds is on the first and last lines.
 func enclose(script rewrite.Script, copies func(global string) bool) string {
-	head := "local " + strings.Join([]string{rewrite.Guard, rewrite.Call, rewrite.Reply, rewrite.Check, rewrite.Helpers}, ",") + "=... "
+	head := "local " + strings.Join([]string{rewrite.Guard, rewrite.Call, rewrite.Reply, rewrite.Fails, rewrite.Helpers}, ",") + "=... "
 	for _, name := range constantGlobals {
 		if copies(name) {
 			head += "local " + name + "=" + name + " "

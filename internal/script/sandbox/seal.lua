@@ -62,7 +62,7 @@ end})
 -- A library that lets a script change a setting keeps it only while box.run stays the same. The driver raises it.
 box.globals, box.seal, box.where, box.run = globals, seal, where, 0
 
-function box.load(chunk) return setfenv(chunk, globals._G)(box.guard, box.call, box.reply, box.check, box.helpers) end
+function box.load(chunk) return setfenv(chunk, globals._G)(box.guard, box.call, box.reply, box.fails, box.helpers) end
 
 function box.withCopiedLists(driver, program)
   globals.KEYS, globals.ARGV = {unpack(box.KEYS)}, {unpack(box.ARGV)}
