@@ -14,8 +14,8 @@ import (
 
 const commandBytesMax = 8 << 20
 
-// A call between Lua and Go costs far more than a value does, so one call carries many of an array's. This bounds its work.
-const bytesAtOnce = 16 << 10
+// A call between Lua and Go costs far more than a value does, so one call carries many of an array's. These bound its work.
+const valuesAtOnce, bytesAtOnce = 256, 16 << 10
 
 var errCommandSize = errors.New("ERR the script sent a command that is too large, as the limit is 8 MiB, and changed nothing")
 
@@ -111,7 +111,7 @@ func (m *vm) readArguments(f lua.Frame) (why string) {
 }
 
 // take returns the next item of a command's reply. If redis.lua has to build a table for it, the second
-// result is its mark, and the first is its text, its number or its length.
+// result is its mark, and the first is its text, its number or its length. For an array, a third says whether gathered has the items.
 func (m *vm) take(f lua.Frame) lua.Outcome {
 	m.mayPause()
 	it := m.next(&m.unread)
@@ -131,12 +131,49 @@ func (m *vm) take(f lua.Frame) lua.Outcome {
 	case reply.Double:
 		x, _ := sandbox.ParseNumber(string(it.Bytes))
 		value = lua.Number(x)
-	case reply.Array, reply.Set, reply.Map:
+	case reply.Array:
+		return f.ReturnValues(lua.Number(float64(it.Int)), lua.String(marks[it.Kind]), lua.Bool(m.gather(it.Int)))
+	case reply.Set, reply.Map:
 		value = lua.Number(float64(it.Int))
 	default:
 		value = newString(f, it.Bytes)
 	}
 	return f.ReturnValues(value, lua.String(marks[it.Kind]))
+}
+
+// gather reads a whole array into m.values, if it is short and has only strings, integers and RESP2's nulls.
+func (m *vm) gather(length int64) bool {
+	if length > valuesAtOnce {
+		return false
+	}
+	items, bytes := m.unread, 0
+	m.dropValues()
+	for range length {
+		it := m.next(&items)
+		switch bytes += len(it.Bytes); {
+		case it.Kind == reply.Bulk && bytes <= bytesAtOnce:
+			m.values = append(m.values, lua.String(string(it.Bytes)))
+		case it.Kind == reply.Int:
+			m.values = append(m.values, lua.Number(float64(it.Int)))
+		case it.Kind == reply.Null && !m.eval.RESP3:
+			m.values = append(m.values, lua.Bool(false))
+		default:
+			m.dropValues()
+			return false
+		}
+	}
+	m.unread = items
+	return true
+}
+
+func (m *vm) gathered(f lua.Frame) lua.Outcome {
+	defer m.dropValues()
+	return f.ReturnValues(m.values...)
+}
+
+func (m *vm) dropValues() {
+	clear(m.values)
+	m.values = m.values[:0]
 }
 
 func (m *vm) setVersion(f lua.Frame) lua.Outcome {

@@ -2,14 +2,15 @@
 local go, box = ...
 local call, take, put, putArray, putSpecial = go.call, go.take, go.put, go.putArray, go.putSpecial
 local error, next, rawget, select, tonumber, tostring, type, xpcall = error, next, rawget, select, tonumber, tostring, type, xpcall
-local getmetatable, unpack = getmetatable, unpack
+local gathered, getmetatable, unpack = go.gathered, getmetatable, unpack
 local globals, guard = box.globals, box.guard
 
 -- A script sees each of these types of RESP as a table with one field.
 local fields = {["+"] = "ok", ["-"] = "err", [","] = "double", ["("] = "big_number"}
 
-local function build(value, kind)
+local function build(value, kind, isGathered)
   if not kind then return value end
+  if isGathered then return {gathered()} end
   if fields[kind] then return {[fields[kind]] = value} end
   if kind == "=" then return {verbatim_string = {format = value:sub(1, 3), string = value:sub(5)}} end
   local t = {}
@@ -39,7 +40,8 @@ end
 
 -- This finishes a command whose reply Go has not returned.
 local function reply()
-  local value, kind = take()
+  local value, kind, isGathered = take()
+  if isGathered then return {gathered()} end
   if not kind then return value elseif kind == "-" then error({err = value}) end
   return build(value, kind)
 end

@@ -25,8 +25,9 @@ type vm struct {
 	running
 
 	// Every command reuses these.
-	args [][]byte
-	text []byte
+	args   [][]byte
+	text   []byte
+	values []lua.Value
 }
 
 // running is what lasts for one run.
@@ -57,7 +58,7 @@ func takeVM() *vm {
 	m := &vm{sandbox: sandbox.New()}
 	lib.Install(m.sandbox)
 	m.driver = m.sandbox.Install(redisLibrary, sandbox.Natives{
-		"call": m.call, "fails": m.fails, "take": m.take, "setresp": m.setVersion, "permits": m.permits,
+		"call": m.call, "fails": m.fails, "take": m.take, "gathered": m.gathered, "setresp": m.setVersion, "permits": m.permits,
 		"put": m.put, "putArray": m.putArray, "putSpecial": m.putSpecial, "raise": m.raise, "tooDeep": tooDeep,
 		"sha1hex": sha1hex, "log": m.writeLog,
 	})
