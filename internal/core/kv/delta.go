@@ -21,6 +21,10 @@ type delta struct {
 	committed bool
 	start     tree.Tree // Until then, these stand in for them. It is empty unless a RemoveRange has made the delta.
 
+	// Most writes are never followed by a question about order, so the trees stay empty until one is asked, or the changes are many.
+	changes int // The number that are uncommitted.
+	ordered bool
+
 	added  tree.Tree // The changed names that the leader sees, each with the number of its latest change.
 	hidden tree.Tree // The changed names that are committed.
 
@@ -59,9 +63,26 @@ func (d *delta) latest(name []byte) *change {
 	return d.over.elements.get(d.space, name)
 }
 
+// unorderedMax bounds the work that earlier commands can leave to the one that first needs the order.
+const unorderedMax = 256
+
+// order must come before the trees are read.
+func (d *delta) order() {
+	if d.ordered || d.changes == 0 {
+		return
+	}
+	d.ordered = true
+	for latest := range d.over.elements.all(d.space, 0) {
+		d.index(latest.key, latest)
+	}
+}
+
 // index brings the trees up to date for one name, given its last uncommitted change or nil.
 // That is all that it takes to follow a write, an undo or a commit.
 func (d *delta) index(name []byte, latest *change) {
+	if !d.ordered {
+		return
+	}
 	if d.walks > 0 {
 		d.added, d.hidden = d.added.Fork(), d.hidden.Fork()
 	}
@@ -89,9 +110,13 @@ type collection struct {
 	*delta
 }
 
-func (c *collection) len() int { return c.base.Len() - c.hidden.Len() + c.added.Len() }
+func (c *collection) len() int {
+	c.order()
+	return c.base.Len() - c.hidden.Len() + c.added.Len()
+}
 
 func (c *collection) rank(name []byte) int {
+	c.order()
 	return c.base.Rank(name) - c.hidden.Rank(name) + c.added.Rank(name)
 }
 

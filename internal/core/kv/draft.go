@@ -78,6 +78,7 @@ func (d *Draft) rollback(to Savepoint) {
 		for l.last() > to.changes[i] {
 			undone := l.undo()
 			if l == &d.over.elements {
+				undone.delta.changes--
 				undone.delta.index(undone.key, undone.delta.latest(undone.key))
 			}
 		}

@@ -118,6 +118,9 @@ func (o *Overlay) edit(e Effect, at clock) {
 	o.elements.add(d.space, e.Name, element, at, chargeFor(e.Name, element.value.Small))
 	d.stamp = at.now
 	d.index(e.Name, o.elements.at(o.elements.last()))
+	if d.changes++; d.changes > unorderedMax {
+		d.order()
+	}
 }
 
 func (o *Overlay) flush(e Effect, at clock) { o.setNumber(e.Slot, flushKey, uint64(o.keys.last()), at) }

@@ -133,8 +133,8 @@ func (o *Overlay) rebase() {
 	}
 	for i := range elements {
 		d, name := elements[i].delta, elements[i].key
-		if d.stamp <= now {
-			d.added, d.hidden = tree.Tree{}, tree.Tree{}
+		if d.changes--; d.stamp <= now || !d.ordered {
+			d.added, d.hidden, d.ordered = tree.Tree{}, tree.Tree{}, false
 		} else if latest := d.latest(name); latest.stamp > now {
 			d.index(name, latest)
 		} else {

@@ -78,6 +78,7 @@ func (o *Overlay) removeRange(e Effect, at clock) {
 
 // fork returns what the leader sees, as a tree that no commit disturbs.
 func (d *delta) fork() tree.Tree {
+	d.order()
 	base := d.start
 	if d.committed {
 		base = d.over.state.share(d.stored())

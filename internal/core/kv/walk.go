@@ -11,7 +11,7 @@ import (
 
 // walk yields the elements between two ranks of the view.
 func (c *collection) walk(from, to int, direction Direction, yield func(name, value []byte) bool) {
-	switch {
+	switch c.order(); {
 	case from >= to:
 	case c.added.Len() == 0 && c.hidden.Len() == 0:
 		c.walkCommitted(from, to, direction, yield)
