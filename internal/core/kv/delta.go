@@ -51,7 +51,7 @@ func (d *delta) base() tree.Tree {
 }
 
 func (d *delta) stored() Value {
-	v, _, _ := d.over.state.slots.at(d.slot).get(d.home)
+	v, _, _ := d.over.committed(d.slot, d.home)
 	return v
 }
 

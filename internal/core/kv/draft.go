@@ -32,6 +32,7 @@ type Draft struct {
 
 // Draft begins the overlay's one draft, at a time that would do for Stamp.
 func (o *Overlay) Draft(now time.Duration) *Draft {
+	o.recent.forget()
 	d := &o.draft
 	*d = Draft{clock: clock{now}, over: o, effects: wire.Reusable(d.effects), record: d.record[:0], editList: editList{edits: d.edits[:0]}}
 	d.start = d.savepoint()

@@ -50,7 +50,7 @@ func (o *Overlay) lookUp(slot uint16, key []byte) (h holding, stored bool) {
 		return c.holding, c.expiry != deleted
 	}
 	if !flushed {
-		h.value, h.expiry, stored = o.state.slots.at(slot).get(key)
+		h.value, h.expiry, stored = o.committed(slot, key)
 	}
 	return h, stored
 }

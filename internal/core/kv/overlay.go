@@ -28,6 +28,7 @@ type Overlay struct {
 
 	crowds map[instant]crowd // See partyOf.
 
+	recent recentKey
 	draft  Draft
 	buffer []byte
 
@@ -49,6 +50,7 @@ func (o *Overlay) SetSecret(random uint64) { o.secret = random }
 // Inherit takes in the log's next entry, as if this overlay had sealed it. It comes before any draft.
 // If the entry has an effect that no overlay follows, it reports false, and the overlay is of no use.
 func (o *Overlay) Inherit(entry []byte) bool {
+	o.recent.forget()
 	for e := range Effects(entry) {
 		follow := kinds[e.Kind].follow
 		if follow == nil {
@@ -114,6 +116,7 @@ func (o *Overlay) Seal() (entry []byte) {
 // Trim lets go of what the state has applied. It must be called between an Apply and the next draft.
 func (o *Overlay) Trim() {
 	o.crowds = nil
+	o.recent.forget()
 	if o.deltas > 0 {
 		o.rebase()
 	}
@@ -145,7 +148,7 @@ func (o *Overlay) rebase() {
 
 // Shed lets go of the memory that a burst has left. There must be no draft.
 func (o *Overlay) Shed() {
-	o.draft, o.buffer, o.crowds = Draft{}, nil, nil
+	o.draft, o.buffer, o.crowds, o.recent = Draft{}, nil, nil, recentKey{}
 	if len(o.entry) == 0 {
 		o.entry = nil
 	}
