@@ -18,6 +18,7 @@ import (
 	_ "embed"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	lua "github.com/mmcdole/lunar"
@@ -28,6 +29,10 @@ const (
 	HeapBytesMax = 16 << 20
 	// StringBytesMax bounds one string. It also sets how far a script can get between two polls.
 	StringBytesMax = 1 << 20
+
+	// Lunar collects whenever its heap has doubled, and measures all our libraries each time. With this much more in the heap, short scripts
+	// seldom wait for that. A longer pause would do the same, but would let a large heap get several times past its limit.
+	ballastBytes = 1 << 20
 
 	callDepthMax = 6000
 	// The stack must have room for all the arguments that a command may have.
@@ -56,6 +61,9 @@ var (
 	guards, numbers, seal = NewLibrary(guardsSource), NewLibrary(numbersSource), NewLibrary(sealSource)
 )
 
+// All sandboxes share the ballast's memory.
+var ballast = sync.OnceValue(func() lua.Value { return lua.String(string(make([]byte, ballastBytes))) })
+
 // A Sandbox runs one program at a time.
 type Sandbox struct {
 	state *lua.State
@@ -78,7 +86,7 @@ type Natives = map[string]lua.NativeFunc
 func New() *Sandbox {
 	state := must(lua.New(lua.Options{
 		Libraries:    lua.LibrarySet{lua.BaseLibrary, lua.StringLibrary, lua.TableLibrary, lua.MathLibrary},
-		MaxHeapBytes: HeapBytesMax,
+		MaxHeapBytes: HeapBytesMax + ballastBytes,
 		MaxFrames:    callDepthMax,
 		MaxValues:    stackValuesMax,
 	}))
@@ -86,6 +94,7 @@ func New() *Sandbox {
 	s := &Sandbox{state: state, ctx: ctx, watch: newWatchdog(stop), loaded: map[*Program]lua.Value{}}
 	s.box = must(state.NewTableFrom(map[string]any{"null": must(state.NewUserData(nil)).Value(), "estimateMax": estimateBytesMax, "helpers": map[string]any{}}))
 	check(state.SetContext(context.WithValue(ctx, watchdogKey{}, s.watch)))
+	check(s.box.RawSetString("ballast", ballast()))
 	s.keys, s.args = s.newList("KEYS"), s.newList("ARGV")
 	s.Install(numbers, numberNatives)
 	s.Install(guards, s.guardNatives())
