@@ -137,3 +137,39 @@ func TestTheCacheKeepsWhatWasUsedLast(t *testing.T) {
 		t.Errorf("it has %v and %v, in %d bytes", c.Get(used), c.Get(unused), c.bytes)
 	}
 }
+
+// Short arrays cross between Lua and Go in one call, and others item by item.
+func TestArraysOfEverySizeAndKindCrossWhole(t *testing.T) {
+	st := newStore()
+	for _, length := range []int{0, 1, valuesAtOnce - 1, valuesAtOnce, valuesAtOnce + 1, 3 * valuesAtOnce} {
+		for _, padding := range []string{"", strings.Repeat("x", 100), strings.Repeat("x", bytesAtOnce/valuesAtOnce)} {
+			want := fmt.Sprint("*", length)
+			for i := range length {
+				want += fmt.Sprint(" ", padding, i+1)
+			}
+			const source = `redis.call("del", "k") for i = 1, ARGV[1] do redis.call("rpush", "k", ARGV[2] .. i) end return redis.call("lrange", "k", 0, -1)`
+			if got := st.eval(source, fmt.Sprint(length), padding); got != want {
+				t.Errorf("%d items with %d bytes of padding gave %.200s", length, len(padding), got)
+			}
+		}
+	}
+	newStore().play(t, `
+		redis.call("hset", "k", "a", 1) local t = redis.call("hmget", "k", "b", "a") return {type(t[1]), t[2], #t} -> *3 boolean 1 2
+		redis.setresp(3) local t = redis.call("hmget", "k", "b", "a") return {type(t[1]), t[2]} -> *2 nil 1
+		return redis.pcall("hscan", "k", 0) -> *2 0 *2 a 1
+		return {1, {2, {ok = "fine"}}, false, "c", nil, 5} -> *4 1 *2 2 +fine nil c
+		return {1, 2, err = false, ok = 3} -> *2 1 2
+		return setmetatable({1}, {__index = function() return "x" end}) -> *1 1
+		return setmetatable({1}, {__index = function() return "x" end, __metatable = false}) -> *1 1`)
+}
+
+func TestAFailedCommandNamesTheLineOnWhichItBegins(t *testing.T) {
+	st := newStore()
+	for _, call := range []string{`redis.call("nosuch", 1)`, "redis.call(\n'nosuch',\n1)", `redis.call({})`} {
+		for _, statement := range []string{call, "local x = " + call, "return " + call, call + ".x = 1"} {
+			if got := st.eval("\n" + statement + "\n"); !strings.HasPrefix(got, "-ERR") || !strings.HasSuffix(got, "on @user_script:2.") {
+				t.Errorf("%s gave %s", statement, got)
+			}
+		}
+	}
+}

@@ -1,4 +1,5 @@
 -- This replaces the standard functions that can do unbounded work in one call, or that refuse nil for an optional argument.
+-- The commonest avoid tail calls and varying numbers of values, which cost Lunar about twice as much.
 local go, box = ...
 local guard, measure, checkEstimate, checkPattern = go.guard, go.measure, go.checkEstimate, go.checkPattern
 local checkRep, checkFormat, checkShift = go.checkRep, go.checkFormat, go.checkShift
@@ -28,14 +29,20 @@ function string.format(...)
   return guard(formatEach(...))
 end
 
-function string.sub(s, first, last) return sub(s, first, last == nil and -1 or last) end
+function string.sub(s, first, last) return (sub(s, first, last == nil and -1 or last)) end
 function string.byte(s, first, last)
   if first == nil then first = 1 end
   return byte(s, first, last == nil and first or last)
 end
 
-function string.find(s, pattern, first, plain) return find(checkPattern(s, pattern, first == nil and 1 or first, plain)) end
-function string.match(s, pattern, first) return match(checkPattern(s, pattern, first == nil and 1 or first)) end
+function string.find(s, pattern, first, plain)
+  checkPattern(s, pattern)
+  return find(s, pattern, first == nil and 1 or first, plain)
+end
+function string.match(s, pattern, first)
+  checkPattern(s, pattern)
+  return match(s, pattern, first == nil and 1 or first)
+end
 function string.gmatch(...)
   local s, pattern = ...
   local nextMatch = gmatch(checkPattern(...))
@@ -114,8 +121,18 @@ function table.foreachi(t, f) return foreachi(t, polling(f)) end
 
 function table.maxn(...) return guard(maxn(...)) end
 
+-- seal.lua lists the read-only tables here, since insert does not ask a metatable.
+local sealed = {}
+box.sealed = sealed
+
 function table.insert(t, ...)
-  if select("#", ...) > 1 and type(t) == "table" then checkShift(#t, ...) end
+  if sealed[t] then box.refuse() end
+  local count = select("#", ...)
+  if count == 1 then
+    insert(t, (...))
+    return
+  end
+  if count > 1 and type(t) == "table" then checkShift(#t, ...) end
   return insert(t, ...)
 end
 

@@ -1,12 +1,13 @@
 -- This builds the globals that scripts see. Every table that they share is an empty proxy that refuses writes.
 local go, box = ...
 local error, type, tostring, pcall, unpack = error, type, tostring, pcall, unpack
-local rawget, rawset, setmetatable, setfenv, insert = rawget, rawset, setmetatable, setfenv, table.insert
+local rawget, rawset, setmetatable, setfenv = rawget, rawset, setmetatable, setfenv
 local where, checkMode = go.where, go.checkMode
-local globals, sealed = {}, {}
+local globals, sealed = {}, box.sealed
 
 function box.fail(why) error(where() .. why, 0) end
 local function refuse() box.fail("Attempt to modify a readonly table") end
+box.refuse = refuse
 
 -- A rewritten assignment keeps its table in a temporary, which Lunar's own error would name.
 function box.helpers.cannotIndex(t, name)
@@ -31,7 +32,6 @@ function globals.setmetatable(t, ...)
   if sealed[t] then refuse() elseif type((...)) == "table" then checkMode(rawget(..., "__mode")) end
   return setmetatable(t, ...)
 end
-function table.insert(t, ...) if sealed[t] then refuse() end return insert(t, ...) end
 
 -- A table may get its __mode when it is a metatable already. So in a script that has any, the rewriter checks t[k] = v too.
 box.helpers.checkMode = checkMode
