@@ -105,3 +105,77 @@ So the first target is just met, with no gain from the tuning, and the second is
 `bench --rates` refuses `--scripts`, so each rate was a run of its own.
 
 At about 9 µs a request, the second needs the whole of a leader's loop. It takes a cheaper script, or a loop that does nothing else.
+
+## What a short script costs, beside Valkey
+
+**The problem.** A rush sends every attempt to one leader as a script, and a call cost about twice what Valkey's does. The target is 1.25 times. **It is still missed:** the ratio fell from 1.5–2.6 to 1.2–2.2, and only a hold that wins may be within it.
+
+`BenchmarkShortScripts`, in `internal/lab/e2e/scripts`, runs scripts through a leader's runner and overlay, and commits them in entries of 16. It reads Valkey 9.1's `usec_per_call` for the same calls.
+It leaves out the group, tokens, the log and the network, and its data fits in the cache.
+
+These are medians of nine alternating runs, in µs, with the range. The machine was so busy that the same build differed by up to two times, so the ratios are rough. Valkey's hold that wins had medians of 21 and 22 in two earlier sets, which would make that ratio 1.4 or 1.5.
+
+| | Before | After | Valkey | After, to Valkey |
+|---|--:|--:|--:|--:|
+| `return 1` | 2.6 (1.4–3.0) | 2.6 (1.5–3.1) | 1.4 (0.9–2.2) | 1.9 |
+| A hold that wins | 40 (37–44) | 31 (21–34) | 26 (20–33) | 1.2 |
+| A hold that loses | 15 (12–17) | 13 (9.1–14) | 8.5 (5.9–13) | 1.5 |
+| Confirm | 18 (17–21) | 14 (8.2–14) | 9.7 (8.5–11) | 1.4 |
+| Release | 28 (22–30) | 23 (19–24) | 13 (11–14) | 1.8 |
+| Unlock | 5.8 (3.6–6.2) | 5.4 (3.3–6.9) | 3.9 (3.5–4.0) | 1.4 |
+| A rate limiter | 17 (13–18) | 15 (10–16) | 9.0 (7.3–10) | 1.6 |
+| BullMQ's `addStandardJob` | 75 (65–81) | 64 (41–72) | 29 (21–36) | 2.2 |
+
+### Each step
+
+Times could not tell one step from the next, and the machine has no counters. So these are thousands of instructions for a call, from `valgrind --tool=cachegrind`, with `GOMAXPROCS=1 GOGC=off GODEBUG=asyncpreemptoff=1`.
+Each is a run of three rounds less a run of one, and less the holds that prepare its data. They include applying the effects, but not Go's collector. Differences under 2% are noise. Each row adds to the one above.
+
+| | Empty | Wins | Loses | Confirm | Release | Lock and unlock | Limiter | BullMQ |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before | 15.5 | 278 | 104 | 116 | 187 | 74 | 109 | 464 |
+| A result's array goes out in one call | 15.6 | 260 | 85 | 98 | 170 | 76 | 109 | 467 |
+| A command is one call of Go, with no Lua around it | 15.4 | 255 | 84 | 92 | 162 | 74 | 105 | 464 |
+| A reply's array comes in by one call | 15.6 | 242 | 79 | 92 | 163 | 74 | 105 | 461 |
+| The overlay orders a collection's changes only when asked | 15.6 | 225 | 78 | 86 | 158 | 74 | 102 | 452 |
+| The overlay remembers its last committed key | 15.6 | 219 | 78 | 87 | 151 | 74 | 97 | 443 |
+| A ballast spaces out Lunar's collections | 14.7 | 215 | 74 | 85 | 147 | 73 | 96 | 419 |
+| Cheaper wrappers of `insert`, `sub`, `find` and `match` | 14.8 | 215 | 73 | 84 | 147 | 73 | 96 | 419 |
+
+- The last step does nothing for these scripts. A loop of `table.insert`, `string.sub` and `string.match` took 13% fewer instructions.
+- The largest gain was in no plan. To return `{1, version}` took about 25 calls, which looked for special fields past a metatable that was not there.
+- We expected much more from the second step. Lunar's quick way into Go is still dear.
+- The earlier trial of a rarer collector was judged by times, which could not show 5%. The ballast has costs: a few milliseconds for a process's first script, 1 MiB of memory, and 1 MiB more of garbage in each sandbox.
+  A longer pause was rejected, since Lunar checks its limit only when it collects.
+- An array of up to 256 short items now has a table of its exact size. After `t[4] = nil` in one of five items, `#t` was 3, and is now 5 as in Valkey. Lua leaves that open.
+- Eight seeds of the simulator told the same stories before and after, line for line.
+
+Not built: lazy `KEYS` and `ARGV`. Filling them is 3 to 7% of a call, most scripts read them all, and each read would then be a call of Go. Checking a command and its slot is about 2%, so that was left too.
+
+### What remains
+
+These are thousands of instructions, by the function that ran them.
+
+| | Wins | Loses | BullMQ |
+|---|--:|--:|--:|
+| Lunar's loop over instructions | 13 | 7 | 32 |
+| Lunar's calls, returns and access to arguments | 54 | 22 | 104 |
+| The rest of Lunar: strings, tables, closures and its collector | 24 | 16 | 59 |
+| Our natives and the watchdog | 9 | 4 | 18 |
+| Commands and replies | 22 | 7 | 30 |
+| The overlay and the state, with applying | 58 | 8 | 97 |
+| Go's runtime and library: allocating, copying and comparing | 34 | 10 | 79 |
+
+**The roofline** for any change of engine is the commands' own work. That is the two rows for commands and the state, and perhaps half of Go's: about 45% of a hold that wins, 27% of one that loses, and 40% of BullMQ's.
+So a free engine would cost 0.4 to 0.9 times Valkey's whole call. To reach 1.25, everything on Lua's side must become about a quarter cheaper for a hold that loses, and nearly four times cheaper for BullMQ. These are estimates, which take time to follow instructions.
+
+### What this says about the next design
+
+- **A cheaper bridge is nearly spent.** Our natives are 4 to 5% of a call. The cost is inside Lunar, whose calls take three to four times as much as its loop over instructions.
+  Each call of Go looks at a context's channel twice, defers a recovery and validates a token, and each read of an argument validates the frame again.
+  `type`, `select`, `unpack` and each step of `ipairs` pay that too, and so does each poll. The rewriter could still turn `ipairs` into a numeric loop, which we guess at 3%.
+- **Another engine** helps only if Go may build and read its tables, and if it has a cheap hook for limits. Without the first, `cjson` and `cmsgpack` make a call for each token, as they do now. Without the second, the polls stay. None was measured here.
+- **Compiling to Go closures** would remove the row for calls. A poll becomes a decrement, `redis.call` and the standard functions become direct calls, and Go's collector replaces a second one.
+  BullMQ's scripts also make all of their local functions anew in each call, which was a quarter of the bytes that they allocated, and a compiler could do that lazily.
+  We would then own Lua's semantics, its patterns and the accounting of memory. The comparison of random programs with Valkey is there to check them. This is the only one of the three that looks able to reach the target for every script, and it is not measured either.
+- Whatever the engine, searches of a leaf (`leaf.skim` and `leaf.element`) are the largest cost in the state, at 6% of a hold that wins. `HDEL` still orders its collection's changes, just to learn whether it has removed the last field.

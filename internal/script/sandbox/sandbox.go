@@ -18,6 +18,7 @@ import (
 	_ "embed"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -62,7 +63,7 @@ var (
 )
 
 // All sandboxes share the ballast's memory.
-var ballast = sync.OnceValue(func() lua.Value { return lua.String(string(make([]byte, ballastBytes))) })
+var ballast = sync.OnceValue(func() lua.Value { return lua.String(strings.Repeat(" ", ballastBytes)) })
 
 // A Sandbox runs one program at a time.
 type Sandbox struct {
