@@ -243,6 +243,47 @@ func TestAWriteThatWasGivenUpWhileItsForwarderStoodStillIsNotBegun(t *testing.T)
 	}
 }
 
+// B1787. The write comes on a new connection, or behind a command that the forwarder answers by itself.
+func TestAWriteThatWasGivenUpIsNotBegunWhateverCameBeforeIt(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows the end of a connection before it is read")
+	}
+	t.Parallel()
+	r := newRig(t, func(attempt) string { return "+done\r\n" })
+	old, fresh := r.send("PING"), user{}
+	old.expect("PONG")
+	r.standStill(1100*time.Millisecond, func() {
+		old.send("INFO server", "INCR sales").Conn.Conn.(*net.TCPConn).CloseWrite()
+		fresh = r.send("PING", "INCR seats")
+		fresh.Conn.Conn.(*net.TCPConn).CloseWrite()
+	})
+	for name, hasty := range map[string]user{"old": old, "new": fresh} {
+		hasty.Replies.Read()
+		if v, err := hasty.Replies.Read(); !strings.HasSuffix(v.Text, "nothing was done") {
+			t.Errorf("the write on the %s connection got %q, %v", name, v.Text, err)
+		}
+	}
+}
+
+func TestAPipelineThatWasSentInPiecesIsNotRunAgain(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1788, "its first write ran twice")
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, "seats") {
+			return silence
+		}
+		return "+done\r\n"
+	})
+	hasty := r.send("INCR sales")
+	hasty.expect("done")
+	hasty.send("INCR seats")
+	time.Sleep(time.Second)
+	hasty.Close()
+	if v, _ := r.send("INCR sales", "INCR seats").Replies.Read(); v.Text == "done" {
+		t.Fatal("its first write ran twice")
+	}
+}
+
 // resendElsewhere has a client time out at one node's plain address, and resend its write at another's.
 func resendElsewhere(t *testing.T, setting, timeout time.Duration) {
 	tokens := make(chan string, 1000)

@@ -96,8 +96,10 @@ func (c *conn) start() {
 	l.readClock()
 	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
 	c.inAt, c.readableAt, c.openedAt, c.afterPause = l.now, l.now, l.now, true
-	c.noteArrival()
-	c.noteInput(c.in)
+	if len(c.in) > 0 { // Otherwise its first read is yet to come.
+		c.noteArrival()
+		c.noteInput(c.in)
+	}
 	l.open(c)
 	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
 	c.checkLogin()

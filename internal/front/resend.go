@@ -85,12 +85,14 @@ func (c *conn) noteArrival() {
 	} else {
 		c.missed, c.missedBytes = 0, 0
 	}
-	c.heardAt = l.now
+	if c.heardAt = l.now; c.missed > 0 && !c.endIsKnown && c.socket.PeerHasEnded() { // The poller has yet to look at a new connection.
+		c.noteLeaving(false)
+	}
 }
 
 func (c *conn) noteInput(piece []byte) {
 	if len(piece) > 0 && c.server.isPlain() {
-		c.step(patience.Event{Kind: patience.Input, Paused: c.afterPause, Owed: c.wasOwed, Bytes: piece})
+		c.step(patience.Event{Kind: patience.Input, Paused: c.afterPause, Owed: c.wasOwed, Missed: c.missed > 0, Bytes: piece})
 		if c.afterPause = false; c.missed > 0 {
 			c.missedBytes += len(piece)
 		}

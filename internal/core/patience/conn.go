@@ -53,6 +53,7 @@ type Event struct {
 
 	Paused     bool // Input: all earlier input had been taken when this arrived.
 	Owed       bool // Input, End: the client was still owed a reply.
+	Missed     bool // Input: it arrived while the forwarder stood still for GiveUpAfter.
 	Reset      bool // End: the client has thrown replies away.
 	Blocks     bool // Reply, Tick: the request is one that may wait for data, so silence is no stall.
 	Succeeded  bool // Reply
@@ -178,6 +179,7 @@ func (c *Conn) silence(now time.Duration) time.Duration {
 }
 
 func (c *Conn) input(now time.Duration, e *Event) {
+	c.gaveUp = c.gaveUp || c.ended && e.Missed // A quick reply to its first command must not pass for progress.
 	v, k := &c.volley, &c.copying
 	if k.of != nil {
 		// Refusals are quick, so a long copy may seem to pause. Past the bytes that are known, only time can show that it has ended.
