@@ -171,5 +171,6 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [changed-tests.md](changed-tests.md) | whether the tests that changed since release 1.1 are as strict |
 | [check-after-1.1.md](check-after-1.1.md) | an independent check of patience, subscriptions, feeds, imports and limits under faults |
 | [incurable.md](incurable.md) | four bugs that are said to have no cure, and attempts to cure them |
+| [breaking-the-forwarder.md](breaking-the-forwarder.md) | an attempt to break the rules on copies, subscriptions and feeds: what broke, and what held |
 | [leads.md](leads.md) | what was seen once, and what became of it |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |

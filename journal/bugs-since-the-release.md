@@ -8,6 +8,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | Four designs were rejected by reasoning, and none was built. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes. |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | Until a reset comes, such a client looks like one that has read all its replies. |
+| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | To a forwarder, the pieces look like separate calls. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
 | [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | Fixed | An UNSUBSCRIBE takes one more read, and waits out an outage of its channel's group. |
 | [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | Fixed | Such an UNSUBSCRIBE waits until the follower hears of the commit. |
@@ -446,6 +447,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1731](bugs/1731-a-reset-dropped-marks.md) | A reset dropped the marks of writes that were answered after the close | Fixed | A connection that has closed its half keeps 24 bytes for each write that was still to be answered. |
 | [B1785](bugs/1785-a-large-write-ran-twice-after-a-pause.md) | A large write ran twice after a pause of the proxy | Fixed | After such a pause, an equal large write can get a needless `UNCERTAIN`. |
 | [B1786](bugs/1786-a-write-behind-a-stalled-request-ran-twice.md) | A write behind a stalled `WATCH` or pop ran twice | Fixed | After a stall, an equal pipeline can be refused needlessly. |
+| [B1787](bugs/1787-a-given-up-write-ran-after-a-pause.md) | After a pause of the proxy, a write ran for a client that had given it up | Fixed | Just after such a pause, a new client that closes its own half at once is refused. |
 | [B1795](bugs/1795-a-writer-went-unseen.md) | An import finished while a writer was left, if its key ended up the same | Fixed | The finish can take one more round. |
 | [B1796](bugs/1796-an-emptied-target-was-verified.md) | An import called its keys verified after the target had been emptied | Fixed | The finish takes one more round trip. |
 | [B1797](bugs/1797-longer-copies-went-unmentioned.md) | A follower did not tell of copies that expire later | Fixed | It keeps one more name for each such key. |
