@@ -32,6 +32,7 @@ Random commands at the source found only the last, and only with faults in the t
 | 21 scripts that tried to leave something for the next user's script, or to get past the check | The next script saw nothing, and no hidden key was read. |
 | An audit log that was renamed, or could not be written for a moment | The lines arrived in the new file. |
 | A limited user's writes across groups, scripts and messages through a proxy, while a node was paused for 6 s | None was refused. |
+| 2,753 wrong logins at a proxy from 250 loopback addresses, as one user and as unknown ones | They made about 260 lines. A flush and another user's wrong login among them had their own. |
 | The status page, `/metrics` and profiles on an address beyond loopback | A limited user got 403 for all. Only an admin got a profile. |
 | Two passwords, and dropping the old one under open connections | Only the connections with the old one were ended. |
 | Passwords and values in twelve wrong places, and 60,000 refusals | The four audit logs had none of them, and 350 lines in all. Later flushes and an admin's commands had their lines. |
@@ -40,7 +41,7 @@ Random commands at the source found only the last, and only with faults in the t
 
 | Trial | Result |
 |---|---|
-| Twenty runs, eight of them before the fixes, of random commands on all types in four databases, with binary and empty keys, short expiries, `MOVE`, `COPY`, `RENAME` and streams' groups. Half could also draw `SWAPDB`, flushes, `DEBUG RELOAD` and killed connections | Another program found both sides equal each time, and again after an export. |
+| 32 runs, eight of them before the fixes, of random commands on all types in four databases, with binary and empty keys, short expiries, `MOVE`, `COPY`, `RENAME` and streams' groups. 22 could also draw `SWAPDB`, flushes, `DEBUG RELOAD` and killed connections | Another program found both sides equal each time, and again after an export in 20 of them. |
 | `CLIENT PAUSE`, `SWAPDB` hidden by `CONFIG RESETSTAT`, a reload of an older file, and keys renamed across the prefix of `--into` | The copy was right. |
 | `FAILOVER` or `REPLICAOF` at the source, and a full target | The import failed, and said why. |
 | A Valkey Cluster with numbered databases: a failover, and `CLUSTER MIGRATESLOTS` to an empty master | The import failed, and said why. Slots that moved away and back while it was paused lost no change. |
