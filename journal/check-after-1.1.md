@@ -24,6 +24,8 @@ Unless a row says otherwise, clients used cluster addresses, plain addresses and
 The faults were kills, stops, pauses, restarts of all nodes, lost witnesses, wiped and rolled-back directories, clean, partial and one-way cuts, and resets. The second load also filled memory, and took away the majority.
 Four runs of the first two loads began on release 1.1.0, swapped nodes to the new build, some of them back again, and finished the upgrade under load. Two runs stepped one clock by up to an hour, and two used `--leases`.
 
+After the fix of B1775, on `64130098`, the first load ran once more, the second twice, with wrong clocks and with mixed releases, and the resending clients once. They found no loss or wrong answer, and are not counted above.
+
 ## Can the checks fail?
 
 On release 1.1.0, the second load showed a feed out of order, subscribers that left without their messages, and resent writes that ran two or three times. The last load showed wrong values after a restart.
@@ -36,6 +38,7 @@ The older checkers raised these alarms, which today's manual allows. The first l
 
 - The proxy waits without limit in a numbered database, and so does a plain address of 1.1.0.
 - Patience counts from a pipeline's last progress, so each reply is now timed from the one before.
+- A pop that may have been given an item waits until its group is back, as through a restart of all nodes.
 - A subscriber at the proxy is closed after all nodes have restarted.
 - At the memory limit, a patient write that is in doubt gets `UNCERTAIN`, where it would have got `OOM`.
 
