@@ -38,6 +38,7 @@ but its first script now gets `UNCERTAIN`, which it does not look at. A write wi
 
 Each test of the client's listener is in `core/pubsub`, with its cases. B1411's is now a case of another, and so is B1414's. The tests of memory, scans and a backup's cover moved with their code.
 The simulator's audit of effects skips marks, verdicts, announcements and the shops' keys, which older runs did not make or which other judges see. The models of moves and voids gained rules, and kept their old properties.
+The script `full-node-drops-messages` now floods for up to 40 s, not 10, and gives up unless it has reached its trigger. The rig of `script/rewrite` follows the new way in which a script's command is sent.
 
 ## What is weaker, and stays so
 
