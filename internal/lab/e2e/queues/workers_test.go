@@ -126,3 +126,22 @@ func BenchmarkWorkers(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPickingUp times a push until an idle worker has the job, in a group that has nothing else to do.
+func BenchmarkPickingUp(b *testing.B) {
+	s := openShop(b)
+	worker := dial(b, s.addr)
+	worker.send("SELECT 1").receive()
+	var waits []time.Duration
+	for b.Loop() {
+		worker.send("BRPOP q 2")
+		time.Sleep(10 * time.Millisecond)
+		began := time.Now()
+		s.conn.send("LPUSH q job")
+		worker.receive()
+		waits = append(waits, time.Since(began))
+		s.conn.receive()
+	}
+	slices.Sort(waits)
+	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "median-ms")
+}
