@@ -57,3 +57,6 @@ So a pop in a quiet group costs one more round trip between nodes, and a woken o
 
 The first version let a plain `LPOP` pass a waiting pop. When a pop that is between two tries never comes back, its claim ends after 0.5 s, and the requests behind it will give way no longer.
 The next waiter was held for a round, and lost its item to them. An existing test caught that. Such a waiter now goes ahead with no round, which in an outage can still lose its item.
+
+The simulator then caught a forwarded pipeline whose `LPOP` passed the pops that its own pushes had woken. Such a batch runs within one entry, and cannot wait in the middle.
+So it now waits for the round before it begins. The figures above were taken before this change. One gap in fairness is left: a request that has already waited 0.5 s gives way to no claim, and so can pass a held pop.

@@ -55,7 +55,7 @@ func (g *Group) releaseHeld() {
 		case h.followsHeld() || h.lock != nil && !h.lock.Ended() || h.forRound && g.reign.popsRound != 0:
 			g.keepHeld(h)
 		default:
-			h.resumedAt = now
+			h.resumedAt, h.hadRound = now, h.forRound
 			released.push(h.Request)
 		}
 	}

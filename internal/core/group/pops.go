@@ -15,9 +15,14 @@ const heardLately = 2 * time.Millisecond
 
 func (g *Group) letPopsGo() { g.reign.popsUntil = g.host.Now() + heardLately }
 
-// risksItem is for a request that has run in the draft.
+// risksItem is for a request that has run in the draft. The pops that a joined batch wakes cannot be held, since its later
+// requests would pass them, so the batch is held in their place. No request is held twice in a row, however long it takes to run.
 func (g *Group) risksItem(req *Request, draft *kv.Draft) bool {
-	return req.WaitsToPop() && g.host.Now() > g.reign.popsUntil && draft.Removes()
+	if req.hadRound {
+		req.hadRound = false
+		g.letPopsGo()
+	}
+	return g.host.Now() > g.reign.popsUntil && (req.WaitsToPop() && draft.Removes() || g.passesWaiters(req, draft))
 }
 
 func (g *Group) holdForRound(req *Request) {
