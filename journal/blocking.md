@@ -14,7 +14,6 @@ was answered within 1.8 s, a token lasts 30 s, and a forwarder shares its connec
 
 A woken request goes through the same function as a new one. So confirmation, tokens, the memory limit and the ownership of slots needed no new rule, and
 splits, which were written at the same time, redirected blocked clients without a change. The pop joins the push's own entry, so a wake-up costs no further commit.
-That was later given up in a quiet group, [to lose fewer jobs](pops-in-an-outage.md).
 
 - A read that may block takes the leader's view. From the committed one, it would miss an entry that was decided just before it, and never be woken.
 - Waiters that want the same thing form a line, and waking stops at the first that finds nothing. So an `XADD` runs two of a group's consumers, however many wait.

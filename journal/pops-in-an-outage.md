@@ -2,6 +2,9 @@
 
 Sidekiq hangs up on a `BRPOP` that has had no answer for 7 s. If that pop is in the log and commits later, its job is gone ([B1614](bugs/1614-a-pop-commits-after-its-client-left.md)).
 
+A design that narrows this loss was built and measured, and then [taken out again](#why-it-was-taken-out). It begins with the commit "Hold a blocking pop until the leader has just heard from a majority",
+and "Take out the holding of pops until a slow seed is explained" removes it. "After" below means with that design.
+
 ## How the lost pops got into the log
 
 A leader decides a write at once, and goes on doing so until its entries have waited far too long. So there were three ways in.
@@ -16,7 +19,7 @@ Only the first is forced on a server. This was read from the code, and the figur
 
 | Design | Verdict |
 |---|---|
-| **A pop takes an item only within 2 ms of a commit or a confirmed round, and otherwise waits for a round** | Chosen. It closes the second and third ways. A held pop has done nothing, so nothing that is acknowledged changes, and there is no new form and no new model. |
+| **A pop takes an item only within 2 ms of a commit or a confirmed round, and otherwise waits for a round** | Built. It closes the second and third ways. A held pop has done nothing, so nothing that is acknowledged changes, and there is no new form and no new model. |
 | Every pop waits for a round of its own | Not built. A busy queue would pay a round trip for each pop, and only 2 ms of danger would go. |
 | A lease counts as proof | Not built. A lease outlasts the start of an outage by longer than most jobs take. |
 | A pop is a reservation that its forwarder confirms or undoes ([incurable.md](incurable.md)) | Not built, for lack of time. It is the only one that closes the first way too. It needs a second commit for each pop, a new form and a model, and the pops of one queue would wait for each other. |
@@ -60,3 +63,9 @@ The next waiter was held for a round, and lost its item to them. An existing tes
 
 The simulator then caught a forwarded pipeline whose `LPOP` passed the pops that its own pushes had woken. Such a batch runs within one entry, and cannot wait in the middle.
 So it now waits for the round before it begins. The figures above were taken before this change. One gap in fairness is left: a request that has already waited 0.5 s gives way to no claim, and so can pass a held pop.
+
+## Why it was taken out
+
+With it, seed 87 of `TestRandomRunsWithForwarders` passed, but took 196 s on busy cores, and over 35 s alone. With the holding switched off it took 7 s. One sample of its stack was in the audit's digest of retry records.
+The seed may merely have taken another course, or held pipelines may pile up records. There was no time to find out, nor to run the seeds again on the latest forwarder.
+Explain that seed, and then revert the removal. Four tests of package `group` need one more round with the design, and the revert gives them that.

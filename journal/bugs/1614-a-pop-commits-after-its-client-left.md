@@ -9,10 +9,7 @@ This bug is open.
 Release 1.0 lost none in ten such runs. But it lost four jobs in a pause of 3 s and one in a pause of 5 s, where this build loses none.
 Why it escapes the longer pause was not traced. Probably another node wins the election there, and drops those entries.
 
-**What is left.** A leader now [holds a pop](../pops-in-an-outage.md) unless it has heard from a majority in the last 2 ms. So an outage catches only the pops that are being committed
-when it begins, or arrive in those 2 ms, or are next in line when an absent waiter's claim ends. `group.TestAPopTakesNothingWhileTheMajorityIsSilent` tests that.
-
-**Why it is open.** Reservations could save those too, and are not built. These were weighed by reasoning, and none was built.
+**Why it is open.** [A design that narrows it](../pops-in-an-outage.md) was built and measured, but is not in yet. These others were weighed by reasoning, and none was built.
 
 | Design | Why not |
 |---|---|

@@ -61,9 +61,6 @@ type wish struct {
 // MayBlock reports whether the batch is a lone command that blocks.
 func (b *Batch) MayBlock() bool { return b.blocks && !b.Transaction }
 
-// WaitsToPop is MayBlock for a write that is not a move, so that its reply may be the only copy of what it removes.
-func (b *Batch) WaitsToPop() bool { return b.MayBlock() && b.Writes() && b.rows[0].Keys != twoKeys }
-
 // MayWait is MayBlock, except for a first attempt, whose try has no length. That shares its connection, and must hold up nothing.
 func (b *Batch) MayWait() bool {
 	return b.MayBlock() && (!b.Blocking.InTries || b.Blocking.TryUntil > 0)

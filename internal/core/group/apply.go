@@ -153,7 +153,6 @@ func (g *Group) apply(term uint64, entry []byte) {
 		g.reign.runner.Committed(g.state.Now())
 		g.sendReturns()
 		g.reign.appliedAt = g.host.Now()
-		g.letPopsGo()
 	}
 	g.answerCommitted(term)
 }

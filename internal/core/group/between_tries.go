@@ -64,7 +64,6 @@ func (g *Group) standIn(w *waiter) {
 	}
 	c := g.reign.blocked.endAbsence(w)
 	if g.reign.blocked.drop(w); c != nil {
-		g.letPopsGo() // The requests that have given way will wait no longer, and would pass a pop that was held.
 		g.endClaim(c)
 	}
 }

@@ -23,7 +23,7 @@ func TestAPopWhoseTryRunsOutBehindAClaimKeepsItsPlace(t *testing.T) {
 	late := r.send("lpop k")
 	r.pass(2 * apart)
 	first := r.send("blpop k 0", try(10*time.Second+2*apart))
-	r.settlePops()
+	r.settle()
 	if second.Outcome == Done && second.Reply.First().Kind == reply.Pending {
 		second = r.send("blpop k 0", try(10*time.Second+apart))
 		r.settle()

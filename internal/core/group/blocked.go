@@ -18,7 +18,6 @@ func (g *Group) block(req *Request) {
 	wants, patience := g.reign.runner.Wish()
 	borrows := req.attempt != nil && !req.Borrowing.Local()
 	g.endAttempt(req)
-	req.hadRound = false
 	g.unanswered--
 	g.reign.blocked.keep(req, wants, borrows, g.host.Now(), patience)
 }

@@ -247,7 +247,7 @@ func TestAPopKeepsItsPlaceBetweenTries(t *testing.T) {
 		} else {
 			r.pass(command.GiveWayMax)
 		}
-		r.settlePops()
+		r.settle()
 		r.got(served, "k a")
 		r.got(late, "")
 	}
@@ -263,7 +263,7 @@ func TestSeveralPopsKeepTheirPlacesWhicheverComesBackFirst(t *testing.T) {
 	r.send("rpush k a b")
 	late := r.send("lpop k")
 	second, first := r.send("blpop k 0", try(10*time.Second)), r.send("blpop k 0", try(10*time.Second+apart))
-	r.settlePops()
+	r.settle()
 	r.got(first, "k a")
 	r.got(second, "k b")
 	r.got(late, "")

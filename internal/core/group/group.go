@@ -93,8 +93,6 @@ type reign struct {
 	clockOffset time.Duration // log time less the monotonic clock
 	stoppedAt   time.Duration // by that clock, if log time stands still
 	appliedAt   time.Duration // its latest entry
-	popsUntil   time.Duration // they need no round; see pops.go
-	popsRound   uint64        // for which pops are held, or 0
 	askedAt     time.Duration // for a digest, in log time
 	beganAt     time.Duration // in log time
 	late        lateSpell
@@ -300,7 +298,6 @@ func (g *Group) Flush() {
 	if g.reign != nil {
 		g.answerConfirmed()
 		g.answerUnlogged()
-		g.notePopsRound()
 		if g.releaseParked() || g.mayRelease {
 			g.Flush()
 		}
@@ -325,7 +322,6 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	leadership := siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group())))
 	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
 	g.reign.runner.Lead(leadership)
-	g.letPopsGo()
 	g.raiseMark(g.mark)
 	g.followEarlierLeaders()
 	for _, o := range g.reign.runner.Inherit(g.state) {

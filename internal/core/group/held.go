@@ -7,9 +7,7 @@ import "github.com/harrowgate/tappet/internal/core/command"
 
 type heldRequest struct {
 	*Request
-	lock *command.Lock // It is nil if the request only follows another, or waits for a round.
-
-	forRound bool // See pops.go.
+	lock *command.Lock // It is nil if the request only follows another.
 }
 
 func (req *Request) followsHeld() bool {
@@ -24,18 +22,13 @@ func (req *Request) noteHeld(held bool) {
 }
 
 func (g *Group) hold(req *Request, lock *command.Lock) {
-	g.keepHeld(heldRequest{Request: req, lock: lock})
-}
-
-func (g *Group) keepHeld(h heldRequest) {
-	req, lock := h.Request, h.lock
 	if a := req.attempt; a != nil && (lock == nil || !req.Borrowing.MayWaitFor(lock)) {
 		g.abandon(a)
 	}
 	req.noteHeld(true)
 	req.wasHeld = true
 	g.mayRelease = g.mayRelease || lock != nil && lock.Ended() // It is only in the committed view.
-	g.reign.held = append(g.reign.held, h)
+	g.reign.held = append(g.reign.held, heldRequest{req, lock})
 }
 
 // releaseHeld puts the requests whose locks have ended ahead of all that wait, and ends those that are overdue.
@@ -44,18 +37,16 @@ func (g *Group) releaseHeld() {
 	var released queue
 	for _, h := range all {
 		switch {
-		case h.deadline <= now && h.forRound:
-			g.answer(h.Request, Unavailable)
 		case h.deadline <= now:
 			g.answer(h.Request, Contended)
 		case h.lock.Brakes() && h.deadline <= now+brakeMargin:
 			g.answer(h.Request, Busy)
 		case h.abandoned(): // It must not pop for a client that has gone.
 			g.answer(h.Request, Busy)
-		case h.followsHeld() || h.lock != nil && !h.lock.Ended() || h.forRound && g.reign.popsRound != 0:
-			g.keepHeld(h)
+		case h.followsHeld() || h.lock != nil && !h.lock.Ended():
+			g.hold(h.Request, h.lock)
 		default:
-			h.resumedAt, h.hadRound = now, h.forRound
+			h.resumedAt = now
 			released.push(h.Request)
 		}
 	}

@@ -48,7 +48,7 @@ func TestAJoinedPipelineDoesNotPassAPopWhoseTryHasJustRunOut(t *testing.T) {
 	r.settle()
 	r.now += time.Millisecond
 	joined := r.sendJoined("rpush k a", "rpush k b", "lpop k")
-	r.settlePops()
+	r.settle()
 	r.got(joined, errSendApart)
 }
 

@@ -63,11 +63,6 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 		g.answer(req, Busy)
 		return
 	}
-	if g.risksItem(req, draft) {
-		draft.Discard()
-		g.holdForRound(req)
-		return
-	}
 	if g.passesWaiters(req, draft) {
 		divides := req.GivesWay && g.wakesBorrower(draft)
 		if draft.Discard(); divides {
