@@ -2,8 +2,8 @@
 
 Sidekiq hangs up on a `BRPOP` that has had no answer for 7 s. If that pop is in the log and commits later, its job is gone ([B1614](bugs/1614-a-pop-commits-after-its-client-left.md)).
 
-A design that narrows this loss was built and measured, and then [taken out again](#why-it-was-taken-out). It begins with the commit "Hold a blocking pop until the leader has just heard from a majority",
-and "Take out the holding of pops until a slow seed is explained" removes it. "After" below means with that design.
+A design that narrows this loss was built and measured, and then [taken out again](#why-it-was-taken-out). It begins with the commit "Hold a blocking pop until the leader has just heard from a majority" (735b93e1),
+and "Take out the holding of pops until a slow seed is explained" (f61d691f) removes it. "After" below means with that design.
 
 ## How the lost pops got into the log
 
