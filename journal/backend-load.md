@@ -46,3 +46,22 @@ These are its write p99s in ms, from one run of 6 s each, with the threads on th
 | None, and 2,000 connections | 2.5 | 3.3 | 6.3 | 51 | 149 | 153 |
 
 Two is the default of `compare backend`. Three is close, and may be better on a quiet machine at higher rates, so a claim of a ratio should try both.
+
+## The first figures
+
+These are write p99s in ms, on five nodes of four cores with one disk. Each figure is one run, on a virtual machine that did nothing else.
+
+| Requests a second | 35,000 | 50,000 | 60,000 | 75,000 | 80,000 | 100,000 |
+|---|---|---|---|---|---|---|
+| Tappet, 8 s | | 4.8, 4.3 | | 7.3, 6.4 | | 183, 11 |
+| Tappet, 60 s | 5.3, 4.3, 4.8 | 75, 7.6, 338 | 87, 635, 210 | | falls behind in all three | |
+| Release 1.1.0, 60 s | | | 545, 643, 210 | | falls behind in all three | |
+| Valkey, 60 s | 7.2, 6.4, 11 | 12, 12, 13 | | | | |
+
+The runs at 60,000 and 80,000 took turns with those of 1.1.0 and of Valkey. Tappet's at 35,000 and 50,000 were made later, on another machine. The one of 338 ms had 3% steal time, and two of its requests failed.
+
+**Our wrong guess** was that a short run gives the capacity. Eight seconds said 75,000, and a minute says between 35,000 and 50,000. A short run sees only one set of popular trains, and a minute sees six.
+We think that one of the six puts several of the busiest trains on one node, whose single client thread is then full. The medians stay near 3 ms while the p99 goes to hundreds, which fits. We have not traced it, and a stall that comes with snapshots or the collector would fit too.
+Valkey's slots are placed differently, so it may have had better luck with the same trains. A claim of a ratio needs other sets of popular trains as well, which `--trains` gives.
+
+The servers spent 80 to 130 µs of CPU on a request at these rates, against a floor of 11 to 13. The generator's own cost at full load has not been measured yet.

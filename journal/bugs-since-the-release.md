@@ -1,11 +1,11 @@
 # Every bug since release 1.0
 
-This table has the 49 bugs that are open, worst first, and then the 376 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
-The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) says what is left of each.
+This table has the 34 bugs that are open, and the 418 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
-| [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | Four designs were rejected by reasoning, and none was built. |
+| [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | One design that narrows it [was built, and taken out](pops-in-an-outage.md) until a slow seed is explained. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes. |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | Until a reset comes, such a client looks like one that has read all its replies. |
 | [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | To a forwarder, the pieces look like separate calls. |
@@ -448,6 +448,8 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1785](bugs/1785-a-large-write-ran-twice-after-a-pause.md) | A large write ran twice after a pause of the proxy | Fixed | After such a pause, an equal large write can get a needless `UNCERTAIN`. |
 | [B1786](bugs/1786-a-write-behind-a-stalled-request-ran-twice.md) | A write behind a stalled `WATCH` or pop ran twice | Fixed | After a stall, an equal pipeline can be refused needlessly. |
 | [B1787](bugs/1787-a-given-up-write-ran-after-a-pause.md) | After a pause of the proxy, a write ran for a client that had given it up | Fixed | Just after such a pause, a new client that closes its own half at once is refused. |
+| [B1770](bugs/1770-the-sources-user-was-dropped.md) | An import dropped the name of the source's user if the password was given apart | Fixed | A lone word before the `@` is then taken for the user. |
+| [B1775](bugs/1775-a-misdated-relay-was-dropped.md) | With one wrong clock, a script's message for another slot was lost, and later ones arrived | Fixed | Its subscribers are closed at once. The message is still not delivered. |
 | [B1795](bugs/1795-a-writer-went-unseen.md) | An import finished while a writer was left, if its key ended up the same | Fixed | The finish can take one more round. |
 | [B1796](bugs/1796-an-emptied-target-was-verified.md) | An import called its keys verified after the target had been emptied | Fixed | The finish takes one more round trip. |
 | [B1797](bugs/1797-longer-copies-went-unmentioned.md) | A follower did not tell of copies that expire later | Fixed | It keeps one more name for each such key. |

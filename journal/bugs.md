@@ -221,7 +221,6 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | [B570 and B571](steady-tests-floods.md) | A pause of a second made the cluster unready for a moment; one reason for dropping clients hid others in the log |
 | [B580 and B581](steady-tests-packages.md#two-faults-of-the-go-client) | The Go client took an election for overload; after a pause, it could choose between two clusters |
 | [B450](bugs/450-a-coloured-event.md) | The checker skipped a coloured event of a Jepsen log, and passed a stale read |
-| [B1770](bugs/1770-the-sources-user-was-dropped.md) | An import dropped the name of the source's user if the password was given apart |
 
 ## Wrong answers and lost data
 

@@ -70,3 +70,8 @@ CI plays the first three. The other two flood their nodes, and have tests in Go.
 - Loose feeds, `tappet time reset`, marks, the audit log, and changes to a user's limits while it is connected.
 - Backups, restores, salvage and recovery, beyond one backup under load and the script of B760. Faults of an import's source.
 - A proxy of 1.1.0 before new nodes, and the refusal of format level 10. While releases were mixed, the second load did not judge the order of feeds, subscribers or `TIME`.
+
+## The check again, after the last fixes
+
+All 17 of its runs passed on a3443d02, on 16 cores in 200 s. The two general records had 307,639 and 416,577 lines.
+On the same build `tappet demo` passed, and the peak of 150,000 requests a second was served for 20 s with a valid history, both directly and through a proxy. The machine was crowded, so those runs say nothing of speed.
