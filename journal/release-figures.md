@@ -126,3 +126,15 @@ No difference shows. `3c53905a` once had 14.2, 9.7 and 9.5 ms at 2.5M, so we ran
 |---|---|---|
 | `3c53905a` | 16.8/3.1, 14.7/0.6, 10.3/0.1 | 5.3, 5.3, 4.8 |
 | `b96e0245` | 22.5/2.9, 9.7/0.1, 12.9/0.2 | 5.3, 4.7, 5.1 |
+
+## The targets that the release missed
+
+| Target | Measured | Bottleneck |
+|---|---|---|
+| 10 ms at 2.5M, or at 1.5M with tokens or 60 groups | 11 to 16 ms, in all quiet runs but one | Brief stalls; when last traced, Go's collector and new memory |
+| 10 ms at 100,000 scripts a second on one train | 18 to 142 ms | One core runs a node's scripts, and is nearly full |
+| 10 ms on one train, on one key, or with a node down | Met in some runs | Not traced |
+| 10 ms on 40,000 connections | 11 to 95 ms | Not traced |
+| 10 ms at the peak with feeds and 10,000 readers | 57 to 453 ms | Probably each reader's system calls, on one thread a node |
+| 25 ms while 300,000 holds expire into feeds | 23 to 31 ms | Probably reaping, which shares the writes' loop |
+| 500,000 reads a second through a proxy of four cores | 420,000 to 470,000 | Waiting: pipelines of 64 in place of 16 give 530,000 to 730,000 |
