@@ -314,7 +314,7 @@ func (c *Cluster) run(ctx context.Context, env, args []string) ([]byte, error) {
 	var complaint strings.Builder
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
 	cmd.Env = append(os.Environ(), env...)
-	cmd.Stderr, cmd.SysProcAttr = &complaint, childAttributes() // an init that outlived us would found the next run's nodes
+	cmd.Stderr, cmd.SysProcAttr = &complaint, ChildAttributes() // an init that outlived us would found the next run's nodes
 	out, err := cmd.Output()
 	if err != nil {
 		return out, fmt.Errorf("tappet %s: %w: %s", args[0], err, strings.TrimSpace(complaint.String()))

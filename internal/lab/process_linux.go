@@ -2,8 +2,8 @@ package lab
 
 import "syscall"
 
-// A child has a process group of its own, so that Ctrl-C reaches only its parent, which then
+// ChildAttributes gives a child a process group of its own, so that Ctrl-C reaches only its parent, which then
 // stops it in good order. If the parent is killed instead, the kernel kills the child.
-func childAttributes() *syscall.SysProcAttr {
+func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }

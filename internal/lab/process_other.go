@@ -5,4 +5,4 @@ package lab
 import "syscall"
 
 // Only Linux can tie a child to its parent. Elsewhere they share a process group, and so Ctrl-C.
-func childAttributes() *syscall.SysProcAttr { return nil }
+func ChildAttributes() *syscall.SysProcAttr { return nil }

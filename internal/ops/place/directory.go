@@ -1,0 +1,112 @@
+package place
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/disk/wal"
+)
+
+// A Directory is a place in the file system, which several machines may share. It is made when it is first written to, and only its owner can read it.
+type Directory string
+
+func (d Directory) String() string { return string(d) }
+
+func (d Directory) path(name string) string {
+	return filepath.Join(string(d), filepath.FromSlash(name))
+}
+
+func (d Directory) Put(ctx context.Context, name string, r io.Reader) error {
+	return d.write(ctx, name, r, os.Rename)
+}
+
+func (d Directory) Create(ctx context.Context, name string, data []byte) error {
+	return d.write(ctx, name, bytes.NewReader(data), os.Link)
+}
+
+// write fills a hidden file, and gives it its name once it is synced.
+func (d Directory) write(ctx context.Context, name string, r io.Reader, publish func(from, to string) error) error {
+	dir := filepath.Dir(d.path(name))
+	if err := errors.Join(ctx.Err(), MakeDir(dir)); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, "."+rand.Text()), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if _, err = io.Copy(f, r); err == nil {
+		err = f.Sync()
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	if err := publish(f.Name(), d.path(name)); err != nil {
+		return err
+	}
+	return wal.OS{}.SyncDir(dir)
+}
+
+// MakeDir is a MkdirAll that outlasts a power cut.
+func MakeDir(dir string) error {
+	if info, err := os.Stat(dir); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != dir {
+		if err := MakeDir(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return wal.OS{}.SyncDir(parent)
+}
+
+func (d Directory) Get(_ context.Context, name string) (io.ReadCloser, error) {
+	return os.Open(d.path(name))
+}
+
+func (d Directory) List(ctx context.Context, prefix string) (objects []Object, _ error) {
+	top, _ := path.Split(prefix)
+	err := fs.WalkDir(os.DirFS(filepath.Clean(string(d))), path.Clean(top), func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return ignoreAbsence(err)
+		}
+		wanted := strings.HasPrefix(name, prefix) && !strings.HasPrefix(entry.Name(), ".")
+		switch {
+		case entry.IsDir() && !wanted && name != path.Clean(top):
+			return fs.SkipDir
+		case entry.IsDir() || !wanted:
+			return ctx.Err()
+		}
+		info, err := entry.Info()
+		if err == nil {
+			objects = append(objects, Object{Name: name, Bytes: info.Size()})
+		}
+		return ignoreAbsence(err)
+	})
+	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+	return objects, err
+}
+
+func (d Directory) Delete(_ context.Context, name string) error {
+	return ignoreAbsence(os.Remove(d.path(name)))
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
