@@ -12,10 +12,12 @@ import (
 
 func init() {
 	var partial bool
+	var to backup.Location
 	cmd := &cobra.Command{
-		Use:   "backup URL DIRECTORY",
-		Short: "Copy a serving cluster's data into a new directory",
-		Long: `Copies the data of the cluster at the URL, while it serves.
+		Use:   "backup URL PLACE",
+		Short: "Copy a serving cluster's data into a new directory, or into S3",
+		Long: `Copies the data of the cluster at the URL, while it serves. PLACE is a new directory,
+or s3://bucket/prefix with the AWS variables in the environment. S3 needs --encrypt-to.
 
 The backup holds every write that was acknowledged before it began. Each slot is copied as it
 was at one instant, so no party is torn; different groups' instants differ by at most the time
@@ -34,7 +36,8 @@ then exits with status 3.`,
 			if partial {
 				take = backup.TakePartial
 			}
-			m, err := take(cmd.Context(), operator(), args[0], args[1])
+			to.Where = args[1]
+			m, err := take(cmd.Context(), operator(), args[0], to)
 			if err != nil {
 				return err
 			}
@@ -47,6 +50,7 @@ then exits with status 3.`,
 	}
 	// This saves what a damaged cluster still serves. It is off so that a nightly job never takes part of the data for all of it. See journal/recover.md.
 	cmd.Flags().BoolVar(&partial, "partial", false, "leave out the groups that have stopped")
+	addSealFlag(cmd, &to.SealTo)
 	root.AddCommand(cmd)
 }
 

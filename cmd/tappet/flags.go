@@ -12,6 +12,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/typed"
 )
@@ -44,7 +45,7 @@ func init() {
 // So every command takes a URL wherever it takes an address, and none can print a secret by mistake.
 func readURLs(args []string) (err error) {
 	for i := 0; i < len(args) && err == nil; i++ {
-		if security.IsURL(args[i]) {
+		if security.IsURL(args[i]) && !place.IsS3(args[i]) {
 			args[i], err = login.UseURL(args[i])
 		}
 	}

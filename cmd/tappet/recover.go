@@ -4,16 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/ops/rescue"
 )
 
 func init() {
 	var acceptLoss bool
 	var options rescue.Options
+	var backups []string
+	var keys place.SecretKeys
 	cmd := &cobra.Command{
 		Use:   "recover URL",
 		Short: "Bring back the groups that have lost their majority for good",
@@ -31,7 +34,11 @@ A cluster needs three nodes. If fewer are left, first start new ones with --join
 is interrupted, run it again.`,
 		Args: needs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			options.Backups = slices.DeleteFunc(options.Backups, func(dir string) bool { return dir == "" })
+			for _, where := range backups {
+				if where != "" {
+					options.Backups = append(options.Backups, backup.Location{Where: where, Keys: keys})
+				}
+			}
 			plan, err := rescue.MakePlan(cmd.Context(), operator(), args[0], options)
 			if err != nil {
 				return fmt.Errorf("%w (nothing was changed)", err)
@@ -53,9 +60,10 @@ is interrupted, run it again.`,
 	}
 	// This is what makes the command act. It is off because acknowledged writes can be lost. Give it once you have read the plan. See journal/recover.md.
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "carry the plan out, although it can lose acknowledged writes")
-	cmd.Flags().StringArrayVar(&options.Backups, "backup", nil, "the `directory` of a backup, for the slots of which no log has a later copy; may be repeated")
+	cmd.Flags().StringArrayVar(&backups, "backup", nil, "the `place` of a backup, for the slots of which no log has a later copy; may be repeated")
 	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that are gone for good, for which the command would wait")
 	cmd.Flags().IntSliceVar(&options.Refill, "refill", nil, "if the command asks: the `groups` whose logs are empty because they missed the cluster's restore")
 	cmd.Flags().IntSliceVar(&options.Keep, "keep-empty", nil, "if the command asks: the `groups` whose logs are empty because their keys were deleted")
+	addKeyFileFlag(cmd, &keys)
 	root.AddCommand(cmd)
 }

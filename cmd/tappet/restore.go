@@ -12,8 +12,9 @@ import (
 
 func init() {
 	var verifyOnly bool
+	var from backup.Location
 	cmd := &cobra.Command{
-		Use:   "restore {URL | --verify} DIRECTORY",
+		Use:   "restore {URL | --verify} PLACE",
 		Short: "Fill a new, empty cluster from a backup",
 		Long: `Fills the cluster at the URL from a backup. The cluster may have
 any number of nodes and groups. It serves no client until all of the backup is in. If this
@@ -26,13 +27,13 @@ With --verify the exit status is 0 if the backup is whole, 1 if it is damaged, a
 unproven: undamaged, but not known to have every key. An unproven backup can be restored.`,
 		Args: needs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			switch {
+			switch from.Where = args[len(args)-1]; {
 			case verifyOnly != (len(args) == 1):
 				return exitError{2, errors.New("usage: " + cmd.UseLine())}
 			case verifyOnly:
-				return verifyBackup(cmd.Context(), args[0])
+				return verifyBackup(cmd.Context(), from)
 			}
-			m, err := backup.Restore(cmd.Context(), operator(), args[0], args[1])
+			m, err := backup.Restore(cmd.Context(), operator(), args[0], from)
 			if err != nil {
 				return err
 			}
@@ -46,11 +47,12 @@ unproven: undamaged, but not known to have every key. An unproven backup can be 
 	// This finds a damaged backup before it is needed, in 0.4 s for 2M seats. It is off because nothing is then restored, and a restore
 	// verifies anyway. Turn it on for backups that are kept or were copied. See journal/backups.md.
 	cmd.Flags().BoolVar(&verifyOnly, "verify", false, "only check the backup; no cluster is needed")
+	addKeyFileFlag(cmd, &from.Keys)
 	root.AddCommand(cmd)
 }
 
-func verifyBackup(ctx context.Context, dir string) error {
-	m, err := backup.Verify(ctx, dir, operator().Progress)
+func verifyBackup(ctx context.Context, from backup.Source) error {
+	m, err := backup.Verify(ctx, from, operator().Progress)
 	if errors.Is(err, backup.ErrUnproven) {
 		fmt.Printf("Found no damage in %s.\n", describeBackup(m))
 		return exitError{3, fmt.Errorf("%w; it can be restored, so keep it until you have taken a new one", err)}

@@ -47,5 +47,6 @@ them the backup is made, but is called unproven.`,
 	// This saves what a minority holds; there is no gain to measure. It is off because seats that were sold may then be free again.
 	// Turn it on only when the other directories are gone for good. See journal/salvage.md.
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "make the backup even if acknowledged writes may be missing from it")
+	addSealFlag(cmd, &options.SealTo)
 	root.AddCommand(cmd)
 }

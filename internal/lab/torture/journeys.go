@@ -136,7 +136,7 @@ func (s *scene) keepBackingUp(dir string) {
 			continue
 		}
 		nodes, began := s.everyone(), time.Now()
-		_, err := backup.Take(s.probing, s.operator(), nodes[rand.N(len(nodes))].Addr, dir)
+		_, err := backup.Take(s.probing, s.operator(), nodes[rand.N(len(nodes))].Addr, backup.At(dir))
 		calm := !s.troubled.touch(began, time.Now()) && s.probing.Err() == nil
 		if calm {
 			rest = max(restMin, restFactor*time.Since(began))
@@ -152,7 +152,7 @@ func (s *scene) keepBackingUp(dir string) {
 
 func (s *scene) auditBackup(dir string) error {
 	saved := map[string]history.Value{}
-	err := backup.Read(context.Background(), dir, func(item kv.Item) {
+	err := backup.Read(context.Background(), backup.At(dir), func(item kv.Item) {
 		if key := string(item.Key); strings.Contains(key, routeMark) {
 			saved[key] = history.Some(string(item.Value))
 		}

@@ -135,19 +135,19 @@ func TestABackupHasAllOfAWriteAcrossGroupsOrNone(t *testing.T) {
 			if c.wroteBefore {
 				n.writeToBoth()
 			}
-			_, err := Take(t.Context(), admin.Admin{}, n.addr, dir)
+			_, err := Take(t.Context(), admin.Admin{}, n.addr, At(dir))
 			if n.hushes != c.hushes || (err != nil) != (c.failure != "") || !strings.Contains(fmt.Sprint(err), c.failure) {
 				t.Fatalf("after %d hushes: %v", n.hushes, err)
 			}
 			if err != nil {
 				return
 			}
-			backup, _, err := verify(t.Context(), dir, nil)
+			backup, _, err := verify(t.Context(), At(dir), nil)
 			if err != nil {
 				t.Fatal(err)
 			}
-			first, _ := backup.load(1)
-			second, _ := backup.load(2)
+			first, _ := backup.Load(t.Context(), 1)
+			second, _ := backup.Load(t.Context(), 2)
 			if first.Keys() == 0 || first.Keys() != second.Keys() {
 				t.Errorf("the groups have %d and %d keys", first.Keys(), second.Keys())
 			}
@@ -158,7 +158,7 @@ func TestABackupHasAllOfAWriteAcrossGroupsOrNone(t *testing.T) {
 func TestANodeIsAskedOnceToHushAllItsGroups(t *testing.T) {
 	n := newBusyNode(t, 0)
 	n.writeToBoth()
-	if _, err := Take(t.Context(), admin.Admin{}, n.addr, t.TempDir()); err != nil || n.hushRequests != 1 {
+	if _, err := Take(t.Context(), admin.Admin{}, n.addr, At(t.TempDir())); err != nil || n.hushRequests != 1 {
 		t.Errorf("after %d requests: %v", n.hushRequests, err)
 	}
 }

@@ -3,22 +3,22 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	levels "github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
 // A backup is a directory: a file for each group, a manifest, and their checksums in the format
@@ -32,7 +32,9 @@ import (
 //
 // Format 4 has the same files too, but its snapshots have forms that release 1.0 would misread.
 // Format 5 is that of a cluster at format level 12, whose loose feeds release 1.1 would misread.
+// Format 6 has the files of 4 or 5, as its level says, but each group's is sealed by package place. The checksums are of the sealed files.
 const (
+	sealedFormat      = 6
 	format            = 5
 	formatOfLevel11   = 4
 	firstProvenFormat = 3
@@ -79,7 +81,7 @@ type Manifest struct {
 
 const manifestBytesMax = 64 << 10
 
-func (m *Manifest) decode(r *bufio.Reader) error {
+func (m *Manifest) decode(r io.Reader) error {
 	text, err := io.ReadAll(io.LimitReader(r, manifestBytesMax))
 	if err != nil {
 		return err
@@ -87,13 +89,13 @@ func (m *Manifest) decode(r *bufio.Reader) error {
 	return json.Unmarshal(text, m)
 }
 
-// seal finishes a backup, given the checksums of its groups' files in order.
-func seal(dir string, m *Manifest, groupSums []string) error {
-	manifestSum, err := writeFile(dir, manifestName, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
+// finishFiles finishes a backup, given the checksums of its groups' files in order.
+func finishFiles(ctx context.Context, p place.Place, m *Manifest, groupSums []string) error {
+	manifestSum, err := writeFile(ctx, p, manifestName, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
 	if err != nil {
 		return err
 	}
-	_, err = writeFile(dir, sumsName, func(w io.Writer) error {
+	_, err = writeFile(ctx, p, sumsName, func(w io.Writer) error {
 		lines := bufio.NewWriter(w)
 		fmt.Fprintf(lines, "%s  %s\n", manifestSum, manifestName)
 		for i, sum := range groupSums {
@@ -104,83 +106,102 @@ func seal(dir string, m *Manifest, groupSums []string) error {
 	return err
 }
 
-// An archive is a finished backup.
-type archive struct {
+// files are those of a finished backup.
+type files struct {
 	Manifest
-	dir      string
-	sums     map[string]string  // by file name
-	outcomes []*command.Outcome // Those in all the files, once they have been verified.
-	loans    []command.Attempt  // likewise
-	times    []time.Duration    // The log time of each file, from group 1, likewise.
-	latest   *kv.LatestCopies   // once it has been verified
-	cover    *cover             // likewise
-	contents                    // only if it is one of several in a Refill
+	place place.Place
+	keys  place.SecretKeys
+	sums  map[string]string // by file name
 }
 
-func open(dir string) (*archive, error) {
-	sums, err := readSums(dir)
+// Open reads the manifest.
+func (l Location) Open(ctx context.Context) (_ *Image, err error) {
+	var p place.Place = place.Directory(l.Where) // One that exists is read, whatever its name looks like.
+	if place.IsS3(l.Where) {
+		if p, err = place.Open(l.Where); err != nil {
+			return nil, err
+		}
+	}
+	f, err := openFiles(ctx, p, l.Keys)
 	if err != nil {
 		return nil, err
 	}
-	a := &archive{dir: dir, sums: sums}
-	if err := a.read(manifestName, a.Manifest.decode); err != nil {
-		return nil, err
-	}
-	if a.Format < 1 || a.Format > format {
-		return nil, fmt.Errorf("%s has format %d, and this program reads formats 1 to %d; use the version that made it", dir, a.Format, format)
-	}
-	if files := len(a.sums) - 1; a.Groups < 1 || a.Groups != files {
-		return nil, fmt.Errorf("the backup is damaged: %s says %d groups, and %s lists %d; use another copy", manifestName, a.Groups, sumsName, files)
-	}
-	if a.Format < firstProvenFormat {
-		a.Unproven = fmt.Sprintf("an earlier release took it, in format %d, which cannot show that every key arrived", a.Format)
-	}
-	return a, nil
+	return &Image{Manifest: f.Manifest, Name: l.Where, ID: f.id(), Load: f.load, Check: f.check}, nil
 }
 
-// id depends on the contents alone, so a restore can go on from another copy of the backup.
-func (a *archive) id() kv.BackupID {
+func openFiles(ctx context.Context, p place.Place, keys place.SecretKeys) (*files, error) {
+	sums, err := readSums(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	f := &files{place: p, keys: keys, sums: sums}
+	if err := f.read(ctx, manifestName, f.Manifest.decode); err != nil {
+		return nil, err
+	}
+	if f.Format < 1 || f.Format > sealedFormat {
+		return nil, fmt.Errorf("%s has format %d, and this program reads formats 1 to %d; use the version that made it", p, f.Format, sealedFormat)
+	}
+	if listed := len(f.sums) - 1; f.Groups < 1 || f.Groups != listed {
+		return nil, fmt.Errorf("the backup is damaged: %s says %d groups, and %s lists %d; use another copy", manifestName, f.Groups, sumsName, listed)
+	}
+	if f.Format < firstProvenFormat {
+		f.Unproven = fmt.Sprintf("an earlier release took it, in format %d, which cannot show that every key arrived", f.Format)
+	}
+	return f, nil
+}
+
+func (f *files) id() kv.BackupID {
 	hash := sha256.New()
-	for _, name := range slices.Sorted(maps.Keys(a.sums)) {
-		fmt.Fprintln(hash, a.sums[name], name)
+	for _, name := range slices.Sorted(maps.Keys(f.sums)) {
+		fmt.Fprintln(hash, f.sums[name], name)
 	}
 	return kv.BackupID(binary.BigEndian.Uint64(hash.Sum(nil)) | 1)
 }
 
-// read succeeds only if all of the file matches its checksum.
-func (a *archive) read(name string, parse func(*bufio.Reader) error) error {
-	if a.sums[name] == "" {
-		return fmt.Errorf("the backup is damaged: %s does not list %s; use another copy", filepath.Join(a.dir, sumsName), name)
-	}
-	f, err := os.Open(filepath.Join(a.dir, name))
-	if err != nil {
-		return fmt.Errorf("the backup is incomplete: %w", err)
-	}
-	defer f.Close()
-	hash := sha256.New()
-	parseErr := parse(bufio.NewReaderSize(io.TeeReader(f, hash), 64<<10))
-	if _, err := io.Copy(hash, f); err != nil {
-		return err
-	}
-	if hex.EncodeToString(hash.Sum(nil)) != a.sums[name] {
-		return fmt.Errorf("the backup is damaged: %s does not match its checksum; use another copy", f.Name())
-	}
-	if parseErr != nil {
-		return fmt.Errorf("%s: %w", f.Name(), parseErr)
+func (f *files) check(keys int64) error {
+	if keys != f.Keys {
+		return fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, f.Keys, keys)
 	}
 	return nil
 }
 
-func (a *archive) load(group placement.GroupID) (state *kv.State, err error) {
-	err = a.read(fileOf(group), func(r *bufio.Reader) (err error) {
-		if a.Format > 1 {
-			if line, _ := r.ReadSlice('\n'); string(line) != a.Cluster+"\n" {
-				return fmt.Errorf("it is of cluster %.32q, and the backup is of %q; a mix of two clusters cannot be restored, so use another backup",
-					bytes.TrimSpace(line), a.Cluster)
-			}
-		}
-		state, err = kv.Load(r)
+// read succeeds only if all of the file matches its checksum.
+func (f *files) read(ctx context.Context, name string, parse func(io.Reader) error) error {
+	if f.sums[name] == "" {
+		return fmt.Errorf("the backup is damaged: %s does not list %s; use another copy", place.Path(f.place, sumsName), name)
+	}
+	switch err := place.ReadChecked(ctx, f.place, name, f.sums[name], parse); {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("the backup is incomplete: %w", err)
+	case errors.Is(err, place.ErrChecksum):
+		return fmt.Errorf("the backup is damaged: %w; use another copy", err)
+	default:
 		return err
+	}
+}
+
+func (f *files) load(ctx context.Context, group placement.GroupID) (state *kv.State, err error) {
+	parse := func(r io.Reader) (err error) {
+		state, err = f.readGroup(r)
+		return err
+	}
+	err = f.read(ctx, fileOf(group), func(r io.Reader) error {
+		if f.Format == sealedFormat {
+			return f.keys.Unseal(r, parse)
+		}
+		return parse(r)
 	})
 	return state, err
+}
+
+// readGroup is the inverse of writeGroup.
+func (m *Manifest) readGroup(file io.Reader) (*kv.State, error) {
+	r := bufio.NewReaderSize(file, 64<<10)
+	if m.Format > 1 {
+		if line, _ := r.ReadSlice('\n'); string(line) != m.Cluster+"\n" {
+			return nil, fmt.Errorf("it is of cluster %.32q, and the backup is of %q; a mix of two clusters cannot be restored, so use another backup",
+				bytes.TrimSpace(line), m.Cluster)
+		}
+	}
+	return kv.Load(r)
 }

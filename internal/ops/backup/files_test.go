@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
 func smallBackup(t *testing.T, format int) (dir string) {
@@ -31,7 +32,7 @@ func backupOf(t *testing.T, m Manifest, commands ...command.Batch) (dir string) 
 	for i, c := range commands {
 		state := kv.New()
 		commandtest.Run(state, c, 0, new(command.Reply))
-		sum, err := writeFile(dir, fileOf(placement.GroupID(i+1)), func(w io.Writer) error {
+		sum, err := writeFile(t.Context(), place.Directory(dir), fileOf(placement.GroupID(i+1)), func(w io.Writer) error {
 			if m.Format > 1 {
 				return writeGroup(w, m.Cluster, state.Freeze())
 			}
@@ -42,7 +43,7 @@ func backupOf(t *testing.T, m Manifest, commands ...command.Batch) (dir string) 
 			t.Fatal(err)
 		}
 	}
-	if err := seal(dir, &m, sums); err != nil {
+	if err := finishFiles(t.Context(), place.Directory(dir), &m, sums); err != nil {
 		t.Fatal(err)
 	}
 	return dir
@@ -57,7 +58,7 @@ func TestAnyDamageIsFound(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if _, err := Verify(t.Context(), dir, nil); err == nil {
+			if _, err := Verify(t.Context(), At(dir), nil); err == nil {
 				t.Errorf("%s passed when %s at byte %d", name, what, at)
 			}
 		}
@@ -74,14 +75,14 @@ func TestAnyDamageIsFound(t *testing.T) {
 		if err := os.WriteFile(path, sound, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Verify(t.Context(), dir, nil); err != nil {
+		if _, err := Verify(t.Context(), At(dir), nil); err != nil {
 			t.Fatalf("a sound backup: %v", err)
 		}
 	}
 }
 
 func TestUnknownFormatIsRefused(t *testing.T) {
-	if _, err := Verify(t.Context(), smallBackup(t, format+1), nil); err == nil || !strings.Contains(err.Error(), "format") {
+	if _, err := Verify(t.Context(), At(smallBackup(t, sealedFormat+1)), nil); err == nil || !strings.Contains(err.Error(), "format") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -119,7 +120,7 @@ func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if _, err := Verify(t.Context(), dir, nil); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Verify(t.Context(), At(dir), nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", manifest, err, want)
 		}
 	}
@@ -127,14 +128,14 @@ func TestAManifestMustAgreeWithTheFiles(t *testing.T) {
 
 func TestAHalfRestoredGroupIsNoBackup(t *testing.T) {
 	dir := backupOf(t, Manifest{Format: format, Groups: 1}, commandtest.Restoring(7, commandtest.Batch(command.Close)))
-	if _, err := Verify(t.Context(), dir, nil); err == nil || !strings.Contains(err.Error(), "had not finished") {
+	if _, err := Verify(t.Context(), At(dir), nil); err == nil || !strings.Contains(err.Error(), "had not finished") {
 		t.Fatalf("got %v", err)
 	}
 }
 
 func TestABackupThatDoubtsItselfIsUnproven(t *testing.T) {
 	dir := backupOf(t, Manifest{Format: format, Groups: 1, Unproven: "a disk may be old"}, commandtest.Batch(command.Count))
-	if _, err := Verify(t.Context(), dir, nil); !errors.Is(err, ErrUnproven) || !strings.Contains(err.Error(), "a disk may be old") {
+	if _, err := Verify(t.Context(), At(dir), nil); !errors.Is(err, ErrUnproven) || !strings.Contains(err.Error(), "a disk may be old") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -146,7 +147,7 @@ func TestChecksumsAreReadAfterAnEditorHasSavedThem(t *testing.T) {
 	if err := os.WriteFile(path, []byte(strings.ReplaceAll(string(text), "\n", " \r\n\n")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := open(dir); err != nil {
+	if _, err := At(dir).Open(t.Context()); err != nil {
 		t.Error(err)
 	}
 }

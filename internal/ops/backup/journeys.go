@@ -26,8 +26,8 @@ func (r *Refill) shareOutcomes() {
 	}
 }
 
-func (r *Refill) of(cluster string) []*archive {
-	return slices.DeleteFunc(slices.Clone(r.backups), func(b *archive) bool { return b.Cluster != cluster })
+func (r *Refill) of(cluster string) []*Image {
+	return slices.DeleteFunc(slices.Clone(r.backups), func(b *Image) bool { return b.Cluster != cluster })
 }
 
 func (r *Refill) outcomesOf(cluster string) []*command.Outcome {

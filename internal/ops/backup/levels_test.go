@@ -27,7 +27,7 @@ func TestRelease10CannotTakeABackup(t *testing.T) {
 func TestNoFormOfALaterLevelReachesAnEarlierRelease(t *testing.T) {
 	for level, later := range map[levels.Level]bool{levels.Second: false, levels.Third: true} {
 		m := &Manifest{Cluster: "c", Level: level, Groups: 1}
-		if err := Write(t.TempDir(), m, func(*Writer) error { return nil }); err != nil || m.Format > 4 != later {
+		if err := Write(t.Context(), At(t.TempDir()), m, func(*Writer) error { return nil }); err != nil || m.Format > 4 != later {
 			t.Errorf("a backup at level %d has format %d: %v", level, m.Format, err)
 		}
 
@@ -51,7 +51,7 @@ func TestABackupSaysThatAnUpgradeWasFinishedMeanwhile(t *testing.T) {
 		n := newBusyNode(t, 0)
 		n.level, n.levelOnceBegun = levels.Second, levels.Third
 		n.agent.View = func() *placement.View { return &placement.View{Map: &placement.Map{Cluster: "ours", Level: heard}} }
-		if _, err := Take(t.Context(), admin.Admin{}, n.addr, t.TempDir()); err == nil || !strings.Contains(err.Error(), "upgrade was finished") {
+		if _, err := Take(t.Context(), admin.Admin{}, n.addr, At(t.TempDir())); err == nil || !strings.Contains(err.Error(), "upgrade was finished") {
 			t.Errorf("with a leader at level %d: %v", heard, err)
 		}
 	}
@@ -60,7 +60,7 @@ func TestABackupSaysThatAnUpgradeWasFinishedMeanwhile(t *testing.T) {
 func TestAClusterAtLevel10IsLeftToItsOwnRelease(t *testing.T) {
 	n := newBusyNode(t, 0)
 	n.level = levels.First
-	if _, err := Take(t.Context(), admin.Admin{}, n.addr, t.TempDir()); err == nil || !strings.Contains(err.Error(), "the release that its nodes run") {
+	if _, err := Take(t.Context(), admin.Admin{}, n.addr, At(t.TempDir())); err == nil || !strings.Contains(err.Error(), "the release that its nodes run") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -3,23 +3,21 @@ package backup
 import (
 	"context"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // Read verifies a backup, and visits each key that a restore of it would write.
-func Read(ctx context.Context, dir string, visit func(kv.Item)) error {
-	backup, _, err := verify(ctx, dir, nil)
+func Read(ctx context.Context, from Source, visit func(kv.Item)) error {
+	backup, _, err := verify(ctx, from, nil)
 	if err != nil {
 		return err
 	}
 	for group := range backup.Groups {
-		state, err := backup.load(placement.GroupID(1 + group))
+		state, err := backup.settled(ctx, placement.GroupID(1+group))
 		if err != nil {
 			return err
 		}
-		command.Settle(state, placement.GroupID(1+group), backup.outcomes)
 		for item := range state.All() {
 			if backup.latest.Has(item.Slot, state.Tx(item.Slot).Tenure()) {
 				visit(item)

@@ -14,23 +14,23 @@ import (
 // A Refill restores backups into a few groups of a cluster whose other groups serve. Package rescue has founded those closed.
 // Each slot comes from the backup that has its newest copy. That depends on the backups alone, so every run chooses alike.
 type Refill struct {
-	backups []*archive // in order of their ids
+	backups []*Image // in order of their ids
 	tokens  kv.Spans
 	sources []source // of each home slot, once Choose has run
 }
 
 // OpenRefill reads all of each backup, and fails if one is damaged.
-func OpenRefill(ctx context.Context, progress func(string), dirs ...string) (*Refill, error) {
+func OpenRefill(ctx context.Context, progress func(string), sources ...Source) (*Refill, error) {
 	r := new(Refill)
-	for _, dir := range dirs {
-		backup, tokens, err := verify(ctx, dir, progress)
+	for _, from := range sources {
+		backup, tokens, err := verify(ctx, from, progress)
 		if err != nil {
 			return nil, err
 		}
 		r.backups, r.tokens = append(r.backups, backup), kv.Union(r.tokens, tokens)
 	}
-	slices.SortFunc(r.backups, func(a, b *archive) int { return cmp.Compare(a.id(), b.id()) })
-	r.backups = slices.CompactFunc(r.backups, func(a, b *archive) bool { return a.id() == b.id() })
+	slices.SortFunc(r.backups, func(a, b *Image) int { return cmp.Compare(a.ID, b.ID) })
+	r.backups = slices.CompactFunc(r.backups, func(a, b *Image) bool { return a.ID == b.ID })
 	r.shareOutcomes()
 	if len(r.backups) == 1 {
 		return r, nil
@@ -46,7 +46,7 @@ func OpenRefill(ctx context.Context, progress func(string), dirs ...string) (*Re
 // ID is what the groups must have been closed for.
 func (r *Refill) ID() (id kv.BackupID) {
 	for _, b := range r.backups {
-		id ^= b.id()
+		id ^= b.ID
 	}
 	return id.ForRefill()
 }
@@ -84,18 +84,18 @@ type Copy struct {
 
 // HasNewer reports whether some backup has a later copy of the slot.
 func (r *Refill) HasNewer(c Copy) bool {
-	return slices.ContainsFunc(r.backups, func(b *archive) bool { return b.hasNewer(c) })
+	return slices.ContainsFunc(r.backups, func(b *Image) bool { return b.hasNewer(c) })
 }
 
 // HasAsNew is like HasNewer, but is also true if a backup has that very copy.
 func (r *Refill) HasAsNew(c Copy) bool {
 	c.At.Time--
-	return slices.ContainsFunc(r.backups, func(b *archive) bool {
+	return slices.ContainsFunc(r.backups, func(b *Image) bool {
 		return b.hasNewer(c) || b.Cluster == c.Cluster && c.Tenure.Stage == kv.Given && b.latest.Has(c.Slot, c.Tenure)
 	})
 }
 
-func (a *archive) hasNewer(c Copy) bool {
+func (a *Image) hasNewer(c Copy) bool {
 	switch saved := a.latest[c.Slot]; {
 	case a.Cluster != c.Cluster:
 		return false
@@ -109,7 +109,7 @@ func (a *archive) hasNewer(c Copy) bool {
 	return a.momentOf(c.Group).after(c.At)
 }
 
-func (a *archive) momentOf(g placement.GroupID) Moment {
+func (a *Image) momentOf(g placement.GroupID) Moment {
 	at := Moment{Time: a.times[g-1]}
 	if int(g) <= len(a.Terms) {
 		at.Term = a.Terms[g-1]

@@ -29,10 +29,10 @@ func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
 		{0, Moment{4, -1}, true},
 	} {
 		dir := t.TempDir()
-		if err := Write(dir, &Manifest{Cluster: "ours", Groups: 1}, func(w *Writer) error { return w.Add(1, kv.New().Freeze(), tc.saved) }); err != nil {
+		if err := Write(t.Context(), At(dir), &Manifest{Cluster: "ours", Groups: 1}, func(w *Writer) error { return w.Add(1, kv.New().Freeze(), tc.saved) }); err != nil {
 			t.Fatal(err)
 		}
-		if r, err := OpenRefill(t.Context(), nil, dir); err != nil || r.HasNewer(Copy{Cluster: "ours", Group: 1, At: tc.log}) != tc.newer {
+		if r, err := OpenRefill(t.Context(), nil, At(dir)); err != nil || r.HasNewer(Copy{Cluster: "ours", Group: 1, At: tc.log}) != tc.newer {
 			t.Errorf("%+v is misjudged: %v", tc, err)
 		}
 	}
@@ -40,7 +40,7 @@ func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
 
 func TestABackupOfAGivenSlotIsAsNewAsAnyLogOfIt(t *testing.T) {
 	given, later := kv.Tenure{Stage: kv.Given, Version: 3}, kv.Tenure{Stage: kv.Given, Version: 5}
-	r := &Refill{backups: []*archive{{latest: &kv.LatestCopies{given.Recency()}}}}
+	r := &Refill{backups: []*Image{{latest: &kv.LatestCopies{given.Recency()}}}}
 	if at := (Moment{1, time.Hour}); !r.HasAsNew(Copy{"", 0, 1, given, at}) || r.HasAsNew(Copy{"", 0, 1, later, at}) {
 		t.Error("it is misjudged")
 	}
@@ -49,7 +49,7 @@ func TestABackupOfAGivenSlotIsAsNewAsAnyLogOfIt(t *testing.T) {
 // saveGroups makes a backup of two groups at a term. It lacks each that has no function to fill it.
 func saveGroups(t *testing.T, cluster string, term uint64, groups ...func(*kv.Draft)) string {
 	dir, m := t.TempDir(), &Manifest{Cluster: cluster, Groups: 2}
-	if err := Write(dir, m, func(w *Writer) error {
+	if err := Write(t.Context(), At(dir), m, func(w *Writer) error {
 		for i, fill := range groups {
 			if fill == nil {
 				m.Unproven = "it lacks a group"
@@ -74,7 +74,7 @@ func saveGroups(t *testing.T, cluster string, term uint64, groups ...func(*kv.Dr
 
 func TestABackupThatLacksTheTakerHasNoCopyOfAGivenSlot(t *testing.T) {
 	gave := func(d *kv.Draft) { d.Tx(7).SetTenure(kv.Tenure{Stage: kv.Dropped, Version: 3, Partner: 2}) }
-	r, err := OpenRefill(t.Context(), nil, saveGroups(t, "ours", 5, gave, nil))
+	r, err := OpenRefill(t.Context(), nil, At(saveGroups(t, "ours", 5, gave, nil)))
 	if err != nil || r.HasNewer(Copy{Cluster: "ours", Slot: 7, Group: 1, At: Moment{Term: 4}}) {
 		t.Errorf("it would replace a log that has the slot: %v", err)
 	}
@@ -82,7 +82,7 @@ func TestABackupThatLacksTheTakerHasNoCopyOfAGivenSlot(t *testing.T) {
 
 func TestAnotherClustersBackupIsNeverNewerThanALog(t *testing.T) {
 	for cluster, newer := range map[string]bool{"ours": true, "old": false} {
-		r, err := OpenRefill(t.Context(), nil, saveGroups(t, cluster, 5, has("seat", 7), has("seat", 9000)))
+		r, err := OpenRefill(t.Context(), nil, At(saveGroups(t, cluster, 5, has("seat", 7), has("seat", 9000))))
 		if err != nil || r.HasNewer(Copy{Cluster: "ours", Slot: 7, Group: 1, At: Moment{Term: 4}}) != newer {
 			t.Errorf("a later term of cluster %q is misjudged: %v", cluster, err)
 		}
@@ -99,7 +99,11 @@ func has(key string, slots ...uint16) func(*kv.Draft) {
 
 // refilled fills two groups from the backups, and lists their keys.
 func refilled(t *testing.T, groupsMin int, dirs ...string) (string, error) {
-	r, err := OpenRefill(t.Context(), nil, dirs...)
+	var sources []Source
+	for _, dir := range dirs {
+		sources = append(sources, At(dir))
+	}
+	r, err := OpenRefill(t.Context(), nil, sources...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -171,7 +175,7 @@ func TestASlotIsFilledThoughItsOnlyKeyIsStillOnLoan(t *testing.T) {
 	home.Apply(overlay.Seal())
 
 	salvaged := t.TempDir()
-	if err := Write(salvaged, &Manifest{Cluster: "ours", Groups: 2}, func(w *Writer) error {
+	if err := Write(t.Context(), At(salvaged), &Manifest{Cluster: "ours", Groups: 2}, func(w *Writer) error {
 		return errors.Join(w.Add(1, home.Freeze(), 3), w.Add(2, lender.Freeze(), 3))
 	}); err != nil {
 		t.Fatal(err)
@@ -186,11 +190,11 @@ func TestASlotIsFilledThoughItsOnlyKeyIsStillOnLoan(t *testing.T) {
 }
 
 func TestALoanInOneBackupIsSettledByTheOutcomeInAnother(t *testing.T) {
-	with := func(cluster string, outcomes ...*command.Outcome) *archive {
-		return &archive{Manifest: Manifest{Cluster: cluster}, outcomes: outcomes}
+	with := func(cluster string, outcomes ...*command.Outcome) *Image {
+		return &Image{Manifest: Manifest{Cluster: cluster}, outcomes: outcomes}
 	}
 	lender, committed := with("ours"), new(command.Outcome)
-	(&Refill{backups: []*archive{with("ours", committed), lender, with("old", new(command.Outcome))}}).shareOutcomes()
+	(&Refill{backups: []*Image{with("ours", committed), lender, with("old", new(command.Outcome))}}).shareOutcomes()
 	if !slices.Equal(lender.outcomes, []*command.Outcome{committed}) {
 		t.Errorf("the lender's backup has %d outcomes", len(lender.outcomes))
 	}

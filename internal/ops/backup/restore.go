@@ -24,10 +24,10 @@ import (
 // Every other group records that it has its share of those, and forgets that if `tappet recover` founds it again.
 const Coordinator placement.GroupID = 1
 
-// Restore fills the cluster of the node at addr from dir, or goes on with doing so. It changes nothing unless the
+// Restore fills the cluster of the node at addr from a source, or goes on with doing so. It changes nothing unless the
 // backup is sound and the cluster is empty. Holds get the time that they had left, counted from the first run.
-func Restore(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, error) {
-	backup, tokens, err := verify(ctx, dir, a.Progress)
+func Restore(ctx context.Context, a admin.Admin, addr string, from Source) (*Manifest, error) {
+	backup, tokens, err := verify(ctx, from, a.Progress)
 	var t *target
 	if err == nil {
 		t, err = findTarget(ctx, a, addr, backup)
@@ -210,11 +210,10 @@ func (t *target) catchUp(ctx context.Context, progress []kv.Progress, filesIn in
 // fill writes the wanted slots of the backup's files from first to last. If done is set, it is told of each.
 func (t *target) fill(ctx context.Context, first, last int, wanted func(slot uint16) bool, done func(_ context.Context, file int) error) error {
 	return eachGroup(ctx, first, last, t.admin.Progress, "restored", func(ctx context.Context, file placement.GroupID) error {
-		state, err := t.backup.load(file)
+		state, err := t.backup.settled(ctx, file)
 		if err != nil {
 			return err
 		}
-		command.Settle(state, file, t.backup.outcomes) // Stopped nodes may have had loans.
 		if err := t.write(ctx, state, wanted); err != nil || done == nil {
 			return err
 		}

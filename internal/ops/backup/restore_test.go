@@ -32,7 +32,7 @@ func newBackup(t *testing.T) string {
 	for i := range savedKeys {
 		commandtest.RunWith(new(command.Runner), state, new(command.New("set", fmt.Sprint(i), strings.Repeat("x", 1000))), 0, new(command.Reply))
 	}
-	if err := Write(dir, &Manifest{Cluster: "old", Groups: 1}, func(w *Writer) error { return w.Add(1, state.Freeze(), 0) }); err != nil {
+	if err := Write(t.Context(), At(dir), &Manifest{Cluster: "old", Groups: 1}, func(w *Writer) error { return w.Add(1, state.Freeze(), 0) }); err != nil {
 		t.Fatal(err)
 	}
 	return dir
@@ -40,7 +40,7 @@ func newBackup(t *testing.T) string {
 
 func (n *busyNode) wantRestored(t *testing.T, dir string) {
 	t.Helper()
-	_, err := Restore(t.Context(), admin.Admin{}, n.addr, dir)
+	_, err := Restore(t.Context(), admin.Admin{}, n.addr, At(dir))
 	n.Lock()
 	defer n.Unlock()
 	if keys := n.states[1].Keys() + n.states[2].Keys(); err != nil || keys != savedKeys {
@@ -58,7 +58,7 @@ func TestAGroupThatIsRecoveredDuringARestoreIsFilledAgain(t *testing.T) {
 		}
 		return nil
 	}
-	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, dir); err == nil {
+	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, At(dir)); err == nil {
 		t.Fatal("the run that was under way reports success")
 	}
 	n.wantRestored(t, dir)
@@ -67,7 +67,7 @@ func TestAGroupThatIsRecoveredDuringARestoreIsFilledAgain(t *testing.T) {
 func TestARestoreClosesNothingWhileAGroupIsBeingRefilled(t *testing.T) {
 	n := newBusyNode(t, 0)
 	n.states[2].CloseFor(kv.BackupID(3).ForRefill())
-	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, newBackup(t)); err == nil || n.states[1].Restoration().Closed {
+	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, At(newBackup(t))); err == nil || n.states[1].Restoration().Closed {
 		t.Errorf("the coordinator has %+v: %v", n.states[1].Restoration(), err)
 	}
 }
@@ -108,7 +108,7 @@ func TestARestoreFinishesAGroupThatARecoveryHasLeftClosed(t *testing.T) {
 	n.states[2].CloseFor(n.states[1].Restoration().Backup)
 	n.Unlock()
 	n.wantRestored(t, dir)
-	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, dir); !errors.Is(err, refusal(command.Restored)) {
+	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, At(dir)); !errors.Is(err, refusal(command.Restored)) {
 		t.Errorf("a further run ends with %v", err)
 	}
 }
@@ -119,7 +119,7 @@ func TestAClusterWhoseCoordinatorHasLostItsRecordOfTheRestoreCanBeBackedUp(t *te
 	n.Lock()
 	n.states[1] = kv.New()
 	n.Unlock()
-	if _, err := Take(t.Context(), admin.Admin{}, n.addr, t.TempDir()); err != nil {
+	if _, err := Take(t.Context(), admin.Admin{}, n.addr, At(t.TempDir())); err != nil {
 		t.Error(err)
 	}
 }
@@ -132,7 +132,7 @@ func TestARestoreIsNotRepeatedIntoARefilledCoordinator(t *testing.T) {
 	n.Lock()
 	n.states[Coordinator] = refilled
 	n.Unlock()
-	_, err := Restore(t.Context(), admin.Admin{}, n.addr, dir)
+	_, err := Restore(t.Context(), admin.Admin{}, n.addr, At(dir))
 	n.Lock()
 	defer n.Unlock()
 	if !errors.Is(err, refusal(command.OtherBackup)) || refilled.Keys() > 0 || refilled.Restoration().Closed {
@@ -151,7 +151,7 @@ func TestNoRestoreBeginsIfAnyGroupHasBeenFilledBefore(t *testing.T) {
 				n.states[1+i] = filledFrom(id)
 			}
 		}
-		if _, err := Restore(t.Context(), admin.Admin{}, n.addr, dir); err == nil || n.states[Coordinator].Restoration().Backup != records[0] {
+		if _, err := Restore(t.Context(), admin.Admin{}, n.addr, At(dir)); err == nil || n.states[Coordinator].Restoration().Backup != records[0] {
 			t.Errorf("after %v, the coordinator has %+v: %v", records, n.states[Coordinator].Restoration(), err)
 		}
 	}
@@ -175,7 +175,7 @@ func TestAGroupThatIsLeftClosedBesideARefilledCoordinatorGetsEveryFile(t *testin
 	commandtest.Run(closed, commandtest.Restoring(id, commandtest.Batch(command.Mark, "1")), 0, new(command.Reply))
 	n.states[Coordinator], n.states[2] = filledFrom(id.ForRefill()), closed
 	n.Unlock()
-	_, err := Restore(t.Context(), admin.Admin{}, n.addr, dir)
+	_, err := Restore(t.Context(), admin.Admin{}, n.addr, At(dir))
 	n.Lock()
 	defer n.Unlock()
 	if err != nil || closed.Keys() != want || closed.Restoration().Closed {

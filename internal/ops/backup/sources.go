@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -20,15 +19,14 @@ type contents struct {
 	holders     []placement.GroupID // whose file has the latest copy of each home slot, or 0 if the slot is unused and no file shows that it has moved
 }
 
-func (a *archive) readContents(ctx context.Context, progress func(string)) error {
+func (a *Image) readContents(ctx context.Context, progress func(string)) error {
 	a.inventories, a.outdated = make([]*kv.Inventory, a.Groups), make([]bool, a.Groups)
 	var settled cover
-	err := eachGroup(ctx, 1, a.Groups, progress, "compared", func(_ context.Context, group placement.GroupID) error {
-		state, err := a.load(group)
+	err := eachGroup(ctx, 1, a.Groups, progress, "compared", func(ctx context.Context, group placement.GroupID) error {
+		state, err := a.settled(ctx, group)
 		if err != nil {
 			return err
 		}
-		command.Settle(state, group, a.outcomes)
 		a.inventories[group-1] = new(state.Inventory())
 		settled.note(group, state)
 		return nil
@@ -38,7 +36,7 @@ func (a *archive) readContents(ctx context.Context, progress func(string)) error
 }
 
 // copyOf returns the latest copy that the backup has of a slot, given the group that was founded with it.
-func (a *archive) copyOf(slot uint16, founder placement.GroupID) (_ Copy, ok bool) {
+func (a *Image) copyOf(slot uint16, founder placement.GroupID) (_ Copy, ok bool) {
 	g := founder
 	if a.holders[slot] != 0 {
 		g = a.holders[slot]
@@ -52,7 +50,7 @@ func (a *archive) copyOf(slot uint16, founder placement.GroupID) (_ Copy, ok boo
 
 // A source is where a slot comes from.
 type source struct {
-	backup *archive // or nil, if none has it
+	backup *Image // or nil, if none has it
 	// doubtful means that another cluster's backup has keys in it, and the cluster's own may either lack it or have it empty.
 	doubtful bool
 }
@@ -75,7 +73,7 @@ func (r *Refill) Choose(cluster string, groupsMin int, outdated func(dir string,
 		case b.Cluster == cluster:
 			c.own, all = append(c.own, b), append(all, b.inventories...)
 		case c.foreign != nil:
-			return fmt.Errorf("neither %s nor %s is of this cluster; give only the one from which it was restored", c.foreign.dir, b.dir)
+			return fmt.Errorf("neither %s nor %s is of this cluster; give only the one from which it was restored", c.foreign.Name, b.Name)
 		default:
 			c.foreign = b
 		}
@@ -85,7 +83,7 @@ func (r *Refill) Choose(cluster string, groupsMin int, outdated func(dir string,
 		if c.foreign == nil {
 			break
 		}
-		if b.outdated, err = outdated(b.dir, b.inventories, all); err != nil {
+		if b.outdated, err = outdated(b.Name, b.inventories, all); err != nil {
 			return err
 		}
 		superseded = superseded || b.Unproven == "" && slices.Contains(b.outdated, false)
@@ -102,8 +100,8 @@ func (r *Refill) Choose(cluster string, groupsMin int, outdated func(dir string,
 
 // A choice is among the backups of a cluster, and perhaps the one from which it was restored.
 type choice struct {
-	own          []*archive
-	foreign      *archive             // or nil
+	own          []*Image
+	foreign      *Image               // or nil
 	fewest, most *placement.SlotTable // with which the cluster may have been founded, or nil
 }
 
@@ -152,7 +150,7 @@ func (c *choice) sourceOf(slot uint16) source {
 }
 
 // newest returns the one of the cluster's own backups that has the latest copy of the slot, or nil.
-func (c *choice) newest(slot uint16, founder placement.GroupID) (newest *archive) {
+func (c *choice) newest(slot uint16, founder placement.GroupID) (newest *Image) {
 	var its Copy
 	for _, b := range c.own {
 		if saved, ok := b.copyOf(slot, founder); ok && !b.outdated[saved.Group-1] && (newest == nil || b.hasNewer(its)) {
@@ -174,7 +172,7 @@ func (r *Refill) CheckOrdered(slots placement.SlotSet) error {
 		for slot := run.First; slot <= run.Last; slot++ {
 			if s := r.sources[slot]; s.doubtful {
 				return fmt.Errorf("%s has keys of slot %d, and the other backups do not show whether they lack that slot or its keys were deleted; "+
-					"add a backup that has the groups which they lack, or else leave out either %[1]s or the others", s.backup.dir, slot)
+					"add a backup that has the groups which they lack, or else leave out either %[1]s or the others", s.backup.Name, slot)
 			}
 		}
 	}

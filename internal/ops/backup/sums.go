@@ -1,11 +1,12 @@
 package backup
 
 import (
+	"context"
 	"fmt"
-	"path/filepath"
 	"regexp"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/typed/textfile"
 )
 
@@ -17,11 +18,14 @@ var (
 )
 
 // readSums returns the checksums by file name. It leaves out the files that are no part of a backup, such as the list itself.
-func readSums(dir string) (map[string]string, error) {
-	path := filepath.Join(dir, sumsName)
-	text, err := textfile.Read(path)
+func readSums(ctx context.Context, p place.Place) (map[string]string, error) {
+	path := place.Path(p, sumsName)
+	text, err := place.Read(ctx, p, sumsName)
+	if err == nil {
+		text, err = textfile.Decode(path, text)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
+		return nil, fmt.Errorf("%s is not a finished backup: %w", p, err)
 	}
 	sums := map[string]string{}
 	for i, line := range strings.Split(string(text), "\n") {

@@ -20,18 +20,18 @@ import (
 	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
-// Take copies the cluster of the node at addr into dir, which must be new or empty.
+// Take copies the cluster of the node at addr into a place that must be new or empty.
 // The copy holds every write that was acknowledged before the call.
-func Take(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, error) {
-	return take(ctx, a, addr, dir, false)
+func Take(ctx context.Context, a admin.Admin, addr string, to Location) (*Manifest, error) {
+	return take(ctx, a, addr, to, false)
 }
 
 // TakePartial is like Take, but leaves out the groups that do not commit. If there are any, the manifest says so, and the backup is unproven.
-func TakePartial(ctx context.Context, a admin.Admin, addr, dir string) (*Manifest, error) {
-	return take(ctx, a, addr, dir, true)
+func TakePartial(ctx context.Context, a admin.Admin, addr string, to Location) (*Manifest, error) {
+	return take(ctx, a, addr, to, true)
 }
 
-func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*Manifest, error) {
+func take(ctx context.Context, a admin.Admin, addr string, to Location, partial bool) (*Manifest, error) {
 	started := time.Now().UTC()
 	l, err := findLeaders(ctx, a, addr)
 	if err != nil {
@@ -46,7 +46,7 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 	if len(lacks) > 0 {
 		m.Unproven = fmt.Sprintf("it lacks all keys of the %d groups that had stopped: %s; so it may have only part of a write across slots", len(lacks), abridge(lacks))
 	}
-	if err := Write(dir, m, func(w *Writer) error {
+	if err := Write(ctx, to, m, func(w *Writer) error {
 		c.writer = w
 		err := c.copyWhole(ctx)
 		return cmp.Or(c.checkSameFormat(ctx), err)
@@ -60,9 +60,9 @@ func take(ctx context.Context, a admin.Admin, addr, dir string, partial bool) (*
 func (c *copier) checkSameFormat(ctx context.Context) error {
 	m := c.writer.manifest
 	isLater := func(o *cluster.Overview) bool {
-		return o != nil && o.Cluster == m.Cluster && formatFor(o.Level) > m.Format
+		return o != nil && o.Cluster == m.Cluster && formatFor(o.Level) > formatFor(m.Level)
 	}
-	if m.Format < format && slices.ContainsFunc(c.askAround(ctx), isLater) {
+	if formatFor(m.Level) < format && slices.ContainsFunc(c.askAround(ctx), isLater) {
 		return errors.New("the cluster's upgrade was finished meanwhile, which changes the format of its backups")
 	}
 	return nil
@@ -139,22 +139,18 @@ func (c *copier) copy(ctx context.Context, group placement.GroupID) error {
 		return nil
 	}
 	var tries []string
-	err := c.at(ctx, group, func(leader string) error {
+	return c.at(ctx, group, func(leader string) error {
 		from, cut := c.cut.keepers.swap(group, ""), c.cut.name
 		if from == "" {
 			from, cut = leader, ""
 			c.cut.late.swap(group, true)
 		}
 		return c.copies.run(func() error {
-			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Format: c.writer.manifest.Format, Abandons: tries, Cut: cut}
+			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Format: formatFor(c.writer.manifest.Level), Abandons: tries, Cut: cut}
 			tries = append(tries, first.Begin)
 			return c.writer.save(group, func(file io.Writer) (uint64, error) { return download(ctx, c, from, first, file) })
 		})
 	})
-	if err != nil {
-		return err
-	}
-	return c.writer.readBack(group)
 }
 
 // turns lets a backup's copies run side by side. One that a node has no room for waits for the others,

@@ -22,12 +22,12 @@ type target struct {
 	members   []placement.GroupID // that take part, in order
 	slots     *placement.SlotTable
 	splitting bool
-	backup    *archive
+	backup    *Image
 	window    window
 	id        kv.BackupID
 }
 
-func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive) (*target, error) {
+func findTarget(ctx context.Context, a admin.Admin, addr string, backup *Image) (*target, error) {
 	l, err := findLeaders(ctx, a, addr)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func findTarget(ctx context.Context, a admin.Admin, addr string, backup *archive
 	if l.Slots == nil {
 		return nil, errors.New("the cluster runs an earlier version of Tappet; upgrade it first")
 	}
-	t := &target{leaders: l, cluster: l.Cluster, level: l.Level, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.id()}
+	t := &target{leaders: l, cluster: l.Cluster, level: l.Level, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.ID}
 	for _, g := range l.Groups[Coordinator:] {
 		if g.Needed() || g.Founding { // It has not merged into others.
 			t.members = append(t.members, g.ID)

@@ -26,6 +26,7 @@ import (
 	levels "github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -106,7 +107,7 @@ func TestACopyWaitsItsTurnAtANodeThatIsShortOfMemory(t *testing.T) {
 		}
 		return answer, err
 	}, func() bool { return true })
-	if _, err := Take(t.Context(), admin.Admin{}, addr, t.TempDir()); err != nil || refusals.Load() > groupsAtOnce {
+	if _, err := Take(t.Context(), admin.Admin{}, addr, At(t.TempDir())); err != nil || refusals.Load() > groupsAtOnce {
 		t.Errorf("after %d refusals: %v", refusals.Load(), err)
 	}
 }
@@ -123,7 +124,7 @@ func TestACopyThatBrokeOffTakesUpNoRoom(t *testing.T) {
 		}
 		return answer, err
 	}, func() bool { return true })
-	if _, err := Take(t.Context(), admin.Admin{}, addr, t.TempDir()); err != nil {
+	if _, err := Take(t.Context(), admin.Admin{}, addr, At(t.TempDir())); err != nil {
 		t.Error(err)
 	}
 }
@@ -144,7 +145,7 @@ func TestABackupSurvivesCopiesOfEveryRequest(t *testing.T) {
 		}
 		return deliver(request)
 	})
-	if m, err := Take(t.Context(), admin.Admin{}, addr, t.TempDir()); err != nil || m.Keys != groups*seats {
+	if m, err := Take(t.Context(), admin.Admin{}, addr, At(t.TempDir())); err != nil || m.Keys != groups*seats {
 		t.Fatalf("got %+v, %v", m, err)
 	}
 }
@@ -168,25 +169,25 @@ func TestAnEarlierVersionsBackupThatLacksAChunkDoesNotVerify(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir, arrived := t.TempDir(), slices.Delete(whole.Bytes(), chunkBytes, 2*chunkBytes)
-	sum, err := writeFile(dir, fileOf(1), func(w io.Writer) error {
+	sum, err := writeFile(t.Context(), place.Directory(dir), fileOf(1), func(w io.Writer) error {
 		_, err := w.Write(arrived)
 		return err
 	})
 	m := Manifest{Format: 2, Cluster: "c", Groups: 1, Keys: int64(bytes.Count(arrived, []byte("sold:")))}
-	if err := errors.Join(err, seal(dir, &m, []string{sum})); err != nil {
+	if err := errors.Join(err, finishFiles(t.Context(), place.Directory(dir), &m, []string{sum})); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Verify(t.Context(), dir, func(string) {}); err == nil {
+	if _, err := Verify(t.Context(), At(dir), func(string) {}); err == nil {
 		t.Errorf("it verifies with %d of %d keys", m.Keys, seats)
 	}
 }
 
 func TestOfTwoBackupsOneGetsTheDirectory(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "march", "monday")
-	if err := claim(dir); err != nil {
+	if _, err := At(dir).claim(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Take(t.Context(), admin.Admin{}, startNode(t, 1, sound), dir); err == nil || !strings.Contains(err.Error(), "not empty") {
+	if _, err := Take(t.Context(), admin.Admin{}, startNode(t, 1, sound), At(dir)); err == nil || !strings.Contains(err.Error(), "not empty") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -196,7 +197,7 @@ func TestABackupThatWasGivenUpSpoilsNoLaterOne(t *testing.T) {
 	dir, other := t.TempDir(), startNode(t, 2, sound)
 	meanwhile := sync.OnceFunc(func() {
 		removed := os.RemoveAll(dir)
-		if _, err := Take(t.Context(), admin.Admin{}, other, dir); err != nil || removed != nil {
+		if _, err := Take(t.Context(), admin.Admin{}, other, At(dir)); err != nil || removed != nil {
 			t.Error(err, removed)
 		}
 	})
@@ -204,20 +205,20 @@ func TestABackupThatWasGivenUpSpoilsNoLaterOne(t *testing.T) {
 		meanwhile()
 		return deliver(request)
 	})
-	if _, err := Take(t.Context(), admin.Admin{}, addr, dir); !errors.Is(err, fs.ErrExist) {
+	if _, err := Take(t.Context(), admin.Admin{}, addr, At(dir)); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("the first backup ended with %v", err)
 	}
-	if m, err := Verify(t.Context(), dir, nil); err != nil || m.Groups != 2 {
+	if m, err := Verify(t.Context(), At(dir), nil); err != nil || m.Groups != 2 {
 		t.Errorf("the second is now %+v, %v", m, err)
 	}
 }
 
 func TestABackupThatLostAFileMeanwhileIsNotSaved(t *testing.T) {
 	dir := smallBackup(t, format)
-	if err := errors.Join(createEmpty(filepath.Join(dir, claimName)), os.Remove(filepath.Join(dir, fileOf(1)))); err != nil {
+	if err := errors.Join(place.Directory(dir).Create(t.Context(), claimName, nil), os.Remove(filepath.Join(dir, fileOf(1)))); err != nil {
 		t.Fatal(err)
 	}
-	if err := release(dir); err == nil {
+	if err := release(t.Context(), place.Directory(dir)); err == nil {
 		t.Error("it passed")
 	}
 }

@@ -16,8 +16,8 @@ import (
 var ErrUnproven = errors.New("the backup is unproven")
 
 // Verify reads all of a backup, and fails unless it is whole. With ErrUnproven it also returns the manifest.
-func Verify(ctx context.Context, dir string, progress func(string)) (*Manifest, error) {
-	backup, _, err := verify(ctx, dir, progress)
+func Verify(ctx context.Context, from Source, progress func(string)) (*Manifest, error) {
+	backup, _, err := verify(ctx, from, progress)
 	if err != nil {
 		return nil, err
 	}
@@ -28,8 +28,8 @@ func Verify(ctx context.Context, dir string, progress func(string)) (*Manifest, 
 }
 
 // verify also returns when the tokens were made that ran in the backup.
-func verify(ctx context.Context, dir string, progress func(string)) (_ *archive, tokens kv.Spans, _ error) {
-	backup, err := open(dir)
+func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, tokens kv.Spans, _ error) {
+	backup, err := from.Open(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -38,8 +38,8 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 	loans := make([][]command.Attempt, backup.Groups)
 	backup.times = make([]time.Duration, backup.Groups)
 	var slots cover
-	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(_ context.Context, group placement.GroupID) error {
-		state, err := backup.load(group)
+	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(ctx context.Context, group placement.GroupID) error {
+		state, err := backup.Load(ctx, group)
 		if err != nil {
 			return err
 		}
@@ -51,8 +51,9 @@ func verify(ctx context.Context, dir string, progress func(string)) (_ *archive,
 		slots.note(group, state)
 		return nil
 	})
-	if err == nil && slots.Keys() != backup.Keys {
-		err = fmt.Errorf("the backup is damaged: %s says %d keys, and the files hold %d; use another copy", manifestName, backup.Keys, slots.Keys())
+	if err == nil {
+		backup.Keys = slots.Keys()
+		err = backup.Check(backup.Keys)
 	}
 	backup.cover, backup.latest, backup.outcomes = &slots, slots.Latest(), slices.Concat(outcomes...)
 	backup.loans = slices.Concat(loans...)

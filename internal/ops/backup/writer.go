@@ -1,24 +1,26 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
 // A Writer takes the groups of a new backup. It may be given several at once.
 type Writer struct {
-	dir      string
+	ctx      context.Context
+	place    place.Place
+	sealTo   *place.PublicKey // or nil
 	manifest *Manifest
 	cover    cover
 
@@ -28,32 +30,31 @@ type Writer struct {
 	origins map[placement.GroupID]kv.BackupID // what each group was restored from
 }
 
-// Write makes a backup in dir, which must be new or empty. The manifest must have the cluster, the start and
+// Write makes a backup in a place that must be new or empty. The manifest must have the cluster, the start and
 // the number of groups, and Write fills in the rest. A group that fill does not add is saved as empty.
-func Write(dir string, m *Manifest, fill func(*Writer) error) error {
-	if err := claim(dir); err != nil {
+func Write(ctx context.Context, to Location, m *Manifest, fill func(*Writer) error) error {
+	p, err := to.claim(ctx)
+	if err != nil {
 		return err
 	}
-	m.Format = formatFor(m.Level)
-	w := &Writer{dir: dir, manifest: m, sums: map[placement.GroupID]string{}, terms: map[placement.GroupID]uint64{}, origins: map[placement.GroupID]kv.BackupID{}}
-	err := fill(w)
-	if err == nil {
+	if m.Format = formatFor(m.Level); to.SealTo != nil {
+		m.Format = sealedFormat
+	}
+	w := &Writer{ctx: ctx, place: p, sealTo: to.SealTo, manifest: m, sums: map[placement.GroupID]string{}, terms: map[placement.GroupID]uint64{}, origins: map[placement.GroupID]kv.BackupID{}}
+	if err = fill(w); err == nil {
 		err = w.finish()
 	}
 	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%w; something else writes to %s now, so try again with a new directory", err, dir)
+		return fmt.Errorf("%w; something else writes to %s now, so try again with a new directory", err, p)
 	} else if err != nil {
-		return fmt.Errorf("%w; %s is unfinished, so delete it and try again", err, dir)
+		return fmt.Errorf("%w; %s is unfinished, so delete it and try again", err, p)
 	}
 	return nil
 }
 
 // Add saves a group's state, which is that of a log that ends in the term.
 func (w *Writer) Add(group placement.GroupID, state *kv.Frozen, term uint64) error {
-	if err := w.save(group, func(file io.Writer) (uint64, error) { return term, writeGroup(file, w.manifest.Cluster, state) }); err != nil {
-		return err
-	}
-	return w.readBack(group)
+	return w.save(group, func(file io.Writer) (uint64, error) { return term, writeGroup(file, w.manifest.Cluster, state) })
 }
 
 // Lacking returns the groups that may have been handed slots which no file has. They must be added, even if they were before.
@@ -62,14 +63,22 @@ func (w *Writer) Lacking() []placement.GroupID { return w.cover.Lacking() }
 // save replaces any file that the group has.
 func (w *Writer) save(group placement.GroupID, write func(io.Writer) (term uint64, _ error)) error {
 	if w.sumOf(group) != "" {
-		if err := os.Remove(filepath.Join(w.dir, fileOf(group))); err != nil {
+		if err := w.place.Delete(w.ctx, fileOf(group)); err != nil {
 			return err
 		}
 	}
 	var term uint64
-	sum, err := writeFile(w.dir, fileOf(group), func(file io.Writer) (err error) {
-		term, err = write(file)
-		return err
+	fill := func(file io.Writer) error {
+		return w.readAlong(group, func(reader io.Writer) (err error) {
+			term, err = write(io.MultiWriter(file, reader))
+			return err
+		})
+	}
+	sum, err := writeFile(w.ctx, w.place, fileOf(group), func(file io.Writer) error {
+		if w.sealTo != nil {
+			return w.sealTo.Seal(file, fill)
+		}
+		return fill(file)
 	})
 	if err != nil {
 		sum = ""
@@ -93,12 +102,22 @@ func (w *Writer) lastGroup() placement.GroupID {
 	return slices.Max(append(slices.Collect(maps.Keys(w.sums)), placement.GroupID(w.manifest.Groups)))
 }
 
-// readBack reads a group's file as a restore would: a backup is only as good as that.
-func (w *Writer) readBack(group placement.GroupID) error {
-	saved := archive{Manifest: *w.manifest, dir: w.dir, sums: map[string]string{fileOf(group): w.sumOf(group)}}
-	state, err := saved.load(group)
-	if err != nil {
-		return err
+// readAlong reads what write writes as a restore would: a backup is only as good as that. An encrypted file cannot be
+// read back, since the writer has no secret key. So at the end, release only checks that each file is still what was written.
+func (w *Writer) readAlong(group placement.GroupID, write func(io.Writer) error) error {
+	r, pipe := io.Pipe()
+	written := make(chan error)
+	go func() {
+		err := write(pipe)
+		pipe.Close()
+		written <- err
+	}()
+	state, err := w.manifest.readGroup(r)
+	_, _ = io.Copy(io.Discard, r) // The pipe ends without an error.
+	if writeErr := <-written; writeErr != nil {
+		return writeErr
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", place.Path(w.place, fileOf(group)), err)
 	}
 	w.cover.note(group, state)
 	w.mu.Lock()
@@ -131,8 +150,8 @@ func (w *Writer) finish() error {
 		sums, w.manifest.Terms = append(sums, w.sums[group]), append(w.manifest.Terms, w.terms[group])
 	}
 	w.manifest.Finished, w.manifest.Keys = time.Now().UTC(), w.cover.Keys()
-	if err := seal(w.dir, w.manifest, sums); err != nil {
+	if err := finishFiles(w.ctx, w.place, w.manifest, sums); err != nil {
 		return err
 	}
-	return release(w.dir)
+	return release(w.ctx, w.place)
 }

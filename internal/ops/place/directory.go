@@ -26,44 +26,51 @@ func (d Directory) path(name string) string {
 }
 
 func (d Directory) Put(ctx context.Context, name string, r io.Reader) error {
-	return d.write(ctx, name, r, os.Rename)
+	path := d.path(name)
+	if err := errors.Join(ctx.Err(), makeDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return wal.WriteOver(wal.OS{}, d.path(hiddenBeside(name)), path, func(w io.Writer) error {
+		_, err := io.Copy(w, r)
+		return err
+	})
 }
 
+func hiddenBeside(name string) string { return path.Join(path.Dir(name), "."+rand.Text()) }
+
+// Create needs a file system with hard links, unless the object is empty.
 func (d Directory) Create(ctx context.Context, name string, data []byte) error {
-	return d.write(ctx, name, bytes.NewReader(data), os.Link)
-}
-
-// write fills a hidden file, and gives it its name once it is synced.
-func (d Directory) write(ctx context.Context, name string, r io.Reader, publish func(from, to string) error) error {
 	dir := filepath.Dir(d.path(name))
-	if err := errors.Join(ctx.Err(), MakeDir(dir)); err != nil {
-		return err
+	err := makeDir(dir)
+	if err == nil && len(data) == 0 {
+		err = createEmpty(d.path(name))
+	} else if hidden := hiddenBeside(name); err == nil {
+		if err = d.Put(ctx, hidden, bytes.NewReader(data)); err == nil {
+			err = errors.Join(os.Link(d.path(hidden), d.path(name)), d.Delete(ctx, hidden))
+		}
 	}
-	f, err := os.OpenFile(filepath.Join(dir, "."+rand.Text()), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
 	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if _, err = io.Copy(f, r); err == nil {
-		err = f.Sync()
-	}
-	if err := errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	if err := publish(f.Name(), d.path(name)); err != nil {
 		return err
 	}
 	return wal.OS{}.SyncDir(dir)
 }
 
-// MakeDir is a MkdirAll that outlasts a power cut.
-func MakeDir(dir string) error {
+func createEmpty(path string) error {
+	f, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// makeDir is a MkdirAll that outlasts a power cut.
+func makeDir(dir string) error {
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {
 		return nil
 	}
 	parent := filepath.Dir(dir)
 	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != dir {
-		if err := MakeDir(parent); err != nil {
+		if err := makeDir(parent); err != nil {
 			return err
 		}
 	}
@@ -101,7 +108,10 @@ func (d Directory) List(ctx context.Context, prefix string) (objects []Object, _
 }
 
 func (d Directory) Delete(_ context.Context, name string) error {
-	return ignoreAbsence(os.Remove(d.path(name)))
+	if err := os.Remove(d.path(name)); err != nil {
+		return ignoreAbsence(err)
+	}
+	return wal.OS{}.SyncDir(filepath.Dir(d.path(name)))
 }
 
 func ignoreAbsence(err error) error {

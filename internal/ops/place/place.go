@@ -4,9 +4,12 @@ package place
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"strings"
 )
@@ -77,6 +80,19 @@ func Open(where string) (Place, error) {
 	return Directory(where), nil
 }
 
+// HoldsOnly reports whether the place has one object, and nothing else. In a directory, anything counts.
+func HoldsOnly(ctx context.Context, p Place, name string) (bool, error) {
+	if dir, ok := p.(Directory); ok {
+		entries, err := os.ReadDir(string(dir))
+		return len(entries) == 1 && entries[0].Name() == name, err
+	}
+	objects, err := p.List(ctx, "")
+	return len(objects) == 1 && objects[0].Name == name, err
+}
+
+// Path names an object for a message.
+func Path(p Place, name string) string { return strings.TrimRight(p.String(), "/") + "/" + name }
+
 // Read returns all of an object.
 func Read(ctx context.Context, p Place, name string) ([]byte, error) {
 	r, err := p.Get(ctx, name)
@@ -89,6 +105,31 @@ func Read(ctx context.Context, p Place, name string) ([]byte, error) {
 
 // errUnfinished stands for the error of a source. The S3 library would take io.ErrUnexpectedEOF for the end of the data.
 var errUnfinished = errors.New("the object's source failed")
+
+// ErrChecksum means that an object is not what was written.
+var ErrChecksum = errors.New("does not match its checksum")
+
+// ReadChecked passes an object to parse, and succeeds only if all of the object has the SHA-256 sum, which is in hex.
+// If the object does not, its error is ErrChecksum, whatever parse has made of it.
+func ReadChecked(ctx context.Context, p Place, name, sum string, parse func(io.Reader) error) error {
+	object, err := p.Get(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	hash := sha256.New()
+	parseErr := parse(io.TeeReader(object, hash))
+	if _, err := io.Copy(hash, object); err != nil {
+		return fmt.Errorf("reading %s: %w", Path(p, name), err)
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != sum {
+		return fmt.Errorf("%s %w", Path(p, name), ErrChecksum)
+	}
+	if parseErr != nil {
+		return fmt.Errorf("%s: %w", Path(p, name), parseErr)
+	}
+	return nil
+}
 
 // Write puts what fill writes. If fill fails, nothing is put.
 func Write(ctx context.Context, p Place, name string, fill func(io.Writer) error) error {

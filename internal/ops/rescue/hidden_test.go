@@ -19,9 +19,9 @@ func TestAnOlderLogsLastCopyCountsUntilABackupHasIt(t *testing.T) {
 	for term := range uint64(3) { // With 0, there is no backup.
 		p := &Plan{survey: s.survey}
 		if dir := t.TempDir(); term > 0 {
-			err := backup.Write(dir, &backup.Manifest{Cluster: "c", Groups: 2}, func(w *backup.Writer) error { return w.Add(giver, kv.New().Freeze(), term) })
+			err := backup.Write(t.Context(), backup.At(dir), &backup.Manifest{Cluster: "c", Groups: 2}, func(w *backup.Writer) error { return w.Add(giver, kv.New().Freeze(), term) })
 			if err == nil {
-				p.backup, err = backup.OpenRefill(t.Context(), nil, dir)
+				p.backup, err = backup.OpenRefill(t.Context(), nil, backup.At(dir))
 			}
 			if err != nil {
 				t.Fatal(err)

@@ -32,7 +32,7 @@ type Plan struct {
 
 // Options are what an operator adds to a plan.
 type Options struct {
-	Backups []string // directories
+	Backups []backup.Source
 	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them, or they may have a later map.
 	GiveUp []string
 	EmptyLogs

@@ -149,7 +149,7 @@ func TestALogThatShowsItsPastIsKeptWhateverTheOperatorSays(t *testing.T) {
 // saveBoth makes a backup of the scene's groups. Each has the record, and perhaps a key.
 func saveBoth(t *testing.T, cluster string, record kv.Restoration, keys bool) string {
 	dir := t.TempDir()
-	if err := backup.Write(dir, &backup.Manifest{Cluster: cluster, Groups: 2}, func(w *backup.Writer) error {
+	if err := backup.Write(t.Context(), backup.At(dir), &backup.Manifest{Cluster: cluster, Groups: 2}, func(w *backup.Writer) error {
 		for _, r := range placement.EvenSlots(2).Ranges() {
 			state := kv.New()
 			overlay := kv.NewOverlay(state)
@@ -180,7 +180,7 @@ func TestABackupFromBeforeTheRestoreDoesNotOutrankTheRestoredOne(t *testing.T) {
 		s := newScene()
 		s.survives(taker, &kv.Tenure{})
 		s.newest.Cluster, s.inventories[taker].Restoration = "ours", restored
-		backups, err := backup.OpenRefill(t.Context(), nil, original, own)
+		backups, err := backup.OpenRefill(t.Context(), nil, backup.At(original), backup.At(own))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -271,7 +271,7 @@ func (s *story) takeBackup() (whole bool) {
 		}
 	}
 	dir := s.TempDir()
-	s.must(backup.Write(dir, &backup.Manifest{Cluster: s.newest().Cluster, Groups: storyGroups}, func(w *backup.Writer) error {
+	s.must(backup.Write(s.Context(), backup.At(dir), &backup.Manifest{Cluster: s.newest().Cluster, Groups: storyGroups}, func(w *backup.Writer) error {
 		for g := placement.GroupID(1); g <= storyGroups; g++ {
 			if s.newest().Lives(g) {
 				s.must(w.Add(g, s.groups[g].now.Freeze(), s.groups[g].term))
@@ -282,10 +282,10 @@ func (s *story) takeBackup() (whole bool) {
 	}))
 	if whole {
 		var err error
-		s.backup, err = backup.OpenRefill(s.Context(), nil, dir)
+		s.backup, err = backup.OpenRefill(s.Context(), nil, backup.At(dir))
 		s.must(err)
 		s.saved = map[uint16]int{}
-		s.must(backup.Read(s.Context(), dir, func(item kv.Item) { s.saved[item.Slot], _ = strconv.Atoi(string(item.Value)) }))
+		s.must(backup.Read(s.Context(), backup.At(dir), func(item kv.Item) { s.saved[item.Slot], _ = strconv.Atoi(string(item.Value)) }))
 		s.tell("a backup has %v", s.saved)
 		for _, slot := range watched {
 			s.expect(s.saved[slot] >= s.floor[slot], "it should have %v", s.floor)

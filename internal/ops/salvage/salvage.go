@@ -18,6 +18,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -32,6 +33,7 @@ type Options struct {
 	WitnessDirs []string // where the nodes' witnesses may be, beside the default place
 	// AcceptLoss makes an unproven backup in place of ErrTooFew.
 	AcceptLoss bool
+	SealTo     *place.PublicKey // as in backup.Location
 	Progress   func(string)
 }
 
@@ -54,7 +56,7 @@ func Salvage(ctx context.Context, nodeDirs []string, backupDir string, o Options
 		return nil, err
 	}
 	m := &backup.Manifest{Level: s.layout.Level, Cluster: s.dirs[0].Cluster, Started: started, Groups: len(s.groups), Salvaged: true}
-	return m, backup.Write(backupDir, m, func(w *backup.Writer) (err error) {
+	return m, backup.Write(ctx, backup.Location{Where: backupDir, SealTo: o.SealTo}, m, func(w *backup.Writer) (err error) {
 		if err := s.saveAll(ctx, w); err != nil {
 			return err
 		}

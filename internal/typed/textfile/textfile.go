@@ -20,7 +20,13 @@ func Read(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil || bytes.IndexByte(text, 0) >= 0 {
+	return Decode(path, text)
+}
+
+// Decode is Read for a file whose bytes the caller has.
+func Decode(path string, stored []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), stored)
+	if err != nil || bytes.IndexByte(text, 0) >= 0 {
 		return nil, fmt.Errorf("%s is binary, or is UTF-16 with no byte order mark; save it as text in UTF-8", path)
 	}
 	return []byte(plain.Replace(string(text))), nil

@@ -80,7 +80,7 @@ func TestASlowBackupSpoilsNoneThatWasSaved(t *testing.T) {
 	mu.Unlock()
 	close(goOn)
 	<-slow
-	if _, err := backup.Verify(t.Context(), dir, nil); refused == nil && err != nil {
+	if _, err := backup.Verify(t.Context(), backup.At(dir), nil); refused == nil && err != nil {
 		t.Errorf("the command said %q, but now: %v", saved, err)
 	}
 }
@@ -111,7 +111,7 @@ func TestARepeatedRequestTakesNoKeysOutOfABackup(t *testing.T) {
 			if err != nil {
 				return // which loses nothing
 			}
-			if m, err := backup.Verify(t.Context(), dir, nil); err == nil && m.Keys != keys {
+			if m, err := backup.Verify(t.Context(), backup.At(dir), nil); err == nil && m.Keys != keys {
 				t.Errorf("%d keys were acknowledged; the backup verifies, and the command said %q", keys, saved)
 			}
 		})

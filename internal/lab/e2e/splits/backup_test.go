@@ -26,7 +26,7 @@ func TestABackupThatASplitOvertakesIsWhole(t *testing.T) {
 	var once sync.Once
 	operator := admin.Admin{Dialer: resp.Dialer(c.Login), Progress: func(string) { once.Do(func() { split(t, c, 12) }) }}
 	least, dir := counters.acknowledged(), filepath.Join(t.TempDir(), "backup")
-	manifest, err := backup.Take(t.Context(), operator, c.Nodes[0].Addr, dir)
+	manifest, err := backup.Take(t.Context(), operator, c.Nodes[0].Addr, backup.At(dir))
 	stop()
 	if err != nil || manifest.Groups <= 8 {
 		t.Fatalf("the backup is %+v, %v", manifest, err)
@@ -39,7 +39,7 @@ func TestEveryBackupDuringASplitHasEveryKeyOnce(t *testing.T) {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 4})
 	plantTrains(t, c)
 	defer meanwhile(t, func() error {
-		manifest, err := backup.Take(t.Context(), admin.Admin{Dialer: resp.Dialer(c.Login)}, c.Nodes[0].Addr, t.TempDir())
+		manifest, err := backup.Take(t.Context(), admin.Admin{Dialer: resp.Dialer(c.Login)}, c.Nodes[0].Addr, backup.At(t.TempDir()))
 		if err == nil && int(manifest.Keys) != trains*len(trainKeys) {
 			err = fmt.Errorf("a backup has %d keys", manifest.Keys)
 		}

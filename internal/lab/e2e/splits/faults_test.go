@@ -30,7 +30,7 @@ func TestABackupThatASecondSplitOvertakesEnds(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	dir := t.TempDir()
-	_, err := backup.Take(ctx, operator, c.Nodes[0].Addr, dir)
+	_, err := backup.Take(ctx, operator, c.Nodes[0].Addr, backup.At(dir))
 	e2e.NoError(t, err)
 	wantRestored(t, dir, nil)
 }

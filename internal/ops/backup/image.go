@@ -1,0 +1,44 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A Source is what can be restored: a backup, or one moment of an archive.
+type Source interface {
+	Open(context.Context) (*Image, error)
+}
+
+// An Image is a copy of each of a cluster's groups. Only a few of them are in memory at a time.
+type Image struct {
+	Manifest
+	Name string // for messages
+	// ID depends on the contents alone, so that a restore can go on from another copy. Its lowest bit is set.
+	ID kv.BackupID
+	// Load returns a new copy of a group's state, for each group from 1 to Groups. It may be called for several at once.
+	Load func(context.Context, placement.GroupID) (*kv.State, error)
+	// Check is told how many keys there are, once every group has been loaded. It fails unless that was all of the image.
+	Check func(keys int64) error
+
+	// These are known once the image has been verified.
+	outcomes []*command.Outcome
+	loans    []command.Attempt
+	times    []time.Duration // This has each group's log time, from group 1.
+	latest   *kv.LatestCopies
+	cover    *cover
+	contents // only if it is one of several in a Refill
+}
+
+// settled loads a group, and ends its loans as their homes would. A salvaged backup or a cut may have some.
+func (a *Image) settled(ctx context.Context, group placement.GroupID) (*kv.State, error) {
+	state, err := a.Load(ctx, group)
+	if err == nil {
+		command.Settle(state, group, a.outcomes)
+	}
+	return state, err
+}
