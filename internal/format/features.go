@@ -8,3 +8,6 @@ func (l Level) LogsVerdicts() bool { return l >= Third }
 
 // HasLooseFeeds reports whether a feed may be declared with ORDER LOOSE.
 func (l Level) HasLooseFeeds() bool { return l >= Third }
+
+// KeepsAwaited reports whether snapshots and handoffs may carry the replies that forwarders have yet to confirm.
+func (l Level) KeepsAwaited() bool { return l >= Third }

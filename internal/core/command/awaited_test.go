@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/retry"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // awaitedAt returns the token of a job queue's write.
@@ -44,7 +45,7 @@ func TestAGroupThatServesOthersStillKnowsWhetherAnAwaitedWriteRan(t *testing.T) 
 
 func TestAReplicaVouchesForNoTimeWhoseRecordsItHasMissed(t *testing.T) {
 	for name, miss := range map[string]func(*leader) *leader{
-		"a snapshot": func(s *leader) *leader { return reload(t, s) },
+		"a snapshot of level 11": func(s *leader) *leader { return reload(t, s) },
 		"a recovery": func(s *leader) *leader { s.SpendUntil(today + 1); return s },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,6 +60,42 @@ func TestAReplicaVouchesForNoTimeWhoseRecordsItHasMissed(t *testing.T) {
 			expect(t, s, voiding(awaitedAt(today+5, 3)), "1")
 		})
 	}
+}
+
+// B711. The group has had no awaited write before the one that is lost.
+func TestASnapshotHasTheAwaitedRepliesFromLevel12On(t *testing.T) {
+	s, item := newLeader(), strings.Repeat("j", 100_000)
+	s.runner.WriteAt(format.Third)
+	s.advanceAll(0)
+	do(s, cmd("rpush", "q", item, item, item))
+	expect(t, s, increment(tokenAt(today+1000, 9)), "1")
+	marked, plain, heard := awaitedAt(today, 1), tokenAt(today, 2), awaitedAt(today, 3)
+	before := s.logged
+	for _, token := range []kv.Token{marked, plain, heard} {
+		expect(t, s, forwardedPop(token), "['q' '"+item+"']")
+	}
+	if logged := s.logged - before; logged > 4*len(item) {
+		t.Errorf("three pops logged %d bytes", logged)
+	}
+	expect(t, s, New(Confirm, string(heard[:])), "OK")
+	for _, at := range []time.Duration{time.Second, time.Minute, 14 * time.Minute} {
+		s.advanceAll(at)
+		loaded := reload(t, s)
+		if loaded.Digest() != s.Digest() {
+			t.Errorf("after %v, the snapshot differs", at)
+		}
+		s = loaded
+	}
+	s.advanceAll(14 * time.Minute)
+	expect(t, s, forwardedPop(marked), "['q' '"+item+"']")
+	expect(t, s, forwardedPop(plain), "['q' '"+item+"']")
+	expect(t, s, forwardedPop(heard), TokenTooOld)
+	expect(t, s, voiding(awaitedAt(today, 4)), "1")
+
+	s.advanceAll(16 * time.Minute)
+	s = reload(t, s)
+	s.advanceAll(16 * time.Minute)
+	expect(t, s, voiding(marked), "0")
 }
 
 func TestOnlyUnconfirmedRepliesUseUpTheRoomForThem(t *testing.T) {

@@ -81,7 +81,7 @@ func beginExport(c *Call, s Step) Verdict {
 	if c.state == nil || !c.mayGive(s) && !c.hasGiven(s) {
 		return CopyLost
 	}
-	c.replaceExport(export{copy: s.Copy, backlog: &kv.Backlog{Slots: s.SlotRange}, backlogBytesMax: backlogBytes + c.bytesIn(s)/2, emptiedAt: c.logTime})
+	c.replaceExport(export{copy: s.Copy, backlog: c.state.Backlog(s.SlotRange), backlogBytesMax: backlogBytes + c.bytesIn(s)/2, emptiedAt: c.logTime})
 	c.Reply.Shipment = &Shipment{Export: c.state.Export(s.SlotRange)}
 	return Agreed
 }

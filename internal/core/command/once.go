@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -47,8 +48,12 @@ func (x *Runner) remember(d *kv.Draft, agreed int64, f fingerprint, r *Reply, re
 	if len(record.Reply.Small) == len(f) && removes() {
 		record.Reply.Large, record.Own = storeLong(r), true
 	}
+	isPop := b.MayBlock() && b.Blocking.Confirms && !b.Spans() && d.Removes()
+	record.Awaited = isPop && x.call.level.KeepsAwaited() && !retry.IsAwaited(b.Token)
 	d.Remember(record)
-	x.call.keepUntilConfirmed(d, record)
+	if isPop && !x.call.level.KeepsAwaited() {
+		x.call.keepCopy(d, record)
+	}
 	x.call.rememberMessages(d, record, r.Messages)
 }
 

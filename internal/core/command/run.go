@@ -57,6 +57,9 @@ func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 	x.call.state, x.call.draft = nil, d
 	x.call.advance(d.Now(), clocks.Wall)
 	x.call.agreed = clocks.Agreed
+	if x.call.level.KeepsAwaited() {
+		d.MayVouch()
+	}
 	switch {
 	case !x.begin(d.Tx(b.Slot), b, r): // This is not remembered, so that a token can run once a restore has finished.
 	case b.HasToken():

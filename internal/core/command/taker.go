@@ -40,7 +40,7 @@ func beginStaging(c *Call, s Step) Verdict {
 func (c *Call) awaitCopy(s Step, name uint64) {
 	for slot := range s.All() {
 		t := c.In(slot).Tenure()
-		t.Stage, t.Copy, t.Parts = kv.Staged, name, 0
+		t.Stage, t.Copy, t.Parts, t.Vouched = kv.Staged, name, 0, false
 		c.draft.Vacate(slot, t)
 	}
 }
@@ -54,7 +54,7 @@ func stagePart(c *Call, s Step) Verdict {
 		return Agreed
 	}
 	c.require(c.draft.Stage(s.SlotRange, s.Data), ErrSyntax)
-	t.Parts = max(t.Parts, s.N)
+	t.Parts, t.Vouched = max(t.Parts, s.N), t.Vouched || kv.Vouches(s.Data)
 	c.In(s.First).SetTenure(t)
 	return Agreed
 }

@@ -8,9 +8,10 @@ import (
 )
 
 // A leader goes on giving items to the waiting pops of a forwarder that is cut off, which may come back for them only after
-// their retry records have expired. So such a pop leaves a second copy of its record, until the forwarder confirms that it has the reply.
+// their retry records have expired. So the record of such a pop is awaited (see package kv), whether or not its token has the mark.
+//
+// At format level 11, snapshots and handoffs have no awaited records, so there the pop logs a second copy of its record instead.
 // The copy answers only a repeat that would otherwise be refused as too old, so it has no say in whether a token runs.
-// Replicas keep the records of all awaited tokens in much the same way (see package kv), but only a copy outlasts their restarts and moves with its slot.
 
 // roomToKeepUnconfirmed is how many times the room of those copies a group's nodes must have.
 const roomToKeepUnconfirmed = 16
@@ -22,11 +23,8 @@ func init() { register(Row{Name: Confirm, Arity: 2, Flags: Write | Internal, Run
 
 func unconfirmedToken(token kv.Token) kv.Token { return derivedToken(token, 0).AsUnconfirmed() }
 
-// keepUntilConfirmed takes the retry record of the running batch.
-func (c *Call) keepUntilConfirmed(d *kv.Draft, record kv.Record) {
-	if b := c.Batch; !b.MayBlock() || !b.Blocking.Confirms || b.Spans() || !d.Removes() {
-		return
-	}
+// keepCopy takes the retry record of a pop, at format level 11.
+func (c *Call) keepCopy(d *kv.Draft, record kv.Record) {
 	bytes := int64(len(record.Reply.Bytes()))
 	all := d.UnconfirmedBytes() + bytes
 	if bytes <= 2*ValueBytesMax && all <= kv.KeptBytesMax && (c.hasRoom == nil || c.hasRoom(roomToKeepUnconfirmed*all)) {
@@ -56,7 +54,9 @@ func confirm(c *Call, args [][]byte) error {
 		if _, found := c.draft.Recall(kept); found {
 			c.draft.Detach(kept)
 		}
-		if retry.IsAwaited(kv.Token(token)) {
+		if c.level.KeepsAwaited() {
+			c.draft.Confirm(c.Slot(), kv.Token(token))
+		} else if retry.IsAwaited(kv.Token(token)) {
 			c.draft.Detach(kv.Token(token))
 		}
 	}

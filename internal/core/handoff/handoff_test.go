@@ -74,7 +74,10 @@ func (g *lone) once(token byte, line string) string {
 	if token != 0 {
 		binary.BigEndian.PutUint64(b.Token[:], (wall+1000*uint64(token))<<16)
 	}
-	req := g.run(b)
+	return spell(g.run(b))
+}
+
+func spell(req *group.Request) string {
 	if req.Reply.Err != command.OK {
 		return req.Reply.Err.String()
 	}

@@ -192,9 +192,16 @@ func (s *State) restore(e *Effect) {
 	s.restoration = restorationOf(d.Uint)
 }
 
+// withAwaited is the Key of an Exhaust whose awaited records have come with a Vouch.
+const withAwaited = "a"
+
 func (s *State) exhaust(e *Effect) {
 	to, _ := binary.Varint(e.Value)
-	s.spend(int64(e.N), to)
+	if string(e.Key) == withAwaited {
+		s.closeTime(int64(e.N), to)
+	} else {
+		s.spend(int64(e.N), to)
+	}
 }
 
 // borrow copies a value out of its table, so that it can be put back. The copy is valid until the next call.

@@ -1,13 +1,18 @@
 package kv
 
-import "github.com/harrowgate/tappet/internal/core/retry"
+import (
+	"iter"
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/retry"
+)
 
 // A forwarder that was cut off may ask about a write long after its retry record has expired. It marks such tokens as awaited,
-// and confirms each once it has the reply. Until then a replica keeps the record, and it notes up to when it has had to forget one.
+// and confirms each once it has the reply. Until then a state keeps the record, and it notes up to when it has had to forget one.
 // A later token for which it has no record has therefore never run, unless it is confirmed, and then nobody asks. See spec/void.murphi.
 //
-// This is no part of the replicated state. It is in no snapshot, and one replica may know more than another. Each knows only what
-// follows from the entries that it has applied, so the answer is right whichever of them leads.
+// Once a state has applied a Vouch, which needs format level 12, its snapshots and exports have all this. Before that, a replica loses it
+// when it loads a snapshot. So one may know more than another of those times, and digests leave it out. Whichever leads, its answer is right.
 
 const (
 	// KeptMillis is how long an unconfirmed reply outlives its retry record. Linux would go on resending a reply of Redis for about as long.
@@ -28,11 +33,9 @@ func (a *awaitedRecords) bytes() int64 { return a.fresh.bytes + a.late.bytes }
 
 func (a *awaitedRecords) forgetUntil(made int64) { a.forgotten = max(a.forgotten, made) }
 
-func (a *awaitedRecords) add(token Token, small []byte, expiry int64) {
-	if retry.IsAwaited(token) {
-		a.late.drop(token)
-		a.fresh.put(token, Value{Small: small}, expiry)
-	}
+func (a *awaitedRecords) keep(token Token, value Value, expiry int64) {
+	a.late.drop(token)
+	a.fresh.put(token, value, expiry)
 }
 
 func (a *awaitedRecords) attach(token Token, large *Large) {
@@ -77,4 +80,81 @@ func (d *Draft) RecallAwaited(token Token) (reply Value, found bool) {
 func (d *Draft) WouldRecall(token Token) bool {
 	s, made := d.over.state, token.UnixMilli()
 	return s.ran.closedUntil() < made || retry.IsAwaited(token) && s.retries.awaited.forgotten < made
+}
+
+// These are the N of an Await.
+const confirmed, awaiting = 0, 1
+
+// Confirm lets go of a token's awaited record. It needs format level 12, before which Detach does so.
+func (d *Draft) Confirm(slot uint16, token Token) {
+	d.log(Effect{Kind: Await, Slot: slot, Key: token[:], N: confirmed})
+}
+
+func (s *State) await(e *Effect) {
+	token, l := Token(e.Key), &s.retries
+	if e.N == confirmed {
+		l.awaited.confirm(token)
+	} else if in, offset := l.find(token, s.clock); in != nil {
+		r, _ := in.at(offset)
+		l.awaited.keep(token, r.value, r.expiry)
+	}
+}
+
+// MayVouch tells the draft that its cluster is at format level 12. If it changes anything, it logs the state's first Vouch.
+func (d *Draft) MayVouch() { d.logsVouch = !d.over.state.notes.vouches() }
+
+func (n *notes) vouches() bool { return n[vouchNote] != "" }
+
+func (s *State) vouch(e *Effect) {
+	s.notes.set(vouchNote, []byte{1})
+	s.retries.awaited.forgetUntil(int64(e.N))
+}
+
+// An awaitedView is a state's awaited records at one instant, each list with the oldest first. It never changes.
+type awaitedView struct {
+	forgotten   int64
+	fresh, late []record
+}
+
+func (a *awaitedRecords) view() awaitedView {
+	return awaitedView{a.forgotten, slices.Collect(a.fresh.all), slices.Collect(a.late.all)}
+}
+
+func (w *snapshotWriter) awaited(v *awaitedView) {
+	w.numbers(uint64(v.forgotten))
+	for _, records := range [][]record{v.fresh, v.late} {
+		w.records(slices.Values(records), true)
+		w.numbers(0)
+	}
+}
+
+// awaited replaces what the retry records have left there, which includes those that are confirmed.
+func (r *snapshotReader) awaited(s *State) {
+	a := &s.retries.awaited
+	*a = awaitedRecords{forgotten: int64(r.number())}
+	for _, records := range []*unconfirmedRecords{&a.fresh, &a.late} {
+		for rec, ok := r.record(s); ok && r.require(len(rec.key) == len(Token{}) && isReply(rec.value)); rec, ok = r.record(s) {
+			records.put(Token(rec.key), rec.value, rec.expiry)
+		}
+	}
+}
+
+// travellingRecords yields what a taker is to remember, and whether each record is awaited. One that has outlived
+// its retry record travels as a retry record with the shortest life, after which the taker keeps it like its own.
+func (f *Frozen) travellingRecords() iter.Seq2[record, bool] {
+	return func(yield func(record, bool) bool) {
+		awaited := map[Token]bool{}
+		for i, r := range slices.Concat(f.awaited.late, f.awaited.fresh) {
+			if awaited[Token(r.key)] = true; i < len(f.awaited.late) || f.expired(r.expiry) {
+				if r.expiry = f.expiryAfter(1); !yield(r, true) {
+					return
+				}
+			}
+		}
+		for r := range f.retries.all() {
+			if !f.expired(r.expiry) && !yield(r, awaited[Token(r.key)]) {
+				return
+			}
+		}
+	}
 }

@@ -28,12 +28,13 @@ func AsksForDigest(entry []byte) bool {
 
 // Compared returns the snapshot that must be the same on every replica, for the entry that has asked. It leaves out the times of spent tokens.
 // A snapshot from before release 1.0 has those in another form, so they may depend for good on when each replica took its last such one.
+// It leaves out the awaited records too, which may differ from before format level 12.
 func (f *Frozen) Compared(entry []byte) io.WriterTo { return f.comparable(entry[2] == withRecords) }
 
 // comparable is like Compared, with or without the retry records.
 func (f *Frozen) comparable(records bool) io.WriterTo {
 	rest := *f
-	if rest.ran = (tokenTimes{}); !records {
+	if rest.ran, rest.awaited = (tokenTimes{}), (awaitedView{}); !records {
 		rest.retries = nil
 	}
 	return &rest

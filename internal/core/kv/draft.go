@@ -18,6 +18,7 @@ type Draft struct {
 	effects    []byte
 	record     []byte // The effects that make a retry record, which are logged first.
 	needsStamp bool   // The draft has met an expiry that is not committed.
+	logsVouch  bool
 	adds       bool
 	consumes   bool
 
@@ -44,6 +45,9 @@ func (o *Overlay) Draft(now time.Duration) *Draft {
 func (d *Draft) Admit() {
 	if d.Changes() || d.needsStamp {
 		d.over.Stamp(d.now)
+		if d.logsVouch && d.Changes() {
+			d.over.entry = Effect{Kind: Vouch}.append(d.over.entry)
+		}
 		d.over.entry = append(append(d.over.entry, d.record...), d.effects...)
 	}
 }
@@ -164,6 +168,9 @@ func (d *Draft) Remember(r Record) {
 	o.buffer = append(binary.BigEndian.AppendUint16(append(o.buffer[:0], r.Token[:]...), r.Slot), r.Reply.Small...)
 	token, stored := o.buffer[:len(r.Token)], o.buffer[len(r.Token):]
 	d.record = Effect{Kind: Remember, Key: token, Value: stored, N: d.lifeUntil(r.Expiry)}.append(d.record)
+	if r.Awaited {
+		d.record = Effect{Kind: Await, Slot: r.Slot, Key: token, N: awaiting}.append(d.record)
+	}
 	var own []byte
 	switch {
 	case r.Reply.Large == nil:
@@ -199,6 +206,8 @@ func (d *Draft) SetRestoration(r Restoration) {
 }
 
 // Spend keeps the tokens from running that were made in a stretch of Unix milliseconds.
-func (d *Draft) Spend(from, to int64) {
-	d.effects = Effect{Kind: Exhaust, N: uint64(from), Value: binary.AppendVarint(nil, to)}.append(d.effects)
+func (d *Draft) Spend(from, to int64) { d.log(exhaustion(from, to)) }
+
+func exhaustion(from, to int64) Effect {
+	return Effect{Kind: Exhaust, N: uint64(from), Value: binary.AppendVarint(nil, to)}
 }

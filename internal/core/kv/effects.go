@@ -33,7 +33,7 @@ const (
 	Remember                      // The token Key has the record Value, with a life of N.
 	Attach                        // The record of the token Value also holds what Key holds.
 	Restore                       // The Restoration becomes Value.
-	Exhaust                       // No token runs that was made from Unix millisecond N to the one in Value.
+	Exhaust                       // No token runs that was made from Unix millisecond N to the one in Value. See withAwaited for Key.
 	Rename                        // Key's value and expiry pass to the key Value.
 	Create                        // Key holds an empty collection of the type in Value, with a life of N.
 	PutElement                    // Key's element Name holds Value.
@@ -54,6 +54,8 @@ const (
 	// These numbers are allotted to format.Third. A kind counts as unknown until the table below has a row for it.
 	Mark    // The log has reached the mark N.
 	Verdict // The findings about replicas that differ become Value.
+	Vouch   // Snapshots and exports have the awaited records from now on. Some may be missing up to Unix millisecond N.
+	Await   // The record of the token Key is kept until it is confirmed, if N is 1. If N is 0, it is confirmed.
 
 	kindsEnd
 )
@@ -98,6 +100,8 @@ var kinds = [kindsEnd]struct {
 	Announce:      {false, noKeys, (*State).announce, func(*Overlay, Effect, clock) {}},
 	Verdict:       {false, noKeys, (*State).verdict, nil},
 	Mark:          {false, noKeys, (*State).mark, (*Overlay).mark},
+	Vouch:         {false, noKeys, (*State).vouch, func(*Overlay, Effect, clock) {}}, // Its N is for slots that are not served yet.
+	Await:         {true, noKeys, (*State).await, func(*Overlay, Effect, clock) {}},
 	Detach:        {false, noKeys, (*State).detach, func(*Overlay, Effect, clock) {}}, // It does no harm to see the value for longer.
 }
 
@@ -148,6 +152,8 @@ func (e *Effect) known() bool {
 		return false
 	case e.Kind == Create:
 		return len(e.Value) == 1 && Type(e.Value[0]) < typesEnd
+	case e.Kind == Await:
+		return len(e.Key) == len(Token{})
 	case e.Kind == Describe:
 		return e.N < uint64(attributesEnd)
 	}

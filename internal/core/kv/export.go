@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (x Export) Parts(bytes func() int) iter.Seq[[]byte] {
 		var part []byte
 		size := bytes()
 		for e := range x {
-			if len(part) >= size && e.Kind != Attach { // That belongs with the record before it.
+			if len(part) >= size && !e.completesRecord() {
 				if !yield(part) {
 					return
 				}
@@ -37,6 +38,11 @@ func (x Export) Parts(bytes func() int) iter.Seq[[]byte] {
 	}
 }
 
+// completesRecord reports whether an effect belongs with the record before it, which may expire before the next part.
+func (e *Effect) completesRecord() bool {
+	return e.Kind == Attach || e.Kind == Await && e.N == awaiting
+}
+
 // HasLife reports whether the N of an effect is a key's life.
 func (k Kind) HasLife() bool { return k == Put || k == Create || k == Renew || k == Purge }
 
@@ -45,12 +51,13 @@ func slotOfRecord(stored []byte) uint16 { return binary.BigEndian.Uint16(stored)
 // Bytes returns about how much memory the slot's committed keys take.
 func (tx Tx) Bytes() int64 { return tx.committed().keys.bytes + tx.committed().reserved }
 
-// Export returns all that some slots have now, with their retry records.
+// Export returns all that some slots have now, with their retry records. After a Vouch, it has their awaited records too, and begins by saying so.
 func (s *State) Export(slots placement.SlotRange) Export {
 	f := s.Freeze()
 	f.slots = slices.DeleteFunc(f.slots, func(slot frozenSlot) bool { return !slots.Has(slot.number) })
 	return func(yield func(Effect) bool) {
-		more := f.exportRecords(slots, yield)
+		more := !f.notes.vouches() || yield(Effect{Kind: Vouch, N: uint64(f.awaited.forgotten)})
+		more = more && f.exportRecords(slots, yield)
 		for i := 0; more && i < len(f.slots); i++ {
 			more = f.exportSlot(&f.slots[i], yield)
 		}
@@ -65,9 +72,9 @@ func (f *Frozen) exportRecords(slots placement.SlotRange, yield func(Effect) boo
 		large *Large
 	}
 	temporary, borrowed := map[shared][]byte{}, map[uint16]bool{}
-	for r := range f.retries.all() {
+	for r, awaited := range f.travellingRecords() {
 		slot := slotOfRecord(r.value.Small)
-		if !slots.Has(slot) || f.expired(r.expiry) {
+		if !slots.Has(slot) {
 			continue
 		}
 		value := shared{slot, r.value.Large}
@@ -81,6 +88,10 @@ func (f *Frozen) exportRecords(slots placement.SlotRange, yield func(Effect) boo
 			return false
 		}
 		if value.large != nil && !yield(Effect{Kind: Attach, Slot: slot, Key: temporary[value], Value: r.key}) {
+			return false
+		}
+		// The taker would go by the token's mark.
+		if f.notes.vouches() && awaited != retry.IsAwaited(Token(r.key)) && !yield(Effect{Kind: Await, Slot: slot, Key: r.key, N: wire.Bit(awaited)}) {
 			return false
 		}
 	}
@@ -125,9 +136,15 @@ func exportKey(slot uint16, r record, yield func(Effect) bool) bool {
 
 // A Backlog gathers what has been committed in some slots since they were exported.
 type Backlog struct {
-	Slots  placement.SlotRange
-	pieces [][]byte // There is one for each entry, so that a long backlog is never copied.
-	bytes  int
+	Slots   placement.SlotRange
+	vouched bool     // The taker has been told that it gets all awaited records, so it must hear of a time that is closed without them.
+	pieces  [][]byte // There is one for each entry, so that a long backlog is never copied.
+	bytes   int
+}
+
+// Backlog returns an empty one, to follow an Export that is made now.
+func (s *State) Backlog(slots placement.SlotRange) *Backlog {
+	return &Backlog{Slots: slots, vouched: s.notes.vouches()}
 }
 
 // Add takes in the next committed entry.
@@ -140,7 +157,7 @@ func (b *Backlog) Add(entry []byte) {
 		} else if e.Kind.HasLife() {
 			e.N = uint64(at.expiryAfter(e.N))
 		}
-		if travels(e, b.Slots) {
+		if travels(e, b.Slots) || b.vouched && e.Kind == Exhaust {
 			piece = e.append(piece)
 		}
 	}

@@ -28,7 +28,7 @@ func (d *Draft) Vacate(slot uint16, t Tenure) {
 // Stage adds a part of an Export to staged slots. It reports false if the part is damaged, or is about others.
 func (d *Draft) Stage(slots placement.SlotRange, part []byte) bool {
 	for e := range Effects(part) {
-		if !travels(e, slots) {
+		if !travels(e, slots) && e.Kind != Vouch && e.Kind != Exhaust {
 			return false
 		}
 		if e.Kind.HasLife() {
@@ -38,6 +38,9 @@ func (d *Draft) Stage(slots placement.SlotRange, part []byte) bool {
 	}
 	return true
 }
+
+// Vouches reports whether a part is the first of an Export that has its slots' awaited records.
+func Vouches(part []byte) bool { return len(part) > 0 && Kind(part[0]) == Vouch }
 
 func stagedExpiry(givers int64) int64 {
 	if givers == Never {
@@ -50,8 +53,13 @@ func stagedExpiry(givers int64) int64 {
 func (d *Draft) Adopt(slots placement.SlotRange, closing []byte) {
 	in := wire.NewDecoder(closing)
 	giversTime := in.Uint()
+	vouched := d.Tx(slots.First).Tenure().Vouched
 	for in.More() {
-		d.Spend(int64(in.Uint()), int64(in.Uint()))
+		closed := exhaustion(int64(in.Uint()), int64(in.Uint()))
+		if vouched {
+			closed.Key = []byte(withAwaited)
+		}
+		d.log(closed)
 	}
 	for slot := range slots.All() {
 		d.log(Effect{Kind: Retime, Slot: slot, N: giversTime})

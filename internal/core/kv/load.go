@@ -38,7 +38,11 @@ func Load(r io.Reader) (*State, error) {
 	}
 	in.retries(s)
 	s.ran.closeDue(s.now.Milliseconds())
-	s.retries.awaited.forgetUntil(s.ran.closedUntil())
+	if s.notes.vouches() {
+		in.awaited(s)
+	} else {
+		s.retries.awaited.forgetUntil(s.ran.closedUntil())
+	}
 	if in.err != nil {
 		return nil, fmt.Errorf("reading snapshot: %w", in.err)
 	}
@@ -99,16 +103,21 @@ func (r *snapshotReader) keys(s *State, add func(record)) {
 
 func (r *snapshotReader) retries(s *State) {
 	for rec, ok := r.record(s); ok && r.require(len(rec.key) == len(Token{})); rec, ok = r.record(s) {
-		token, size := Token(rec.key), len(rec.value.Small)
+		token := Token(rec.key)
 		if r.version < 5 {
 			s.ran.note(token.UnixMilli(), s.now.Milliseconds())
-		} else if r.require(rec.value.Type == String && slotBytes <= size && size <= slotBytes+RecordBytesMax) {
+		} else if r.require(isReply(rec.value)) {
 			s.retries.add(token, rec.value.Small, rec.expiry, s.clock)
 			if rec.value.Large != nil {
 				s.retries.attach(token, rec.value.Large, s.clock)
 			}
 		}
 	}
+}
+
+// isReply reports whether a retry record could hold the value.
+func isReply(v Value) bool {
+	return v.Type == String && slotBytes <= len(v.Small) && len(v.Small) <= slotBytes+RecordBytesMax
 }
 
 // record returns the next record, which is valid until the next read, or false at the end of a series.

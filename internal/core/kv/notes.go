@@ -6,6 +6,7 @@ type noteTag uint8
 const (
 	findingsNote noteTag = iota
 	markNote
+	vouchNote // The state has applied a Vouch.
 
 	noteTagsEnd
 )

@@ -34,6 +34,8 @@ type Tenure struct {
 	// The first slot of a staged range names the copy that is arriving, and counts its parts so far.
 	// A slot that is paused or given names the copy that is leaving, and one that is given counts all its parts.
 	Copy, Parts uint64
+	// Vouched is set in that first slot if the copy has the awaited records. It is stored only if it is set.
+	Vouched bool
 }
 
 // Serves reports whether the stage is one in which the slot is the group's own.
@@ -63,7 +65,7 @@ func tenureOf(attribute []byte) Tenure {
 		return Tenure{}
 	}
 	d := wire.NewDecoder(attribute)
-	return Tenure{Stage(d.Uint()), d.Uint(), placement.GroupID(d.Uint()), d.Uint(), d.Uint()}
+	return Tenure{Stage(d.Uint()), d.Uint(), placement.GroupID(d.Uint()), d.Uint(), d.Uint(), d.More()}
 }
 
 // Tenure returns the slot's.
@@ -76,7 +78,11 @@ func (t Tenure) encode() []byte {
 	if t.Stage == Unmoved {
 		return nil
 	}
-	return wire.AppendUints(nil, uint64(t.Stage), t.Version, uint64(t.Partner), t.Copy, t.Parts)
+	b := wire.AppendUints(nil, uint64(t.Stage), t.Version, uint64(t.Partner), t.Copy, t.Parts)
+	if t.Vouched {
+		b = append(b, 1)
+	}
+	return b
 }
 
 // Serves reports whether commands may use the slot. In a draft a Pause counts at once, and a Take or a Resume only when it is committed.

@@ -29,6 +29,8 @@ type Record struct {
 	Reply Value
 	Key   []byte
 	Own   bool
+	// Awaited has the record kept until it is confirmed, even if its token lacks the mark. That needs format level 12.
+	Awaited bool
 }
 
 // RecordBytesMax leaves room for a few small values.
@@ -39,10 +41,19 @@ const slotBytes = 2
 // Spent reports whether an unseen token of this Unix millisecond is refused, as it may be one that was forgotten.
 func (s *State) Spent(made int64) bool { return s.ran.closed.cover(made) }
 
-// spend closes a stretch of time in which tokens ran elsewhere.
+// spend closes a stretch of time in which tokens ran elsewhere, and whose awaited records are missing.
 func (s *State) spend(from, to int64) {
-	if now := s.now.Milliseconds(); 0 <= from && from <= to {
-		s.ran.closed = s.ran.closed.add(Span{from, to, now}, now)
+	if s.closeTime(from, to) {
 		s.retries.awaited.forgetUntil(to)
 	}
+}
+
+// closeTime reports whether the stretch has any time in it.
+func (s *State) closeTime(from, to int64) bool {
+	if from < 0 || to < from {
+		return false
+	}
+	now := s.now.Milliseconds()
+	s.ran.closed = s.ran.closed.add(Span{from, to, now}, now)
+	return true
 }

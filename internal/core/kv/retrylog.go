@@ -7,6 +7,7 @@ import (
 	"maps"
 
 	"github.com/harrowgate/tappet/internal/base/prefetch"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -124,7 +125,9 @@ func (l *retryLog) add(token Token, small []byte, expiry int64, now clock) {
 		l.unconfirmed.put(token, Value{Small: small}, expiry)
 		return
 	}
-	l.awaited.add(token, small, expiry)
+	if retry.IsAwaited(token) {
+		l.awaited.keep(token, Value{Small: small}, expiry)
+	}
 	s := l.open(len(token)+2*binary.MaxVarintLen64+len(small), now)
 	hash, made, bytesBefore := tokenHash(token[:]), token.UnixMilli(), s.bytes()
 	i := s.home(hash)

@@ -13,15 +13,16 @@ import (
 // This program writes version 7 of the format for a state that has notes, and otherwise version 6, which has no place for them.
 // Numbers are varints, and bytes follow their length:
 //
-//	snapshot   = version, log time, restoration, open spans, closed spans, ledger, notes, slot..., 0, record..., 0
+//	snapshot   = version, log time, restoration, open spans, closed spans, ledger, notes, slot..., 0, record..., 0, awaited
 //	ledger     = the time of the last crossing, count, (name, value)...
 //	notes      = (tag + 1, bytes)..., 0
+//	awaited    = nothing before a Vouch, and then: the time until which some are forgotten, record..., 0, record..., 0
 //	slot       = its number + 1, seed, (attribute + 1, bytes)..., 0, record..., 0
 //	record     = type + 1, expiry + 1 or 0 for never, key, (string | collection)
 //	string     = small bytes, the number of its large value or 0, that value's bytes if it is new
 //	collection = count, (name, value)...
 //
-// The last records are the retry records. Large values are numbered from 1 as they first appear. A snapshot leaves out
+// The records after the slots are the retry records. Large values are numbered from 1 as they first appear. A snapshot leaves out
 // what has expired and says nothing of pages or trees, so equal states have equal snapshots. An expiry is a log time
 // and not a length, so the format can also hold a key that has expired, for a feed that has yet to report it.
 const snapshotVersion, snapshotVersionWithNotes = 6, 7
@@ -35,6 +36,7 @@ type Frozen struct {
 	notes       notes
 	slots       []frozenSlot
 	retries     retryView
+	awaited     awaitedView // It is empty before a Vouch.
 }
 
 type frozenSlot struct {
@@ -52,6 +54,9 @@ func (s *State) Freeze() *Frozen {
 // view returns the state's contents. Unless they are frozen, they are valid only until it changes.
 func (s *State) view(frozen bool) *Frozen {
 	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), ledger: s.ledger.clone(), notes: s.notes, retries: s.retries.view()}
+	if s.notes.vouches() {
+		f.awaited = s.retries.awaited.view()
+	}
 	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len()+s.keys.keeping.Len())
 	for number, slot := range s.slots.from(0) {
 		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view(frozen)})
@@ -76,6 +81,9 @@ func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 	w.numbers(0)
 	w.records(f.retries.all(), false)
 	w.numbers(0)
+	if f.notes.vouches() {
+		w.awaited(&f.awaited)
+	}
 	w.flush()
 	return w.written, w.err
 }

@@ -5,6 +5,7 @@ import (
 	"container/list"
 )
 
+// Only format level 11 makes these records, as copies of the awaited records of pops. A later level still reads them.
 // An unconfirmed record lasts much longer than others, unless it is detached, which drops it whole. Nearly all are, within a moment.
 // So they are kept out of the segments, which can drop no single record. Logs and snapshots hold them like any record, and only the token tells them apart.
 
@@ -96,13 +97,19 @@ func (u *unconfirmedRecords) sweep(now clock) {
 	}
 }
 
-func (u *unconfirmedRecords) view() (rs retryRecords) {
+// all yields the oldest first. The bytes of a record never change.
+func (u *unconfirmedRecords) all(yield func(record) bool) {
 	if len(u.byToken) == 0 {
-		return rs
+		return
 	}
+	for e := u.inOrder.Front(); e != nil && yield(*recordIn(e)); {
+		e = e.Next()
+	}
+}
+
+func (u *unconfirmedRecords) view() (rs retryRecords) {
 	rs.larges = map[uint32]*Large{}
-	for e := u.inOrder.Front(); e != nil; e = e.Next() {
-		r := e.Value.(*record)
+	for r := range u.all {
 		if r.value.Large != nil {
 			rs.larges[uint32(len(rs.data))] = r.value.Large
 		}
