@@ -3,6 +3,8 @@ package planted
 const (
 	tooManyRuns = "runs outnumber calls"
 	lostItem    = "an item is not accounted for"
+
+	waitsForItsItem = "left a client waiting: a1" // The pop that took it has been voided, and sent again.
 )
 
 func init() {
@@ -22,6 +24,12 @@ func init() {
 		{"an awaited record that is dropped without a note",
 			"core/kv/awaited.go", "a.late.put(Token(r.key), r.value, r.expiry+KeptMillis)", "if !BUG { a.late.put(Token(r.key), r.value, r.expiry+KeptMillis) }",
 			"AJobQueueOutlastsACutOfItsForwarder/replies", tooManyRuns},
+		{"a snapshot that lacks the awaited records (B711)",
+			"core/kv/awaited.go", "w.records(slices.Values(records), true)", "if !BUG { w.records(slices.Values(records), true) }",
+			"UnconfirmedRepliesOutliveTheirReplicas/restarts/replies", waitsForItsItem},
+		{"a handoff that lacks the awaited records (B711)",
+			"core/kv/awaited.go", "f.expiryAfter(1); !yield(r, true)", "f.expiryAfter(1); !BUG && !yield(r, true)",
+			"UnconfirmedRepliesOutliveTheirReplicas/handoffs/replies", waitsForItsItem},
 		{"a recalled pop that does not fetch what its last try took",
 			"core/retry/call.go", "if c.MayHaveRun() && c.IsRecalledPop() {", "if c.MayHaveRun() && c.IsRecalledPop() && !BUG {",
 			"ARecalledPopFetchesItsItem", lostItem},
