@@ -40,12 +40,14 @@ Once it has forgotten a write, the two histories in which that did and did not r
 - a cut of 15 minutes;
 - 8 MiB of unconfirmed replies in one group, which is about 30,000 small ones. The oldest go first.
 
-One more case is a choice, and could be cured. What a replica keeps is in no snapshot. So if the cut has lasted 30 s, and the slot's leader has since then been rebuilt from a snapshot (by a restart, or to catch up), or the slot has moved or been recovered, it cannot tell either.
-A pop still gets its item then, from the copy in the log, unless that is one of the cases above.
+[The attempts to get round that](../incurable.md#b711-a-group-forgets-a-write-in-doubt) all failed.
+
+**Restarts and moves.** At first, what a replica kept was in no snapshot and no handoff. So after a cut of 30 s, a leader that had been rebuilt from a snapshot could not tell either, and nor could the new owner of a slot.
+From format level 12, [both carry those records](../awaited-tokens.md#in-snapshots-and-handoffs), and a pop logs no second copy. Until `upgrade finish`, the old limit holds.
 
 **Test.** `forward.TestEachClientIsGivenAsLongAsSuitsIt`, `command.TestOnlyATokenThatCannotHaveRunIsVoided`, `command.TestAPoppedItemIsKeptUntilItsForwarderConfirmsIt`, `front.TestANodeInAMinorityKeepsOnlyTheWaitsThatCouldLoseAnItem`, and those in `internal/forward/outage_test.go`. One of them shows what is left, and is marked as expected to fail.
-For awaited tokens, they are `sim.TestAJobQueueOutlastsACutOfItsForwarder`, `sim.TestForwarderSeeds`, and those in `internal/core/command/awaited_test.go`.
+For awaited tokens, they are `sim.TestAJobQueueOutlastsACutOfItsForwarder`, `sim.TestForwarderSeeds`, `sim.TestUnconfirmedRepliesOutliveTheirReplicas`, and those in `awaited_test.go` of packages `command` and `handoff`.
 
 **Cost.** Such a client learns of an outage later. If it has been given a timeout and resends, it can now run a write twice, as on Redis.
-The item of a forwarded blocking pop is logged once more, and each busy queue's slot has up to 20 more writes a second from each forwarder. A worker whose pop is in doubt stays at a node that is cut off until that is mended, which widens [B720](720-a-wait-outlasted-its-timeout.md).
+At level 11 the item of a forwarded blocking pop is logged once more, and each busy queue's slot has up to 20 more writes a second from each forwarder. A worker whose pop is in doubt stays at a node that is cut off until that is mended, which widens [B720](720-a-wait-outlasted-its-timeout.md).
 With three nodes and a proxy on four cores, `redis-benchmark -c 50 BLPOP q 1` emptied a full list at 12,400 items of 300 bytes a second, where it had made 14,000. With items of 50 kB it made 1,200, where it had made 2,300. Each figure is the mean of two runs.
