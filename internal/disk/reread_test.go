@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -58,5 +60,21 @@ func TestTheBlocksOfADamagedSnapshotAreNotKeptForTheNext(t *testing.T) {
 	r.must(errors.Join(store(d, 1, 3), d.DiscardSnapshots(1, 3)))
 	if _, err := os.Stat(r.path(spareName)); err == nil {
 		t.Error("the next snapshot would be written over it")
+	}
+}
+
+// B1850. A group has just been founded, and the disk is full as its first state arrives.
+func TestAFoundingSnapshotThatWasNeverSavedIsNotMissed(t *testing.T) {
+	d, _ := newRig(t).start()
+	d.FS = &cramped{FS: d.FS, file: syscall.ENOSPC}
+	if d.SaveSnapshot(1, 1, kv.New().Freeze()) == nil {
+		t.Fatal("the script is stuck")
+	}
+	replicas := make([]group.Status, 1)
+	replicas[0].Group, replicas[0].Snapshot = 1, 1
+	for _, f := range d.Files(new(rewrites), replicas) {
+		if err := f.Reread(func(int) error { return nil }); err != nil {
+			t.Errorf("%s: %v", f.Path, err)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk/wal"
@@ -57,7 +58,7 @@ func (d *Disk) Files(e Engine, replicas []group.Status) (files []File) {
 		}})
 	}
 	for _, r := range replicas {
-		if id, index := r.Group, r.Snapshot; d.snapshots.has(id, index) {
+		if id, index := r.Group, r.Snapshot; consensus.NeedsFile(index) && d.snapshots.has(id, index) {
 			name := fmt.Sprintf(snapshotName, id, index)
 			files = append(files, File{Path: filepath.Join(d.Dir, name), Reread: d.rereader(name), Replace: func() bool {
 				e.RewriteSnapshot(id, index)

@@ -70,8 +70,11 @@ var foundingPosition = Position{Term: 1, Index: 1}
 
 // SnapshotIndex names the replica's snapshot file, if it has one.
 func (s *Stored) SnapshotIndex() (index uint64, ok bool) {
-	return s.snapshot.Index, s.snapshot.Index > foundingPosition.Index
+	return s.snapshot.Index, NeedsFile(s.snapshot.Index)
 }
+
+// NeedsFile reports whether a start reads a snapshot file for a replica that rests on the index. A group is founded on an empty state.
+func NeedsFile(index uint64) bool { return index > foundingPosition.Index }
 
 // Committed yields the index and data of what was proposed and committed since the snapshot.
 func (s *Stored) Committed() iter.Seq2[uint64, []byte] { return s.proposedUpTo(s.commit) }
