@@ -1,12 +1,12 @@
 # Every bug since release 1.0
 
-This table has the 34 bugs that are open, and the 418 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 34 bugs that are open, and the 419 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | One design that narrows it [was built, and taken out](pops-in-an-outage.md) until a slow seed is explained. |
-| [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes. |
+| [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes, through restarts and moves. [No server can cure the rest](incurable.md#b711-a-group-forgets-a-write-in-doubt). |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | Until a reset comes, such a client looks like one that has read all its replies. |
 | [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | To a forwarder, the pieces look like separate calls. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
@@ -457,3 +457,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1799](bugs/1799-a-scripts-flush-named-no-database.md) | The audit log gave no database or client for a script's flush | Fixed | An admin's forwarded script allocates a little more if there is an audit log. |
 | [B1800](bugs/1800-an-outage-kept-deleted-holds.md) | After an outage of the target, even `--replace` kept the copies of deleted holds | Fixed | With `--replace`, a hold that was extended in the target goes when the source deletes it. |
 | [B1810](bugs/1810-release-1-1-misread-a-loose-feed.md) | Release 1.1 would have misread a loose feed in a backup | Fixed | Release 1.1 can neither take nor read a backup at level 12. |
+| [B1850](bugs/1850-a-founding-snapshot-was-missed.md) | The scrubber reported a snapshot as missing that no start needs | Fixed | None. |

@@ -1,4 +1,4 @@
-# Four bugs that are said to have no cure
+# Bugs that are said to have no cure
 
 A review argued that no server can cure B9, B970, B971 or B1614. A model that had written none of the code then tried to refute each argument.
 This page is reasoning alone: none of the designs below was built or measured.
@@ -9,6 +9,7 @@ This page is reasoning alone: none of the designs below was built or measured.
 | [B970](bugs/970-given-up-nodes-serve.md) | Yes | Erase the given-up nodes' directories before those machines start again. |
 | [B971](bugs/971-half-a-journey.md) | Only as a choice between two losses | If whole writes matter more than recent ones, restore a backup and do not recover. |
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | **Not for the case that is listed.** A narrower loss has no cure | Take jobs with `BLMOVE` or a consumer group, or give the client no timeout. |
+| [B711](bugs/711-errors-harmed-job-queues.md) | Yes, but only its author has tried to refute it | Make jobs safe to run twice, and take them with `BLMOVE` or a consumer group. |
 
 ## B9: a resent read sees the write that followed it
 
@@ -72,3 +73,19 @@ So reservations would shrink the danger from the length of an outage to about on
 **So B1614 is open by choice,** and should not be called incurable. The choice is defensible, since a worker that dies after a pop loses the job anyway, and a queue that must not lose jobs needs the remedy below in any case.
 
 **What to do.** Take jobs with `BLMOVE` or a consumer group, which keep a job until it is acknowledged. With a library that only pops, use the proxy and a numbered database, and set the client's read timeout longer than any outage.
+
+## B711: a group forgets a write in doubt
+
+**The argument.** A group cannot tell a forwarder that is cut off from one that is gone for good. Forwarders can vanish again and again, each with replies that it never confirmed, so a group that never forgot would grow without limit.
+Once it has forgotten a write, it is in the same state whether or not that ran. Only `UNCERTAIN` is true of both histories, and a popped item is gone with its reply.
+
+| Attempt | Why it fails |
+|---|---|
+| Keep more than 8 MiB, for longer than 15 minutes, or on disk. | That moves the limit. It also lets the replies of dead forwarders take room from live data. |
+| Keep only the tokens, or a filter of them. | They grow without limit too, though more slowly. To know that a write ran does not give its reply, or a pop's item. |
+| Give each forwarder a session with a bounded window, as Raft's clients have. | That bounds one forwarder's share, but not the number of dead ones. A session must expire, and its writes are then in doubt. |
+| Put a forgotten pop's item back in its list. | The reply may have arrived, and only its confirmation been lost. The job would then run twice, which is what `BLMOVE` and consumer groups offer to those who want it. |
+| Refuse new writes when the room is full. | One dead forwarder could then stop a group for good. |
+| Look at the keys. | A worker may have taken the job, and any other write may have changed them. |
+
+**It stands.** The same holds after `tappet recover`, where the entry that would tell may have been on the lost disks. Restarts, snapshots, splits, moves and merges [no longer make a group forget](awaited-tokens.md#in-snapshots-and-handoffs).

@@ -46,7 +46,7 @@ func TestAGroupThatServesOthersStillKnowsWhetherAnAwaitedWriteRan(t *testing.T) 
 func TestAReplicaVouchesForNoTimeWhoseRecordsItHasMissed(t *testing.T) {
 	for name, miss := range map[string]func(*leader) *leader{
 		"a snapshot of level 11": func(s *leader) *leader { return reload(t, s) },
-		"a recovery": func(s *leader) *leader { s.SpendUntil(today + 1); return s },
+		"a recovery":             func(s *leader) *leader { s.SpendUntil(today + 1); return s },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLeader()
