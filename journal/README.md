@@ -139,6 +139,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [checker-scale.md](checker-scale.md) | checking 90M operations in 8 GB |
 | [model.md](model.md) | a model of what we add to Raft, and what it found |
 | [simulator.md](simulator.md) | the same code on a seeded disk, network and clock |
+| [replies-that-were-not-read.md](replies-that-were-not-read.md) | what TCP says of a reply that crosses a timeout, and how a pipeline in pieces is known |
 | [simulated-forwarder.md](simulated-forwarder.md) | the rules for retries as a pure package, and forwarders and their clients drawn from a seed |
 | [simulator-false-alarms.md](simulator-false-alarms.md) | two seeds that the simulator blamed wrongly |
 | [parallel-tests.md](parallel-tests.md) | running the tests side by side without starving those that keep time |

@@ -1,14 +1,16 @@
 # Every bug since release 1.0
 
-This table has the 34 bugs that are open, and the 419 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 34 bugs that are open, and the 421 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | One design that narrows it [was built, and taken out](pops-in-an-outage.md) until a slow seed is explained. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes, through restarts and moves. [No server can cure the rest](incurable.md#b711-a-group-forgets-a-write-in-doubt). |
-| [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | Until a reset comes, such a client looks like one that has read all its replies. |
-| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | To a forwarder, the pieces look like separate calls. |
+| [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | It is fixed unless a load balancer acknowledges the reply, which [no server can see through](incurable.md#b1730-and-b1788-what-is-left-of-a-resent-pipeline). |
+| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | It is fixed for up to 32 pieces, at 1 KiB for each connection. [Some limit must stay](incurable.md#b1730-and-b1788-what-is-left-of-a-resent-pipeline). |
+| [B1830](bugs/1830-a-hidden-end-let-a-copy-run.md) | A long pipeline ran twice if the end of its connection was stuck behind it | Fixed | An equal volley begins 0.1 to 1.2 s later. |
+| [B1831](bugs/1831-untaken-writes-ran-twice.md) | Writes that were yet to be taken ran beside their copies | Fixed | Calls that follow the copy of a very long pipeline at once can get `UNCERTAIN`. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
 | [B1650](bugs/1650-a-woken-leader-confirms.md) | A leader that wakes from a pause confirms an UNSUBSCRIBE too soon | Fixed | An UNSUBSCRIBE takes one more read, and waits out an outage of its channel's group. |
 | [B1651](bugs/1651-a-follower-confirms.md) | A follower that stands in confirms an UNSUBSCRIBE too soon | Fixed | Such an UNSUBSCRIBE waits until the follower hears of the commit. |

@@ -10,6 +10,8 @@ This page is reasoning alone: none of the designs below was built or measured.
 | [B971](bugs/971-half-a-journey.md) | Only as a choice between two losses | If whole writes matter more than recent ones, restore a backup and do not recover. |
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | **Not for the case that is listed.** A narrower loss has no cure | Take jobs with `BLMOVE` or a consumer group, or give the client no timeout. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | Yes, but only its author has tried to refute it | Make jobs safe to run twice, and take them with `BLMOVE` or a consumer group. |
+| [B1730](bugs/1730-a-reply-crosses-a-timeout.md), behind a load balancer | Only as a choice between a double write and a needless error. Only its author has tried to refute it | Give long pipelines ample timeouts, or turn their retries off. |
+| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md), beyond its limits | The limits can be moved, but not removed. Only its author has tried to refute it | Use a transaction, or turn retries off. |
 
 ## B9: a resent read sees the write that followed it
 
@@ -89,3 +91,21 @@ Once it has forgotten a write, it is in the same state whether or not that ran. 
 | Look at the keys. | A worker may have taken the job, and any other write may have changed them. |
 
 **It stands.** The same holds after `tappet recover`, where the entry that would tell may have been on the lost disks. Restarts, snapshots, splits, moves and merges [no longer make a group forget](awaited-tokens.md#in-snapshots-and-handoffs).
+
+## B1730 and B1788: what is left of a resent pipeline
+
+[Most of both was cured](replies-that-were-not-read.md), after their pages had called that too costly.
+
+**B1730 behind a load balancer.** One that ends TCP connections acknowledges each reply itself. If its client then closes with the last reply on the way, the forwarder sees every reply acknowledged, a clean end, and the same pipeline again. We saw that with HAProxy.
+A script that reads all its replies, and runs the same pipeline again, shows just the same.
+
+| Attempt | Why it fails |
+|---|---|
+| Send something more, to provoke a reset. | The script has closed too. |
+| Refuse the second run of every pipeline that took 0.85 s. | That does cure it, but fails such a script every time, to close a gap of one trip from the balancer. The forwarder cannot tell a balancer from a client, so it would fail everywhere. |
+| Go by the silence before the last reply. | That is done, and covers clients that time each reply while the cluster stalls. A pipeline that is being served, or that blocks, has no such silence. |
+
+A balancer that passes packets on hides nothing.
+
+**B1788 beyond its limits.** Until the copy comes, the pieces of a pipeline look like separate calls, of which a connection may make any number. So to know every copy, a forwarder would have to remember all of them.
+And a copy that pauses looks like a caller that waits for its reply, which must be answered in the end. Both limits are choices, at 32 bytes a piece for each connection and a delay of equal writes after a stall, but some limit there must be.

@@ -265,9 +265,9 @@ func TestAWriteThatWasGivenUpIsNotBegunWhateverCameBeforeIt(t *testing.T) {
 	}
 }
 
+// B1788.
 func TestAPipelineThatWasSentInPiecesIsNotRunAgain(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1788, "its first write ran twice")
 	r := newRig(t, func(a attempt) string {
 		if strings.Contains(a.commands, "seats") {
 			return silence

@@ -129,7 +129,7 @@ func (c *conn) ready(is poll.Readiness) {
 	switch {
 	case is&poll.Broken != 0 && (c.phase != lingering || c.ended):
 		c.loop.readClock()
-		c.noteLeaving(!c.ended)
+		c.noteLeaving(!c.ended || c.mayBeReset)
 		c.close()
 		return
 	case is&poll.Writable != 0:
@@ -236,7 +236,7 @@ func (c *conn) settle() {
 	if c.wrote && c.oldest.Load() != c.head {
 		c.oldest.Store(c.head)
 	}
-	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 && !c.subscriber.HasBacklog() {
+	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 && !c.subscriber.HasBacklog() && !c.mayBeReset {
 		if c.ended {
 			c.close()
 			return

@@ -45,7 +45,9 @@ func (c *conn) read(until time.Duration) {
 	}
 }
 
-func (c *conn) wantsInput() bool { return c.readable && (!c.paused || c.readsAhead()) }
+func (c *conn) wantsInput() bool {
+	return c.readable && (!c.paused || c.awaitsRest() || c.readsAhead())
+}
 
 func (c *conn) readsAhead() bool {
 	l := c.loop
@@ -95,7 +97,7 @@ func (c *conn) receive(until time.Duration) {
 }
 
 func (c *conn) arrive(piece []byte, until time.Duration) {
-	if !c.paused {
+	if !c.paused || c.awaitsRest() {
 		c.take(piece, until)
 		return
 	}

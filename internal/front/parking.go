@@ -6,7 +6,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/patience"
 )
 
-// A plain address may put off sending a call, once. The connection runs nothing else meanwhile, and the call is then dispatched again.
+// A plain address may put off sending a call. The connection runs nothing else meanwhile, and the call is then dispatched again.
 
 // A parked call waits for its timer, for more input, or for the end of its connection.
 type parked struct {
@@ -14,38 +14,70 @@ type parked struct {
 	keys     int
 	wasAlone bool
 	timer    *time.Timer
+	isDue    bool // The timer has run out.
+	hadBytes int  // So much input had come behind the call.
 }
+
+// ignoresInput is the hadBytes of a call that waits for its timer alone.
+const ignoresInput = -1
 
 // parks reports whether it has put off a call that is about to be forwarded.
 func (c *conn) parks(k *call, keys int) bool {
-	var wait time.Duration
+	wait, hadBytes := drainTimeMax, 0
 	switch {
-	case !c.server.isPlain() || k.wasParked:
+	case !c.server.isPlain():
 		return false
 	case k.asksForJobInDrain(): // Celery would reconnect at once, again and again.
-		wait = drainTimeMax
-	case k.judge(true) == patience.Wait:
-		wait = patience.RestWithin
+		if k.wasParked {
+			return false
+		}
+		k.wasParked = true
 	default:
-		return false
+		switch k.judge(true) {
+		case patience.Wait:
+			wait, hadBytes = patience.RestWithin, len(c.following())
+		case patience.Hold:
+			wait, hadBytes = patience.TickEvery, ignoresInput
+		default:
+			return false
+		}
 	}
-	p := &parked{call: k, keys: keys, wasAlone: k.alone}
-	p.timer = time.AfterFunc(wait, func() { c.loop.soon(func() { c.unpark(p) }) })
-	c.parked, k.alone, k.wasParked = p, true, true
+	p := &parked{call: k, keys: keys, wasAlone: k.alone, hadBytes: hadBytes}
+	p.timer = time.AfterFunc(wait, func() {
+		c.loop.soon(func() {
+			if p.isDue = true; c.phase == closed {
+				c.checkParked()
+			} else {
+				c.loop.enqueue(c) // Input may be waiting to be read.
+			}
+		})
+	})
+	c.parked, k.alone = p, true
 	return true
+}
+
+// awaitsRest reports whether to read on, though the input that has come cannot be taken yet.
+func (c *conn) awaitsRest() bool {
+	return c.parked != nil && len(c.ahead) == 0 && len(c.in) <= c.parked.hadBytes
 }
 
 // checkParked is for the end of each go.
 func (c *conn) checkParked() {
-	if c.parked != nil && (len(c.in) > 0 || c.phase != serving) {
-		c.unpark(c.parked)
+	switch p := c.parked; {
+	case p == nil:
+	case p.hadBytes == ignoresInput:
+		if p.isDue {
+			c.unpark(p)
+		}
+	case len(c.in) > p.hadBytes:
+		c.unpark(p)
+	case p.isDue, c.ended, c.phase != serving:
+		p.call.wasParked = true
+		c.unpark(p)
 	}
 }
 
 func (c *conn) unpark(p *parked) {
-	if c.parked != p {
-		return
-	}
 	p.timer.Stop()
 	if c.parked, p.call.alone = nil, p.wasAlone; c.phase == closed {
 		p.call.Answered(nil)

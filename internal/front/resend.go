@@ -60,6 +60,7 @@ type arrival struct {
 	missed              time.Duration // It may have lain unread for so long, while the loop stood still.
 	missedBytes         int           // So much has been read of such input.
 	endIsKnown          bool
+	mayBeReset          bool // See awaitReset.
 }
 
 func (c *conn) step(e patience.Event) patience.Verdict {
@@ -74,7 +75,10 @@ func (c *conn) step(e patience.Event) patience.Verdict {
 	return verdict
 }
 
-func (c *conn) isOwed() bool { return c.head != nil || len(c.socket.Unsent()) > 0 }
+// isOwed reports whether a reply has yet to reach the client.
+func (c *conn) isOwed() bool {
+	return c.head != nil || len(c.socket.Unsent()) > 0 || c.rule.WasSlow(c.loop.now) && c.socket.HasUnacknowledged()
+}
 
 // noteArrival is for each read.
 func (c *conn) noteArrival() {
@@ -101,23 +105,28 @@ func (c *conn) noteInput(piece []byte) {
 
 var writeSeed = maphash.MakeSeed()
 
+// following returns what has arrived behind the call that is being taken.
+func (c *conn) following() []byte {
+	if c.loop.following == nil { // The call has waited.
+		return c.in
+	}
+	return c.loop.following
+}
+
 // judge tells the rule of a call, unless that has taken it already.
-func (k *call) judge(canWait bool) patience.Verdict {
+func (k *call) judge(canPark bool) patience.Verdict {
 	c := k.conn
 	if k.isJudged {
 		return patience.Run
 	}
-	following := c.loop.following
-	if following == nil { // The call has waited.
-		following = c.in
-	}
+	following := c.following()
 	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
 	if k.Writes() && !k.MayBlock() && !k.HasToken() || holdsUpRest {
 		k.write = (c.parent.hash + uint64(k.Slot)<<1) ^ maphash.Bytes(writeSeed, k.Encoded()) | 1
 	}
 	verdict := c.step(patience.Event{
 		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
-		Backlogged: c.missedBytes >= hidingBytes, CanWait: canWait, Bytes: following,
+		Backlogged: c.missedBytes >= hidingBytes, CanWait: canPark && !k.wasParked, CanHold: canPark, Bytes: following,
 	})
 	k.isJudged, k.isCopy = verdict == patience.Run || verdict == patience.Copy, verdict == patience.Copy
 	return verdict
@@ -142,8 +151,25 @@ func (c *conn) noteReply(k *call) {
 func (c *conn) noteLeaving(reset bool) {
 	if c.server.isPlain() && (reset || !c.endIsKnown) {
 		c.endIsKnown = true
-		c.step(patience.Event{Kind: patience.End, Owed: c.isOwed() || c.paused, Reset: reset})
+		owed := c.isOwed() || c.paused
+		c.step(patience.Event{Kind: patience.End, Owed: owed, Reset: reset})
+		if !owed && !reset && c.phase == serving && c.rule.WasSlow(c.loop.now) {
+			c.awaitReset()
+		}
 	}
+}
+
+// awaitReset keeps a connection open a little longer, and sends nothing on it. A client that uses TLS, or that shuts its socket
+// down, ends its input before it closes. Only the reset that follows then shows that it has left a reply unread.
+func (c *conn) awaitReset() {
+	c.mayBeReset = true
+	time.AfterFunc(patience.RestWithin, func() {
+		c.loop.soon(func() {
+			if c.mayBeReset = false; c.phase != closed {
+				c.loop.enqueue(c)
+			}
+		})
+	})
 }
 
 // watchWaiting gives the connections that may be stalled their ticks, if it is time. It also notices if the loop has stood still.
@@ -161,6 +187,8 @@ func (l *loop) watchWaiting() {
 		switch k := c.head; {
 		case k != nil && !k.done && !k.mayStillBlock(), k == nil && c.shutOut > 0:
 			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged()})
+		case c.isBacklogged() && c.phase != closed:
+			c.step(patience.Event{Kind: patience.Tick, Backlogged: true, Blocks: true})
 		default:
 			delete(l.waiting, c)
 		}

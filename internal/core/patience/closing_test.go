@@ -1,6 +1,7 @@
 package patience
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -13,4 +14,24 @@ func TestAWriteThatIsAnsweredAfterItsClientHasClosedKeepsItsMark(t *testing.T) {
 	old.answer(1).close(false)
 	old.answer(1).close(true)
 	f.connect().send("b c", "CC")
+}
+
+// B1831. The connection stays open, and the forwarder has had no room for its last writes.
+func TestACopyIsRefusedAsFarAsItsOriginalMayStillBeTaken(t *testing.T) {
+	for _, pieces := range [][]string{{"b c d"}, {"b", "c", "d"}, {"a b c", "d"}} {
+		f := &forwarder{t: t}
+		old := f.connect()
+		old.step(Event{Kind: Input, Paused: true, Bytes: []byte("a b c d ")})
+		old.verdictOf("a", "b c d ")
+		old.verdictOf("b", "c d ")
+		old.owed = []string{"a", "b"}
+		old.answer(1)
+		f.wait(3 * time.Second)
+		f.connect().send("a b", "CC") // This is too short to use the mark up.
+		again := f.connect()
+		for _, piece := range pieces {
+			again.send(piece, strings.Repeat("C", len(strings.Fields(piece))))
+		}
+		again.send("e", "R")
+	}
 }

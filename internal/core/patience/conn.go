@@ -2,7 +2,9 @@ package patience
 
 import (
 	"bytes"
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/fifo"
@@ -52,7 +54,7 @@ type Event struct {
 	Kind Kind
 
 	Paused     bool // Input: all earlier input had been taken when this arrived.
-	Owed       bool // Input, End: the client was still owed a reply.
+	Owed       bool // Input, End: a reply had yet to reach the client. See Conn.WasSlow.
 	Missed     bool // Input: it arrived while the forwarder stood still for GiveUpAfter.
 	Reset      bool // End: the client has thrown replies away.
 	Blocks     bool // Reply, Tick: the request is one that may wait for data, so silence is no stall.
@@ -67,8 +69,8 @@ type Event struct {
 	Since time.Duration
 	// Unseen is for Take. The request arrived while the forwarder stood still for StalledAfter, so a copy may have come right behind it.
 	Unseen bool
-	// CanWait is for Take. It allows the verdict Wait.
-	CanWait bool
+	// CanWait is for Take. It allows the verdict Wait, and is false once the client has sent nothing for RestWithin. CanHold allows Hold.
+	CanWait, CanHold bool
 	// Bytes is for Input and Take. For Take, it is what has arrived behind the request. It is not kept.
 	Bytes []byte
 }
@@ -87,7 +89,8 @@ const (
 	Run  Verdict = iota
 	Copy         // It may be a copy, or part of one. A write is answered UNCERTAIN, and a read is refused.
 	Gone         // Its client has given up. It is refused as not done.
-	Wait         // Only what follows it can tell. It is to be taken again once more has arrived, or after RestWithin.
+	Wait         // Only what follows it can tell. It is to be taken again once more has arrived, or nothing has for RestWithin.
+	Hold         // Only another connection can tell. It is to be taken again after TickEvery.
 )
 
 // A Conn is the rule's state for one client's connection. The zero value is ready.
@@ -96,17 +99,22 @@ type Conn struct {
 	repliedAt time.Duration // The same, but an error counts too.
 	inputAt   time.Duration
 
-	volley     volley
-	unanswered []write
-	memory     fifo.Memory[write]
-	copying    copying
+	volley   volley
+	pieces   pieces
+	writes   []write // The client may not have read the replies to these.
+	answered int     // So many of them have had replies, which were late enough to cross a timeout.
+	memory   fifo.Memory[write]
+	copying  copying
+	heldAt   time.Duration // When the request that is being taken was first put off, or 0.
 
 	lease     *lease // It is set while the connection is stalled, and once it has ended late.
-	marked    int    // So many of the unanswered writes have marks under that lease.
+	marked    int    // So many of the writes have marks under that lease.
 	mayRepeat bool   // Its next write may be a copy of one of its own.
 	movedOn   bool   // Something has been taken since the end of the last stall.
 
 	ended, gaveUp bool
+	hasUntaken    bool // Input has come behind the last request that was taken.
+	isBacklogged  bool // as of its last Tick
 }
 
 // A volley is what a connection sends from when it is owed nothing until it is owed nothing again.
@@ -115,26 +123,50 @@ type volley struct {
 	began     time.Duration
 	first     uint64 // its first write
 	following []byte
+	bytes     int   // So much has come behind that write in all.
 	requests  int   // from that write on
 	mark      *mark // the latest that was made of it
 
 	unsureUntil time.Duration // If the connection ends before then, the client may have missed a late reply.
 	hasCopy     bool
+	hidden      *hiddenEnd
 }
 
 type write struct {
 	hash    uint64
-	since   time.Duration
+	since   time.Duration // It arrived then, or was answered then if it has been.
+	offset  int           // So many of the volley's bytes lie before its end.
 	isFirst bool
 }
 
 // copying is the state of a connection that seems to be resending a marked volley.
 type copying struct {
 	of       *mark
+	spends   *mark  // This is used up in the end. It is the same mark, or one of a piece that fits too.
 	left     int    // So many of the volley's requests have yet to come.
 	expected []byte // So has this part of its following bytes.
+	bytes    int    // So have so many of all its bytes.
 	until    time.Duration
+	hasSpent bool
 }
+
+// outlastsPause reports whether more of the copy is to come. Refusals are quick, so a long copy may seem to pause.
+// Past the bytes that are known, only time can show that it has ended.
+func (k *copying) outlastsPause(now, pause time.Duration) bool {
+	m := k.of
+	switch {
+	case len(k.expected) > 0:
+		return k.left > 0 || m.goesOn
+	case now > k.until:
+		return false
+	case k.left > 0 && m.isLong(), m.goesOn && k.bytes > 0:
+		return pause < GiveUpAfter
+	}
+	return m.goesOn && m.hasUnread && pause < RestWithin
+}
+
+// covers reports whether the copy is as long as the input that a mark's connection may yet take.
+func (k *copying) covers(m *mark) bool { return !m.goesOn || k.bytes <= 0 && !m.hasUnread }
 
 // Step takes one event. Times must not go back.
 func (c *Conn) Step(now time.Duration, e Event, shared Shared) Verdict {
@@ -161,17 +193,29 @@ func (c *Conn) WaitsSince(arrived time.Duration) time.Duration { return max(arri
 // GaveUp reports whether the client has left after a wait, so that nothing more may be sent for it.
 func (c *Conn) GaveUp() bool { return c.gaveUp }
 
+// WasSlow reports whether the last volley has had a reply so late, and so lately, that its client may have timed out and may still resend it.
+// Only then does it matter that a reply which was written may not have been read. So only then need the forwarder count
+// a reply as owed until the client's kernel has acknowledged it, and look out for a reset behind the end of the input.
+func (c *Conn) WasSlow(now time.Duration) bool {
+	return c.volley.begun && c.repliedAt-c.volley.began >= GiveUpAfter && now-c.repliedAt < ResendWithin
+}
+
 // HeldBytes returns how much memory the connection keeps alive for the rule.
 func (c *Conn) HeldBytes() int {
-	const writeBytes = 24
-	return cap(c.volley.following) + cap(c.unanswered)*writeBytes
+	const writeBytes, pieceBytes = 32, 32
+	return cap(c.volley.following) + cap(c.writes)*writeBytes + cap(c.pieces.all)*pieceBytes
 }
 
 // Shrink frees that memory, if the connection has been owed nothing for so long that its last volley can no longer be resent.
 func (c *Conn) Shrink(now time.Duration) {
-	if len(c.unanswered) == 0 && now-max(c.repliedAt, c.inputAt) > ResendWithin {
-		c.volley, c.unanswered, c.memory = volley{}, nil, fifo.Memory[write]{}
+	if len(c.writes) == c.answered && now-max(c.repliedAt, c.inputAt) > ResendWithin {
+		c.forgetAnswered(c.answered)
+		c.volley, c.pieces, c.writes, c.memory = volley{}, pieces{}, nil, fifo.Memory[write]{}
 	}
+}
+
+func (c *Conn) forgetAnswered(n int) {
+	c.writes, c.answered, c.marked = c.writes[n:], c.answered-n, max(0, c.marked-n)
 }
 
 func (c *Conn) silence(now time.Duration) time.Duration {
@@ -181,16 +225,15 @@ func (c *Conn) silence(now time.Duration) time.Duration {
 func (c *Conn) input(now time.Duration, e *Event) {
 	c.gaveUp = c.gaveUp || c.ended && e.Missed // A quick reply to its first command must not pass for progress.
 	v, k := &c.volley, &c.copying
-	if k.of != nil {
-		// Refusals are quick, so a long copy may seem to pause. Past the bytes that are known, only time can show that it has ended.
-		pastKnown := len(k.expected) == 0 && len(k.of.following) == followingBytesMax && now-c.inputAt < GiveUpAfter && now <= k.until
-		differs, continues := !agree(k.expected, e.Bytes), k.left > 0 && (pastKnown || len(k.expected) > 0)
+	if c.hasUntaken = true; k.of != nil {
+		differs, continues := !agree(k.expected, e.Bytes), k.outlastsPause(now, now-c.inputAt)
+		k.bytes -= len(e.Bytes)
 		if k.expected = k.expected[min(len(k.expected), len(e.Bytes)):]; differs || e.Paused && !continues {
 			*k = copying{}
 		}
 	}
 	if e.Paused && !e.Owed && k.of == nil {
-		*v = volley{following: v.following[:0]}
+		c.beginVolley(now, e.Bytes)
 	}
 	if v.first != 0 {
 		v.follow(e.Bytes)
@@ -203,6 +246,7 @@ func (c *Conn) input(now time.Duration, e *Event) {
 }
 
 func (v *volley) follow(more []byte) {
+	v.bytes += len(more)
 	v.following = append(v.following, more[:min(len(more), followingBytesMax-len(v.following))]...)
 }
 
@@ -214,62 +258,84 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	if !v.begun {
 		v.begun, v.began = true, e.Since
 	}
-	verdict := Run
+	verdict, isPiece := Run, false
 	if c.copying.of != nil || e.Write != 0 && !shared.IsEmpty() {
-		if verdict = c.compare(e, shared); verdict == Wait {
-			return Wait
+		if verdict, isPiece = c.compare(now, e, shared); verdict == Wait || verdict == Hold {
+			c.heldAt = cmp.Or(c.heldAt, now)
+			return verdict
 		}
 		v.hasCopy = v.hasCopy || verdict == Copy
 	}
-	if e.Write != 0 {
-		c.unanswered = c.memory.Append(c.unanswered, write{e.Write, e.Since, v.first == 0})
-		if v.first == 0 {
+	if c.heldAt, c.hasUntaken = 0, len(e.Bytes) > 0; e.Write != 0 {
+		isFirst := v.first == 0
+		if isFirst {
 			v.first = e.Write
 			v.follow(e.Bytes)
+		}
+		c.writes = c.memory.Append(c.writes, write{e.Write, e.Since, v.bytes - len(e.Bytes), isFirst})
+		if v.hidden != nil {
+			v.hidden.take(now, e.Write, shared)
 		}
 	}
 	if v.first != 0 {
 		v.requests++
 	}
-	if c.mayRepeat, c.movedOn = c.mayRepeat && e.Write == 0, true; e.Unseen || waited >= e.stalledAfter() { // Its copy may be waiting to be taken too.
+	if !isPiece { // Otherwise the copy of the next piece is yet to come.
+		c.mayRepeat, c.movedOn = c.mayRepeat && e.Write == 0, true
+	}
+	if e.Unseen || waited >= e.stalledAfter() { // Its copy may be waiting to be taken too.
 		c.mark(now, e.Since, shared)
 	}
 	return verdict
 }
 
-// compare uses up a mark only once all the requests that it stands for have been refused. Otherwise the true copy may be yet to come.
-func (c *Conn) compare(e *Event, shared Shared) Verdict {
+// compare uses up a mark only once all that it stands for has been refused, whether that was taken or not. Otherwise the true copy may be yet to come.
+func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, isPiece bool) {
 	marks, k := shared.Lock(), &c.copying
 	defer shared.Unlock()
 	if k.of == nil {
-		m := marks.find(e, func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen })
-		if m == nil {
-			return Run
+		admits := func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen }
+		m := marks.find(e, admits)
+		piece, fit := marks.findPiece(e, admits)
+		switch {
+		case fit == mayFit && (c.heldAt == 0 || now-c.heldAt < GiveUpAfter): // A client that is still sending after that is taken to be copying.
+			return Wait, false
+		case m == nil && piece == nil && c.awaitsHiddenEnd(now, e, marks):
+			return Hold, false
+		case m == nil && piece == nil:
+			return Run, false
+		case m == nil || piece != nil && piece.requests >= m.requests:
+			m = piece
+		case e.CanWait && len(e.Bytes) == 0 && len(m.following) > 0: // Every push of Sidekiq's begins with the same write.
+			return Wait, false
 		}
-		if e.CanWait && len(e.Bytes) == 0 && len(m.following) > 0 { // Every push of Sidekiq's begins with the same write.
-			return Wait
-		}
-		*k = copying{m, m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.lease.until}
-	} else if own := marks.find(e, func(m *mark) bool { return m.lease == k.of.lease && !m.isVolley }); own != nil {
+		*k = copying{m, cmp.Or(piece, m), m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.bytes - len(e.Bytes), m.lease.until, false}
+	} else if own := marks.find(e, func(m *mark) bool { return m.lease == k.of.lease && !m.isVolley }); own != nil && k.spends.piece == nil && k.covers(own) {
 		own.count--
 	}
-	if k.left--; k.left == 0 {
-		k.of.count--
+	isPiece = k.spends.piece != nil
+	if k.left--; k.left <= 0 && !k.hasSpent && k.covers(k.spends) {
+		k.spends.count--
+		k.hasSpent = true
 	}
 	if k.left <= 0 && !k.of.goesOn {
 		*k = copying{}
 	}
-	return Copy
+	return Copy, isPiece
 }
 
 func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {
 	limit := e.stalledAfter()
+	c.isBacklogged = e.Backlogged
 	switch silence := c.silence(now); {
 	case e.Blocks:
 	case c.ended: // It closed too soon to have timed out, and may only have closed its own half.
 		c.gaveUp = c.gaveUp || silence >= Usual
 	case silence >= limit:
 		c.mark(now, now-limit, shared)
+	}
+	if e.Backlogged && !c.ended {
+		c.mayHideEnd(now, shared)
 	}
 }
 
@@ -282,7 +348,13 @@ func (c *Conn) reply(now time.Duration, e *Event, shared Shared) {
 		c.lease, c.marked, c.movedOn = nil, 0, false
 	}
 	if e.Write != 0 && !c.ended { // A client that has closed may never read it, and a reset then marks the write again.
-		c.unanswered, c.marked = c.unanswered[1:], max(0, c.marked-1)
+		c.writes[c.answered].since = now
+		c.answered++
+		read := c.answered
+		if now-c.volley.began >= GiveUpAfter {
+			read = slices.IndexFunc(c.writes, func(w write) bool { return now-w.since < crossingTime })
+		}
+		c.forgetAnswered(read)
 	}
 	if c.repliedAt = now; e.Succeeded {
 		c.servedAt = now
@@ -293,7 +365,7 @@ func (c *Conn) end(now time.Duration, e *Event, shared Shared) {
 	v := &c.volley
 	c.ended = true
 	isLate := e.Owed && now-v.began >= GiveUpAfter ||
-		e.Reset && c.repliedAt-v.began >= GiveUpAfter && now-c.repliedAt < ResendWithin ||
+		e.Reset && c.WasSlow(now) ||
 		now < v.unsureUntil
 	if !v.begun || !isLate || c.gaveUp {
 		return
@@ -308,33 +380,38 @@ func (c *Conn) end(now time.Duration, e *Event, shared Shared) {
 	c.markIn(marks, now, now)
 }
 
-// mark marks the volley and the unanswered writes that had arrived by the given time, or renews their marks.
+// mark marks the volley, the pieces before it and the unanswered writes that had arrived by the given time, or renews their marks.
 func (c *Conn) mark(now, arrivedBy time.Duration, shared Shared) {
-	if c.volley.first != 0 {
+	if c.volley.first != 0 || len(c.pieces.all) > 0 {
+		if !c.ended { // A client that stays connected reads what it is sent.
+			c.forgetAnswered(c.answered)
+		}
 		defer shared.Unlock()
 		c.markIn(shared.Lock(), now, arrivedBy)
 	}
 }
 
 func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
-	v := &c.volley
-	if v.first == 0 {
-		return
-	}
+	v, hasUnread := &c.volley, c.isBacklogged && !c.ended
 	if c.lease == nil {
 		c.lease = &lease{owner: c}
+		marks.addPieces(c.pieces.all, c.lease)
+	}
+	if v.first != 0 && (v.mark == nil || v.mark.lease != c.lease) {
 		if v.mark != nil {
 			v.mark.count = 0
 		}
 		v.mark = &mark{
 			lease: c.lease, count: 1, isVolley: true, following: bytes.Clone(v.following), requests: v.requests + max(0, c.copying.left),
-			goesOn: !c.gaveUp && len(v.following) > 0,
+			goesOn: !c.gaveUp && len(v.following) > 0, bytes: v.bytes, hasUnread: hasUnread,
 		}
 		marks.add(v.first, v.mark)
 	}
-	for ; c.marked < len(c.unanswered) && c.unanswered[c.marked].since <= arrivedBy; c.marked++ { // ioredis resends only these.
-		if w := c.unanswered[c.marked]; !w.isFirst {
-			marks.add(w.hash, &mark{lease: c.lease, count: 1, requests: 1})
+	for ; c.marked < len(c.writes) && c.writes[c.marked].since <= arrivedBy; c.marked++ { // ioredis resends only these.
+		if w := c.writes[c.marked]; !w.isFirst {
+			marks.add(w.hash, &mark{
+				lease: c.lease, count: 1, requests: 1, goesOn: !c.gaveUp && (c.hasUntaken || hasUnread), bytes: v.bytes - w.offset, hasUnread: hasUnread,
+			})
 		}
 	}
 	if c.lease.until = now + ResendWithin; v.hasCopy {

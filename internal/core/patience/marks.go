@@ -22,15 +22,32 @@ type mark struct {
 	following []byte // These bytes came behind the write.
 	requests  int    // So many requests were taken, from the write on.
 	goesOn    bool   // The rest of its input may yet be taken.
+	bytes     int    // So much of that had been read.
+	hasUnread bool   // More had come.
+
+	piece *piece // It is set if the mark is for an earlier volley, and stands in for following.
 }
+
+// isLong reports whether the volley went on beyond the bytes that are known.
+func (m *mark) isLong() bool {
+	return len(m.following) == followingBytesMax || m.piece != nil && m.piece.isLong()
+}
+
+func (m *mark) appliesTo(e *Event) bool { return m.count > 0 && e.Since <= m.lease.until }
 
 // Marks are what a process remembers of the writes that may have been given up. The zero value is empty.
 //
-// They need no limit of their own. A connection makes at most one for each unanswered write and one for its volley, in each
+// They need no limit of their own. A connection makes at most one for each unanswered write and one for each volley that it remembers, in each
 // stall. The forwarder bounds those writes, a stall lasts at least GiveUpAfter, and its marks are forgotten seconds after its end.
 type Marks struct {
-	byWrite map[uint64][]*mark
+	byWrite  table
+	ofPieces table // These are apart, since a write that has nothing behind it fits none of them.
+
+	hiddenEnds []*hiddenEnd
 }
+
+// A table has the marks for each write.
+type table map[uint64][]*mark
 
 // Shared gives a connection the marks of its process. A *Marks is one, for a process with only one thread.
 type Shared interface {
@@ -41,7 +58,7 @@ type Shared interface {
 }
 
 // IsEmpty is part of Shared.
-func (ms *Marks) IsEmpty() bool { return len(ms.byWrite) == 0 }
+func (ms *Marks) IsEmpty() bool { return len(ms.byWrite)+len(ms.ofPieces)+len(ms.hiddenEnds) == 0 }
 
 // Lock is part of Shared.
 func (ms *Marks) Lock() *Marks { return ms }
@@ -51,20 +68,26 @@ func (ms *Marks) Unlock() {}
 
 // Forget drops the marks that are used up, or had expired by the given time.
 func (ms *Marks) Forget(before time.Duration) {
-	for write, marks := range ms.byWrite {
-		marks = slices.DeleteFunc(marks, func(m *mark) bool { return m.count <= 0 || m.lease.until < before })
-		if ms.byWrite[write] = marks; len(marks) == 0 {
-			delete(ms.byWrite, write)
-		}
-	}
+	ms.byWrite.forget(before)
+	ms.ofPieces.forget(before)
+	ms.hiddenEnds = slices.DeleteFunc(ms.hiddenEnds, func(h *hiddenEnd) bool { return h.forget(before) })
 	if ms.IsEmpty() {
-		ms.byWrite = nil
+		*ms = Marks{}
+	}
+}
+
+func (t table) forget(before time.Duration) {
+	for write, marks := range t {
+		marks = slices.DeleteFunc(marks, func(m *mark) bool { return m.count <= 0 || m.lease.until < before })
+		if t[write] = marks; len(marks) == 0 {
+			delete(t, write)
+		}
 	}
 }
 
 func (ms *Marks) add(write uint64, m *mark) {
 	if ms.byWrite == nil {
-		ms.byWrite = map[uint64][]*mark{}
+		ms.byWrite = table{}
 	}
 	marks := ms.byWrite[write]
 	if last := len(marks) - 1; last >= 0 && marks[last].lease == m.lease && !marks[last].isVolley {
@@ -74,10 +97,47 @@ func (ms *Marks) add(write uint64, m *mark) {
 	ms.byWrite[write] = append(marks, m)
 }
 
+func (ms *Marks) addPieces(all []piece, l *lease) {
+	if ms.ofPieces == nil {
+		ms.ofPieces = table{}
+	}
+	all, made := slices.Clone(all), make([]mark, len(all))
+	for i := range all {
+		p := &all[i]
+		marks := ms.ofPieces[p.first]
+		if last := len(marks) - 1; last >= 0 && marks[last].lease == l && *marks[last].piece == *p {
+			marks[last].count++
+			continue
+		}
+		made[i] = mark{lease: l, count: 1, requests: int(p.requests), piece: p}
+		ms.ofPieces[p.first] = append(marks, &made[i])
+	}
+}
+
+// findPiece returns the mark of an earlier volley that fits a write, or else one that may, if more input may come.
+func (ms *Marks) findPiece(e *Event, admits func(*mark) bool) (found *mark, best fit) {
+	if len(e.Bytes) == 0 && !e.CanWait {
+		return nil, differs
+	}
+	for _, m := range ms.ofPieces[e.Write] {
+		if !m.appliesTo(e) || !admits(m) {
+			continue
+		}
+		switch fit := m.piece.fit(e.Bytes); {
+		case fit == mayFit && len(e.Bytes) == 0:
+			return m, fit
+		case fit == differs, fit == mayFit && !e.CanWait:
+		case fit > best, fit == best && m.requests > found.requests:
+			found, best = m, fit
+		}
+	}
+	return found, best
+}
+
 // find returns the mark that fits a write and stands for the most requests, or nil.
 func (ms *Marks) find(e *Event, admits func(*mark) bool) (found *mark) {
 	for _, m := range ms.byWrite[e.Write] {
-		if m.count > 0 && e.Since <= m.lease.until && agree(m.following, e.Bytes) && admits(m) && (found == nil || m.requests > found.requests) {
+		if m.appliesTo(e) && agree(m.following, e.Bytes) && admits(m) && (found == nil || m.requests > found.requests) {
 			found = m
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,6 +32,9 @@ type habits struct {
 	alike     bool          // Its writes are all the same, and the same as other apps'.
 	pause     time.Duration // It thinks for up to so long.
 	distance  time.Duration // This is its way to any forwarder.
+	pieceMax  int           // It sends so many commands at once, unless this is 0.
+	pieceGap  time.Duration // It pauses for up to so long between those pieces.
+	balanced  bool          // A load balancer acknowledges the replies for it, and hides its resets.
 
 	timeout     time.Duration // It is 0 for an app that waits without end.
 	timesVolley bool          // The timeout is for the whole volley, and not for each reply.
@@ -52,8 +56,9 @@ func (s *simulation) someHabits(at *shop, via *forwarder, pipelineMax int) habit
 	}
 	h.closes = h.closes || h.timeout < 3*sec
 	h.timesVolley = h.closes && s.chance(0.4)
-	if h.timesVolley && h.volleyMax > via.window { // The forwarder knows what it has yet to take only as the rest of a whole volley (B1730).
-		h.resendsAnswered = true
+	h.balanced = !h.timesVolley && s.chance(0.3)
+	if s.chance(0.4) {
+		h.pieceMax, h.pieceGap = max(oneOf(s.dice, 1, 2), h.volleyMax/10), oneOf(s.dice, ms, 50*ms, 200*ms)
 	}
 	h.roams = !h.timesVolley && h.timeout >= via.patienceFor(at, false)+300*ms && s.chance(0.5)
 	h.pause *= time.Duration(1 + h.volleyMax/50)
@@ -66,8 +71,11 @@ type appConn struct {
 	owed   []*order // The app waits for the replies to these, unless it has left the connection.
 	closed bool
 	reset  bool
-	timer  int // This tells the latest timeout from those that no longer count.
-	length int // The sales had this length after the connection's last write.
+	resent bool // It has carried the copy of a volley.
+	heard  int  // So many replies have reached it while it was open.
+	unsent int  // So many pieces are yet to be sent.
+	timer  int  // This tells the latest timeout from those that no longer count.
+	length int  // The sales had this length after the connection's last write.
 }
 
 func (s *simulation) addApp(at *shop, via *forwarder, h habits) *app {
@@ -125,9 +133,28 @@ func (a *app) send(orders []*order) {
 		o.requests, o.answer, pipeline = append(o.requests, r), nil, append(pipeline, r)
 	}
 	a.note("%s sends %d commands to %v, from %v", a.name, len(orders), a.via, orders[0].words)
-	c.owed = orders
-	a.after(a.distance, func() { c.far.receive(pipeline) })
+	c.owed, c.resent = orders, c.resent || a.resends > 0
+	a.sendPieces(c, slices.Collect(slices.Chunk(pipeline, cmp.Or(a.pieceMax, len(pipeline)))))
+}
+
+// sendPieces does not wait for replies, and begins the timeout once all are sent.
+func (a *app) sendPieces(c *appConn, pieces [][]*plainRequest) {
+	a.travel(c, func(acked int) { c.far.receive(pieces[0], acked) })
+	if c.unsent = len(pieces) - 1; c.unsent > 0 {
+		a.after(a.upTo(a.pieceGap), func() { a.sendPieces(c, pieces[1:]) })
+	}
 	a.setTimer(c)
+}
+
+// travel takes a packet to the forwarder, with the number of replies that it acknowledges.
+func (a *app) travel(c *appConn, arrive func(acked int)) {
+	acked := c.heard
+	a.after(a.distance, func() {
+		if a.balanced {
+			acked = c.far.replied
+		}
+		arrive(acked)
+	})
 }
 
 func (a *app) connect() {
@@ -137,7 +164,7 @@ func (a *app) connect() {
 }
 
 func (a *app) setTimer(c *appConn) {
-	if c.timer++; a.timeout > 0 && len(c.owed) > 0 {
+	if c.timer++; a.timeout > 0 && len(c.owed) > 0 && c.unsent == 0 {
 		timer := c.timer
 		a.after(a.timeout+c.owed[0].blocks, func() {
 			if c.timer == timer && len(c.owed) > 0 {
@@ -148,9 +175,13 @@ func (a *app) setTimer(c *appConn) {
 }
 
 func (a *app) hear(c *appConn, r *plainRequest) {
-	if c.closed && !c.reset {
+	if !c.closed {
+		c.heard++
+	} else if !c.reset {
 		c.reset = true
-		a.after(a.distance, func() { c.far.end(true) })
+		if a.marks["reply came after its timeout"]++; !a.balanced {
+			a.travel(c, func(acked int) { c.far.end(true, acked) })
+		}
 	}
 	if c != a.conn {
 		return
@@ -172,11 +203,7 @@ func (a *app) timeOut(c *appConn) {
 	again := c.owed
 	if a.conn, c.owed = nil, nil; a.closes {
 		c.closed = true
-		volley, first := a.volley, again[0].requests[len(again[0].requests)-1]
-		a.after(a.distance, func() {
-			a.excuseCrossing(volley, first)
-			c.far.end(false)
-		})
+		a.travel(c, func(acked int) { c.far.end(false, acked) })
 	}
 	if a.resendsAnswered {
 		again = a.volley
@@ -189,20 +216,6 @@ func (a *app) timeOut(c *appConn) {
 		a.via = a.forwarders[a.via.number%len(a.forwarders)]
 	}
 	a.after(a.upTo(a.resendsAfter), func() { a.send(again) })
-}
-
-// excuseCrossing is for when the forwarder sees the end of a connection, on which the app had yet to read the reply to a request.
-// If that reply has left, the forwarder may take the end for that of a client which has all that it wants, or may not know where the copy begins (B1730).
-func (a *app) excuseCrossing(volley []*order, unread *plainRequest) {
-	far := unread.conn
-	hasLeft := unread.ended && !slices.Contains(far.taken, unread)
-	isKnown := a.resendsAnswered && (far.isOwed() || !a.timesVolley)
-	if hasLeft && !isKnown && !a.excusesNothing {
-		a.marks["reply crossed a timeout"]++
-		for _, o := range volley {
-			o.crossings++
-		}
-	}
 }
 
 func (a *app) finish() {
@@ -227,6 +240,9 @@ func (a *app) auditAnswer(c *appConn, o *order) {
 	a.marks["app got an error"]++
 	if !a.mildFaults || a.alike || a.resends > 0 || r.recalled {
 		return
+	}
+	if r.isCopy && c.resent && a.via.buffer > 0 && a.volleyMax > a.via.buffer {
+		return // The forwarder had not read all of the first volley, so only a pause could show it where the copy ended.
 	}
 	if o.sentAt > a.troubledUntil+patience.Usual {
 		a.violated("a forwarder failed a request while all was well: %v of %s, since %q", o.words, a.name, r.cause)

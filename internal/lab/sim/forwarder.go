@@ -29,6 +29,7 @@ type forwarder struct {
 type forwarderSettings struct {
 	setting        time.Duration // This is its patience, or 0 for the default.
 	window         int           // It takes no more of a connection's requests while so many are unanswered.
+	buffer         int           // The end of a connection is stuck behind so many unread requests, unless this is 0.
 	tryLength      time.Duration
 	attemptTimeout time.Duration
 	tokenLag       time.Duration // Its tokens are so old when they are made, which leaves them that much less of their 30 s.
@@ -59,9 +60,9 @@ func (f *forwarder) tick() {
 	open := f.conns[:0]
 	for _, c := range f.conns {
 		if len(c.taken) > 0 && !c.taken[0].MayBlock() {
-			c.step(patience.Event{Kind: patience.Tick})
+			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged()})
 		}
-		if !c.leaving || len(c.taken) > 0 {
+		if !c.leaving || c.isOwed() {
 			open = append(open, c)
 		}
 	}
@@ -90,6 +91,14 @@ type plainConn struct {
 	sending  bool
 	servedAt time.Duration // When a batch last succeeded while others waited.
 
+	parked     int  // This tells the latest timer of the first unread request from those that no longer count.
+	isHeld     bool // That request waits for its timer, whatever input comes.
+	isParked   bool
+	hasWaited  bool // It has waited in vain for more input.
+	replied    int  // So many replies have left.
+	acked      int  // So many had reached the client, when it sent what has last arrived.
+	endIsStuck bool
+
 	leaving bool
 	// reply is the way back to the client.
 	reply func(*plainRequest)
@@ -104,6 +113,7 @@ type plainRequest struct {
 	patience      time.Duration
 	judged, ended bool
 	recalled      bool
+	isCopy        bool
 
 	fate  retry.Fate
 	cause string       // This is for any fate but Served.
@@ -119,26 +129,53 @@ func (f *forwarder) accept(at *shop, reply func(*plainRequest)) *plainConn {
 
 func (c *plainConn) step(e patience.Event) patience.Verdict { return c.rule.Step(c.now, e, &c.copies) }
 
-func (c *plainConn) isOwed() bool { return len(c.taken)+len(c.unread) > 0 }
+func (c *plainConn) isOwed() bool {
+	return len(c.taken)+len(c.unread) > 0 || c.rule.WasSlow(c.now) && c.acked < c.replied
+}
 
-// receive takes a pipeline that has arrived in one piece.
-func (c *plainConn) receive(pipeline []*plainRequest) {
-	before, event := len(c.input), patience.Event{Kind: patience.Input, Paused: len(c.unread) == 0, Owed: c.isOwed()}
+func (c *plainConn) isBacklogged() bool { return c.buffer > 0 && len(c.unread) > c.buffer }
+
+// receive takes one piece of a pipeline. Like every packet, that says how many replies had reached the client.
+func (c *plainConn) receive(pipeline []*plainRequest, acked int) {
+	c.acked = acked
+	before, event := len(c.input), patience.Event{Kind: patience.Input, Paused: len(c.unread) == 0 || c.isParked, Owed: c.isOwed()}
 	for _, r := range pipeline {
 		r.conn, r.arrived = c, c.now
 		c.unread, c.input = append(c.unread, r), append(c.input, r.Encoded()...)
 	}
 	event.Bytes = c.input[before:]
 	c.step(event)
+	c.isParked = c.isHeld
 	c.proceed()
 }
 
-// end is for when the client has closed the connection. It resets it if a reply comes after that.
-func (c *plainConn) end(reset bool) {
+// end is for when the client has closed the connection. It resets it if a reply comes after that, which is
+// of no use if the forwarder has closed it too.
+func (c *plainConn) end(reset bool, acked int) {
+	if c.acked, c.endIsStuck = acked, !reset && c.isBacklogged(); c.endIsStuck || c.leaving && len(c.taken)+len(c.unread) == 0 {
+		return
+	}
 	c.step(patience.Event{Kind: patience.End, Owed: c.isOwed(), Reset: reset})
 	if c.leaving = true; reset {
 		c.unread, c.input = nil, nil
 	}
+}
+
+// park puts the first unread request off.
+func (c *plainConn) park(verdict patience.Verdict) {
+	c.marks["write put off"]++
+	c.parked++
+	c.isParked, c.isHeld = true, verdict == patience.Hold
+	timer, wait := c.parked, patience.RestWithin
+	if c.isHeld {
+		wait = patience.TickEvery
+	}
+	c.after(wait, func() {
+		if c.parked == timer && c.isParked {
+			c.isParked, c.isHeld, c.hasWaited = false, false, c.hasWaited || !c.isHeld
+			c.proceed()
+		}
+	})
 }
 
 // proceed sends the replies that are next in order, takes what there is room for, and sends the next batch.
@@ -149,12 +186,16 @@ func (c *plainConn) proceed() {
 			if c.taken = c.taken[1:]; r.judged {
 				c.step(patience.Event{Kind: patience.Reply, Write: r.write, Blocks: r.MayBlock(), Succeeded: r.fate == retry.Served})
 			}
+			c.replied++
 			c.reply(r)
-		} else if len(c.unread) > 0 && len(c.taken) < c.window && (len(c.taken) == 0 || !c.taken[len(c.taken)-1].MayBlock()) {
+		} else if len(c.unread) > 0 && !c.isParked && len(c.taken) < c.window && (len(c.taken) == 0 || !c.taken[len(c.taken)-1].MayBlock()) {
 			c.takeNext()
 		} else {
 			break
 		}
+	}
+	if c.endIsStuck {
+		c.end(false, c.acked)
 	}
 	if !c.sending && len(c.stream.Queue) > 0 {
 		c.sendNext()
@@ -163,7 +204,7 @@ func (c *plainConn) proceed() {
 
 func (c *plainConn) takeNext() {
 	r := c.unread[0]
-	c.unread, c.input, c.taken = c.unread[1:], c.input[len(r.Encoded()):], append(c.taken, r)
+	following := c.input[len(r.Encoded()):]
 	if r.Writes() && !r.MayBlock() {
 		hash := fnv.New64a()
 		hash.Write(r.Encoded())
@@ -171,10 +212,16 @@ func (c *plainConn) takeNext() {
 	}
 	r.patience = c.patienceFor(c.at, r.MayBlock())
 	r.due = c.rule.WaitsSince(r.arrived) + r.patience + r.Timeout()
-	verdict := c.step(patience.Event{Kind: patience.Take, Write: r.write, Since: r.arrived, Bytes: c.input})
+	verdict := c.step(patience.Event{Kind: patience.Take, Write: r.write, Since: r.arrived, CanWait: !c.hasWaited, CanHold: true, Bytes: following})
+	if verdict == patience.Wait || verdict == patience.Hold {
+		c.park(verdict)
+		return
+	}
+	c.unread, c.input, c.taken, c.hasWaited = c.unread[1:], following, append(c.taken, r), false
 	switch r.judged = verdict != patience.Gone; {
 	case verdict == patience.Copy && r.Writes():
 		c.marks["copy refused"]++
+		r.isCopy = true
 		r.fail(retry.Uncertain, "it may be a copy")
 	case verdict != patience.Run || r.due <= c.now:
 		r.fail(retry.NotDone, "it is overdue")

@@ -19,7 +19,7 @@ func TestForwarderSeeds(t *testing.T) {
 	t.Parallel()
 	marks := []string{
 		"forwarded write sent again", "forwarded wait tried again", "reply outlived its retry record", "token voided",
-		"app timed out", "reply crossed a timeout", "copy refused", "app got an error", "worker got a job",
+		"app timed out", "reply came after its timeout", "write put off", "copy refused", "app got an error", "worker got a job",
 	}
 	counts := make([]atomic.Int64, len(marks))
 	for n := range max(1, *seeds/10) {
@@ -98,22 +98,78 @@ func TestAClientThatResendsAfterOneSecond(t *testing.T) {
 	})
 }
 
-// The forwarder sends the last reply just before the client's timeout, and it arrives just after.
-func TestAPipelineWhoseLastReplyCrossesItsTimeout(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, 1730, "runs outnumber calls")
+// crossTimeout has pipelines of many lengths time out while they are being served, and checks that each write runs once.
+func crossTimeout(t *testing.T, window, buffer int, h habits) {
+	h.distance, h.timeout, h.timesVolley, h.closes, h.resendsMax = 20*ms, sec, true, true, 1
 	for length := 20; length < 60; length++ {
 		scenario(t, with(three, func(s *settings) { s.sync = 30 * ms }), func(c stage) {
 			f, at := c.proxy(false)
-			f.window, c.excusesNothing = 1, true
+			f.window, f.buffer = window, buffer
 			var volley []*order
-			for i := range length {
+			for i := range length * window {
 				volley = append(volley, at.sell(strconv.Itoa(i)))
 			}
-			c.addApp(at, f, habits{distance: 20 * ms, timeout: sec, timesVolley: true, closes: true, resendsMax: 1, resendsAnswered: true}).begin(volley...)
+			c.addApp(at, f, h).begin(volley...)
 			c.auditShops()
 		})
 	}
+}
+
+// B1730. The forwarder sends the last reply just before the client's timeout, and it arrives just after.
+func TestAPipelineWhoseLastReplyCrossesItsTimeout(t *testing.T) {
+	t.Parallel()
+	crossTimeout(t, 1, 0, habits{resendsAnswered: true})
+}
+
+// B1730. The copy begins with a write that has been answered, and goes on to some that have not been taken.
+func TestAPipelineThatIsResentFromAReplyThatCrossedItsTimeout(t *testing.T) {
+	t.Parallel()
+	crossTimeout(t, 2, 0, habits{})
+}
+
+func TestAReplyThatCrossesATimeoutBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1730, "runs outnumber calls")
+	crossTimeout(t, 1, 0, habits{resendsAnswered: true, balanced: true})
+}
+
+// B1830.
+func TestAPipelineWhoseEndIsStuckBehindItsInput(t *testing.T) {
+	t.Parallel()
+	crossTimeout(t, 1, 4, habits{resendsAnswered: true})
+	crossTimeout(t, 2, 4, habits{})
+}
+
+// B1788.
+func TestAPipelineThatIsSentInPieces(t *testing.T) {
+	t.Parallel()
+	stallPieces(t, 12)
+}
+
+func TestAPipelineOfMorePiecesThanAreRemembered(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1788, "runs outnumber calls")
+	stallPieces(t, 60)
+}
+
+// stallPieces has so many commands of a pipeline answered while it is being sent, and then stalls the cluster.
+func stallPieces(t *testing.T, answered int) {
+	scenarios(t, 20, three, func(c stage) {
+		f, at := c.proxy(false)
+		c.wait(2 * patience.Usual)
+		c.troubledUntil = time.Hour
+		var volley []*order
+		for i := range answered + 8 {
+			volley = append(volley, at.sell(strconv.Itoa(i)))
+		}
+		c.addApp(at, f, habits{distance: ms, pieceMax: 1 + c.rand.IntN(2), pieceGap: 100 * ms, timeout: sec, closes: true, resendsMax: 1, resendsAnswered: true}).begin(volley...)
+		c.within(5*sec, ms, func() bool { return volley[answered].answer != nil })
+		each((*machine).pause, c.machines...)
+		c.within(5*sec, ms, func() bool { return c.marks["app timed out"] > 0 })
+		each((*machine).resume, c.machines...)
+		c.auditShops()
+		c.expect(c.marks["app timed out"] > 0, "the script is stuck, since the client did not time out")
+	})
 }
 
 // B940.

@@ -23,8 +23,6 @@ type forwarding struct {
 	// mildFaults says that the only faults are those of troubleForwarders, so that errors can be judged too.
 	mildFaults    bool
 	troubledUntil time.Duration
-
-	excusesNothing bool // See excuseCrossing.
 }
 
 // A shop is two lists in one slot. Each write pushes a value to one of them, so they show how often it has run.
@@ -42,11 +40,10 @@ type order struct {
 	words  []string
 	blocks time.Duration
 
-	requests  []*plainRequest
-	answer    *plainRequest // This is the one whose reply the app has gone by.
-	crossings int           // It may run so many more times. See excuseCrossing.
-	sentAt    time.Duration
-	restarts  int // See simulation.restarts.
+	requests []*plainRequest
+	answer   *plainRequest // This is the one whose reply the app has gone by.
+	sentAt   time.Duration
+	restarts int // See simulation.restarts.
 }
 
 // addShop takes a group, or a roaming tag.
@@ -106,7 +103,7 @@ func (s *simulation) startForwarders(groups []int, pipelineMax int) {
 	setting := oneOf(s.dice, 0, 0, 0, 850*ms, 4*sec, longPatience)
 	for range 2 {
 		f := s.addForwarder(forwarderSettings{
-			setting: setting, window: oneOf(s.dice, 2, 8, 1000), tryLength: oneOf(s.dice, 300*ms, sec, 10*sec),
+			setting: setting, window: oneOf(s.dice, 2, 8, 1000), buffer: oneOf(s.dice, 0, 0, 20), tryLength: oneOf(s.dice, 300*ms, sec, 10*sec),
 			attemptTimeout: oneOf(s.dice, 400*ms, 3*sec), misroutes: oneOf(s.dice, 0, 0.1), echoes: oneOf(s.dice, 0, 0.2), unmarked: oneOf(s.dice, 0, 0.2),
 		})
 		if s.mildFaults { // Otherwise the clocks leap, and an old token could close a time that other clients are about to use.
@@ -178,7 +175,7 @@ func (s *simulation) auditShop(at *shop) {
 				least[value]++
 			}
 			if o.answer == nil || len(o.requests) > 1 || o.answer.fate == retry.Served || o.answer.fate == retry.Uncertain {
-				most[value] += 1 + o.crossings
+				most[value]++
 			}
 			continue
 		}

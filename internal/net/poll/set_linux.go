@@ -140,6 +140,13 @@ func transfer(call uintptr, fd int, p []byte) (int, error) {
 	return int(n), nil
 }
 
+// HasUnacknowledged reports whether the kernel has taken bytes that the peer's kernel has not acknowledged.
+// Every packet carries an acknowledgement, so the answer is exact for the moment at which the peer last sent input, or ended it.
+func (s *Socket) HasUnacknowledged() bool {
+	bytes, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ)
+	return bytes > 0
+}
+
 // PeerHasEnded reports whether the peer will send no more, even if its input has yet to be read.
 func (s *Socket) PeerHasEnded() bool {
 	for {

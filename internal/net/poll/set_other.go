@@ -68,5 +68,8 @@ func (s *set) close() {
 func read(fd int, p []byte) (int, error)  { return unix.Read(fd, p) }
 func write(fd int, p []byte) (int, error) { return unix.Write(fd, p) }
 
+// HasUnacknowledged is false here, where only a reset shows that bytes have not arrived.
+func (s *Socket) HasUnacknowledged() bool { return false }
+
 // PeerHasEnded is false here, where only reading shows the end of the input.
 func (s *Socket) PeerHasEnded() bool { return false }

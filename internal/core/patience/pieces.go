@@ -1,0 +1,98 @@
+package patience
+
+import (
+	"hash/crc32"
+	"time"
+)
+
+// A client may send one pipeline in pieces, and the forwarder may answer each before the next has come. It then takes each for a volley.
+// Separate calls look just the same, so a connection remembers its last volleys, and only the copy can show where the pipeline began:
+// its client sends the next piece without waiting for a reply, which a client that makes separate calls never does.
+
+const (
+	// piecesMax is how many of its earlier volleys a connection remembers.
+	piecesMax = 32
+	// headBytes mostly include the length of the next command's value, and so tell a short input from the start of a longer one.
+	headBytes = 64
+)
+
+// A piece is an earlier volley that had a write. It has checksums in place of bytes, since every busy connection keeps piecesMax of them.
+type piece struct {
+	first    uint64
+	requests uint32 // from that write on
+	// These describe the input behind that write: its first headBytes, the rest of the volley, and that with the next input.
+	lengths [3]uint16
+	sums    [3]uint32
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// extend returns the checksum of some bytes and more. A lone write has none behind it, and is spared the call.
+func extend(sum uint32, more []byte) uint32 {
+	if len(more) == 0 {
+		return sum
+	}
+	return crc32.Update(sum, castagnoli, more)
+}
+
+// pieceOf describes a volley that the given input has just ended.
+func pieceOf(v *volley, next []byte) piece {
+	own := v.following
+	next = next[:min(len(next), followingBytesMax-len(own))]
+	p := piece{first: v.first, requests: uint32(v.requests)}
+	all := len(own) + len(next)
+	for i, n := range [...]int{min(headBytes, all), len(own), all} {
+		ofOwn := min(n, len(own))
+		p.lengths[i], p.sums[i] = uint16(n), extend(extend(0, own[:ofOwn]), next[:n-ofOwn])
+	}
+	return p
+}
+
+// isLong reports whether the volley went on beyond the bytes that are known.
+func (p *piece) isLong() bool { return p.lengths[1] == followingBytesMax }
+
+// A fit says whether some input is what came behind a piece.
+type fit uint8
+
+const (
+	differs fit = iota
+	mayFit      // Too little of it has come.
+	fits
+)
+
+func (p *piece) fit(following []byte) fit {
+	result := fits
+	for i, n := range p.lengths {
+		if int(n) > len(following) {
+			result = mayFit
+		} else if extend(0, following[:n]) != p.sums[i] {
+			return differs
+		}
+	}
+	return result
+}
+
+// pieces is a ring, which grows as it is needed.
+type pieces struct {
+	all    []piece
+	oldest int
+}
+
+func (ps *pieces) add(p piece) {
+	if len(ps.all) < piecesMax {
+		ps.all = append(ps.all, p)
+		return
+	}
+	ps.all[ps.oldest], ps.oldest = p, (ps.oldest+1)%piecesMax
+}
+
+// beginVolley is for input that has come while the connection was owed nothing.
+func (c *Conn) beginVolley(now time.Duration, input []byte) {
+	if v := &c.volley; now-c.inputAt > ResendWithin {
+		c.pieces = pieces{all: c.pieces.all[:0]}
+	} else if v.first != 0 {
+		c.pieces.add(pieceOf(v, input))
+	}
+	c.volley = volley{following: c.volley.following[:0]}
+	c.forgetAnswered(c.answered)
+}
