@@ -26,8 +26,20 @@ Some ways to a key are not among a command's arguments, and each needed a decisi
 | A retry record | Whoever has the token and the commands gets the reply, and a script's reply may hold any key. So for a user with limits, the user's name goes into the record's hash. The record's form is unchanged. |
 | `RELAY`, `LISTEN` | These are a forwarder's, but any user can send them, so their channels are checked. |
 
-What is left: counts of keys, such as `DBSIZE`, cover all users. A user who has some channel can report a lost message for any slot, which makes that slot's subscribers reconnect.
+What is left: a user who has some channel can report a lost message for any slot, which makes that slot's subscribers reconnect.
 A user who gets limits while one of its writes is being resent is told that the token was used with other arguments.
+
+## Counts of others' keys
+
+At first a limited user could count the keys of a hidden tag, which may be a train's sales ([B1865](bugs/1865-hidden-keys-could-be-counted.md)).
+
+| Way | Options that were not built | Choice |
+|---|---|---|
+| `DBSIZE`, `CLUSTER COUNTKEYS`, `COUNTKEYSINSLOT` | To count only the user's keys would go through all keys, in a command that clients take to be cheap. | They are refused. `INFO` lists no database. |
+| The pages of `SCAN` | A least `COUNT`, or a secret cursor, still ends a page after a fixed number of keys. A user who moves the start then sees each hidden key move the end. | A page counts only the user's keys, and its cursor is just after the last of them. |
+
+A page cannot pass over any number of keys, since it must be answered in time, and in a numbered database it runs on the leader's loop. So it also ends after 32,768 to 65,535 keys of one group, a number that is drawn anew each time.
+That still shows roughly how dense such a stretch is. The time of a scan and the memory in `INFO` give hints too, and we do not try to hide those.
 
 ## The test that no command can forget
 

@@ -91,15 +91,20 @@ func (k *KeyCount) add(info string) (groups int) {
 }
 
 // keyCount returns the count for a node's own groups, or at a plain address for all, and the number of groups.
-func (t task) keyCount() (_ KeyCount, groups int) {
-	if t.isPlain() {
+// A user who may not see every key is told of no database. Nor may its question fill the cache that all users share.
+func (t task) keyCount() (count KeyCount, groups int) {
+	mayCount := t.rights.SeesStatus()
+	if t.isPlain() && mayCount {
 		return t.clusterKeyCount.get(t)
 	}
 	member := t.member.Load()
-	if member == nil || t.config.Keys == nil {
+	if t.isPlain() || member == nil || t.config.Keys == nil {
 		return KeyCount{}, 0
 	}
-	return t.config.Keys(), member.view().Map.LiveDataGroups()
+	if count = t.config.Keys(); !mayCount {
+		count = KeyCount{Groups: count.Groups}
+	}
+	return count, member.view().Map.LiveDataGroups()
 }
 
 // A keyCountCache spares the nodes a question for each INFO, which some clients send on every new connection.

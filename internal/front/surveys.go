@@ -10,8 +10,6 @@ import (
 )
 
 func init() {
-	feeds := surveyRow("cluster|feeds", 3, security.ReadOnly, surveyWeight, survey.ListFeeds)
-	feeds.needsAllKeys = true // Its tallies would show the feeds that were left out as lost.
 	register(
 		surveyRow("scan", -2, security.ReadOnly, surveyWeight, survey.Scan),
 		surveyRow("dbsize", 1, security.ReadOnly, surveyWeight, survey.DBSize),
@@ -20,12 +18,17 @@ func init() {
 		surveyRow("flushall", -1, security.Admin, surveyWeight, survey.FlushAll),
 		surveyRow("flushdb", -1, security.Admin, surveyWeight, survey.FlushDB),
 		surveyRow("cluster|scan", -3, security.ReadOnly, surveyWeight, survey.ScanSlots),
-		surveyRow("cluster|countkeys", 3, security.ReadOnly, surveyWeight, survey.CountKeys),
+		ofAllKeys(surveyRow("cluster|countkeys", 3, security.ReadOnly, surveyWeight, survey.CountKeys)),
 		surveyRow("cluster|flushkeys", 3, security.Admin, surveyWeight, survey.FlushKeys),
-		feeds,
-		surveyRow("cluster|countkeysinslot", 3, security.ReadOnly, surveyWeight, survey.CountKeysInSlot),
+		ofAllKeys(surveyRow("cluster|feeds", 3, security.ReadOnly, surveyWeight, survey.ListFeeds)), // Its tallies would show the feeds that were left out as lost.
+		ofAllKeys(surveyRow("cluster|countkeysinslot", 3, security.ReadOnly, surveyWeight, survey.CountKeysInSlot)),
 		surveyRow("cluster|getkeysinslot", 4, security.ReadOnly, survey.ListBytesMax, survey.GetKeysInSlot),
 	)
+}
+
+func ofAllKeys(r row) row {
+	r.needsAllKeys = true
+	return r
 }
 
 func surveyRow(name string, arity int, role security.Role, weight int, run survey.Command) row {

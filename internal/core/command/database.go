@@ -85,18 +85,39 @@ func dbsize(c *Call, _ [][]byte) error {
 
 // findKeys appends the matching keys of one step of a scan, and returns the next position, which is 0 at the end.
 func (c *Call) findKeys(found [][]byte, position uint32, o scanOptions) (_ [][]byte, next uint32) {
-	if !c.spendOnSurvey() {
-		return nil, 0
-	}
-	next = c.Scan(position, o.count, func(key []byte, t kv.Type) {
-		if !c.spend(keepSteps, len(key)) || !c.Batch.Policy.limits().AllowsKey(key) {
-			return
+	take := func(f kv.Found) {
+		if c.matches(o.pattern, f.Key) && (o.typeName == nil || strings.EqualFold(string(o.typeName), f.Type.String())) {
+			found = append(found, f.Key)
 		}
-		if c.matches(o.pattern, key) && (o.typeName == nil || strings.EqualFold(string(o.typeName), t.String())) {
-			found = append(found, key)
+	}
+	limits := c.Batch.Policy.limits()
+	if limits.AllowsAllKeys() {
+		next = c.scanStep(position, o.count, take)
+		return found, next
+	}
+	for page := limits.NewPage(o.count, c.random); ; {
+		position = c.scanStep(position, page.Step(), func(f kv.Found) {
+			if page.Shows(f.Key, uint64(f.Position)) {
+				take(f)
+			}
+		})
+		if place, isFull := page.After(uint64(position)); c.failed() || !isFull && position == 0 {
+			return found, 0
+		} else if isFull {
+			return found, uint32(place)
+		}
+	}
+}
+
+func (c *Call) scanStep(position uint32, count int, visit func(kv.Found)) (next uint32) {
+	if !c.spendOnSurvey() {
+		return 0
+	}
+	return c.Scan(position, count, func(f kv.Found) {
+		if c.spend(keepSteps, len(f.Key)) {
+			visit(f)
 		}
 	})
-	return found, next
 }
 
 func scanKeys(c *Call, args [][]byte) error {

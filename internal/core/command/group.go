@@ -16,7 +16,7 @@ const (
 	// FlushSlots deletes the keys in a run of slots, and replies with their number.
 	FlushSlots = "slots-flush"
 	// Scan takes a run of slots, a position in the first of them and a count, and finds about so many keys.
-	// It replies with an array: the slot and the position to go on from, and then each key and its kv.Type.
+	// It replies with an array: the slot and the position to go on from, and then each key with its kv.Type and its kv.Found.Place.
 	Scan = "slots-scan"
 	// Freeze replies with the committed state, in Reply.Frozen. It may take the number of a Hush, which must have lasted, and which it ends.
 	Freeze = "group-freeze"
@@ -115,17 +115,15 @@ func scanSlots(c *Call, args [][]byte) error {
 	if !c.requireRun(run) {
 		return nil
 	}
-	var keys [][]byte
-	var types []kv.Type
-	slot, next := c.ScanOnward(run.Last, uint32(position), int(count), func(key []byte, t kv.Type) {
-		keys, types = append(keys, key), append(types, t)
-	})
-	c.Reply.Array(2 + 2*len(keys))
+	var found []kv.Found
+	slot, next := c.ScanOnward(run.Last, uint32(position), int(count), func(f kv.Found) { found = append(found, f) })
+	c.Reply.Array(2 + 3*len(found))
 	c.Reply.Int(int64(slot))
 	c.Reply.Int(int64(next))
-	for i, key := range keys {
-		c.Reply.Bulk(key)
-		c.Reply.Int(int64(types[i]))
+	for _, f := range found {
+		c.Reply.Bulk(f.Key)
+		c.Reply.Int(int64(f.Type))
+		c.Reply.Int(int64(f.Place()))
 	}
 	return nil
 }

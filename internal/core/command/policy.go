@@ -35,6 +35,8 @@ func (p *Policy) check(row *Row, args [][]byte) *access.Denial {
 		return access.DenyCommand("script|flush", "the 'script|flush' command drops the scripts of all users, so it needs one who is read-write and has no limits")
 	case p.Limits == nil, row.Name == Forwarded: // The key of a BATCH only says where its commands run.
 		return nil
+	case row.Name == "dbsize" && !p.Limits.AllowsAllKeys():
+		return access.DenyCommand(row.Name, "the 'dbsize' command needs a user who may read every key")
 	case row.Flags&Publishes != 0:
 		return p.checkChannel(row, args[1])
 	case row.Name == Relay:

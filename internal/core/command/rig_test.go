@@ -134,8 +134,10 @@ func scanAll(s *leader, count int64, between func()) (keys []string) {
 		s.Read(scan, 0, &r)
 		items := r.Cursor()
 		items.Next()
-		for slot, position = items.Next().Int, items.Next().Int; items.More(); items.Next() {
+		for slot, position = items.Next().Int, items.Next().Int; items.More(); {
 			keys = append(keys, string(items.Next().Bytes))
+			items.Next() // These are its type and its place.
+			items.Next()
 		}
 	}
 	return keys

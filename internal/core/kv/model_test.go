@@ -260,9 +260,9 @@ func (t *trial) check(view Tx, m model) {
 	scanned := map[modelKey]bool{}
 	for tx := range view.Slots(0) {
 		before := len(scanned)
-		found := func(key []byte, kind Type) {
-			k := modelKey{tx.Slot(), string(key)}
-			if v, present := m[k]; !present || v.Type != kind || scanned[k] {
+		found := func(f Found) {
+			k := modelKey{tx.Slot(), string(f.Key)}
+			if v, present := m[k]; !present || v.Type != f.Type || scanned[k] {
 				t.Fatalf("a scan found %v, which is absent, of another type or was found before", k)
 			}
 			scanned[k] = true

@@ -19,15 +19,26 @@ const (
 	scanExpiredMax = 10_000
 )
 
+// Found is a key that a scan has come to.
+type Found struct {
+	Key      []byte
+	Type     Type
+	Slot     uint16
+	Position uint32
+}
+
+// Place has the slot above the position, and so rises as a scan goes on.
+func (f Found) Place() uint64 { return uint64(f.Slot)<<PositionBits | uint64(f.Position) }
+
 // Scan finds about so many of the slot's keys from a position on, and returns the next position. Position 0 is both
 // the start and the end. A key that is present throughout a scan is found exactly once, whichever replicas answer.
-func (tx Tx) Scan(position uint32, count int, found func(key []byte, t Type)) (next uint32) {
+func (tx Tx) Scan(position uint32, count int, found func(Found)) (next uint32) {
 	budget := newScanBudget(count)
 	return tx.scan(position, &budget, found)
 }
 
 // ScanOnward is Scan, but goes on through later slots, up to and including last. At the end it returns the slot after that.
-func (tx Tx) ScanOnward(last uint16, position uint32, count int, found func(key []byte, t Type)) (slot uint16, next uint32) {
+func (tx Tx) ScanOnward(last uint16, position uint32, count int, found func(Found)) (slot uint16, next uint32) {
 	budget := newScanBudget(count)
 	for each := range tx.Through(last) {
 		if each.slot != tx.slot {
@@ -52,7 +63,7 @@ func newScanBudget(count int) scanBudget {
 
 func (b *scanBudget) spent() bool { return min(b.keys, b.bytes, b.expired) <= 0 }
 
-func (tx Tx) scan(position uint32, budget *scanBudget, found func(key []byte, t Type)) (next uint32) {
+func (tx Tx) scan(position uint32, budget *scanBudget, found func(Found)) (next uint32) {
 	if position >= 1<<PositionBits {
 		return 0
 	}
@@ -67,7 +78,7 @@ func (tx Tx) scan(position uint32, budget *scanBudget, found func(key []byte, t 
 			tx.exert(recordTime, 1)
 			continue
 		}
-		found(r.key, r.value.Type)
+		found(Found{r.key, r.value.Type, tx.slot, position})
 		budget.keys--
 		budget.bytes -= len(r.key)
 	}

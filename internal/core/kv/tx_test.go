@@ -26,7 +26,7 @@ func fillLedger(elements int) func(*Draft) {
 func TestEveryWayToMeetAnUncommittedExpiryLogsItsTime(t *testing.T) {
 	for name, meet := range map[string]func(Tx){
 		"a count":  func(tx Tx) { tx.Count() },
-		"a scan":   func(tx Tx) { tx.Scan(0, 10, func([]byte, Type) {}) },
+		"a scan":   func(tx Tx) { tx.Scan(0, 10, func(Found) {}) },
 		"a length": func(tx Tx) { tx.Elements(seat(0)).Len() },
 		"a rename": func(tx Tx) { tx.Rename(seat(0), seat(0)) },
 		"a failed script": func(tx Tx) {

@@ -42,7 +42,7 @@ func (s *State) Scan(cursor uint64, count int64, found func(key []byte)) (next u
 		if budget.spent() {
 			return uint64(tx.slot) << PositionBits
 		}
-		position = tx.scan(position, &budget, func(key []byte, _ Type) { found(key) })
+		position = tx.scan(position, &budget, func(f Found) { found(f.Key) })
 		if position != 0 {
 			return uint64(tx.slot)<<PositionBits | uint64(position)
 		}

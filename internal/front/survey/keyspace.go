@@ -2,6 +2,7 @@ package survey
 
 import (
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -69,29 +70,49 @@ func (l localKeys) slots() (led []placement.SlotRange) {
 
 func (l localKeys) isMaster(g placement.GroupID) bool { return l.MasterOf(l.view, g) == l.view.Self }
 
-func (l localKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
-	reply, last, err := l.askRun(command.Scan, from.slot(), q.last, fmt.Sprint(from.position()), fmt.Sprint(q.count))
-	page := scanPage{next: cursorAt(last+1, 0)}
-	if reply == nil {
-		return page, err
-	}
-	items := reply.Cursor()
-	items.Next() // This is the array.
-	next := cursorAt(uint16(items.Next().Int), uint32(items.Next().Int))
-	page.next, page.full = next, next != page.next
-
-	limits := l.Limits()
-	l.Shared().Matching.Lock()
-	defer l.Shared().Matching.Unlock()
-	for items.More() {
-		key, t := items.Next().Bytes, kv.Type(items.Next().Int)
+func (l localKeys) scan(from cursor, q *scanQuery) (page scanPage, err error) {
+	take := func(key []byte, t kv.Type, _ cursor) {
 		page.seen++
 		page.seenBytes += len(key)
-		if (q.typeName == "" || q.typeName == t.String()) && glob.Match(q.pattern, key) && limits.AllowsKey(key) {
+		if (q.typeName == "" || q.typeName == t.String()) && glob.Match(q.pattern, key) {
 			page.keys = append(page.keys, string(key))
 		}
 	}
-	return page, nil
+	if l.Limits().AllowsAllKeys() {
+		page.next, page.full, err = l.scanStep(from, q.last, q.count, take)
+		return page, err
+	}
+	for own := l.Limits().NewPage(q.count, rand.IntN); ; {
+		stoppedAt, hasMore, err := l.scanStep(from, q.last, own.Step(), func(key []byte, t kv.Type, at cursor) {
+			if own.Shows(key, uint64(at)) {
+				take(key, t, at)
+			}
+		})
+		next, isFull := own.After(uint64(stoppedAt))
+		if from = cursor(next); err != nil || isFull || !hasMore {
+			page.next, page.full = from, isFull
+			return page, err
+		}
+	}
+}
+
+// scanStep has a group find about so many keys, in no slot beyond the limit. It reports whether the range has more.
+func (l localKeys) scanStep(from cursor, limit uint16, count int, visit func([]byte, kv.Type, cursor)) (next cursor, hasMore bool, _ error) {
+	reply, last, err := l.askRun(command.Scan, from.slot(), limit, fmt.Sprint(from.position()), fmt.Sprint(count))
+	end := cursorAt(last+1, 0)
+	if reply == nil {
+		return end, false, err
+	}
+	items := reply.Cursor()
+	items.Next() // This is the array.
+	next = cursorAt(uint16(items.Next().Int), uint32(items.Next().Int))
+
+	l.Shared().Matching.Lock()
+	defer l.Shared().Matching.Unlock()
+	for items.More() {
+		visit(items.Next().Bytes, kv.Type(items.Next().Int), cursor(items.Next().Int))
+	}
+	return next, next != end, nil
 }
 
 func (l localKeys) count(from uint16) (int64, uint16, error) {
