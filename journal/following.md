@@ -20,9 +20,9 @@ We read `tracking.c`, `db.c` and `t_stream.c` of Valkey's development branch, an
 | Missed by all three | What the import does |
 |---|---|
 | The key's database | It tries each name in every database that has had keys. That costs one `TYPE` for each |
-| `XREADGROUP`, `XACK`, `XCLAIM`, `XAUTOCLAIM`, and `XGROUP` but for a `CREATE` that makes the stream | If `INFO commandstats` shows that any has run, it reads the groups of each stream that has some, but not its entries. Any command that begins with X and is not known to be harmless counts too |
-| `XGROUP CREATE` and `XSETID` | The same, for every stream |
-| `SWAPDB` | It compares all keys, as it does after `CONFIG RESETSTAT`, which could hide any of these |
+| `XREADGROUP`, `XACK`, `XCLAIM`, `XAUTOCLAIM`, and `XGROUP` but for a `CREATE` that makes the stream | It keeps reading the groups of each stream that has some, but not its entries. At first it did so only if `INFO commandstats` had moved, which missed [B1862](bugs/1862-a-blocked-consumer-was-missed.md) |
+| `XGROUP CREATE` and `XSETID` | If `INFO commandstats` shows that one has run, it reads the groups of every stream |
+| `SWAPDB` | It compares all keys. `CONFIG RESETSTAT` could hide this, and evictions too, so it [ends the import](bugs/1860-a-reset-hid-evictions.md) |
 | Which keys a flush removed | The message is a null, so it compares all keys |
 
 `rdb_changes_since_last_save` looked like a simpler signal, but it does not move for some of those commands in Redis, and it moves for every expiry.
@@ -38,8 +38,24 @@ We did not try the commands of modules. One that changes a key of a plain type w
 - A collection of over eight pages is left alone while it keeps changing, and is named with the time that its last copy took. Patching it in place would shorten the stop, but clients could then see a mix. That was not built.
 
 The operator says when the writers have stopped. To finish by itself at a quiet moment would end an import in any lull. If keys are still written a second after that word, the import names one, and waits for 5 s of stillness in place of 0.2 s.
-A key counts as written if its value has changed, or if the source names it more often than expiries could explain ([B1795](bugs/1795-a-writer-went-unseen.md)).
+A key counts as written if its value has changed, or if the source names it more often than expiries could explain ([B1795](bugs/1795-a-writer-went-unseen.md)). If the URL names one database, such a key is then [watched there](bugs/1863-a-writer-in-one-database.md).
 Expiries do not count as writes, or a source with holds would never be still. A writer that is silent for longer than the wait is missed, so the last lines give the time up to which the copy is whole.
+
+## Changes in the target
+
+A follower read a copy again only when the source named its key, so it called a copy verified that somebody had since changed ([B1861](bugs/1861-a-changed-copy-was-verified.md)). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Compare all keys at the end | It is simple, but every stop would again grow with the data |
+| Keep rereading the copies in the background | It misses any change since a key's last turn |
+| Watch every copy | A leader keeps only 32,768 to 65,536 watches |
+| A ticket for each group, which only others' writes change | It would also tell which slots to compare. But the core would have to know an import's writes from others', and that rule would need a model |
+| Subtract the writes that the import has sent from those in the nodes' `INFO commandstats` | Chosen. It needs nothing new in a node, and a round ends with no write under way, so the difference is exact |
+
+If the difference has moved since the last comparison began, or the nodes that answer are others or do not lead every group, all keys are compared again. A write that was sent twice has the same effect, which costs only time.
+While the import follows, that takes at most a fifth of the time. At the end it is done once, so a target that is never still cannot keep the import from finishing.
+A cluster that is already in use would thus always pay with a long stop. `--shared-target` is the operator's word that its other clients leave the copies alone.
 
 ## Figures
 
@@ -50,6 +66,8 @@ Expiries do not count as writes, or a source with holds would never be still. A 
 | 2,000 | 0.03 s | 0.34 s |
 | 10,000 | 0.07 to 0.10 s | 0.46 s |
 | 20,000 | 0.08 to 0.14 s | 0.40 s |
+
+Once the import also counted the target's writes, the first and the last row took 0.29 s and 0.43 s, in one run each.
 
 With a BullMQ queue, and a list and a hash of 3,000 elements that never held still, the import finished 0.3 s after it was asked to, and 0.8 s beside five other tests.
 A source that changes keys faster than the import can copy them makes the lag grow, which the import shows. Deletions are the slowest, since they do not go in bulks.

@@ -54,6 +54,8 @@ Random commands at the source found only the last, and only with faults in the t
 
 ## What was left as it is
 
+Four of these were fixed later: the counts as [B1865](bugs/1865-hidden-keys-could-be-counted.md), the evictions as [B1860](bugs/1860-a-reset-hid-evictions.md), the consumer as [B1862](bugs/1862-a-blocked-consumer-was-missed.md) and the rule as [B1864](bugs/1864-a-rule-fitted-no-key.md).
+
 - **An outage of the target makes a follower refuse keys.** The target's time stands still, so its copies expire over 5 s later than they were written to. That looks just like a client that has extended a hold, which must not be overwritten. The keys are listed, and the manual now advises `--replace`.
 - **A limited user can count another's keys, slot by slot.** `CLUSTER COUNTKEYSINSLOT` gave the number of keys with a hidden tag. To refuse it would gain nothing, since `SCAN` with `COUNT 1` takes one page for each. To hide that, a step would have to pass over any number of keys. The manual now says so.
 - **A subscriber that logs in again keeps its channels,** even if the new user may not have them. It has shown the first user's password.

@@ -56,6 +56,9 @@ It lists each key that it could not copy, and the exit status is then 1.`,
 	flags.add(cmd, "source")
 	// This keeps the writers' stop to about a second. It is off because the import then never ends by itself. See journal/following.md.
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep copying what changes, until Enter or SIGUSR1 says that the writers have stopped")
+	// This spares a target that is in use a comparison of all keys during the stop, which takes seconds for each million. It is off because
+	// a change to a copy then goes unnoticed. Turn it on if the target's other clients keep to keys of their own. See journal/following.md.
+	cmd.Flags().BoolVar(&flags.SharedTarget, "shared-target", false, "with --follow, trust the target's other writers to leave the copies alone, and do not compare all keys again because of them")
 	root.AddCommand(cmd)
 }
 

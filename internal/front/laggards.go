@@ -98,6 +98,7 @@ func (c *conn) hangUp() {
 	}
 	c.subscriber.Close() // The client would take a message for the rest of a reply.
 	for c.head != nil {
+		c.loop.meter.count(c.head, c.loop.now-c.head.arrived)
 		c.pop().release()
 	}
 	c.countBuffers()

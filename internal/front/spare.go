@@ -57,6 +57,9 @@ func (k *call) warmNext() {
 // release takes a call out of its connection's accounts, and keeps it to be used again.
 func (k *call) release() {
 	c := k.conn
+	if k.done && c.phase == closed { // It has run, although its reply is never written.
+		c.loop.meter.count(k, c.loop.now-k.arrived)
+	}
 	if k.bytes+k.replyBytes > 0 {
 		c.hold(calls, -k.bytes)
 		k.Refund()

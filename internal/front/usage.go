@@ -70,7 +70,7 @@ func (c *conn) nameCall() {
 	}
 }
 
-// count takes a call whose reply has been written.
+// count takes a call whose reply has been written, or dropped.
 func (m *meter) count(k *call, wait time.Duration) {
 	var rows []*command.Row
 	if k.Transaction || k.version == resp.Exact {

@@ -10,4 +10,4 @@
 
 **Test:** `imports.TestAWriterIsNoticedEvenIfItsKeyEndsUpTheSame`.
 
-**Cost.** The finish can take one more round. If the URL names one database, the old rule applies alone, since the source does not say which database a name is from.
+**Cost.** The finish can take one more round. A URL that names one database needed [another fix](1863-a-writer-in-one-database.md).

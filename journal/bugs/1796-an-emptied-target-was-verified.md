@@ -11,4 +11,4 @@ To compare all keys at the end would bring back the stop that grows with the dat
 
 **Test:** `imports.TestAFollowerNoticesThatItsTargetWasEmptied`.
 
-**Cost.** The finish takes one more round trip. A change to a single copy is still not seen, and the manual now says so.
+**Cost.** The finish takes one more round trip. A change to a single copy was still not seen, which is [B1861](1861-a-changed-copy-was-verified.md).

@@ -27,6 +27,7 @@ const (
 type follower struct {
 	*run
 	redis    *redis
+	tappet   *tappet
 	masters  []string
 	trackers map[string]*tracker
 	changes  changes
@@ -34,15 +35,16 @@ type follower struct {
 	hasCopied bool
 	gap       string        // If it is set, all keys must be compared, and this is why.
 	databases map[int]bool  // These of the source's have had keys.
-	compared  unseen        // The streams are known to be equal as of these counts.
+	compared  unseen        // The streams are known to be equal as of these counts, but for their groups.
 	equalAsOf time.Time     // The target has all that the source had then, but for the keys that are owed.
 	streamsAt time.Time     // The streams are not compared before then, unless the import is finishing.
 	streamsIn time.Duration // This is how long that took last time.
 	askedAt   time.Time     // This is when the writers were said to have stopped.
 	toldAt    time.Time
-	// namedSince counts how often the source has named each key since the last change that came before askedAt. It is nil until that has been heard.
-	namedSince map[string]int
-	samples    samples
+	lookout   lookout
+	lastPass  comparison
+	hasOthers bool // Somebody else may have written to the target since the last comparison began.
+	samples   samples
 
 	mu        sync.Mutex // It guards the rest while workers run.
 	owed      map[name]debt
@@ -51,16 +53,20 @@ type follower struct {
 	streams   map[name]groupState
 	refused   map[original]refusal
 	longer    map[name]bool // The target's key has the same value, and stays although it expires later.
-	lastWrite struct {
-		key   string
-		heard time.Time
-	}
+	lastWrite write
+}
+
+// A comparison is a pass over all the keys of both sides.
+type comparison struct {
+	began time.Time
+	took  time.Duration
+	tally tally // This is as of its start.
 }
 
 // An original is the name of a key in one of the source's databases.
 type original name
 
-// Follow is Run, but goes on copying what changes. Once finish is closed and the source is still, it ends with both sides equal. The source must be a Redis.
+// Follow is Run, but goes on copying what changes. Once finish is closed and the source is still, it ends with both sides equal. The source must be a Redis, and the target a Tappet.
 func (c Copy) Follow(ctx context.Context, finish <-chan struct{}) (Result, error) {
 	r, err := c.begin(ctx)
 	defer r.close()
@@ -71,14 +77,21 @@ func (c Copy) Follow(ctx context.Context, finish <-chan struct{}) (Result, error
 		return Result{}, errors.New("--follow needs a master, since a replica cannot tell when it has had the last write")
 	}
 	f := &follower{
-		run: r, redis: r.source.server.(*redis), masters: slices.Sorted(maps.Keys(r.source.origins)), trackers: map[string]*tracker{}, databases: map[int]bool{},
+		run: r, redis: r.source.server.(*redis), tappet: r.target.server.(*tappet),
+		masters: slices.Sorted(maps.Keys(r.source.origins)), trackers: map[string]*tracker{}, databases: map[int]bool{},
 		owed: map[name]debt{}, costs: map[name]time.Duration{}, streams: map[name]groupState{}, refused: map[original]refusal{}, longer: map[name]bool{},
 	}
 	defer func() {
 		for _, t := range f.trackers {
 			t.conn.Close()
 		}
+		for _, w := range f.lookout.watches {
+			w.pipe.fail(errClosed)
+		}
 	}()
+	if err := f.tryWatching(ctx); err != nil {
+		return Result{}, err
+	}
 	askedAt := make(chan time.Time, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -119,7 +132,7 @@ func (f *follower) isFinishing() bool { return !f.askedAt.IsZero() }
 
 // round reports whether the import is done. After an error, the next round makes up for it.
 func (f *follower) round(ctx context.Context) (isDone bool, _ error) {
-	began, seesWriters := time.Now(), f.namedSince != nil
+	began, seesWriters := time.Now(), f.lookout.named != nil
 	counts, err := f.listen(ctx, began)
 	if err != nil {
 		return false, err
@@ -143,10 +156,11 @@ func (f *follower) round(ctx context.Context) (isDone bool, _ error) {
 	if f.hasStragglers() {
 		still = stillAfterWriters
 	}
-	isDone = seesWriters && len(f.owed) == 0 && began.Sub(f.askedAt) >= still && began.Sub(f.lastWrite.heard) >= still
+	isDone = seesWriters && f.lookout.hasLooked(began) && len(f.owed) == 0 && began.Sub(f.askedAt) >= still && began.Sub(f.lastWrite.heard) >= still
 	if !isDone && time.Since(f.toldAt) < progressEvery {
 		return false, nil
 	}
+	f.checkOthers(ctx, isDone)
 	if err := f.checkSamples(ctx); err != nil || f.gap != "" {
 		return false, err
 	}
@@ -154,25 +168,6 @@ func (f *follower) round(ctx context.Context) (isDone bool, _ error) {
 		f.tellOfLag(len(due))
 	}
 	return isDone, nil
-}
-
-// namedSinceMax bounds the memory for a source whose writers never stop.
-const namedSinceMax = 100_000
-
-// noteRepeats finds a writer whose key is the same again by the time that it is read, as a queue is whose consumer keeps up.
-// A key that nobody writes is named at most once for each database, when it expires there.
-func (f *follower) noteRepeats(named map[string]int, now time.Time) {
-	switch {
-	case !f.isFinishing():
-	case f.namedSince == nil || len(f.namedSince) > namedSinceMax:
-		f.namedSince = map[string]int{}
-	case f.Database == nil: // Otherwise the names may be those of databases that stay in use.
-		for key, times := range named {
-			if f.namedSince[key] += times; f.namedSince[key] > max(len(f.databases), 1) {
-				f.lastWrite.key, f.lastWrite.heard = key, now
-			}
-		}
-	}
 }
 
 // hasStragglers reports whether the source has been written to well after its writers were said to have stopped.
@@ -202,19 +197,21 @@ func (f *follower) listen(ctx context.Context, now time.Time) (counts unseen, er
 	if err = f.source.confirm(ctx); err == nil { // This comes after the names, so it knows all of their databases.
 		counts, err = f.redis.unseen(ctx, f.source.survey, f.masters)
 	}
+	if err == nil {
+		for _, s := range f.source.shards {
+			if f.wants(s.database) {
+				f.databases[s.database] = true
+			}
+		}
+		err = f.noteRepeats(ctx, keys, now)
+	}
 	if err != nil {
 		f.changes.add(maps.Keys(keys))
 		return counts, err
 	}
 	if f.hasCopied && counts.all != f.compared.all {
-		f.gap = cmp.Or(f.gap, "the source has swapped databases, or reset its statistics")
+		f.gap = cmp.Or(f.gap, "the source has swapped databases")
 	}
-	for _, s := range f.source.shards {
-		if f.wants(s.database) {
-			f.databases[s.database] = true
-		}
-	}
-	f.noteRepeats(keys, now)
 	var clashes []name
 	for key := range keys {
 		for database := range f.databases {
@@ -257,6 +254,7 @@ func (f *follower) compareAll(ctx context.Context, counts unseen, began time.Tim
 		f.tell("comparing all keys again, because %s; it is not following until that is done", f.gap)
 	}
 	f.gap = cmp.Or(f.gap, "the last comparison was cut short")
+	pass := comparison{began: time.Now(), tally: f.tappet.tally(ctx)}
 	f.ledger.check++
 	f.equal.Store(0)
 	f.hyperLogLogs.Store(0)
@@ -273,15 +271,17 @@ func (f *follower) compareAll(ctx context.Context, counts unseen, began time.Tim
 		})
 	}
 	if err == nil {
-		f.gap, f.compared, f.equalAsOf = "", counts, began
+		pass.took = time.Since(pass.began)
+		f.gap, f.compared, f.equalAsOf, f.lastPass = "", counts, began, pass
 	}
 	return err
 }
 
-// compareStreams finds the streams whose groups have changed, if any command has run that can do that. It takes at most a fifth of the time.
+// compareStreams finds the streams whose groups have changed. It takes at most a fifth of the time.
+// No count can spare it those that have groups: an XREADGROUP that blocks makes a consumer, and is counted only if it returns.
 func (f *follower) compareStreams(ctx context.Context, counts unseen) error {
 	began := time.Now()
-	if counts == f.compared || began.Before(f.streamsAt) && !f.isFinishing() {
+	if began.Before(f.streamsAt) && !f.isFinishing() {
 		return nil
 	}
 	var names []name
@@ -313,14 +313,17 @@ func (f *follower) compareStreams(ctx context.Context, counts unseen) error {
 func (f *follower) tellOfLag(keys int) {
 	f.toldAt = time.Now()
 	if f.hasStragglers() {
-		f.tell("not finished: the source is still being written to, as at %.200q; this ends once it has been still for %v", f.lastWrite.key, stillAfterWriters)
+		f.tell("not finished: the source is still being written to, as at %v; this ends once it has been still for %v", f.lastWrite, stillAfterWriters)
 		return
 	}
 	count := func(n int) string { return humanize.Comma(int64(n)) }
 	f.tell("following, %.2f s behind; %s keys changed in the last round, %s wait to hold still, and %s cannot be copied",
 		time.Since(f.equalAsOf).Seconds(), count(keys), count(len(f.owed)), count(len(f.refused)))
 	if f.streamsIn > largeMin {
-		f.tell("  the groups of the streams must be compared at the end, which adds about %.1f s to the stop", f.streamsIn.Seconds())
+		f.tell("  the groups of the streams must be compared at the end, which adds about %.1f s to the stop", 2*f.streamsIn.Seconds())
+	}
+	if f.hasOthers {
+		f.tell("  while others write to the target, all keys must be compared at the end, which adds about %.1f s to the stop; see --shared-target", f.lastPass.took.Seconds())
 	}
 	large := slices.DeleteFunc(slices.Collect(maps.Keys(f.costs)), func(n name) bool { return f.owed[n].heard.IsZero() })
 	slices.SortFunc(large, func(a, b name) int { return cmp.Compare(f.costs[b], f.costs[a]) })

@@ -36,6 +36,8 @@ type Copy struct {
 	DryRun  bool // It reads everything, and writes nothing.
 	Replace bool // It overwrites the keys for which the target has other values.
 	Prune   bool // It deletes the target's keys that the source lacks.
+	// SharedTarget tells a follower that the writes of others to the target do not concern its copies.
+	SharedTarget bool
 	// KeysPerSecond, if it is not 0, holds each pass to that rate.
 	KeysPerSecond int
 
@@ -109,7 +111,7 @@ func (c Copy) begin(ctx context.Context) (*run, error) {
 	if c.Prune && !slices.ContainsFunc(r.source.shards, func(s shard) bool { return r.wants(s.database) }) {
 		return r, errors.New("the source has no keys, so --prune would only empty the target; check the source's URL")
 	}
-	return r, nil
+	return r, r.checkMoves(ctx)
 }
 
 func (r *run) close() {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,6 +15,7 @@ type move struct {
 	from   int
 	prefix string
 	to     int
+	rule   string // This is how the operator wrote it.
 }
 
 // Moves say which keys go to a database with another number. The one with the longest prefix comes first.
@@ -28,7 +30,7 @@ func ParseMoves(rules []string, usual int) (all Moves, _ error) {
 		if parts == nil {
 			return nil, fmt.Errorf("--into %q must look like 0=1 for a database, 'bull:*=1' for a prefix, or '2/bull:*=1' for a prefix of database 2", rule)
 		}
-		m := move{prefix: parts[3]}
+		m := move{prefix: parts[3], rule: rule}
 		m.from, _ = strconv.Atoi(cmp.Or(parts[1], parts[2], strconv.Itoa(usual))) // The pattern has checked the digits.
 		m.to, _ = strconv.Atoi(parts[4])
 		if slices.ContainsFunc(all, func(other move) bool { return other.from == m.from && other.prefix == m.prefix }) {
@@ -38,6 +40,34 @@ func ParseMoves(rules []string, usual int) (all Moves, _ error) {
 	}
 	slices.SortStableFunc(all, func(a, b move) int { return len(b.prefix) - len(a.prefix) })
 	return all, nil
+}
+
+// checkMoves refuses a rule that fits no key, before anything is written. It is probably mistyped, and the keys that it was meant for would go astray.
+func (r *run) checkMoves(ctx context.Context) error {
+	unused := slices.Clone(r.Moves)
+	for _, s := range r.source.shards {
+		isHere := func(m move) bool { return m.from == s.database }
+		if !r.wants(s.database) || !slices.ContainsFunc(unused, isHere) {
+			continue
+		}
+		_, keys, err := r.source.open(ctx, s)
+		if err != nil {
+			return err
+		}
+		for key, err := range keys {
+			if err != nil {
+				return err
+			}
+			unused = slices.DeleteFunc(unused, func(m move) bool { return isHere(m) && strings.HasPrefix(key, m.prefix) })
+			if !slices.ContainsFunc(unused, isHere) {
+				break
+			}
+		}
+	}
+	if len(unused) > 0 {
+		return fmt.Errorf("--into %q fits no key that is to be copied, so nothing was written; correct the rule or leave it out, or if its keys are yet to come, make one first", unused[0].rule)
+	}
+	return nil
 }
 
 // Highest returns the highest database that any key is moved to.

@@ -168,6 +168,25 @@ func (r *redis) pipeTo(ctx context.Context, at location) (p *pipe, err error) {
 	return p, err
 }
 
+// borrow returns a pipe that nobody else uses until it is given back.
+func (r *redis) borrow(ctx context.Context, at location) (*pipe, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	spare := slices.DeleteFunc(r.spare[at], (*pipe).isBroken)
+	if r.spare[at] = spare[:max(len(spare)-1, 0)]; len(spare) > 0 {
+		return spare[len(spare)-1], nil
+	}
+	return r.newPipe(ctx, at)
+}
+
+func (r *redis) giveBack(at location, p *pipe) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.spare[at] = append(r.spare[at], p); r.closed {
+		p.fail(errClosed)
+	}
+}
+
 func (r *redis) open(ctx context.Context, s shard) (store, iter.Seq2[string, error], error) {
 	p, err := r.pipeTo(ctx, location{s.addr, s.database})
 	return p, scan(ctx, p), err
@@ -220,25 +239,11 @@ func (d redisDatabase) watch(j job) (_ store, end func(), err error) {
 		return nil, nil, err
 	}
 	at := d.locate(j.key)
-	var p *pipe
-	d.mu.Lock()
-	if spare := slices.DeleteFunc(d.spare[at], (*pipe).isBroken); len(spare) > 0 {
-		p, d.spare[at] = spare[len(spare)-1], spare[:len(spare)-1]
-	} else {
-		d.spare[at] = nil
-		p, err = d.newPipe(j.ctx, at)
-	}
-	d.mu.Unlock()
+	p, err := d.borrow(j.ctx, at)
 	if err != nil {
 		return nil, nil, err
 	}
-	end = func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if d.spare[at] = append(d.spare[at], p); d.closed {
-			p.fail(errClosed)
-		}
-	}
+	end = func() { d.giveBack(at, p) }
 	if _, err := ask(j.ctx, p, j.key, words{"UNWATCH"}, words{"WATCH", j.key}); err != nil {
 		end()
 		return nil, nil, err

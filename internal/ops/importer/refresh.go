@@ -213,7 +213,7 @@ func (f *follower) noteAttempt(n name, a attempt) error {
 // noteWrite is for an owed key that a client has changed, unlike one that has expired. It needs the lock.
 func (f *follower) noteWrite(n name) {
 	if heard := f.owed[n].heard; heard.After(f.lastWrite.heard) {
-		f.lastWrite.key, f.lastWrite.heard = n.key, heard
+		f.lastWrite = write{key: n.key, heard: heard}
 	}
 }
 

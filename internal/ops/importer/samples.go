@@ -12,8 +12,8 @@ import (
 
 const samplesPerDatabase = 16
 
-// samples are a few of a follower's copies in each database. The target does not name its changes, and to compare all keys again
-// would take too long. But if it is emptied or restored, these go too.
+// samples are a few of a follower's copies in each database. If the target is emptied or restored, these go too.
+// That shows even where a tally does not, as after a restore, or with SharedTarget.
 type samples [placement.Databases][samplesPerDatabase]atomic.Pointer[name]
 
 func (s *samples) placeOf(n name) *atomic.Pointer[name] {

@@ -57,8 +57,10 @@ type survey struct {
 	changes       string            // This differs after a write. A Tappet cannot tell.
 	hasFunctions  bool
 	evictions     int64
-	room          *room  // Only a Redis has one.
-	replicaOffset string // Only a replica has one. It moves whenever the replica hears from its master.
+	statistics    map[string]string // This has each master's INFO commandstats.
+	resets        int               // So many surveys have found that a master's statistics had been reset since the one before.
+	room          *room             // Only a Redis has one.
+	replicaOffset string            // Only a replica has one. It moves whenever the replica hears from its master.
 }
 
 // features are what only some releases of Redis have.

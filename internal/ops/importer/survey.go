@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"net"
 	"slices"
@@ -31,6 +32,43 @@ func errEvicted(who role) error {
 		return errors.New("the target has evicted keys meanwhile; raise its maxmemory first")
 	}
 	return errors.New("the source has evicted keys meanwhile, so some may not have been copied; the copies of evicted keys have stayed, but --prune would now delete them; raise the source's maxmemory first")
+}
+
+func errReset(who role) error {
+	return fmt.Errorf("somebody has sent CONFIG RESETSTAT to %s meanwhile, which hides whether it has evicted keys; check that it has not before you run this again, above all with --prune", who)
+}
+
+// callsIn yields the commands of INFO commandstats, and how often each has been sent.
+func callsIn(statistics string) iter.Seq2[string, int64] {
+	return func(yield func(string, int64) bool) {
+		for line := range strings.FieldsSeq(statistics) {
+			line, isCommand := strings.CutPrefix(line, "cmdstat_")
+			name, figures, _ := strings.Cut(line, ":")
+			var calls int64
+			for figure := range strings.SplitSeq(figures, ",") {
+				if what, digits, _ := strings.Cut(figure, "="); what == "calls" || what == "rejected_calls" {
+					n, _ := strconv.ParseInt(digits, 10, 64)
+					calls += n
+				}
+			}
+			if isCommand && !yield(name, calls) {
+				return
+			}
+		}
+	}
+}
+
+// wasReset compares two readings of INFO commandstats. A reset leaves its own line, but that may equal an earlier reset's.
+// A busy server's counts may soon be as high as they were, but not those of the commands that only the first survey sends.
+func wasReset(before, after string) bool {
+	calls := maps.Collect(callsIn(after))
+	for name, earlier := range callsIn(before) {
+		if calls[name] < earlier {
+			return true
+		}
+	}
+	const reset = "cmdstat_config|resetstat"
+	return fieldIn(before, reset) != fieldIn(after, reset)
 }
 
 // An origin changes whenever a server's keys may have been replaced by older ones, or by none.
@@ -66,6 +104,8 @@ func (v survey) continues(earlier survey, who role) error {
 		return errResharded
 	case !maps.Equal(v.origins, earlier.origins):
 		return errRestarted(who)
+	case v.resets != earlier.resets:
+		return errReset(who)
 	case v.evictions != earlier.evictions:
 		return errEvicted(who)
 	}
@@ -86,7 +126,7 @@ func (r *redis) survey(ctx context.Context) (survey, error) {
 	earlier := r.last
 	clear(r.failed)
 	r.mu.Unlock()
-	v := survey{features: features{true, earlier.fieldsExpire}, hasFunctions: earlier.hasFunctions, origins: map[string]origin{}}
+	v := survey{features: features{true, earlier.fieldsExpire}, hasFunctions: earlier.hasFunctions, origins: map[string]origin{}, statistics: map[string]string{}, resets: earlier.resets}
 	isFirst, masters := earlier.origins == nil, []string{r.Addr}
 	if isFirst || len(earlier.slots) > 0 {
 		var err error
@@ -107,9 +147,14 @@ func (r *redis) survey(ctx context.Context) (survey, error) {
 		if isFirst { // These may add to the server's count of errors.
 			questions = append(questions, words{"FUNCTION", "LIST"}, words{"HPTTL"})
 		}
-		replies, err := r.askServer(ctx, addr, questions...)
+		// The statistics come last, so they show any reset that the count of evictions has had.
+		replies, err := r.askServer(ctx, addr, append(questions, words{"INFO", "commandstats"})...)
 		if err != nil {
 			return v, err
+		}
+		v.statistics[addr] = replies[len(questions)].Text
+		if before, isKnown := earlier.statistics[addr]; isKnown && wasReset(before, v.statistics[addr]) {
+			v.resets++
 		}
 		if isFirst {
 			v.hasFunctions = v.hasFunctions || len(replies[1].Items) > 0

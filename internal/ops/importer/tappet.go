@@ -35,11 +35,12 @@ type Tappet struct{ Client *client.Client }
 
 // A tappet is a Tappet in use. The calls that many goroutines start meanwhile go out together.
 type tappet struct {
-	client  *client.Client
-	role    role
-	window  *semaphore.Weighted
-	hasWork chan struct{}
-	stop    context.CancelFunc
+	client     *client.Client
+	role       role
+	window     *semaphore.Weighted
+	hasWork    chan struct{}
+	stop       context.CancelFunc
+	writesSent atomic.Int64 // This counts commands, and not calls.
 
 	mu      sync.Mutex
 	waiting []*client.Call
@@ -225,9 +226,16 @@ func (t *tappet) start(all []*request) {
 	if len(t.waiting) == 0 {
 		t.hasWork <- struct{}{}
 	}
+	var writes int64
 	for _, q := range all {
 		q.call.Deadline, t.waiting = deadline, append(t.waiting, &q.call)
+		for _, row := range q.commands.Rows() {
+			if row.Flags&command.Write != 0 {
+				writes++
+			}
+		}
 	}
+	t.writesSent.Add(writes)
 }
 
 // answer is for a request that has ended.

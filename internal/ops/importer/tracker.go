@@ -126,33 +126,29 @@ func (t *tracker) catchUp(ctx context.Context) bool {
 }
 
 // unseen has the masters' statistics of the commands that change data without a word to CLIENT TRACKING. Each field differs once one of its commands has run.
-// journal/following.md has the trial that found them.
+// journal/following.md has the trial that found them. Those that change only a stream with groups are left out, since those streams are always compared.
 type unseen struct {
-	groups  string // These change only a stream that has groups.
 	streams string // These can change any stream.
 	all     string // These can change any key.
 }
 
 func (r *redis) unseen(ctx context.Context, v survey, masters []string) (u unseen, _ error) {
 	for _, addr := range masters {
-		questions := []words{{"INFO", "commandstats"}}
-		if len(v.slots) > 0 {
-			questions = append(questions, words{"CLUSTER", "NODES"})
-		}
-		replies, err := r.askServer(ctx, addr, questions...)
-		if err != nil {
-			return u, err
-		}
-		if !strings.Contains(replies[0].Text, "cmdstat_") {
+		if !strings.Contains(v.statistics[addr], "cmdstat_") {
 			return u, fmt.Errorf("--follow needs INFO commandstats, which the source at %s does not give", addr)
 		}
-		if len(replies) > 1 && replies[1].Kind == resp.Error {
-			return u, fmt.Errorf("--follow needs the ACL rule +cluster|nodes: %s", replies[1].Text)
+		u.add(v.statistics[addr])
+		if len(v.slots) == 0 {
+			continue
 		}
-		if len(replies) > 1 && strings.Contains(replies[1].Text, "->-") { // New keys of that slot go to a master that may have no tracker.
+		switch replies, err := r.askServer(ctx, addr, words{"CLUSTER", "NODES"}); {
+		case err != nil:
+			return u, err
+		case replies[0].Kind == resp.Error:
+			return u, fmt.Errorf("--follow needs the ACL rule +cluster|nodes: %s", replies[0].Text)
+		case strings.Contains(replies[0].Text, "->-"): // New keys of that slot go to a master that may have no tracker.
 			return u, errResharded
 		}
-		u.add(replies[0].Text)
 	}
 	return u, nil
 }
@@ -161,15 +157,10 @@ func (u *unseen) add(statistics string) {
 	for line := range strings.Lines(statistics) {
 		command, _, _ := strings.Cut(strings.TrimPrefix(line, "cmdstat_"), ":")
 		switch command {
-		case "xadd", "xdel", "xtrim", "xlen", "xrange", "xrevrange", "xread", "xpending":
 		case "xgroup", "xgroup|create", "xsetid":
 			u.streams += line
-		case "swapdb", "config|resetstat": // A reset could hide any of the others.
+		case "swapdb":
 			u.all += line
-		default:
-			if strings.HasPrefix(command, "x") && !strings.HasPrefix(command, "xinfo") {
-				u.groups += line
-			}
 		}
 	}
 }
