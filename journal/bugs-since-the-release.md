@@ -1,6 +1,6 @@
 # Every bug since release 1.0
 
-This table has the 34 bugs that are open, and the 421 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 34 bugs that are open, and the 427 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
@@ -460,3 +460,9 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1800](bugs/1800-an-outage-kept-deleted-holds.md) | After an outage of the target, even `--replace` kept the copies of deleted holds | Fixed | With `--replace`, a hold that was extended in the target goes when the source deletes it. |
 | [B1810](bugs/1810-release-1-1-misread-a-loose-feed.md) | Release 1.1 would have misread a loose feed in a backup | Fixed | Release 1.1 can neither take nor read a backup at level 12. |
 | [B1850](bugs/1850-a-founding-snapshot-was-missed.md) | The scrubber reported a snapshot as missing that no start needs | Fixed | None. |
+| [B1860](bugs/1860-a-reset-hid-evictions.md) | `CONFIG RESETSTAT` hid a source's evictions from an import | Fixed | A reset ends an import even if nothing was evicted. |
+| [B1861](bugs/1861-a-changed-copy-was-verified.md) | A follower called a copy verified that somebody had changed in the target | Fixed | If others write to the target, the stop includes a comparison of all keys, unless `--shared-target` is given. |
+| [B1862](bugs/1862-a-blocked-consumer-was-missed.md) | A follower missed a consumer that had only blocked | Fixed | Idle streams' groups are read too, for at most a fifth of the time, and at least twice during the stop. |
+| [B1863](bugs/1863-a-writer-in-one-database.md) | An import of one database finished while a writer was left | Fixed | With such a URL, the source's user needs `+watch +multi +exec`. |
+| [B1864](bugs/1864-a-rule-fitted-no-key.md) | An `--into` rule that fitted no key was ignored | Fixed | A rule for keys that are yet to come is refused too. |
+| [B1865](bugs/1865-hidden-keys-could-be-counted.md) | A user with limits could count the hidden keys of a tag | Fixed | Such a user has no `DBSIZE`, and one of its pages can go through 65,535 keys of each group. |
