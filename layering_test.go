@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"lab/bench"},
 	{"lab/judge", "ops/place/placetest", "lab/backend", "ops/salvage"},
 	{"lab", "lab/lean", "lab/load", "lab/collections", "lab/journeys", "lab/hostile"},
-	{"node"},
+	{"node", "ops/replay"},
 	{"client/booking", "ops/changes", "ops/importer", "lab/scripted", "forward"},
 	{"client/feed"},
 	{"client", "ops/rescue"},

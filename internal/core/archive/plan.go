@@ -69,6 +69,12 @@ func (c *Contents) PathToEnd(g placement.GroupID) (Path, error) {
 	return Path{}, fmt.Errorf("the archive has no base of group %d", g)
 }
 
+// PathFrom goes on from a state that the reader has, which the base describes, until it has the mark or meets a hole.
+func (c *Contents) PathFrom(b Base, mark placement.Mark) Path {
+	c.latestFirst(b.Group)
+	return c.follow(b, mark)
+}
+
 func (c *Contents) latestFirst(g placement.GroupID) []Base {
 	slices.SortStableFunc(c.bases[g], func(a, b Base) int { return cmp.Compare(b.Index, a.Index) })
 	slices.SortStableFunc(c.runs[g], func(a, b Step) int { return cmp.Compare(a.Of().After, b.Of().After) })

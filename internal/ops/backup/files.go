@@ -75,6 +75,8 @@ type Manifest struct {
 	Terms []uint64 `json:"terms,omitempty"`
 	// Salvaged means that it was made from the directories of stopped nodes. The times are then those of the salvage.
 	Salvaged bool `json:"salvaged,omitempty"`
+	// Archived means that it was rebuilt from the continuous archive. Such a manifest is never stored.
+	Archived bool `json:"-"`
 	// Unproven says why the backup may lack data even though its files are undamaged. It is empty if the backup is known to be whole.
 	Unproven string `json:"unproven,omitempty"`
 }
@@ -126,7 +128,7 @@ func (l Location) Open(ctx context.Context) (_ *Image, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Image{Manifest: f.Manifest, Name: l.Where, ID: f.id(), Load: f.load, Check: f.check}, nil
+	return &Image{Manifest: f.Manifest, Name: l.Where, ID: f.id(), Load: f.load, Check: f.check, Close: func() error { return nil }}, nil
 }
 
 func openFiles(ctx context.Context, p place.Place, keys place.SecretKeys) (*files, error) {

@@ -24,6 +24,9 @@ type Image struct {
 	Load func(context.Context, placement.GroupID) (*kv.State, error)
 	// Check is told how many keys there are, once every group has been loaded. It fails unless that was all of the image.
 	Check func(keys int64) error
+	Close func() error
+	// Forgotten are outcomes that the groups no longer have, but that loans in other groups may need.
+	Forgotten []*command.Outcome
 
 	// These are known once the image has been verified.
 	outcomes []*command.Outcome

@@ -2,27 +2,61 @@ package backup
 
 import (
 	"context"
+	"iter"
+	"sync"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// Read verifies a backup, and visits each key that a restore of it would write.
-func Read(ctx context.Context, from Source, visit func(kv.Item)) error {
-	backup, _, err := verify(ctx, from, nil)
-	if err != nil {
-		return err
-	}
-	for group := range backup.Groups {
-		state, err := backup.settled(ctx, placement.GroupID(1+group))
-		if err != nil {
-			return err
-		}
-		for item := range state.All() {
-			if backup.latest.Has(item.Slot, state.Tx(item.Slot).Tenure()) {
-				visit(item)
+// A Group is a copy of one, with its loans settled.
+type Group struct {
+	State  *kv.State
+	Time   time.Time // The group had this state no later than this.
+	latest *kv.LatestCopies
+}
+
+// Items yields the keys that a restore takes from the group. It may also have older copies of other groups' slots.
+func (g Group) Items() iter.Seq[kv.Item] {
+	return func(yield func(kv.Item) bool) {
+		slot, chosen := -1, false
+		for item := range g.State.All() {
+			if int(item.Slot) != slot {
+				slot, chosen = int(item.Slot), g.latest.Has(item.Slot, g.State.Tx(item.Slot).Tenure())
+			}
+			if chosen && !yield(item) {
+				return
 			}
 		}
 	}
-	return nil
+}
+
+// ReadGroups verifies all of a source, and then visits its groups, one at a time. The visitor may change a state, but must keep nothing of it.
+func ReadGroups(ctx context.Context, from Source, progress func(string), visit func(Group) error) error {
+	image, _, err := verify(ctx, from, progress)
+	if err != nil {
+		return err
+	}
+	defer image.Close()
+	var visiting sync.Mutex
+	return eachGroup(ctx, 1, image.Groups, progress, "read", func(ctx context.Context, group placement.GroupID) error {
+		state, err := image.settled(ctx, group)
+		if err != nil {
+			return err
+		}
+		visiting.Lock()
+		defer visiting.Unlock()
+		return visit(Group{state, image.Finished, image.latest})
+	})
+}
+
+// Read verifies a source, and visits each key that a restore of it would write.
+func Read(ctx context.Context, from Source, visit func(kv.Item)) error {
+	return ReadGroups(ctx, from, nil, func(g Group) error {
+		for item := range g.Items() {
+			visit(item)
+		}
+		return nil
+	})
 }

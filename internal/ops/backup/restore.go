@@ -30,6 +30,7 @@ func Restore(ctx context.Context, a admin.Admin, addr string, from Source) (*Man
 	backup, tokens, err := verify(ctx, from, a.Progress)
 	var t *target
 	if err == nil {
+		defer backup.Close()
 		t, err = findTarget(ctx, a, addr, backup)
 	}
 	if err == nil {

@@ -21,13 +21,14 @@ func Verify(ctx context.Context, from Source, progress func(string)) (*Manifest,
 	if err != nil {
 		return nil, err
 	}
+	defer backup.Close()
 	if backup.Unproven != "" {
 		err = fmt.Errorf("%w: %s", ErrUnproven, backup.Unproven)
 	}
 	return &backup.Manifest, err
 }
 
-// verify also returns when the tokens were made that ran in the backup.
+// verify opens an image, which the caller must close. It also returns when the tokens were made that ran in the backup.
 func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, tokens kv.Spans, _ error) {
 	backup, err := from.Open(ctx)
 	if err != nil {
@@ -55,7 +56,10 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 		backup.Keys = slots.Keys()
 		err = backup.Check(backup.Keys)
 	}
-	backup.cover, backup.latest, backup.outcomes = &slots, slots.Latest(), slices.Concat(outcomes...)
+	if err != nil {
+		return nil, nil, errors.Join(err, backup.Close())
+	}
+	backup.cover, backup.latest, backup.outcomes = &slots, slots.Latest(), slices.Concat(append(outcomes, backup.Forgotten)...)
 	backup.loans = slices.Concat(loans...)
-	return backup, kv.Union(ran...), err
+	return backup, kv.Union(ran...), nil
 }

@@ -366,6 +366,16 @@ func (p *Plan) Print(out io.Writer) {
 	}
 }
 
+// Lost returns the data groups that are founded again or refilled. The value is true for one that takes nothing from a survivor's log.
+func (p *Plan) Lost() map[placement.GroupID]bool {
+	lost := map[placement.GroupID]bool{}
+	for _, g := range slices.Concat(p.loss.Groups, p.refilled) {
+		lost[g] = p.kept[g] == nil
+	}
+	delete(lost, placement.Meta)
+	return lost
+}
+
 func (p *Plan) printBackups(out io.Writer) {
 	cluster, manifests := p.survey.newest.Cluster, p.backup.Manifests()
 	if len(p.refilled) == 0 {
@@ -376,9 +386,17 @@ func (p *Plan) printBackups(out io.Writer) {
 		}
 		return
 	}
+	toldOfArchive := false
 	for _, m := range manifests {
-		fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and those slots lose every write since %s.\n",
-			list(p.refilled), m.Cluster, m.Started.Format("2006-01-02 15:04:05 MST"))
+		switch since := m.Started.UTC().Format("2006-01-02 15:04:05 MST"); {
+		case !m.Archived:
+			fmt.Fprintf(out, "Groups %s are filled from the backup of cluster %s, and those slots lose every write since %s.\n", list(p.refilled), m.Cluster, since)
+		case toldOfArchive: // An archive comes as two backups.
+			continue
+		default:
+			toldOfArchive = true
+			fmt.Fprintf(out, "Groups %s are filled from the archive of cluster %s, which has every write until %s, and some later ones.\n", list(p.refilled), m.Cluster, since)
+		}
 		if m.Cluster != cluster {
 			fmt.Fprintf(out, "That backup is of another cluster than this one, %s.\n", cluster)
 		}

@@ -1,0 +1,245 @@
+// Package replay reads the continuous archive. It rebuilds the cluster's state at a moment for package backup to restore,
+// and lists the changes between two moments. spec/archive.md describes what it reads.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/ops/place"
+)
+
+// fetchesAtOnce hides the latency of a bucket. Each fetch holds about a second of one node's log in memory.
+const fetchesAtOnce = 16
+
+// An Archive is one that is open for reading. It shows the manifests that there were when it was opened.
+type Archive struct {
+	archive.Label
+	place     place.Place
+	keys      place.SecretKeys
+	progress  func(string)
+	histories []*archive.Manifest // This is the newest manifest of each history that has a cut, the latest history last.
+}
+
+// IsAt reports whether a place can be seen to hold an archive.
+func IsAt(ctx context.Context, where string) bool {
+	p, err := place.Open(where)
+	if err == nil {
+		_, err = place.Read(ctx, p, archive.LabelName)
+	}
+	return err == nil
+}
+
+// Open finds the archive in a place. Only its pieces and bases need the keys.
+func Open(ctx context.Context, p place.Place, keys place.SecretKeys, progress func(string)) (*Archive, error) {
+	text, err := place.Read(ctx, p, archive.LabelName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no continuous archive: %s is missing", p, archive.LabelName)
+	} else if err != nil {
+		return nil, err
+	}
+	a := &Archive{place: p, keys: keys, progress: progress}
+	if a.Label, err = archive.DecodeLabel(text); err != nil {
+		return nil, fmt.Errorf("%s: %w", p, err)
+	}
+	histories, err := a.catalog(ctx).Histories()
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range histories {
+		newest, err := a.catalog(ctx).Newest(h)
+		switch {
+		case err != nil:
+			return nil, a.explain(err)
+		case newest == nil || newest.LatestIn == 0 || newest.Latest.Until.Before(newest.Kept):
+		case newest.Level > format.Spoken.Newest:
+			return nil, fmt.Errorf("the archive is of format level %d, and this program has %v; use the release that the cluster runs", newest.Level, format.Spoken)
+		default:
+			a.histories = append(a.histories, newest)
+		}
+	}
+	return a, nil
+}
+
+type shelf struct {
+	ctx   context.Context
+	place place.Place
+}
+
+func (s shelf) Read(name string) ([]byte, error) { return place.Read(s.ctx, s.place, name) }
+
+func (s shelf) Names(prefix string) (names []string, _ error) {
+	objects, err := s.place.List(s.ctx, prefix)
+	for _, o := range objects {
+		names = append(names, o.Name)
+	}
+	return names, err
+}
+
+func (a *Archive) catalog(ctx context.Context) archive.Catalog {
+	return archive.Catalog{Shelf: shelf{ctx, a.place}, Label: a.Label}
+}
+
+// explain says what an object's error means for the archive.
+func (a *Archive) explain(err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("the archive is incomplete, or has just been pruned: %w", err)
+	case errors.Is(err, place.ErrChecksum):
+		return fmt.Errorf("the archive is damaged: %w", err)
+	}
+	return err
+}
+
+// A Span is a stretch of time that can be restored.
+type Span struct {
+	archive.Span
+	Key    string // Its objects are encrypted to this public key, if there is one.
+	newest *archive.Manifest
+}
+
+// Spans returns the times that can be restored, in the order in which they were written.
+func (a *Archive) Spans(ctx context.Context) (all []Span, _ error) {
+	for _, newest := range a.histories {
+		spans, err := a.catalog(ctx).Spans(newest)
+		if err != nil {
+			return nil, a.explain(err)
+		}
+		for _, s := range spans {
+			all = append(all, Span{s, newest.Key, newest})
+		}
+	}
+	return all, nil
+}
+
+// FormatTime writes a time so that ParseTime reads the same one.
+func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+// ParseTime reads a time in the form of RFC 3339. A space may stand for its T.
+func ParseTime(text string) (time.Time, error) {
+	joined := strings.ToUpper(strings.Replace(strings.TrimSpace(text), " ", "T", 1))
+	t, err := time.Parse(time.RFC3339, joined)
+	if err == nil {
+		return t, nil
+	}
+	if _, err := time.Parse("2006-01-02T15:04:05", joined); err == nil {
+		return t, fmt.Errorf("the time has no zone, so it could mean any of many instants; write %sZ for UTC, or add an offset such as +01:00", joined)
+	}
+	return t, errors.New("a time has the form of RFC 3339, with seconds and a zone, such as 2027-01-09T14:02:59Z")
+}
+
+// At returns the cut that stands for a time. If two histories have one, the later history counts.
+func (a *Archive) At(ctx context.Context, t time.Time) (*Cut, error) {
+	for _, newest := range slices.Backward(a.histories) {
+		if c, err := a.find(ctx, newest, t); !errors.Is(err, archive.ErrNoCut) {
+			return c, err
+		}
+	}
+	spans, err := a.Spans(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return nil, a.whyNot(t, spans)
+}
+
+func (a *Archive) find(ctx context.Context, newest *archive.Manifest, t time.Time) (*Cut, error) {
+	cut, m, err := a.catalog(ctx).Find(newest, t)
+	if err != nil {
+		return nil, a.explain(err)
+	}
+	return &Cut{Cut: cut, archive: a, listedIn: m}, nil
+}
+
+// whyNot names the nearest times that can be restored.
+func (a *Archive) whyNot(t time.Time, spans []Span) error {
+	var before, after time.Time
+	for _, s := range spans {
+		if s.To.Before(t) && s.To.After(before) {
+			before = s.To
+		}
+		if s.From.After(t) && (after.IsZero() || s.From.Before(after)) {
+			after = s.From
+		}
+	}
+	switch when := FormatTime(t); {
+	case before.IsZero() && after.IsZero():
+		return a.errEmpty()
+	case before.IsZero():
+		return fmt.Errorf("%s is before the archive begins, at %s", when, FormatTime(after))
+	case after.IsZero():
+		return fmt.Errorf("%s is after the archive ends, at %s; use that time, or latest", when, FormatTime(before))
+	default:
+		return fmt.Errorf("%s lies in a gap of the archive; the nearest times that can be restored are %s and %s", when, FormatTime(before), FormatTime(after))
+	}
+}
+
+func (a *Archive) errEmpty() error {
+	return fmt.Errorf("the archive in %s has no whole cut yet, so nothing can be restored from it", a.place)
+}
+
+// Latest returns the last whole cut.
+func (a *Archive) Latest(ctx context.Context) (*Cut, error) {
+	if len(a.histories) == 0 {
+		return nil, a.errEmpty()
+	}
+	newest := a.histories[len(a.histories)-1]
+	return a.find(ctx, newest, newest.Latest.Until)
+}
+
+// manifests reads those of a history from first to last.
+func (a *Archive) manifests(ctx context.Context, h archive.History, first, last archive.Number) ([]*archive.Manifest, error) {
+	all := make([]*archive.Manifest, last+1-first)
+	err := a.each(ctx, "manifests", len(all), func(ctx context.Context, i int) (err error) {
+		all[i], err = a.catalog(ctx).Manifest(h, first+archive.Number(i))
+		return err
+	})
+	return all, err
+}
+
+// contents returns all that a manifest's cuts can need.
+func (a *Archive) contents(ctx context.Context, m *archive.Manifest) (*archive.Contents, error) {
+	all, err := a.manifests(ctx, m.History, m.From, m.Number)
+	if err != nil {
+		return nil, err
+	}
+	return contentsOf(all), nil
+}
+
+func contentsOf(manifests []*archive.Manifest) *archive.Contents {
+	contents := new(archive.Contents)
+	for _, m := range manifests {
+		contents.Add(m)
+	}
+	return contents
+}
+
+const progressEvery = 2 * time.Second
+
+// each reads n objects side by side. If that takes long, it says how far it has got.
+func (a *Archive) each(ctx context.Context, what string, n int, read func(ctx context.Context, i int) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(fetchesAtOnce)
+	told := time.Now()
+	for i := range n {
+		tasks.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return read(ctx, i)
+		})
+		if time.Since(told) > progressEvery {
+			told = time.Now()
+			a.progress(fmt.Sprintf("read %d of %d %s", i, n, what))
+		}
+	}
+	return a.explain(tasks.Wait())
+}

@@ -1,0 +1,137 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/backup"
+)
+
+// Remains are what `tappet recover` can use of an archive (F14 of spec/recover.md): the last cut, which has every slot,
+// and each group's log to its end, which has later copies of most. The recovery takes them for two backups.
+type Remains struct {
+	cut, ends *backup.Image
+	journeys  *journeys
+}
+
+// errRefilling marks a cut from the middle of a recovery.
+var errRefilling = errors.New("it was being filled by a recovery")
+
+// Remains reads the latest history. If an unfinished recovery has begun that, it reads the one that the recovery has used.
+func (a *Archive) Remains(ctx context.Context) (r *Remains, err error) {
+	err = a.errEmpty()
+	for _, newest := range slices.Backward(a.histories) {
+		if r, err = a.remainsOf(ctx, newest); !errors.Is(err, errRefilling) {
+			break
+		}
+	}
+	return r, err
+}
+
+// Sources returns the backups for the recovery.
+func (r *Remains) Sources() []backup.Source { return []backup.Source{opened{r.cut}, opened{r.ends}} }
+
+// opened is an image that its owner closes.
+type opened struct{ image *backup.Image }
+
+func (o opened) Open(context.Context) (*backup.Image, error) {
+	image := *o.image
+	image.Close = func() error { return nil }
+	return &image, nil
+}
+
+// Close removes the temporary files.
+func (r *Remains) Close() error { return errors.Join(r.cut.Close(), r.ends.Close()) }
+
+func (a *Archive) remainsOf(ctx context.Context, newest *archive.Manifest) (*Remains, error) {
+	cut, err := a.find(ctx, newest, newest.Latest.Until)
+	if err != nil {
+		return nil, err
+	}
+	r := &Remains{journeys: newJourneys()}
+	if r.cut, err = cut.Open(ctx); err != nil {
+		return nil, err
+	}
+	if err = r.readLedgers(ctx, a.progress); err == nil {
+		err = r.openEnds(ctx, cut, newest)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.cut.Close())
+	}
+	return r, nil
+}
+
+// readLedgers notes the writes across groups that are under way in the cut.
+func (r *Remains) readLedgers(ctx context.Context, progress func(string)) error {
+	var mu sync.Mutex
+	ledgers, noting := backup.Ledgers{}, *r.cut
+	noting.Load = func(ctx context.Context, g placement.GroupID) (*kv.State, error) {
+		state, err := r.cut.Load(ctx, g)
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			ledgers[g] = state.Ledger()
+		}
+		return state, err
+	}
+	_, err := backup.Verify(ctx, opened{&noting}, progress)
+	r.journeys.begin(ledgers)
+	return err
+}
+
+func (r *Remains) openEnds(ctx context.Context, cut *Cut, newest *archive.Manifest) error {
+	a := cut.archive
+	manifests, err := a.manifests(ctx, newest.History, cut.listedIn.From, newest.Number)
+	if err != nil {
+		return err
+	}
+	contents, groups := contentsOf(manifests), slices.Clone(cut.Groups)
+	for _, log := range newest.Logs { // A group may have been founded since.
+		groups = append(groups, log.Group)
+	}
+	ends, onward := paths{}, paths{}
+	for _, g := range groups {
+		if ends[g], err = contents.PathToEnd(g); err != nil { // It is too new to have a base.
+			delete(ends, g)
+		} else if toCut, err := contents.PathTo(g, cut.Mark); err == nil {
+			onward[g] = contents.PathFrom(toCut.Base, ^placement.Mark(0))
+		} else {
+			onward[g] = ends[g]
+		}
+	}
+	log, err := a.fetch(ctx, slices.Concat(ends.steps(), onward.steps()))
+	if err != nil {
+		return err
+	}
+	if err := r.journeys.follow(ctx, log, onward, cut.Mark); err != nil {
+		return errors.Join(err, log.Close())
+	}
+	m := r.cut.Manifest
+	m.Groups = int(slices.Max(slices.Collect(maps.Keys(ends))))
+	m.Terms = make([]uint64, m.Groups)
+	for g, path := range ends {
+		if len(path.Steps) > 0 {
+			m.Terms[g-1] = path.Steps[len(path.Steps)-1].Of().Term
+		}
+	}
+	// No cut is sealed while a group is stopped. So the id is the same in a later run, although the other groups' logs have grown.
+	r.ends = &backup.Image{Manifest: m, Name: r.cut.Name, ID: idOf(r.cut.ID, "ends"), Forgotten: r.journeys.unreturned(), Close: log.Close}
+	r.ends.Check = func(int64) error { return nil }
+	r.ends.Load = func(ctx context.Context, g placement.GroupID) (*kv.State, error) {
+		state, err := a.readBase(ctx, ends[g].Base)
+		if err != nil {
+			return nil, a.explain(err)
+		}
+		for entry := range log.entries(ctx, ends[g].Steps, &err) {
+			state.Apply(entry)
+		}
+		return state, err
+	}
+	return nil
+}

@@ -1,0 +1,284 @@
+package replay
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// A walk lists changes by reading the log's effects. It keeps no keys, only which group owns each slot: the effects that
+// copy a slot to another group, or delete it from the first, change nothing for clients.
+
+// batchManifests is how many a walk takes at a time, which bounds its memory and its spill.
+const batchManifests = 64
+
+// Times limit a walk. A zero time is no limit.
+type Times struct{ From, Until time.Time }
+
+// A Change is an effect on keys that clients could see.
+type Change struct {
+	kv.Effect
+	// Before is the last time that can be restored without the change. After is the first that has it.
+	Before, After time.Time
+
+	mark   placement.Mark // This is the last in the log before the effect.
+	tenure uint64         // It orders the changes of a slot that has moved between two marks.
+}
+
+// A Walk is told of changes, in the order in which each key had them.
+type Walk struct {
+	Times
+	// Wants chooses among the effects. It must not keep one.
+	Wants  func(kv.Effect) bool
+	Values bool // Without this, only a Rename has its Value, and no change has its Name.
+	Change func(Change)
+	// Gap is told of each stretch of time in which changes may have been lost to the archive.
+	Gap func(from, to time.Time)
+}
+
+// A stretch is the part of one history that a walk covers.
+type stretch struct {
+	newest      *archive.Manifest
+	first, last *Cut
+}
+
+func (a *Archive) stretches(ctx context.Context, times Times) (all []stretch, _ error) {
+	spans, err := a.Spans(ctx)
+	if err != nil {
+		return nil, err
+	} else if len(spans) == 0 {
+		return nil, a.errEmpty()
+	}
+	for _, s := range spans {
+		from, to := s.From, s.To
+		if times.From.After(from) {
+			from = times.From
+		}
+		if !times.Until.IsZero() && times.Until.Before(to) {
+			to = times.Until
+		}
+		if from.After(to) {
+			continue
+		}
+		if len(all) == 0 || all[len(all)-1].newest != s.newest {
+			first, err := a.find(ctx, s.newest, from)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, stretch{newest: s.newest, first: first})
+		}
+		if all[len(all)-1].last, err = a.find(ctx, s.newest, to); err != nil {
+			return nil, err
+		}
+	}
+	if len(all) == 0 {
+		return nil, a.whyNot(cmp.Or(times.From, times.Until), spans)
+	}
+	return all, nil
+}
+
+// Walk goes through the changes between two times, and returns the times that the archive has let it cover.
+func (a *Archive) Walk(ctx context.Context, w Walk) (Times, error) {
+	stretches, err := a.stretches(ctx, w.Times)
+	if err != nil {
+		return Times{}, err
+	}
+	for i, s := range stretches {
+		if i > 0 {
+			w.Gap(stretches[i-1].last.Until, s.first.Until)
+		}
+		walker := &walker{Walk: w, archive: a, stretch: s, logs: map[placement.GroupID]*groupLog{}}
+		if err := walker.run(ctx); err != nil {
+			return Times{}, err
+		}
+	}
+	return Times{stretches[0].first.Until, stretches[len(stretches)-1].last.Until}, nil
+}
+
+// A walker goes through one stretch.
+type walker struct {
+	Walk
+	stretch
+	archive *Archive
+	logs    map[placement.GroupID]*groupLog
+	cuts    []archive.Cut           // These are the batch's, after the last of the batch before.
+	holes   map[placement.Mark]bool // Some log has a hole just before each of these cuts.
+	changes []Change                // These have been read, and wait for a cut that has them.
+}
+
+// A groupLog is how far one group's log has been read.
+type groupLog struct {
+	index   uint64
+	mark    placement.Mark
+	tenures map[uint16]kv.Tenure
+}
+
+func (w *walker) run(ctx context.Context) error {
+	var window []*archive.Manifest
+	w.cuts = []archive.Cut{w.first.Cut}
+	needed := w.first.listedIn.From
+	next, end := w.first.listedIn.From, w.last.listedIn.Number
+	for told := time.Now(); next <= end; {
+		last := min(max(next, w.first.listedIn.Number)+batchManifests-1, end)
+		batch, err := w.archive.manifests(ctx, w.newest.History, next, last)
+		if err != nil {
+			return err
+		}
+		window, next, w.cuts = append(window, batch...), last+1, w.cuts[len(w.cuts)-1:]
+		for _, m := range batch {
+			for _, cut := range m.Cuts {
+				if cut.Mark > w.first.Mark && cut.Mark <= w.last.Mark {
+					w.cuts, needed = append(w.cuts, cut), m.From
+				}
+			}
+		}
+		if err := w.readBatch(ctx, contentsOf(window)); err != nil {
+			return err
+		}
+		w.report()
+		if reached := w.cuts[len(w.cuts)-1].Until; time.Since(told) > progressEvery {
+			told = time.Now()
+			w.archive.progress("read the changes up to " + FormatTime(reached))
+		}
+		window = slices.DeleteFunc(window, func(m *archive.Manifest) bool { return m.Number < needed })
+	}
+	return nil
+}
+
+// A leg is a path through one group's log. Unless it goes on from the leg before, it begins at a base.
+type leg struct {
+	archive.Path
+	group  placement.GroupID
+	goesOn bool
+}
+
+// plan returns the legs that bring each group up to the last cut that lists it.
+func (w *walker) plan(contents *archive.Contents) (legs []leg, _ error) {
+	lastCuts := map[placement.GroupID]placement.Mark{}
+	for _, cut := range w.cuts {
+		for _, g := range cut.Groups {
+			lastCuts[g] = cut.Mark
+		}
+	}
+	reached := map[placement.GroupID]archive.Base{}
+	add := func(l leg) {
+		legs = append(legs, l)
+		end := archive.Base{Group: l.group, Index: l.Base.Index, Mark: l.Mark}
+		if len(l.Steps) > 0 {
+			end.Index = l.Steps[len(l.Steps)-1].Of().Last
+		}
+		reached[l.group] = end
+	}
+	w.holes = map[placement.Mark]bool{}
+	for _, cut := range w.cuts {
+		for _, g := range cut.Groups {
+			if _, planned := reached[g]; !planned && w.logs[g] != nil {
+				add(leg{contents.PathFrom(archive.Base{Group: g, Index: w.logs[g].index, Mark: w.logs[g].mark}, lastCuts[g]), g, true})
+			}
+			end, begun := reached[g]
+			if begun && end.Mark >= cut.Mark {
+				continue
+			}
+			path, err := contents.PathTo(g, cut.Mark)
+			if err != nil {
+				return nil, err
+			}
+			// Its log has a hole, unless the group is new, and so has had no slot yet.
+			w.holes[cut.Mark] = w.holes[cut.Mark] || begun
+			add(leg{contents.PathFrom(path.Base, lastCuts[g]), g, false})
+		}
+	}
+	return legs, nil
+}
+
+func (w *walker) readBatch(ctx context.Context, contents *archive.Contents) error {
+	legs, err := w.plan(contents)
+	if err != nil {
+		return err
+	}
+	var steps []archive.Step
+	for _, l := range legs {
+		steps = append(steps, l.Steps...)
+	}
+	spill, err := w.archive.fetch(ctx, steps)
+	if err != nil {
+		return err
+	}
+	defer spill.Close()
+	for i, l := range legs {
+		if !l.goesOn {
+			if err := w.begin(ctx, l.Base); err != nil {
+				return err
+			}
+			if l.Base.StateBytes > largeBaseBytes {
+				w.archive.progress(fmt.Sprintf("read %d of %d bases", i+1, len(legs)))
+			}
+		}
+		log := w.logs[l.group]
+		for entry := range spill.entries(ctx, l.Steps, &err) {
+			w.read(log, entry)
+			log.index++
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// largeBaseBytes take about a second to load.
+const largeBaseBytes = 100 << 20
+
+// begin takes a group's tenures from a base.
+func (w *walker) begin(ctx context.Context, b archive.Base) error {
+	state, err := w.archive.readBase(ctx, b)
+	if err != nil {
+		return w.archive.explain(err)
+	}
+	log := &groupLog{index: b.Index, mark: b.Mark, tenures: map[uint16]kv.Tenure{}}
+	for tx := range state.Used() {
+		log.tenures[tx.Slot()] = tx.Tenure()
+	}
+	w.logs[b.Group] = log
+	return nil
+}
+
+func (w *walker) read(log *groupLog, entry []byte) {
+	for e := range kv.Effects(entry) {
+		if tenure, is := e.Tenure(); is {
+			log.tenures[e.Slot] = tenure
+		} else if e.Kind == kv.Mark {
+			log.mark = placement.Mark(e.N)
+		} else if log.mark >= w.first.Mark && e.ChangesKeys() {
+			if tenure := log.tenures[e.Slot].Resumed(); tenure.Serves() && w.Wants(e) {
+				if !w.Values && e.Kind != kv.Rename {
+					e.Name, e.Value = nil, nil
+				}
+				e.Key, e.Name, e.Value = bytes.Clone(e.Key), bytes.Clone(e.Name), bytes.Clone(e.Value)
+				w.changes = append(w.changes, Change{Effect: e, mark: log.mark, tenure: tenure.Version})
+			}
+		}
+	}
+}
+
+// report tells of the changes that the batch's cuts have.
+func (w *walker) report() {
+	slices.SortStableFunc(w.changes, func(a, b Change) int { return cmp.Or(cmp.Compare(a.mark, b.mark), cmp.Compare(a.tenure, b.tenure)) })
+	for i := 1; i < len(w.cuts); i++ {
+		if w.holes[w.cuts[i].Mark] {
+			w.Gap(w.cuts[i-1].Until, w.cuts[i].Until)
+		}
+		for ; len(w.changes) > 0 && w.changes[0].mark < w.cuts[i].Mark; w.changes = w.changes[1:] {
+			c := w.changes[0]
+			c.Before, c.After = w.cuts[i-1].Until, w.cuts[i].Until
+			w.Change(c)
+		}
+	}
+}
