@@ -18,9 +18,10 @@ func init() {
 	var rows int
 	cmd := &cobra.Command{
 		Use:   "top [URL | ADDRESS]",
-		Short: "Show the hottest tags, the busiest clients and the slowest commands",
+		Short: "Show the hottest tags, the busiest clients, the slowest commands and the largest keys",
 		Long: `Shows what has kept the cluster busy in the last 5 s. On a terminal it goes on until it is interrupted.
 The figures come from samples, and a tag or a client that was sampled too seldom to tell is left out.
+The largest keys are not sampled: they are those that take the most memory now, from 4 KiB up.
 
 A client is the connections from one host with one user and one name (CLIENT SETNAME). WORK is its
 share of the nodes' work, by its commands, their bytes and their time. VIA is the host of its proxy or

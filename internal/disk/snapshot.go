@@ -122,10 +122,14 @@ func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error)
 			return err
 		})
 	}
-	if err := loaders.Wait(); err != nil {
+	err := loaders.Wait()
+	if groups = slices.DeleteFunc(groups, func(s *group.Stored) bool { return s == nil }); err != nil {
+		for _, s := range groups {
+			s.State.Close()
+		}
 		return nil, err
 	}
-	return slices.DeleteFunc(groups, func(s *group.Stored) bool { return s == nil }), nil
+	return groups, nil
 }
 
 // loadSnapshot returns no state, and no error, if the file is damaged and other nodes may have the group.

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/base/arena"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -144,7 +145,7 @@ func (t task) commandsInfo() string {
 func usedMemory() uint64 {
 	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(sample)
-	return sample[0].Value.Uint64()
+	return sample[0].Value.Uint64() + uint64(arena.Measure().Used)
 }
 
 // residentMemory gives no field where there is no /proc to tell.

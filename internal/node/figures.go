@@ -44,7 +44,7 @@ func (n *node) dataBytes() int64 {
 func (n *node) traffic() traffic.Recent { return n.server.Traffic() }
 
 // top is `TAPPET top`.
-func (n *node) top(_ context.Context, arg []byte) (any, error) {
+func (n *node) top(ctx context.Context, arg []byte) (any, error) {
 	var to cluster.Addressee
 	if err := json.Unmarshal(arg, &to); err != nil {
 		return nil, err
@@ -52,5 +52,15 @@ func (n *node) top(_ context.Context, arg []byte) (any, error) {
 	if v := n.member.View(); v == nil || to != (cluster.Addressee{Cluster: v.Map.Cluster, Node: v.Self}) {
 		return nil, errors.New("another node is at this address now")
 	}
-	return n.traffic().Report(), nil
+	report := n.traffic().Report()
+	if l := n.loop.Load(); l != nil {
+		keys, err := l.Largest(ctx, traffic.RowsMax)
+		if err != nil {
+			return nil, err
+		}
+		for _, k := range keys {
+			report.Largest = append(report.Largest, traffic.NewLargeKey(int(placement.DatabaseOf(k.Slot)), k.Key, k.Type.String(), k.Bytes))
+		}
+	}
+	return traffic.Merge(report), nil
 }

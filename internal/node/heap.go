@@ -14,9 +14,9 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// By default, Go lets the heap grow to twice what is live. Most of a node's heap is data that stays, so that would waste as much
+// By default, Go lets the heap grow to twice what is live. Large values and collections stay in a node's heap, so that would waste as much
 // again at a large node, while a small and busy one would collect all the time. So the room for garbage follows how fast it is made.
-// limitHeap still bounds the whole.
+// processBound still bounds the whole.
 const (
 	headroomTime     = 12 * time.Second // There is room for so much of the recent garbage,
 	headroomBytesMax = 512 << 20        // up to this.

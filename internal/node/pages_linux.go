@@ -44,6 +44,9 @@ func reserveHeap(bytes int64) *heapPages {
 func (p *heapPages) prepare(bytes uint64) {
 	wanted := min(max(int(bytes/pieceBytes)-smallPagesBytes/pieceBytes, 0), len(p.pieces))
 	for p.ready = min(p.ready, wanted); p.ready < wanted; p.ready++ {
-		touch(p.pieces[p.ready])
+		touch(p.pieces[p.ready], pieceBytes)
 	}
 }
+
+// touchAll does the same for memory of the arena.
+func touchAll(b []byte) { touch(uintptr(unsafe.Pointer(&b[0])), uintptr(len(b))) }

@@ -7,3 +7,4 @@ type heapPages struct{}
 
 func reserveHeap(int64) *heapPages { return nil }
 func (*heapPages) prepare(uint64)  {}
+func touchAll([]byte)              {}

@@ -13,17 +13,17 @@ func enterSyscall()
 //go:linkname exitSyscall runtime.exitsyscall
 func exitSyscall()
 
-// touch has the kernel supply a piece of the heap, which may be in use, by adding 0 to a word of each page.
+// touch has the kernel supply a piece of memory, which may be in use, by adding 0 to a word of each page.
 //
 // MADV_POPULATE_WRITE would hold the lock on the process's address space meanwhile. Go maps memory for its own records under the
 // heap's lock, so every thread would then wait for the new page. A fault takes no such lock. To the scheduler, this counts as a
 // system call, so that a collection need not wait for it either.
 //
 //go:nosplit
-func touch(piece uintptr) {
+func touch(piece, bytes uintptr) {
 	const pageBytes = 4 << 10
 	enterSyscall()
-	for at := piece; at < piece+pieceBytes; at += pageBytes {
+	for at := piece; at < piece+bytes; at += pageBytes {
 		addZero(at)
 	}
 	exitSyscall()

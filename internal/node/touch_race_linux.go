@@ -3,4 +3,4 @@
 package node
 
 // touch does nothing here, since the race detector would take it for a write.
-func touch(uintptr) {}
+func touch(_, _ uintptr) {}

@@ -9,11 +9,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/dustin/go-humanize"
 )
 
-// rowsMax bounds each list of a node's report.
-const rowsMax = 30
+// RowsMax bounds each list of a node's report.
+const RowsMax = 30
 
 // A Report says what has kept some nodes busy in the last few seconds. Each list has the greatest first,
 // and leaves out what was sampled too seldom to tell its rate.
@@ -25,7 +26,28 @@ type Report struct {
 	Commands  []Slow       `json:"commands"`
 	// Spanning has the first keys of the requests that used several slots, by what comes before their first colon.
 	Spanning []SpanningPrefix `json:"spanning"`
+	// Largest does not come from samples. It has the keys that take the most memory now, however seldom they are used.
+	Largest []LargeKey `json:"largest"`
 }
+
+// A LargeKey is a key and the memory that its value takes.
+type LargeKey struct {
+	Key   string `json:"key"`
+	Type  string `json:"type"`
+	Bytes int64  `json:"bytes"`
+	ID    uint64 `json:"id,string"` // It tells apart long keys that begin alike.
+}
+
+// NewLargeKey makes the name fit to print.
+func NewLargeKey(database int, key, kind string, bytes int64) LargeKey {
+	return LargeKey{Key{Database: database, Tag: shorten([]byte(key))}.describe(), kind, bytes, xxhash.Sum64String(key) + uint64(database)}
+}
+
+func (k LargeKey) identity() any { return k.ID }
+func (k LargeKey) size() float64 { return float64(k.Bytes) }
+
+// plus is for a key that two nodes have named, as its group changed leaders.
+func (k LargeKey) plus(LargeKey) LargeKey { return k }
 
 // A SpanningPrefix is how often the keys with one prefix were used together with keys of other slots.
 type SpanningPrefix struct {
@@ -240,12 +262,13 @@ func Merge(reports ...Report) (all Report) {
 	for _, r := range reports {
 		all.PerSecond, all.Load = all.PerSecond+r.PerSecond, all.Load+r.Load
 		all.Tags, all.Clients, all.Commands = append(all.Tags, r.Tags...), append(all.Clients, r.Clients...), append(all.Commands, r.Commands...)
-		all.Spanning = append(all.Spanning, r.Spanning...)
+		all.Spanning, all.Largest = append(all.Spanning, r.Spanning...), append(all.Largest, r.Largest...)
 	}
 	all.Tags = rank(all.Tags)
 	all.Clients = rank(all.Clients)
 	all.Commands = rank(all.Commands)
 	all.Spanning = rank(all.Spanning)
+	all.Largest = rank(all.Largest)
 	return all
 }
 
@@ -267,7 +290,7 @@ func rank[R row[R]](rows []R) []R {
 		}
 	}
 	slices.SortFunc(ranked, func(a, b R) int { return cmp.Compare(b.size(), a.size()) })
-	return ranked[:min(len(ranked), rowsMax)]
+	return ranked[:min(len(ranked), RowsMax)]
 }
 
 func (t HotTag) identity() any { return t.Tag }

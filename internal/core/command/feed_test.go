@@ -197,7 +197,7 @@ func TestOwedExpiriesMoveWithTheirSlot(t *testing.T) {
 		giver, slot := newFollower(t), line("get {t}").Slot
 		slots := placement.SlotRange{First: slot, Last: slot}
 		giver.expect(transaction(line("del {t}feed"), line("set {t}early 1 px 10"), line("set {t}a 1 px 30")), "[1 OK OK]")
-		backlog, export := kv.Backlog{Slots: slots}, giver.Export(slots)
+		backlog, export := kv.Backlog{Slots: slots}, giver.Freeze().Export(slots)
 		giver.pass(20 * time.Millisecond)
 		overlay, declare := kv.NewOverlay(giver.State), transaction(line("feed {t}feed prefix {t}"), line("hset {t}h f 1"), line("pexpire {t}h 5"))
 		draft := overlay.Draft(giver.Now())
@@ -209,7 +209,7 @@ func TestOwedExpiriesMoveWithTheirSlot(t *testing.T) {
 		if exportsFirst {
 			backlog.Add(entry)
 		} else {
-			export = giver.Export(slots)
+			export = giver.Freeze().Export(slots)
 		}
 
 		taker := &follower{newLeader(), t, giver.stream, giver.id}

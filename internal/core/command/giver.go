@@ -82,7 +82,8 @@ func beginExport(c *Call, s Step) Verdict {
 		return CopyLost
 	}
 	c.replaceExport(export{copy: s.Copy, backlog: c.state.Backlog(s.SlotRange), backlogBytesMax: backlogBytes + c.bytesIn(s)/2, emptiedAt: c.logTime})
-	c.Reply.Shipment = &Shipment{Export: c.state.Export(s.SlotRange)}
+	c.Reply.Frozen = c.state.Freeze()
+	c.Reply.Shipment = &Shipment{Export: c.Reply.Frozen.Export(s.SlotRange)}
 	return Agreed
 }
 

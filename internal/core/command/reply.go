@@ -10,7 +10,7 @@ import (
 type Reply struct {
 	reply.Values
 	Err      Error      // If this is not OK, the rest is empty. A command may set it to undo and fail its whole batch.
-	Frozen   *kv.Frozen // This is the reply to Freeze.
+	Frozen   *kv.Frozen // This is the reply to Freeze, or what a Shipment's Export reads. The caller must end it.
 	Shipment *Shipment  // A giver adds this to its verdict on a Step.
 	Letter   *Letter    // This is the answer to the batch's Letter, if it needs one.
 	Messages []Message  // The caller is to send these, if the batch turns out to be done.
@@ -26,7 +26,16 @@ type Lookups struct{ Hits, Misses uint32 }
 // Reset empties r, and keeps its Budget and its RESP3.
 func (r *Reply) Reset() {
 	r.Values.Reset()
-	r.Err, r.Frozen, r.Shipment, r.Letter, r.Messages, r.Lookups = OK, nil, nil, nil, nil, Lookups{}
+	r.EndFrozen()
+	r.Err, r.Shipment, r.Letter, r.Messages, r.Lookups = OK, nil, nil, nil, Lookups{}
+}
+
+// EndFrozen is for a reply whose frozen state, if it has one, will not be read.
+func (r *Reply) EndFrozen() {
+	if r.Frozen != nil {
+		r.Frozen.End()
+		r.Frozen = nil
+	}
 }
 
 func (r *Reply) refuse(why Error) {

@@ -37,7 +37,6 @@ type checkpoints struct {
 	spareAt  time.Duration // when the last snapshot is paid for, at spareBytesPerSecond
 	retryAt  time.Duration // after a failure, until then only new log brings on a checkpoint
 	saving   []*Snapshot
-	spares   kv.Spares // for the pages of a snapshot that begins while no other is being saved
 
 	released  uint64 // a batch
 	hollowed  uint64 // likewise
@@ -49,7 +48,7 @@ type checkpoints struct {
 type Snapshot struct {
 	Group placement.GroupID
 	*consensus.Checkpoint
-	State *kv.Loan
+	State *kv.Frozen // Saved ends it
 
 	of     *hosted
 	logged int64 // as it was taken
@@ -59,12 +58,14 @@ func (e *Engine) countLog(bytes int) {
 	e.logged, e.logDebt = e.logged+int64(bytes), e.logDebt+int64(bytes)
 }
 
-// roundBytes is the log that is allowed for one checkpoint of every group. A start may have to hold all of it.
+// roundBytes is the log that is allowed for one checkpoint of every group. A start may have to hold all of it beside the states,
+// so a node that is nearly full allows less, and writes more snapshots. It never writes more than eight times its log.
 func (e *Engine) roundBytes(spare bool) int64 {
+	round := min(2*e.stateBytes, cmp.Or(e.MemoryBytesMax, 2*e.stateBytes))
 	if spare {
-		return max(e.LogBytesMin, e.stateBytes/2)
+		round = e.stateBytes / 2
 	}
-	return max(e.LogBytesMin, min(2*e.stateBytes, cmp.Or(e.MemoryBytesMax, 2*e.stateBytes)))
+	return max(e.LogBytesMin, min(round, max(e.spareBytes(), e.stateBytes/8)))
 }
 
 func (e *Engine) tickCheckpoints() {
@@ -125,18 +126,10 @@ func (e *Engine) checkpoint(h *hosted) {
 		h.baseAt = e.logged
 		return
 	}
-	s := &Snapshot{h.id, at, e.lend(h), h, e.logged}
+	s := &Snapshot{h.id, at, h.State().Freeze(), h, e.logged}
 	e.saving = append(e.saving, s)
 	e.spareAt = max(e.spareAt, e.now.Monotonic+time.Duration(h.Bytes())*(time.Second/spareBytesPerSecond))
 	e.World.Save(s)
-}
-
-func (e *Engine) lend(h *hosted) *kv.Loan {
-	if len(e.saving) > 0 {
-		return h.State().Lend(nil)
-	}
-	host{e}.AwaitAside() // the last loan may still be ending
-	return h.State().Lend(&e.spares)
 }
 
 // payForRestating is for the records since the given length. A checkpoint writes
@@ -149,7 +142,7 @@ func (e *Engine) payForRestating(since int) {
 // Saved ends what World.Save began.
 func (e *Engine) Saved(s *Snapshot, ok bool) {
 	e.saving = slices.DeleteFunc(e.saving, func(other *Snapshot) bool { return other == s })
-	s.of.EndLoan(s.State)
+	s.State.End()
 	if ok {
 		s.of.baseAt, s.of.damaged, e.retryAt = s.logged, 0, 0
 	} else {

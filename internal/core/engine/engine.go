@@ -98,6 +98,7 @@ type Config struct {
 	LogBytesMin    int64
 	BlockBytes     int   // each sync is padded to whole ones; 0 to leave that out of account
 	MemoryBytesMax int64 // of keys and values; 0 for no limit
+	RoomBytes      int64 // for those and all that grows with them; 0 for no bound
 	ShortOfMemory  bool  // the limit counts as reached; it may change between turns
 	MapUnsaved     bool  // the disk has refused a newer map; it may change between turns
 	// SparesRetired keeps the replicas of retired groups that still have keys, since some group is not known to live, and they may be

@@ -39,6 +39,7 @@ func (s *sharedHost) Now() time.Duration                      { return s.node.No
 func (s *sharedHost) Ticks() int                              { return s.node.Ticks() }
 func (s *sharedHost) Synced() uint64                          { return s.node.Synced() }
 func (s *sharedHost) LogBytesMin() int64                      { return s.node.LogBytesMin() }
+func (s *sharedHost) TailBytesMax(stateBytes int64) int64     { return s.node.TailBytesMax(stateBytes) }
 func (s *sharedHost) Logger() *slog.Logger                    { return s.node.Logger() }
 func (s *sharedHost) Zone(node placement.NodeID) string       { return s.node.Zone(node) }
 func (s *sharedHost) Full(id placement.GroupID) (bool, int64) { return s.node.Full(id) }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 	hungAfter        = time.Second // with no sync
 	measureTicks     = 25
 	untendedTicksMax = 5 // see tendStates
+	tidiedMax        = 2 // groups at once, as each may take a millisecond
 
 	// Snapshots are counted for each peer, so that a sick one holds up no other. A few leave room on its link for
 	// the groups that serve. But each takes several round trips and syncs, so groups that have stopped do not take turns.
@@ -25,7 +27,7 @@ const (
 	urgentTransfersMax = 64
 	urgentBytesMax     = 32 << 20 // the peer holds them in memory, beside the states that they replace
 
-	// catchUpBytes, and half as much as the data, is the log that all groups together may keep for followers that catch up.
+	// catchUpBytes, and half as much as the data or the spare memory, is the log that all groups together may keep for followers that catch up.
 	catchUpBytes = 32 << 20
 )
 
@@ -87,9 +89,22 @@ func (h host) LogBytesMin() int64 {
 	return min(h.Config.LogBytesMin, inMemoryMax) / int64(max(64, len(h.replicas)))
 }
 
+// TailBytesMax shares a quarter of the spare memory among the groups, by their sizes.
+func (h host) TailBytesMax(stateBytes int64) int64 {
+	return int64(float64(stateBytes) * min(1, float64(h.spareBytes()/4)/float64(max(1, h.stateBytes))))
+}
+
+// spareBytes is the memory that the states leave for all else that grows with them: logs, and old pages that are still being read.
+func (e *Engine) spareBytes() int64 {
+	if e.RoomBytes == 0 {
+		return math.MaxInt64
+	}
+	return max(0, e.RoomBytes-e.stateBytes*9/8)
+}
+
 // ReserveLog serves the groups in order. Were they to share alike, none might get enough.
 func (h host) ReserveLog(bytes int64) bool {
-	if h.ShortOfMemory || h.reserved+bytes > catchUpBytes+h.stateBytes/2 {
+	if h.ShortOfMemory || h.reserved+bytes > catchUpBytes+min(h.stateBytes, h.spareBytes())/2 {
 		return false
 	}
 	h.reserved += bytes
@@ -237,8 +252,12 @@ func (e *Engine) tendStates() {
 		return
 	}
 	e.stateBytes = 0
+	tidied := 0
 	for _, h := range e.replicas {
 		if e.measureDue {
+			if tidied < tidiedMax && h.Tidy() {
+				tidied++
+			}
 			h.Measure()
 		}
 		e.stateBytes += h.Bytes()
@@ -325,12 +344,14 @@ func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
 	return true, nil
 }
 
-// Install ends what Offer began, and takes in the snapshot if its file has been saved.
+// Install ends what Offer began, and takes in the snapshot if its file has been saved. The state, if there is one, is the engine's to close.
 func (e *Engine) Install(install *consensus.Message, state *kv.State, saved bool) {
 	if i := slices.Index(e.receiving, offerOf(install)); i >= 0 {
 		e.receiving = slices.Delete(e.receiving, i, i+1)
 	}
 	if h := e.touch(install.Group); h != nil && saved {
 		h.Install(install, state)
+	} else if state != nil {
+		state.Close()
 	}
 }

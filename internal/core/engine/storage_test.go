@@ -116,7 +116,7 @@ func TestASyncAnswersWhatWaitedForItAndNoMore(t *testing.T) {
 func TestASnapshotMayBeSavedAfterItsGroupHasLeft(t *testing.T) {
 	s := newShelf(t)
 	e := s.engine
-	saved := &Snapshot{Group: 1, Checkpoint: e.Group(1).Replica().Checkpoint(), State: e.Group(1).State().Lend(nil), of: e.byGroup[1]}
+	saved := &Snapshot{Group: 1, Checkpoint: e.Group(1).Replica().Checkpoint(), State: e.Group(1).State().Freeze(), of: e.byGroup[1]}
 	e.Flush()
 	e.saving, e.byGroup[1] = []*Snapshot{saved}, nil
 	if e.Saved(saved, true); len(e.records) > 0 || len(e.saving) > 0 {

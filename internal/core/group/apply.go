@@ -14,7 +14,8 @@ type store struct {
 	replayed uint64    // the writes up to this index were in it from the start
 	incoming *kv.State // the snapshot being installed
 
-	contents Contents // as last measured
+	contents     Contents // as last measured
+	misfitLogged bool     // for this state
 }
 
 // Contents is what a group's state holds.
@@ -43,6 +44,11 @@ func (g *Group) Measure() {
 	if expired := state.Expired(); expired > g.contents.expired && g.replica.Serving() {
 		g.counts.Expired += expired - g.contents.expired
 	}
+	if state.Misfits() > 0 && !g.misfitLogged {
+		g.misfitLogged = true
+		g.host.Logger().Error("the log has a change to a key that this replica lacks, so it or its leader has gone wrong; "+
+			"'tappet status' names a replica that differs once they have been compared", "group", g.replica.Group(), "changes", state.Misfits())
+	}
 	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.Undecided(), state.LedgerLen(), state.Databases(), state.Expired()}
 }
 
@@ -55,13 +61,15 @@ func (g *Group) State() *kv.State {
 	return g.state
 }
 
-// EndLoan is for a loan of the group's state, or of one that it has had.
-func (g *Group) EndLoan(loan *kv.Loan) {
-	if g.aside {
-		g.host.Aside(loan.End)
-	} else {
-		loan.End()
+// Tidy has a state to which little is applied give back some memory. It reports whether there was any.
+func (g *Group) Tidy() bool {
+	if g.slicing() || !g.State().Untidy() {
+		return false
 	}
+	if g.state.Tidy(); g.reign != nil {
+		g.reign.overlay.Trim()
+	}
+	return true
 }
 
 // Bytes is about the size of the state, with the effects that are on their way to it.
@@ -72,10 +80,12 @@ func (g *Group) Bytes() int64 {
 	return g.contents.Bytes
 }
 
-// Install takes in a leader's snapshot. If the replica needs it, the host has saved its file.
+// Install takes in a leader's snapshot. If the replica needs it, the host has saved its file. Otherwise the state, if there is one, is closed.
 func (g *Group) Install(install *consensus.Message, state *kv.State) {
 	g.incoming = state
-	g.replica.Install(install)
+	if g.replica.Install(install); g.incoming != nil {
+		g.incoming.Close()
+	}
 	g.incoming = nil
 }
 
@@ -86,8 +96,9 @@ func (m machine) Deposed()        { m.endReign() }
 func (m machine) Impatient() bool { return m.decided.head != nil }
 
 func (m machine) Restore() {
-	m.State() // What is still being applied aside must be announced first.
-	m.state = m.incoming
+	old := m.State() // What is still being applied aside must be announced first.
+	defer old.Close()
+	m.state, m.incoming, m.misfitLogged = m.incoming, nil, false
 	m.noteLogged()
 	m.announceSkip()
 	m.giveUp(never)

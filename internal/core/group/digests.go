@@ -25,10 +25,10 @@ const (
 
 // A Hashing is a state that is being hashed. Its host must use xxHash, as kv.State.ComparedDigest does.
 type Hashing struct {
-	State io.WriterTo
-	loan  *kv.Loan
-	of    *Group
-	at    consensus.Position
+	State  io.WriterTo
+	frozen *kv.Frozen
+	of     *Group
+	at     consensus.Position
 }
 
 type digest struct {
@@ -93,15 +93,15 @@ func (g *Group) anyIsForScrubbing(entries consensus.Entries) bool {
 // beginHashing is for the moment at which an entry that asks for a digest has been applied.
 func (g *Group) beginHashing(at consensus.Position, entry []byte) {
 	if !g.digests.hashing {
-		loan := g.state.Lend(nil)
-		g.digests.hashing, g.digests.toHash = true, &Hashing{loan.Compared(entry), loan, g, at}
+		frozen := g.state.Freeze()
+		g.digests.hashing, g.digests.toHash = true, &Hashing{frozen.Compared(entry), frozen, g, at}
 	}
 }
 
 // Abandon leaves the replica out of this round.
 func (h *Hashing) Abandon() {
 	h.of.digests.hashing = false
-	h.of.EndLoan(h.loan)
+	h.frozen.End()
 }
 
 // Finish takes the hash of State.

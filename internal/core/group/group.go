@@ -35,6 +35,8 @@ type Host interface {
 	Ended(*Request)
 	// LogBytesMin is how much of its applied log a replica keeps at least.
 	LogBytesMin() int64
+	// TailBytesMax is how much of it the node has room for, beside a state of this size.
+	TailBytesMax(stateBytes int64) int64
 	// Full reports whether a node of the group is out of memory, and how much its retry records may take even so.
 	Full(placement.GroupID) (full bool, recordBytesMax int64)
 	// HasRoom reports whether every node of the group could hold so many more bytes.
@@ -252,7 +254,7 @@ func (g *Group) Tick() {
 	g.replica.Tick()
 	g.turnAway()
 	g.expireRequests()
-	g.replica.TrimLog(max(g.host.LogBytesMin(), logTailBytes(g.Bytes())))
+	g.replica.TrimLog(max(g.host.LogBytesMin(), min(logTailBytes(g.Bytes()), g.host.TailBytesMax(g.Bytes()))))
 	g.shed()
 }
 
@@ -304,12 +306,16 @@ func (g *Group) Flush() {
 	}
 }
 
-// Close answers every request that the group still holds. It must not be used again.
+// Close answers every request that the group still holds, and frees its state. It must not be used again.
 func (g *Group) Close() {
 	g.endReign()
 	g.giveUp(never)
 	g.answerAll(&g.bounced, Busy)
 	g.answerAll(&g.waiting, Busy)
+	if g.digests.toHash != nil {
+		g.digests.toHash.Abandon()
+	}
+	g.State().Close()
 }
 
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {

@@ -102,6 +102,9 @@ const (
 func (req *Request) End(outcome Outcome, leader placement.NodeID) {
 	req.Outcome, req.Leader = outcome, leader
 	req.noteEnded()
+	if outcome != Done {
+		req.Reply.EndFrozen()
+	}
 	if outcome != Done && outcome != Full { // No client resends on those.
 		req.bar()
 	}

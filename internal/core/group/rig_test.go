@@ -86,6 +86,7 @@ func (r *rig) Overran(took time.Duration) bool            { return took > time.M
 func (r *rig) TooLarge(bytes int) bool                    { return r.thin && bytes > 1000 }
 func (r *rig) HasRoom(placement.GroupID, int64) bool      { return !r.full }
 func (r *rig) Full(placement.GroupID) (bool, int64)       { return r.full, 1000 }
+func (r *rig) TailBytesMax(stateBytes int64) int64        { return stateBytes }
 func (r *rig) LogBytesMin() int64                         { return 0 }
 
 func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false }

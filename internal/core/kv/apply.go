@@ -3,8 +3,10 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/arena"
 	"github.com/harrowgate/tappet/internal/core/kv/tree"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -34,6 +36,7 @@ func (s *State) Apply(entries ...[]byte) {
 	s.applyWindow()
 	s.reckon()
 	s.keys.shed()
+	s.tidy(applyTidiesMax)
 }
 
 // prefetchWindow also gives the effects the ranks of their keys.
@@ -73,6 +76,22 @@ func (e *Effect) rankIn(s *slot) uint32 {
 	return e.rank
 }
 
+// assume checks that an effect's key holds what it did at the leader. If not, this replica or that one has gone wrong.
+//
+// Only the checked build stops then. The fault may be the leader's, and to stop would end all of its sound followers, at every start.
+// So the effect is applied as release 1.1 applies it, which keeps replicas of both releases alike, and the group raises the alarm.
+func (s *State) assume(holds bool, e *Effect) {
+	if holds {
+		return
+	}
+	if s.misfits++; arena.Checked {
+		panic(fmt.Sprintf("kv: an effect of kind %d does not fit what the key %q of slot %d holds", e.Kind, e.Key, e.Slot))
+	}
+}
+
+// Misfits counts the effects that this copy of the state has applied to a key that was missing, or of another type.
+func (s *State) Misfits() int { return s.misfits }
+
 func (s *State) stamp(e *Effect) { s.advance(time.Duration(e.N)) }
 
 func (s *State) put(e *Effect) {
@@ -88,13 +107,15 @@ func (s *State) remove(e *Effect) {
 func (s *State) renew(e *Effect) {
 	slot := s.openSlot(e.Slot)
 	rank := e.rankIn(slot)
-	v, _, _ := slot.keys.get(rank, e.Key)
+	v, _, found := slot.keys.get(rank, e.Key)
+	s.assume(found, e)
 	slot.keys.put(rank, e.Key, s.borrow(v), s.expiryAfter(e.N))
 }
 
 func (s *State) rename(e *Effect) {
 	slot := s.openSlot(e.Slot)
-	v, expiry, _ := slot.get(e.Key)
+	v, expiry, found := slot.get(e.Key)
+	s.assume(found, e)
 	v = s.borrow(v)
 	slot.remove(e.Key)
 	slot.put(e.Value, v, expiry)
@@ -108,7 +129,8 @@ func (s *State) create(e *Effect) {
 func (s *State) edit(e *Effect) {
 	slot := s.openSlot(e.Slot)
 	rank := e.rankIn(slot)
-	v, expiry, _ := slot.keys.get(rank, e.Key)
+	v, expiry, found := slot.keys.get(rank, e.Key)
+	s.assume(found && v.Type != String, e)
 	if slot.keys.keeps {
 		s.reckonLater(slot)
 	}
@@ -129,6 +151,7 @@ func (s *State) edit(e *Effect) {
 	if inPlace && elements.Size() > smallBytesMax/2 {
 		slot.keys.add(tally{bytes: int64(elements.Size() - v.Large.tree.Size())})
 		*v.Large.tree = elements
+		slot.keys.list(e.Key, v.Large)
 	} else {
 		slot.keys.put(rank, e.Key, s.collection(v.Type, elements), expiry)
 	}
@@ -150,13 +173,16 @@ func (s *State) flush(e *Effect) { s.openSlot(e.Slot).keys.clear() }
 // seed drops the keys that this replica has yet to sweep. Leaders seed only an empty slot, but no key depends on that.
 func (s *State) seed(e *Effect) {
 	slot := s.openSlot(e.Slot)
-	old := slot.keys.view(false)
+	var kept []record
+	for r := range slot.keys.from(0) {
+		if !s.expired(r.expiry) {
+			kept = append(kept, r.clone())
+		}
+	}
 	slot.keys.clear()
 	slot.seed = e.N
-	for r := range old.all() {
-		if !s.expired(r.expiry) {
-			slot.put(r.key, r.value, r.expiry)
-		}
+	for _, r := range kept {
+		slot.put(r.key, r.value, r.expiry)
 	}
 }
 
@@ -178,7 +204,8 @@ func (s *State) remember(e *Effect) {
 }
 
 func (s *State) attach(e *Effect) {
-	v, _, _ := s.Tx(e.Slot).Get(e.Key)
+	v, _, found := s.Tx(e.Slot).Get(e.Key)
+	s.assume(found && v.Type == String, e)
 	if v.Large == nil { // The leader's version may call large what this one calls small.
 		v.Large = &Large{bytes: bytes.Clone(v.Small)}
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/arena"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -108,16 +109,23 @@ func (l *booking) turn(entries [][]byte) {
 	}
 }
 
-func heapBytes() (live, allocated float64) {
+// memoryBytes counts Go's heap and the arena.
+func memoryBytes() (live, allocated float64) {
 	var m runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&m)
-	return float64(m.HeapAlloc), float64(m.TotalAlloc)
+	return float64(m.HeapAlloc) + float64(arena.Measure().Used), float64(m.TotalAlloc)
 }
 
 func eachTraffic(b *testing.B, run func(*testing.B, *booking)) {
 	for _, t := range traffics {
-		b.Run(t.name, func(b *testing.B) { run(b, newBooking(t)) })
+		b.Run(t.name, func(b *testing.B) {
+			l := newBooking(t)
+			run(b, l)
+			for _, s := range l.states {
+				s.Close()
+			}
+		})
 	}
 }
 
@@ -126,8 +134,13 @@ func eachTraffic(b *testing.B, run func(*testing.B, *booking)) {
 func BenchmarkApply(b *testing.B) {
 	eachTraffic(b, func(b *testing.B, l *booking) {
 		entries, logged := make([][]byte, l.groups), make([]int64, l.groups)
+		frozen := make([]*Frozen, l.groups)
+		for group, s := range l.states {
+			frozen[group] = s.Freeze()
+			frozen[group].End()
+		}
 		var took time.Duration
-		_, before := heapBytes()
+		_, before := memoryBytes()
 		for b.Loop() {
 			l.turn(entries)
 			start := time.Now()
@@ -136,12 +149,19 @@ func BenchmarkApply(b *testing.B) {
 				logged[group] += int64(len(entries[group]))
 				if logged[group] > s.Size() {
 					logged[group] = -s.Size()
-					s.Freeze()
+					frozen[group].End()
+					frozen[group] = s.Freeze()
 				}
 			}
 			took += time.Since(start)
 		}
-		live, allocated := heapBytes()
+		for group, f := range frozen {
+			f.End()
+			for l.states[group].Untidy() {
+				l.states[group].Tidy()
+			}
+		}
+		live, allocated := memoryBytes()
 		b.ReportMetric(float64(took)/float64(b.N*turnWrites), "ns/op")
 		b.ReportMetric((allocated-before)/float64(b.N*turnWrites), "allocated/op")
 		b.ReportMetric(live/float64(len(l.taken)), "bytes/seat")
@@ -171,7 +191,7 @@ func BenchmarkGet(b *testing.B) {
 			}
 			took += time.Since(start)
 		}
-		live, _ := heapBytes()
+		live, _ := memoryBytes()
 		b.ReportMetric(float64(took)/float64(b.N*prefetchMax), "ns/op")
 		b.ReportMetric(live/float64(len(l.taken)), "bytes/seat")
 	})
@@ -217,7 +237,9 @@ func BenchmarkSnapshot(b *testing.B) {
 				timed("freeze", func() { f = s.Freeze() })
 				timed("save", func() { _, _ = f.WriteTo(io.Discard) })
 				saved := snapshot(f)
-				timed("load", func() { _, _ = Load(bytes.NewReader(saved)) })
+				f.End()
+				timed("load", func() { s, _ = Load(bytes.NewReader(saved)) })
+				s.Close()
 			}
 		}
 		for name, d := range took {
@@ -231,11 +253,14 @@ func BenchmarkWave(b *testing.B) {
 	var stamps []time.Duration
 	for b.Loop() {
 		s := holdSeats(300_000)
-		for s.Freeze(); s.Keys() > 0; {
+		frozen := s.Freeze()
+		for s.Keys() > 0 {
 			start := time.Now()
 			s.advance(max(time.Second, s.now+tickGapMin))
 			stamps = append(stamps, time.Since(start))
 		}
+		frozen.End()
+		s.Close()
 	}
 	slices.Sort(stamps)
 	b.ReportMetric(float64(stamps[len(stamps)/2]), "ns/op")

@@ -1,6 +1,9 @@
 package kv
 
-import "bytes"
+import (
+	"math"
+	"slices"
+)
 
 // A builder fills an empty table a whole page at a time, from records that come mostly in order of rank.
 // That takes no searching, and leaves no garbage.
@@ -13,25 +16,27 @@ type builder struct {
 
 func (b *builder) add(r record) {
 	if uint64(r.rank) < b.floor {
-		r.key, r.value.Small = bytes.Clone(r.key), bytes.Clone(r.value.Small)
-		b.late = append(b.late, r)
+		b.late = append(b.late, r.clone())
 		return
 	}
-	if fills(len(b.next.cells)*8/7, len(b.next.data)*5/4) { // Then any record fits, and the page can still grow.
+	size := r.storedSize()
+	room := max(size, roomMin)
+	if fills((len(b.next.cells)+1)*8/7, (len(b.next.data)+room)*5/4) { // The page can still grow.
 		b.endPage()
 	}
-	c := cell{r.expiry, r.rank, extent{uint16(len(b.next.data)), uint16(storedSize(r.key, r.value))}}
-	b.next.cells, b.next.data = append(b.next.cells, c), append(b.next.data, make([]byte, c.room())...)
-	b.table.store(&b.next, c, r.key, r.value)
+	offset := len(b.next.data)
+	b.next.cells, b.next.data = append(b.next.cells, newCell(r.rank, offset, r.expiry)), slices.Grow(b.next.data, room)[:offset+room]
+	b.table.store(b.next.data[offset:], &r, size)
 	b.floor = uint64(r.rank) + 1
 }
 
+// endPage leaves no room to spare, since most pages of a large state are never written to again.
 func (b *builder) endPage() {
 	p, at := new(page), len(b.table.pages)
 	if at > 0 {
-		p.low = b.next.cells[0].rank
+		p.low = b.next.cells[0].rank()
 	}
-	p.fill(b.next.cells, b.next.data)
+	b.table.fill(p, b.next.cells, b.next.data, math.MaxInt)
 	b.table.attach(at, p)
 	b.next = contents{b.next.cells[:0], b.next.data[:0]}
 }

@@ -41,10 +41,10 @@ func (f *Frozen) comparable(records bool) io.WriterTo {
 }
 
 // ComparedDigest is what a host makes of Compared. It reads the whole state.
-func (s *State) ComparedDigest(entry []byte) uint64 { return digestOf(s.view(false).Compared(entry)) }
+func (s *State) ComparedDigest(entry []byte) uint64 { return digestOf(s.view().Compared(entry)) }
 
 // DigestOfData leaves out the retry records too, so it can be compared at any position, and not only where a leader has asked.
-func (s *State) DigestOfData() uint64 { return digestOf(s.view(false).comparable(false)) }
+func (s *State) DigestOfData() uint64 { return digestOf(s.view().comparable(false)) }
 
 func digestOf(snapshot io.WriterTo) uint64 {
 	hash := xxhash.New()

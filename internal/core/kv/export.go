@@ -3,7 +3,6 @@ package kv
 import (
 	"encoding/binary"
 	"iter"
-	"slices"
 	"strconv"
 	"time"
 
@@ -51,15 +50,16 @@ func slotOfRecord(stored []byte) uint16 { return binary.BigEndian.Uint16(stored)
 // Bytes returns about how much memory the slot's committed keys take.
 func (tx Tx) Bytes() int64 { return tx.committed().keys.bytes + tx.committed().reserved }
 
-// Export returns all that some slots have now, with their retry records. After a Vouch, it has their awaited records too, and begins by saying so.
-func (s *State) Export(slots placement.SlotRange) Export {
-	f := s.Freeze()
-	f.slots = slices.DeleteFunc(f.slots, func(slot frozenSlot) bool { return !slots.Has(slot.number) })
+// Export returns all that some slots had, with their retry records. After a Vouch, it has their awaited records too, and begins by saying so.
+// The result may be read once, which ends f.
+func (f *Frozen) Export(slots placement.SlotRange) Export {
 	return func(yield func(Effect) bool) {
+		defer f.End()
+		defer f.hold()()
 		more := !f.notes.vouches() || yield(Effect{Kind: Vouch, N: uint64(f.awaited.forgotten)})
 		more = more && f.exportRecords(slots, yield)
 		for i := 0; more && i < len(f.slots); i++ {
-			more = f.exportSlot(&f.slots[i], yield)
+			more = !slots.Has(f.slots[i].number) || f.exportSlot(&f.slots[i], yield)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func TestARecordOfASlotThatIsGoneLeavesNoKeyAtTheTaker(t *testing.T) {
 	taker := New()
 	overlay := NewOverlay(taker)
 	draft := overlay.Draft(time.Second)
-	for part := range giver.Export(slots).Parts(func() int { return 1 << 20 }) {
+	for part := range giver.Freeze().Export(slots).Parts(func() int { return 1 << 20 }) {
 		draft.Stage(slots, part)
 	}
 	draft.Admit()

@@ -14,14 +14,19 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// Load reads a snapshot, to the end of r.
+// Load reads a snapshot, to the end of r. The state must be closed.
 //
 // Directories and backups outlive programs, so it also reads earlier versions. Version 5 has only strings, and no slots.
 // In version 4 retry records name no slot either, so their tokens are only marked as spent, and there are three more clocks.
 // Version 3 also has a watermark in place of the spans. Version 2 also has every value in its record, and version 1 lacks
 // the restoration and one clock.
-func Load(r io.Reader) (*State, error) {
+func Load(r io.Reader) (_ *State, err error) {
 	s := New()
+	defer func() {
+		if err != nil {
+			s.Close()
+		}
+	}()
 	in := snapshotReader{in: bufio.NewReader(r)}
 	in.version = in.number()
 	if in.version > snapshotVersionWithNotes {

@@ -193,10 +193,11 @@ func (s schedule[T]) visit(i int, by int64, yield func(T) bool) bool {
 
 // appendExpiring appends those of a page's records that expire between two times, both included.
 func (t *table) appendExpiring(all []record, p *page, from, to int64) []record {
-	t.pool.exert(cellTime, len(p.cells))
-	for _, c := range p.cells {
-		if from <= c.expiry && c.expiry <= to {
-			all = append(all, record{c.rank, p.key(c.extent), decodeValue(p.bytes(c.extent), &t.shelf), c.expiry})
+	in := p.contents()
+	t.pool.exert(cellTime, len(in.cells))
+	for _, c := range in.cells {
+		if expiry := expiryOf(in.data, c); from <= expiry && expiry <= to {
+			all = append(all, in.record(c, &t.shelf))
 		}
 	}
 	return all
@@ -231,13 +232,11 @@ func (t *table) settle(p *page, removed int64) {
 	if removed > p.soonest || removed == Never {
 		return
 	}
-	soonest := int64(Never)
-	for _, c := range p.cells {
-		if soonest = min(soonest, c.expiry); soonest == p.soonest {
+	soonest, in := int64(Never), p.contents()
+	for _, c := range in.cells {
+		if soonest = min(soonest, expiryOf(in.data, c)); soonest == p.soonest {
 			return
 		}
 	}
-	p.soonest = soonest
-	heap.Fix(&t.schedule, p.place)
-	t.reschedule()
+	t.setSoonest(p, soonest)
 }

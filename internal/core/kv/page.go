@@ -3,32 +3,49 @@ package kv
 import (
 	"bytes"
 	"math"
-	"slices"
+	"unsafe"
 
-	"github.com/harrowgate/tappet/internal/wire"
+	"github.com/harrowgate/tappet/internal/base/arena"
 )
 
-// A page is split beyond either bound, so no change to one costs more than a few microseconds.
-// Records are short, so even with room to grow, 16 bits reach all of its data.
+// A page is split before it passes either bound, so no change to one costs more than a few microseconds.
 const (
 	pageRecordsMax = 256
-	pageBytesMax   = 32 << 10
+	pageBytesMax   = arena.BlockBytesMax
 )
 
-// A cell places one record. It has no pointers, so the garbage collector skips pages' contents.
+// A cell places one record. Its rank is in halves, so that it takes six bytes and not eight.
 type cell struct {
-	expiry int64
-	rank   uint32
-	extent
+	low, high uint16
+	at        uint16 // The record's offset in the data, and the bit expires.
 }
 
-// vacancy is a cell with no record. It ends every search, and never expires.
-var vacancy = cell{expiry: Never, rank: math.MaxUint32}
+const (
+	cellBytes = int(unsafe.Sizeof(cell{}))
+	expires   = 1 << 15
+	nowhere   = expires - 1
+)
 
-func (c cell) vacant() bool { return c.size == 0 }
+// vacancy is a cell with no record. It ends every search, and never expires.
+var vacancy = cell{math.MaxUint16, math.MaxUint16, nowhere}
+
+func newCell(rank uint32, offset int, expiry int64) cell {
+	c := cell{uint16(rank), uint16(rank >> 16), uint16(offset)}
+	if expiry != Never {
+		c.at |= expires
+	}
+	return c
+}
+
+func (c cell) rank() uint32 { return uint32(c.low) | uint32(c.high)<<16 }
+func (c cell) offset() int  { return int(c.at &^ expires) }
+func (c cell) vacant() bool { return c.at == nowhere }
 
 // expiring is 1 if the record has an expiry, and otherwise 0.
-func (c cell) expiring() int { return int(wire.Bit(c.expiry != Never)) }
+func (c cell) expiring() int { return int(c.at / expires) }
+
+// moved returns the cell for a copy of its record.
+func (c cell) moved(offset int) cell { return cell{c.low, c.high, c.at&expires | uint16(offset)} }
 
 // contents are a page's records. The cells are in order of rank and then key, with vacancies between them.
 type contents struct {
@@ -36,19 +53,15 @@ type contents struct {
 	data  []byte
 }
 
-func (c *contents) bytes(e extent) []byte {
-	return c.data[e.offset : e.offset+e.size : e.offset+e.size]
-}
-
-func (c *contents) key(e extent) []byte {
-	key, _ := splitRecord(c.bytes(e))
-	return key
+func (c *contents) record(at cell, s *shelf) record {
+	l := layoutOf(c.data, at)
+	return record{at.rank(), l.keyIn(c.data), l.valueIn(c.data, s), expiryOf(c.data, at)}
 }
 
 // each yields the records from the i'th cell on, and reports whether it got to the end.
 func (c *contents) each(i int, s *shelf, yield func(record) bool) bool {
 	for _, at := range c.cells[i:] {
-		if !at.vacant() && !yield(record{at.rank, c.key(at.extent), decodeValue(c.bytes(at.extent), s), at.expiry}) {
+		if !at.vacant() && !yield(c.record(at, s)) {
 			return false
 		}
 	}
@@ -56,14 +69,14 @@ func (c *contents) each(i int, s *shelf, yield func(record) bool) bool {
 }
 
 // A cellBuffer has room for the records of any page.
-type cellBuffer [pageRecordsMax + 2]cell
+type cellBuffer [pageRecordsMax + 1]cell
 
 // occupied copies the cells that are not vacant to a buffer.
 func (c *contents) occupied(buffer *cellBuffer) []cell {
 	n := 0
 	for _, at := range c.cells {
 		buffer[n] = at
-		n += below(0, uint32(at.size))
+		n += below(0, uint32(at.at^nowhere))
 	}
 	return buffer[:n]
 }
@@ -74,23 +87,28 @@ func below(a, b uint32) int { return int((uint64(a) - uint64(b)) >> 63) }
 // A page holds a range of a table's records. It is a hash table with linear probing that is also sorted: a record's
 // home cell rises with its rank, and the record is at its home, or as soon after as the records before it allow.
 // So ranks that are evenly spread take one or two cache lines to find, and the worst take one pass over the page.
+//
+// Its cells and then its data are one block of the state's arena, which has no pointers. That may move whenever the state changes.
 type page struct {
-	contents
-	homes homes
+	block     arena.Block
+	homes     homes
+	cellCount uint16
+	room
+	records    uint16
+	recordsMax uint16 // Beyond this, the page needs new cells.
+	low        uint32 // The range starts at (low, lowKey).
 	timer
-	live       int // Records take so many bytes of the data, and the rest are gaps.
-	records    int
-	recordsMax int16  // Beyond this, the page needs new cells.
-	frozen     bool   // A Frozen may be reading the contents, so they must be copied before any change.
-	gap        extent // This is the first of a list of gaps in the data. See space.go.
-
-	low    uint32 // The range starts at (low, lowKey).
 	lowKey string // It is empty unless the page before ends with the same rank.
 }
 
-func newPage() *page {
-	return &page{contents: contents{cells: []cell{vacancy, vacancy}}, timer: timer{soonest: Never}, recordsMax: 1}
+func (p *page) cells() []cell {
+	return unsafe.Slice((*cell)(unsafe.Pointer(unsafe.SliceData(p.block.Bytes()))), p.cellCount)
 }
+
+// data includes the room that is not used yet.
+func (p *page) data() []byte { return p.block.Bytes()[cellBytes*int(p.cellCount):] }
+
+func (p *page) contents() contents { return contents{p.cells(), p.data()[:p.used]} }
 
 // homes spreads the ranks from first to last evenly over some cells. Other ranks share the nearer end.
 type homes struct {
@@ -104,91 +122,95 @@ func (h homes) of(rank uint32) int {
 
 // start returns the first cell whose rank is at least the given one, from that rank's home on. The last cell is always vacant.
 func (p *page) start(rank uint32) int {
-	i := p.homes.of(rank)
-	for p.cells[i].rank < rank {
+	cells, i := p.cells(), p.homes.of(rank)
+	for cells[i].rank() < rank {
 		i++
 	}
 	return i
 }
 
-// search returns the cell at which (rank, key) is or belongs.
-func (p *page) search(rank uint32, key []byte) (i int, found bool) {
-	for i = p.start(rank); p.cells[i].rank == rank && !p.cells[i].vacant(); i++ {
-		if order := bytes.Compare(p.key(p.cells[i].extent), key); order >= 0 {
-			return i, order == 0
+// search returns the cell at which (rank, key) is or belongs, and the record's layout if it is there.
+func (p *page) search(rank uint32, key []byte) (i int, l layout, found bool) {
+	cells, data := p.cells(), p.data()
+	for i = p.start(rank); cells[i].rank() == rank && !cells[i].vacant(); i++ {
+		l = layoutOf(data, cells[i])
+		if order := bytes.Compare(l.keyIn(data), key); order >= 0 {
+			return i, l, order == 0
 		}
 	}
-	return i, false
+	return i, l, false
 }
 
-// insert puts a cell where search said that it belongs. If the page is crowded then, it must be spread before the next search.
-func (p *page) insert(i int, c cell) {
-	for ; !c.vacant(); i++ {
-		c, p.cells[i] = p.cells[i], c
+// vacancyFor returns the cell that an insertion at the i'th would fill, or false if the page needs new cells first.
+func (p *page) vacancyFor(i int) (_ int, ok bool) {
+	cells := p.cells()
+	for !cells[i].vacant() {
+		i++
 	}
+	return i, p.records < p.recordsMax && i < len(cells)-1
+}
+
+// insert puts a cell where search said that it belongs, and moves up those before the vacancy.
+func (p *page) insert(i, vacant int, c cell) {
+	cells := p.cells()
+	for ; vacant > i; vacant-- {
+		cells[vacant] = cells[vacant-1]
+	}
+	cells[i] = c
 	p.records++
-	if i == len(p.cells) { // No vacancy is left to end a search.
-		p.recordsMax = 0
-	}
-}
-
-// vacate frees the i'th cell and its data. Records that it had displaced cannot be found until it is filled again.
-func (p *page) vacate(i int) {
-	p.release(p.cells[i].extent)
-	p.cells[i] = vacancy
-	p.records--
 }
 
 // remove vacates the i'th cell, and moves the records that it had displaced towards their homes.
 func (p *page) remove(i int) {
-	p.vacate(i)
-	for ; !p.cells[i+1].vacant() && p.homes.of(p.cells[i+1].rank) <= i; i++ {
-		p.cells[i], p.cells[i+1] = p.cells[i+1], vacancy
+	cells := p.cells()
+	for ; !cells[i+1].vacant() && p.homes.of(cells[i+1].rank()) <= i; i++ {
+		cells[i] = cells[i+1]
 	}
+	cells[i] = vacancy
+	p.records--
 }
 
-// crowded reports whether the page needs more cells.
-func (p *page) crowded() bool { return p.records > int(p.recordsMax) }
-
-// spread gives the page new cells, of which about a third are vacant. There must be at least one record.
-func (p *page) spread(occupied []cell) {
+// cellsFor plans the cells of some records, of which about a quarter are to be vacant. One more record is sure to fit.
+func cellsFor(occupied []cell) (h homes, count int) {
 	n := len(occupied)
-	first, last := occupied[0].rank, occupied[n-1].rank
-	p.homes = homes{first, last, uint64(n+n/2) << 32 / (uint64(last-first) + 1)}
-	end := 0
-	for _, c := range occupied {
-		end = max(end, p.homes.of(c.rank)) + 1
+	if n > 0 {
+		first, last := occupied[0].rank(), occupied[n-1].rank()
+		h = homes{first, last, uint64(n+n/3) << 32 / (uint64(last-first) + 1)}
 	}
-	cells := slices.Grow([]cell(nil), end+2+n/32)
-	cells = cells[:cap(cells)]
-	for i := range cells {
-		cells[i] = vacancy
+	for _, c := range occupied {
+		count = max(count, h.of(c.rank())) + 1
+	}
+	return h, count + 2 + n/32
+}
+
+// cellsMax is the most that cellsFor gives, which it does if nearly all ranks crowd at the end.
+func cellsMax(records int) int { return records*5/2 + 3 }
+
+// spread lays out the cells that cellsFor has planned.
+func (p *page) spread(occupied []cell) {
+	cells := p.cells()
+	cells[0] = vacancy
+	for done := 1; done < len(cells); done *= 2 {
+		copy(cells[done:], cells[:done])
 	}
 	i := -1
 	for _, c := range occupied {
-		i = max(i+1, p.homes.of(c.rank))
+		i = max(i+1, p.homes.of(c.rank()))
 		cells[i] = c
 	}
-	p.cells, p.records, p.recordsMax = cells, n, int16(n+n/5+1)
-}
-
-// fill makes the page a copy of some records, in memory of its own.
-func (p *page) fill(occupied []cell, data []byte) {
-	p.live, p.soonest, p.frozen = 0, Never, false
-	for _, c := range occupied {
-		p.live, p.soonest = p.live+c.room(), min(p.soonest, c.expiry)
-	}
-	p.data, p.gap = pack(newData(p.live), occupied, data), extent{}
-	p.spread(occupied)
+	n := len(occupied)
+	p.records, p.recordsMax = uint16(n), uint16(min(n+n/8+1, pageRecordsMax))
 }
 
 // fills reports whether so many records and bytes are too many for one page.
-func fills(records, bytes int) bool { return records > pageRecordsMax || bytes > pageBytesMax }
+func fills(records, bytes int) bool {
+	return records > pageRecordsMax || bytes+cellBytes*cellsMax(records) > pageBytesMax
+}
 
-// wasteful reports whether p holds far more memory than it uses.
-func (p *page) wasteful() bool { return cap(p.data) > 2*p.live+1024 || len(p.cells) > 4*p.records+16 }
+// fillsTimes reports whether so many times the page's records would be.
+func (p *page) fillsTimes(times int) bool { return fills(times*int(p.records), times*int(p.live)) }
 
-// small reports whether p may be worth folding into its neighbour.
-func (p *page) small() bool { return !fills(4*p.records, 4*p.live) }
-
-func (p *page) unbalanced() bool { return fills(p.records, p.live) || p.wasteful() || p.crowded() }
+// wasteful reports whether p holds much more memory than it uses.
+func (p *page) wasteful() bool {
+	return len(p.data()) > int(p.live)*4/3+256 || p.recordsMax > 2*p.records+16
+}

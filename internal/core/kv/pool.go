@@ -3,6 +3,8 @@ package kv
 import (
 	"container/heap"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/base/arena"
 )
 
 // A tally is how much a table or a pool has in memory, whether or not it has expired.
@@ -21,6 +23,7 @@ func (t *tally) add(change tally) {
 // A pool is a set of tables that are counted and swept together.
 type pool struct {
 	tally
+	arena    *arena.Arena // It has the blocks of their pages.
 	schedule schedule[*table]
 	keeping  schedule[*table] // These tables are never swept.
 
@@ -29,11 +32,12 @@ type pool struct {
 	sweptAt int64  // This is the millisecond of the last sweep.
 	lapsed  uint64 // So many records had expired when they were dropped.
 
+	listed [][]*Large // They go by sizeClass.
+
 	pages   int
 	written int64   // The bytes that were stored since the last sweep.
 	credit  float64 // So many pages may be swept now.
 	scratch []byte
-	spares  *Spares // They are set during a Loan.
 }
 
 // adopt makes an empty table part of the pool.

@@ -15,7 +15,9 @@ const (
 	// prefetchMax is more misses than a processor can have under way, and few enough for all their lines to stay in its cache.
 	prefetchMax = 64
 	// cellsPrefetched covers nearly every search, and most of the cells that a new record displaces.
-	cellsPrefetched = 5
+	cellsPrefetched = 10
+	// A cell does not say how long its record is.
+	recordBytesPrefetched = 128
 )
 
 type probe struct {
@@ -71,11 +73,7 @@ func (k *probe) loadPageList() {
 	k.rank = rankOf(k.slot.seed, k.key)
 }
 
-// emptyPage stands in for the page of a slot that has none, and never changes.
-var emptyPage = newPage()
-
 func (k *probe) loadPage() {
-	k.page = emptyPage
 	if keys := &k.slot.keys; len(keys.pages) > 0 {
 		k.page = keys.pages[keys.lastPageOf(k.rank)]
 		prefetch.Value(k.page)
@@ -83,15 +81,31 @@ func (k *probe) loadPage() {
 }
 
 func (k *probe) loadCells() {
-	near := k.page.cells[k.page.homes.of(k.rank):]
-	prefetch.Start(near[:0:min(cellsPrefetched, len(near))])
+	if k.page != nil {
+		near := k.page.cells()[k.page.homes.of(k.rank):]
+		prefetch.Start(near[:0:min(cellsPrefetched, len(near))])
+	}
 }
 
 func (k *probe) loadRecord() {
-	if c := k.page.cells[k.page.start(k.rank)]; c.rank == k.rank {
-		prefetch.Start(k.page.bytes(c.extent))
-	} else {
-		prefetch.Start(k.page.nextRoom())
+	p := k.page
+	if p == nil {
+		return
+	}
+	offset := p.next()
+	if c := p.cells()[p.start(k.rank)]; c.rank() == k.rank && !c.vacant() {
+		offset = c.offset()
+	}
+	data := p.data()[offset:]
+	prefetch.Start(data[:0:min(recordBytesPrefetched, len(data))])
+}
+
+// prefetchExpiries loads those that the records have.
+func (c *contents) prefetchExpiries() {
+	for _, at := range c.cells {
+		if at.expiring() == 1 {
+			prefetch.Value(&c.data[at.offset()])
+		}
 	}
 }
 

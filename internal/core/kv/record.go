@@ -1,13 +1,14 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A record is a key with what it holds. One that comes from a table is valid until the table changes.
+// A record is a key with what it holds. One that comes from a table is valid until the state changes.
 type record struct {
 	rank   uint32
 	key    []byte
@@ -15,64 +16,118 @@ type record struct {
 	expiry int64
 }
 
-// In a page, a record is stored as its type, its key's length as a varint, its key, and its small value.
-// If the type has the bit onShelf, the record ends with the place of its large value on the table's shelf.
+// clone returns a copy that stays valid.
+func (r record) clone() record {
+	r.key, r.value.Small = bytes.Clone(r.key), bytes.Clone(r.value.Small)
+	return r
+}
+
+// In a page, a record is stored as:
+//
+//	its expiry, if its cell says that it has one
+//	a head of one byte: its type, the bit onShelf, and the length of its padding
+//	the lengths of its key and of its small value, as varints of one or two bytes
+//	its key, and its small value or else the place of its large one on the table's shelf
+//	padding, which lets it take the room of a record that was a little longer, and hand all of that on
 const (
-	onShelf    = 0x80
-	placeBytes = 4
+	expiryBytes = 8
+	placeBytes  = 4
+
+	typeMask     = 0x07
+	onShelf      = 0x08
+	paddingShift = 4
+	paddingMax   = 15
 )
 
 // indexBytes is what a record is charged for its cell, and for its share of the vacant ones.
-const indexBytes = 24
+const indexBytes = 8
 
 func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
 
-func recordSize(key, value []byte) int {
-	return 1 + varintSize(uint64(len(key))) + len(key) + len(value)
+func recordSize(keyBytes, valueBytes int) int {
+	return 1 + varintSize(uint64(keyBytes)) + varintSize(uint64(valueBytes)) + keyBytes + valueBytes
 }
 
 // chargeFor is about what a key adds to the Size of a state.
-func chargeFor(key, value []byte) int { return indexBytes + recordSize(key, value) }
+func chargeFor(key, value []byte) int { return indexBytes + recordSize(len(key), len(value)) }
 
-func storedSize(key []byte, v Value) int {
-	if v.Large != nil {
-		return recordSize(key, nil) + placeBytes
+// storedSize leaves out the padding.
+func (r *record) storedSize() int {
+	valueBytes := len(r.value.Small)
+	if r.value.Large != nil {
+		valueBytes = placeBytes
 	}
-	return recordSize(key, v.Small)
+	return recordSize(len(r.key), valueBytes) + expiryBytes*int(wire.Bit(r.expiry != Never))
 }
 
-// encodeRecord fills stored, which has storedSize bytes, and puts a large value on the shelf.
-func encodeRecord(stored, key []byte, v Value, s *shelf) {
-	stored[0] = byte(v.Type)
-	value := stored[len(wire.AppendBytes(stored[:1], key)):]
-	if v.Large == nil {
-		copy(value, v.Small)
-		return
+// encode fills some room that is at most paddingMax longer than the record, and puts a large value on the shelf.
+func (r *record) encode(room []byte, s *shelf) {
+	if r.expiry != Never {
+		setExpiry(room, r.expiry)
+		room = room[expiryBytes:]
 	}
-	stored[0] |= onShelf
-	binary.LittleEndian.PutUint32(value, s.hold(v.Large))
+	head, value := byte(r.value.Type), r.value.Small
+	if r.value.Large != nil {
+		head, value = head|onShelf, binary.LittleEndian.AppendUint32(make([]byte, 0, placeBytes), s.hold(r.value.Large))
+	}
+	at := putLength(room, putLength(room, 1, len(r.key)), len(value))
+	at += copy(room[at:], r.key)
+	at += copy(room[at:], value)
+	room[0] = head | byte(len(room)-at)<<paddingShift
 }
 
-func splitRecord(stored []byte) (key, value []byte) {
-	start, keyBytes := 2, int(stored[1])
-	if keyBytes >= 0x80 { // No key's length needs a third byte.
-		start, keyBytes = 3, keyBytes&0x7f|int(stored[2])<<7
+func setExpiry(room []byte, expiry int64) { binary.LittleEndian.PutUint64(room, uint64(expiry)) }
+
+// putLength returns the offset after the length. None in a record needs a third byte.
+func putLength(b []byte, at, length int) int {
+	if length < 0x80 {
+		b[at] = byte(length)
+		return at + 1
 	}
-	return stored[start : start+keyBytes], stored[start+keyBytes:]
+	b[at], b[at+1] = byte(length)|0x80, byte(length>>7)
+	return at + 2
 }
 
-// placeOf returns the place of a record's large value, or 0 if it has none.
-func placeOf(stored []byte) uint32 {
-	if stored[0]&onShelf == 0 {
+func lengthAt(b []byte, at int) (length, next int) {
+	if b[at] < 0x80 {
+		return int(b[at]), at + 1
+	}
+	return int(b[at]&0x7f) | int(b[at+1])<<7, at + 2
+}
+
+// A layout is the offsets of a stored record's parts in its page's data.
+type layout struct{ head, key, value, end int }
+
+func layoutOf(data []byte, c cell) (l layout) {
+	l.head = c.offset() + expiryBytes*c.expiring()
+	keyBytes, at := lengthAt(data, l.head+1)
+	valueBytes, at := lengthAt(data, at)
+	return layout{l.head, at, at + keyBytes, at + keyBytes + valueBytes}
+}
+
+func (l layout) keyIn(data []byte) []byte { return data[l.key:l.value:l.value] }
+
+func (l layout) padding(data []byte) int { return int(data[l.head] >> paddingShift) }
+
+// place returns the place of the record's large value, or 0 if it has none.
+func (l layout) place(data []byte) uint32 {
+	if data[l.head]&onShelf == 0 {
 		return 0
 	}
-	return binary.LittleEndian.Uint32(stored[len(stored)-placeBytes:])
+	return binary.LittleEndian.Uint32(data[l.value:])
 }
 
-func decodeValue(stored []byte, s *shelf) Value {
-	if place := placeOf(stored); place != 0 {
-		return Value{Large: s.at(place), Type: Type(stored[0] &^ onShelf)}
+func (l layout) valueIn(data []byte, s *shelf) Value {
+	t := Type(data[l.head] & typeMask)
+	if place := l.place(data); place != 0 {
+		return Value{Large: s.at(place), Type: t}
 	}
-	_, small := splitRecord(stored)
-	return Value{Small: small, Type: Type(stored[0])}
+	return Value{Small: data[l.value:l.end:l.end], Type: t}
+}
+
+func expiryOf(data []byte, c cell) int64 {
+	if c.expiring() == 0 {
+		return Never
+	}
+	return int64(binary.LittleEndian.Uint64(data[c.offset():]))
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/harrowgate/tappet/internal/base/arena"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -27,8 +28,9 @@ import (
 // and not a length, so the format can also hold a key that has expired, for a feed that has yet to report it.
 const snapshotVersion, snapshotVersionWithNotes = 6, 7
 
-// A Frozen is a state as it was at one instant. It is safe for concurrent use.
+// A Frozen is a state as it was at one instant. It is safe for concurrent use, and must be ended.
 type Frozen struct {
+	reader *arena.Reader // It keeps the pages.
 	clock
 	restoration Restoration
 	ran         tokenTimes
@@ -48,28 +50,31 @@ type frozenSlot struct {
 // Freeze returns the state as it is now. It copies no data: a page, or a node of a tree, is copied when it next changes.
 func (s *State) Freeze() *Frozen {
 	s.epoch++
-	return s.view(true)
+	f := s.view()
+	f.reader = s.keys.arena.Freeze()
+	return f
 }
 
-// view returns the state's contents. Unless they are frozen, they are valid only until it changes.
-func (s *State) view(frozen bool) *Frozen {
+// view returns the state's contents. They are valid only until it changes.
+func (s *State) view() *Frozen {
 	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), ledger: s.ledger.clone(), notes: s.notes, retries: s.retries.view()}
 	if s.notes.vouches() {
 		f.awaited = s.retries.awaited.view()
 	}
 	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len()+s.keys.keeping.Len())
 	for number, slot := range s.slots.from(0) {
-		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view(frozen)})
+		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view()})
 	}
 	return f
 }
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
-func (s *State) Digest() uint64 { return digestOf(s.view(false)) }
+func (s *State) Digest() uint64 { return digestOf(s.view()) }
 
 // WriteTo writes a snapshot, with no checksum.
 func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
+	defer f.hold()()
 	w := snapshotWriter{out: out, clock: f.clock, larges: map[*Large]uint64{}}
 	w.numbers(f.notes.snapshotVersion(), uint64(f.now))
 	w.buffer = f.ran.closed.append(f.ran.open.append(f.restoration.append(w.buffer)))

@@ -1,106 +1,92 @@
 package kv
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "encoding/binary"
 
 // This file finds room for records in a page's data. A record that goes leaves a gap, and the next one that fits takes it.
-// Each gap begins with the extent of the one before, so they form a list. When none fits and the data is full, all are closed.
+// When none fits and the data is full, the page is copied to another block, which closes them all.
 
-// An extent is a part of a page's data.
-type extent struct{ offset, size uint16 }
+// room is how a page's data is used.
+type room struct {
+	used uint16 // The bytes after these have never had a record.
+	live uint16 // Records take so many, with their padding, and the rest are gaps.
+	gap  uint16 // This is the first of a list of gaps, as its offset plus one. It is 0 if there is none.
+}
 
 const (
-	// Every record's room is a multiple of this, so that records of nearly one size fit each other's gaps.
-	roomUnit = 8
+	// A gap begins with its size, and then names the next. No record has less room than that.
+	roomMin = 4
 	// A record looks at no more gaps than this.
 	gapsTriedMax = 4
 )
 
-func (e extent) room() int { return (int(e.size) + roomUnit - 1) &^ (roomUnit - 1) }
+// release makes a gap of a record's room.
+func (r *room) release(data []byte, offset, size int) {
+	if r.live -= uint16(size); offset+size == int(r.used) { // So a collection that grows stays where it is.
+		r.used = uint16(offset)
+	} else {
+		r.addGap(data, offset, size)
+	}
+}
 
-// newData returns empty data for so many bytes, with room to spare so that growth is paid for rarely.
-func newData(bytes int) []byte { return slices.Grow([]byte(nil), bytes+bytes/8) }
+func (r *room) addGap(data []byte, offset, size int) {
+	binary.LittleEndian.PutUint32(data[offset:], uint32(size)|uint32(r.gap)<<16)
+	r.gap = uint16(offset + 1)
+}
 
-// pack appends some cells' records to data, with no gaps, and points the cells there.
+func gapAt(data []byte, offset int) (size int, next uint16) {
+	link := binary.LittleEndian.Uint32(data[offset:])
+	return int(uint16(link)), uint16(link >> 16)
+}
+
+// allocate finds so much room, which is at least roomMin, and a few bytes more if a gap has them. The size is 0 if there is none.
+func (r *room) allocate(data []byte, need int) (offset, size int) {
+	offset, size = r.takeGap(data, need)
+	switch rest := size - need; {
+	case size == 0 && need <= len(data)-int(r.used):
+		offset, size = int(r.used), need
+		r.used += uint16(need)
+	case rest >= paddingMax: // The shortest record needs one byte of padding already.
+		if size = need; 2*rest >= need { // A smaller gap would only keep others from being tried.
+			r.addGap(data, offset+need, rest)
+		}
+	}
+	r.live += uint16(size)
+	return offset, size
+}
+
+// takeGap takes the first gap with enough room off the list.
+func (r *room) takeGap(data []byte, need int) (offset, size int) {
+	before := -1
+	for tried, gap := 0, r.gap; gap != 0 && tried < gapsTriedMax; tried++ {
+		offset = int(gap) - 1
+		if size, gap = gapAt(data, offset); size < need {
+			before = offset
+			continue
+		}
+		if before < 0 {
+			r.gap = gap
+		} else {
+			binary.LittleEndian.PutUint16(data[before+2:], gap)
+		}
+		return offset, size
+	}
+	return 0, 0
+}
+
+// next returns where a new record is most likely to go.
+func (r *room) next() int {
+	if r.gap != 0 {
+		return int(r.gap) - 1
+	}
+	return int(r.used)
+}
+
+// pack appends some cells' records to data, with no gaps, and points the cells there. Their padding stays.
 func pack(data []byte, cells []cell, from []byte) []byte {
 	for i, c := range cells {
-		if !c.vacant() {
-			cells[i].offset = uint16(len(data))
-			data = append(data, from[c.offset:][:c.room()]...)
-		}
+		l := layoutOf(from, c)
+		cells[i] = c.moved(len(data))
+		data = append(data, from[c.offset():l.end+l.padding(from)]...)
 	}
 	return data
-}
-
-func (p *page) gapAfter(gap extent) extent {
-	link := binary.LittleEndian.Uint32(p.data[gap.offset:])
-	return extent{uint16(link), uint16(link >> 16)}
-}
-
-func (p *page) link(gap, next extent) {
-	binary.LittleEndian.PutUint32(p.data[gap.offset:], uint32(next.offset)|uint32(next.size)<<16)
-}
-
-// release makes a gap of a record's room.
-func (p *page) release(e extent) {
-	p.link(e, p.gap)
-	p.gap = e
-	p.live -= e.room()
-}
-
-// allocate finds room for a record. It may move the others, and use scratch to do so.
-func (p *page) allocate(size int, scratch *[]byte) extent {
-	e := extent{size: uint16(size)}
-	room := e.room()
-	gap, found := p.takeGap(room)
-	if found {
-		e.offset = gap.offset
-	} else {
-		p.reserve(room, scratch)
-		e.offset, p.data = uint16(len(p.data)), p.data[:len(p.data)+room]
-	}
-	p.live += room
-	return e
-}
-
-// takeGap takes the first gap with enough room off the list. What is left of it is lost until the gaps are closed.
-func (p *page) takeGap(room int) (gap extent, found bool) {
-	var before extent
-	gap = p.gap
-	for tried := 1; gap.room() < room; tried++ {
-		if gap.size == 0 || tried == gapsTriedMax {
-			return gap, false
-		}
-		before, gap = gap, p.gapAfter(gap)
-	}
-	if gap == p.gap {
-		p.gap = p.gapAfter(gap)
-	} else {
-		p.link(before, p.gapAfter(gap))
-	}
-	return gap, true
-}
-
-// reserve makes room at the end of the data. It keeps the memory if closing the gaps frees enough to last.
-func (p *page) reserve(room int, scratch *[]byte) {
-	switch need := p.live + room; {
-	case room <= cap(p.data)-len(p.data):
-	case p.live == len(p.data):
-		p.data = append(newData(need), p.data...)
-	case need+need/10 <= cap(p.data):
-		*scratch = append((*scratch)[:0], p.data...)
-		p.data, p.gap = pack(p.data[:0], p.cells, *scratch), extent{}
-	default:
-		p.data, p.gap = pack(newData(need+need/16), p.cells, p.data), extent{}
-	}
-}
-
-// nextRoom returns where a new record is most likely to go.
-func (p *page) nextRoom() []byte {
-	if p.gap.size > 0 {
-		return p.bytes(p.gap)
-	}
-	return p.data[len(p.data):]
 }

@@ -10,6 +10,8 @@ package kv
 import (
 	"iter"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/base/arena"
 )
 
 // KeyBytesMax is the length of the longest key.
@@ -34,14 +36,16 @@ type State struct {
 	handoffs    *handoffs // It is kept until an attribute changes.
 	epoch       uint64    // The number of times that the state has been frozen.
 
+	misfits int
+
 	// Apply reuses these.
 	borrowed, packed []byte
 	window           []Effect
 	prefetcher       Prefetcher
 }
 
-// New returns an empty state.
-func New() *State { return new(State) }
+// New returns an empty state, which must be closed.
+func New() *State { return &State{keys: pool{arena: arena.New()}} }
 
 // Keys returns the number of keys in memory, which for a moment can include expired ones.
 func (s *State) Keys() int { return s.keys.records }
@@ -58,7 +62,7 @@ func (s *State) Count() int { return s.countAt(s.clock) }
 func (s *State) countAt(c clock) int { return s.keys.records - s.keys.expired(c.now.Milliseconds()) }
 
 // Size returns the bytes of keys, values and retry records in memory, with their index. Room for growth adds
-// about a sixth. A large value counts twice while both its key and retry records refer to it. A feed counts as full.
+// about a sixteenth. A large value counts twice while both its key and retry records refer to it. A feed counts as full.
 func (s *State) Size() int64 {
 	return s.keys.bytes + s.retries.bytes + s.retries.largeBytes + s.retries.keptBytes() + s.reserved + s.ledger.bytes
 }

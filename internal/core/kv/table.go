@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 	"sort"
+
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A table is a sorted run of small pages, each of which is a hash table. Its user gives each key a rank, and records
@@ -47,41 +49,69 @@ func (t *table) get(rank uint32, key []byte) (_ Value, expiry int64, found bool)
 		return Value{}, 0, false
 	}
 	p := t.pages[t.pageOf(rank, key)]
-	i, found := p.search(rank, key)
+	i, l, found := p.search(rank, key)
 	if !found {
 		return Value{}, 0, false
 	}
-	return decodeValue(p.bytes(p.cells[i].extent), &t.shelf), p.cells[i].expiry, true
+	data := p.data()
+	return l.valueIn(data, &t.shelf), expiryOf(data, p.cells()[i]), true
 }
 
-// put adds or replaces a record. Neither key nor v.Small may point into the table.
+// put adds or replaces a record. Neither key nor v.Small may point into the state.
 func (t *table) put(rank uint32, key []byte, v Value, expiry int64) {
+	r := record{rank, key, v, expiry}
+	size := r.storedSize()
+	need := max(size, roomMin)
 	if len(t.pages) == 0 {
-		t.attach(0, newPage())
+		first := &page{timer: timer{soonest: Never}}
+		t.rebuild(first, nil, nil, 0, need)
+		t.attach(0, first)
 	}
-	at := t.pageOf(rank, key)
-	p := t.pages[at]
-	t.thaw(p)
-	i, found := p.search(rank, key)
-	if found { // The old record's cell is left vacant, so the new one displaces nothing.
-		old := p.cells[i]
-		t.drop(p, old)
-		if p.vacate(i); t.keeps {
-			t.settle(p, old.expiry)
+	for {
+		at := t.pageOf(rank, key)
+		if p := t.pages[at]; !t.tryPut(p, &r, size) {
+			t.enlarge(at, need)
+		} else if p.wasteful() {
+			t.refit(p, int(p.live)/growthParts)
+			return
+		} else {
+			return
 		}
 	}
-	c := cell{expiry, rank, p.allocate(storedSize(key, v), &t.pool.scratch)}
-	p.insert(i, c)
-	t.store(&p.contents, c, key, v)
-	if expiry < p.soonest {
-		p.soonest = expiry
-		heap.Fix(&t.schedule, p.place)
-		t.reschedule()
+}
+
+// tryPut reports whether the page had room. If not, it has still lost the key's old record.
+func (t *table) tryPut(p *page, r *record, size int) bool {
+	t.thaw(p)
+	i, old, found := p.search(r.rank, r.key)
+	vacant, oldExpiry := i, int64(Never)
+	if found {
+		oldExpiry = t.drop(p, p.cells()[i], old)
+	} else if v, ok := p.vacancyFor(i); ok {
+		vacant = v
+	} else {
+		return false
 	}
-	if p.unbalanced() {
-		t.balance(at)
-		t.reschedule()
+	data := p.data()
+	offset, room := p.allocate(data, max(size, roomMin))
+	switch c := newCell(r.rank, offset, r.expiry); {
+	case room > 0 && found:
+		p.cells()[i] = c
+	case room > 0:
+		p.insert(i, vacant, c)
+	case found:
+		p.remove(i)
 	}
+	if room > 0 {
+		t.store(data[offset:offset+room], r, size)
+		if r.expiry < p.soonest {
+			t.setSoonest(p, r.expiry)
+		}
+	}
+	if t.keeps {
+		t.settle(p, oldExpiry)
+	}
+	return room > 0
 }
 
 func (t *table) remove(rank uint32, key []byte) {
@@ -90,38 +120,40 @@ func (t *table) remove(rank uint32, key []byte) {
 	}
 	at := t.pageOf(rank, key)
 	p := t.pages[at]
-	i, found := p.search(rank, key)
+	i, l, found := p.search(rank, key)
 	if !found {
 		return
 	}
 	t.thaw(p)
-	old := p.cells[i]
-	t.drop(p, old)
+	expiry := t.drop(p, p.cells()[i], l)
 	if p.remove(i); t.keeps {
-		t.settle(p, old.expiry)
+		t.settle(p, expiry)
 	}
-	if p.small() || p.wasteful() {
-		t.join(at)
-		t.reschedule()
-	}
+	t.shrink(at)
+	t.reschedule()
 }
 
 // sweep removes the records that expire by the given time from the page that has the soonest.
 func (t *table) sweep(by int64) {
 	p := t.schedule[0]
-	soonest := int64(Never)
-	for i := len(p.cells) - 1; i >= 0; i-- { // A removal moves only later cells.
-		if expiry := p.cells[i].expiry; expiry > by {
+	soonest, in, thawed := int64(Never), p.contents(), false
+	in.prefetchExpiries()
+	for i := len(in.cells) - 1; i >= 0; i-- { // A removal moves only later cells.
+		c := in.cells[i]
+		if expiry := expiryOf(in.data, c); expiry > by {
 			soonest = min(soonest, expiry)
 			continue
 		}
-		t.thaw(p)
-		t.drop(p, p.cells[i])
+		if !thawed {
+			t.thaw(p)
+			in, thawed = p.contents(), true
+		}
+		t.drop(p, c, layoutOf(in.data, c))
 		p.remove(i)
 	}
 	p.soonest = soonest
 	heap.Fix(&t.schedule, p.place)
-	t.join(t.pageOf(p.low, []byte(p.lowKey)))
+	t.shrink(t.pageOf(p.low, []byte(p.lowKey)))
 	t.reschedule()
 }
 
@@ -132,7 +164,7 @@ func (t *table) from(rank uint32) iter.Seq[record] {
 			return
 		}
 		for _, p := range t.pages[t.pageOf(rank, nil):] {
-			if !p.each(p.start(rank), &t.shelf, yield) {
+			if in := p.contents(); !in.each(p.start(rank), &t.shelf, yield) {
 				return
 			}
 		}
@@ -145,12 +177,11 @@ type view struct {
 	shelf shelf
 }
 
-// view returns the records. If frozen, they will never change; otherwise they are valid until the table changes.
-func (t *table) view(frozen bool) view {
+// view returns the records. They are valid until the state changes, or for as long as a reader that its arena has now.
+func (t *table) view() view {
 	all := make([]contents, len(t.pages))
 	for i, p := range t.pages {
-		all[i] = p.contents
-		p.frozen = p.frozen || frozen
+		all[i] = p.contents()
 	}
 	return view{all, shelf{values: slices.Clone(t.shelf.values)}}
 }
@@ -169,6 +200,12 @@ func (v *view) all() iter.Seq[record] {
 // clear drops all records at once.
 func (t *table) clear() {
 	t.add(tally{-t.records, -t.expiring, -t.bytes})
+	for _, p := range t.pages {
+		t.pool.arena.Free(p.block)
+	}
+	for _, l := range t.shelf.values {
+		t.pool.unlist(l)
+	}
 	t.pool.pages -= len(t.pages)
 	t.pages, t.lows, t.schedule, t.shelf = nil, nil, nil, shelf{}
 	t.reschedule()
@@ -177,9 +214,10 @@ func (t *table) clear() {
 // expired counts the records that expire by the given time.
 func (t *table) expired(by int64) int {
 	return t.schedule.sum(0, by, func(p *page) (n int) {
-		t.pool.exert(cellTime, len(p.cells))
-		for _, c := range p.cells {
-			if c.expiry <= by {
+		in := p.contents()
+		t.pool.exert(cellTime, len(in.cells))
+		for _, c := range in.cells {
+			if expiryOf(in.data, c) <= by {
 				n++
 			}
 		}
@@ -193,16 +231,21 @@ func (t *table) retime(replace func(expiry int64) int64) {
 		if p.soonest == Never {
 			continue
 		}
-		if p.frozen { // Only the cells change, so the data stays shared.
-			p.cells = slices.Clone(p.cells)
-		}
-		for i := range p.cells {
-			if c := &p.cells[i]; c.expiry != Never {
-				c.expiry = replace(c.expiry)
+		t.thaw(p)
+		in := p.contents()
+		for _, c := range in.cells {
+			if c.expiring() == 1 {
+				setExpiry(in.data[c.offset():], replace(expiryOf(in.data, c)))
 			}
 		}
 		p.soonest = replace(p.soonest)
 	}
+	t.reschedule()
+}
+
+func (t *table) setSoonest(p *page, soonest int64) {
+	p.soonest = soonest
+	heap.Fix(&t.schedule, p.place)
 	t.reschedule()
 }
 
@@ -213,29 +256,32 @@ func (t *table) reschedule() {
 	}
 }
 
-// store writes a cell's record, and counts it.
-func (t *table) store(in *contents, c cell, key []byte, v Value) {
-	encodeRecord(in.bytes(c.extent), key, v, &t.shelf)
-	bytes := indexBytes + int64(c.size)
-	if v.Large != nil {
-		bytes += v.Large.size()
+// store writes a record of the given storedSize, and counts it.
+func (t *table) store(room []byte, r *record, size int) {
+	r.encode(room, &t.shelf)
+	bytes := int64(indexBytes + size)
+	if r.value.Large != nil {
+		bytes += r.value.Large.size()
+		t.list(r.key, r.value.Large)
 	}
-	t.add(tally{1, c.expiring(), bytes})
+	t.add(tally{1, int(wire.Bit(r.expiry != Never)), bytes})
 	t.pool.written += bytes
 }
 
-// drop undoes a store, but leaves the cell and its data to the caller.
-func (t *table) drop(p *page, c cell) {
-	bytes := indexBytes + int64(c.size)
-	if !t.shelf.empty() { // Otherwise a sweep need not wait for the record to be read.
-		if place := placeOf(p.bytes(c.extent)); place != 0 {
-			bytes += t.shelf.at(place).size()
-			t.shelf.release(place)
-		}
+// drop undoes a store and frees the record's room, but leaves its cell to the caller. It returns the record's expiry.
+func (t *table) drop(p *page, c cell, l layout) (expiry int64) {
+	data := p.data()
+	bytes, expiry := int64(indexBytes+l.end-c.offset()), expiryOf(data, c)
+	if place := l.place(data); place != 0 {
+		bytes += t.shelf.at(place).size()
+		t.pool.unlist(t.shelf.at(place))
+		t.shelf.release(place)
 	}
-	if t.add(tally{-1, -c.expiring(), -bytes}); c.expiry <= t.pool.sweptAt {
+	if t.add(tally{-1, -c.expiring(), -bytes}); expiry <= t.pool.sweptAt {
 		t.pool.lapsed++
 	}
+	p.release(data, c.offset(), l.end+l.padding(data)-c.offset())
+	return expiry
 }
 
 func (t *table) add(change tally) {

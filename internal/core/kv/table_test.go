@@ -2,10 +2,11 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/base/arena"
 )
 
 // The table must work, in bounded pages, however badly ranks are spread: that is the defence
@@ -15,13 +16,15 @@ func TestTableUnderChurn(t *testing.T) {
 		"even":      func(id int) uint32 { return uint32(id) * 0x9e3779b9 },
 		"ascending": func(id int) uint32 { return uint32(id) },
 		"clumped":   func(id int) uint32 { return uint32(id%7) << 29 },
-		"highest":   func(id int) uint32 { return vacancy.rank - uint32(id%3) },
+		"highest":   func(id int) uint32 { return vacancy.rank() - uint32(id%3) },
 		"all equal": func(int) uint32 { return 0 },
 	}
 	for name, rank := range ranks {
 		t.Run(name, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
-			table := &New().openSlot(0).keys
+			s := New()
+			defer s.Close()
+			table := &s.openSlot(0).keys
 			want := map[int]record{}
 			var frozen *Frozen
 			var frozenBytes []byte
@@ -61,7 +64,11 @@ func TestTableUnderChurn(t *testing.T) {
 				if frozen != nil && !bytes.Equal(snapshot(frozen), frozenBytes) {
 					t.Fatalf("step %d: frozen pages changed", step)
 				}
-				frozen = &Frozen{slots: []frozenSlot{{keys: table.view(true)}}}
+				if frozen != nil {
+					frozen.End()
+				}
+				s.Tidy()
+				frozen = s.Freeze()
 				frozenBytes = snapshot(frozen)
 			}
 		})
@@ -70,39 +77,19 @@ func TestTableUnderChurn(t *testing.T) {
 
 func checkShape(t *testing.T, table *table, records int) {
 	t.Helper()
-	var last record
-	var size int64
-	for r := range table.from(0) {
-		if last.key != nil && cmp.Or(cmp.Compare(last.rank, r.rank), bytes.Compare(last.key, r.key)) >= 0 {
-			t.Fatalf("%s is before %s", last.key, r.key)
+	if err := table.check(); err != nil {
+		t.Fatal(err)
+	}
+	if table.records != records || table.expiring != records {
+		t.Fatalf("counted %d records and %d expiring; want %d", table.records, table.expiring, records)
+	}
+	if n := len(table.pages); table.pool.pages != n || table.pool.arena.Blocks() != n || max(cap(table.pages), cap(table.lows), cap(table.schedule)) > 8*n {
+		t.Fatalf("its pool counts %d pages and %d blocks, and it has %d, with room for %d", table.pool.pages, table.pool.arena.Blocks(), n, cap(table.pages))
+	}
+	for _, p := range table.pages {
+		if p.wasteful() || int(p.cellCount) > 4*int(p.records)+64 {
+			t.Fatalf("a page is out of shape: %d records in %d cells, %d of %d bytes", p.records, p.cellCount, p.live, len(p.data()))
 		}
-		last, size = r, size+int64(indexBytes+storedSize(r.key, r.value))
-		if r.value.Large != nil {
-			size += r.value.Large.size()
-		}
-	}
-	if table.records != records || table.expiring != records || table.bytes != size {
-		t.Fatalf("counted %d records, %d expiring, %d bytes; want %d and %d bytes", table.records, table.expiring, table.bytes, records, size)
-	}
-	if n := len(table.pages); table.pool.pages != n || n > 0 && table.lows[0] != 0 || max(cap(table.pages), cap(table.lows), cap(table.schedule)) > 8*n {
-		t.Fatalf("its pool counts %d pages, and they start at %v, with room for %d", table.pool.pages, table.lows, cap(table.pages))
-	}
-	for i, p := range table.pages {
-		checkPage(t, p)
-		if p.soonest < table.soonest || table.schedule[p.place] != p || table.lows[i] != p.low {
-			t.Fatalf("page %d is out of place", i)
-		}
-	}
-}
-
-func checkPage(t *testing.T, p *page) {
-	t.Helper()
-	var exact page
-	exact.fill(p.occupied(new(cellBuffer)), p.data)
-	if p.records != exact.records || p.live != exact.live || p.soonest > exact.soonest ||
-		fills(p.records, p.live) || cap(p.data) > 2*p.live+1024 || len(p.cells) > 4*p.records+16 ||
-		p.crowded() || !p.cells[len(p.cells)-1].vacant() {
-		t.Fatalf("a page is out of shape: %d records in %d cells, %d of %d bytes", p.records, len(p.cells), p.live, cap(p.data))
 	}
 }
 
@@ -137,18 +124,19 @@ func TestPagesThatEmptyAreFoldedTogether(t *testing.T) {
 	}
 }
 
-// To append to a page's old memory, gaps and all, could take it past what 16 bits reach.
-func TestAFoldedPageHasMemoryOfItsOwn(t *testing.T) {
-	table := &New().openSlot(0).keys
+func TestFoldingLeavesWhatIsFrozenAlone(t *testing.T) {
+	s := New()
+	table := &s.openSlot(0).keys
 	for i := range uint32(pageRecordsMax + 1) {
 		table.put(i, nil, Value{}, 1)
 	}
-	table.view(true)
+	frozen := s.Freeze()
+	want := snapshot(frozen)
 	for i := uint32(pageRecordsMax); i >= pageRecordsMax*3/4; i-- {
 		table.remove(i, nil)
 	}
-	if len(table.pages) != 1 || table.pages[0].frozen {
-		t.Errorf("it has %d pages, and the first is frozen: %v", len(table.pages), table.pages[0].frozen)
+	if len(table.pages) != 1 || s.keys.arena.Shared(&table.pages[0].block) || !bytes.Equal(snapshot(frozen), want) {
+		t.Errorf("it has %d pages, the first is still shared, or the snapshot has changed", len(table.pages))
 	}
 }
 
@@ -158,7 +146,7 @@ func TestRecordsOfOneSizeTakeEachOthersRoom(t *testing.T) {
 	for i := range uint32(100) {
 		put(i)
 	}
-	before := table.pages[0].data
+	before := *table.pages[0]
 	for i := range uint32(1000) {
 		first := i * 7 % 96
 		for gone := range uint32(gapsTriedMax) {
@@ -167,8 +155,22 @@ func TestRecordsOfOneSizeTakeEachOthersRoom(t *testing.T) {
 		for _, back := range []uint32{1 - first%2, 3 - first%2, first % 2, 2 + first%2} { // The long ones come first.
 			put(first + back)
 		}
-		if after := table.pages[0].data; len(after) != len(before) || &after[0] != &before[0] {
-			t.Fatalf("round %d: the data has moved, or grown from %d bytes to %d", i, len(before), len(after))
+		if after := table.pages[0]; after.used > before.used || after.block != before.block && !arena.Checked {
+			t.Fatalf("round %d: the data has moved, or grown from %d bytes to %d", i, before.used, after.used)
+		}
+	}
+}
+
+func TestARecordOfAnySizeFitsAGapOfAnySize(t *testing.T) {
+	for gap := range 50 {
+		for size := range 50 {
+			table := &New().openSlot(0).keys
+			table.put(1, nil, Value{Small: make([]byte, gap)}, Never)
+			table.put(2, nil, Value{}, Never)
+			table.put(1, nil, Value{Small: make([]byte, size)}, Never)
+			if err := table.check(); err != nil {
+				t.Fatalf("%d bytes in place of %d: %v", size, gap, err)
+			}
 		}
 	}
 }
@@ -181,14 +183,14 @@ func TestEvenRanksLieNearTheirHomesInLittleMemory(t *testing.T) {
 	}
 	var displaced, held int
 	for _, p := range slot.keys.pages {
-		held += cap(p.data) + 16*cap(p.cells)
-		for i, c := range p.cells {
+		held += len(p.block.Bytes())
+		for i, c := range p.cells() {
 			if !c.vacant() {
-				displaced += i - p.homes.of(c.rank)
+				displaced += i - p.homes.of(c.rank())
 			}
 		}
 	}
-	if displaced > 2*keys || held > 135*keys {
+	if displaced > 2*keys || held > 105*keys {
 		t.Errorf("a key is %.1f cells from its home, and holds %d bytes", float64(displaced)/keys, held/keys)
 	}
 }

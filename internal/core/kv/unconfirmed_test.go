@@ -23,7 +23,7 @@ func TestAnUnconfirmedRecordMovesWithItsSlot(t *testing.T) {
 	})
 	commit(giver, 5*time.Minute)
 	write(taker, time.Second, func(d *Draft) {
-		for part := range giver.Export(slots).Parts(func() int { return 1 << 20 }) {
+		for part := range giver.Freeze().Export(slots).Parts(func() int { return 1 << 20 }) {
 			d.Stage(slots, part)
 		}
 	})

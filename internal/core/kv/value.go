@@ -75,7 +75,8 @@ type Large struct {
 	tree  *tree.Tree
 	epoch uint64 // The tree may be changed in place only while this is the state's epoch.
 
-	records int // The number of retry records that refer to it.
+	records int      // The number of retry records that refer to it.
+	listing *listing // It is set while a key holds the value, if that is large enough.
 }
 
 const largeOverheadBytes = 64

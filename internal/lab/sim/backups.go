@@ -84,7 +84,7 @@ func (m *machine) wouldDeceive(b backup, rebooted bool) (groups groupSet) {
 		return everyGroup
 	}
 	for _, s := range stored {
-		if s.Standing() == recovery.Suspect {
+		if s.State.Close(); s.Standing() == recovery.Suspect {
 			groups |= 1 << s.Group
 		}
 	}

@@ -182,7 +182,7 @@ func (a *archive) stateAt(g placement.GroupID, cut marks.Cut) *kv.State {
 		l.base.Apply(l.entries[0])
 	}
 	var file bytes.Buffer
-	_, _ = l.base.Freeze().WriteTo(&file) // A buffer takes everything.
+	_, _ = l.base.WriteTo(&file) // A buffer takes everything.
 	state, err := kv.Load(&file)
 	a.mustRead(err)
 	a.mustRead(cut.Replay(state, slices.Values(l.entries)))
@@ -199,6 +199,7 @@ func (a *archive) read(cut marks.Cut) {
 	reader, states := marks.Reader{Cut: cut}, map[placement.GroupID]*kv.State{}
 	for _, g := range cut.Groups[1:] {
 		states[g] = a.stateAt(g, cut)
+		defer states[g].Close()
 		a.mustRead(reader.Note(g, states[g]))
 	}
 	a.mustRead(reader.Check())

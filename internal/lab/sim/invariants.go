@@ -187,7 +187,7 @@ func (s *simulation) auditTurn(p *process) {
 			l.keysAt = at.Index
 		}
 		if at.Index%4 == 0 && !p.diverged { // a digest reads the whole state
-			digest := r.State().Digest()
+			digest := p.noteState(r.State()).Digest()
 			if first, ok := l.digests[at.Index]; ok && first != digest {
 				s.violated("states diverge: group %d at index %d on %v", g, at.Index, p)
 			}

@@ -158,16 +158,20 @@ func (s *simulation) keepCutting(gap time.Duration) {
 
 // askEachGroup sends the nth batch to the leader of the nth data group, each after a delay of its own. It goes on only if all succeed.
 func (s *simulation) askEachGroup(batches []command.Batch, then func([]group.Request)) {
-	requests, unanswered := make([]group.Request, len(batches)), len(batches)
+	requests, unanswered, failed := make([]group.Request, len(batches)), len(batches), false
 	for i, batch := range batches {
 		req := &requests[i]
 		req.Group, req.Batch = placement.GroupID(1+i), batch
 		req.Caller = answered(func() {
-			if req.Outcome != group.Done || req.Reply.Err != command.OK {
-				return
+			if req.Outcome == group.Done {
+				s.leaks.hold(req.Reply.EndFrozen) // The others may never be answered.
 			}
-			if unanswered--; unanswered == 0 {
+			failed = failed || req.Outcome != group.Done || req.Reply.Err != command.OK
+			if unanswered--; unanswered == 0 && !failed {
 				then(requests)
+			}
+			for i := 0; i < len(requests) && unanswered == 0; i++ {
+				requests[i].Reply.EndFrozen()
 			}
 		})
 		s.after(s.upTo(oneOf(s.dice, s.hop, 150*ms)), func() {
@@ -190,6 +194,7 @@ func (s *simulation) auditCut(frozen []group.Request) {
 		if err != nil {
 			s.violated("a frozen group cannot be read: %v", err)
 		}
+		defer state.Close()
 		for k, key := range keys {
 			slot := placement.Slot([]byte(key))
 			if tx := state.Tx(slot); tx.Serves() && (tx.Tenure().Version > 0 || frozen[i].Group == 1) { // The roaming slots begin in group 1.

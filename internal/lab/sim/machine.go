@@ -120,6 +120,9 @@ func (m *machine) launch(found bool) {
 		return
 	}
 	m.mark("started")
+	for _, group := range stored {
+		m.noteState(group.State)
+	}
 	m.scarred = d.Incomplete() && (m.lost || m.scarred)
 	s.auditRecovery(m, d.LastBatch())
 	m.clock.setAt, m.clock.reading = s.now, s.upTo(10*sec) // a new process has a new origin
@@ -134,6 +137,7 @@ func (m *machine) launch(found bool) {
 		Announce: s.hubFor(p),
 		Watch:    func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
 	}, m.clock.read(s.now))
+	s.leaks.engines = append(s.leaks.engines, p.engine)
 	for _, peer := range s.machines {
 		s.redial(m, peer)
 		s.redial(peer, m)

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"io"
 	"syscall"
 	"time"
 
@@ -195,14 +196,15 @@ func (p *process) write(batch uint64, records []byte) error {
 	return err
 }
 
-func (p *process) save(group placement.GroupID, index uint64, state *kv.Frozen, delay time.Duration, done func(error)) {
+func (p *process) save(group placement.GroupID, index uint64, state io.WriterTo, delay time.Duration, done func(error)) {
 	p.onDisk(delay+p.sim.upTo(10*p.syncTime), "saving a snapshot", func() error { return p.disk.SaveSnapshot(group, index, state) }, done)
 }
 
 func (p *process) Save(s *engine.Snapshot) {
-	p.save(s.Group, s.Index, s.State.Frozen, p.saveTime, func(err error) {
+	handOn := p.sim.leaks.hold(s.State.End)
+	p.save(s.Group, s.Index, s.State, p.saveTime, func(err error) {
 		p.sim.marks["snapshot saved"]++
-		p.input(func() { p.engine.Saved(s, err == nil) })
+		p.input(func() { handOn(); p.engine.Saved(s, err == nil) })
 	})
 }
 
@@ -219,7 +221,11 @@ func (p *process) Send(to placement.NodeID, frame []byte) {
 // Aside puts jobs off for a long while, so that a use of the state that does not wait for them shows.
 func (p *process) Aside(jobs []func()) { p.jobs = append(p.jobs, jobs...) }
 
-func (p *process) Answer(ended []*group.Request) { group.DeliverAll(ended) }
+func (p *process) Answer(ended []*group.Request) {
+	if !p.sim.ended {
+		group.DeliverAll(ended)
+	}
+}
 
 func (p *process) BusyAside() bool { return false }
 
@@ -271,6 +277,7 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 
 	var body bytes.Buffer
 	_, _ = state.WriteTo(&body)
+	state.End()
 	head := wire.NewDecoder(install.Append(nil))
 	s.auditMessage(p, install)
 	s.springTraps(install)
@@ -293,16 +300,19 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 }
 
 func (p *process) receive(install *consensus.Message, state *kv.State, done func(error)) {
+	handOn := p.sim.leaks.hold(p.noteState(state).Close)
 	p.input(func() {
 		if save, err := p.engine.Offer(install); !save {
+			handOn()
+			state.Close()
 			done(err)
 			return
 		}
-		p.save(install.Group, install.Index, state.Freeze(), 0, func(err error) {
+		p.save(install.Group, install.Index, state, 0, func(err error) {
 			if err == nil {
 				p.mark("took in a snapshot")
 			}
-			p.input(func() { p.engine.Install(install, state, err == nil) })
+			p.input(func() { handOn(); p.engine.Install(install, state, err == nil) })
 			done(err)
 		})
 	})

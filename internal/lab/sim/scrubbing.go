@@ -17,10 +17,11 @@ import (
 
 // Hash reads the state late, so that any change to it meanwhile shows.
 func (p *process) Hash(hashing *group.Hashing) {
+	handOn := p.sim.leaks.hold(hashing.Abandon)
 	p.unpaused(p.sim.upTo(oneOf(p.sim.dice, 10*ms, 10*ms, 400*ms)), func() {
 		hash := xxhash.New()
 		_, _ = hashing.State.WriteTo(hash) // A hash never fails.
-		p.input(func() { p.engine.Hashed(hashing, hash.Sum64()) })
+		p.input(func() { handOn(); p.engine.Hashed(hashing, hash.Sum64()) })
 	})
 }
 

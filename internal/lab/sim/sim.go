@@ -53,6 +53,7 @@ type simulation struct {
 	machines []*machine     // indexed by node, less one
 	plan     *placement.Map // the newest map
 	ended    bool
+	leaks    leaks
 	atEnd    []func() // These end the coroutines.
 
 	network
@@ -137,14 +138,19 @@ func (s *simulation) play(story func()) (err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, p, debug.Stack())
 		}
 	}()
-	defer func() {
-		s.ended = true
-		for _, end := range s.atEnd {
-			end()
-		}
-	}()
+	defer s.endCoroutines()
 	story()
+	s.endCoroutines()
+	s.auditLeaks()
 	return nil
+}
+
+func (s *simulation) endCoroutines() {
+	s.ended = true
+	for _, end := range s.atEnd {
+		end()
+	}
+	s.atEnd = nil
 }
 
 func (s *simulation) note(format string, args ...any) {

@@ -78,6 +78,7 @@ type Config struct {
 	Leases         bool  // see engine.Config
 	LogBytesMin    int64 // see engine.Config; 0 for the default
 	MemoryBytesMax int64
+	RoomBytes      int64
 	Log            *slog.Logger
 }
 
@@ -134,7 +135,7 @@ func Open(c Config) (*Loop, error) {
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
 		SparesRetired: true, Announce: c.Announce,
 		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
-		MemoryBytesMax: c.MemoryBytesMax, ParallelRequestsMin: parallelRequestsMin * min(c.Helpers, 1), Random: rand.Uint64, Log: c.Log,
+		MemoryBytesMax: c.MemoryBytesMax, RoomBytes: c.RoomBytes, ParallelRequestsMin: parallelRequestsMin * min(c.Helpers, 1), Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))
 	l.describe()

@@ -51,6 +51,7 @@ func (l *Loop) refound(ctx context.Context, order consensus.Refounding, prepare 
 	}
 	state.ForgetFindings()
 	if err := prepare(state); err != nil {
+		state.Close()
 		return err
 	}
 	if err := l.install(install, state); err != nil {
@@ -75,6 +76,7 @@ func (l *Loop) Inventory(ctx context.Context, id placement.GroupID, whole bool, 
 	if state == nil {
 		return kv.Inventory{}, cmp.Or(err, fmt.Errorf("the node no longer has a replica of group %d", id))
 	}
+	defer state.Close()
 	in := state.Inventory(names...)
 	in.Digest = state.DigestOfData()
 	return in, nil
@@ -99,11 +101,12 @@ func (l *Loop) stateAtEnd(ctx context.Context, id placement.GroupID, wanted func
 	return state, nil
 }
 
-// thaw makes a state of its own from a frozen one.
+// thaw makes a state of its own from a frozen one, which it ends.
 func thaw(frozen *kv.Frozen) (*kv.State, error) {
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
+		defer frozen.End()
 		_, err := frozen.WriteTo(w)
 		w.CloseWithError(err)
 	}()

@@ -23,6 +23,7 @@ func (w world) Hangup(to placement.NodeID)             { w.transport.Hangup(to) 
 func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
 		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)
+		state.End()
 		w.failedIf(err, "cannot send a snapshot", install.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Transferred(install, err == nil) })
 	})
@@ -68,16 +69,18 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 	return l.install(install, state)
 }
 
-// install saves a snapshot and hands it to the engine, if that wants it.
+// install saves a snapshot and hands it to the engine, if that wants it. Otherwise it closes the state.
 func (l *Loop) install(install *consensus.Message, state *kv.State) (err error) {
 	var save bool
 	var refusal error
 	if err = l.await(l.ctx, func(e *engine.Engine) { save, refusal = e.Offer(install) }); err != nil {
+		state.Close()
 		return err
 	} else if !save {
+		state.Close()
 		return refusal
 	}
-	err = l.disk.SaveSnapshot(install.Group, install.Index, state.Freeze())
+	err = l.disk.SaveSnapshot(install.Group, install.Index, state)
 	saved := err == nil
 	l.inbox.addEvent(func(e *engine.Engine) { e.Install(install, state, saved) })
 	return err

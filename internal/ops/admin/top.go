@@ -9,7 +9,10 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/traffic"
 )
 
@@ -64,6 +67,10 @@ func (t *Top) Print(out io.Writer, rows int) {
 	printList(out, t.Commands, rows, "SLOWEST COMMANDS\tOPS/S\tMEAN\tLONGEST\tITS KEY\tITS CLIENT", none, func(s traffic.Slow) []string {
 		mean := time.Duration(s.Load / s.PerSecond * float64(time.Second))
 		return []string{s.Name, traffic.FormatRate(s.PerSecond), millis(mean), millis(s.Longest), cmp.Or(s.Key, "-"), describeClient(s.Client)}
+	})
+	none = fmt.Sprintf("No key takes %s or more.", humanize.IBytes(kv.ListedBytesMin))
+	printList(out, t.Largest, rows, "LARGEST KEYS\tTYPE\tSIZE", none, func(k traffic.LargeKey) []string {
+		return []string{k.Key, k.Type, humanize.IBytes(uint64(k.Bytes))}
 	})
 	if len(t.Spanning) > 0 {
 		printList(out, t.Spanning, rows, "PREFIXES USED ACROSS SLOTS\tOPS/S", "", func(p traffic.SpanningPrefix) []string {

@@ -13,7 +13,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -113,10 +112,11 @@ func (a *Agent) Backup(_ context.Context, arg []byte) (any, error) {
 func (a *Agent) begin(req chunkRequest) error {
 	a.drop(req.Abandons...)
 	state, err := a.frozen(req)
-	if err == nil {
-		err = a.addTransfer(req.Begin, state.term, func(w io.Writer) error { return writeGroup(w, req.Cluster, state.Frozen) })
+	if err != nil {
+		return err
 	}
-	if err == nil {
+	defer state.End()
+	if err = a.addTransfer(req.Begin, req.Cluster, state); err == nil {
 		a.handOn(req)
 	}
 	return err

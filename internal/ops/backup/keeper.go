@@ -41,6 +41,13 @@ type keptCut struct {
 	idle   *time.Timer
 }
 
+func (c *keptCut) letGo(group placement.GroupID) {
+	if state, kept := c.groups[group]; kept {
+		state.End()
+		delete(c.groups, group)
+	}
+}
+
 // A frozenGroup is a group's state, and the term in which its leader froze it.
 type frozenGroup struct {
 	*kv.Frozen
@@ -107,10 +114,12 @@ func (a *Agent) keep(name string, group placement.GroupID, state frozenGroup) er
 	}
 	if a.cuts[name] == nil {
 		if len(a.cuts) >= cutsMax {
+			state.End()
 			return errTooManyBackups
 		}
 		a.cuts[name] = &keptCut{map[placement.GroupID]frozenGroup{}, time.AfterFunc(keptIdleMax, func() { a.release(name) })}
 	}
+	a.cuts[name].letGo(group)
 	a.cuts[name].groups[group] = state
 	return nil
 }
@@ -132,11 +141,14 @@ func (a *Agent) release(name string) {
 	defer a.mu.Unlock()
 	if c := a.cuts[name]; c != nil {
 		c.idle.Stop()
+		for group := range c.groups {
+			c.letGo(group)
+		}
 		delete(a.cuts, name)
 	}
 }
 
-// frozen returns the state that a transfer is to send: the one that was kept for its cut, or with no cut the present one.
+// frozen returns the state that a transfer is to send: the one that was kept for its cut, or with no cut the present one. The caller must end it.
 func (a *Agent) frozen(req chunkRequest) (frozenGroup, error) {
 	if req.Cut == "" {
 		return a.freeze(req.Group)
@@ -144,7 +156,8 @@ func (a *Agent) frozen(req chunkRequest) (frozenGroup, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if c := a.cuts[req.Cut]; c != nil && c.groups[req.Group].Frozen != nil {
-		return c.groups[req.Group], nil
+		kept := c.groups[req.Group]
+		return frozenGroup{kept.Share(), kept.term}, nil
 	}
 	return frozenGroup{}, errNotKept
 }
@@ -154,7 +167,7 @@ func (a *Agent) handOn(req chunkRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if c := a.cuts[req.Cut]; c != nil {
-		if delete(c.groups, req.Group); len(c.groups) == 0 {
+		if c.letGo(req.Group); len(c.groups) == 0 {
 			c.idle.Reset(0)
 		}
 	}

@@ -69,7 +69,7 @@ func (a *Agent) transfer(name string) *transfer {
 }
 
 // addTransfer makes room, if it must, by dropping the oldest transfer that has been read to its end.
-func (a *Agent) addTransfer(name string, term uint64, write func(io.Writer) error) error {
+func (a *Agent) addTransfer(name, cluster string, state frozenGroup) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	underWay, oldest := 0, ""
@@ -93,8 +93,12 @@ func (a *Agent) addTransfer(name string, term uint64, write func(io.Writer) erro
 		a.transfers = map[string]*transfer{}
 	}
 	r, w := io.Pipe()
-	a.transfers[name] = &transfer{file: r, term: term, begun: time.Now(), hash: sha256.New(), idle: time.AfterFunc(transferIdleMax, func() { a.drop(name) })}
-	go func() { w.CloseWithError(write(w)) }()
+	a.transfers[name] = &transfer{file: r, term: state.term, begun: time.Now(), hash: sha256.New(), idle: time.AfterFunc(transferIdleMax, func() { a.drop(name) })}
+	own := state.Share()
+	go func() {
+		defer own.End()
+		w.CloseWithError(writeGroup(w, cluster, own))
+	}()
 	return nil
 }
 

@@ -40,7 +40,7 @@ type frozenStore struct {
 
 func (s frozenStore) Submit(requests ...*group.Request) {
 	for _, r := range requests {
-		r.Outcome, r.Reply.Frozen = group.Done, s.frozen
+		r.Outcome, r.Reply.Frozen = group.Done, s.frozen.Share()
 		r.Caller.(group.Signal) <- struct{}{}
 	}
 }

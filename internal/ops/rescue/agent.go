@@ -135,7 +135,7 @@ func (order *refounding) prepare(state *kv.State, m *placement.Map) {
 		return
 	}
 	if order.Backup != 0 && len(order.Kept) == 0 {
-		*state = *kv.New()
+		state.Reset()
 	}
 	state.FitTo(order.Group, order.Fitting, m)
 	command.BeginEras(state, order.Now)

@@ -62,6 +62,7 @@ func (s *survey) examine(ctx context.Context, dir *directory) error {
 		inCommon := stored.CommitTo(g.commonPosition())
 		loaders.Go(func() error {
 			if loaded, err := stopped.Load(stored); err == nil {
+				defer loaded.State.Close()
 				if g.findings = g.findings.With(loaded.Findings...); inCommon {
 					g.replicas[i].digest = new(loaded.State.DigestOfData())
 				}

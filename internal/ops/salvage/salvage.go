@@ -104,6 +104,9 @@ func (s *survey) saveFrom(ctx context.Context, dir *directory, w *backup.Writer)
 				return fmt.Errorf("%s has changed meanwhile", dir.path)
 			}
 			state, err := stopped.StateAtEnd(stored[g.id])
+			if err == nil {
+				defer state.Close()
+			}
 			switch {
 			case errors.Is(err, wire.ErrDamaged):
 				s.Progress(fmt.Sprintf("looking for another copy of group %d: %v", g.id, err))
@@ -115,7 +118,9 @@ func (s *survey) saveFrom(ctx context.Context, dir *directory, w *backup.Writer)
 				return errors.New("the cluster's own restore had not finished, so use the backup that it was restored from")
 			}
 			g.saved = true
-			return w.Add(g.id, state.Freeze(), chosen.End.Term)
+			frozen := state.Freeze()
+			defer frozen.End()
+			return w.Add(g.id, frozen, chosen.End.Term)
 		})
 	}
 	return savers.Wait()

@@ -61,3 +61,23 @@ func TestTopNamesTheCulpritsBehindAProxy(t *testing.T) {
 	}
 	awaitText(t, top, `BUSIEST CLIENTS.*\n((reports|till-\d) .*\n){5}`)
 }
+
+func TestTopNamesTheLargestKeys(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 6})
+	conn := dial(t, resp.Dialer{}, startProxy(t, c))
+	top := func() (string, error) {
+		out, err := c.Tappet(t.Context(), "top", c.URL(c.Nodes[0].Addr))
+		return string(out), err
+	}
+	awaitText(t, answer(t, conn, "SET", "small", "x"), "OK")
+	awaitText(t, top, `No key takes 4.0 KiB or more`)
+	awaitText(t, answer(t, conn, "SET", "plan\x1b", strings.Repeat("x", 200<<10)), "OK")
+	awaitText(t, answer(t, conn, "SELECT", "2"), "OK")
+	for range 5 {
+		awaitText(t, answer(t, conn, "RPUSH", "jobs", strings.Repeat("x", 100<<10)), `\d`)
+	}
+	awaitText(t, top, `LARGEST KEYS.*\ndb2 jobs +list +50\d KiB\nplan\\x1b +string +20\d KiB\n$`)
+	awaitText(t, answer(t, conn, "DEL", "jobs"), `1`)
+	awaitText(t, top, `LARGEST KEYS.*\nplan\\x1b .*\n$`)
+}

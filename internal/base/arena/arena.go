@@ -1,0 +1,146 @@
+// Package arena keeps blocks of bytes outside Go's heap, where the collector neither visits them nor leaves room for garbage beside them.
+//
+// An Arena belongs to one goroutine at a time, and takes no lock. Other goroutines may read its blocks under a Reader. It divides slabs
+// into blocks of one size each, and moves blocks so as to empty slabs, which then go back to the supply that all arenas share.
+//
+// Nothing here shows in what a program computes, so the core may use it. With the build tag "checked", a pointer that outlives its
+// block finds poison. See journal/arena.md.
+package arena
+
+import (
+	"slices"
+	"sync/atomic"
+	"unsafe"
+)
+
+// A Block is some bytes of an arena. The arena may move them, and then updates the Block that was given to Alloc. So that must not be copied,
+// except to Free the bytes after Alloc has given it others.
+type Block struct {
+	data  unsafe.Pointer
+	slab  *slab  // It is nil for a block on Go's heap.
+	born  uint32 // The arena's epoch at the time.
+	size  uint16
+	place uint16 // In the slab.
+}
+
+// Bytes are valid until the block is freed, or the arena is tidied. A Reader keeps them valid until it ends.
+func (b *Block) Bytes() []byte { return unsafe.Slice((*byte)(b.data), b.size) }
+
+// An Arena is the blocks of one owner.
+type Arena struct {
+	classes []class // It is nil until the first slab.
+	untidy  []*class
+	slabs   []*slab
+
+	blocks    int // They have been allocated and not freed.
+	heapBytes int // Those on Go's heap take so much.
+
+	epoch   uint32 // The number of times that it has been frozen.
+	frozen  uint32 // A block that was born before this epoch may have a reader.
+	pins    []*pin // The oldest is first.
+	retired []retiredBlock
+
+	users  atomic.Int32 // The owner, and each pin that is held. The last to leave releases the slabs.
+	closed bool
+}
+
+// New returns an empty arena, which must be closed.
+func New() *Arena {
+	a := new(Arena)
+	a.users.Store(1)
+	return a
+}
+
+// Alloc gives b at least so many bytes, with any contents. It does not free those that b had.
+func (a *Arena) Alloc(b *Block, bytes int) {
+	if a.closed {
+		panic("arena: it has been closed")
+	}
+	a.blocks++
+	kind := classOf(bytes)
+	if size := classBytes[kind]; a.classes == nil && a.heapBytes+size <= heapBytesMax {
+		a.heapBytes += size
+		*b = Block{data: unsafe.Pointer(&make([]byte, size)[0]), born: a.epoch, size: uint16(size)}
+		return
+	}
+	if a.classes == nil {
+		a.classes = newClasses()
+	}
+	a.place(b, &a.classes[kind])
+}
+
+// Shared reports whether a Reader may be reading b. It must then not be changed.
+func (a *Arena) Shared(b *Block) bool { return b.born < a.frozen }
+
+// Free gives up a block. Its readers can go on.
+func (a *Arena) Free(b Block) {
+	a.blocks--
+	if b.slab == nil {
+		a.heapBytes -= int(b.size)
+		return
+	}
+	if b.slab.owners[b.place] == nil {
+		panic("arena: a block was freed twice")
+	}
+	if b.slab.owners[b.place] = nil; a.Shared(&b) {
+		a.retired = append(a.retired, retiredBlock{b.slab, b.place, b.born, a.epoch})
+	} else {
+		a.vacate(b.slab, b.place)
+	}
+}
+
+// Blocks returns how many have been allocated and not freed.
+func (a *Arena) Blocks() int { return a.blocks }
+
+// Bytes returns the memory that the arena holds.
+func (a *Arena) Bytes() int64 { return int64(len(a.slabs))*slabBytes + int64(a.heapBytes) }
+
+// Untidy reports whether Tidy has anything to do.
+func (a *Arena) Untidy() bool {
+	return len(a.pins) == 0 && len(a.untidy) > 0 || slices.ContainsFunc(a.pins, (*pin).ended)
+}
+
+// Tidy takes back the blocks of readers that have ended, and empties up to so many slabs by moving their blocks.
+// While there is a reader, nothing moves: the old place would have to be kept as well.
+func (a *Arena) Tidy(slabsMax int) {
+	if slices.ContainsFunc(a.pins, (*pin).ended) {
+		a.reclaim()
+	}
+	for slabsMax > 0 && len(a.pins) == 0 && len(a.untidy) > 0 {
+		last := len(a.untidy) - 1
+		if c := a.untidy[last]; c.wasteful() {
+			a.evacuate(c.emptiest())
+			slabsMax--
+		} else {
+			c.listed, a.untidy = false, a.untidy[:last]
+		}
+	}
+}
+
+// Move gives a block's contents another place.
+func (a *Arena) Move(b *Block) {
+	old := *b
+	a.Alloc(b, int(old.size))
+	copy(b.Bytes(), old.Bytes())
+	a.Free(old)
+}
+
+// Close frees all blocks, once their readers have ended. Another call does nothing.
+func (a *Arena) Close() {
+	if !a.closed {
+		a.closed = true
+		a.leave()
+	}
+}
+
+// Users counts the owner, unless that has closed the arena, and the frozen moments that are still being read. With none, it holds no memory.
+func (a *Arena) Users() int { return int(a.users.Load()) }
+
+func (a *Arena) leave() {
+	if a.users.Add(-1) == 0 {
+		for _, s := range a.slabs {
+			s.memory.release()
+		}
+		a.slabs, a.classes, a.untidy, a.retired = nil, nil, nil, nil
+	}
+}
