@@ -69,3 +69,11 @@ On three real nodes, the kernel dropped a proxy's packets for about 50 s. Twenty
 | Both, on a cluster that had begun on release 1.1, gone back to it once, and then finished its upgrade | Not run | 40 of 40 |
 
 The others got `UNCERTAIN`. At level 12 each write had run exactly once. All pops got their items in every run. Each figure is from one run, and the first column is this build with its use of level 12 switched off.
+
+Without the second copy, large pops are faster. Three nodes, a proxy and `valkey-benchmark --dbnum 1 -c 50` shared three cores of a busy machine. These are requests a second, in three runs of each, in turns:
+
+| Load | As at level 11 | At level 12 |
+|---|---|---|
+| `BLPOP` of 300 bytes | 14,500, 14,700, 14,200 | 14,400, 16,100, 13,100 |
+| `BLPOP` of 50 kB | 1,170, 990, 1,150 | 1,690, 2,250, 1,990 |
+| `INCR` | 17,000, 18,700, 20,100 | 17,400, 17,600, 19,300 |
