@@ -252,5 +252,10 @@ func (a *app) auditAnswer(c *appConn, o *order) {
 	}
 }
 
-// restarts counts the times that a replica has lost what it kept of awaited tokens.
-func (s *simulation) restarts() int { return s.marks["started"] + s.marks["took in a snapshot"] }
+// restarts counts the times that a replica has lost what it kept of awaited tokens, which from format level 12 it never does.
+func (s *simulation) restarts() int {
+	if s.plan.Level.KeepsAwaited() {
+		return 0
+	}
+	return s.marks["started"] + s.marks["took in a snapshot"]
+}

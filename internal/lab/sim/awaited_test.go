@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // B711. A forwarder is cut off with a pop and a write in doubt. Once their retry records have expired, the replicas that had them are replaced.
@@ -41,6 +43,13 @@ func (c stage) cutOffAJobQueue(ways cut, meanwhile func(stage)) {
 	f.cut.until = c.now
 	c.auditShops()
 	c.served(pop, sale)
+}
+
+func (c stage) finishUpgrade() {
+	next := c.plan.Next()
+	next.Level = format.Spoken.Newest
+	c.publish(next)
+	each(func(m *machine) { m.tell(next) }, c.machines...)
 }
 
 func (c stage) restartFromSnapshots() {

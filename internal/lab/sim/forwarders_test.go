@@ -28,6 +28,9 @@ func TestForwarderSeeds(t *testing.T) {
 			d := newDice(*first + n)
 			set := with(three.seeded(*first+n), func(s *settings) { s.hop, s.sync = oneOf(d, 100*µs, ms, 15*ms), oneOf(d, 300*µs, 30*ms) })
 			scenario(t, set, func(c stage) {
+				if set.seed%2 == 0 { // The other seeds stand for a cluster whose upgrade is unfinished.
+					c.finishUpgrade()
+				}
 				c.mildFaults = true
 				c.startForwarders([]int{0}, 200)
 				c.wait(c.upTo(10 * sec))
