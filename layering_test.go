@@ -35,12 +35,12 @@ var layers = [][]string{
 	{"client/feed"},
 	{"client", "ops/rescue"},
 	{"ops/backup", "ops/monitor", "lab/fault"},
-	{"ops/admin", "front"},
+	{"ops/admin", "ops/archiver", "front"},
 	{"front/audience"},
 	{"cluster", "node/loop", "front/survey"},
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view", "listen", "script", "ops/place"},
-	{"cluster/gossip/news", "core/engine", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
+	{"cluster/gossip/news", "core/engine", "core/archiving", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
 	{"core/pace", "core/pubsub", "core/handoff", "core/archive"},
 	{"core/group", "core/marks", "core/leading", "core/link", "core/command/commandtest", "core/reply/replytest", "script/lib"},
 	{"script/sandbox", "core/consensus", "core/command"},
@@ -56,7 +56,7 @@ var layers = [][]string{
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/access", "core/engine", "core/pace", "core/pubsub", "core/handoff", "core/archive", "core/marks", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/retry", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
+		"core/access", "core/engine", "core/pace", "core/pubsub", "core/handoff", "core/archive", "core/archiving", "core/marks", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/retry", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
 		"cluster/controller", "cluster/view", "cluster/gossip/news", "base/arena", "base/fifo", "format", "base/glob", "base/prefetch", "base/shrink",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}

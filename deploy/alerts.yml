@@ -60,6 +60,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Writes keep being refused for their tokens' times. Check the clients' and the nodes' clocks."}
 
+      - alert: TappetArchiveBehind
+        expr: min by (job) (tappet_archive_behind_seconds) > 60
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The archive is {{ $value | humanizeDuration }} behind. 'tappet status' names the slowest group, or the error."}
+
+      - alert: TappetArchiveGap
+        expr: changes((max by (job) (tappet_archive_unbroken_since_timestamp_seconds))[1h:1m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Some times of the last hour cannot be restored. 'tappet archive status' lists the gaps."}
+
       - alert: TappetNodeDown
         expr: min by (job) (tappet_cluster_nodes{state="down"}) > 0
         for: 5m

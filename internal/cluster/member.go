@@ -119,6 +119,8 @@ type Member struct {
 	movers  movers
 	relayed map[string]Verb // see AcceptRelayed
 
+	archiver Archiver // see SetArchiver
+
 	backupUntil  atomic.Int64 // see NoteBackup
 	outage       outage
 	peersChanged atomic.Int64 // see Steady

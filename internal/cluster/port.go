@@ -32,6 +32,7 @@ const (
 	forChange   purpose = "change"  // one request and its answer
 	forHandoff  purpose = "handoff" // steps for the taker of some slots, each with its answer
 	forRelay    purpose = "relay"   // one call of an operator, and its answer
+	forArchive  purpose = "archive" // questions for the archiver, each with its answer
 	forRollCall purpose = "roll"    // only the hello and its answer
 )
 
@@ -123,6 +124,8 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		m.serveSteps(ctx, conn)
 	case h.Purpose == forRelay:
 		m.serveRelayed(ctx, conn)
+	case h.Purpose == forArchive && m.archiver != nil:
+		m.archiver.Serve(ctx, conn)
 	case h.Purpose == forGossip:
 		m.gossip.Serve(ctx, conn, h.From)
 	default:

@@ -15,6 +15,14 @@ type Configure struct {
 
 // configure returns the settings from group 0, since gossip may not yet have brought the latest.
 func (m *Member) configure(ctx context.Context, c Configure) (placement.Settings, error) {
+	if err := m.CheckAddressee(Addressee{Cluster: c.Cluster}); err != nil {
+		return placement.Settings{}, err
+	}
+	if c.Set != nil && m.archiver != nil {
+		if err := m.archiver.Vet(ctx, *c.Set); err != nil {
+			return placement.Settings{}, err
+		}
+	}
 	latest, err := m.insist(ctx, c.Cluster, controller.Change{Set: c.Set, Read: c.Set == nil})
 	if err != nil {
 		return placement.Settings{}, err

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/base/release"
+	"github.com/harrowgate/tappet/internal/core/archiving"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
@@ -38,6 +39,7 @@ type Overview struct {
 	Slots     *placement.SlotTable `json:"slots,omitempty"`
 	Splitting Splitting            `json:"splitting,omitzero"`
 	Repairs   []placement.Repair   `json:"repairs,omitempty"`
+	Archive   *archiving.Overview  `json:"archive,omitempty"`
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
 	Load      Load            `json:"load"` // of all data groups, in operations a second
@@ -235,6 +237,9 @@ func (m *Member) Overview() *Overview {
 	v := m.lookout()
 	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
 	o.Splitting, o.Repairs, o.Unsaved = v.splitting(), v.Repairs(), m.saved.Load().Level < o.Level
+	if m.archiver != nil {
+		o.Archive = m.archiver.Overview()
+	}
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
 	for id := range nodes {
 		nodes[id].Load.Known = !v.Peer(placement.NodeID(id)).Down // one that seems down may serve others

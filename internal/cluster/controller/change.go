@@ -28,6 +28,10 @@ type Change struct {
 	// Level is the format level to which the cluster is to be raised.
 	Level format.Level    `json:"level,omitempty"`
 	Loss  *placement.Loss `json:"loss,omitempty"`
+	// Signer is the seed of the key that is to sign the archive, unless the cluster has one.
+	Signer string `json:"signer,omitempty"`
+	// Leave has the archive begin a new history.
+	Leave *placement.HistoryEnd `json:"leave,omitempty"`
 	// Read changes nothing, but is answered from the meta group and not from gossip.
 	Read bool `json:"read,omitempty"`
 }
@@ -48,6 +52,13 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 	}
 	if c.Set != nil {
 		return c.Set.apply(next)
+	}
+	if c.Signer != "" {
+		return next.SetSigner(c.Signer)
+	}
+	if c.Leave != nil {
+		next.EndHistory(*c.Leave)
+		return nil
 	}
 	if c.Loss != nil {
 		return next.Abandon(*c.Loss, v)

@@ -34,18 +34,21 @@ type Issue struct {
 	Err error
 
 	controller *Controller
+	dates      marks.Dates
 	emptied    []placement.GroupID // These were seen to be empty before it began.
 	request    *group.Request      // the latest
 	next       marks.Cut           // being written
+	swap       *group.Request      // It waits until a page that has ended is saved.
 }
 
-// Cut returns the next issue, or nil if there are no marks or another node leads the meta group.
-func (c *Controller) Cut() *Issue {
+// Cut returns the next issue, or nil if there are no marks or another node leads the meta group. The host has the cut's groups log its mark.
+func (c *Controller) Cut(p marks.Progress) *Issue {
 	v := c.host.View()
 	if !v.Map.IssuesMarks() || v.Leaders[placement.Meta] != v.Self {
 		return nil
 	}
-	i := &Issue{controller: c}
+	c.noteProgress(p)
+	i := &Issue{controller: c, dates: p.Dates}
 	for id, mark := range c.cutter.emptyIn {
 		if mark == 0 {
 			i.emptied = append(i.emptied, id)
@@ -67,6 +70,9 @@ func (i *Issue) Next() *group.Request {
 		return i.request
 	case last.Reply.First().Kind != reply.Status:
 		i.Err = errNoLeader
+	case i.swap != nil:
+		i.request, i.swap = i.swap, nil
+		return i.request
 	default:
 		i.Cut = i.next
 		for _, id := range i.emptied {
@@ -76,7 +82,7 @@ func (i *Issue) Next() *group.Request {
 	return nil
 }
 
-// follow returns the request that puts the next cut in place of the stored one.
+// follow returns the first request of those that put the next cut in place of the stored one.
 func (i *Issue) follow(stored reply.Item) (_ *group.Request, err error) {
 	var latest marks.Cut
 	if stored.Kind != reply.Null {
@@ -85,32 +91,26 @@ func (i *Issue) follow(stored reply.Item) (_ *group.Request, err error) {
 		}
 	}
 	m := i.controller.host.News().Map
-	if m.Version < latest.MapVersion { // It may lack a group that has slots by now.
+	if latest.IsAhead(m) { // It may lack a group that has slots by now.
 		return nil, errMapBehind
 	}
-	i.next = latest.Next(m)
-	return swap([]byte(marks.Key), stored.Bytes, stored.Kind != reply.Null, i.next.Encode()), nil
-}
-
-// Marks returns a request for each group of a cut that has been issued. The host takes each to its group's leader, and gives it to Marked
-// once it has ended. None need be sent again, since the next cut's does as well.
-func (i *Issue) Marks() (all []*group.Request) {
-	for _, id := range i.Cut.Groups {
-		req := &group.Request{Group: id, Batch: command.New[string](command.LogMark)}
-		req.Mark, all = i.Cut.Mark, append(all, req)
+	i.next = latest.Next(m, i.dates)
+	write := swap([]byte(marks.Key), stored.Bytes, stored.Kind != reply.Null, i.next.Encode())
+	if latest.Mark == 0 || latest.Page == i.next.Page {
+		return write, nil
 	}
-	return all
+	i.swap = write
+	return metaRequest("set", latest.PageKey(), stored.Bytes), nil
 }
 
-// Marked takes one of those back.
-func (c *Controller) Marked(req *group.Request) {
-	if req.Outcome == group.Done && req.Reply.Err == command.OK && !c.cutter.marked[req.Group] {
-		c.cutter.marked[req.Group], c.content = true, knowledge{}
+func (c *Controller) noteProgress(p marks.Progress) {
+	for _, id := range p.Marked {
+		if !c.cutter.marked[id] {
+			c.cutter.marked[id], c.content = true, knowledge{}
+		}
 	}
+	c.cutter.archived = max(c.cutter.archived, p.Settled)
 }
-
-// Archived says that a sealed cut is safe without the groups' own logs.
-func (c *Controller) Archived(mark placement.Mark) { c.cutter.archived = max(c.cutter.archived, mark) }
 
 // mayHandOver keeps slots from a group until no cut that lacks it could show them gone from their giver.
 func (c *cutter) mayHandOver(m *placement.Map, id placement.GroupID) bool {

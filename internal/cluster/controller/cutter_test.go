@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/marks"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
 )
@@ -19,7 +20,7 @@ func (n *node) issue(i *Issue) *Issue {
 
 func withMarks(m *placement.Map) *placement.Map {
 	next := m.Next()
-	next.Settings.Marks = true
+	next.Settings.Archive = "/archive"
 	return next
 }
 
@@ -27,7 +28,7 @@ func TestNoMarkIsIssuedUnlessTheMapAsksAndItsLevelAllows(t *testing.T) {
 	early := withMarks(fiveNodes(t))
 	early.Level = format.Third - 1
 	for _, m := range []*placement.Map{fiveNodes(t), early} {
-		if newNode(m, kv.New()).Cut() != nil {
+		if newNode(m, kv.New()).Cut(marks.Progress{}) != nil {
 			t.Errorf("a mark is issued at level %d with the settings %+v", m.Level, m.Settings)
 		}
 	}
@@ -37,10 +38,10 @@ func TestOfTwoCuttersAtOnceOneIssuesTheMark(t *testing.T) {
 	m, meta := withMarks(fiveNodes(t)), kv.New()
 	a, b := newNode(m, meta), newNode(m, meta)
 	for mark := placement.Mark(1); mark <= 2; mark++ { // with no cut stored, and with one
-		late := b.Cut()
+		late := b.Cut(marks.Progress{})
 		b.answer(late.Next())
-		first := a.issue(a.Cut())
-		if b.issue(late); first.Cut.Mark != mark || len(first.Marks()) != len(m.Groups) || late.Err == nil || len(late.Marks()) > 0 {
+		first := a.issue(a.Cut(marks.Progress{}))
+		if b.issue(late); first.Cut.Mark != mark || len(first.Cut.Groups) != len(m.Groups) || late.Err == nil || late.Cut.Mark != 0 {
 			t.Fatalf("the first has issued %+v, and the second %+v", first.Cut, late.Cut)
 		}
 	}
@@ -51,10 +52,25 @@ func TestACutListsEveryGroupThatMayHaveData(t *testing.T) {
 	m := old.Next()
 	m.Groups[2].State, m.Groups[3].State, m.Groups[4].Founding = placement.Merging, placement.Retired, &placement.Founding{}
 	n, stale := newNode(m, meta), newNode(old, meta)
-	if groups := n.issue(n.Cut()).Cut.Groups; !slices.Equal(groups[:4], []placement.GroupID{0, 1, 2, 5}) {
+	if groups := n.issue(n.Cut(marks.Progress{})).Cut.Groups; !slices.Equal(groups[:4], []placement.GroupID{0, 1, 2, 5}) {
 		t.Errorf("the cut lists %v", groups)
 	}
-	if i := stale.issue(stale.Cut()); !errors.Is(i.Err, errMapBehind) {
+	if i := stale.issue(stale.Cut(marks.Progress{})); !errors.Is(i.Err, errMapBehind) {
 		t.Errorf("a node with an older map has issued %+v", i.Cut)
+	}
+}
+
+func TestMarksRiseThoughARecoveryHasLostTheLatest(t *testing.T) {
+	m := withMarks(fiveNodes(t))
+	m.BeginHistory(1)
+	before, lostVersions := newNode(m, kv.New()), m.Next()
+	before.issue(before.Cut(marks.Progress{}))
+	lost := before.issue(before.Cut(marks.Progress{})).Cut
+	if err := lostVersions.Abandon(placement.Loss{}, placement.NewView(m, 1)); err != nil {
+		t.Fatal(err)
+	}
+	after := newNode(lostVersions, kv.New())
+	if next := after.issue(after.Cut(marks.Progress{})).Cut; next.Mark <= lost.Mark || lostVersions.Archive.History <= m.Archive.History {
+		t.Errorf("mark %d of %s follows mark %d of %s", next.Mark, lostVersions.Archive.History, lost.Mark, m.Archive.History)
 	}
 }

@@ -18,7 +18,7 @@ type History string
 type Number uint64
 
 // FolderManifests is how many manifests share a folder, so that no listing is long.
-const FolderManifests = 1000
+const FolderManifests = 100
 
 // A Folder is a part of a history, with FolderManifests manifests and the objects that were written in their time.
 type Folder struct {

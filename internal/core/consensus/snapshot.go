@@ -77,6 +77,7 @@ func (r *Replica) TrimLog(bytesMax int64) {
 		index = r.snapshot.Index
 	}
 	needed := r.neededToCatchUp(index)
+	bytesMax = r.makeRoomForTail(needed, bytesMax)
 	r.log.trim(needed, bytesMax)
 	switch excess := r.log.bytes - bytesMax; {
 	case excess <= 0 || needed == index: // those that have their snapshots are no further behind than any follower may be

@@ -90,7 +90,7 @@ func (m *Map) decode(b []byte) error {
 
 // SamePlaces reports whether the maps differ in nothing but their versions.
 func (m *Map) SamePlaces(other *Map) bool {
-	if m.Level != other.Level || m.Settings != other.Settings || m.SizedFor != other.SizedFor || len(m.Lost) != len(other.Lost) {
+	if m.Level != other.Level || m.Settings != other.Settings || m.Archive != other.Archive || m.SizedFor != other.SizedFor || len(m.Lost) != len(other.Lost) {
 		return false
 	}
 	if !slices.Equal(m.Slots.ranges, other.Slots.ranges) || !slices.Equal(m.Handoffs, other.Handoffs) {

@@ -52,6 +52,7 @@ func (m *Map) Abandon(loss Loss, v *View) error {
 	if len(given) > 0 {
 		m.Recovered = max(m.Recovered+1, loss.At)
 	}
+	m.leaveLostHistory()
 	for _, id := range given {
 		if m.Lost = append(slices.Clone(m.Lost), id); m.Node(id).State == Active {
 			m.dismiss(id)

@@ -53,6 +53,8 @@ type Map struct {
 	Lost []NodeID `json:"lost,omitempty"`
 	// Recovered is the Unix millisecond at which nodes were last given up, and only grows.
 	Recovered int64 `json:"recovered,omitempty"`
+	// Archive is what the nodes need to write the archive that the settings name.
+	Archive Archive `json:"archive,omitzero"`
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
 	Level format.Level `json:"level,omitempty"`

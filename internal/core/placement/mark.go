@@ -5,4 +5,13 @@ package placement
 type Mark uint64
 
 // IssuesMarks reports whether the cluster's logs are being marked.
-func (m *Map) IssuesMarks() bool { return m.Settings.Marks && m.Level.HasMarks() }
+func (m *Map) IssuesMarks() bool { return m.Settings.Archive != "" && m.Level.HasMarks() }
+
+// Each of the archive's histories has its own range of marks. So one that begins after group 0 has lost its latest mark is still above them all.
+const historyShift = 32
+
+// History returns the Archive.Count of the history for which the mark was issued.
+func (m Mark) History() uint32 { return uint32(m >> historyShift) }
+
+// FirstMark returns the lowest of the archive's present history.
+func (m *Map) FirstMark() Mark { return Mark(m.Archive.Count)<<historyShift + 1 }

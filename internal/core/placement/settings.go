@@ -31,10 +31,12 @@ type Settings struct {
 	MergeAfter   time.Duration `json:"merge_after,omitempty"`  // Read it through MergePatience.
 	GroupsMin    int           `json:"groups_min,omitempty"`   // This is the number of groups that an operator last gave, or 0.
 
-	// Marks has every group log a mark four times a second, so that the logs can be cut at one state of the whole cluster.
-	// That is for a continuous archive. It is off, and no operator can set it, because nothing reads the cuts yet: an idle node would sync
-	// in vain, and merged groups would wait for ever to be archived. The archive is to turn it on. See journal/marks.md.
-	Marks bool `json:"marks,omitempty"`
+	// Archive is the place of the continuous archive, or "" for none. With one, the cluster can be restored to any second.
+	// It is off by default, since it needs a place that all nodes share, and makes an idle node sync about four times a second.
+	// Turn it on wherever a wrong write would have to be undone. See journal/archive-writer.md.
+	Archive     string        `json:"archive,omitempty"`
+	ArchiveKey  string        `json:"archive_key,omitempty"`  // These are age public keys, or "none", or "" if the operator has not said.
+	ArchiveKeep time.Duration `json:"archive_keep,omitempty"` // Read it through ArchivePeriod.
 }
 
 // MergePatience returns how long a group must be idle to be merged, or 0 if none ever is.
@@ -102,7 +104,7 @@ func timeSetting(name, help string, byDefault time.Duration, field func(*Setting
 		return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(cmp.Or(*field(&s), byDefault).String())
 	}
 	set := func(m *Map, value string) error {
-		length, err := time.ParseDuration(value)
+		length, err := parseTime(value)
 		switch {
 		case value == valueDefault:
 			length = 0
@@ -115,6 +117,15 @@ func timeSetting(name, help string, byDefault time.Duration, field func(*Setting
 		return nil
 	}
 	return Setting{name, fmt.Sprintf("%s, or off (default %s)", help, get(Settings{})), get, set}
+}
+
+// parseTime also takes a whole number of days, such as 7d.
+func parseTime(value string) (time.Duration, error) {
+	if number, inDays := strings.CutSuffix(value, "d"); inDays {
+		days, err := strconv.ParseUint(number, 10, 16)
+		return time.Duration(days) * 24 * time.Hour, err
+	}
+	return time.ParseDuration(value)
 }
 
 func setLeaderZone(m *Map, zone string) error {

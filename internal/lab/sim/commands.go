@@ -46,8 +46,10 @@ func wordsOf(op history.Op) []string {
 // mapWrite is the other way round, for a controller's `SET key map NX` or `SET key map IFEQ old`.
 func mapWrite(b *command.Batch) (op history.Op) {
 	for _, args := range b.Commands(new([][]byte)) {
-		op = history.Op{Kind: history.Set, Keys: []string{string(args[1])}, Values: []string{string(args[2])}, If: history.IfAbsent}
-		if len(args) > 4 {
+		op = history.Op{Kind: history.Set, Keys: []string{string(args[1])}, Values: []string{string(args[2])}}
+		if len(args) == 4 {
+			op.If = history.IfAbsent
+		} else if len(args) > 4 {
 			op.If, op.Expect = history.IfEquals, string(args[4])
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harrowgate/tappet/history"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
+	layout "github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -20,82 +21,35 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// Some runs issue marks, and read every cut that is sealed. The cutter and the reader are the shipped ones. An archive stands in for
-// the one that has yet to be built: it has each committed entry at once, as the audit has seen it. See spec/marks.md.
-type archive struct {
-	*simulation
-	delayMax  time.Duration       // A cutter's mark may take so long to reach its group.
-	unreached []placement.GroupID // None reaches these.
-
-	logs   []*archivedLog // by group
-	cuts   []marks.Cut    // They have been issued, and have yet to be read.
-	latest placement.Mark // It has been read.
+// A cutAudit reads every cut as soon as a manifest lists it, from the objects in the place. See spec/marks.md.
+type cutAudit struct {
+	contents layout.Contents
+	copies   map[placement.GroupID]*groupCopy
+	latest   layout.Cut // It has been read.
 
 	steps  []step
-	issued placement.Mark // The latest that the archive has found in the log of group 0.
+	sentAt time.Time // The step that has yet to be acknowledged was first sent then.
+
+	// These are what the audit has found in the log of group 0.
+	metaIndex uint64
+	issued    placement.Mark
 }
 
-type archivedLog struct {
-	index   uint64
-	mark    placement.Mark
-	base    *kv.State // It is before every cut that has yet to be read.
-	entries [][]byte  // They follow the base.
+// A groupCopy is a base, and the entries up to an index. It is before every cut that has yet to be read.
+type groupCopy struct {
+	base  layout.Base
+	index uint64
+	state *kv.State
 }
 
 // A step is one write of a client that carries its mark. It writes the step's number to one roaming slot after another.
 type step struct {
-	tag    int
-	before placement.Mark // It was acknowledged before any later mark was issued.
+	tag             int
+	before          placement.Mark // It was acknowledged before any later mark was issued.
+	sentAt, ackedAt time.Time
 }
 
 func stepKey(tag int) string { return key(tag, "step") }
-
-// startCutting needs the slots to be roaming, and more than one node.
-func (s *simulation) startCutting(every, delayMax time.Duration) *archive {
-	a := &archive{simulation: s, delayMax: delayMax}
-	s.every(every, func() {
-		if !s.plan.Settings.Marks {
-			s.edit(func(next *placement.Map) { next.Settings.Marks = true })
-		}
-		a.readSealed()
-		for _, m := range s.machines {
-			if p := m.process; p != nil && p.paused == nil && p.controller != nil && (!s.lulled || s.settling) { // Handoffs and merges need cuts.
-				p.controller.Archived(a.latest)
-				a.issue(p, p.controller.Cut())
-			}
-		}
-	})
-	return a
-}
-
-func (a *archive) issue(p *process, i *controller.Issue) {
-	if i == nil {
-		return
-	}
-	if req := i.Next(); req != nil {
-		req.Caller = answered(func() { p.input(func() { a.issue(p, i) }) })
-		p.input(func() {
-			if req.Writes() {
-				a.expectWrite(req, &call{Op: mapWrite(&req.Batch), attempts: 1})
-			}
-			p.engine.Submit(req)
-		})
-		return
-	}
-	for _, req := range i.Marks() {
-		a.after(a.upTo(oneOf(a.dice, a.hop, a.delayMax)), func() { a.carryMark(p, *req) })
-	}
-}
-
-func (a *archive) carryMark(from *process, sent group.Request) {
-	if leader, _ := a.leader(int(sent.Group)); leader != nil && !slices.Contains(a.unreached, sent.Group) {
-		a.carry(from.machine, leader, func(p *process) {
-			req := sent // The network may repeat it.
-			req.Caller = answered(func() { a.carry(leader, from.machine, func(q *process) { q.controller.Marked(&req) }) })
-			p.input(func() { p.engine.Submit(&req) })
-		})
-	}
-}
 
 // keepStepping repeats a step until it is acknowledged. Each has the key's old value as its condition, so a late copy cannot undo a later step.
 func (a *archive) keepStepping() {
@@ -110,32 +64,28 @@ func (a *archive) keepStepping() {
 		if n >= len(roamingTags) {
 			batch = command.New("set", stepKey(tag), strconv.Itoa(n), "ifeq", strconv.Itoa(n-len(roamingTags)))
 		}
-		batch.Mark = seen
+		if batch.Mark = seen; a.sentAt.IsZero() {
+			a.sentAt = a.date()
+		}
 		a.probe(batch, func(req *group.Request) {
 			if len(a.steps) == n {
-				a.catchUp(int(placement.Meta))
-				a.steps, seen = append(a.steps, step{tag, a.issued}), req.Mark
+				a.catchUp()
+				a.steps, seen, a.sentAt = append(a.steps, step{tag, a.issued, a.sentAt, a.date()}), req.Mark, time.Time{}
 			}
 		})
 	})
 }
 
-// catchUp takes in the entries that a group has committed.
-func (a *archive) catchUp(g int) {
-	for len(a.logs) <= g {
-		a.logs = append(a.logs, &archivedLog{base: kv.New()})
-	}
-	for l, ledger := a.logs[g], &a.ledgers[g]; l.index < ledger.top; {
-		l.index++
-		e := ledger.entries[consensus.Position{Term: ledger.committed[l.index], Index: l.index}]
+// catchUp takes in the cuts that group 0 has committed.
+func (a *archive) catchUp() {
+	for ledger := &a.ledgers[placement.Meta]; a.metaIndex < ledger.top; {
+		a.metaIndex++
+		e := ledger.entries[consensus.Position{Term: ledger.committed[a.metaIndex], Index: a.metaIndex}]
 		if e.kind != pb.EntryNormal {
 			continue
 		}
-		l.entries = append(l.entries, e.data)
 		for effect := range kv.Effects(e.data) {
-			if effect.Kind == kv.Mark {
-				l.mark = placement.Mark(effect.N)
-			} else if g == int(placement.Meta) && effect.Kind == kv.Put && string(effect.Key) == marks.Key {
+			if effect.Kind == kv.Put && string(effect.Key) == marks.Key {
 				a.noteIssued(effect.Value)
 			}
 		}
@@ -144,49 +94,122 @@ func (a *archive) catchUp(g int) {
 
 func (a *archive) noteIssued(record []byte) {
 	cut, err := marks.Decode(record)
-	if err != nil || cut.Mark != a.issued+1 {
+	if err != nil || a.issued != 0 && cut.Mark != a.issued+1 {
 		a.violated("a cut is torn: %+v follows mark %d; %v", cut, a.issued, err)
 	}
-	a.cuts, a.issued = append(a.cuts, cut), cut.Mark
+	a.issued = cut.Mark
 }
 
-// readSealed passes over a cut that lists a group which was retired before it had the mark.
-func (a *archive) readSealed() {
-	for g := range a.groups {
-		a.catchUp(g)
-	}
-	for ; len(a.cuts) > 0; a.cuts = a.cuts[1:] {
-		cut := a.cuts[0]
-		if cut.Sealed(func(g placement.GroupID) placement.Mark { return a.logs[g].mark }) {
-			a.read(cut)
-			continue
+func (a *archive) auditManifest(name string) {
+	m, err := a.catalog().Label.Verify(name, a.objects[name])
+	a.mustRead(err)
+	a.contents.Add(m)
+	for _, cut := range m.Cuts {
+		if a.latest.Mark != 0 {
+			a.auditOrder(cut)
 		}
-		if !cut.Sealed(func(g placement.GroupID) placement.Mark {
-			if a.ledgers[g].retired {
-				return cut.Mark
-			}
-			return a.logs[g].mark
-		}) {
-			return
-		}
+		a.read(cut, func(g placement.GroupID) *kv.State { return a.stateAt(&a.contents, a.copyOf(g), g, cut) })
+		a.latest = cut
 	}
 }
 
-// stateAt moves the base on as far as it can, and returns a copy that is at the cut.
-func (a *archive) stateAt(g placement.GroupID, cut marks.Cut) *kv.State {
-	l := a.logs[g]
-	for ; len(l.entries) > 0; l.entries = l.entries[1:] {
-		if _, reached := kv.BeforeMark(l.entries[0], cut.Mark); reached {
+// auditOrder counts the cuts that were passed over, apart from those that list a group which has been retired.
+func (a *archive) auditOrder(cut layout.Cut) {
+	if cut.Mark <= a.latest.Mark {
+		a.violated("a cut is torn: cut %d is listed after cut %d", cut.Mark, a.latest.Mark)
+	}
+	retired := slices.ContainsFunc(a.latest.Groups, func(g placement.GroupID) bool { return !slices.Contains(cut.Groups, g) })
+	if !retired {
+		a.marks["cut passed over"] += int(cut.Mark - a.latest.Mark - 1)
+	}
+}
+
+func (a *archive) copyOf(g placement.GroupID) *groupCopy {
+	if a.copies == nil {
+		a.copies = map[placement.GroupID]*groupCopy{}
+	}
+	if a.copies[g] == nil {
+		a.copies[g] = new(groupCopy)
+	}
+	return a.copies[g]
+}
+
+func (a *archive) fetch(o layout.Object) []byte {
+	data, err := a.objects.Read(o.Name)
+	a.mustRead(err)
+	return data
+}
+
+func (a *archive) load(file []byte) *kv.State {
+	state, err := kv.Load(bytes.NewReader(file))
+	a.mustRead(err)
+	return state
+}
+
+// stateAt moves the copy on as far as it can, and returns another that is at the cut.
+func (a *archive) stateAt(contents *layout.Contents, c *groupCopy, g placement.GroupID, cut layout.Cut) *kv.State {
+	path, err := contents.PathTo(g, cut.Mark)
+	if a.mustRead(err); c.state == nil || c.base != path.Base {
+		c.close()
+		if c.base, c.index = path.Base, path.Base.Index; path.Base.Name == "" {
+			c.state = kv.New()
+		} else {
+			c.state = a.load(a.fetch(path.Base.Object))
+		}
+	}
+	var entries [][]byte
+	for _, step := range path.Steps {
+		if step.Of().Last > c.index {
+			runs, err := step.Piece.Split(a.fetch(step.Piece.Object))
+			a.mustRead(err)
+			entries = slices.AppendSeq(entries, runs[step.Run].After(max(step.After, c.index), step.Of()))
+		}
+	}
+	for ; len(entries) > 0; entries = entries[1:] {
+		if _, reached := kv.BeforeMark(entries[0], cut.Mark); reached {
 			break
 		}
-		l.base.Apply(l.entries[0])
+		c.state.Apply(entries[0])
+		c.index++
 	}
 	var file bytes.Buffer
-	_, _ = l.base.WriteTo(&file) // A buffer takes everything.
-	state, err := kv.Load(&file)
-	a.mustRead(err)
-	a.mustRead(cut.Replay(state, slices.Values(l.entries)))
+	_, _ = c.state.WriteTo(&file) // A buffer takes everything.
+	state := a.load(file.Bytes())
+	a.mustRead(cut.Marks().Replay(state, slices.Values(entries)))
 	return state
+}
+
+func (c *groupCopy) close() {
+	if c.state != nil {
+		c.state.Close()
+	}
+}
+
+// auditKept restores each second that the archive says it has, as an operator would: from only the manifests that the cut's own names.
+func (a *archive) auditKept() (spans []layout.Span) {
+	catalog := a.catalog()
+	newest, err := catalog.Newest(layout.History(a.plan.Archive.History))
+	a.mustRead(err)
+	spans, err = catalog.Spans(newest)
+	a.mustRead(err)
+	for _, span := range spans {
+		for t := span.From; !t.After(span.To); t = t.Add(sec) {
+			cut, last, err := catalog.Find(newest, t)
+			a.mustRead(err)
+			var contents layout.Contents
+			for n := last.From; n <= last.Number; n++ {
+				m, err := catalog.Manifest(last.History, n)
+				a.mustRead(err)
+				contents.Add(m)
+			}
+			a.read(cut, func(g placement.GroupID) *kv.State {
+				var c groupCopy
+				defer c.close()
+				return a.stateAt(&contents, &c, g, cut)
+			})
+		}
+	}
+	return spans
 }
 
 func (a *archive) mustRead(err error) {
@@ -195,17 +218,17 @@ func (a *archive) mustRead(err error) {
 	}
 }
 
-func (a *archive) read(cut marks.Cut) {
-	reader, states := marks.Reader{Cut: cut}, map[placement.GroupID]*kv.State{}
-	for _, g := range cut.Groups[1:] {
-		states[g] = a.stateAt(g, cut)
+func (a *archive) read(cut layout.Cut, stateOf func(placement.GroupID) *kv.State) {
+	reader, states := marks.Reader{Cut: cut.Marks()}, map[placement.GroupID]*kv.State{}
+	for _, g := range cut.Groups {
+		states[g] = stateOf(g)
 		defer states[g].Close()
 		a.mustRead(reader.Note(g, states[g]))
 	}
 	a.mustRead(reader.Check())
 	a.auditOwners(cut, states)
 	slots := map[uint16]kv.Tx{}
-	for _, g := range cut.Groups[1:] {
+	for _, g := range cut.Groups {
 		a.marks["loan settled in a cut"] += len(command.LoansIn(states[g]))
 		for _, tx := range reader.Slots(g, states[g]) {
 			slots[tx.Slot()] = tx
@@ -221,15 +244,14 @@ func (a *archive) read(cut marks.Cut) {
 	}
 	a.auditAtomic(cut, get)
 	a.auditSteps(cut, get)
-	a.latest = cut.Mark
 	a.marks["cut read"]++
 }
 
 // auditOwners requires that no roaming slot is served by two groups. Group 1 was founded with them.
-func (a *archive) auditOwners(cut marks.Cut, states map[placement.GroupID]*kv.State) {
+func (a *archive) auditOwners(cut layout.Cut, states map[placement.GroupID]*kv.State) {
 	for slot := range roamingSlots.All() {
 		var owners []placement.GroupID
-		for _, g := range cut.Groups[1:] {
+		for _, g := range cut.Groups {
 			if t := states[g].Tx(slot).Tenure().Resumed(); t.Stage == kv.Taken || t.Stage == kv.Unmoved && g == 1 {
 				owners = append(owners, g)
 			}
@@ -243,7 +265,7 @@ func (a *archive) auditOwners(cut marks.Cut, states map[placement.GroupID]*kv.St
 }
 
 // auditAtomic goes by the journeys and transfers, and by the counts of watchFeedOrder, which one write raises together.
-func (a *archive) auditAtomic(cut marks.Cut, get func(string) history.Value) {
+func (a *archive) auditAtomic(cut layout.Cut, get func(string) history.Value) {
 	for _, tag := range roamingTags {
 		if count, first := get(orderKey(tag, "count")), get(orderKey(roamingTags[0], "count")); count != first {
 			a.violated("a cut is torn: cut %d has the counts %v and %v", cut.Mark, first, count)
@@ -263,7 +285,7 @@ func (a *archive) auditAtomic(cut marks.Cut, get func(string) history.Value) {
 }
 
 // auditSteps requires the steps up to some number and no others, among them all that were acknowledged before the cut was issued.
-func (a *archive) auditSteps(cut marks.Cut, get func(string) history.Value) {
+func (a *archive) auditSteps(cut layout.Cut, get func(string) history.Value) {
 	latest := map[int]int{}
 	for _, tag := range roamingTags {
 		latest[tag] = -1
@@ -275,24 +297,27 @@ func (a *archive) auditSteps(cut marks.Cut, get func(string) history.Value) {
 	for n, s := range a.steps {
 		what := fmt.Sprintf("cut %d lacks step %d", cut.Mark, n)
 		switch {
+		case latest[s.tag] >= n && s.sentAt.After(cut.Until):
+			a.violated("a cut is misdated: cut %d has step %d, which was sent after its time", cut.Mark, n)
 		case latest[s.tag] >= n:
 		case n < last:
 			a.violated("a cut is torn: %s, and has the same client's step %d", what, last)
 		case s.before < cut.Mark:
 			a.violated("a cut is torn: %s, which was acknowledged before it was issued", what)
+		case s.ackedAt.Before(cut.Time):
+			a.violated("a cut is misdated: %s, which was acknowledged before its time", what)
 		}
 	}
 }
 
-// auditCuts is for a healed cluster. Every cut that was issued must be sealed, as soon as one more mark has gone round.
+// auditCuts is for a healed cluster. Every cut that was issued must be listed or passed over, as soon as some more marks have gone round.
 func (a *archive) auditCuts() {
+	a.catchUp()
 	wanted := a.issued + 1
 	if !a.within(20*sec, controller.CutEvery, func() bool {
-		if leader, _ := a.leader(int(placement.Meta)); leader != nil {
-			a.issue(leader.process, leader.process.controller.Cut())
-		}
-		return a.latest >= wanted
+		a.round()
+		return a.latest.Mark >= wanted
 	}) {
-		a.violated("cut %d was never sealed", a.latest+1)
+		a.violated("cut %d was never sealed", a.latest.Mark+1)
 	}
 }

@@ -111,6 +111,15 @@ func (a *archive) split() {
 
 func (a *archive) hasSplit() bool { return a.plan.GroupOf(roamingSlots.Last) == newGroup }
 
+// mergeAway has a group give all its slots to the taker.
+func (a *archive) mergeAway(g placement.GroupID) {
+	a.edit(func(next *placement.Map) {
+		next.Settings.MergeAfter = ms
+		next.Merge([]placement.GroupID{g}, []placement.GroupID{takerGroup, g}, 1, placement.NewView(next, 0), make([]placement.Sighting, len(next.Groups)))
+	})
+	a.await("the merge", func() bool { return a.plan.Emptied(g) })
+}
+
 // This is the first half of C5. The giver hears of no cut from before the new group's founding. So if it handed slots over, one of those would lack them.
 func TestCutsAreWholeThoughANewGroupGetsNoMark(t *testing.T) {
 	cutScenario(t, func(s *archive) {
@@ -127,7 +136,7 @@ func TestCutsAreWholeThoughANewGroupGetsNoMark(t *testing.T) {
 // This is the second half. The lender reaches a cut with its loan open, takes the Return, and is merged away. The home hears of
 // neither the cut nor the Returned. So if a node answered for the lender, the home would forget the outcome before that cut.
 func TestCutsAreWholeThoughALenderIsMergedAway(t *testing.T) {
-	const home, taker, lender = homeGroup, takerGroup, newGroup
+	const home, lender = homeGroup, newGroup
 	cutScenario(t, func(s *archive) {
 		s.split()
 		s.await("the split", s.hasSplit)
@@ -145,11 +154,7 @@ func TestCutsAreWholeThoughALenderIsMergedAway(t *testing.T) {
 			s.violated("the script is stuck: the loan has ended")
 		}
 		s.withheld = []pattern{letters(func(l *command.Letter) bool { return l.To == home })}
-		s.edit(func(next *placement.Map) {
-			next.Settings.MergeAfter = ms
-			next.Merge([]placement.GroupID{lender}, []placement.GroupID{taker, lender}, 1, placement.NewView(next, 0), make([]placement.Sighting, len(next.Groups)))
-		})
-		s.await("the merge", func() bool { return s.plan.Emptied(lender) })
+		s.mergeAway(lender)
 		s.wait(5 * sec)
 
 		s.unreached, s.held = nil, nil

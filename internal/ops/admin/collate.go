@@ -25,7 +25,7 @@ type heldReplica struct {
 
 // collate fills in an overview with the answers of its nodes, which come in the same order.
 func collate(o *cluster.Overview, answers []nodeAnswer) *Status {
-	s := &Status{Cluster: o.Cluster, Version: o.Version, Level: o.Level, Unsettled: o.Unsettled, Splitting: o.Splitting, Repairs: o.Repairs}
+	s := &Status{Cluster: o.Cluster, Version: o.Version, Level: o.Level, Unsettled: o.Unsettled, Splitting: o.Splitting, Repairs: o.Repairs, Archive: o.Archive}
 	replicas, silent := map[placement.GroupID][]heldReplica{}, map[placement.NodeID]bool{}
 	for i, n := range o.Nodes {
 		s.Nodes = append(s.Nodes, nodeStatus(n, answers[i], o.Groups))

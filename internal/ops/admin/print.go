@@ -28,6 +28,9 @@ func (s *Status) Print(out io.Writer) {
 	for _, r := range s.Repairs {
 		fmt.Fprintln(out, r.Text)
 	}
+	if s.Archive != nil {
+		fmt.Fprintln(out, s.Archive)
+	}
 	s.printGroupProblems(out)
 	fmt.Fprint(out, s.upgradeNote())
 	up := count(s.Nodes, func(n NodeStatus) bool { return n.Up })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
+	"github.com/harrowgate/tappet/internal/core/archiving"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/format"
@@ -16,14 +17,15 @@ const detailTimeout = 2 * time.Second
 
 // Status is one node's overview, filled in with what each node says of itself. A figure that nobody could give is nil.
 type Status struct {
-	Cluster   string             `json:"cluster"`
-	Version   uint64             `json:"version"`
-	Level     format.Level       `json:"level"`
-	Unsettled int                `json:"unsettled"` // groups that are moving, or have yet to
-	Splitting cluster.Splitting  `json:"splitting,omitzero"`
-	Repairs   []placement.Repair `json:"repairs,omitempty"`
-	Nodes     []NodeStatus       `json:"nodes"`
-	Groups    []GroupStatus      `json:"groups"`
+	Cluster   string              `json:"cluster"`
+	Version   uint64              `json:"version"`
+	Level     format.Level        `json:"level"`
+	Unsettled int                 `json:"unsettled"` // groups that are moving, or have yet to
+	Splitting cluster.Splitting   `json:"splitting,omitzero"`
+	Repairs   []placement.Repair  `json:"repairs,omitempty"`
+	Archive   *archiving.Overview `json:"archive,omitempty"`
+	Nodes     []NodeStatus        `json:"nodes"`
+	Groups    []GroupStatus       `json:"groups"`
 }
 
 // NodeStatus is a node.

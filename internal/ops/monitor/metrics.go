@@ -108,6 +108,13 @@ func (out sink) node(s Sample) {
 	out.gauge("cluster_groups_exposed", "Groups that the loss of one zone would stop. It is 0 in a cluster with only one zone.", float64(c.exposed()))
 	out.gauge("cluster_repairs_stalled", "Nodes that are down, and whose replicas the cluster cannot rebuild by itself.", float64(c.stalledRepairs()))
 	out.gauge("cluster_groups_unsettled", "Groups that are moving between nodes, or have yet to.", float64(s.Cluster.Unsettled))
+	if a := s.Cluster.Archive; a != nil {
+		out.gauge("archive_behind_seconds", "How old the latest state is that the archive can restore, as this node has heard.", a.Behind.Seconds())
+		out.gauge("archive_slowest_group", "The group of which the archive has least.", float64(a.Slowest))
+		if !a.Since.IsZero() {
+			out.gauge("archive_unbroken_since_timestamp_seconds", "When the archive's last gap ended.", float64(a.Since.Unix()))
+		}
+	}
 }
 
 type sink chan<- prometheus.Metric

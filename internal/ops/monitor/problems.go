@@ -118,6 +118,9 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 	if mapHalted {
 		say(degraded, "The group that holds the cluster's map cannot commit, so nodes cannot join or leave.")
 	}
+	if archive := s.Cluster.Archive; archive != nil && archive.Lags() {
+		say(degraded, "%v", archive)
+	}
 	if s.Node.Unfit != "" {
 		say(degraded, "This node avoids leading, because %s.", s.Node.Unfit)
 	}

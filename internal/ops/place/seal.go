@@ -23,13 +23,21 @@ const NoKey = "none"
 // A PublicKey seals objects. The zero PublicKey compresses them, and does not encrypt them.
 type PublicKey struct{ recipients []age.Recipient }
 
+// ErrSecretKey is for one that was given in place of a public key.
+var ErrSecretKey = errors.New("that is a secret key; give its public key, which begins with age1, and keep the secret one for restoring")
+
+// HasSecretKey reports whether a text has one anywhere.
+func HasSecretKey(text string) bool {
+	return strings.Contains(strings.ToUpper(text), "AGE-SECRET-KEY-")
+}
+
 // ParsePublicKey reads NoKey, or age public keys with commas between them. Any one of their secret keys opens an object.
 func ParsePublicKey(text string) (PublicKey, error) {
 	if text == NoKey {
 		return PublicKey{}, nil
 	}
-	if strings.Contains(strings.ToUpper(text), "AGE-SECRET-KEY-") {
-		return PublicKey{}, errors.New("that is a secret key; give its public key, which begins with age1, and keep the secret one for restoring")
+	if HasSecretKey(text) {
+		return PublicKey{}, ErrSecretKey
 	}
 	recipients, err := age.ParseRecipients(strings.NewReader(strings.ReplaceAll(text, ",", "\n")))
 	if err != nil {

@@ -9,6 +9,9 @@ tests:
       - {series: 'tappet_cluster_nodes{job="t", instance="a", state="down"}', values: '0x20'}
       - {series: 'tappet_cluster_groups_at_risk{job="t", instance="b"}', values: '61x20'}
       - {series: 'tappet_cluster_groups_exposed{job="t", instance="a"}', values: '0x20'}
+      - {series: 'tappet_archive_behind_seconds{job="t", instance="a"}', values: '1x20'}
+      - {series: 'tappet_archive_behind_seconds{job="t", instance="b"}', values: '0+60x20'}
+      - {series: 'tappet_archive_unbroken_since_timestamp_seconds{job="t", instance="a"}', values: '5x20'}
       - {series: 'tappet_certificate_expiry_timestamp_seconds{job="t", instance="a"}', values: '2678400x20'} # in 31 days
       - {series: 'tappet_disk_free_bytes{job="t", instance="a"}', values: '300x20'}
       - {series: 'tappet_disk_size_bytes{job="t", instance="a"}', values: '1000x20'}
@@ -27,6 +30,8 @@ tests:
     input_series:
       - {series: 'tappet_cluster_groups{job="t", instance="a", state="stopped"}', values: '3x20'}
       - {series: 'tappet_cluster_groups_at_risk{job="t", instance="a"}', values: '5x20'}
+      - {series: 'tappet_archive_behind_seconds{job="t", instance="a"}', values: '0+60x20'}
+      - {series: 'tappet_archive_unbroken_since_timestamp_seconds{job="t", instance="a"}', values: '5x9 600x10'}
       - {series: 'tappet_cluster_repairs_stalled{job="t", instance="a"}', values: '1x20'}
       - {series: 'tappet_cluster_groups_exposed{job="t", instance="a"}', values: '4x20'}
       - {series: 'tappet_replicas_diverged{job="t", instance="a"}', values: '1x20'}
@@ -45,7 +50,7 @@ tests:
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="0.05"}', values: '0+5000x20'}
       - {series: 'tappet_request_duration_seconds_bucket{job="t", instance="a", kind="write", le="+Inf"}', values: '0+6000x20'}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 17}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 15m, exp_samples: [{labels: '{}', value: 19}]}
   - name: a disk that loses 1% a minute pages with over half an hour to go
     interval: 1m
     input_series:

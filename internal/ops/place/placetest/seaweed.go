@@ -82,7 +82,7 @@ func StartS3(t testing.TB) Service {
 	return s
 }
 
-// awaitWrites makes the bucket. The first write to it waits for its volumes, so that is done here too.
+// awaitWrites makes the bucket. Its second write waits some 13 s for more volumes, so two are done here.
 func (s Service) awaitWrites(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -90,12 +90,15 @@ func (s Service) awaitWrites(ctx context.Context, addr string) error {
 	if err != nil {
 		return err
 	}
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	for written := 0; written < 2; time.Sleep(50 * time.Millisecond) {
 		_ = client.MakeBucket(ctx, Bucket, minio.MakeBucketOptions{Region: s.Region}) // if it is missing, the write fails
-		if _, err = client.PutObject(ctx, Bucket, "ready", strings.NewReader("x"), 1, minio.PutObjectOptions{}); err == nil || ctx.Err() != nil {
+		if _, err = client.PutObject(ctx, Bucket, "ready", strings.NewReader("x"), 1, minio.PutObjectOptions{}); err == nil {
+			written++
+		} else if ctx.Err() != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // NewKeys returns a public key, and the path of a file with its secret key.

@@ -1,0 +1,56 @@
+package cluster
+
+import (
+	"context"
+	"net"
+
+	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/core/archiving"
+	"github.com/harrowgate/tappet/internal/core/marks"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// This file gives the node's archiver its cutter, its changes of the map, and its way to other nodes.
+
+// An Archiver is the node's part in the continuous archive.
+type Archiver interface {
+	// Vet tries what an assignment names, if it is one for the archive, before that is made.
+	Vet(context.Context, controller.Assignment) error
+	// Serve answers a connection that another node's DialArchiver has made, and closes it.
+	Serve(context.Context, net.Conn)
+	// Overview returns nil while the archive is off.
+	Overview() *archiving.Overview
+}
+
+// SetArchiver must be called before Serve.
+func (m *Member) SetArchiver(a Archiver) { m.archiver = a }
+
+// DialArchiver connects to another node's.
+func (m *Member) DialArchiver(ctx context.Context, to placement.NodeID) (net.Conn, error) {
+	conn, _, err := m.dial(ctx, m.View().Peer(to).Peer, hello{Purpose: forArchive, To: to})
+	return conn, err
+}
+
+// ChangeMap carries out a change, and returns a map that has it.
+func (m *Member) ChangeMap(ctx context.Context, change controller.Change) (*placement.Map, error) {
+	return m.insist(ctx, m.View().Map.Cluster, change)
+}
+
+// Cut issues the next cut, and returns it with a map that has all its groups. It reports false if it could not, as when another node leads group 0.
+func (m *Member) Cut(ctx context.Context, progress marks.Progress) (marks.Cut, *placement.Map, bool) {
+	if !closed(m.running) {
+		return marks.Cut{}, nil, false
+	}
+	m.updating.Lock()
+	defer m.updating.Unlock()
+	issue := m.controller.Cut(progress)
+	if issue == nil {
+		return marks.Cut{}, nil, false
+	}
+	for req := issue.Next(); req != nil; req = issue.Next() {
+		if m.submit(ctx, req) != nil {
+			return marks.Cut{}, nil, false
+		}
+	}
+	return issue.Cut, m.gossip.News().Map, issue.Err == nil
+}

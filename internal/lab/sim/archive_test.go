@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/controller"
+	layout "github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// archiveScenario has five nodes that keep little of their logs, and a client that never rests.
+func archiveScenario(t *testing.T, keep time.Duration, spoolBytes int64, story func(*archive)) {
+	t.Parallel()
+	s := newSimulation(newDice(*first), settings{nodes: 5, groups: newGroup, logBytes: 16 << 10, hop: ms, sync: 5 * ms}, audience())
+	if err := s.play(func() {
+		s.found(s.spreadGroups())
+		s.roaming, s.mergesFrom = roamingTags, newGroup
+		s.wait(3 * sec) // The groups no longer have their first entries, so they need bases.
+		archive := s.startCutting(controller.CutEvery, ms)
+		archive.keep, archive.spoolBytes = keep, spoolBytes
+		archive.keepStepping()
+		archive.await("a first cut", func() bool { return archive.latest.Mark != 0 })
+		story(archive)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (a *archive) restartLeader(g placement.GroupID) {
+	var leader *machine
+	a.await("a leader", func() bool { leader, _ = a.leader(int(g)); return leader != nil })
+	leader.kill()
+	leader.start()
+}
+
+// expectSpans restores every second of them.
+func (a *archive) expectSpans(n int) []layout.Span {
+	a.auditCuts()
+	spans := a.auditKept()
+	if len(spans) != n {
+		a.violated("the archive has the wrong gaps: %d stretches of time can be restored, and not %d: %v", len(spans), n, spans)
+	}
+	return spans
+}
+
+func TestElectionsAndASplitMakeNoGap(t *testing.T) {
+	archiveScenario(t, 0, 32<<20, func(s *archive) {
+		for round := range 12 {
+			if s.restartLeader(placement.GroupID(round % 2)); round == 5 {
+				s.split()
+			}
+			s.wait(3*sec + s.upTo(sec))
+		}
+		s.await("the split", s.hasSplit)
+		if s.expectSpans(1); s.marks["cut passed over"] > 0 {
+			s.violated("the archive has the wrong gaps: %d cuts were passed over", s.marks["cut passed over"])
+		}
+	})
+}
+
+// The spool of a leader that is killed is lost, but its followers have kept the entries.
+func TestAnOutageOfThePlaceMakesNoGapAndStopsNoSplit(t *testing.T) {
+	archiveScenario(t, 0, 32<<20, func(s *archive) {
+		s.down = true
+		s.wait(5 * sec)
+		s.restartLeader(homeGroup)
+		s.split()
+		s.await("the split", s.hasSplit)
+		s.wait(10 * sec)
+		s.restartLeader(placement.Meta)
+		s.wait(5 * sec)
+		s.down = false
+		s.expectSpans(1)
+	})
+}
+
+func TestAFullSpoolMakesOneGap(t *testing.T) {
+	archiveScenario(t, 0, 4<<10, func(s *archive) {
+		s.wait(5 * sec)
+		s.down = true
+		s.wait(30 * sec)
+		back := s.date()
+		s.down = false
+		s.wait(10 * sec)
+		if spans := s.expectSpans(2); spans[1].From.After(back.Add(5 * sec)) {
+			s.violated("the archive has the wrong gaps: the place was back at %v, and the gap ends at %v", back, spans[1].From)
+		}
+	})
+}
+
+func TestAMergedGroupIsRetiredThoughThePlaceIsDown(t *testing.T) {
+	archiveScenario(t, 0, 32<<20, func(s *archive) {
+		s.split()
+		s.await("the split", s.hasSplit)
+		s.down = true
+		s.mergeAway(newGroup)
+		if !s.within(90*sec, sec, func() bool { return s.ledgers[newGroup].retired }) {
+			s.violated("the group is never retired\n%s", s.describe())
+		}
+		s.down = false
+		s.expectSpans(1)
+	})
+}
+
+func TestPruningLeavesWhatEachKeptSecondNeeds(t *testing.T) {
+	const keep = 20 * sec
+	archiveScenario(t, keep, 32<<20, func(s *archive) {
+		for round := 0; s.marks["folder pruned"] < 2; round++ {
+			if round == 30 {
+				s.violated("nothing is pruned")
+			}
+			s.wait(25 * sec)
+			s.restartLeader(placement.GroupID(round % 2))
+			s.wait(5 * sec)
+			if span := s.expectSpans(1)[0]; span.To.Sub(span.From) < keep {
+				s.violated("the archive has the wrong gaps: it keeps only %v", span)
+			}
+		}
+	})
+}

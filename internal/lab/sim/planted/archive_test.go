@@ -1,0 +1,18 @@
+package planted
+
+// These break the rules of spec/archive.md.
+func init() {
+	const gaps, outage = "the archive has the wrong gaps", "AnOutageOfThePlaceMakesNoGapAndStopsNoSplit"
+	plantedBugs = append(plantedBugs, []plantedBug{
+		{"a cut that is listed across a hole",
+			"core/archiving/logs.go", "s.Last < run.After || run.Last < s.After", "!BUG && (s.Last < run.After || run.Last < s.After)", "AFullSpoolMakesOneGap", "no base and entries"},
+		{"replicas that keep nothing for the archive",
+			"core/consensus/tail.go", "if t.room == nil {", "if BUG || t.room == nil {", outage, "stuck before a first cut"},
+		{"followers that fill no hole",
+			"core/archiving/shipper.go", "after >= sh.need.HoleEnd", "BUG || after >= sh.need.HoleEnd", outage, gaps},
+		{"a cut that is dated before its groups had the mark",
+			"core/archiving/cuts.go", "p.Reached, p.ReachedAt = all.mark, all.at", "p.Reached, p.ReachedAt = all.mark, all.at\nif BUG { p.ReachedAt = 1 }", "CutsAreWholeThroughSplitsAndMerges", "a cut is misdated"},
+		{"pruning of a folder that a kept second needs",
+			"core/archiving/prune.go", "outlived(f, newest.Floor)", "(outlived(f, newest.Floor) || BUG && f.First+50 < newest.Floor)", "PruningLeavesWhatEachKeptSecondNeeds", "is missing"},
+	}...)
+}

@@ -1,0 +1,127 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
+	"github.com/harrowgate/tappet/internal/core/archiving"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+const (
+	pollTimeout   = time.Second
+	idleTimeout   = 10 * time.Second
+	frameBytesMax = 16 << 20
+)
+
+// A question goes from one node's archiver to another's.
+type question struct {
+	Poll  *archiving.Poll `json:"poll,omitempty"`
+	Trial *trial          `json:"trial,omitempty"`
+	// For asks the receiver to pass it on, since the asker could not reach that node itself.
+	For placement.NodeID `json:"for,omitempty"`
+}
+
+type answer struct {
+	Report *archiving.Report `json:"report,omitempty"`
+	Error  string            `json:"error,omitempty"`
+}
+
+var errDown = errors.New("the node is down")
+
+// A link leads to one node's archiver. It is for one goroutine at a time.
+type link struct {
+	*Archiver
+	to   placement.NodeID
+	via  placement.NodeID // It is 0 unless the last direct try has failed.
+	conn net.Conn
+}
+
+// ask tries another way the next time, if it fails.
+func (l *link) ask(ctx context.Context, q question, patience time.Duration) (answer, error) {
+	a, err := l.exchange(ctx, q, patience)
+	if err == nil && a.Error != "" {
+		err = errors.New(a.Error)
+	}
+	if err == nil {
+		return a, nil
+	}
+	l.hangUp()
+	v := l.Member.View()
+	others := slices.DeleteFunc(v.Map.Present(), func(n placement.Node) bool { return n.ID == l.to || n.ID == v.Self || v.Peer(n.ID).Down })
+	if l.via != 0 || len(others) == 0 {
+		l.via = 0
+	} else {
+		l.via = others[rand.IntN(len(others))].ID
+	}
+	return a, err
+}
+
+func (l *link) exchange(ctx context.Context, q question, patience time.Duration) (a answer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	first := l.to
+	switch v := l.Member.View(); {
+	case l.to == v.Self:
+		return l.respond(ctx, q), nil
+	case v.Peer(l.to).Down:
+		return a, errDown
+	case l.via != 0:
+		first, q.For = l.via, l.to
+	}
+	if l.conn == nil {
+		if l.conn, err = l.Member.DialArchiver(ctx, first); err != nil {
+			return a, err
+		}
+	}
+	conn := l.conn
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err = gossip.WriteFrame(conn, q); err == nil {
+		err = gossip.ReadFrame(conn, &a, frameBytesMax)
+	}
+	return a, err
+}
+
+func (l *link) hangUp() {
+	if l.conn != nil {
+		l.conn.Close()
+		l.conn = nil
+	}
+}
+
+// Serve answers another node's link.
+func (a *Archiver) Serve(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	onward := &link{Archiver: a}
+	defer onward.hangUp()
+	for {
+		var q question
+		_ = conn.SetDeadline(time.Now().Add(idleTimeout)) // If the connection is broken, the read says so.
+		if gossip.ReadFrame(conn, &q, frameBytesMax) != nil {
+			return
+		}
+		onward.to, q.For = cmp.Or(q.For, a.Member.View().Self), 0 // One connection is always for the same node.
+		reply, err := onward.exchange(ctx, q, trialTimeout)
+		if err != nil || gossip.WriteFrame(conn, reply) != nil {
+			return
+		}
+	}
+}
+
+func (a *Archiver) respond(ctx context.Context, q question) (reply answer) {
+	if s := a.shipping.Load(); q.Poll != nil && s != nil {
+		reply.Report = s.answer(q.Poll)
+	} else if q.Trial != nil {
+		if err := a.try(ctx, q.Trial); err != nil {
+			reply.Error = err.Error()
+		}
+	}
+	return reply
+}

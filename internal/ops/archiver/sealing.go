@@ -1,0 +1,183 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/base/pause"
+	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/core/archiving"
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/marks"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+const (
+	// leadCheckEvery is short, since every group's cut waits for a new leader of group 0.
+	leadCheckEvery = 50 * time.Millisecond
+	// findTimeout limits a search of the manifests.
+	findTimeout = time.Minute
+)
+
+// sealing is the node's work on one history while it leads group 0.
+type sealing struct {
+	*shipping
+	pollers  map[placement.NodeID]wake
+	reported wake
+
+	sealerMu sync.Mutex
+	sealer   *archiving.Sealer
+
+	manifestTrouble, pruneTrouble trouble
+}
+
+func (s *shipping) leadsMeta() bool {
+	v := s.Member.View()
+	return v.Leaders[placement.Meta] == v.Self
+}
+
+func (s *shipping) sealWhileLeading(ctx context.Context) {
+	for pause.Until(ctx, pause.Beat(leadCheckEvery)) {
+		if m := s.Member.View().Map; s.leadsMeta() && m.Archive.History == string(s.history) {
+			(&sealing{shipping: s, pollers: map[placement.NodeID]wake{}, reported: newWake(), sealer: archiving.NewSealer(m)}).run(ctx)
+		}
+	}
+}
+
+func (s *sealing) withSealer(do func(*archiving.Sealer)) {
+	s.sealerMu.Lock()
+	defer s.sealerMu.Unlock()
+	do(s.sealer)
+}
+
+// run issues cuts whether or not the place works, since splits and merges wait for them.
+func (s *sealing) run(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go s.writeManifests(ctx)
+	go s.prune(ctx)
+	for s.leadsMeta() {
+		if s.cut(ctx); !pause.Until(ctx, pause.Beat(controller.CutEvery)) {
+			return
+		}
+	}
+}
+
+func (s *sealing) cut(ctx context.Context) {
+	var progress marks.Progress
+	s.withSealer(func(sealer *archiving.Sealer) { progress = sealer.Progress(s.store.AgreedTime()) })
+	cut, m, issued := s.Member.Cut(ctx, progress)
+	if !issued {
+		return
+	}
+	pages, err := s.pagesBefore(ctx, cut)
+	if err != nil {
+		return
+	}
+	var nodes []placement.NodeID
+	s.withSealer(func(sealer *archiving.Sealer) { nodes = sealer.Issued(cut, pages, m) })
+	for _, id := range nodes {
+		if s.pollers[id] == nil {
+			s.pollers[id] = newWake()
+			go s.poll(ctx, id, s.pollers[id])
+		}
+		s.pollers[id].signal()
+	}
+}
+
+// pagesBefore returns none unless the sealer needs them.
+func (s *sealing) pagesBefore(ctx context.Context, cut marks.Cut) (marks.Pages, error) {
+	var lacks bool
+	if s.withSealer(func(sealer *archiving.Sealer) { lacks = sealer.LacksPages(cut) }); !lacks {
+		return nil, nil
+	}
+	pages := make(chan marks.Pages, 1)
+	if err := s.store.Visit(ctx, func(e *engine.Engine) { pages <- archiving.PagesOf(e.Group) }); err != nil {
+		return nil, err
+	}
+	return <-pages, nil
+}
+
+// poll keeps one node up to date. It skips cuts while the node is slow, since a later mark does as well.
+func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
+	l := &link{Archiver: s.Archiver, to: id}
+	defer l.hangUp()
+	for due.await(ctx) {
+		var p *archiving.Poll
+		s.withSealer(func(sealer *archiving.Sealer) { p = sealer.Poll(id) })
+		if own := cmp.Or(s.manifestTrouble.text(), s.pruneTrouble.text()); own != "" {
+			v := s.Member.View()
+			p.Status.Trouble = v.Map.Node(v.Self).Name + ": " + own
+		}
+		a, err := l.ask(ctx, question{Poll: p}, pollTimeout)
+		s.withSealer(func(sealer *archiving.Sealer) {
+			if err == nil && a.Report != nil {
+				sealer.Hear(id, a.Report, s.store.AgreedTime())
+			} else {
+				sealer.Silent(id)
+			}
+		})
+		s.reported.signal()
+	}
+}
+
+func (s *sealing) writeManifests(ctx context.Context) {
+	for ctx.Err() == nil {
+		if !s.manifestTrouble.settle(ctx, s.Log, s.resume(ctx)) {
+			continue
+		}
+		for s.reported.await(ctx) && pause.For(ctx, reportsGather) {
+			err := s.writeManifest(ctx)
+			if errors.Is(err, fs.ErrExist) {
+				break
+			} else if !errors.Is(err, errNothingDue) {
+				s.manifestTrouble.settle(ctx, s.Log, err)
+			}
+		}
+	}
+}
+
+// reportsGather lets the reports of one poll come in together.
+const reportsGather = 20 * time.Millisecond
+
+var errNothingDue = errors.New("no manifest is due")
+
+func (s *sealing) resume(ctx context.Context) error {
+	if err := s.site.check(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	newest, err := s.site.catalog(ctx).Newest(s.history)
+	if err == nil {
+		s.withSealer(func(sealer *archiving.Sealer) { sealer.Resume(newest) })
+	}
+	return err
+}
+
+func (s *sealing) writeManifest(ctx context.Context) error {
+	var next *archiving.Composition
+	var broken string
+	s.withSealer(func(sealer *archiving.Sealer) { next, broken = sealer.Compose(time.Since(s.began)), sealer.Broken() })
+	if broken != "" {
+		s.Log.Warn("the archive begins a new history", "reason", broken)
+		return s.endHistory(ctx, string(s.history))
+	}
+	if next == nil {
+		return errNothingDue
+	}
+	err := s.site.create(ctx, next.Manifest)
+	if err == nil {
+		s.withSealer(func(sealer *archiving.Sealer) { sealer.Written(next, time.Since(s.began)) })
+	}
+	return err
+}
+
+func (a *Archiver) endHistory(ctx context.Context, history string) error {
+	_, err := a.Member.ChangeMap(ctx, controller.Change{Leave: &placement.HistoryEnd{History: history, At: time.Now().UnixMilli()}})
+	return err
+}

@@ -1,0 +1,234 @@
+package archiver
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/archiving"
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+const (
+	// markPatience is how long a report waits for its groups to commit the mark. Those that take longer are in a later report.
+	markPatience = 150 * time.Millisecond
+	// silenceMax is how long the node goes without a poll before it takes group 0 for the cause.
+	silenceMax = 3 * time.Second
+	// routineBytesPerSecond keeps a base that no cut waits for to a fraction of a core.
+	routineBytesPerSecond = 32 << 20
+)
+
+// shipping is the node's work on one history.
+type shipping struct {
+	*Archiver
+	store   Store
+	site    *site
+	history archive.History
+	began   time.Time
+
+	polled, spooled, baseWanted wake
+
+	mu       sync.Mutex // The engine's loop takes it too, so nothing slow is done under it.
+	shipper  *archiving.Shipper
+	status   archiving.Status
+	statusAt time.Time
+
+	pieceTrouble, baseTrouble trouble
+}
+
+func newShipping(a *Archiver, store Store, m *placement.Map) *shipping {
+	h := archive.History(m.Archive.History)
+	return &shipping{
+		Archiver: a, store: store, site: openSite(m), history: h, began: time.Now(), statusAt: time.Now(),
+		polled: newWake(), spooled: newWake(), baseWanted: newWake(), shipper: archiving.NewShipper(h, a.spoolBytes()),
+	}
+}
+
+func (s *shipping) isCurrent() bool {
+	m := s.Member.View().Map
+	return m.IssuesMarks() && m.Archive.History == string(s.history)
+}
+
+func (s *shipping) locked(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}
+
+// answer has the node's groups log a poll's mark.
+func (s *shipping) answer(p *archiving.Poll) (report *archiving.Report) {
+	status, self := s.store.Status(), s.Member.View().Self
+	mayLead := func(id placement.GroupID) bool { // During an election, the request waits for its outcome.
+		i, hosted := slices.BinarySearchFunc(status.Groups, id, func(g group.Status, id placement.GroupID) int { return cmp.Compare(g.Group, id) })
+		return hosted && (status.Groups[i].Leader == self || status.Groups[i].Leader == 0)
+	}
+	var requests []*group.Request
+	s.locked(func() {
+		if requests = s.shipper.Hear(p, mayLead); p.History == s.history {
+			s.status.Slowest, s.status.Trouble, s.statusAt = p.Status.Slowest, p.Status.Trouble, time.Now()
+			if p.Status.Through.After(s.status.Through) { // A new sealer may not have read the archive yet.
+				s.status = p.Status
+			}
+		}
+	})
+	select {
+	case <-s.submit(p, requests):
+	case <-time.After(markPatience):
+	}
+	s.locked(func() { report = s.shipper.Report(p) })
+	report.Trouble = cmp.Or(s.pieceTrouble.text(), s.baseTrouble.text())
+	s.polled.signal()
+	return report
+}
+
+// submit returns a channel that is closed once all the requests have ended, which each does by its deadline.
+func (s *shipping) submit(p *archiving.Poll, requests []*group.Request) <-chan struct{} {
+	ended := make(chan struct{})
+	var all sync.WaitGroup
+	for _, req := range requests {
+		answered := make(group.Signal, 1)
+		req.Caller = answered
+		all.Go(func() {
+			<-answered
+			s.locked(func() { s.shipper.Marked(p, req) })
+		})
+	}
+	s.store.Submit(requests...)
+	go func() {
+		all.Wait()
+		close(ended)
+	}()
+	return ended
+}
+
+// awaitPoll does not wait long, since the logs move on while group 0 has no leader.
+func (s *shipping) awaitPoll(ctx context.Context) bool {
+	waiting, cancel := context.WithTimeout(ctx, controller.CutEvery*3/2)
+	defer cancel()
+	s.polled.await(waiting)
+	return ctx.Err() == nil
+}
+
+// collect moves what the logs have gained towards the spool.
+func (s *shipping) collect(ctx context.Context) {
+	s.locked(func() {
+		if s.shipper.BytesMax = s.spoolBytes(); s.ShortOfMemory() {
+			s.shipper.BytesMax = 1 // One piece at a time still fits.
+			s.shipper.Shed()
+		}
+	})
+	for more := true; more; {
+		if s.store.Visit(ctx, func(e *engine.Engine) { s.locked(func() { more = s.shipper.Collect(e.Map, e.Group) }) }) != nil {
+			return
+		}
+		var draft *archiving.Draft
+		if s.locked(func() { draft = s.shipper.Close(time.Since(s.began), more) }); draft != nil {
+			s.spool(draft)
+		}
+	}
+	s.spooled.signal()
+	s.baseWanted.signal()
+}
+
+func (s *shipping) spool(draft *archiving.Draft) {
+	var sealed bytes.Buffer
+	if err := s.site.key.Seal(&sealed, draft.Write); err != nil {
+		s.pieceTrouble.note(s.Log, err)
+		return
+	}
+	piece := &archiving.Spooled{Runs: draft.Runs(), Sealed: bytes.Clone(sealed.Bytes())} // The buffer may be twice as large.
+	s.locked(func() { s.shipper.Spool(piece) })
+	s.spooled.signal()
+}
+
+func (s *shipping) storePieces(ctx context.Context) {
+	for s.spooled.await(ctx) {
+		var piece *archiving.Spooled
+		var next archive.Number
+		if s.locked(func() { piece, next = s.shipper.Oldest() }); piece == nil {
+			continue
+		}
+		name := newName(s.history.Folder(next), fmt.Sprint("piece-node", s.Member.View().Self))
+		o, err := s.site.put(ctx, name, piece.Sealed)
+		if s.pieceTrouble.settle(ctx, s.Log, err) {
+			s.locked(func() { s.shipper.StoredPiece(o, next) })
+		}
+		s.spooled.signal()
+	}
+}
+
+func (s *shipping) storeBases(ctx context.Context) {
+	for s.baseWanted.await(ctx) {
+		var wanted bool
+		if s.locked(func() { wanted = s.shipper.WantsBase() }); !wanted {
+			s.baseTrouble.note(s.Log, nil)
+		} else {
+			s.baseTrouble.settle(ctx, s.Log, s.storeBase(ctx))
+		}
+	}
+}
+
+func (s *shipping) storeBase(ctx context.Context) error {
+	if s.ShortOfMemory() {
+		return errShortOfMemory
+	}
+	if err := s.site.check(ctx); err != nil {
+		return err
+	}
+	var f *archiving.Freezing
+	// The end of the history must not end this wait, or nobody would end the frozen state.
+	if err := s.store.Visit(context.WithoutCancel(ctx), func(e *engine.Engine) { s.locked(func() { f = s.shipper.Freeze(e.Group) }) }); err != nil || f == nil {
+		return err
+	}
+	name := newName(s.history.Folder(f.From), fmt.Sprint("base-group", f.Group))
+	o, err := s.site.stream(ctx, name, func(w io.Writer) (err error) {
+		defer f.State.End()
+		if f.Urgency == archiving.Routine {
+			w = paced(ctx, w)
+		}
+		f.StateBytes, err = f.State.WriteTo(w)
+		return err
+	})
+	if f.State.End(); err != nil {
+		return err
+	}
+	f.Object = o
+	s.locked(func() { s.shipper.StoredBase(f.Base) })
+	s.baseWanted.signal()
+	return nil
+}
+
+func paced(ctx context.Context, w io.Writer) io.Writer {
+	const burstBytes = 256 << 10
+	limit := rate.NewLimiter(routineBytesPerSecond, burstBytes)
+	return writerFunc(func(b []byte) (int, error) {
+		if err := limit.WaitN(ctx, min(len(b), burstBytes)); err != nil {
+			return 0, err
+		}
+		return w.Write(b)
+	})
+}
+
+func (s *shipping) overview() *archiving.Overview {
+	o := &archiving.Overview{Place: s.site.where, Signer: s.site.label.Signer, Behind: time.Since(s.began)}
+	s.locked(func() {
+		if o.Status = s.status; time.Since(s.statusAt) > silenceMax {
+			o.Slowest, o.Trouble = placement.Meta, ""
+		}
+	})
+	if !o.Through.IsZero() {
+		o.Behind = max(0, s.store.AgreedTime().Sub(o.Through))
+	}
+	return o
+}

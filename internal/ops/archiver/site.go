@@ -1,0 +1,154 @@
+package archiver
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/place"
+)
+
+const (
+	// callTimeout limits a small call to the place. One that hangs is usually quick when it is tried again.
+	callTimeout = 5 * time.Second
+	// slowestBytesPerSecond lengthens that for a larger object.
+	slowestBytesPerSecond = 256 << 10
+	// stallTimeout ends a base of which the place has taken nothing for so long. A bucket takes 16 MiB at a time.
+	stallTimeout = time.Minute
+	retryPause   = time.Second
+)
+
+// A site is the place of this cluster's archive.
+type site struct {
+	where  string
+	signer ed25519.PrivateKey
+	label  archive.Label
+	place  place.Place
+	key    place.PublicKey
+	err    error // This is why this node can use neither of those two. Every write then fails with it.
+}
+
+func openSite(m *placement.Map) *site {
+	s := &site{where: m.Settings.Archive}
+	seed, err := hex.DecodeString(m.Archive.Signer)
+	if err != nil || len(seed) != ed25519.SeedSize {
+		s.err = errors.New("the cluster has no key to sign its archive with; set 'archive' again")
+		return s
+	}
+	s.signer = ed25519.NewKeyFromSeed(seed)
+	s.label = archive.LabelOf(m.Cluster, s.signer)
+	if s.place, s.err = place.Open(s.where); s.err == nil && m.Settings.ArchiveKey != "" {
+		s.key, s.err = place.ParsePublicKey(m.Settings.ArchiveKey)
+	}
+	return s
+}
+
+func newSeed() string {
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	return hex.EncodeToString(seed)
+}
+
+func (s *site) catalog(ctx context.Context) archive.Catalog {
+	return archive.Catalog{Shelf: place.Shelf{Context: ctx, Place: s.place}, Label: s.label}
+}
+
+// errNoLabel is about a place that this node can reach.
+var errNoLabel = errors.New("the archive's label is not there")
+
+// check fails unless the place has this cluster's label. It comes before every write, since a directory whose file system is
+// not mounted takes writes too, and a manifest would then list objects that no reader can find.
+func (s *site) check(ctx context.Context) error {
+	if s.err != nil {
+		return s.err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	text, err := place.Read(ctx, s.place, archive.LabelName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; every node must see the same %s, and if that has been emptied, set 'archive' again", errNoLabel, s.where)
+	} else if err != nil {
+		return err
+	}
+	switch label, err := archive.DecodeLabel(text); {
+	case err != nil:
+		return fmt.Errorf("%s: %w", s.where, err)
+	case label.Cluster != s.label.Cluster:
+		return fmt.Errorf("%s holds the archive of another cluster, %s; name another place", s.where, label.Cluster)
+	case label != s.label:
+		return fmt.Errorf("%s holds an archive that another key has signed, from an earlier life of this cluster; name another place", s.where)
+	}
+	return nil
+}
+
+// newName is never used twice, so a write that has timed out cannot land on one that a manifest lists.
+func newName(f archive.Folder, kind string) string { return f.Data() + kind + "-" + rand.Text() }
+
+func (s *site) put(ctx context.Context, name string, data []byte) (archive.Object, error) {
+	if err := s.check(ctx); err != nil {
+		return archive.Object{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(data))*time.Second/slowestBytesPerSecond)
+	defer cancel()
+	return archive.Object{Name: name, Bytes: int64(len(data)), Sum: archive.SumOf(data)}, s.place.Put(ctx, name, bytes.NewReader(data))
+}
+
+// stream seals and stores what fill writes. If the place stalls, fill's writes fail, so it returns even though stream may not.
+func (s *site) stream(ctx context.Context, name string, fill func(io.Writer) error) (archive.Object, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("%s has taken nothing for %v", s.where, stallTimeout)) })
+	defer stalled.Stop()
+	r, w := io.Pipe()
+	context.AfterFunc(ctx, func() { r.CloseWithError(context.Cause(ctx)) })
+	put := make(chan error, 1)
+	go func() {
+		err := s.place.Put(ctx, name, r)
+		cancel(err)
+		put <- err
+	}()
+	o, hash := archive.Object{Name: name}, sha256.New()
+	counted := writerFunc(func(b []byte) (int, error) {
+		stalled.Reset(stallTimeout)
+		o.Bytes += int64(len(b))
+		return io.MultiWriter(hash, w).Write(b)
+	})
+	fillErr := s.key.Seal(counted, fill)
+	w.CloseWithError(fillErr)
+	if err := <-put; err != nil || fillErr != nil {
+		return o, cmp.Or(fillErr, err)
+	}
+	o.Sum = hex.EncodeToString(hash.Sum(nil))
+	return o, nil
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
+
+// create writes a manifest. If another node has written one of that number, its error is fs.ErrExist.
+func (s *site) create(ctx context.Context, m *archive.Manifest) error {
+	if err := s.check(ctx); err != nil {
+		return err
+	}
+	stored := m.Sign(s.signer)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(stored))*time.Second/slowestBytesPerSecond)
+	defer cancel()
+	if folder := m.History.Folder(m.Number); m.Number == max(folder.First, 1) {
+		if err := s.place.Put(ctx, folder.Index(), bytes.NewReader(nil)); err != nil {
+			return err
+		}
+	}
+	return s.place.Create(ctx, m.History.Manifest(m.Number), stored)
+}
