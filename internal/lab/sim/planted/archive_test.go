@@ -13,6 +13,6 @@ func init() {
 		{"a cut that is dated before its groups had the mark",
 			"core/archiving/cuts.go", "p.Reached, p.ReachedAt = all.mark, all.at", "p.Reached, p.ReachedAt = all.mark, all.at\nif BUG { p.ReachedAt = 1 }", "CutsAreWholeThroughSplitsAndMerges", "a cut is misdated"},
 		{"pruning of a folder that a kept second needs",
-			"core/archiving/prune.go", "outlived(f, newest.Floor)", "(outlived(f, newest.Floor) || BUG && f.First+50 < newest.Floor)", "PruningLeavesWhatEachKeptSecondNeeds", "is missing"},
+			"core/archiving/prune.go", "outlived(f, newest.Floor)", "(outlived(f, newest.Floor) || BUG && f.First > 0 && f.First < newest.Floor)", "PruningLeavesWhatEachKeptSecondNeeds", "is missing"},
 	}...)
 }
