@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/ops/replay"
 )
 
 func init() {
@@ -72,6 +73,9 @@ func announceBackup(m *backup.Manifest) {
 }
 
 func describeBackup(m *backup.Manifest) string {
+	if m.Archived {
+		return fmt.Sprintf("%d keys of cluster %s, as of %s", m.Keys, m.Cluster, replay.FormatTime(m.Finished))
+	}
 	if m.Salvaged {
 		return fmt.Sprintf("%d keys of cluster %s, salvaged from its nodes' directories on %s", m.Keys, m.Cluster, m.Started.Format("2006-01-02 15:04:05 MST"))
 	}

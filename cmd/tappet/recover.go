@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/ops/place"
+	"github.com/harrowgate/tappet/internal/ops/replay"
 	"github.com/harrowgate/tappet/internal/ops/rescue"
 )
 
@@ -16,6 +18,7 @@ func init() {
 	var acceptLoss bool
 	var options rescue.Options
 	var backups []string
+	var archive string
 	var keys place.SecretKeys
 	cmd := &cobra.Command{
 		Use:   "recover URL",
@@ -39,11 +42,22 @@ is interrupted, run it again.`,
 					options.Backups = append(options.Backups, backup.Location{Where: where, Keys: keys})
 				}
 			}
+			var remains *replay.Remains
+			if archive != "" {
+				var err error
+				if remains, err = readRemains(cmd.Context(), args[0], archive, keys); err != nil {
+					return fmt.Errorf("%w (nothing was changed)", err)
+				}
+				defer remains.Close()
+				options.Backups = append(options.Backups, remains.Sources()...)
+			}
 			plan, err := rescue.MakePlan(cmd.Context(), operator(), args[0], options)
 			if err != nil {
 				return fmt.Errorf("%w (nothing was changed)", err)
 			}
-			plan.Print(os.Stdout)
+			if plan.Print(os.Stdout); remains != nil {
+				printTorn(remains.Torn(plan.Lost()))
+			}
 			if !acceptLoss {
 				return errors.New("nothing was changed; to do this, run the command again with --accept-loss")
 			}
@@ -64,6 +78,29 @@ is interrupted, run it again.`,
 	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that are gone for good, for which the command would wait")
 	cmd.Flags().IntSliceVar(&options.Refill, "refill", nil, "if the command asks: the `groups` whose logs are empty because they missed the cluster's restore")
 	cmd.Flags().IntSliceVar(&options.Keep, "keep-empty", nil, "if the command asks: the `groups` whose logs are empty because their keys were deleted")
+	cmd.Flags().StringVar(&archive, "archive", "", "the `place` of the cluster's continuous archive, which is used like a backup of its last second")
 	addKeyFileFlag(cmd, &keys)
 	root.AddCommand(cmd)
+}
+
+func readRemains(ctx context.Context, addr, where string, keys place.SecretKeys) (*replay.Remains, error) {
+	archive, err := openArchive(ctx, where, keys)
+	if err != nil {
+		return nil, err
+	}
+	o, err := operator().Overview(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	if o.Cluster != archive.Cluster {
+		return nil, fmt.Errorf("%s is the archive of cluster %s, and this one is %s", where, archive.Cluster, o.Cluster)
+	}
+	return archive.Remains(ctx)
+}
+
+func printTorn(lines []string) {
+	fmt.Printf("\nThe archive shows %d parts of writes across groups that are left in half. It cannot show those of which it has no part.\n", len(lines))
+	for _, line := range lines {
+		fmt.Println("  " + line)
+	}
 }

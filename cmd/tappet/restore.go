@@ -5,50 +5,103 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/ops/replay"
 )
 
+// restoreFlags say what to restore, and how.
+type restoreFlags struct {
+	from       backup.Location
+	at         moment
+	verifyOnly bool
+	matchFlags
+}
+
 func init() {
-	var verifyOnly bool
-	var from backup.Location
+	var f restoreFlags
 	cmd := &cobra.Command{
 		Use:   "restore {URL | --verify} PLACE",
-		Short: "Fill a new, empty cluster from a backup",
-		Long: `Fills the cluster at the URL from a backup. The cluster may have
-any number of nodes and groups. It serves no client until all of the backup is in. If this
-stops part of the way, run it again: it goes on from there.
+		Short: "Fill a new cluster from a backup or the archive, or put some keys back",
+		Long: `Fills the new, empty cluster at the URL from a backup, or with --at from the continuous archive.
+The cluster may have any number of nodes and groups. It serves no client until all of the data is
+in. If this stops part of the way, run it again: it goes on from there.
 
 Nothing is changed if the backup is damaged or the cluster has any key.
 Holds get the time that they had left at the backup, counted from when the restore began.
 
+With --match the cluster may be one that serves. The keys that fit the pattern are written into it
+one by one, and nothing that it has is replaced without --replace.
+
 With --verify the exit status is 0 if the backup is whole, 1 if it is damaged, and 3 if it is
 unproven: undamaged, but not known to have every key. An unproven backup can be restored.`,
+		Example: `  tappet restore "$NEW" /backups/monday
+  tappet restore --at latest --key-file secret.key "$NEW" s3://bucket/archive
+  tappet restore --at 2027-01-09T14:02:59Z --changed-until 2027-01-09T14:04:00Z --match 'ticket:*' "$URL" /mnt/archive`,
 		Args: needs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			switch from.Where = args[len(args)-1]; {
-			case verifyOnly != (len(args) == 1):
+			if f.verifyOnly != (len(args) == 1) {
 				return exitError{2, errors.New("usage: " + cmd.UseLine())}
-			case verifyOnly:
-				return verifyBackup(cmd.Context(), from)
 			}
-			m, err := backup.Restore(cmd.Context(), operator(), args[0], from)
-			if err != nil {
-				return err
+			if err := f.checkMatch(); err != nil {
+				return exitError{2, err}
 			}
-			fmt.Printf("Restored %s.\n", describeBackup(m))
-			if m.Unproven != "" {
-				fmt.Printf("That is all that the backup holds, but it is unproven: %s.\n", m.Unproven)
-			}
-			return nil
+			f.from.Where = args[len(args)-1]
+			return f.run(cmd.Context(), args[0])
 		},
 	}
 	// This finds a damaged backup before it is needed, in 0.4 s for 2M seats. It is off because nothing is then restored, and a restore
 	// verifies anyway. Turn it on for backups that are kept or were copied. See journal/backups.md.
-	cmd.Flags().BoolVar(&verifyOnly, "verify", false, "only check the backup; no cluster is needed")
-	addKeyFileFlag(cmd, &from.Keys)
+	cmd.Flags().BoolVar(&f.verifyOnly, "verify", false, "only check the backup or the archive; no cluster is needed")
+	cmd.Flags().Func("at", "take the archive's state of this `time`, such as 2027-01-09T14:02:59Z, or 'latest'", f.at.set)
+	addKeyFileFlag(cmd, &f.from.Keys)
+	f.matchFlags.add(cmd)
 	root.AddCommand(cmd)
+}
+
+func (f *restoreFlags) run(ctx context.Context, addr string) error {
+	var from backup.Source = f.from
+	var cut *replay.Cut
+	var archive *replay.Archive
+	if f.at.given || replay.IsAt(ctx, f.from.Where) {
+		if !f.at.given && !f.verifyOnly {
+			return exitError{2, fmt.Errorf("%s is a continuous archive; say which time you want with --at TIME, or --at latest", f.from.Where)}
+		}
+		var err error
+		if archive, err = openArchive(ctx, f.from.Where, f.from.Keys); err != nil {
+			return err
+		}
+		if cut, err = f.at.in(ctx, archive); err != nil {
+			return err
+		}
+		from = cut
+	}
+	switch {
+	case f.verifyOnly && archive != nil && !f.at.given:
+		objects, bytes, err := archive.CheckObjects(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Verified %s pieces and bases, which take %s.\n", humanize.Comma(int64(objects)), humanize.IBytes(uint64(bytes)))
+		fallthrough
+	case f.verifyOnly:
+		return verifyBackup(ctx, from)
+	case f.pattern != nil:
+		return f.putBack(ctx, addr, from, archive, cut)
+	case cut != nil: // The archive may grow meanwhile, and then the same flag would name another cut.
+		operator().Progress(fmt.Sprintf("restoring the state of %s; if this is interrupted, give that time to --at", replay.FormatTime(cut.Until)))
+	}
+	m, err := backup.Restore(ctx, operator(), addr, from)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Restored %s.\n", describeBackup(m))
+	if m.Unproven != "" {
+		fmt.Printf("That is all that the backup holds, but it is unproven: %s.\n", m.Unproven)
+	}
+	return nil
 }
 
 func verifyBackup(ctx context.Context, from backup.Source) error {

@@ -186,6 +186,14 @@ func (a *Archive) errEmpty() error {
 	return fmt.Errorf("the archive in %s has no whole cut yet, so nothing can be restored from it", a.place)
 }
 
+// End returns the time of the last cut, or zero if there is none.
+func (a *Archive) End() time.Time {
+	if len(a.histories) == 0 {
+		return time.Time{}
+	}
+	return a.histories[len(a.histories)-1].Latest.Until
+}
+
 // Latest returns the last whole cut.
 func (a *Archive) Latest(ctx context.Context) (*Cut, error) {
 	if len(a.histories) == 0 {

@@ -150,7 +150,7 @@ func (j *journeys) read(g placement.GroupID, entry []byte) {
 	for e := range kv.Effects(entry) {
 		if holder, lent := loans.holders[string(e.Key)]; lent && e.ChangesKeys() && e.Kind != kv.Renew {
 			writes[holder.Whole()] = append(writes[holder.Whole()], kv.Effect{Kind: e.Kind, Key: bytes.Clone(e.Key), Name: bytes.Clone(e.Name), Value: bytes.Clone(e.Value)})
-		} else if e.Kind == kv.Enter {
+		} else if e.Kind == kv.Enter && len(e.Key) > 0 { // One with no name only dates a write across slots.
 			item := kv.LedgerItem{Name: e.Key, Value: bytes.Clone(e.Value)}
 			if attempt, keys, is := command.LoanIn(item); is {
 				loans.set(attempt, keys)

@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -20,11 +22,22 @@ type Remains struct {
 	journeys  *journeys
 }
 
+// settling is how long after the last cut the surviving groups' logs are sure to reach past the loss, if the archive keeps up.
+// The cut may be 2 s older than the loss, and those entries take as long again to be stored.
+const settling = 3 * archive.Reach
+
 // errRefilling marks a cut from the middle of a recovery.
 var errRefilling = errors.New("it was being filled by a recovery")
 
 // Remains reads the latest history. If an unfinished recovery has begun that, it reads the one that the recovery has used.
 func (a *Archive) Remains(ctx context.Context) (r *Remains, err error) {
+	if wait := min(time.Until(a.End().Add(settling)), settling); wait > 0 {
+		a.progress("waiting for the nodes to store their last entries")
+		pause.For(ctx, wait)
+		if a, err = Open(ctx, a.place, a.keys, a.progress); err != nil {
+			return nil, err
+		}
+	}
 	err = a.errEmpty()
 	for _, newest := range slices.Backward(a.histories) {
 		if r, err = a.remainsOf(ctx, newest); !errors.Is(err, errRefilling) {
