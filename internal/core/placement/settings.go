@@ -64,6 +64,7 @@ var replaceAfter = timeSetting("replace-after", "how long a node is down before 
 
 // AllSettings lists every setting, in order of name.
 var AllSettings = []Setting{
+	archivePlace, archiveKeep, archiveKey,
 	{
 		Name: "leader-zone", Help: "the zone in which groups are led while it is well, or off (the default)",
 		Get: func(s Settings) string { return cmp.Or(s.LeaderZone, valueOff) }, Set: setLeaderZone,

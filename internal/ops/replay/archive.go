@@ -70,23 +70,8 @@ func Open(ctx context.Context, p place.Place, keys place.SecretKeys, progress fu
 	return a, nil
 }
 
-type shelf struct {
-	ctx   context.Context
-	place place.Place
-}
-
-func (s shelf) Read(name string) ([]byte, error) { return place.Read(s.ctx, s.place, name) }
-
-func (s shelf) Names(prefix string) (names []string, _ error) {
-	objects, err := s.place.List(s.ctx, prefix)
-	for _, o := range objects {
-		names = append(names, o.Name)
-	}
-	return names, err
-}
-
 func (a *Archive) catalog(ctx context.Context) archive.Catalog {
-	return archive.Catalog{Shelf: shelf{ctx, a.place}, Label: a.Label}
+	return archive.Catalog{Shelf: place.Shelf{Context: ctx, Place: a.place}, Label: a.Label}
 }
 
 // explain says what an object's error means for the archive.

@@ -1,0 +1,43 @@
+package archiving
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/ops/place"
+	"github.com/harrowgate/tappet/internal/ops/place/placetest"
+)
+
+func TestBadSettingsAreRefusedWithTheCause(t *testing.T) {
+	t.Parallel()
+	s3 := placetest.StartS3(t)
+	secret, _, err := place.NewKeys()
+	e2e.NoError(t, err)
+	_, taken := startArchived(t, lab.Config{Nodes: 1, Groups: 1})
+	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 3, Prepare: func(n *lab.Node) {
+		if n.Env = append(n.Env, s3.Environment()...); n.Name == "n3" {
+			n.Env = append(n.Env, "AWS_SECRET_ACCESS_KEY=wrong")
+		}
+	}})
+	bucket := "s3://" + placetest.Bucket + "/archive"
+	refuses := func(why, name, value string) {
+		t.Helper()
+		e2e.Refuses(t, c, why, "config", c.Nodes[0].Addr, name, value)
+	}
+	refuses("absolute path", "archive", "on")
+	refuses("another machine", "archive", "host:/archive")
+	refuses("not a directory", "archive", filepath.Join(e2e.Binary, "archive"))
+	refuses("another cluster", "archive", string(taken))
+	refuses("needs the setting archive-key", "archive", bucket)
+	refuses("age public key", "archive-key", "age1wrong")
+	refuses("that is a secret key", "archive-key", secret)
+	refuses("at least 1s", "archive-keep", "1.5d")
+	set(t, c, "archive-key", "none")
+	refuses("n1 cannot keep the archive", "archive", "s3://no-such-bucket/archive")
+	refuses("n3 cannot keep the archive", "archive", bucket)
+	if got := tappet(t, c, "config", c.Nodes[0].Addr, "archive"); got != "off" {
+		t.Errorf("the archive is %q", got)
+	}
+}
