@@ -374,6 +374,9 @@ func (c *Client) fail(call *Call, cause error) {
 		return
 	case call.state.IsUnknown():
 		call.Outcome, call.Err = Unknown, fmt.Errorf("%w: %w", ErrUnknown, cause)
+		if call.Batch != nil {
+			call.Batch.Doubted = [16]byte(call.token())
+		}
 	default:
 		call.Outcome, call.Err = NotDone, fmt.Errorf("%w: %w", ErrNotDone, cause)
 	}

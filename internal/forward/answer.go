@@ -29,6 +29,9 @@ func (st *stream) settle() {
 	} else if values.First().Kind == reply.Error {
 		fate = retry.Erred
 	}
+	if fate == retry.Uncertain && st.Queue[0].GivesBack() {
+		st.reclaim()
+	}
 	ended, succeeded := st.Settle(fate), false
 	if why != "" {
 		st.refuse(ended, why)

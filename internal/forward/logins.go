@@ -12,7 +12,6 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/base/pause"
-	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -46,6 +45,8 @@ type Logins struct {
 	watchers sync.WaitGroup
 	users    atomic.Pointer[security.Users] // These are the rights that the cluster last gave.
 	addrs    atomic.Pointer[[]string]       // These are the nodes that some client last knew of.
+
+	errandBytes atomic.Int64 // See give_back.go.
 }
 
 // NewLogins takes a function that says how to reach the cluster now. Of its password, only the cluster's name is used.
@@ -57,8 +58,9 @@ func NewLogins(options func() client.Options) *Logins {
 	return l
 }
 
-// Close closes every client.
+// Close closes every client, once the items that are being given back have had their time.
 func (l *Logins) Close() {
+	l.awaitErrands()
 	l.mu.Lock()
 	l.stop()
 	l.mu.Unlock()
@@ -76,20 +78,22 @@ func (l *Logins) start(who front.Credentials, calls ...*client.Call) {
 	}
 }
 
-// forward sends a batch that belongs to no stream, and waits for its reply.
-func (l *Logins) forward(who front.Credentials, batch *resp.Batch, deadline time.Time) error {
+// call is start for one call, and waits for its result.
+func (l *Logins) call(who front.Credentials, call *client.Call) *client.Result {
 	done := make(chan struct{})
-	call := &client.Call{Batch: batch, Caller: surveyor, Deadline: deadline, Finished: func(*client.Call) { close(done) }}
+	call.Finished = func(*client.Call) { close(done) }
 	l.start(who, call)
 	<-done
-	if call.Outcome != client.Done {
-		why, _ := explain(&call.Result)
+	return &call.Result
+}
+
+// forward sends a batch that belongs to no stream, and waits for its reply.
+func (l *Logins) forward(who front.Credentials, batch *resp.Batch, deadline time.Time) error {
+	if result := l.call(who, &client.Call{Batch: batch, Caller: surveyor, Deadline: deadline}); result.Outcome != client.Done {
+		why, _ := explain(result)
 		return resp.ServerError(why)
 	}
-	if first := batch.Reply.First(); first.Kind == reply.Error {
-		return resp.ServerError(first.Bytes)
-	}
-	return nil
+	return errorIn(&batch.Reply)
 }
 
 func (l *Logins) startOnceAdmitted(who front.Credentials, call *client.Call) {

@@ -2,10 +2,12 @@ package forward
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -18,12 +20,15 @@ import (
 )
 
 // NewRelay returns a forwarder that runs on the loop of a cluster address, which has the given poller. It serves no port of its own.
-func NewRelay(poller *poll.Poller, logins *Logins) front.Relay {
-	return newForwarder(poller.Wake, logins, func() string { return "" })
+func NewRelay(poller *poll.Poller, logins *Logins, log *slog.Logger) front.Relay {
+	return newForwarder(poller.Wake, logins, func() string { return "" }, log)
 }
 
-func newForwarder(wake func(), logins *Logins, trouble func() string) *Server {
-	return &Server{wake: wake, logins: logins, trouble: trouble, streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax)}
+func newForwarder(wake func(), logins *Logins, trouble func() string, log *slog.Logger) *Server {
+	return &Server{
+		wake: wake, logins: logins, trouble: trouble, log: log, warnOfLoss: rate.Sometimes{Interval: time.Second},
+		streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax),
+	}
 }
 
 // Forward is part of front.Relay.

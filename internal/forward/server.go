@@ -11,12 +11,15 @@
 package forward
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
@@ -35,6 +38,9 @@ type Server struct {
 	wake    func() // It asks for a turn.
 	logins  *Logins
 	trouble func() string
+
+	log        *slog.Logger
+	warnOfLoss rate.Sometimes
 
 	streams      map[streamID]*stream // Each has a batch on its way.
 	unordered    streamID             // This is the last id given to a request that minds no order.
@@ -61,7 +67,7 @@ func New(config front.Config, logins *Logins) (*Server, error) {
 		case woken <- struct{}{}:
 		default:
 		}
-	}, logins, config.Plain.Trouble)
+	}, logins, config.Plain.Trouble, cmp.Or(config.Log, slog.Default()))
 	s.poller, s.woken = poller, woken
 	config.Poller, config.Relay, config.Plain.Forward, config.Plain.AskLeaders = poller, s, logins.forward, logins.askLeaders
 	s.Server = front.New(config)

@@ -175,27 +175,6 @@ func TestAPopThatIsRecalledInASilenceGetsWhatItTook(t *testing.T) {
 	u.expect("job")
 }
 
-func TestTheItemOfAPopWhoseClientTimedOutReachesItsNextPop(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, 1614, "the queue is empty")
-	var token atomic.Value
-	taken := make(chan struct{})
-	r := newRig(t, func(a attempt) string {
-		switch {
-		case token.CompareAndSwap(nil, a.token):
-			close(taken)
-			return silence
-		case a.token == token.Load():
-			return bulk("job")
-		}
-		return bulk("the queue is empty")
-	})
-	hasty := r.send("select 1", "brpop q 2")
-	<-taken
-	hasty.Close()
-	r.send("select 1", "brpop q 2").expect("OK", "job")
-}
-
 func TestAForwarderConfirmsThatItHasAPoppedItem(t *testing.T) {
 	t.Parallel()
 	tokens := make(chan uuid.UUID, 100)

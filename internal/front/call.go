@@ -98,6 +98,7 @@ func (k *call) Answered(*group.Request) {
 		c.parent.keyBytes = max(c.parent.keyBytes, min(k.replyBytes/values, largeBytesMin))
 	}
 	if k.done = true; c.phase == closed {
+		k.giveBack()
 		k.release()
 		c.leaveIfDone()
 		return

@@ -300,6 +300,7 @@ func (c *conn) reply() error {
 	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
 		k.warmNext()
+		c.withholdItems(k)
 		start, repeats, begins := len(out), k.repeats, !k.unshown.More()
 		if repeats > 0 {
 			out = k.appendRepeats(out)
@@ -411,6 +412,7 @@ func (c *conn) close() {
 	c.checkWait()
 	for c.head != nil {
 		if k := c.pop(); k.done {
+			k.giveBack()
 			k.release()
 		}
 	}

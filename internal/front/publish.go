@@ -12,7 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// A Relay is the part of a forwarder that publishing needs. Every address has one, since any node takes any channel.
+// A Relay is the part of a forwarder that publishing and blocking pops need. Every address has one, since any node takes any channel.
 type Relay interface {
 	// Forward sends requests to their leaders, and answers earlier ones. A cluster address calls it in every turn.
 	Forward([]*group.Request)
@@ -20,6 +20,8 @@ type Relay interface {
 	PassOn(who Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool))
 	// Listen returns a listener that works under the given login.
 	Listen(who Credentials, to listen.Recipient, silenceMax time.Duration) *listen.Listener
+	// GiveBack runs the pushes that undo a pop whose reply no client got, however long that takes. It returns at once.
+	GiveBack(who Credentials, pushes []command.Batch)
 }
 
 // A route is a way by which a connection's messages reach their leaders. Each keeps its own order.

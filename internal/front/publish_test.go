@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/listen"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -13,6 +14,8 @@ import (
 type heldRelays chan func(settled bool)
 
 func (heldRelays) Forward([]*group.Request) {}
+
+func (heldRelays) GiveBack(Credentials, []command.Batch) {}
 
 func (heldRelays) Listen(Credentials, listen.Recipient, time.Duration) *listen.Listener { return nil }
 

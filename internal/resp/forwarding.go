@@ -62,6 +62,8 @@ type Batch struct {
 	Reserve func(*reply.Values) error
 
 	Reply reply.Values
+	// Doubted is the token of a write that has ended with its outcome unknown.
+	Doubted [16]byte
 }
 
 // OpenTicket ends a ticket that may be followed by the 16 bytes of a token. That one must then rise, in place of the write's own.

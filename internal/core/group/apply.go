@@ -93,7 +93,7 @@ func (g *Group) Install(install *consensus.Message, state *kv.State) {
 type machine struct{ *Group }
 
 func (m machine) Deposed()        { m.endReign() }
-func (m machine) Impatient() bool { return m.decided.head != nil }
+func (m machine) Impatient() bool { return m.decided.head != nil || len(m.orphans) > 0 }
 
 func (m machine) Restore() {
 	old := m.State() // What is still being applied aside must be announced first.
@@ -102,6 +102,7 @@ func (m machine) Restore() {
 	m.noteLogged()
 	m.announceSkip()
 	m.giveUp(never)
+	m.orphans = nil // A snapshot does not show whose entries it has.
 }
 
 func (m machine) Apply(entries consensus.Entries) {
@@ -166,4 +167,5 @@ func (g *Group) apply(term uint64, entry []byte) {
 		g.reign.appliedAt = g.host.Now()
 	}
 	g.answerCommitted(term)
+	g.settleOrphans(term)
 }

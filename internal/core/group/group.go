@@ -68,6 +68,7 @@ type Group struct {
 
 	waiting   queue // for a leader that can serve them
 	decided   queue // in order; they outlast the reign that decided them
+	orphans   []orphan
 	bounced   queue // certainly not applied; they wait only to learn where to go
 	parked    queue // for the taker of their slots, during a reign
 	embargoed queue // done, but their replies wait; they outlast the reign too

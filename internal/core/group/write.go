@@ -190,6 +190,7 @@ func (g *Group) giveUp(due time.Duration) {
 	for _, q := range queues {
 		q.takeOverdue(due, func(req *Request) {
 			if req.logged || req.place < open[req.store] {
+				g.keepOrphan(req)
 				g.endDecided(req, Uncertain)
 			} else {
 				g.endDecided(req, Unavailable)

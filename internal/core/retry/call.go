@@ -78,11 +78,17 @@ type Sender interface {
 	IsAbandoned(now time.Time) bool
 }
 
+// Tireless is the Sender of a forwarder's own call, which nobody gives up.
+type Tireless struct{}
+
+func (Tireless) StaysPatient() bool         { return true }
+func (Tireless) IsAbandoned(time.Time) bool { return false }
+
 const (
 	// settlePatience is how long a call that has no end goes on before its sender is looked for again.
 	settlePatience = 25 * time.Second
-	// firstChance is how long a prompt first attempt may take whatever its Interest says.
-	firstChance = 150 * time.Millisecond
+	// FirstChance is how long a prompt first attempt may take whatever its Interest says.
+	FirstChance = 150 * time.Millisecond
 	// LastReplyPatience is how long the attempt of a recalled pop may still bring its own reply.
 	// That may be the only way to get the item, since a user who has been removed cannot ask again.
 	LastReplyPatience = 1500 * time.Millisecond
@@ -187,7 +193,7 @@ func (c *Call) isAbandoned(now time.Time) bool {
 
 // hasFirstChance is for the sake of a forwarder's client that has only stopped sending, and still reads the reply.
 func (c *Call) hasFirstChance(now time.Time) bool {
-	return c.Blocks && c.stage == Prompt && c.setbacks == 0 && now.Sub(c.queuedAt) < firstChance
+	return c.Blocks && c.stage == Prompt && c.setbacks == 0 && now.Sub(c.queuedAt) < FirstChance
 }
 
 // isPatient reports whether the call can outlast its deadline, and so its token's retry record.

@@ -24,6 +24,7 @@ type forwardedCall struct {
 	batch     command.Batch
 	firstSent time.Time
 	cause     string // This is the last error.
+	relayed   bool   // A reply.Pending ends it.
 
 	// finished is given the reply, or nil.
 	finished func(*command.Reply)
@@ -182,7 +183,7 @@ func (c *forwardedCall) answered(refusal string, r *command.Reply) {
 	switch c.cause = refusal; {
 	case refusal != "":
 		c.take(c.Refused(f.wall(), refusal, f))
-	case r.First().Kind == reply.Pending:
+	case r.First().Kind == reply.Pending && !c.relayed:
 		f.marks["forwarded wait tried again"]++
 		c.take(c.Pending(f.wall(), c.firstSent, reply.ParseNextTry(r.First().Bytes).Left))
 	default:

@@ -16,13 +16,17 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
+func requirePythonQueues(t *testing.T) {
+	if err := exec.Command("/usr/bin/python3", "-c", "import celery, rq").Run(); err != nil {
+		e2e.Missing(t, fmt.Errorf("python3-celery and python3-rq: %w", err))
+	}
+}
+
 // None of these libraries is told anything but a URL. No worker is started again, so one that exits stops its jobs.
 func TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker(t *testing.T) {
 	t.Parallel()
 	e2e.RequireTool(t, "sidekiq")
-	if err := exec.Command("/usr/bin/python3", "-c", "import celery, rq").Run(); err != nil {
-		e2e.Missing(t, fmt.Errorf("python3-celery and python3-rq: %w", err))
-	}
+	requirePythonQueues(t)
 	if _, err := os.Stat("testdata/node_modules/redis"); err != nil {
 		e2e.Missing(t, fmt.Errorf("%w; run npm install in testdata", err))
 	}
@@ -97,5 +101,30 @@ func TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker(t *testing.T) {
 	awaitJobs()
 	for _, l := range libraries {
 		finish(l.name, l.stop)
+	}
+}
+
+// B1820. RQ's worker exits, with its job, if it loses its server in the middle of one.
+func TestABusyWorkerAtAPlainAddressOutlastsARestartOfItsNode(t *testing.T) {
+	t.Parallel()
+	requirePythonQueues(t)
+	s, eased := startSite(t), filepath.Join(t.TempDir(), "eased")
+	e2e.NoError(t, os.WriteFile(eased, nil, 0o600))
+	node, store := s.Nodes[0], redis.NewClient(&redis.Options{Addr: s.proxy.Addr, DB: 1})
+	defer store.Close()
+	stop := e2e.StartProgram(t, "env", "EASED="+eased, "REDIS_URL=redis://"+node.Plain+"/1", "/usr/bin/python3", "-B", "testdata/jobs.py", "rq")
+	for range 2 {
+		wanted := store.SCard(t.Context(), "ran").Val() + 10
+		e2e.Eventually(t, func() error {
+			ran, err := store.SCard(t.Context(), "ran").Result()
+			if err == nil && ran < wanted {
+				err = fmt.Errorf("only %d jobs of %d have run", ran, wanted)
+			}
+			return err
+		})
+		faults["stopped"](s, node)()
+	}
+	if report := stop(); !strings.Contains(report, "and 0 never ran") {
+		t.Error(report)
 	}
 }

@@ -1,0 +1,71 @@
+package command
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/harrowgate/tappet/internal/core/reply"
+)
+
+// If the reply to a blocking pop can reach no client, whoever holds it gives its items back. See spec/giving_back.md.
+
+// pushItemsMax and pushBytesMax keep each push far within what a request may have, however much one pop took.
+const pushItemsMax, pushBytesMax = 1000, 1 << 20
+
+// GivesBack reports whether the batch is such a pop. A move keeps its item, and a client that sent a token can fetch the reply again.
+func (b *Batch) GivesBack() bool {
+	return b.MayBlock() && !b.HasToken() && b.Writes() && b.rows[0].Keys != twoKeys && b.rows[0].Name != "xreadgroup"
+}
+
+// GiveBack returns the writes that put the items of the batch's reply back where they were, in the order in which to run them.
+// There are none if it took nothing. They share no memory with the batch or the reply.
+func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
+	var words [][]byte // The key comes first. An item of a sorted set is its member and then its score.
+	for items := popped.Cursor(); items.More(); {
+		if item := items.Next(); item.Kind == reply.Bulk || item.Kind == reply.Double {
+			words = append(words, item.Bytes)
+		}
+	}
+	if len(words) < 2 {
+		return nil
+	}
+	name, head, left := b.pushName(), words[:1:1], words[1:]
+	slices.Reverse(left) // The first item that was popped must be the last that is pushed. This also puts each score before its member.
+	step := 1
+	if name == "zadd" {
+		head, step = append(head, []byte("nx")), 2 // A member that has been added again keeps its newer score.
+	}
+	for len(left) > 0 {
+		n := step
+		for bytes := len(left[n-1]); n < min(len(left), pushItemsMax) && bytes < pushBytesMax; bytes += len(left[n-1]) {
+			n += step
+		}
+		push := New(name, slices.Concat(head, left[:n])...)
+		push.Slot = b.Slot // That says which database it is in.
+		pushes, left = append(pushes, push), left[n:]
+	}
+	return pushes
+}
+
+// Clone returns a copy of such a pop that outlasts the batch's buffers.
+func (b *Batch) Clone() Batch {
+	return Batch{Slot: b.Slot, rows: slices.Clone(b.rows), args: slices.Clone(b.args), flags: b.flags, blocks: b.blocks}
+}
+
+// pushName returns the command that adds where the batch pops.
+func (b *Batch) pushName() string {
+	switch name := b.rows[0].Name; name {
+	case "blpop":
+		return "lpush"
+	case "brpop":
+		return "rpush"
+	case "blmpop":
+		for _, args := range b.Commands(new([][]byte)) {
+			if end := args[3+b.CountKeys()]; strings.EqualFold(string(end), "left") {
+				return "lpush"
+			}
+		}
+		return "rpush"
+	}
+	return "zadd"
+}

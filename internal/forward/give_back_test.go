@@ -1,0 +1,94 @@
+package forward
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+)
+
+// A queueLeader has one job. The first pop takes it, if takes is set, and gets no answer.
+type queueLeader struct {
+	takes    bool
+	refusals int // So many pushes find the node full.
+
+	mu     sync.Mutex
+	token  string
+	queued int
+	popped chan struct{}
+}
+
+func (q *queueLeader) answer(a attempt) string {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	push := command.New("rpush", "q", "job")
+	job := "*2\r\n" + bulk("q") + bulk("job")
+	switch {
+	case q.token == "":
+		if q.token = a.token; q.takes {
+			q.queued--
+		}
+		close(q.popped)
+		return silence
+	case strings.Contains(a.commands, command.Void) && q.takes:
+		return ":0\r\n"
+	case strings.Contains(a.commands, command.Void):
+		return ":1\r\n"
+	case a.token == q.token && q.takes:
+		return job
+	case a.commands == string(push.Encoded()) && q.refusals > 0:
+		q.refusals--
+		return "-OOM the node is full\r\n"
+	case a.commands == string(push.Encoded()):
+		q.queued++
+		return ":1\r\n"
+	case q.queued > 0:
+		q.queued--
+		return job
+	}
+	return pending(time.Minute)
+}
+
+// B1614.
+func TestTheItemOfAPopWhoseClientTimedOutReachesItsNextPop(t *testing.T) {
+	t.Parallel()
+	for name, q := range map[string]*queueLeader{"it was taken": {takes: true}, "the node is full for a while": {takes: true, refusals: 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			q.queued, q.popped = 1, make(chan struct{})
+			r := newRig(t, q.answer)
+			hasty := r.send("select 1", "brpop q 2")
+			<-q.popped
+			hasty.Close()
+			next := r.send("select 1", "brpop q 60")
+			next.expect("OK")
+			if v, err := next.Replies.Read(); err != nil || len(v.Items) != 2 || v.Items[1].Text != "job" {
+				t.Fatalf("the next pop got %v, %v", v, err)
+			}
+		})
+	}
+}
+
+func TestAPopThatNeverRanIsNotSentForAClientThatHasLeft(t *testing.T) {
+	t.Parallel()
+	q, again := &queueLeader{queued: 1, popped: make(chan struct{})}, make(chan attempt, 10)
+	r := newRig(t, func(a attempt) string {
+		if !a.first && strings.Contains(a.commands, "brpop") {
+			again <- a
+		}
+		return q.answer(a)
+	})
+	hasty := r.send("brpop q 2")
+	<-q.popped
+	hasty.Close()
+	for end := time.Now().Add(time.Minute); r.confirmed.Load() == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the pop's token was never settled")
+		}
+	}
+	if len(again) > 0 {
+		t.Fatalf("the leader got %+v", <-again)
+	}
+}

@@ -1,0 +1,95 @@
+package queues
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+// loseMajority kills one follower and pauses the other. So nobody can be elected without the leader's entries, and they must commit.
+func (s site) loseMajority() (resume func()) {
+	leader := s.leader()
+	followers := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *lab.Node) bool { return n == leader })
+	followers[0].Kill()
+	followers[1].Pause()
+	return followers[1].Resume
+}
+
+// eventually repeats a read until it has the given reply.
+func (s site) eventually(send sender, line, want string) {
+	s.t.Helper()
+	e2e.Eventually(s.t, func() error {
+		got, err := send(s.t.Context(), line)
+		if err == nil && got != want {
+			err = fmt.Errorf("%s got %q, and not %q", line, got, want)
+		}
+		return err
+	})
+}
+
+// B1614. Each pop is logged while no follower answers, and commits once its client has left, or has been told UNCERTAIN.
+func TestAPopThatCommitsTooLateGivesItsItemsBack(t *testing.T) {
+	t.Parallel()
+	const list, set = "RPUSH K a b c, LRANGE K 0 -1, a b c", "ZADD K -inf a 0.1 b 3 c, ZRANGE K 0 -1 WITHSCORES, a -inf b 0.1 c 3"
+	kinds := map[string]string{
+		"BLPOP {q}none K 0": list, "BRPOP K 0": list, "BLMPOP 0 2 {q}none K LEFT COUNT 2": list, "BLMPOP 0 1 K RIGHT COUNT 9": list,
+		"BZPOPMIN K 0": set, "BZPOPMAX K 0": set, "BZMPOP 0 1 K MIN COUNT 9": set,
+	}
+	for _, pause := range []time.Duration{700 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t)
+			var pops, checks []func()
+			impatient, hangUp := context.WithCancel(t.Context())
+			for _, way := range [][2]string{{s.proxy.Addr, "1"}, {s.leader().Plain, "0"}, {s.leader().Addr, "0"}} {
+				reader := s.over(s.proxy.Addr)
+				s.start(reader, "SELECT "+way[1])("OK")
+				for pop, kind := range kinds {
+					key := strings.NewReplacer(" K ", fmt.Sprintf(" {q}%d ", len(pops)))
+					steps, worker := strings.Split(key.Replace(kind), ", "), s.over(way[0])
+					s.start(worker, "SELECT "+way[1])("OK")
+					s.start(worker, steps[0])("3")
+					pops = append(pops, func() { worker(impatient, key.Replace(pop)) })
+					checks = append(checks, func() { s.eventually(reader, steps[1], steps[2]) })
+				}
+			}
+			resume := s.loseMajority()
+			for _, pop := range pops {
+				go pop()
+			}
+			time.Sleep(pause - 300*time.Millisecond)
+			hangUp()
+			time.Sleep(300 * time.Millisecond)
+			resume()
+			s.start(s.goClient(s.Addrs()...), "SET {q}committed 1")("OK")
+			for _, check := range checks {
+				check()
+			}
+		})
+	}
+}
+
+// The pop and the end of its connection arrive together, as if its client had only stopped sending.
+func TestAPausedNodeGivesNoItemToAClientThatLeftMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := site{Cluster: e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Plain: true}), t: t}
+	node := s.Nodes[0]
+	workers := []sender{s.over(node.Addr), s.over(node.Plain)}
+	s.start(workers[0], "RPUSH {q} a")("1")
+	s.start(workers[1], "RPUSH {q} a")("2")
+	node.Pause()
+	for _, worker := range workers {
+		impatient, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		worker(impatient, "BLPOP {q} 0")
+		cancel()
+	}
+	node.Resume()
+	time.Sleep(500 * time.Millisecond) // The pops must have had their chance.
+	s.eventually(s.over(node.Addr), "LLEN {q}", "2")
+}

@@ -1,0 +1,16 @@
+package spec_test
+
+import "testing"
+
+var givingBack = model{"giving_back"}
+
+func TestGivingBack(t *testing.T) { givingBack.passes(t, "") }
+
+func TestGivingBackNeedsEachRule(t *testing.T) {
+	for rule, broken := range map[string]string{
+		"SettlesDoubt": "an item is not lost", "VoidIsRecorded": "an item is not lost", "VoidsFirst": "an item is not taken",
+		"WithholdsReply": "an item is never in two places", "PushKeepsToken": "an item is never in two places",
+	} {
+		t.Run(rule, func(t *testing.T) { givingBack.fails(t, rule+"=false", broken) })
+	}
+}
