@@ -39,6 +39,6 @@ These follow from the rule, and stay. In each, the forwarder cannot tell the cli
 | 9,000 clients that wrote, popped or subscribed, and left | An outage of 45 s | The proxy stayed under 100 MiB. |
 
 Celery 5.2's workers often stop taking tasks after their server restarts. That looked like our bug, but they do the same with Valkey.
-At one node's plain address with no load balancer, a planned restart of that node lost the job that each of RQ's two workers had just taken. Only a proxy lets workers finish before it stops.
+At one node's plain address with no load balancer, a planned restart of that node lost the job that each of RQ's two workers had just taken. Only a proxy let workers finish before it stopped ([B1820](bugs/1820-a-restart-of-a-node-ended-a-busy-worker.md)).
 
 We did not try wrong clocks, `tappet recover`, a restore, or Jedis and Redisson themselves.

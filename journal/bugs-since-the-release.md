@@ -1,11 +1,12 @@
 # Every bug since release 1.0
 
-This table has the 34 bugs that are open, and the 427 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 34 bugs that are open, and the 429 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
-| [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that commits after its client has timed out loses its item | **Open** | One design that narrows it [was built, and taken out](pops-in-an-outage.md) until a slow seed is explained. |
+| [B1821](bugs/1821-a-reply-is-lost-on-its-way.md) | An item is lost if its reply is lost on the way to its client | **Open** | The cluster sees the same if the worker has read the job. |
+| [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that committed after its client had timed out lost its item | Fixed | The item comes back by a write of its own, so later items can pass it. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes, through restarts and moves. [No server can cure the rest](incurable.md#b711-a-group-forgets-a-write-in-doubt). |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | It is fixed unless a load balancer acknowledges the reply, which [no server can see through](incurable.md#b1730-and-b1788-what-is-left-of-a-resent-pipeline). |
 | [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | It is fixed for up to 32 pieces, at 1 KiB for each connection. [Some limit must stay](incurable.md#b1730-and-b1788-what-is-left-of-a-resent-pipeline). |
@@ -466,3 +467,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1863](bugs/1863-a-writer-in-one-database.md) | An import of one database finished while a writer was left | Fixed | With such a URL, the source's user needs `+watch +multi +exec`. |
 | [B1864](bugs/1864-a-rule-fitted-no-key.md) | An `--into` rule that fitted no key was ignored | Fixed | A rule for keys that are yet to come is refused too. |
 | [B1865](bugs/1865-hidden-keys-could-be-counted.md) | A user with limits could count the hidden keys of a tag | Fixed | Such a user has no `DBSIZE`, and one of its pages can go through 65,535 keys of each group. |
+| [B1820](bugs/1820-a-restart-of-a-node-ended-a-busy-worker.md) | A planned restart of a node lost the jobs of busy workers at its plain address | Fixed | Such a node takes up to 3 s longer to stop. |

@@ -82,7 +82,7 @@ So we chose the error. A plain address answers within 1.8 s in every database, a
 
 ## What cannot be cured
 
-A client that gives up a pop by its own timeout loses the item if the pop then commits, as it does on Redis (B1614).
+A client that gives up a pop by its own timeout lost the item if the pop then committed, as it does on Redis (B1614). Such an item is now [given back](pops-in-an-outage.md).
 
 ## The tests of the old guesses
 

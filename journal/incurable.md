@@ -8,7 +8,7 @@ This page is reasoning alone: none of the designs below was built or measured.
 | [B9](bugs/09-pipeline-order.md) | Yes | Use the proxy, or turn the client's resending off. |
 | [B970](bugs/970-given-up-nodes-serve.md) | Yes | Erase the given-up nodes' directories before those machines start again. |
 | [B971](bugs/971-half-a-journey.md) | Only as a choice between two losses | If whole writes matter more than recent ones, restore a backup and do not recover. |
-| [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | **Not for the case that is listed.** A narrower loss has no cure | Take jobs with `BLMOVE` or a consumer group, or give the client no timeout. |
+| [B1821](bugs/1821-a-reply-is-lost-on-its-way.md), which is what remains of B1614 | Not for B1614, which is now fixed. It does for this | Take jobs with `BLMOVE` or a consumer group. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | Yes, but only its author has tried to refute it | Make jobs safe to run twice, and take them with `BLMOVE` or a consumer group. |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md), behind a load balancer | Only as a choice between a double write and a needless error. Only its author has tried to refute it | Give long pipelines ample timeouts, or turn their retries off. |
 | [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md), beyond its limits | The limits can be moved, but not removed. Only its author has tried to refute it | Use a transaction, or turn retries off. |
@@ -58,23 +58,27 @@ This page is reasoning alone: none of the designs below was built or measured.
 
 **What to do.** If whole writes matter more than recent ones, restore the last backup into a new cluster. Otherwise recover, and then compare the parts, which is easy if each holds the booking's id. Keys that share a `{tag}` are never torn.
 
-## B1614: a pop commits after its client has timed out
+## B1821: a reply is lost on its way to a worker
 
-**The argument.** A pop whose outcome is in doubt must either wait or risk its item. The bug's page rejects putting the item back, since others may have seen the queue without it.
+The review's argument was that a pop in doubt must either wait or risk its item. That did not stand for [B1614](bugs/1614-a-pop-commits-after-its-client-left.md), where the client has left long before the commit, and such an item is now [given back](pops-in-an-outage.md). This is what remains.
 
-**The argument misses a design.** Others need not see that. Let a pop commit as a *reservation*, which locks the key as a loan does. The forwarder then commits either "delivered", once it has written the reply, or "undone", if its client has left.
-An undone pop never took effect, which a timed-out command is allowed, and nobody saw the queue in between. If the forwarder says nothing for some time, the reservation counts as delivered, as it does today.
-In the listed case the client closes its connection seconds before the pop commits, so the forwarder knows, and no job would be lost.
+**The argument.** A server has written the reply, and then sees the connection end. The worker may have read the job and be running it, or may have closed with the reply unread. To put the job back would give it to two workers in the first case.
+If the forwarder or node that holds the reply dies, the others likewise cannot know whether it had written that.
 
-That design has costs. Each pop needs a second commit, and the pops of one queue wait for each other, where today any number share one commit. A forwarder that dies locks the queue until the time is up.
-Reserving only those pops that commit late would spare the usual path, but the entries behind them in the log have already been run on the queue without the item, and would have to be run again.
+| Attempt | Why it fails |
+|---|---|
+| Go by TCP's acknowledgement. | It shows that the client's kernel has the reply, and not that the program has read it. A load balancer acknowledges for its client, and a missing acknowledgement may have been lost. |
+| Take a reset for proof that the reply was unread. | A client or a load balancer may also reset a connection after it has read everything. |
+| Give back a reply that crossed the client's end, and was then reset. | A client that stopped sending, read the reply and reset the connection looks the same. That is rare, so this would narrow the loss by a round trip, but it would give up the promise that no item goes to two clients. |
+| Have the forwarder log that it is about to write the reply, or that it has. | It can die between the two steps, in either order. |
+| Take the worker's next command as its receipt. | A worker that has the job may lose its connection before that, and the job would run twice. This is what `BLMOVE` offers, to programs that ask for it. |
 
-**What no server can cure is narrower.** A client may time out while its reply is on the way, or just after its kernel has accepted it. The server sees the same as when the client read the job and then closed, and to put that job back would give it to two workers.
-So reservations would shrink the danger from the length of an outage to about one round trip, or a stall of the forwarder itself. They cannot end it, and Redis has the same loss.
+**It stands,** though only its author has tried to refute it. Redis has the same loss.
 
-**So B1614 is open by choice,** and should not be called incurable. The choice is defensible, since a worker that dies after a pop loses the job anyway, and a queue that must not lose jobs needs the remedy below in any case.
+Some cases inside it could be told apart, at a cost, and are not. A leader that has stayed leader could know that it never sent a dead forwarder the reply. A server could know that its kernel never took all of a large reply.
+And a client that hangs up within 150 ms of its command is answered, since it may only have stopped sending. [The specification](../spec/giving_back.md#limits) has the bounds on giving back.
 
-**What to do.** Take jobs with `BLMOVE` or a consumer group, which keep a job until it is acknowledged. With a library that only pops, use the proxy and a numbered database, and set the client's read timeout longer than any outage.
+**What to do.** Take jobs with `BLMOVE` or a consumer group, which keep a job until it is acknowledged. A worker that dies after a pop loses its job in any case.
 
 ## B711: a group forgets a write in doubt
 

@@ -1,9 +1,7 @@
 # Pops in an outage
 
-Sidekiq hangs up on a `BRPOP` that has had no answer for 7 s. If that pop is in the log and commits later, its job is gone ([B1614](bugs/1614-a-pop-commits-after-its-client-left.md)).
-
-A design that narrows this loss was built and measured, and then [taken out again](#why-it-was-taken-out). It begins with the commit "Hold a blocking pop until the leader has just heard from a majority" (735b93e1),
-and "Take out the holding of pops until a slow seed is explained" (f61d691f) removes it. "After" below means with that design.
+Sidekiq hangs up on a `BRPOP` that has had no answer for 7 s. If that pop was in the log and committed later, its job was gone ([B1614](bugs/1614-a-pop-commits-after-its-client-left.md)).
+Now whoever holds such a reply pushes its item back. [The specification](../spec/giving_back.md) has the rules.
 
 ## How the lost pops got into the log
 
@@ -13,21 +11,65 @@ A leader decides a write at once, and goes on doing so until its entries have wa
 2. A worker finished its job just after that, and its next pop was decided before the leader could know.
 3. A push arrived just after that, and woke a waiting pop, which joined its entry.
 
-Only the first is forced on a server. This was read from the code, and the figures below agree with it.
+A server cannot keep the first kind out of its log.
 
 ## Options
 
+Once a pop has committed for a client that has left, its item can be lost, or be hidden from everyone until its fate is known, or be seen to leave and come back. There is no fourth way.
+
 | Design | Verdict |
 |---|---|
-| **A pop takes an item only within 2 ms of a commit or a confirmed round, and otherwise waits for a round** | Built. It closes the second and third ways. A held pop has done nothing, so nothing that is acknowledged changes, and there is no new form and no new model. |
-| Every pop waits for a round of its own | Not built. A busy queue would pay a round trip for each pop, and only 2 ms of danger would go. |
-| A lease counts as proof | Not built. A lease outlasts the start of an outage by longer than most jobs take. |
-| A pop is a reservation that its forwarder confirms or undoes ([incurable.md](incurable.md)) | Not built, for lack of time. It is the only one that closes the first way too. It needs a second commit for each pop, a new form and a model, and the pops of one queue would wait for each other. |
-| The forwarder gives an unclaimed item to the next equal pop | Not built. Another client may have seen the queue without the item before that pop began, so the history would not be linearizable. |
+| **Push the item back, as a write of its own** | Chosen. It closes all three ways in, and the case of a forwarder that is cut off while the group serves others. It adds nothing to a pop that is delivered, and no stored form, so it does not wait for an upgrade to finish. |
+| A pop takes an item only just after the leader has heard from a majority | [Built and removed](#the-design-that-held-pops-back). It does nothing for a busy queue of short jobs, and beside the chosen design it would only add a round trip. |
+| Each pop is a reservation, which its forwarder confirms or undoes | Not built. No client would see an item come back. But nobody may look at the queue meanwhile, and even a push replies with its length. So a queue would do at most what one worker does, which is about 700 jobs a second where a hundred do 23,000. A forwarder that is cut off would stop the queue, or else lose its item after a timeout. |
+| Only a pop that commits late is a reservation | Not built. The entries behind it were decided on the queue without the item. A new leader has their effects and not their commands, and cannot know whether they were answered. |
+| The forwarder gives the item to the next equal pop | Not built. That is linearizable only if the next pop began before the first committed. Sidekiq sleeps for a second between its tries, and may come back at another address. |
+| The group gives the item back, from its retry record | Not built. It could restore an expiry, and would need no right to push. But it needs a new command and form, and a pop's record may be dropped 50 ms after the forwarder has the reply, whether or not that was delivered. |
+
+### What it costs in promises
+
+An earlier page rejected the push because no client sent it. That is true, and the guarantees now say so: a blocking pop with no reply may be followed by a push.
+A program could always meet that history, since a worker may return a job, as Sidekiq does when it stops. What is new is that it can happen without the program's doing.
+So after a `DEL` or a flush, an item that was under way can appear. We looked for a way to drop it, but the pop may have emptied the list, and then the `DEL` logs nothing. For the same reason a list that the pop had emptied comes back with no expiry.
+
+We kept this to blocking pops. A plain `LPOP` that times out is a write like any other: it may have taken effect, and its resend gets `UNCERTAIN`. So a library that polls with `LPOP` can still lose a job in an outage, as on Redis.
+
+### Wrong turns
+
+- The first plan sent the pop again under its token, to learn what it took. A pop that had never run would then take an item, only to give it back, for every worker that timed out. So the token is voided first.
+- A client that has only stopped sending looks like one that has hung up. We answer it if its command is under 150 ms old. A node that has been paused reads an old command and its end together, so it asks the kernel for the command's age.
+
+## Figures
+
+Three nodes and a proxy shared four cores with the workers, on a busy machine. `go test ./internal/lab/e2e/queues -run XXX -bench Pause -benchtime 8x` pauses both followers for 9 s under ten workers, which pop and hang up as Sidekiq does. All eight clusters ran at once.
+
+| Jobs lost in a pause, as a mean of eight | Before | After |
+|---|---|---|
+| A backlog of jobs that take no time | 10 | 0 |
+| A backlog of jobs of 10 ms | 7.5 | 0 |
+| A backlog of jobs of 100 ms | 6 | 0 |
+| Idle workers, and ten jobs that arrive 20 ms into the pause | 2.5 | 0 |
+
+Real Sidekiq had ten threads, a backlog of 30,000 short jobs, and three such pauses. In one run of each build, 11 jobs never ran before, and none after.
+
+`-bench 'Workers|PickingUp' -benchtime 2s` uses a healthy cluster. The builds ran alternately, three times each.
+
+| | Before | After |
+|---|---|---|
+| Jobs a second, 1 worker | 696, 581, 588 | 671, 714, 733 |
+| 10 workers | 5,866, 4,385, 5,068 | 4,834, 5,658, 5,738 |
+| 100 workers | 22,828, 23,415, 22,461 | 23,857, 22,606, 23,851 |
+| From a push until an idle worker has the job, median in ms | 1.85, 1.91, 1.49 | 1.80, 1.91, 1.94 |
+
+## The design that held pops back
+
+A pop took an item only within 2 ms of a commit or a confirmed round, and otherwise waited for a round. That closed the second and third ways in.
+It begins with the commit "Hold a blocking pop until the leader has just heard from a majority" (735b93e1), and f61d691f removes it. "After" below means with that design alone.
+To make every pop wait for a round would have removed only 2 ms more of danger, and a lease is no proof, since it outlasts the start of an outage.
 
 A held pop uses the list of requests that wait for loans, and a woken one claims its keys meanwhile, so it keeps its turn. A move keeps its item, and is not held.
 
-## Figures
+### Its figures
 
 Three nodes and a proxy shared four cores with the workers, on a machine with a load of about 45. The workers are Go code that pops and hangs up as Sidekiq does.
 
@@ -56,7 +98,7 @@ A worker's chance of losing a job should now be about the part of its time that 
 
 So a pop in a quiet group costs one more round trip between nodes, and a woken one no longer shares the push's commit. Distant nodes were not measured. There such a pop should take twice as long.
 
-## What went wrong
+### What went wrong
 
 The first version let a plain `LPOP` pass a waiting pop. When a pop that is between two tries never comes back, its claim ends after 0.5 s, and the requests behind it will give way no longer.
 The next waiter was held for a round, and lost its item to them. An existing test caught that. Such a waiter now goes ahead with no round, which in an outage can still lose its item.
@@ -64,8 +106,11 @@ The next waiter was held for a round, and lost its item to them. An existing tes
 The simulator then caught a forwarded pipeline whose `LPOP` passed the pops that its own pushes had woken. Such a batch runs within one entry, and cannot wait in the middle.
 So it now waits for the round before it begins. The figures above were taken before this change. One gap in fairness is left: a request that has already waited 0.5 s gives way to no claim, and so can pass a held pop.
 
-## Why it was taken out
+### The slow seed
 
-With it, seed 87 of `TestRandomRunsWithForwarders` passed, but took 196 s on busy cores, and over 35 s alone. With the holding switched off it took 7 s. One sample of its stack was in the audit's digest of retry records.
-The seed may merely have taken another course, or held pipelines may pile up records. There was no time to find out, nor to run the seeds again on the latest forwarder.
-Explain that seed, and then revert the removal. Four tests of package `group` need one more round with the design, and the revert gives them that.
+That design was removed because seed 87 of `TestRandomRunsWithForwarders` took 46 s with it. We guessed that held pipelines piled up retry records, and that was wrong.
+
+A profile put 81% of the time in the simulator's audit, which takes a digest of a group's whole state at every fourth entry. The seed has one node, whose slots roam between its groups hundreds of times.
+After 20 s one group had 114,687 retry records for 1,711 tokens, and later one token had 1,715 copies. A group keeps the records of a slot that has left, takes them in again when the slot returns, and exports every copy the next time. So they multiply with each move until they expire.
+
+With the holding switched off the seed takes another course, with under a third of the digests, but it too had a group with 41,203 records. So the design only changed the draws. The copies cost memory and time, and are [listed as a lead](leads.md).

@@ -23,6 +23,7 @@ type forwarder struct {
 	unconfirmed map[*shop][]byte
 	cut         cut
 	conns       []*plainConn
+	errands     int // So many calls are under way to give items back.
 }
 
 // forwarderSettings include what is a constant in the real one, since bugs live at the edges of those.
@@ -119,6 +120,9 @@ type plainRequest struct {
 	cause string       // This is for any fate but Served.
 	items []reply.Item // These are the values in its reply, without their array.
 	took  []string     // These are the items that leaders have given it, whether or not it has heard of them.
+
+	pushes     []command.Batch // These would give back the items of its reply.
+	outOfReach bool            // Its forwarder could not learn what it took, or whether that was given back.
 }
 
 func (f *forwarder) accept(at *shop, reply func(*plainRequest)) *plainConn {
@@ -183,6 +187,7 @@ func (c *plainConn) proceed() {
 	for {
 		if len(c.taken) > 0 && c.taken[0].ended {
 			r := c.taken[0]
+			c.withholdItems(r)
 			if c.taken = c.taken[1:]; r.judged {
 				c.step(patience.Event{Kind: patience.Reply, Write: r.write, Blocks: r.MayBlock(), Succeeded: r.fate == retry.Served})
 			}
@@ -287,6 +292,9 @@ func (c *plainConn) settle(call *forwardedCall, given *command.Reply) {
 		fate = retry.NotDone
 	case given.First().Kind == reply.Error:
 		fate = retry.Erred
+	}
+	if head := c.stream.Queue[0]; head.GivesBack() {
+		head.noteEnd(call, given)
 	}
 	sent, ended := len(c.stream.Batch()), c.stream.Settle(fate)
 	var leaves []reply.Item

@@ -23,6 +23,8 @@ type forwarding struct {
 	// mildFaults says that the only faults are those of troubleForwarders, so that errors can be judged too.
 	mildFaults    bool
 	troubledUntil time.Duration
+
+	excusesNoReply bool // See mayLoseItem.
 }
 
 // A shop is two lists in one slot. Each write pushes a value to one of them, so they show how often it has run.
@@ -157,6 +159,10 @@ func (s *simulation) auditShops() {
 	if !s.within(3*time.Minute, 100*ms, func() bool { return !slices.ContainsFunc(s.apps, isBusy) }) {
 		s.violated("a forwarder left a client waiting: %s", s.apps[slices.IndexFunc(s.apps, isBusy)].name)
 	}
+	s.wait(100 * ms) // The last apps' ends are on their way.
+	if !s.within(3*time.Minute, 100*ms, func() bool { return !s.mayGiveBack() }) {
+		s.violated("a forwarder never finished giving items back")
+	}
 	for _, at := range s.shops {
 		s.auditShop(at)
 	}
@@ -179,8 +185,8 @@ func (s *simulation) auditShop(at *shop) {
 			}
 			continue
 		}
-		for _, r := range o.requests { // No server can save the item of a pop whose client has left (B1614).
-			if r != o.answer || r.fate == retry.Uncertain && !s.mildFaults {
+		for _, r := range o.requests {
+			if s.mayLoseItem(o, r) {
 				if len(r.took) == 0 { // Its leader may have died before it could answer.
 					unexplained++
 				} else {
