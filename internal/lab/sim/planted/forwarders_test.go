@@ -32,7 +32,7 @@ func init() {
 			"UnconfirmedRepliesOutliveTheirReplicas/handoffs/replies", waitsForItsItem},
 		{"a recalled pop that does not fetch what its last try took",
 			"core/retry/call.go", "if c.MayHaveRun() && c.IsRecalledPop() {", "if c.MayHaveRun() && c.IsRecalledPop() && !BUG {",
-			"ARecalledPopFetchesItsItem", lostItem},
+			"ARecalledPopFetchesItsItem", "was not served"},
 		{"a pop that gives nothing back (B1614)",
 			"core/command/give_back.go", "if len(words) < 2 {", "if len(words) < 2 || BUG {",
 			"WorkersThatHangUpInAnOutageLoseNoJob", lostItem},
