@@ -37,6 +37,14 @@ func (l *loop) add(b *command.Batch, row *command.Row, args [][]byte) (err error
 	return err
 }
 
+// attach gives the batch a script, and the time that the cluster allows.
+func (l *loop) attach(b *command.Batch, s *script.Script) error {
+	if member := l.server.member.Load(); member != nil {
+		b.ScriptTime = member.view().Map.Settings.ScriptTimeMax()
+	}
+	return b.Attach(s)
+}
+
 // checkScript refuses a lone EVALSHA whose text a plain address lacks, so that the client sends it. The leader may have the script,
 // but only its text shows what it must keep order with. One that has a token goes on, since it may have run already.
 func (k *call) checkScript() error {
@@ -72,7 +80,7 @@ func (l *loop) attachBySHA(b *command.Batch, shas [][]byte) error {
 		if s == nil {
 			continue
 		}
-		if err := b.Attach(s); err != nil {
+		if err := l.attach(b, s); err != nil {
 			return err
 		}
 	}
@@ -86,7 +94,7 @@ func (l *loop) attachBySource(b *command.Batch, source *[]byte) error {
 		return err
 	}
 	*source = []byte(s.SHA())
-	return b.Attach(s)
+	return l.attach(b, s)
 }
 
 // A core lets one goroutine work at a time, so that all clients together take no more than one of the machine's.

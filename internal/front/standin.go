@@ -56,7 +56,7 @@ func (k *call) noteScriptsAsked(known []int32) {
 
 // standInForScripts leaves no command in the transaction that could fail for want of a script at the leader.
 func (k *call) standInForScripts() error {
-	b := command.Batch{Transaction: true, Slot: k.Slot, First: k.First}
+	b := command.Batch{Transaction: true, Slot: k.Slot, First: k.First, ScriptTime: k.ScriptTime}
 	for _, s := range k.Scripts() {
 		_ = b.Attach(s) // They have fitted before.
 	}

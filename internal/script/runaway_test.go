@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 var child = flag.String("child", "", "run only this runaway, in this process")
@@ -146,7 +146,7 @@ func TestRunawaysAreStopped(t *testing.T) {
 func (r runaway) run(t *testing.T) {
 	st := newStore()
 	if r.want == late {
-		st.allowed = command.ScriptTimeMax
+		st.allowed = placement.ScriptTimeDefault
 	}
 	if got := st.eval(r.source); !strings.Contains(got, r.want) {
 		t.Errorf("got %.200s, want %s", got, r.want)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 func TestAScanGetsPastALongMember(t *testing.T) {
@@ -28,7 +29,7 @@ func TestSlowNumeralsCountAsWork(t *testing.T) {
 func TestAScriptClearsABacklogInSlices(t *testing.T) {
 	st := newStore()
 	st.play(t, strings.Repeat(`local n = redis.call("llen", "k") for i = n + 1, n + 5000 do redis.call("rpush", "k", i) redis.call("hset", "{k}" .. i, "f", i) end return 1 -> 1`+"\n", 8))
-	st.allowed = command.ScriptTimeMax
+	st.allowed = placement.ScriptTimeDefault
 	b := st.batch(load(`
 		for i = 1, redis.call("llen", "k") do
 			redis.call("del", "{k}" .. redis.call("lpop", "k"))

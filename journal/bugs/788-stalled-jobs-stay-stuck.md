@@ -25,10 +25,18 @@ A later look agreed: when the fetching took 6.1 s, 220 jobs had stalled once bef
 **Second fix.** Slices end after a second, or at 9 MiB, so RQ could still never remove 80,000 notes of 160,000. One effect now removes a range. [range-removal.md](../range-removal.md) has the design and its cost.
 The tests are `group.TestABacklogThatWouldTakeOverASecondOneByOneIsCleared`, which was the marked one, and those of `command/ranges_test.go`. The tests of slices now run at format level 10, where their command still needs slices.
 
-**Still open.** A sorted set of over 1.7 million UUIDs still loses only about 60,000 at once.
-And BullMQ's scripts run commands for each job, which no range can stand for. On a busy machine they cleared 30,000 finished jobs, and not 60,000.
-Such a script is atomic, and every request of its group is promised an answer within 2 s, so it cannot simply be given longer. It would have to go on after its request had been turned away, and be found again by its token,
-while its slot served nobody. That would gain only up to the 9 MiB of one entry, which is 250,000 keys. A backlog of any size also needs a transaction that spans entries, and more than a script's 16 MiB of memory.
-None of that was tried. `group.TestAScriptThatTakesOverASecondClearsItsBacklog` is marked.
+**Third fix.** BullMQ's scripts run commands for each job, which no range can stand for, so they cleared 30,000 finished jobs and not 60,000. Such a script is atomic, and every request is promised an answer within 2 s.
+So a request that has had its second, and has by then removed 10,000 more things than it has written, gets `UNCERTAIN`. A copy of it begins again, and has up to five seconds of *overtime*.
+The group decides nothing between the two, so to its client this is a write that is slow to commit, and a repeat with its token gets the reply. The copy never waits for a lock, since later writes could then pass it.
+On three real nodes, 150,000 `ZREM`s in one script went through with no election, and 300,000 did not.
+
+- To let the first run go on would save a second. But it uses the request's own memory and its connection's budget for replies, and both go back to the connection with the answer.
+- We first meant to give overtime to whatever goes on removing. But `ZINCRBY` in an endless loop does that, and its client would have got `UNCERTAIN` where it now gets a clear error.
+- The cost is that the group serves nobody for up to six seconds, and its other requests get `TRYAGAIN`.
+
+The tests are `group.TestAScriptThatTakesOverASecondClearsItsBacklog`, which was the marked one and now waits for the copy, and `TestOvertimeLeavesNoTraceIfItsLeaderGoes`.
+
+**Still open.** The changes must fit in the 9 MiB of one entry, which is 250,000 keys. A backlog of any size needs a transaction that spans entries, and more than a script's 16 MiB of memory.
+Neither was tried. `group.TestABacklogThatOutgrowsAnEntryIsCleared` is marked.
 
 **Under a feed (B1662),** a model that tested feeds found that a script of 25,000 removals is always refused, since the writing of its entries never pauses. With no feed it takes 0.7 s. No fix has been tried, and it has no test of its own.

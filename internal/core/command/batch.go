@@ -33,7 +33,7 @@ type Batch struct {
 	Backup kv.BackupID
 	// Mark is the highest that its sender has seen, and once it has ended the highest that its group has. Group 0 must have issued it.
 	Mark placement.Mark
-	// ScriptTime is how long its scripts may run, all together. Attach sets it.
+	// ScriptTime is how long its scripts may run, all together. If it is zero, Attach gives it the default.
 	ScriptTime time.Duration
 	Blocking   Blocking
 	// GivesWay makes the batch wait for keys that are claimed. Its leader sets it.
@@ -214,6 +214,14 @@ func (b *Batch) CountLoaded(source []byte) { b.loadedBytes += len(source) }
 func (b *Batch) DropScripts() {
 	clear(b.scripts)
 	b.scripts = b.scripts[:0]
+}
+
+// Copy returns a batch that asks for the same, and shares no buffer with this one. It has no place in any line for keys.
+func (b *Batch) Copy() Batch {
+	c := *b
+	c.rows, c.args, c.scripts = slices.Clone(b.rows), slices.Clone(b.args), slices.Clone(b.scripts)
+	c.reservation, c.embargoes = nil, nil
+	return c
 }
 
 // Emptied returns an empty batch that reuses the buffers of this one.

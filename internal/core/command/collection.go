@@ -80,6 +80,7 @@ func (x collection) put(name, value []byte) {
 		x.c.Create(x.key, x.kind, kv.Never)
 	}
 	x.c.Elements(x.key).Put(name, value)
+	x.c.shrunk--
 }
 
 // drop removes an element that is known to be present.

@@ -29,6 +29,7 @@ func (c *Call) Expire(key []byte, expiry int64) { c.timed(key, expiry).Expire(ke
 func (c *Call) Put(key, value []byte, expiry int64) {
 	if c.mayWriteKey() {
 		c.timed(key, expiry).Put(key, value, expiry)
+		c.shrunk--
 	}
 }
 

@@ -1,15 +1,13 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
-
-// ScriptTimeMax is how long the scripts of one request may run, all together. It is a quarter of
-// the silence after which followers stand for election.
-const ScriptTimeMax = 100 * time.Millisecond
 
 // These bound the different scripts of one batch, which are searched one by one, and may all have to be compiled.
 const scriptsMax, sourceBytesMax = 256, 1 << 20
@@ -43,7 +41,7 @@ func init() {
 
 const (
 	errTooManyScripts Failure = "ERR one request may name at most 256 different scripts, with 1 MiB of source"
-	errScriptsTime    Failure = "ERR the transaction's scripts ran out of time, which is 100 ms for them all; nothing was done"
+	errScriptsTime    Failure = "ERR the transaction's scripts ran out of time, which they all share; nothing was done"
 	errKeysNegative   Failure = "ERR Number of keys can't be negative"
 	errKeysMissing    Failure = "ERR Number of keys can't be greater than number of args"
 )
@@ -56,7 +54,7 @@ func (b *Batch) Attach(s Script) error {
 	if len(b.scripts) == scriptsMax || b.SourceBytes()+len(s.Source()) > sourceBytesMax {
 		return errTooManyScripts
 	}
-	b.scripts, b.ScriptTime = append(b.scripts, s), ScriptTimeMax
+	b.scripts, b.ScriptTime = append(b.scripts, s), cmp.Or(b.ScriptTime, placement.ScriptTimeDefault)
 	return nil
 }
 

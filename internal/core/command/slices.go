@@ -15,12 +15,15 @@ const (
 	sliceTime = 15 * time.Millisecond
 	// fruitlessTimeMax ends a batch that has worked for so long without removing anything.
 	fruitlessTimeMax = 250 * time.Millisecond
+	// backlogMin is how many more keys and elements a batch must have removed than it has written, to count as clearing a backlog.
+	backlogMin = 10_000
 )
 
 // clearing is how a batch has got on with removing data. Unlike its work, this outlasts a script.
 type clearing struct {
 	removed bool // It has removed a key or an element. In slices, it has done so since the last pause.
 	ranOut  bool // It has passed the limit on work, or a script of it has run out of time.
+	shrunk  int  // It has removed so many more keys and elements than it has written.
 
 	pause     func(took time.Duration) (goOn bool) // It is nil unless the batch runs in slices.
 	pausedAt  int                                  // The batch had taken so many steps at its last pause.
@@ -30,6 +33,9 @@ type clearing struct {
 
 // NeedsSlices reports whether the latest batch has run out of work or time, after it had begun to remove data.
 func (x *Runner) NeedsSlices() bool { return x.call.ranOut && x.call.removed }
+
+// ClearsBacklog reports whether the latest batch has made the data much smaller. A loop that never ends cannot keep that up.
+func (x *Runner) ClearsBacklog() bool { return x.call.shrunk >= backlogMin }
 
 // RunInSlices is Run, but calls pause with the time of each slice. Meanwhile neither the runner nor the draft may be used,
 // and the state may not change. If pause returns false, the batch fails as one does that passes the limit on work.
@@ -42,6 +48,7 @@ func (x *Runner) RunInSlices(d *kv.Draft, b *Batch, clocks Clocks, r *Reply, pau
 // noteRemoval follows the removal of a key or an element.
 func (c *Call) noteRemoval() {
 	c.removed = true
+	c.shrunk++
 	c.mayPause()
 }
 

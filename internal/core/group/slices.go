@@ -12,10 +12,15 @@ import (
 //
 // It begins once the overlay is empty, and until it ends the leader decides nothing else. So the state stands still, and the
 // outcome is that of a request that ran in one piece. But the leader is heard from, and the node's other groups are served.
+//
+// A large backlog takes longer than any request may wait. Such a request ends as Uncertain, and a copy of it begins again in overtime.
+// The group decides nothing between the two, so this looks like a write that is slow to commit. A repeat with its token gets the reply.
 
 const (
 	// slicedTimeMax lets the requests that wait behind it be served within their Deadline too.
 	slicedTimeMax = time.Second
+	// overtimeMax is ample for as many removals as fit in an entry.
+	overtimeMax = 5 * time.Second
 	// slicedCommitTime is the part of its own Deadline that is left for its entry.
 	slicedCommitTime = 400 * time.Millisecond
 )
@@ -57,6 +62,7 @@ func (l *Slicer) charge(took time.Duration) { l.dueAt = max(l.dueAt, l.ranAt) + 
 type slicedRequest struct {
 	*Request // It is nil once the slices are over.
 	since    time.Duration
+	overtime bool // The request is a copy, for which nobody waits.
 
 	task  Task // It is nil until the first slice.
 	draft *kv.Draft
@@ -83,7 +89,14 @@ func (g *Group) beginSlices(req *Request) {
 func (g *Group) runSlice() {
 	s, now := g.reign.sliced, g.host.Now()
 	switch {
-	case s.task != nil && now >= s.since+slicedTimeMax && g.replica.Serving():
+	case s.task != nil && !s.overtime && now >= s.since+slicedTimeMax && g.replica.Serving():
+		if g.reign.runner.ClearsBacklog() {
+			g.beginOvertime(s)
+		} else {
+			s.task.Stop()
+			g.endSlices()
+		}
+	case s.task != nil && s.overtime && now >= s.deadline-slicedCommitTime && g.replica.Serving():
 		s.task.Stop()
 		g.endSlices()
 	case now >= s.deadline-slicedCommitTime:
@@ -112,13 +125,35 @@ func (g *Group) startTask(s *slicedRequest) {
 	})
 }
 
+// beginOvertime cannot let the task go on, since that uses the request's memory, which is about to be its caller's again.
+func (g *Group) beginOvertime(s *slicedRequest) {
+	g.reign.interrupt()
+	req := s.Request
+	if req.EndIfBarred() {
+		g.giveBack(g.takeSliced())
+		return
+	}
+	s.Request = &Request{Group: req.Group, Batch: req.Copy(), Caller: nobody{}, deadline: g.host.Now() + overtimeMax + slicedCommitTime}
+	s.Reply.RESP3, s.overtime = req.Reply.RESP3, true
+	g.unanswered++
+	g.answer(req, Uncertain)
+}
+
+type nobody struct{}
+
+func (nobody) Answered(*Request) {}
+
 // endSlices is for a request whose task has ended.
 func (g *Group) endSlices() {
-	draft := g.reign.sliced.draft
-	if req := g.takeSliced(); req.EndIfBarred() { // An earlier read of its stream has been turned away meanwhile.
+	draft, overtime := g.reign.sliced.draft, g.reign.sliced.overtime
+	switch req := g.takeSliced(); {
+	case req.EndIfBarred(): // An earlier read of its stream has been turned away meanwhile.
 		draft.Discard()
 		g.giveBack(req)
-	} else {
+	case overtime && req.Reply.Err.Postpones(): // It may not wait, or its client's later writes would pass it.
+		draft.Discard()
+		g.answer(req, Busy)
+	default:
 		g.settle(req, draft)
 		g.wake()
 	}

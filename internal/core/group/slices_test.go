@@ -92,14 +92,53 @@ func TestABacklogThatWouldTakeOverASecondOneByOneIsCleared(t *testing.T) {
 
 // BullMQ removes its surplus jobs in this way.
 func TestAScriptThatTakesOverASecondClearsItsBacklog(t *testing.T) {
-	known.Bug(t, 788, "too many elements")
 	r, commands := withMembers(t, 100_000), make([]string, 100_000)
 	for i := range commands {
 		commands[i] = "zrem k " + strconv.Itoa(i)
 	}
+	b := scripted("evalsha sha 1 k", commands...)
+	b.Token = once("del k").Token
+	req := r.submit(b.Copy())
+	r.await(req)
+	r.expect(req.Outcome == Uncertain, "it ended as %v: %s", req.Outcome, req.Reply.First().Bytes)
+	clear(req.Rows()) // Its caller uses its memory again.
+
+	r.session = 1
+	count := r.submit(batchOf("zcard k"))
+	r.await(count)
+	r.expect(count.Outcome != Done || count.Reply.First().Int == 0, "a read passed it, and saw %d members", count.Reply.First().Int)
+	r.tickUntil(func() bool { return r.unanswered == 0 })
+	r.expect(r.members() == 0, "%d members are left", r.members())
+
+	r.session = 2
+	again := r.submit(b)
+	r.await(again)
+	r.expect(again.Outcome == Done && string(again.Reply.First().Bytes) == "1", "its repeat ended as %v: %s", again.Outcome, again.Reply.First().Bytes)
+}
+
+func TestABacklogThatOutgrowsAnEntryIsCleared(t *testing.T) {
+	known.Bug(t, 788, "at most 9 MiB")
+	r, commands := newRig(t, false), make([]string, 100)
+	for i := range commands {
+		member := strings.Repeat("x", 100<<10) + strconv.Itoa(i)
+		r.await(r.submit(batchOf("zadd k 1 " + member)))
+		commands[i] = "zrem k " + member
+	}
 	req := r.submit(scripted("evalsha sha 1 k", commands...))
 	r.await(req)
 	r.expect(r.members() == 0, "it got %s", req.Reply.First().Bytes)
+}
+
+func TestOvertimeLeavesNoTraceIfItsLeaderGoes(t *testing.T) {
+	r, b := withBacklog(t), batchOf("evalsha sha 1 k")
+	_ = b.Attach(looping{chain{commands: []string{clearBacklog[:len(clearBacklog)/2], clearBacklog, "zincrby k 1 a"}}})
+	req := r.submit(b)
+	r.await(req)
+	ticks := r.ticks
+	r.tickUntil(func() bool { return r.ticks == ticks+3 })
+	r.expect(req.Outcome == Uncertain && r.slicing(), "it ended as %v", req.Outcome)
+	r.overwrite(true)
+	r.expect(r.unanswered == 0 && r.members() == 48_000, "%d are unanswered, and it has %d members", r.unanswered, r.members())
 }
 
 func TestSlicesLeaveNoTraceIfTheirLeaderGoes(t *testing.T) {

@@ -28,6 +28,7 @@ type Settings struct {
 	LeaderZone   string        `json:"leader_zone,omitempty"`
 	FixedGroups  bool          `json:"fixed_groups,omitempty"` // Only an operator splits groups.
 	ScrubEvery   time.Duration `json:"scrub_every,omitempty"`  // Read it through ScrubPeriod.
+	ScriptTime   time.Duration `json:"script_time,omitempty"`  // Read it through ScriptTimeMax.
 	MergeAfter   time.Duration `json:"merge_after,omitempty"`  // Read it through MergePatience.
 	GroupsMin    int           `json:"groups_min,omitempty"`   // This is the number of groups that an operator last gave, or 0.
 
@@ -76,6 +77,7 @@ var AllSettings = []Setting{
 		Get: getGroupsMin, Set: setGroupsMin,
 	},
 	replaceAfter,
+	scriptTime,
 	timeSetting("scrub-every", "how often each node rereads its files, and replicas compare their data",
 		scrubEveryDefault, func(s *Settings) *time.Duration { return &s.ScrubEvery }),
 	{

@@ -16,9 +16,9 @@ const (
 	stretchPolls = 4
 	// One step can read a whole string. So once a run has a long one, a stretch is one poll, and may count for more.
 	longStringBytes, longStretchMax = 64 << 10, 35 * time.Millisecond
-	// Long stalls would add up to an election first. So a run that has had so many also ends once it has lasted so long, by the clock.
+	// Long stalls would add up to an election first. So a run that has had so many also ends once it has lasted so much longer than it may, by the clock.
 	// That spares a script that has done little work between them.
-	starvedStalls, starvedTimeMax, littleWork = 3, 200 * time.Millisecond, 4 * time.Millisecond
+	starvedStalls, starvedOverrunMax, littleWork = 3, 100 * time.Millisecond, 4 * time.Millisecond
 )
 
 var epoch = time.Now()
@@ -103,7 +103,7 @@ func (w *watchdog) charge() (left time.Duration) {
 		w.worked += now - w.lookedAt
 	}
 	w.left -= min(now-w.lookedAt, most)
-	if w.stalls >= starvedStalls && w.worked > littleWork && now-w.lappedAt >= max(starvedTimeMax, 2*w.allowed) {
+	if w.stalls >= starvedStalls && w.worked > littleWork && now-w.lappedAt >= w.allowed+starvedOverrunMax {
 		w.left = min(w.left, 0)
 	}
 	w.lookedAt = now

@@ -109,3 +109,24 @@ func repeatBesideAFlood(t *testing.T, command ...string) {
 		e2e.NoError(t, err)
 	}
 }
+
+func TestTheLongestTimeThatScriptsMayBeGivenMovesNoLeader(t *testing.T) {
+	t.Parallel()
+	const lengthy = "while os.clock() < 0.14 do end return 1"
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6})
+	url, leader := c.URL(c.Nodes[0].Addr), e2e.LeaderOf(t, c, "k").Addr
+	for _, bad := range []string{"201ms", "19ms", "off", "100"} {
+		e2e.Refuses(t, c, "from 20ms to 200ms", "config", url, "script-time", bad)
+	}
+	_, err := c.Tappet(t.Context(), "config", url, "script-time", "200ms")
+	e2e.NoError(t, err)
+	for _, keys := range []string{"0", "1"} {
+		e2e.Eventually(t, func() error { return e2e.Attempt(t.Context(), resp.Dialer{}, leader, "EVAL", lengthy, keys, "k") })
+	}
+
+	before := terms(t, c)
+	flood(t, leader, floods["endless scripts"], time.Now().Add(4*time.Second))()
+	if after := terms(t, c); !slices.Equal(before, after) {
+		t.Errorf("the terms went from %v to %v", before, after)
+	}
+}
