@@ -52,7 +52,7 @@ func formatFor(level levels.Level) int {
 }
 
 // writeGroup writes a group's file.
-func writeGroup(w io.Writer, cluster string, state *kv.Frozen) error {
+func writeGroup(w io.Writer, cluster string, state io.WriterTo) error {
 	if _, err := fmt.Fprintln(w, cluster); err != nil {
 		return err
 	}
@@ -193,7 +193,7 @@ func (f *files) load(ctx context.Context, group placement.GroupID) (state *kv.St
 		}
 		return parse(r)
 	})
-	return state, err
+	return Loaded(state, err)
 }
 
 // readGroup is the inverse of writeGroup.

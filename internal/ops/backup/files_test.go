@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,12 +10,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
@@ -150,4 +153,39 @@ func TestChecksumsAreReadAfterAnEditorHasSavedThem(t *testing.T) {
 	if _, err := At(dir).Open(t.Context()); err != nil {
 		t.Error(err)
 	}
+}
+
+// A state that stayed open would keep its pages, and a restore would come to hold the whole cluster.
+func TestEveryStateThatIsLoadedIsClosed(t *testing.T) {
+	source := &watched{Location: At(smallBackup(t, format))}
+	_, restored := Restore(t.Context(), admin.Admin{}, newBusyNode(t, 0).addr, source)
+	_, refilled := OpenRefill(t.Context(), nil, source, At(newBackup(t)))
+	if err := errors.Join(restored, refilled, Read(t.Context(), source, func(kv.Item) {})); err != nil || len(source.loaded) != 12 {
+		t.Fatalf("%d states were loaded: %v", len(source.loaded), err)
+	}
+	if i := slices.IndexFunc(source.loaded, func(s *kv.State) bool { return s.Holders() > 0 }); i >= 0 {
+		t.Errorf("state %d is still open", i)
+	}
+}
+
+type watched struct {
+	Location
+	mu     sync.Mutex
+	loaded []*kv.State
+}
+
+func (w *watched) Open(ctx context.Context) (*Image, error) {
+	image, err := w.Location.Open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	load := image.Load
+	image.Load = func(ctx context.Context, g placement.GroupID) (*kv.State, error) {
+		state, err := load(ctx, g)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.loaded = append(w.loaded, state)
+		return state, err
+	}
+	return image, nil
 }

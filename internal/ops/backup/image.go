@@ -20,7 +20,7 @@ type Image struct {
 	Name string // for messages
 	// ID depends on the contents alone, so that a restore can go on from another copy. Its lowest bit is set.
 	ID kv.BackupID
-	// Load returns a new copy of a group's state, for each group from 1 to Groups. It may be called for several at once.
+	// Load returns a new copy of a group's state, for each group from 1 to Groups. It may be called for several at once. The caller closes the state.
 	Load func(context.Context, placement.GroupID) (*kv.State, error)
 	// Check is told how many keys there are, once every group has been loaded. It fails unless that was all of the image.
 	Check func(keys int64) error
@@ -44,4 +44,15 @@ func (a *Image) settled(ctx context.Context, group placement.GroupID) (*kv.State
 		command.Settle(state, group, a.outcomes)
 	}
 	return state, err
+}
+
+// Loaded ends a Load. It closes a state that has been read in full, but has failed a later check.
+func Loaded(state *kv.State, err error) (*kv.State, error) {
+	if err == nil {
+		return state, nil
+	}
+	if state != nil {
+		state.Close()
+	}
+	return nil, err
 }

@@ -45,6 +45,7 @@ func ReadGroups(ctx context.Context, from Source, progress func(string), visit f
 		if err != nil {
 			return err
 		}
+		defer state.Close()
 		visiting.Lock()
 		defer visiting.Unlock()
 		return visit(Group{state, image.Finished, image.latest})

@@ -215,6 +215,7 @@ func (t *target) fill(ctx context.Context, first, last int, wanted func(slot uin
 		if err != nil {
 			return err
 		}
+		defer state.Close()
 		if err := t.write(ctx, state, wanted); err != nil || done == nil {
 			return err
 		}

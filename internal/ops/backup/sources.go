@@ -27,6 +27,7 @@ func (a *Image) readContents(ctx context.Context, progress func(string)) error {
 		if err != nil {
 			return err
 		}
+		defer state.Close()
 		a.inventories[group-1] = new(state.Inventory())
 		settled.note(group, state)
 		return nil

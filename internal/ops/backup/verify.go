@@ -44,6 +44,7 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 		if err != nil {
 			return err
 		}
+		defer state.Close()
 		if state.Restoration().Closed {
 			return fmt.Errorf("%s is of a group whose own restore had not finished; use another backup", fileOf(group))
 		}

@@ -53,7 +53,7 @@ func Write(ctx context.Context, to Location, m *Manifest, fill func(*Writer) err
 }
 
 // Add saves a group's state, which is that of a log that ends in the term.
-func (w *Writer) Add(group placement.GroupID, state *kv.Frozen, term uint64) error {
+func (w *Writer) Add(group placement.GroupID, state io.WriterTo, term uint64) error {
 	return w.save(group, func(file io.Writer) (uint64, error) { return term, writeGroup(file, w.manifest.Cluster, state) })
 }
 
@@ -113,6 +113,9 @@ func (w *Writer) readAlong(group placement.GroupID, write func(io.Writer) error)
 		written <- err
 	}()
 	state, err := w.manifest.readGroup(r)
+	if err == nil {
+		defer state.Close()
+	}
 	_, _ = io.Copy(io.Discard, r) // The pipe ends without an error.
 	if writeErr := <-written; writeErr != nil {
 		return writeErr
@@ -143,7 +146,7 @@ func (w *Writer) finish() error {
 	var sums []string
 	for group := placement.GroupID(1); int(group) <= w.manifest.Groups; group++ {
 		if w.sums[group] == "" {
-			if err := w.Add(group, kv.New().Freeze(), 0); err != nil {
+			if err := w.Add(group, kv.New(), 0); err != nil {
 				return err
 			}
 		}

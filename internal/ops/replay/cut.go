@@ -74,14 +74,14 @@ func (r *cutReader) load(ctx context.Context, g placement.GroupID) (*kv.State, e
 		err = errRefilling
 	}
 	if err = cmp.Or(failure, err); err != nil {
-		return nil, fmt.Errorf("group %d: %w", g, err)
+		return backup.Loaded(state, fmt.Errorf("group %d: %w", g, err))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.checked {
 		err = r.reader.Note(g, state)
 	}
-	return state, err
+	return backup.Loaded(state, err)
 }
 
 func (r *cutReader) check(int64) error {

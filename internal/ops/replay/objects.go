@@ -21,6 +21,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
@@ -37,7 +38,7 @@ func (a *Archive) readBase(ctx context.Context, b archive.Base) (state *kv.State
 		state, err = kv.Load(bufio.NewReaderSize(r, 64<<10))
 		return err
 	})
-	return state, err
+	return backup.Loaded(state, err)
 }
 
 // readPiece returns the entries of each of its runs.

@@ -144,7 +144,7 @@ func (r *Remains) openEnds(ctx context.Context, cut *Cut, newest *archive.Manife
 		for entry := range log.entries(ctx, ends[g].Steps, &err) {
 			state.Apply(entry)
 		}
-		return state, err
+		return backup.Loaded(state, err)
 	}
 	return nil
 }

@@ -105,7 +105,7 @@ func (r *rig) store(kind string, fill func(io.Writer) error) archive.Object {
 func (r *rig) rebase(id placement.GroupID) {
 	g := r.groups[id]
 	o := r.store(fmt.Sprint("base-", id), func(w io.Writer) error {
-		_, err := g.state.Freeze().WriteTo(w)
+		_, err := g.state.WriteTo(w)
 		return err
 	})
 	r.next.Bases = append(r.next.Bases, archive.Base{Object: o, Group: id, Index: g.run.Last, Mark: g.state.Mark()})

@@ -66,9 +66,11 @@ func (a *Archive) checkListed(ctx context.Context, manifests []*archive.Manifest
 			pieces = append(pieces, &m.Pieces[i])
 		}
 		for _, b := range m.Bases { // One at a time, since each is a whole group.
-			if _, err := a.readBase(ctx, b); err != nil {
+			state, err := a.readBase(ctx, b)
+			if err != nil {
 				return a.explain(err)
 			}
+			state.Close()
 		}
 	}
 	return a.each(ctx, "pieces of the log", len(pieces), func(ctx context.Context, i int) error {

@@ -242,6 +242,7 @@ func (w *walker) begin(ctx context.Context, b archive.Base) error {
 	if err != nil {
 		return w.archive.explain(err)
 	}
+	defer state.Close()
 	log := &groupLog{index: b.Index, mark: b.Mark, tenures: map[uint16]kv.Tenure{}}
 	for tx := range state.Used() {
 		log.tenures[tx.Slot()] = tx.Tenure()
