@@ -1,0 +1,98 @@
+package rescue
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+)
+
+// B971. A whole cell dies with its disks, in the midst of journeys. The archive lacks only its last moments.
+func TestALostCellIsFilledFromTheArchive(t *testing.T) {
+	t.Parallel()
+	c, place := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: groups}), t.TempDir()
+	kept, lost := cellOf(t, c, true)
+	url, store := c.URL(kept[0].Addr), e2e.DialStore(t, c, client.Options{})
+	var tags [2]string
+	for _, key := range e2e.KeysOfGroups(groups) {
+		if slices.Contains(kept, e2e.LeaderOf(t, c, key)) {
+			tags[0] = key
+		} else {
+			tags[1] = key
+		}
+	}
+	intact := e2e.PlantKeys(t, c)
+	run(t, c, "config", url, "archive", place)
+	e2e.Eventually(t, func() error {
+		_, err := c.Tappet(t.Context(), "archive", "status", place)
+		return err
+	})
+
+	type journey struct {
+		legs []string
+		done time.Time
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var buyers sync.WaitGroup
+	var journeys [32][]journey
+	for b := range journeys {
+		buyers.Go(func() {
+			for n := 0; ctx.Err() == nil; n++ {
+				j := journey{legs: []string{fmt.Sprintf("{%s}%d.%d", tags[b%2], b, n), fmt.Sprintf("{%s}%d.%d", tags[1-b%2], b, n)}}
+				if store.Do(ctx, client.Command{Kind: client.Set, Keys: j.legs, Values: []string{"sold", "sold"}}).Err == nil {
+					j.done = time.Now()
+				}
+				journeys[b] = append(journeys[b], j)
+				time.Sleep(time.Duration(10+b) * time.Millisecond)
+			}
+		})
+	}
+	time.Sleep(4500 * time.Millisecond)
+	died := time.Now()
+	for _, n := range lost {
+		n.Pause()
+	}
+	stop()
+	buyers.Wait()
+	destroy(t, kept[0], lost...)
+
+	e2e.Eventually(t, func() error { // Gossip may still say that some groups commit.
+		if _, err := c.Tappet(t.Context(), "recover", url, "--archive", place); !strings.Contains(err.Error(), "again with --accept-loss") {
+			return err
+		}
+		return nil
+	})
+	plan := run(t, c, "recover", url, "--archive", place, "--accept-loss")
+	intact()
+	whole, torn := 0, 0
+	for _, j := range slices.Concat(journeys[:]...) {
+		var legs []client.Value
+		e2e.Eventually(t, func() (err error) {
+			legs, err = store.GetAll(t.Context(), j.legs...)
+			return err
+		})
+		isTorn := legs[0].Found != legs[1].Found
+		if listed := slices.ContainsFunc(j.legs, func(leg string) bool { return strings.Contains(plan, fmt.Sprintf("%q set to", leg)) }); listed != isTorn {
+			t.Errorf("journey %v has %v, but that it is listed is %v", j.legs, legs, listed)
+		}
+		if isTorn {
+			torn++
+		} else if legs[0].Found {
+			whole++
+		}
+		if (isTorn || !legs[0].Found) && !j.done.IsZero() && died.Sub(j.done) > 2*time.Second {
+			t.Errorf("journey %v was acknowledged %v before the loss, and has %v", j.legs, died.Sub(j.done), legs)
+		}
+	}
+	if t.Logf("%d journeys are whole, and %d torn", whole, torn); whole == 0 || t.Failed() {
+		t.Errorf("%.3000s", plan)
+	}
+}

@@ -1,0 +1,104 @@
+package restores
+
+import (
+	"flag"
+	"fmt"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/ops/place/placetest"
+)
+
+var (
+	tickets = flag.Int("tickets", 1_000_000, "tickets in the benchmark's cluster")
+	nodes   = flag.Int("nodes", 5, "nodes that the benchmark restores into")
+)
+
+const benchGroups = 20
+
+// BenchmarkRestore times each way of saving and restoring. The first cluster has one node, to leave memory for the second.
+func BenchmarkRestore(b *testing.B) {
+	public, secret := placetest.NewKeys(b)
+	plain, sealed, archive := backupOfTickets(b), b.TempDir(), b.TempDir()
+	old := e2e.StartCluster(b, lab.Config{Nodes: 1, Groups: benchGroups})
+	addr := old.Nodes[0].Addr
+	timed(b, "restore of a backup into one node", "restore", addr, plain)
+	timed(b, "backup", "backup", addr, b.TempDir())
+	timed(b, "encrypted backup", "backup", "--encrypt-to", public, addr, sealed)
+	b.Logf("the backup has %d MB, or %d MB compressed", sizeOf(b, plain)>>20, sizeOf(b, sealed)>>20)
+	timed(b, "", "config", addr, "archive-key", public)
+	timed(b, "", "config", addr, "archive", archive)
+	for exec.Command(e2e.Binary, "archive", "status", archive).Run() != nil {
+		time.Sleep(time.Second)
+	}
+	timed(b, "", "bench", "--duration", "20s", "--rate", "20000", "--seats", "100000", "--clients", "1000", addr)
+	time.Sleep(2 * time.Second)
+	timed(b, "history of a key", "archive", "history", "--key-file", secret, archive, "ticket:1")
+	timed(b, "matching a tenth", "restore", "--at", "latest", "--key-file", secret, "--match", "ticket:*0", addr, archive)
+	old.Nodes[0].Stop()
+	b.Logf("the archive has %d MB", sizeOf(b, archive)>>20)
+
+	timed(b, "verifying the archive", "restore", "--verify", "--key-file", secret, archive)
+	fresh := e2e.StartCluster(b, lab.Config{Nodes: *nodes, Groups: benchGroups})
+	took := timed(b, "restore of the archive", "restore", "--at", "latest", "--key-file", secret, fresh.Nodes[0].Addr, archive)
+	b.Logf("its nodes used %+v", fresh.Usage())
+	b.ReportMetric(float64(*tickets)/took.Seconds(), "tickets/s")
+}
+
+// timed runs a command, and logs what it cost if it has a name.
+func timed(b *testing.B, name string, args ...string) time.Duration {
+	cmd, began := exec.CommandContext(b.Context(), e2e.Binary, args...), time.Now()
+	if out, err := cmd.CombinedOutput(); err != nil {
+		b.Fatalf("%v: %v\n%s", args, err, out)
+	}
+	took, used := time.Since(began), cmd.ProcessState
+	if name != "" {
+		b.Logf("%s: %.1f s, with %.1f s of CPU and %d MB in the command", name, took.Seconds(), (used.UserTime() + used.SystemTime()).Seconds(), used.SysUsage().(*syscall.Rusage).Maxrss>>10)
+	}
+	return took
+}
+
+func backupOfTickets(b *testing.B) (dir string) {
+	dir, slots := b.TempDir(), placement.EvenSlots(benchGroups)
+	e2e.NoError(b, backup.Write(b.Context(), backup.At(dir), &backup.Manifest{Cluster: "old", Level: format.Third, Groups: benchGroups}, func(w *backup.Writer) error {
+		for g := placement.GroupID(1); g <= benchGroups; g++ {
+			state := kv.New()
+			overlay := kv.NewOverlay(state)
+			for i := range *tickets {
+				key := fmt.Appendf(nil, "ticket:%d", i)
+				if slot := placement.Slot(key); slots.GroupOf(slot) == g {
+					draft := overlay.Draft(0)
+					draft.Tx(slot).Put(key, fmt.Appendf(nil, "sold:%016x:passenger %d:coach %d:seat %d:standard", uint64(i)*0x9e3779b97f4a7c15, i%999983, i%12, i%80), kv.Never)
+					draft.Admit()
+				}
+			}
+			state.Apply(overlay.Seal())
+			err := w.Add(g, state, 1)
+			if state.Close(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+	return dir
+}
+
+func sizeOf(b *testing.B, dir string) (bytes int64) {
+	e2e.NoError(b, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			bytes += info.Size()
+		}
+		return err
+	}))
+	return bytes
+}
