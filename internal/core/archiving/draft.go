@@ -16,6 +16,8 @@ type Draft struct {
 	bytes int
 }
 
+const excerptOverheadBytes = 96
+
 type draftRun struct {
 	archive.Run
 	excerpts []group.Excerpt
@@ -28,7 +30,7 @@ func (d *Draft) add(g placement.GroupID, e group.Excerpt) {
 	}
 	r := &d.runs[i]
 	r.Last, r.Term, r.Bytes, r.excerpts = e.Last.Index, e.Last.Term, r.Bytes+int64(len(e.Entries)), append(r.excerpts, e)
-	d.bytes += len(e.Entries)
+	d.bytes += len(e.Entries) + excerptOverheadBytes
 }
 
 // Runs describes the piece. It reads the entries, so it should not be called in a turn of the engine.

@@ -19,8 +19,6 @@ const (
 	pieceBytesMax   = 4 << 20
 	// pieceAgeMax closes a piece if no poll does.
 	pieceAgeMax = 1500 * time.Millisecond
-	// spooledPiecesMax is an hour's worth. More would take too long to store one by one, so the logs must keep the rest.
-	spooledPiecesMax = 3600
 	// unlistedMax bounds a report, in objects.
 	unlistedMax = 256
 )
@@ -31,8 +29,8 @@ type Replicas func(placement.GroupID) *group.Group
 // A Shipper is one node's part in one history. It is for one goroutine at a time.
 type Shipper struct {
 	History archive.History
-	// BytesMax bounds the spool. The node's replicas together also keep so much more of their logs, at most.
-	BytesMax int64
+	// bytesMax bounds the spool. The node's replicas together also keep so much more of their logs, at most.
+	bytesMax int64
 
 	next   archive.Number
 	groups map[placement.GroupID]*shipment
@@ -64,7 +62,7 @@ type shipment struct {
 
 // NewShipper returns one that has heard nothing.
 func NewShipper(h archive.History, bytesMax int64) *Shipper {
-	return &Shipper{History: h, BytesMax: bytesMax, groups: map[placement.GroupID]*shipment{}}
+	return &Shipper{History: h, bytesMax: bytesMax, groups: map[placement.GroupID]*shipment{}}
 }
 
 func (s *Shipper) shipment(g placement.GroupID) *shipment {
@@ -140,7 +138,7 @@ func (s *Shipper) Collect(m *placement.Map, replicas Replicas) (more bool) {
 			delete(s.groups, id)
 		}
 	}
-	room := &consensus.TailRoom{EachBytes: s.BytesMax / 4 / int64(max(1, len(hosted))), SpareBytes: s.BytesMax / 4 * 3}
+	room := &consensus.TailRoom{EachBytes: s.bytesMax / 4 / int64(max(1, len(hosted))), SpareBytes: s.bytesMax / 4 * 3}
 	for _, id := range hosted {
 		g, sh := replicas(id), s.shipment(id)
 		r := g.Replica()
@@ -150,8 +148,8 @@ func (s *Shipper) Collect(m *placement.Map, replicas Replicas) (more bool) {
 			sh.cursor, sh.proven, sh.fromFounding = 0, 0, false
 		}
 		switch {
-		case s.forked || s.spoolIsFull():
-		case s.open.bytes >= pieceBytesMax || s.fillHole(id, g):
+		case s.forked || s.spoolBytes >= s.bytesMax:
+		case s.pieceIsFull() || s.fillHole(id, g):
 			more = true
 		case r.Leads():
 			more = s.follow(id, g) || more
@@ -185,9 +183,7 @@ func (s *Shipper) fillHole(id placement.GroupID, g *group.Group) bool {
 	return true
 }
 
-func (s *Shipper) spoolIsFull() bool {
-	return s.spoolBytes >= s.BytesMax || len(s.spool) >= spooledPiecesMax
-}
+func (s *Shipper) pieceIsFull() bool { return s.open.bytes >= int(min(pieceBytesMax, s.bytesMax/8)) }
 
 // Release has the replicas keep nothing more for the archive.
 func Release(m *placement.Map, replicas Replicas) {
@@ -199,10 +195,10 @@ func Release(m *placement.Map, replicas Replicas) {
 }
 
 // Close returns the entries that have been collected, if it is time for a piece. The host compresses and encrypts them, and calls Spool.
-// With more, the last Collect has left some behind.
+// With more, the last Collect has left some behind. While an earlier piece waits, only a full one is closed, so a slow place gets fewer and larger ones.
 func (s *Shipper) Close(now time.Duration, more bool) *Draft {
 	due := s.heard/cutsPerPiece > s.closedAt/cutsPerPiece || now-s.openedAt >= pieceAgeMax
-	if s.open.bytes == 0 || s.open.bytes < pieceBytesMax && (more || !due) {
+	if s.open.bytes == 0 || !s.pieceIsFull() && (more || !due || len(s.spool) > 0) {
 		return nil
 	}
 	closed := s.open
@@ -223,9 +219,9 @@ func (s *Shipper) Spool(piece *Spooled) {
 	s.spool, s.spoolBytes = append(s.spool, piece), s.spoolBytes+int64(len(piece.Sealed))
 }
 
-// Shed gives up the spool, for a node that is short of memory. That leaves a hole, and so a gap.
-func (s *Shipper) Shed() {
-	if len(s.spool) > 1 { // The first may be on its way.
+// SetRoom changes the limit on memory. A spool that is then far too large is given up, which can leave a gap.
+func (s *Shipper) SetRoom(bytesMax int64) {
+	if s.bytesMax = bytesMax; s.spoolBytes > 2*bytesMax && len(s.spool) > 1 { // The first may be on its way.
 		clear(s.spool[1:])
 		s.spool, s.spoolBytes = s.spool[:1], int64(len(s.spool[0].Sealed))
 	}

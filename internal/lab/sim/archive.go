@@ -26,8 +26,9 @@ type archive struct {
 
 	objects    shelf
 	names      int
-	down       bool  // The place refuses everything.
-	spoolBytes int64 // of each node
+	down       bool          // The place refuses everything.
+	latency    time.Duration // Each of its calls takes so much longer.
+	spoolBytes int64         // of each node
 	keep       time.Duration
 	archivers  map[*process]*archiver
 
@@ -109,7 +110,7 @@ func (n *archiver) uptime() time.Duration { return 1 + n.p.clock.read(n.now).Mon
 
 // inPlace does something in the place, which takes time. It may be done even though the process hears that it has failed.
 func (n *archiver) inPlace(do func() bool, then func(done bool)) {
-	n.after(n.upTo(oneOf(n.dice, 5*ms, 5*ms, 100*ms)), func() {
+	n.after(n.latency+n.upTo(oneOf(n.dice, 5*ms, 5*ms, 100*ms)), func() {
 		done := !n.down && do() && !n.chance(0.02)
 		n.after(n.upTo(20*ms), func() { n.p.input(func() { then(done) }) })
 	})

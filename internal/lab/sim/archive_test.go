@@ -75,6 +75,31 @@ func TestAnOutageOfThePlaceMakesNoGapAndStopsNoSplit(t *testing.T) {
 	})
 }
 
+func TestASlowPlaceDoesNotFallEverFurtherBehind(t *testing.T) {
+	archiveScenario(t, 0, 32<<20, func(s *archive) {
+		s.latency = 2 * sec
+		s.wait(60 * sec)
+		if behind := s.date().Sub(s.latest.Time); behind > 6*s.latency {
+			s.violated("the archive is %v behind", behind)
+		}
+		s.expectSpans(1)
+	})
+}
+
+func TestRandomRunsWithAPlaceThatComesAndGoes(t *testing.T) {
+	t.Parallel()
+	playShare(t, 40, []string{"cut read", "base stored"}, func(s *simulation) {
+		if s.nodes > 1 {
+			s.startMerging()
+			s.startJourneys(callGap/2, (*simulation).plainCall)
+			a := s.startCutting(controller.CutEvery, s.hop)
+			a.spoolBytes = oneOf[int64](s.dice, 8<<10, 32<<20)
+			a.keepStepping()
+			s.every(2*sec, func() { a.down = s.chance(0.3) })
+		}
+	})
+}
+
 func TestAFullSpoolMakesOneGap(t *testing.T) {
 	archiveScenario(t, 0, 4<<10, func(s *archive) {
 		s.wait(5 * sec)

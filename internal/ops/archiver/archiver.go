@@ -36,8 +36,13 @@ type Archiver struct {
 	shipping atomic.Pointer[shipping] // It is nil while the archive is off.
 }
 
-// spoolBytes bounds the spool, and likewise the log that the replicas keep for the archive.
-func (a *Archiver) spoolBytes() int64 { return min(max(a.MemoryBytesMax/8, 32<<20), 256<<20) }
+// roomBytes bounds the spool, and likewise the log that the replicas keep for the archive. It gives way when the node is short of memory.
+func (a *Archiver) roomBytes() int64 {
+	if a.ShortOfMemory() {
+		return 8 << 20
+	}
+	return min(max(a.MemoryBytesMax/8, 32<<20), 256<<20)
+}
 
 // Run writes one history after another, as the map says, until ctx ends.
 func (a *Archiver) Run(ctx context.Context, store Store) {

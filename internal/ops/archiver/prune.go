@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"path"
 	"slices"
 	"time"
 
@@ -79,6 +80,9 @@ func (s *site) remove(ctx context.Context, f archive.Folder) error {
 	}
 	if err := deletes.Wait(); err != nil {
 		return err
+	}
+	for _, prefix := range []string{f.Manifests(), f.Data()} {
+		_ = s.place.Delete(ctx, path.Clean(prefix)) // In a file system it is a directory, which stays if a node was killed while it wrote there.
 	}
 	return s.place.Delete(ctx, f.Index())
 }

@@ -51,7 +51,7 @@ func newShipping(a *Archiver, store Store, m *placement.Map) *shipping {
 	h := archive.History(m.Archive.History)
 	return &shipping{
 		Archiver: a, store: store, site: openSite(m), history: h, began: time.Now(), statusAt: time.Now(),
-		polled: newWake(), spooled: newWake(), baseWanted: newWake(), shipper: archiving.NewShipper(h, a.spoolBytes()),
+		polled: newWake(), spooled: newWake(), baseWanted: newWake(), shipper: archiving.NewShipper(h, a.roomBytes()),
 	}
 }
 
@@ -122,12 +122,7 @@ func (s *shipping) awaitPoll(ctx context.Context) bool {
 
 // collect moves what the logs have gained towards the spool.
 func (s *shipping) collect(ctx context.Context) {
-	s.locked(func() {
-		if s.shipper.BytesMax = s.spoolBytes(); s.ShortOfMemory() {
-			s.shipper.BytesMax = 1 // One piece at a time still fits.
-			s.shipper.Shed()
-		}
-	})
+	s.locked(func() { s.shipper.SetRoom(s.roomBytes()) })
 	for more := true; more; {
 		if s.store.Visit(ctx, func(e *engine.Engine) { s.locked(func() { more = s.shipper.Collect(e.Map, e.Group) }) }) != nil {
 			return

@@ -60,6 +60,21 @@ func TestLargeWritesToASmallGroupLoseNoCut(t *testing.T) {
 	expectUnbroken(t, dir, place.SecretKeys{})
 }
 
+func TestAClusterThatIsFullGoesOnArchiving(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Flags: []string{"--memory-bytes", strconv.Itoa(16 << 20)}})
+	for i, err := 0, error(nil); err == nil || !strings.HasPrefix(err.Error(), "OOM"); i++ {
+		if _, err = e2e.AskNode(t, c.Nodes[0].Addr, "SET", strconv.Itoa(i), strings.Repeat("x", 512<<10)); i == 1000 {
+			t.Fatalf("the node is not full: %v", err)
+		}
+	}
+	dir := filepath.Join(t.TempDir(), "archive")
+	set(t, c, "archive", dir)
+	awaitArchived(t, c)
+	awaitArchived(t, c)
+	expectUnbroken(t, place.Directory(dir), place.SecretKeys{})
+}
+
 func TestMarksGoRoundABrokenLink(t *testing.T) {
 	t.Parallel()
 	c, dir := startArchived(t, lab.Config{Groups: 5, Prepare: e2e.WithFaults})
@@ -146,6 +161,8 @@ func TestANewHistoryBeginsWheneverTheOldCannotGoOn(t *testing.T) {
 		return err
 	})
 	expectHistories(3)
+	set(t, c, "archive-keep", "1s")
+	expectHistories(1)
 
 	e2e.NoError(t, os.Rename(string(dir), string(dir)+".old"))
 	set(t, c, "archive", string(dir))
