@@ -28,12 +28,11 @@ func (b *Block) Bytes() []byte { return unsafe.Slice((*byte)(b.data), b.size) }
 
 // An Arena is the blocks of one owner.
 type Arena struct {
-	classes []class // It is nil until the first slab.
+	classes []class // It is nil until the first block.
 	untidy  []*class
 	slabs   []*slab
 
-	blocks    int // They have been allocated and not freed.
-	heapBytes int // Those on Go's heap take so much.
+	blocks int // They have been allocated and not freed.
 
 	epoch   uint32 // The number of times that it has been frozen.
 	frozen  uint32 // A block that was born before this epoch may have a reader.
@@ -57,16 +56,16 @@ func (a *Arena) Alloc(b *Block, bytes int) {
 		panic("arena: it has been closed")
 	}
 	a.blocks++
-	kind := classOf(bytes)
-	if size := classBytes[kind]; a.classes == nil && a.heapBytes+size <= heapBytesMax {
-		a.heapBytes += size
-		*b = Block{data: unsafe.Pointer(&make([]byte, size)[0]), born: a.epoch, size: uint16(size)}
-		return
-	}
 	if a.classes == nil {
 		a.classes = newClasses()
 	}
-	a.place(b, &a.classes[kind])
+	c := &a.classes[classOf(bytes)]
+	if c.slabs > 0 || c.heapBytes+c.size > heapBytesMax {
+		a.place(b, c)
+		return
+	}
+	c.heapBytes += c.size
+	*b = Block{data: unsafe.Pointer(&make([]byte, c.size)[0]), born: a.epoch, size: uint16(c.size)}
 }
 
 // Shared reports whether a Reader may be reading b. It must then not be changed.
@@ -76,7 +75,7 @@ func (a *Arena) Shared(b *Block) bool { return b.born < a.frozen }
 func (a *Arena) Free(b Block) {
 	a.blocks--
 	if b.slab == nil {
-		a.heapBytes -= int(b.size)
+		a.classes[classOf(int(b.size))].heapBytes -= int(b.size)
 		return
 	}
 	if b.slab.owners[b.place] == nil {
@@ -93,7 +92,13 @@ func (a *Arena) Free(b Block) {
 func (a *Arena) Blocks() int { return a.blocks }
 
 // Bytes returns the memory that the arena holds.
-func (a *Arena) Bytes() int64 { return int64(len(a.slabs))*slabBytes + int64(a.heapBytes) }
+func (a *Arena) Bytes() int64 {
+	bytes := len(a.slabs) * slabBytes
+	for i := range a.classes {
+		bytes += a.classes[i].heapBytes
+	}
+	return int64(bytes)
+}
 
 // Untidy reports whether Tidy has anything to do.
 func (a *Arena) Untidy() bool {

@@ -120,6 +120,21 @@ func TestAnArenaShrinksWithItsBlocks(t *testing.T) {
 	}
 }
 
+func TestAFewBlocksOfEachSizeTakeNoSlabs(t *testing.T) {
+	if Checked {
+		t.Skip("this build has every block in a slab")
+	}
+	a, total := New(), 0
+	defer a.Close()
+	for _, size := range classBytes {
+		a.filled(size, 1)
+		total += size
+	}
+	if a.Bytes() != int64(total) {
+		t.Errorf("%d bytes take %d", total, a.Bytes())
+	}
+}
+
 // A reader that lasts for long must not keep what came and went after it began.
 func TestAReaderKeepsOnlyWhatItCanSee(t *testing.T) {
 	a := New()

@@ -44,6 +44,7 @@ type class struct {
 	open          []*slab // These have vacant places. The last is filled first.
 	vacant        int     // So many in all.
 	slabs         int
+	heapBytes     int  // Its blocks that are in no slab take so much.
 	listed        bool // It is among the arena's untidy ones.
 }
 

@@ -6,9 +6,9 @@ package arena
 const Checked = false
 
 const (
-	// An arena takes its blocks from Go's heap until they pass this size. A node may have thousands of groups
-	// with a few keys each, and a slab for each of their sizes would be mostly empty.
-	heapBytesMax = 512 << 10
+	// The first blocks of each size come from Go's heap, until they would fill a slab. A node may have
+	// thousands of small groups, and a slab for each of their sizes would be mostly empty.
+	heapBytesMax = slabBytes
 
 	slabBlocksMax = slabBytes
 )

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"container/heap"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/base/arena"
@@ -85,7 +84,7 @@ func (t *table) split(at int) {
 	}
 	t.fill(right, cells[half:], in.data, growthParts)
 	t.pool.arena.Free(t.fill(left, cells[:half], in.data, growthParts))
-	heap.Fix(&t.schedule, left.place)
+	t.schedule.fix(&left.timer)
 	t.attach(at+1, right)
 	t.reschedule()
 }
@@ -108,26 +107,27 @@ func (t *table) fold(left, right *page) {
 	first, second := a.occupied(new(cellBuffer)), b.occupied(new(cellBuffer))
 	t.pool.scratch = pack(pack(t.pool.scratch[:0], first, a.data), second, b.data)
 	t.pool.arena.Free(t.fill(left, append(first, second...), t.pool.scratch, growthParts))
-	heap.Fix(&t.schedule, left.place)
+	t.schedule.fix(&left.timer)
 }
 
 func (t *table) attach(at int, p *page) {
 	t.pages = slices.Insert(t.pages, at, p)
 	t.lows = slices.Insert(t.lows, at, p.low)
-	heap.Push(&t.schedule, p)
+	t.schedule.add(p, &p.timer)
 	t.pool.pages++
 }
 
 // detach drops a page, whose range passes to a neighbour.
 func (t *table) detach(at int) {
 	t.pool.arena.Free(t.pages[at].block)
-	heap.Remove(&t.schedule, t.pages[at].place)
+	t.schedule.remove(&t.pages[at].timer)
 	t.pages = slices.Delete(t.pages, at, at+1)
 	t.lows = slices.Delete(t.lows, at, at+1)
 	t.pool.pages--
 	if cap(t.pages) > 4*len(t.pages) {
 		t.pages, t.lows, t.schedule = fitted(t.pages), fitted(t.lows), fitted(t.schedule)
 	}
+	t.reschedule()
 	if at == 0 && len(t.pages) > 0 {
 		t.lows[0], t.pages[0].low, t.pages[0].lowKey = 0, 0, ""
 	}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"flag"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -266,4 +267,40 @@ func BenchmarkWave(b *testing.B) {
 	b.ReportMetric(float64(stamps[len(stamps)/2]), "ns/op")
 	b.ReportMetric(float64(slices.Max(stamps)), "longest-ns")
 	b.ReportMetric(float64(len(stamps)/b.N), "stamps")
+}
+
+var tickets = flag.Int("tickets", 5_000_000, "the number that BenchmarkTickets stores")
+
+// BenchmarkTickets fills 50 groups, a slot at a time in turn, and reports what a ticket of 116 bytes takes, and what a collection does.
+func BenchmarkTickets(b *testing.B) {
+	const groups = 50
+	for b.Loop() {
+		states, entries := make([]*State, groups), make([][]byte, groups)
+		for group := range states {
+			states[group] = New()
+		}
+		var key []byte
+		for i := range *tickets {
+			key = strconv.AppendInt(append(key[:0], "ticket:{"...), int64(1e6+i/500), 10)
+			key = strconv.AppendInt(append(key, "}:"...), int64(100+i%500), 10)
+			slot := placement.Slot(key)
+			group := int(slot) * groups / placement.Slots
+			if entries[group] = (Effect{Kind: Put, Slot: slot, Key: key, Value: holder[:96]}).append(entries[group]); i%500 == 499 {
+				states[group].Apply(entries[group])
+				entries[group] = entries[group][:0]
+			}
+		}
+		live, _ := memoryBytes()
+		b.ReportMetric(live/float64(*tickets), "bytes/ticket")
+		start := time.Now()
+		runtime.GC()
+		b.ReportMetric(time.Since(start).Seconds()*1000, "collection-ms")
+		start = time.Now()
+		frozen := states[0].Freeze()
+		b.ReportMetric(time.Since(start).Seconds()*1000, "freeze-ms")
+		frozen.End()
+		for _, s := range states {
+			s.Close()
+		}
+	}
 }

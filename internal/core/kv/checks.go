@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -20,7 +21,8 @@ func (p *pool) shake() {
 	if p.pages > shakenMax || len(p.schedule)+len(p.keeping) > 4*shakenMax {
 		return
 	}
-	for _, t := range slices.Concat(p.schedule, p.keeping) {
+	for _, scheduled := range slices.Concat(p.schedule, p.keeping) {
+		t := scheduled.item
 		if err := t.check(); err != nil {
 			panic(fmt.Sprintf("kv: slot %d: %v", t.slot, err))
 		}
@@ -39,7 +41,7 @@ func (t *table) check() error {
 			return fmt.Errorf("page %d: %w", i, err)
 		}
 		low := record{rank: p.low, key: []byte(p.lowKey)}
-		if p.soonest < t.soonest || t.schedule[p.place] != p || t.lows[i] != p.low || i == 0 && p.low != 0 || last != nil && byRank(last, &low) >= 0 {
+		if p.soonest < t.soonest || !t.schedule.has(p, &p.timer) || t.lows[i] != p.low || i == 0 && p.low != 0 || last != nil && byRank(last, &low) >= 0 {
 			return fmt.Errorf("page %d is out of place", i)
 		}
 		in := p.contents()
@@ -54,10 +56,19 @@ func (t *table) check() error {
 			}
 		}
 	}
+	if !t.queue().has(t, &t.timer) {
+		return errors.New("it is out of place in its pool")
+	}
 	if sum != t.tally {
 		return fmt.Errorf("it counts %+v, and has %+v", t.tally, sum)
 	}
 	return nil
+}
+
+// has reports whether an item is where its timer says, and in order with the one above it.
+func (s schedule[T]) has(item any, t *timer) bool {
+	at := s[t.place]
+	return any(at.item) == item && at.timer == t && at.soonest == t.soonest && s[max(0, t.place-1)/2].soonest <= at.soonest
 }
 
 func byRank(a, b *record) int {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv/tree"
@@ -146,7 +147,8 @@ func (r *snapshotReader) value(s *State, t Type) Value {
 		r.small = append(r.small[:0], r.bytes()...)
 		return Value{Small: r.small, Large: r.large()}
 	}
-	var elements tree.Tree
+	s.borrowed = slices.Grow(s.borrowed[:0], smallBytesMax) // A small collection grows there, and so leaves no garbage.
+	elements := tree.Unpack(s.borrowed)
 	count := r.number()
 	for i := uint64(0); i < count && r.err == nil; i++ {
 		r.name = append(r.name[:0], r.bytes()...)

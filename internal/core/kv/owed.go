@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"iter"
 	"slices"
 	"time"
@@ -188,7 +187,7 @@ func (s schedule[T]) due(by int64) iter.Seq[T] {
 }
 
 func (s schedule[T]) visit(i int, by int64, yield func(T) bool) bool {
-	return i >= len(s) || s[i].scheduled().soonest > by || yield(s[i]) && s.visit(2*i+1, by, yield) && s.visit(2*i+2, by, yield)
+	return i >= len(s) || s[i].soonest > by || yield(s[i].item) && s.visit(2*i+1, by, yield) && s.visit(2*i+2, by, yield)
 }
 
 // appendExpiring appends those of a page's records that expire between two times, both included.
@@ -216,9 +215,9 @@ func (t *table) keepExpired(keeps bool) {
 	if t.keeps == keeps {
 		return
 	}
-	heap.Remove(t.queue(), t.place)
+	t.queue().remove(&t.timer)
 	t.keeps = keeps
-	heap.Push(t.queue(), t)
+	t.queue().add(t, &t.timer)
 	if keeps {
 		for _, p := range t.pages {
 			t.settle(p, deleted)

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/arena"
@@ -43,7 +42,7 @@ type pool struct {
 // adopt makes an empty table part of the pool.
 func (p *pool) adopt(t *table) {
 	t.pool, t.soonest = p, Never
-	heap.Push(&p.schedule, t)
+	p.schedule.add(t, &t.timer)
 }
 
 // A pool earns the right to sweep pages as it is written to, and as log time passes.
@@ -63,7 +62,7 @@ func (p *pool) sweep(now clock, passed time.Duration) {
 	p.credit = min(p.credit+elapsed*pagesPerNanosecond, sweepTickPages)
 	p.credit = min(p.credit+elapsed*sharePerNanosecond*float64(p.pages)+float64(p.written)/sweepBytes, sweepPagesMax)
 	for p.written = 0; p.credit >= 1 && now.expired(p.schedule.soonest()); p.credit-- {
-		p.schedule[0].sweep(p.sweptAt)
+		p.schedule[0].item.sweep(p.sweptAt)
 	}
 }
 

@@ -92,10 +92,16 @@ func (k *probe) loadRecord() {
 	if p == nil {
 		return
 	}
-	offset := p.next()
 	if c := p.cells()[p.start(k.rank)]; c.rank() == k.rank && !c.vacant() {
-		offset = c.offset()
+		p.prefetchAt(c.offset())
+		return
 	}
+	if p.prefetchAt(int(p.used)); p.gap != 0 { // A new record is likely to go to one of these.
+		p.prefetchAt(int(p.gap) - 1)
+	}
+}
+
+func (p *page) prefetchAt(offset int) {
 	data := p.data()[offset:]
 	prefetch.Start(data[:0:min(recordBytesPrefetched, len(data))])
 }

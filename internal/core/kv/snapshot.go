@@ -61,7 +61,7 @@ func (s *State) view() *Frozen {
 	if s.notes.vouches() {
 		f.awaited = s.retries.awaited.view()
 	}
-	f.slots = make([]frozenSlot, 0, s.keys.schedule.Len()+s.keys.keeping.Len())
+	f.slots = make([]frozenSlot, 0, len(s.keys.schedule)+len(s.keys.keeping))
 	for number, slot := range s.slots.from(0) {
 		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view()})
 	}

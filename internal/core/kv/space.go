@@ -7,9 +7,10 @@ import "encoding/binary"
 
 // room is how a page's data is used.
 type room struct {
-	used uint16 // The bytes after these have never had a record.
-	live uint16 // Records take so many, with their padding, and the rest are gaps.
-	gap  uint16 // This is the first of a list of gaps, as its offset plus one. It is 0 if there is none.
+	used   uint16 // The bytes after these have never had a record.
+	live   uint16 // Records take so many, with their padding, and the rest are gaps.
+	gap    uint16 // This is the first of a list of gaps, as its offset plus one. It is 0 if there is none.
+	gapMax uint16 // None that would be tried is larger, so a larger record need not wait to read them.
 }
 
 const (
@@ -30,7 +31,7 @@ func (r *room) release(data []byte, offset, size int) {
 
 func (r *room) addGap(data []byte, offset, size int) {
 	binary.LittleEndian.PutUint32(data[offset:], uint32(size)|uint32(r.gap)<<16)
-	r.gap = uint16(offset + 1)
+	r.gap, r.gapMax = uint16(offset+1), max(r.gapMax, uint16(size))
 }
 
 func gapAt(data []byte, offset int) (size int, next uint16) {
@@ -56,11 +57,14 @@ func (r *room) allocate(data []byte, need int) (offset, size int) {
 
 // takeGap takes the first gap with enough room off the list.
 func (r *room) takeGap(data []byte, need int) (offset, size int) {
-	before := -1
+	if need > int(r.gapMax) {
+		return 0, 0
+	}
+	before, largest := -1, 0
 	for tried, gap := 0, r.gap; gap != 0 && tried < gapsTriedMax; tried++ {
 		offset = int(gap) - 1
 		if size, gap = gapAt(data, offset); size < need {
-			before = offset
+			before, largest = offset, max(largest, size)
 			continue
 		}
 		if before < 0 {
@@ -70,15 +74,8 @@ func (r *room) takeGap(data []byte, need int) (offset, size int) {
 		}
 		return offset, size
 	}
+	r.gapMax = uint16(largest)
 	return 0, 0
-}
-
-// next returns where a new record is most likely to go.
-func (r *room) next() int {
-	if r.gap != 0 {
-		return int(r.gap) - 1
-	}
-	return int(r.used)
 }
 
 // pack appends some cells' records to data, with no gaps, and points the cells there. Their padding stays.

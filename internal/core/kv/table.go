@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"container/heap"
 	"iter"
 	"slices"
 	"sort"
@@ -130,12 +129,11 @@ func (t *table) remove(rank uint32, key []byte) {
 		t.settle(p, expiry)
 	}
 	t.shrink(at)
-	t.reschedule()
 }
 
 // sweep removes the records that expire by the given time from the page that has the soonest.
 func (t *table) sweep(by int64) {
-	p := t.schedule[0]
+	p := t.schedule[0].item
 	soonest, in, thawed := int64(Never), p.contents(), false
 	in.prefetchExpiries()
 	for i := len(in.cells) - 1; i >= 0; i-- { // A removal moves only later cells.
@@ -152,7 +150,7 @@ func (t *table) sweep(by int64) {
 		p.remove(i)
 	}
 	p.soonest = soonest
-	heap.Fix(&t.schedule, p.place)
+	t.schedule.fix(&p.timer)
 	t.shrink(t.pageOf(p.low, []byte(p.lowKey)))
 	t.reschedule()
 }
@@ -239,20 +237,21 @@ func (t *table) retime(replace func(expiry int64) int64) {
 			}
 		}
 		p.soonest = replace(p.soonest)
+		t.schedule[p.place].soonest = p.soonest
 	}
 	t.reschedule()
 }
 
 func (t *table) setSoonest(p *page, soonest int64) {
 	p.soonest = soonest
-	heap.Fix(&t.schedule, p.place)
+	t.schedule.fix(&p.timer)
 	t.reschedule()
 }
 
 func (t *table) reschedule() {
 	if soonest := t.schedule.soonest(); soonest != t.soonest {
 		t.soonest = soonest
-		heap.Fix(t.queue(), t.place)
+		t.queue().fix(&t.timer)
 	}
 }
 
