@@ -132,18 +132,28 @@ func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error)
 	return groups, nil
 }
 
+// LoadSnapshot reads what SaveSnapshot has written. The state must be closed.
+func (d *Disk) LoadSnapshot(group placement.GroupID, index uint64) (state *kv.State, err error) {
+	name := fmt.Sprintf(snapshotName, group, index)
+	err = wal.ReadFile(d.FS, filepath.Join(d.Dir, name), func(r *io.SectionReader) (err error) {
+		state, err = kv.Load(wire.ReadChecked(r, name))
+		return err
+	})
+	if err != nil && state != nil {
+		state.Close()
+		return nil, err
+	}
+	return state, err
+}
+
 // loadSnapshot returns no state, and no error, if the file is damaged and other nodes may have the group.
 func (d *Disk) loadSnapshot(s *consensus.Stored) (state *kv.State, err error) {
 	index, ok := s.SnapshotIndex()
 	if !ok {
 		return kv.New(), nil
 	}
-	name := fmt.Sprintf(snapshotName, s.Group, index)
-	path := filepath.Join(d.Dir, name)
-	err = wal.ReadFile(d.FS, path, func(r *io.SectionReader) (err error) {
-		state, err = kv.Load(wire.ReadChecked(r, name))
-		return err
-	})
+	path := filepath.Join(d.Dir, fmt.Sprintf(snapshotName, s.Group, index))
+	state, err = d.LoadSnapshot(s.Group, index)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: it is missing", wire.ErrDamaged)
 	}

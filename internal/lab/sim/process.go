@@ -283,15 +283,10 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 	s.springTraps(install)
 	arrive := func(receiver *process) {
 		head, arrived := head, &consensus.Message{}
-		var state *kv.State
-		err := arrived.Decode(&head)
-		if err == nil {
-			state, err = kv.Load(bytes.NewReader(body.Bytes()))
-		}
-		if err != nil {
+		if err := arrived.Decode(&head); err != nil {
 			s.violated("%v cannot read a snapshot: %v", to, err)
 		}
-		receiver.receive(arrived, state, func(err error) { s.carry(to, p.machine, func(*process) { report(err == nil) }) })
+		receiver.receive(arrived, body.Bytes(), func(err error) { s.carry(to, p.machine, func(*process) { report(err == nil) }) })
 	}
 	// The states here are tiny. A real one takes time, and fills the uplink meanwhile.
 	took := s.about(s.transfer)
@@ -299,18 +294,23 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 	s.after(took, func() { s.queue(p.machine, to, body.Len(), arrive) })
 }
 
-func (p *process) receive(install *consensus.Message, state *kv.State, done func(error)) {
-	handOn := p.sim.leaks.hold(p.noteState(state).Close)
+func (p *process) receive(install *consensus.Message, body []byte, done func(error)) {
 	p.input(func() {
 		if save, err := p.engine.Offer(install); !save {
-			handOn()
-			state.Close()
 			done(err)
 			return
 		}
-		p.save(install.Group, install.Index, state, 0, func(err error) {
+		p.save(install.Group, install.Index, bytes.NewReader(body), 0, func(err error) {
+			var state *kv.State
+			if err == nil {
+				if state, err = p.disk.LoadSnapshot(install.Group, install.Index); err != nil && !errors.Is(err, wire.ErrDamaged) && !diskFault(err) {
+					p.sim.violated("%v cannot read a snapshot: %v", p, err)
+				}
+			}
+			handOn := func() {}
 			if err == nil {
 				p.mark("took in a snapshot")
+				handOn = p.sim.leaks.hold(p.noteState(state).Close)
 			}
 			p.input(func() { handOn(); p.engine.Install(install, state, err == nil) })
 			done(err)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
@@ -95,6 +96,7 @@ type Loop struct {
 	crew      crew
 	shared    sync.Mutex // of the engine, while its groups run side by side
 	founding  singleflight.Group
+	replacing *semaphore.Weighted // see replacedUnitsMax
 	probe     probe
 	meter     workMeter
 	status    atomic.Pointer[datedStatus]
@@ -123,7 +125,7 @@ func Open(c Config) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{config: c, disk: d}
+	l := &Loop{config: c, disk: d, replacing: semaphore.NewWeighted(replacedUnitsMax)}
 	if err := l.startCrew(); err != nil {
 		d.Close()
 		return nil, err

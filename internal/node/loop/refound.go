@@ -50,14 +50,15 @@ func (l *Loop) refound(ctx context.Context, order consensus.Refounding, prepare 
 		return err
 	}
 	state.ForgetFindings()
-	if err := prepare(state); err != nil {
+	var save bool
+	if err = prepare(state); err == nil {
+		save, _, err = l.offer(install)
+	}
+	if !save {
 		state.Close()
 		return err
 	}
-	if err := l.install(install, state); err != nil {
-		return err
-	}
-	return l.await(ctx, func(*engine.Engine) {}) // Events run in order, so the replica then has it.
+	return l.install(install, state, l.disk.SaveSnapshot(install.Group, install.Index, state))
 }
 
 // Inventory describes a replica's state. With whole, that includes the entries that it has yet to apply, for which it is copied.

@@ -1,6 +1,8 @@
 package loop
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"io"
 
@@ -55,33 +57,57 @@ func (l *Loop) failedIf(err error, message string, group placement.GroupID) {
 
 func (w world) Answer(ended []*group.Request) { w.config.Clients.Answer(ended) }
 
-// receiveSnapshot loads a leader's snapshot, and installs it.
+// Until a snapshot is installed, the node also holds the state that it replaces. So large ones take turns, which are counted in these units.
+const (
+	replacedUnitBytes = 16 << 20
+	replacedUnitsMax  = placement.LargeBytes / replacedUnitBytes
+)
+
+// receiveSnapshot takes a leader's snapshot straight to the disk, and only then loads it. So one that is slow or unwanted takes no memory.
 func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reader) (err error) {
 	install, d := &consensus.Message{}, wire.NewDecoder(head)
 	if install.Decode(&d) != nil || install.Kind != consensus.Install || install.From.Node() != from {
 		return wire.ErrMalformed
 	}
 	defer func() { l.failedIf(err, "cannot take in a snapshot", install.Group) }()
-	state, err := kv.Load(body)
+	save, replacedBytes, err := l.offer(install)
 	if err != nil {
 		return err
+	} else if !save {
+		_, err = io.Copy(io.Discard, body) // The sender is not listening yet.
+		return err
 	}
-	return l.install(install, state)
+	err = l.disk.SaveSnapshot(install.Group, install.Index, bufio.NewReader(body))
+	if units := min(replacedBytes/replacedUnitBytes, replacedUnitsMax); err == nil && units > 0 {
+		if err = l.replacing.Acquire(l.ctx, units); err == nil {
+			defer l.replacing.Release(units)
+		}
+	}
+	var state *kv.State
+	if err == nil {
+		state, err = l.disk.LoadSnapshot(install.Group, install.Index)
+	}
+	return l.install(install, state, err)
 }
 
-// install saves a snapshot and hands it to the engine, if that wants it. Otherwise it closes the state.
-func (l *Loop) install(install *consensus.Message, state *kv.State) (err error) {
-	var save bool
-	var refusal error
-	if err = l.await(l.ctx, func(e *engine.Engine) { save, refusal = e.Offer(install) }); err != nil {
-		state.Close()
-		return err
-	} else if !save {
-		state.Close()
-		return refusal
+// offer asks the engine whether it wants a snapshot. If so, install must follow.
+func (l *Loop) offer(install *consensus.Message) (save bool, replacedBytes int64, err error) {
+	var answer struct {
+		save    bool
+		bytes   int64
+		refusal error
 	}
-	err = l.disk.SaveSnapshot(install.Group, install.Index, state)
-	saved := err == nil
-	l.inbox.addEvent(func(e *engine.Engine) { e.Install(install, state, saved) })
-	return err
+	if err := l.await(l.ctx, func(e *engine.Engine) {
+		if answer.save, answer.refusal = e.Offer(install); answer.save {
+			answer.bytes = e.Group(install.Group).Bytes()
+		}
+	}); err != nil {
+		return false, 0, err
+	}
+	return answer.save, answer.bytes, answer.refusal
+}
+
+// install hands the engine a state, or tells it of the failure to save or load one.
+func (l *Loop) install(install *consensus.Message, state *kv.State, failure error) error {
+	return cmp.Or(failure, l.await(l.ctx, func(e *engine.Engine) { e.Install(install, state, failure == nil) }))
 }
