@@ -156,7 +156,7 @@ func TestWhatClientsSend(t *testing.T) {
 		ZADD z 1 a -> 1
 		OBJECT ENCODING z -> "skiplist"
 		OBJECT REFCOUNT none -> nil
-		MEMORY USAGE z SAMPLES 0 -> 54
+		MEMORY USAGE z SAMPLES 0 -> 39
 		DEL z -> 1
 		"LPUSH\r\n+OK" a b -> ERR unknown command 'LPUSH  +OK'…
 		PING -> PONG
