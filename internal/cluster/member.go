@@ -120,6 +120,7 @@ type Member struct {
 	relayed map[string]Verb // see AcceptRelayed
 
 	archiver Archiver // see SetArchiver
+	warnings warnings
 
 	backupUntil  atomic.Int64 // see NoteBackup
 	outage       outage

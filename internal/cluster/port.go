@@ -34,6 +34,7 @@ const (
 	forRelay    purpose = "relay"   // one call of an operator, and its answer
 	forArchive  purpose = "archive" // questions for the archiver, each with its answer
 	forRollCall purpose = "roll"    // only the hello and its answer
+	forWarnings purpose = "warnings"
 )
 
 type hello struct {
@@ -126,6 +127,8 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		m.serveRelayed(ctx, conn)
 	case h.Purpose == forArchive && m.archiver != nil:
 		m.archiver.Serve(ctx, conn)
+	case h.Purpose == forWarnings:
+		m.serveWarnings(ctx, conn, h.From)
 	case h.Purpose == forGossip:
 		m.gossip.Serve(ctx, conn, h.From)
 	default:

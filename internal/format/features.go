@@ -11,3 +11,6 @@ func (l Level) HasLooseFeeds() bool { return l >= Third }
 
 // KeepsAwaited reports whether snapshots and handoffs may carry the replies that forwarders have yet to confirm.
 func (l Level) KeepsAwaited() bool { return l >= Third }
+
+// HasWarnings reports whether nodes may warn each other of the pipelines that their clients could resend.
+func (l Level) HasWarnings() bool { return l >= Third }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/front"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 const errResent = "UNCERTAIN a client may have just given up"
@@ -313,9 +312,8 @@ func TestAPlainAddressAnswersBeforeItsClientResendsElsewhere(t *testing.T) {
 	resendElsewhere(t, 200*time.Millisecond, time.Second)
 }
 
-func TestAWriteThatIsResentElsewhereWithinThePatienceRunsOnce(t *testing.T) {
+func TestAPlainAddressAnswersAWriteWithinOneSecondByDefault(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1028, "ran twice")
 	resendElsewhere(t, 0, time.Second)
 }
 

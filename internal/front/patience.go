@@ -32,6 +32,7 @@ const (
 type connPatience struct {
 	rule      patience.Conn
 	bullSlots map[uint16]bool // It has used BullMQ's keys in these.
+	isWatched bool            // It is in loop.writing.
 	wrote     bool            // It has had a write forwarded, which its client may resend if the connection is closed.
 
 	leaving atomic.Bool // Its client has left, or is being sent away. Any goroutine may ask.
@@ -67,12 +68,17 @@ func (c *conn) patience(b *command.Batch) time.Duration {
 	return patience.For(patience.Circumstances{
 		Login: c.rights.Patience, Listener: plain.Patience, AtProxy: plain.IsProxy,
 		OfQueue: c.database != 0 || b != nil && c.bullSlots[b.Slot], Blocks: b != nil && b.MayBlock(),
+		NearWrite: c.rule.HasWrite() || b != nil && len(c.following()) > 0,
 	})
 }
 
 // dueAfter returns by when the connection's next command is to be answered, wherever that has waited so far.
-func (c *conn) dueAfter(patience time.Duration) time.Duration {
-	return c.rule.WaitsSince(c.inAt) + min(patience, longPatience)
+func (c *conn) dueAfter(given time.Duration) time.Duration {
+	arrived := c.inAt
+	if given == patience.Brief { // The client's timeout has run on while the loop was held up, and there is no time to spare.
+		arrived -= max(c.missed, c.lagged)
+	}
+	return c.rule.WaitsSince(arrived) + min(given, longPatience)
 }
 
 // timeToBegin returns how much longer the connection's next command may wait to be taken.
@@ -86,12 +92,14 @@ func (c *conn) isOverdue() bool { return c.server.isPlain() && c.timeToBegin() <
 // admit gives a deadline to a call that is about to go to a plain address's forwarder. It returns why the call must not go, or "".
 func (k *call) admit() (refusal string) {
 	c := k.conn
+	k.judge(false)
 	given := c.patience(&k.Batch)
 	k.patience, k.waitsOut = min(given, longPatience), given == patience.Unlimited
 	k.due = c.dueAfter(k.patience)
 	if !k.Blocking.InTries {
 		k.due += k.Timeout()
 	}
+	k.watchVolley()
 	k.awaitsItem = k.Writes() && k.MayWait()
 	if k.hangsUpInstead() {
 		return errOverdue
@@ -117,7 +125,7 @@ func (k *call) refusalBy(due time.Duration) string {
 		return errResent
 	case k.isCopy, c.rule.GaveUp(), c.hasNoPlace, due-timeLeftMin <= c.loop.now:
 		return errOverdue
-	case k.write != 0 && c.missed >= patience.StalledAfter && c.missed >= k.patience && !c.server.config.Plain.IsProxy:
+	case k.write != 0 && c.missed >= k.patience && !c.server.config.Plain.IsProxy:
 		return errOverdue // While this node stood still, the client may have resent the write at another.
 	}
 	return ""

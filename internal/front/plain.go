@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/front/audience"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -32,6 +33,8 @@ type Plain struct {
 	// Patience is the listener's setting, or 0. IsProxy chooses the defaults. See patience.For.
 	Patience time.Duration
 	IsProxy  bool
+	// Warn, if set, passes a report to the HearWarnings of the other nodes' plain addresses. It must not block.
+	Warn func([]patience.Warning)
 
 	marks sharedMarks
 }

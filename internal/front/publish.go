@@ -111,7 +111,7 @@ func (c *conn) relayNext() {
 	for ; n < len(c.relays) && len(outbox)+len(c.relays[n].outbox) <= joinedOutboxBytesMax && c.relays[n].credentials == first.credentials; n++ {
 		outbox = append(outbox, c.relays[n].outbox...)
 	}
-	deadline := c.server.started.Add(max(first.arrived, c.relayedAt) + UsualPatience)
+	deadline := c.server.started.Add(c.rule.WaitsSince(max(first.arrived, c.relayedAt)) + min(c.patience(nil), UsualPatience))
 	c.server.config.Relay.PassOn(*first.credentials, outbox, deadline, func(settled bool) {
 		c.loop.soon(func() { c.endRelays(n, settled) })
 	})

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harrowgate/tappet/internal/core/patience"
 )
 
@@ -20,6 +22,8 @@ const (
 	hidingBytes = 16 << 10
 	// catchUpTime is how long the loop may need to look at every connection, after it has stood still.
 	catchUpTime = 500 * time.Millisecond
+	// lagMin is longer than the loop ever sleeps, and shorter than the time that patience.Brief has to spare.
+	lagMin = 3 * patience.TickEvery / 2
 )
 
 // sharedMarks are those of all the loops that serve one Plain.
@@ -46,9 +50,12 @@ type loopPatience struct {
 	waiting         map[*conn]bool // These may be stalled.
 	watchedAt       time.Duration
 	stoodAt, wokeAt time.Duration // The loop last stood still between these times.
+	lookedAt        time.Duration
+	lagFrom, lagTo  time.Duration // It last lagged between these.
 	following       []byte        // This has arrived behind the command that is being taken, if one is.
 	draining        draining
-	troubledTicks   int // See checkTrouble.
+	loopWarnings
+	troubledTicks int // See checkTrouble.
 }
 
 func newLoopPatience() loopPatience { return loopPatience{waiting: map[*conn]bool{}} }
@@ -58,6 +65,7 @@ type arrival struct {
 	afterPause, wasOwed bool          // See patience.Input.
 	heardAt             time.Duration // when it was read
 	missed              time.Duration // It may have lain unread for so long, while the loop stood still.
+	lagged              time.Duration // This is the same for a shorter gap, which matters only to patience.Brief.
 	missedBytes         int           // So much has been read of such input.
 	endIsKnown          bool
 	mayBeReset          bool // See awaitReset.
@@ -89,6 +97,9 @@ func (c *conn) noteArrival() {
 	} else {
 		c.missed, c.missedBytes = 0, 0
 	}
+	if c.lagged = 0; c.heardAt < l.lagTo && c.inAt < l.lagTo+min(catchUpTime, l.lagTo-l.lagFrom) {
+		c.lagged = max(0, c.inAt-l.lagFrom)
+	}
 	if c.heardAt = l.now; c.missed > 0 && !c.endIsKnown && c.socket.PeerHasEnded() { // The poller has yet to look at a new connection.
 		c.noteLeaving(false)
 	}
@@ -103,7 +114,12 @@ func (c *conn) noteInput(piece []byte) {
 	}
 }
 
-var writeSeed = maphash.MakeSeed()
+var hostSeed = maphash.MakeSeed()
+
+// hashes returns the parts of a patience.Event.Write. The host's is even, so that the whole is never 0.
+func (o origin) hashes() (host, login uint64) {
+	return maphash.Comparable(hostSeed, o) << 1, xxh3.HashString(o.login.Name())
+}
 
 // following returns what has arrived behind the call that is being taken.
 func (c *conn) following() []byte {
@@ -122,10 +138,10 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	following := c.following()
 	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
 	if k.Writes() && !k.MayBlock() && !k.HasToken() || holdsUpRest {
-		k.write = (c.parent.hash + uint64(k.Slot)<<1) ^ maphash.Bytes(writeSeed, k.Encoded()) | 1
+		k.write = (xxh3.HashSeed(k.Encoded(), c.parent.loginHash+uint64(k.Slot)) | 1) ^ c.parent.hostHash
 	}
 	verdict := c.step(patience.Event{
-		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
+		Kind: patience.Take, Write: k.write, Host: c.parent.hostHash, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
 		Backlogged: c.missedBytes >= hidingBytes, CanWait: canPark && !k.wasParked, CanHold: canPark, Bytes: following,
 	})
 	k.isJudged, k.isCopy = verdict == patience.Run || verdict == patience.Copy, verdict == patience.Copy
@@ -174,6 +190,10 @@ func (c *conn) awaitReset() {
 
 // watchWaiting gives the connections that may be stalled their ticks, if it is time. It also notices if the loop has stood still.
 func (l *loop) watchWaiting() {
+	if l.now-l.lookedAt >= lagMin {
+		l.lagFrom, l.lagTo = l.lookedAt, l.now
+	}
+	l.lookedAt = l.now
 	gap := l.now - l.watchedAt
 	if gap < patience.TickEvery || !l.server.isPlain() {
 		return
@@ -193,6 +213,7 @@ func (l *loop) watchWaiting() {
 			delete(l.waiting, c)
 		}
 	}
+	l.warnOtherNodes()
 }
 
 func (c *conn) isBacklogged() bool { return c.paused && c.readable && c.server.isPlain() }

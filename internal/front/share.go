@@ -2,7 +2,6 @@ package front
 
 import (
 	"container/heap"
-	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -30,10 +29,12 @@ type origin struct {
 
 // A share is an account, in a tree of three levels: the loop's, its clients', and their connections'.
 type share struct {
-	parent  *share
-	conn    *conn  // if it is a connection's
-	number  int    // if it is a client's
-	hash    uint64 // likewise: that of its origin
+	parent *share
+	conn   *conn // if it is a connection's
+	number int   // if it is a client's
+	// These are for a client too. See origin.hashes.
+	hostHash, loginHash uint64
+
 	held    [pools]int
 	replies replyAccount
 	ofUser  *userReplies // if it is a client's, and there are logins
@@ -56,7 +57,8 @@ type share struct {
 func (l *loop) open(c *conn) {
 	if l.clients[c.origin] == nil {
 		l.clientsSeen++
-		l.clients[c.origin] = &share{number: l.clientsSeen, hash: maphash.Comparable(writeSeed, c.origin), ofUser: l.repliesOfUser(c)}
+		host, login := c.origin.hashes()
+		l.clients[c.origin] = &share{number: l.clientsSeen, hostHash: host, loginHash: login, ofUser: l.repliesOfUser(c)}
 		l.admit(l.clients[c.origin])
 	}
 	l.clients[c.origin].admit(&c.share)

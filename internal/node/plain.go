@@ -14,9 +14,13 @@ import (
 
 // newPlain returns the server of the node's plain address, which admits the same clients as its cluster address.
 func (n *node) newPlain(config front.Config, ports *ports) (*forward.Server, error) {
-	config.Plain = &front.Plain{Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience}
+	config.Plain = &front.Plain{Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience, Warn: n.member.Warn}
 	config.Beside, config.Keys = n.server, nil
-	return forward.New(config, forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
+	s, err := forward.New(config, forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
+	if err == nil {
+		n.member.AcceptWarnings(s.HearWarnings)
+	}
+	return s, err
 }
 
 // clusterID is empty until the node belongs to a cluster and has read its disk.

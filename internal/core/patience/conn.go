@@ -65,6 +65,8 @@ type Event struct {
 	// would take effect again when resent. It is 0 for a read, a request that blocks, and one with a token.
 	// But a request that keeps the input behind it from being taken stands for the writes that may be there.
 	Write uint64
+	// Host is for Take. It is the host's part of that hash. The rest, which is Write^Host, is the same at every node.
+	Host uint64
 	// Since is for Take. It is the earliest time at which the request may have arrived.
 	Since time.Duration
 	// Unseen is for Take. The request arrived while the forwarder stood still for StalledAfter, so a copy may have come right behind it.
@@ -98,6 +100,7 @@ type Conn struct {
 	servedAt  time.Duration // When a request last succeeded, or the client made room for replies.
 	repliedAt time.Duration // The same, but an error counts too.
 	inputAt   time.Duration
+	host      uint64
 
 	volley   volley
 	pieces   pieces
@@ -129,6 +132,8 @@ type volley struct {
 
 	unsureUntil time.Duration // If the connection ends before then, the client may have missed a late reply.
 	hasCopy     bool
+	taken       int           // These are all its requests.
+	streamsFrom time.Duration // See Warning.Streams.
 	hidden      *hiddenEnd
 }
 
@@ -269,7 +274,7 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	if c.heldAt, c.hasUntaken = 0, len(e.Bytes) > 0; e.Write != 0 {
 		isFirst := v.first == 0
 		if isFirst {
-			v.first = e.Write
+			v.first, c.host = e.Write, e.Host
 			v.follow(e.Bytes)
 		}
 		c.writes = c.memory.Append(c.writes, write{e.Write, e.Since, v.bytes - len(e.Bytes), isFirst})
@@ -277,7 +282,7 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 			v.hidden.take(now, e.Write, shared)
 		}
 	}
-	if v.first != 0 {
+	if v.taken++; v.first != 0 {
 		v.requests++
 	}
 	if !isPiece { // Otherwise the copy of the next piece is yet to come.
@@ -297,10 +302,14 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 		admits := func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen }
 		m := marks.find(e, admits)
 		piece, fit := marks.findPiece(e, admits)
+		awaitsWord := false
+		if m == nil && piece == nil {
+			m, awaitsWord = c.findWarning(now, e, marks)
+		}
 		switch {
 		case fit == mayFit && (c.heldAt == 0 || now-c.heldAt < GiveUpAfter): // A client that is still sending after that is taken to be copying.
 			return Wait, false
-		case m == nil && piece == nil && c.awaitsHiddenEnd(now, e, marks):
+		case m == nil && piece == nil && (awaitsWord || c.awaitsHiddenEnd(now, e, marks)):
 			return Hold, false
 		case m == nil && piece == nil:
 			return Run, false
@@ -406,6 +415,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 			goesOn: !c.gaveUp && len(v.following) > 0, bytes: v.bytes, hasUnread: hasUnread,
 		}
 		marks.add(v.first, v.mark)
+		c.share(marks)
 	}
 	for ; c.marked < len(c.writes) && c.writes[c.marked].since <= arrivedBy; c.marked++ { // ioredis resends only these.
 		if w := c.writes[c.marked]; !w.isFirst {

@@ -20,6 +20,7 @@ type mark struct {
 	// The mark of a volley's first write stands for the rest of the volley too.
 	isVolley  bool
 	following []byte // These bytes came behind the write.
+	isCut     bool   // More did, which a Warning has left out.
 	requests  int    // So many requests were taken, from the write on.
 	goesOn    bool   // The rest of its input may yet be taken.
 	bytes     int    // So much of that had been read.
@@ -30,7 +31,7 @@ type mark struct {
 
 // isLong reports whether the volley went on beyond the bytes that are known.
 func (m *mark) isLong() bool {
-	return len(m.following) == followingBytesMax || m.piece != nil && m.piece.isLong()
+	return m.isCut || len(m.following) == followingBytesMax || m.piece != nil && m.piece.isLong()
 }
 
 func (m *mark) appliesTo(e *Event) bool { return m.count > 0 && e.Since <= m.lease.until }
@@ -44,6 +45,11 @@ type Marks struct {
 	ofPieces table // These are apart, since a write that has nothing behind it fits none of them.
 
 	hiddenEnds []*hiddenEnd
+
+	// See warnings.go.
+	shared []sharedMark
+	made   uint64 // So many have been shared.
+	heard  map[uint64][]*heard
 }
 
 // A table has the marks for each write.
@@ -58,7 +64,9 @@ type Shared interface {
 }
 
 // IsEmpty is part of Shared.
-func (ms *Marks) IsEmpty() bool { return len(ms.byWrite)+len(ms.ofPieces)+len(ms.hiddenEnds) == 0 }
+func (ms *Marks) IsEmpty() bool {
+	return len(ms.byWrite)+len(ms.ofPieces)+len(ms.hiddenEnds)+len(ms.heard) == 0
+}
 
 // Lock is part of Shared.
 func (ms *Marks) Lock() *Marks { return ms }
@@ -71,8 +79,10 @@ func (ms *Marks) Forget(before time.Duration) {
 	ms.byWrite.forget(before)
 	ms.ofPieces.forget(before)
 	ms.hiddenEnds = slices.DeleteFunc(ms.hiddenEnds, func(h *hiddenEnd) bool { return h.forget(before) })
+	ms.shared = slices.DeleteFunc(ms.shared, func(m sharedMark) bool { return m.of.count <= 0 || m.of.lease.until < before })
+	ms.forgetHeard(func(h *heard) bool { return h.mark.lease.until < before })
 	if ms.IsEmpty() {
-		*ms = Marks{}
+		*ms = Marks{made: ms.made}
 	}
 }
 

@@ -6,6 +6,7 @@
 //  1. Patience is a setting, whose default depends only on the address and the request. It counts from the last progress.
 //  2. Nothing is begun for a client that has given up.
 //  3. A write that may be a copy of a stalled one does not run.
+//  4. A node answers before its client can resend a write elsewhere, or else warns the other nodes.
 //
 // spec/patience.md states the rule in full. The package has no I/O and no clock: a time is a reading of any one monotonic clock.
 package patience
@@ -18,6 +19,8 @@ import (
 const (
 	// Usual leaves time to notice a deadline and to write the error, within the promised 1.8 s.
 	Usual = 1700 * time.Millisecond
+	// Brief does the same within 0.9 s, and so before the shortest timeout of a client that resends: redis-rb's 1 s.
+	Brief = 800 * time.Millisecond
 	// Unlimited lasts for as long as the client stays.
 	Unlimited time.Duration = math.MaxInt64
 )
@@ -29,12 +32,14 @@ type Circumstances struct {
 	AtProxy bool // The forwarder is a proxy, and not a node's plain address.
 	OfQueue bool // The request is in a numbered database, or for a slot that holds a queue of BullMQ's.
 	Blocks  bool
+	// NearWrite says that its client would resend a write if it timed out: its volley has one, or has more input, which may be one.
+	NearWrite bool
 }
 
 // For returns how long a request may go without progress, not counting the timeout of a command that blocks.
 //
-// Plain addresses stand behind load balancers, so a copy may arrive at a forwarder that knows nothing of the first write.
-// There only an error that comes before the client's timeout keeps the write from running twice.
+// Plain addresses stand behind load balancers, so a copy may arrive at another node. What has stalled the first write may keep
+// a Warning from getting there too, so only an error that comes before the client's timeout keeps the write from running twice.
 func For(c Circumstances) time.Duration {
 	switch {
 	case c.Login != 0:
@@ -43,6 +48,8 @@ func For(c Circumstances) time.Duration {
 		return c.Listener
 	case c.OfQueue && (c.AtProxy || c.Blocks):
 		return Unlimited
+	case c.NearWrite && !c.AtProxy:
+		return Brief
 	}
 	return Usual
 }

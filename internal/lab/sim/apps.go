@@ -60,7 +60,7 @@ func (s *simulation) someHabits(at *shop, via *forwarder, pipelineMax int) habit
 	if s.chance(0.4) {
 		h.pieceMax, h.pieceGap = max(oneOf(s.dice, 1, 2), h.volleyMax/10), oneOf(s.dice, ms, 50*ms, 200*ms)
 	}
-	h.roams = !h.timesVolley && h.timeout >= via.patienceFor(at, false)+300*ms && s.chance(0.5)
+	h.roams = via.mayRoam(h, at) && s.chance(0.5)
 	h.pause *= time.Duration(1 + h.volleyMax/50)
 	return h
 }

@@ -22,12 +22,15 @@ type forwarder struct {
 	copies      patience.Marks
 	unconfirmed map[*shop][]byte
 	cut         cut
+	hasWarned   bool // Its last report had warnings.
 	conns       []*plainConn
 	errands     int // So many calls are under way to give items back.
 }
 
 // forwarderSettings include what is a constant in the real one, since bugs live at the edges of those.
 type forwarderSettings struct {
+	isPlain        bool          // It is no proxy.
+	losesWarnings  bool          // A cut of what it sends drops these too.
 	setting        time.Duration // This is its patience, or 0 for the default.
 	window         int           // It takes no more of a connection's requests while so many are unanswered.
 	buffer         int           // The end of a connection is stuck behind so many unread requests, unless this is 0.
@@ -52,8 +55,8 @@ func (s *simulation) addForwarder(set forwarderSettings) *forwarder {
 
 func (f *forwarder) String() string { return fmt.Sprint("f", f.number) }
 
-func (f *forwarder) patienceFor(at *shop, blocks bool) time.Duration {
-	return min(longPatience, patience.For(patience.Circumstances{Listener: f.setting, AtProxy: true, OfQueue: at.numbered, Blocks: blocks}))
+func (f *forwarder) patienceFor(at *shop, blocks, nearWrite bool) time.Duration {
+	return min(longPatience, patience.For(patience.Circumstances{Listener: f.setting, AtProxy: !f.isPlain, OfQueue: at.numbered, Blocks: blocks, NearWrite: nearWrite}))
 }
 
 func (f *forwarder) tick() {
@@ -63,11 +66,13 @@ func (f *forwarder) tick() {
 		if len(c.taken) > 0 && !c.taken[0].MayBlock() {
 			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged()})
 		}
-		if !c.leaving || c.isOwed() {
+		if !c.leaving || c.isOwed() || c.isWatched {
 			open = append(open, c)
 		}
 	}
-	f.conns = open
+	if f.conns = open; f.isPlain {
+		f.warnOthers()
+	}
 }
 
 // recall ends every wait, as a node does that has been in a minority for a while.
@@ -100,7 +105,8 @@ type plainConn struct {
 	acked      int  // So many had reached the client, when it sent what has last arrived.
 	endIsStuck bool
 
-	leaving bool
+	leaving   bool
+	isWatched bool // See warnOthers.
 	// reply is the way back to the client.
 	reply func(*plainRequest)
 }
@@ -215,14 +221,15 @@ func (c *plainConn) takeNext() {
 		hash.Write(r.Encoded())
 		r.write = hash.Sum64() | 1
 	}
-	r.patience = c.patienceFor(c.at, r.MayBlock())
-	r.due = c.rule.WaitsSince(r.arrived) + r.patience + r.Timeout()
 	verdict := c.step(patience.Event{Kind: patience.Take, Write: r.write, Since: r.arrived, CanWait: !c.hasWaited, CanHold: true, Bytes: following})
 	if verdict == patience.Wait || verdict == patience.Hold {
 		c.park(verdict)
 		return
 	}
 	c.unread, c.input, c.taken, c.hasWaited = c.unread[1:], following, append(c.taken, r), false
+	r.patience = c.patienceFor(c.at, r.MayBlock(), c.rule.HasWrite() || len(following) > 0)
+	r.due = c.rule.WaitsSince(r.arrived) + r.patience + r.Timeout()
+	c.isWatched = c.isWatched || c.isPlain && c.rule.NeedsWatching(r.patience, following)
 	switch r.judged = verdict != patience.Gone; {
 	case verdict == patience.Copy && r.Writes():
 		c.marks["copy refused"]++

@@ -102,9 +102,10 @@ func (s *simulation) isOfAShop(e kv.Effect) bool {
 
 // startForwarders draws two forwarders and their apps. Both have the same patience, as behind one load balancer.
 func (s *simulation) startForwarders(groups []int, pipelineMax int) {
-	setting := oneOf(s.dice, 0, 0, 0, 850*ms, 4*sec, longPatience)
+	setting, arePlain, loseWarnings := oneOf(s.dice, 0, 0, 0, 850*ms, 4*sec, longPatience), s.chance(0.5), s.chance(0.5)
 	for range 2 {
 		f := s.addForwarder(forwarderSettings{
+			isPlain: arePlain, losesWarnings: loseWarnings,
 			setting: setting, window: oneOf(s.dice, 2, 8, 1000), buffer: oneOf(s.dice, 0, 0, 20), tryLength: oneOf(s.dice, 300*ms, sec, 10*sec),
 			attemptTimeout: oneOf(s.dice, 400*ms, 3*sec), misroutes: oneOf(s.dice, 0, 0.1), echoes: oneOf(s.dice, 0, 0.2), unmarked: oneOf(s.dice, 0, 0.2),
 		})

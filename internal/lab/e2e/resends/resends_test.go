@@ -186,10 +186,8 @@ func TestNoKindOfClientRunsAWriteTwice(t *testing.T) {
 		var clients []*client
 		for _, addrs := range [][]string{{proxy.Addr}, {others[0].Plain}, {others[0].Plain, leader.Plain}} {
 			for _, k := range kinds() {
-				if len(addrs) == 1 || k.timeout >= 2*time.Second { // One that resends elsewhere sooner needs a shorter patience.
-					clients = append(clients, &client{kind: k, t: t, addrs: addrs, key: fmt.Sprint("sales:", round, ":", len(clients))})
-					clients[len(clients)-1].prepare()
-				}
+				clients = append(clients, &client{kind: k, t: t, addrs: addrs, key: fmt.Sprint("sales:", round, ":", len(clients))})
+				clients[len(clients)-1].prepare()
 			}
 		}
 		for _, p := range stalled {

@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
+	"github.com/harrowgate/tappet/internal/core/patience"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+// This file carries the warnings of a node's plain address to the other nodes. See spec/patience.md.
+
+const (
+	reportBytesMax = patience.WarningsMax << 10
+	// A connection for warnings is closed once it has had none for this long.
+	warningsIdleMax = time.Minute
+)
+
+type warnings struct {
+	hear func(from int, report []patience.Warning)
+
+	mu sync.Mutex
+	// next has a channel for each node that is being warned. That holds only the latest report, which replaces all earlier ones.
+	next map[placement.NodeID]chan []patience.Warning
+}
+
+// AcceptWarnings must be called before Serve.
+func (m *Member) AcceptWarnings(hear func(from int, report []patience.Warning)) {
+	m.warnings.hear = hear
+}
+
+// Warn sends a report to every other node, and does not wait. A node that is down is tried too, since clients may reach it before gossip does.
+func (m *Member) Warn(report []patience.Warning) {
+	v, w := m.View(), &m.warnings
+	if v == nil || !v.Map.Level.HasWarnings() {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.next == nil {
+		w.next = map[placement.NodeID]chan []patience.Warning{}
+	}
+	for _, n := range v.Map.Present() {
+		if n.ID == v.Self {
+			continue
+		}
+		next := w.next[n.ID]
+		if next == nil {
+			next = make(chan []patience.Warning, 1)
+			w.next[n.ID] = next
+			go m.keepWarning(n.ID, next)
+		}
+		select {
+		case <-next:
+		default:
+		}
+		next <- report
+	}
+}
+
+// keepWarning returns once the member has stopped, or no report has come for a while.
+func (m *Member) keepWarning(to placement.NodeID, next chan []patience.Warning) {
+	ctx, w := m.streams.open, &m.warnings
+	var conn net.Conn
+	hangUp := func() {
+		if conn != nil {
+			conn.Close()
+			conn = nil
+		}
+	}
+	defer hangUp()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case report := <-next:
+			if conn == nil {
+				conn, _, _ = m.dial(ctx, m.View().Peer(to).Peer, hello{Purpose: forWarnings, To: to}) // The next report tries again.
+			}
+			if conn != nil && within(ctx, conn, func(context.Context) error { return gossip.WriteFrame(conn, report) }) != nil {
+				hangUp()
+			}
+		case <-time.After(warningsIdleMax):
+			w.mu.Lock()
+			isIdle := len(next) == 0
+			if isIdle {
+				delete(w.next, to)
+			}
+			if w.mu.Unlock(); isIdle {
+				return
+			}
+		}
+	}
+}
+
+func (m *Member) serveWarnings(ctx context.Context, conn net.Conn, from placement.NodeID) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	for {
+		var report []patience.Warning
+		if conn.SetReadDeadline(time.Now().Add(2*warningsIdleMax)) != nil || gossip.ReadFrame(conn, &report, reportBytesMax) != nil {
+			return
+		}
+		if hear := m.warnings.hear; hear != nil {
+			hear(int(from), report)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package patience
+
+import (
+	"strings"
+	"testing"
+)
+
+// tell gives another node the report that a client's node would make now.
+func (c *client) tell(other *forwarder) {
+	report, _ := c.Warn(nil, c.now, len(c.owed) > 0, false)
+	other.now = c.now
+	other.marks.Hear(other.now, 1, c.marks.Report(c.now, report))
+}
+
+func TestAMarkOfAnotherNodeRefusesOneCopy(t *testing.T) {
+	here, there := &forwarder{t: t}, &forwarder{t: t}
+	c := here.connect().send("a b", "RR")
+	here.wait(GiveUpAfter)
+	c.step(Event{Kind: End, Owed: true, Reset: true})
+	c.tell(there)
+	there.connect().send("a c", "RR")
+	there.connect().send("a b", "CC")
+	c.tell(there)
+	there.connect().send("a b", "RR")
+	if there.wait(2 * ResendWithin); len(there.marks.heard) > 0 {
+		t.Error("a warning was kept for good")
+	}
+}
+
+func TestAPipelineIsKnownElsewhereByALongPieceThatWasAnswered(t *testing.T) {
+	here, there := &forwarder{t: t}, &forwarder{t: t}
+	const length = followingBytesMax
+	piece := "first" + strings.Repeat(" a", length)
+	c := here.connect().send(piece, strings.Repeat("R", 1+length))
+	for _, command := range c.owed {
+		c.step(Event{Kind: Reply, Write: hashOf(command), Succeeded: true})
+	}
+	c.owed = nil
+	c.send("b c", "RR")
+	here.wait(GiveUpAfter)
+	c.step(Event{Kind: End, Owed: true, Reset: true})
+	c.tell(there)
+	there.connect().send("first", "R")
+	there.connect().send(piece+" b c", strings.Repeat("C", 3+length))
+}
+
+// A shared connection may never be owed nothing, so its volley goes on and on.
+func TestOnlyAVolleyThatIsBehindHoldsUpALoneWrite(t *testing.T) {
+	for answers, want := range map[bool]Verdict{true: Run, false: Hold} {
+		here, there := &forwarder{t: t}, &forwarder{t: t}
+		c := here.connect().send("a b", "RR")
+		for range 10 {
+			if here.wait(TickEvery / 2); answers {
+				c.send("b", "R").step(Event{Kind: Reply, Write: hashOf(c.owed[0]), Succeeded: true})
+				c.owed = c.owed[1:]
+			}
+		}
+		c.tell(there)
+		if got := there.connect().step(Event{Kind: Take, Write: hashOf("a"), Since: there.now, CanHold: true}); there.marks.IsEmpty() || got != want {
+			t.Errorf("with answers %v, the verdict is %v, and not %v", answers, got, want)
+		}
+	}
+}
