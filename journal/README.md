@@ -118,6 +118,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [delivered-or-closed.md](delivered-or-closed.md) | a message is delivered, or its subscriber is closed |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [forwarder-patience.md](forwarder-patience.md) | how long the forwarder keeps a client waiting, and how it knows a resent write |
+| [copies-at-another-node.md](copies-at-another-node.md) | why a plain address answers writes early, and warns other nodes of long pipelines |
 | [awaited-tokens.md](awaited-tokens.md) | settling a forwarded write after its retry record has gone |
 | [numbered-databases.md](numbered-databases.md) | databases 1 to 15, each a slot that travels with a hash slot |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |

@@ -51,7 +51,7 @@ We changed the proposal in these ways. Tests found the last three.
 | The forwarders, 1.3 s | 40 | 0 |
 | The forwarders, 5 s | 125 | 0 |
 
-The test leaves out clients that resend to another address after 1 s. They still double, unless their patience is set shorter.
+Those runs left out clients that resend to another address after 1 s. The test has had them since [that was fixed](copies-at-another-node.md).
 
 ## A copy at another forwarder
 
@@ -69,13 +69,13 @@ The third is right in the model, but is a new protocol. Every forwarded write wo
 It would need a second index of the records too, since a fingerprint is that of a whole batch, and a forwarder joins writes as they happen to arrive. We did not build that.
 The trial is the commit "Try recognising a resent write at its group's leader" (`024c42c9`), and "Drop the trial of recognising copies at the leader" (`7dbdfcfc`) removes it.
 
-So we chose the error. A plain address answers within 1.8 s in every database, and a job queue there needs its patience set. A default of 0.85 s would also cover redis-rb, but would give every other client errors in failovers that it now rides out.
+So we chose the error, and a job queue at a plain address needs its patience set. At first that error came within 1.8 s, which was too late for redis-rb. [It now comes within 0.9 s, and nodes warn each other of long pipelines](copies-at-another-node.md).
 
 ## Who is worse off than with release 1.1
 
 - Job queues at plain addresses get errors in an outage, until their user or listener is made patient. The same goes for a node that takes over 1.7 s to start.
   At first such a node refused them at once. An idle worker of RQ then stopped in one of fourteen restarts of its node, on a busy machine. We inferred that cause from the code, and did not catch its error.
-- Behind a load balancer, redis-rb doubles a write in a stall of 1 to 1.7 s until its patience is set, and so does a pipeline of go-redis that is served for longer than its timeout.
+- At a plain address, a write gets an error in a stall of 0.8 s, where most libraries had 1.7 s.
 - A go-redis pipeline that outlasts its timeout at a proxy runs once, but its caller gets `UNCERTAIN` for what had been taken, where it got replies for the first 2.6 s.
 - After a stall of 2.7 s, a thread that repeats a write can get one needless `UNCERTAIN`.
 - A blocking command of ioredis in database 0 is patient only if it is BullMQ's, or may have taken an item.
@@ -97,7 +97,7 @@ A client that gives up a pop by its own timeout lost the item if the pop then co
 | `TestAPopInDoubtDoesNotMakeItsClientResendAnEarlierWrite` | The same pop now gets its item, in `TestAPopBehindAWriteGetsItsItemIfItsClientOutwaitsTheDefaultTimeout`. The write runs once, in `TestAWriteIsNotRunAgainWhenItsClientGivesUpALatePopBehindIt` |
 | `TestTheReadsOfAResentPipelineDoNotHoldUpItsError` | `TestACopyThatIsGivenUpIsExpectedAgainAfterALongerPause`. A read before the first write now waits, so the mark lasts longer instead |
 | `TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRunsItsOtherWrites` | `TestAPipelineThatOnlyBeginsLikeOneThatWasGivenUpRuns`, in which its first write runs too |
-| `TestAWriteThatIsResentAtAnotherAddressRunsOnce`, which was marked | `TestAPlainAddressAnswersBeforeItsClientResendsElsewhere`, and a marked test with a timeout of 1 s |
+| `TestAWriteThatIsResentAtAnotherAddressRunsOnce`, which was marked | `TestAPlainAddressAnswersBeforeItsClientResendsElsewhere`, and one with a timeout of 1 s |
 
 Three tests of resends now send their copy in the same encoding as the first attempt, as a library does. The rig's first leader in `TestAProxyAdmitsANewLoginAfterItsFirstNodesHaveGone` now names its successor in its table of slots.
 That test failed once beside fifty others. By reading, a leader that redirected to a node and never listed it let the client forget that node after a stall. We could not make it fail again in 80 runs.

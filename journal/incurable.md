@@ -113,3 +113,8 @@ A balancer that passes packets on hides nothing.
 
 **B1788 beyond its limits.** Until the copy comes, the pieces of a pipeline look like separate calls, of which a connection may make any number. So to know every copy, a forwarder would have to remember all of them.
 And a copy that pauses looks like a caller that waits for its reply, which must be answered in the end. Both limits are choices, at 32 bytes a piece for each connection and a delay of equal writes after a stall, but some limit there must be.
+
+## A reply that is held up beyond its node
+
+This is B1730 for a lone write. A node answers at once, but its load balancer stalls with the reply, and the client resends at any node. Every node gets the same bytes at the same times as if the client had read the reply and called again.
+Errors, warnings and records at the leader all go by what some node saw, so none of them can tell the two apart. Only a token of the client's can. A node that itself stops is different, since it knows that it has not answered. That is [B1840](bugs/1840-a-frozen-node-warns-nobody.md), which is costly to cure, but not incurable.

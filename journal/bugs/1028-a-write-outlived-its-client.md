@@ -25,8 +25,8 @@ So every rule fails one of two clients that look alike. We chose to serve the on
 
 ## Since release 1.1
 
-We now choose the other client. A plain address answers within 1.8 s in every database, unless its patience is set, so a client with a longer timeout never resends. After a pause of its own, it begins no write that may have been resent meanwhile.
-[The decision](../forwarder-patience.md#a-copy-at-another-forwarder) has a trial of recognising the copy at the leader.
+We now choose the other client. At first a plain address answered within 1.8 s, which left redis-rb, and go-redis in a pipeline that is served for longer than its timeout. Release 1.1 had spared both by guessing their libraries.
 
-What is left is a client that times out first: redis-rb with the default patience, or go-redis in a pipeline that is served for longer than its timeout. Release 1.1 spared both by guessing their libraries.
-`forward.TestAWriteThatIsResentElsewhereWithinThePatienceRunsOnce` is marked.
+Both are fixed. A plain address answers a write within 0.9 s, and warns the other nodes of a pipeline that lasts longer. [The decision](../copies-at-another-node.md) has the figures and the costs. What is left is a node that stops, which is [B1840](1840-a-frozen-node-warns-nobody.md).
+
+The tests are `forward.TestAPlainAddressAnswersAWriteWithinOneSecondByDefault`, `resends.TestAPipelineOfGoRedisThatIsResentAtAnotherNodeRunsOnce`, those in `sim/warnings_test.go`, and the seeded runs, whose clients now resend elsewhere after 1 s.
