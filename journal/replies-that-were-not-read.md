@@ -37,6 +37,8 @@ Its packets now say how many replies they acknowledge. It has clients that send 
 Of the first 1,100 seeds, three ran a write twice. Two were [B1831](bugs/1831-untaken-writes-ran-twice.md), and one was [B1830](bugs/1830-a-hidden-end-let-a-copy-run.md) with a pipeline in pieces.
 Our first fix of B1831 ended every such copy only at a pause of 0.25 s, and the same seed then failed because the client's next call was refused. So marks count bytes, and time decides only if input was unread.
 We then played 4,400 seeds in which every client had a timeout and most sent in pieces. One found that a short volley could use up the mark of a long one that had hardly been taken, which is part of B1831 too.
+Three of 2,500 more found mistakes in the first version for pieces. A slow copy outlasted its marks. Equal pieces of different lengths were matched in the wrong order, so that the last had too little behind it, and each of its writes then waited for 0.25 s in turn.
+So only the first piece of a copy now needs proof, each renews the marks, and a pipeline waits only once. One of 9,000 more showed that the slow copy of one long volley outlasted its mark too. None of the ordinary seeds had shown those.
 
 ## Real clients
 

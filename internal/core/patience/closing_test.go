@@ -35,3 +35,14 @@ func TestACopyIsRefusedAsFarAsItsOriginalMayStillBeTaken(t *testing.T) {
 		again.send("e", "R")
 	}
 }
+
+func TestALongCopyThatBeginsInTimeIsRefusedToItsEnd(t *testing.T) {
+	f, long := &forwarder{t: t}, strings.TrimSpace(strings.Repeat("incr ", 1000))
+	old := f.connect().send(long+" a b", strings.Repeat("R", 1002)).answer(1001)
+	f.wait(time.Second)
+	old.close(false)
+	f.wait(ResendWithin - 100*ms)
+	again := f.connect().send(long, strings.Repeat("C", 1000))
+	f.wait(200 * ms)
+	again.send("a b", "CC")
+}

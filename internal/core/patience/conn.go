@@ -3,7 +3,6 @@ package patience
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -109,6 +108,8 @@ type Conn struct {
 	memory   fifo.Memory[write]
 	copying  copying
 	heldAt   time.Duration // When the request that is being taken was first put off, or 0.
+	isQuiet  bool          // A request has waited in vain for more input, so those behind it need not.
+	replays  *lease        // Its last write was the copy of a piece with this lease, so the next piece needs no proof.
 
 	lease     *lease // It is set while the connection is stalled, and once it has ended late.
 	marked    int    // So many of the writes have marks under that lease.
@@ -162,9 +163,11 @@ func (k *copying) outlastsPause(now, pause time.Duration) bool {
 	switch {
 	case len(k.expected) > 0:
 		return k.left > 0 || m.goesOn
+	case k.bytes > 0 && (k.left > 0 || m.goesOn):
+		return pause < GiveUpAfter
 	case now > k.until:
 		return false
-	case k.left > 0 && m.isLong(), m.goesOn && k.bytes > 0:
+	case k.left > 0 && m.isLong():
 		return pause < GiveUpAfter
 	}
 	return m.goesOn && m.hasUnread && pause < RestWithin
@@ -230,7 +233,7 @@ func (c *Conn) silence(now time.Duration) time.Duration {
 func (c *Conn) input(now time.Duration, e *Event) {
 	c.gaveUp = c.gaveUp || c.ended && e.Missed // A quick reply to its first command must not pass for progress.
 	v, k := &c.volley, &c.copying
-	if c.hasUntaken = true; k.of != nil {
+	if c.hasUntaken, c.isQuiet = true, false; k.of != nil {
 		differs, continues := !agree(k.expected, e.Bytes), k.outlastsPause(now, now-c.inputAt)
 		k.bytes -= len(e.Bytes)
 		if k.expected = k.expected[min(len(k.expected), len(e.Bytes)):]; differs || e.Paused && !continues {
@@ -263,6 +266,8 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	if !v.begun {
 		v.begun, v.began = true, e.Since
 	}
+	c.isQuiet = c.isQuiet || c.heldAt != 0 && !e.CanWait
+	e.CanWait = e.CanWait && !c.isQuiet
 	verdict, isPiece := Run, false
 	if c.copying.of != nil || e.Write != 0 && !shared.IsEmpty() {
 		if verdict, isPiece = c.compare(now, e, shared); verdict == Wait || verdict == Hold {
@@ -287,6 +292,9 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	}
 	if !isPiece { // Otherwise the copy of the next piece is yet to come.
 		c.mayRepeat, c.movedOn = c.mayRepeat && e.Write == 0, true
+		if e.Write != 0 {
+			c.replays = nil
+		}
 	}
 	if e.Unseen || waited >= e.stalledAfter() { // Its copy may be waiting to be taken too.
 		c.mark(now, e.Since, shared)
@@ -301,7 +309,7 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 	if k.of == nil {
 		admits := func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen }
 		m := marks.find(e, admits)
-		piece, fit := marks.findPiece(e, admits)
+		piece, fit := marks.findPiece(e, c.replays, admits)
 		awaitsWord := false
 		if m == nil && piece == nil {
 			m, awaitsWord = c.findWarning(now, e, marks)
@@ -322,7 +330,10 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 	} else if own := marks.find(e, func(m *mark) bool { return m.lease == k.of.lease && !m.isVolley }); own != nil && k.spends.piece == nil && k.covers(own) {
 		own.count--
 	}
-	isPiece = k.spends.piece != nil
+	if isPiece = k.spends.piece != nil; isPiece { // A copy that has begun in time may be sent as slowly as the first was.
+		c.replays = k.spends.lease
+		c.replays.extend(now + GiveUpAfter)
+	}
 	if k.left--; k.left <= 0 && !k.hasSpent && k.covers(k.spends) {
 		k.spends.count--
 		k.hasSpent = true
@@ -384,7 +395,7 @@ func (c *Conn) end(now time.Duration, e *Event, shared Shared) {
 	marks := shared.Lock()
 	defer shared.Unlock()
 	if c.lease != nil { // Some of its marks may have been used up by other writes.
-		c.lease.until, c.lease, c.marked = math.MinInt64, nil, 0
+		c.lease.until, c.lease, c.marked = replaced, nil, 0
 	}
 	c.markIn(marks, now, now)
 }

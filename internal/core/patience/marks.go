@@ -2,6 +2,7 @@ package patience
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 )
@@ -11,6 +12,15 @@ type lease struct {
 	owner *Conn // It is only compared.
 	until time.Duration
 }
+
+// extend does not revive a lease that another has replaced.
+func (l *lease) extend(until time.Duration) {
+	if l.until != replaced {
+		l.until = max(l.until, until)
+	}
+}
+
+const replaced time.Duration = math.MinInt64
 
 // A mark stands for writes that their client may send again. Nothing but count changes once it has been made.
 type mark struct {
@@ -119,22 +129,27 @@ func (ms *Marks) addPieces(all []piece, l *lease) {
 			marks[last].count++
 			continue
 		}
-		made[i] = mark{lease: l, count: 1, requests: int(p.requests), piece: p}
+		made[i] = mark{lease: l, count: 1, requests: int(p.requests), bytes: int(p.lengths[1]), piece: p}
 		ms.ofPieces[p.first] = append(marks, &made[i])
 	}
 }
 
 // findPiece returns the mark of an earlier volley that fits a write, or else one that may, if more input may come.
-func (ms *Marks) findPiece(e *Event, admits func(*mark) bool) (found *mark, best fit) {
-	if len(e.Bytes) == 0 && !e.CanWait {
+// One with the given lease fits unless it differs.
+func (ms *Marks) findPiece(e *Event, replayed *lease, admits func(*mark) bool) (found *mark, best fit) {
+	if len(e.Bytes) == 0 && !e.CanWait && replayed == nil {
 		return nil, differs
 	}
 	for _, m := range ms.ofPieces[e.Write] {
 		if !m.appliesTo(e) || !admits(m) {
 			continue
 		}
-		switch fit := m.piece.fit(e.Bytes); {
-		case fit == mayFit && len(e.Bytes) == 0:
+		fit := m.piece.fit(e.Bytes)
+		if fit == mayFit && m.lease == replayed {
+			fit = fits
+		}
+		switch {
+		case fit == mayFit && len(e.Bytes) == 0 && replayed == nil:
 			return m, fit
 		case fit == differs, fit == mayFit && !e.CanWait:
 		case fit > best, fit == best && m.requests > found.requests:

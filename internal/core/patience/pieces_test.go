@@ -60,6 +60,29 @@ func TestEarlierVolleysMayBePiecesOfTheOneThatIsGivenUp(t *testing.T) {
 			f.wait(3 * time.Second)
 			c.send("a b", "CC")
 		},
+		"equal pieces of different lengths are all refused": func(f *forwarder) {
+			f.stallAfter("x", "x x x", "x x", "x")
+			f.connect().send("x x x x", "CCCC").send("x", "C").send("x x", "CC")
+		},
+		"a slow copy outlasts the marks' usual time": func(f *forwarder) {
+			f.stallAfter("a", "b", "c", "d")
+			f.wait(ResendWithin - 100*ms)
+			c := f.connect().send("a b", "CC")
+			for _, write := range []string{"c", "d"} {
+				f.wait(200 * ms)
+				c.send(write, "C")
+			}
+		},
+		"a pipeline waits only once for more input": func(f *forwarder) {
+			f.stallAfter("x x x x", "y")
+			c := f.connect()
+			first := c.verdictOf("x", "x ")
+			f.wait(RestWithin)
+			c.step(Event{Kind: Take, Write: hashOf("x"), Since: f.now, Bytes: []byte("x ")})
+			if second := c.verdictOf("x", ""); first != Wait || second != Run {
+				f.t.Errorf("the verdicts are %d and %d", first, second)
+			}
+		},
 		"only the latest are remembered": func(f *forwarder) {
 			var all []string
 			for i := range piecesMax + 3 {
