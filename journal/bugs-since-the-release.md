@@ -1,6 +1,6 @@
 # Every bug since release 1.0
 
-This table has the 34 bugs that are open, and the 430 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 34 bugs that are open, and the 431 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
@@ -469,3 +469,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1864](bugs/1864-a-rule-fitted-no-key.md) | An `--into` rule that fitted no key was ignored | Fixed | A rule for keys that are yet to come is refused too. |
 | [B1865](bugs/1865-hidden-keys-could-be-counted.md) | A user with limits could count the hidden keys of a tag | Fixed | Such a user has no `DBSIZE`, and one of its pages can go through 65,535 keys of each group. |
 | [B1820](bugs/1820-a-restart-of-a-node-ended-a-busy-worker.md) | A planned restart of a node lost the jobs of busy workers at its plain address | Fixed | Such a node takes up to 3 s longer to stop. |
+| [B1822](bugs/1822-a-node-that-had-just-started-refused-a-queue.md) | A node that had just started told job queues that it was cut off | Fixed | A node that starts in a minority refuses them up to 1.7 s later. |

@@ -40,6 +40,22 @@ func TestOnlyAJobQueueWaitsForItsNodeToStart(t *testing.T) {
 	}
 }
 
+// B1822. For a moment after it has read its disk, a node takes itself for cut off.
+func TestAJobQueueWaitsUntilItsNodeHasHeardItsPeers(t *testing.T) {
+	t.Parallel()
+	r := newRigAt(t, new(front.Plain), nil, func(attempt) string { return "+done\r\n" })
+	r.trouble.Store("CLUSTERDOWN this node is cut off")
+	queue := r.send("SELECT 1")
+	queue.expect("OK")
+	queue.send("LPUSH q job")
+	r.send("INCR n").expect("CLUSTERDOWN")
+	time.Sleep(100 * time.Millisecond)
+	r.trouble.Store("")
+	queue.expect("done")
+	r.trouble.Store("CLUSTERDOWN this node is cut off")
+	queue.send("LPUSH q job").expect("CLUSTERDOWN")
+}
+
 func TestAWriteThatAwaitsTheStartIsDroppedOnceItsClientHasLeft(t *testing.T) {
 	t.Parallel()
 	u := startingRig(t).send("SELECT 1", "LPUSH q job")

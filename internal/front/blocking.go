@@ -64,6 +64,7 @@ func (s *Server) isTroubled() bool {
 func (l *loop) checkTrouble() {
 	if !l.server.isTroubled() {
 		l.troubledTicks = 0
+		l.server.wasWell.Store(true)
 	} else if l.troubledTicks++; l.troubledTicks > troubledTicksMax {
 		for c := range l.conns {
 			if c.waits() && l.server.isPlain() { // At a cluster address, its group ends it.

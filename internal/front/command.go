@@ -249,7 +249,7 @@ func (c *conn) submit(k *call, keys int) {
 
 // dispatch sends a call that has its place among the connection's replies to its group.
 func (c *conn) dispatch(k *call, keys int) {
-	if !c.clusterChecked && c.awaitsStart(k, keys) || c.parks(k, keys) {
+	if (!c.clusterChecked || c.database != 0 && c.server.awaitsPeers()) && c.awaitsStart(k, keys) || c.parks(k, keys) {
 		return
 	}
 	l := c.loop

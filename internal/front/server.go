@@ -99,6 +99,7 @@ type Server struct {
 	files       int // see filesForClients
 	connections *census
 	blocked     atomic.Int64 // of those, the ones whose commands may be blocked
+	wasWell     atomic.Bool  // see awaitsPeers
 	surveys     survey.Shared
 
 	waitsMu       sync.Mutex

@@ -9,7 +9,19 @@ import (
 // startPace is how often a call that waits for its node to start looks again.
 const startPace = 50 * time.Millisecond
 
-// awaitsStart is for a call that came before the node had a cluster. It reports whether the call waits for that, which it does in a numbered database, or with unlimited patience.
+// awaitsPeers reports whether a plain address has been in trouble ever since it started, as it is until it has heard from its peers.
+func (s *Server) awaitsPeers() bool {
+	if !s.isPlain() || s.wasWell.Load() {
+		return false
+	}
+	if s.isTroubled() {
+		return true
+	}
+	s.wasWell.Store(true)
+	return false
+}
+
+// awaitsStart is for a call that came before the node had a cluster, or had heard from it. It reports whether the call waits for that, which it does in a numbered database, or with unlimited patience.
 // The connection runs nothing else meanwhile, and the call is then dispatched again.
 func (c *conn) awaitsStart(k *call, keys int) bool {
 	s := c.server
@@ -24,7 +36,7 @@ func (c *conn) awaitsStart(k *call, keys int) bool {
 	}
 	k.alone = true
 	again, until := preparation{call: k, ready: true, slot: k.Slot, keys: keys}, min(k.due, c.loop.now+longPatience)
-	isStarting := func() bool { return s.clusterID() == "" || !k.waitsOut && s.config.Plain.Trouble() != "" } // At first it has heard no peer.
+	isStarting := func() bool { return s.clusterID() == "" || !k.waitsOut && s.awaitsPeers() }
 	go func() {
 		for isStarting() && !c.leaving.Load() && time.Since(s.started) < until {
 			time.Sleep(startPace)
