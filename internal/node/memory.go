@@ -87,9 +87,12 @@ func (b processBound) roomBytes() int64 {
 	return max(bytes-memoryFixedBytes, bytes/2)
 }
 
-// heapBytes is what Go's heap may take beside so much in the arena. The collector overshoots when it is short of CPU.
+// heapBytes is what Go's heap may take beside so much in the arena. There is a margin, since the collector overshoots
+// when it is short of CPU, and hears only at the next interval that a snapshot has had many pages copied.
 func (b processBound) heapBytes(arenaBytes int64) int64 {
-	return (max(b.bytes-programBytes, b.bytes/2) - arenaBytes) / 8 * 7
+	both := max(b.bytes-programBytes, b.bytes/2)
+	margin := max((both-arenaBytes)/8, min(both/8, memoryFixedBytes))
+	return both - arenaBytes - margin
 }
 
 // collectorLimit always leaves some room for garbage. Otherwise an arena that has passed the bound would have the collector run without a break.
