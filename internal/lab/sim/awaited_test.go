@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
 )
 
@@ -57,10 +58,13 @@ func (c stage) restartFromSnapshots() {
 	c.mend()
 }
 
+// splitMoveAndMerge ends with the shop in another group, since the one that it has left still has the records.
 func (c stage) splitMoveAndMerge() {
 	c.mergesFrom = c.groups
+	owner := func() placement.GroupID { return c.plan.Slots.GroupOf(c.shops[0].slot()) }
+	first := owner()
 	for range 200 {
-		if c.marks["group retired"] > 0 && c.marks["slots handed over"] >= 10 {
+		if c.marks["group retired"] > 0 && c.marks["slots handed over"] >= 10 && len(c.plan.Handoffs) == 0 && owner() != first {
 			return
 		}
 		if len(c.plan.Handoffs) == 0 {
