@@ -35,7 +35,8 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [requests.md](requests.md) | one shape of request, one owner of its order, and its limits |
 | [lending.md](lending.md) | commands across groups, by lending keys |
 | [embargoes.md](embargoes.md) | the order of a feed when a key is lent: hide the write, and hold up no other |
-| [marks.md](marks.md) | cutting all groups' logs at one state, and what is left for an archive |
+| [marks.md](marks.md) | cutting all groups' logs at one state |
+| [archive-writer.md](archive-writer.md) | getting the logs into an archive without the store waiting for it |
 | [lending-review.md](lending-review.md) | what a model's review of lending found, and what held |
 | [watch.md](watch.md) | a watch is a ticket that the client holds |
 | [booking.md](booking.md) | selling a seat once, though requests come late |

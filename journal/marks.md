@@ -3,7 +3,7 @@
 **The problem.** A backup stops all loans for a moment, and freezes every group. A continuous archive cannot do that four times a second, and yet each second that it restores must be one state of the whole cluster.
 Groups have separate logs and separate clocks, and loans and handoffs run between them.
 
-This page is about the first step, which is the marks. [spec/marks.md](../spec/marks.md) has the rules. The archive itself is not built, so `Settings.Marks` is off, and no operator can turn it on.
+This page is about the first step, which is the marks. [spec/marks.md](../spec/marks.md) has the rules. [archive-writer.md](archive-writer.md) is about the archive, which came later and turns them on.
 
 ## The options
 
@@ -27,7 +27,7 @@ That program did not catch a group being retired too early, so that rule was onl
 
 ## What was checked
 
-The simulator has a stand-in for the archive. It reads every sealed cut with the shipped reader, and requires one owner for each slot, no half of a journey, a transfer or a count,
+The simulator had a stand-in for the archive then. It read every sealed cut with the shipped reader, and required one owner for each slot, no half of a journey, a transfer or a count,
 one client's writes in order, and all that was acknowledged before the mark. Eleven planted bugs each break one rule, and each is caught.
 In 400 random runs with every kind of fault, it read 12,450 cuts, with 1,648 loans settled, 301 slots cut in a handoff and 173 groups retired. None was torn.
 
@@ -36,17 +36,8 @@ The stand-in also stopped cutting while clients rested, and clusters then never 
 
 With marks off, twelve seeds gave the same fingerprints before and after the change, and six of those had journeys and merges. A request pays one comparison as it arrives, another at its stamp, and copies of one number. We did not time that, or the cost with marks on.
 
-## What is left for the archive
+## What is left
 
-1. **Turn marks on** by setting `Settings.Marks` together with the archive's place. It needs format level 12.
-2. **Drive the cutter** in package `cluster`, which does not call it yet. Every `controller.CutEvery`, see `Controller.Cut` through as an update is, take each of `Issue.Marks` to its group's leader, and give it back to `Marked`.
-   Until then, a cluster with marks on would start no handoff. The simulator's `archive.issue` shows the calls. A `Controller` is for one goroutine at a time.
-3. **Call `Controller.Archived`** with each sealed cut that is stored, on whichever node leads group 0. Until then no merged group is retired.
-4. **Build the tail**, which yields a group's committed entries or a snapshot. `State.Mark` tells which cuts a snapshot can serve: only those with higher marks. Group 0's log has each cut under `marks.Key`. A cut has no time yet, so add the agreed one for `restore --at`.
-5. **Pass over a cut** that lists a group which was retired before it had the mark. Later cuts do not list it.
-6. **Begin a new history** whenever marks are turned on, and after `tappet recover`. A cut that was not sealed before either must never be read, since C5 did not hold meanwhile.
-   A recovery of group 0 can also lose the latest number. It must then go on above the highest mark of any group, and nothing does that yet.
-7. **Carry marks between nodes (C6).** A connection to a node does so already, in `group.Pipeline`. The forwarder's batches and the Go client need a field for it, both ways.
-   A mark from outside must be checked before it reaches `Batch.Mark`: one that was never issued would end every cut up to it at once, so they would all lack later writes. Group 0 could sign its marks.
-8. **Read a cut** with `Cut.Replay` and `marks.Reader`. That refuses a cut in which a group is being restored. It does not yet gather the spent tokens, or begin the feeds' eras, as a restore of a backup does.
-9. **Show how far cuts are behind,** and name the slowest group. Any stopped group stops all cuts.
+**Marks are not carried between nodes (C6).** A connection to a node carries them, in `group.Pipeline`. The forwarder's batches and the Go client would need a field for it, both ways.
+A mark from outside must be checked before it reaches `Batch.Mark`: one that was never issued would end every cut up to it at once, so they would all lack later writes. Group 0 could sign its marks.
+We left this while `front` and `forward` were being rebuilt for speed. The manual states the limit.

@@ -127,7 +127,7 @@ func (c *Composition) ceiling(pending []archive.Cut) placement.Mark {
 	ceiling := ^placement.Mark(0)
 	if len(pending) > 0 {
 		for _, g := range pending[len(pending)-1].Groups {
-			if slices.Contains(pending[0].Groups, g) { // Then every cut lists it.
+			if _, fromTheFirst := slices.BinarySearch(pending[0].Groups, g); fromTheFirst { // Then every cut lists it.
 				ceiling = min(ceiling, c.logs.of(g).reached())
 			}
 		}

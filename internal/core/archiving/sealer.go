@@ -164,6 +164,11 @@ func (s *Sealer) describe() (status Status) {
 			return cmp.Or(cmp.Compare(s.logs.of(a).reached(), s.logs.of(b).reached()), cmp.Compare(s.acks[a].mark, s.acks[b].mark))
 		})
 	}
+	for _, g := range s.issued.Groups {
+		if s.logs.of(g).need(0, 0).Base == Urgent {
+			status.Uncopied++
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
 		if n, trouble := s.plan.Node(id), s.nodes[id].Trouble; trouble != "" && n != nil {
 			status.Trouble = n.Name + ": " + trouble

@@ -15,7 +15,9 @@ type Status struct {
 	Since time.Time `json:"since,omitzero"`
 	// Slowest is the group of which the archive has least.
 	Slowest placement.GroupID `json:"slowest"`
-	Trouble string            `json:"trouble,omitempty"`
+	// Uncopied counts the groups whose next base it must have before it can list another cut.
+	Uncopied int    `json:"uncopied,omitempty"`
+	Trouble  string `json:"trouble,omitempty"`
 }
 
 // behindMax is how far the archive may be behind before that is a problem. An election can cost it a few seconds.
@@ -38,11 +40,13 @@ func (o *Overview) String() string {
 	behind := o.Behind.Round(100 * time.Millisecond)
 	text := fmt.Sprintf("The archive in %s is %v behind, and has no gap since %s.", o.Place, behind, o.Since.UTC().Format(time.RFC3339))
 	if o.Through.IsZero() {
-		text = fmt.Sprintf("This node has heard of no state that the archive in %s can restore, after %v. It needs a first copy of every group.", o.Place, behind)
+		text = fmt.Sprintf("This node has heard of no state that the archive in %s can restore, after %v.", o.Place, behind)
 	}
 	switch {
 	case o.Trouble != "":
 		return fmt.Sprintf("%s It cannot be written by %s.", text, o.Trouble)
+	case o.Uncopied > 0:
+		return fmt.Sprintf("%s Groups that have yet to be copied: %d.", text, o.Uncopied)
 	case o.Lags():
 		return fmt.Sprintf("%s It waits for group %d.", text, o.Slowest)
 	}

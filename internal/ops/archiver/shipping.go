@@ -76,10 +76,7 @@ func (s *shipping) answer(p *archiving.Poll) (report *archiving.Report) {
 	var requests []*group.Request
 	s.locked(func() {
 		if requests = s.shipper.Hear(p, mayLead); p.History == s.history {
-			s.status.Slowest, s.status.Trouble, s.statusAt = p.Status.Slowest, p.Status.Trouble, time.Now()
-			if p.Status.Through.After(s.status.Through) { // A new sealer may not have read the archive yet.
-				s.status = p.Status
-			}
+			s.noteStatus(p.Status)
 		}
 	})
 	select {
@@ -90,6 +87,14 @@ func (s *shipping) answer(p *archiving.Poll) (report *archiving.Report) {
 	report.Trouble = cmp.Or(s.pieceTrouble.text(), s.baseTrouble.text())
 	s.polled.signal()
 	return report
+}
+
+// noteStatus keeps the later times, since a new sealer may not have read the archive yet.
+func (s *shipping) noteStatus(heard archiving.Status) {
+	if heard.Through.Before(s.status.Through) {
+		heard.Through, heard.Since = s.status.Through, s.status.Since
+	}
+	s.status, s.statusAt = heard, time.Now()
 }
 
 // submit returns a channel that is closed once all the requests have ended, which each does by its deadline.
@@ -219,7 +224,7 @@ func (s *shipping) overview() *archiving.Overview {
 	o := &archiving.Overview{Place: s.site.where, Signer: s.site.label.Signer, Behind: time.Since(s.began)}
 	s.locked(func() {
 		if o.Status = s.status; time.Since(s.statusAt) > silenceMax {
-			o.Slowest, o.Trouble = placement.Meta, ""
+			o.Slowest, o.Uncopied, o.Trouble = placement.Meta, 0, ""
 		}
 	})
 	if !o.Through.IsZero() {
