@@ -106,8 +106,8 @@ type Config struct {
 	SparesRetired bool
 	Random        func() uint64
 	Log           *slog.Logger
-	// ParallelRequestsMin is how many requests a turn must have for its groups to run side by side. With 0, they never do.
-	ParallelRequestsMin int
+	// ParallelWorkMin is how long requests must be likely to take for its groups to run side by side. With 0, they never do.
+	ParallelWorkMin time.Duration
 	// Announce, if set, is given what the replicas apply. It is called from jobs and tasks too, without the Lock.
 	Announce func(group.Bulletin)
 	// Watch, if set, is shown each message as it is made, which may be well before it is sent.
@@ -136,7 +136,8 @@ type Engine struct {
 	slicer     group.Slicer
 	prefetcher kv.Prefetcher
 	newLeaders int
-	sideBySide bool // its groups' tasks are running
+	busy       []*hosted // those that have a task
+	sideBySide bool      // its groups' tasks are running
 
 	peers
 	post
@@ -234,7 +235,8 @@ func (e *Engine) NextTurn() time.Duration { return min(e.nextTick, e.pacer.Due()
 
 // Submit takes in clients' requests, in order.
 func (e *Engine) Submit(requests ...*group.Request) {
-	if e.sharesOut(requests) {
+	estimate := pace.Weigh(requests)
+	if e.pacer.Arrived(estimate); e.pacer.Idle() && e.sharesOut(estimate) {
 		e.submitSideBySide(requests)
 		return
 	}
@@ -246,6 +248,9 @@ func (e *Engine) Submit(requests ...*group.Request) {
 		e.pacer.Submit(req)
 	}
 }
+
+// Intake returns how many requests the next turn should be given at most.
+func (e *Engine) Intake() int { return e.pacer.Intake() }
 
 func (e *Engine) nameKeys(req *group.Request, p *kv.Prefetcher) {
 	if g := e.Group(req.Group); g != nil {

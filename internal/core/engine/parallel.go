@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/prefetch"
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/pace"
 )
 
 // Most of a full turn goes on running requests and applying their effects, and groups share nothing of that. So such
@@ -22,45 +22,41 @@ type task struct {
 	load       int // This is a moving sum of how many requests it has had.
 }
 
-// sharesOut reports whether the requests are worth waking other threads for, and none needs the engine's own attention.
-func (e *Engine) sharesOut(requests []*group.Request) bool {
-	many := e.ParallelRequestsMin > 0 && len(requests) >= e.ParallelRequestsMin
-	return many && e.pacer.Idle() && !e.backedUp() && seemSpread(requests)
+// WorthSharing reports whether such requests are worth waking other threads for.
+func (e *Engine) WorthSharing(requests pace.Estimate) bool {
+	return e.ParallelWorkMin > 0 && requests.Spread && requests.Work() >= e.ParallelWorkMin
 }
 
-// seemSpread tells by a sample whether the requests are for more than one group.
-func seemSpread(requests []*group.Request) bool {
-	const sample = 16
-	for i := 0; i < len(requests); i += 1 + len(requests)/sample {
-		if requests[i].Group != requests[0].Group {
-			return true
-		}
-	}
-	return false
+// sharesOut also requires that none of them needs the engine's own attention.
+func (e *Engine) sharesOut(requests pace.Estimate) bool {
+	return e.WorthSharing(requests) && !e.backedUp()
 }
 
+// submitSideBySide begins with the groups that usually have the most. That order seldom changes, so a group can keep to one thread.
 func (e *Engine) submitSideBySide(requests []*group.Request) {
-	busy := e.shareOut(requests)
-	e.sideBySide = true
-	e.World.Parallel(len(busy), func(i int) { e.runTask(busy[i]) })
-	e.sideBySide = false
-
-	for _, h := range busy {
-		t := &h.task
-		e.ended = append(e.ended, t.ended...)
-		for _, req := range t.requests[t.begun:] {
-			e.pacer.Submit(req)
-		}
-		clear(t.requests)
-		clear(t.ended)
-		t.requests, t.ended, t.begun = t.requests[:0], t.ended[:0], 0
+	const loadTurns = 256
+	e.shareOut(requests)
+	for _, h := range e.busy {
+		h.task.load += len(h.task.requests)*loadTurns - h.task.load/loadTurns
+	}
+	slices.SortStableFunc(e.busy, func(a, b *hosted) int { return b.task.load - a.task.load })
+	for _, req := range e.runTasks(requests) {
+		e.pacer.Submit(req)
 	}
 }
 
-// shareOut returns the groups that it has given requests, those that usually have the most first.
-// That order seldom changes, so a group can keep to one thread.
-func (e *Engine) shareOut(requests []*group.Request) (busy []*hosted) {
-	const ahead, loadTurns = 16, 256
+// RunSideBySide begins with the group of the first request, so that the most deserving runs even if the turn fills.
+func (h host) RunSideBySide(requests []*group.Request) (left []*group.Request) {
+	if !h.sharesOut(pace.Weigh(requests)) {
+		return requests
+	}
+	h.shareOut(requests)
+	return h.runTasks(requests)
+}
+
+// shareOut gives each request to its group's task, and lists those groups as busy.
+func (e *Engine) shareOut(requests []*group.Request) {
+	const ahead = 16
 	for i, req := range requests {
 		prefetch.Value(&requests[min(i+ahead, len(requests)-1)].Group)
 		h := e.touch(req.Group)
@@ -69,22 +65,44 @@ func (e *Engine) shareOut(requests []*group.Request) (busy []*hosted) {
 			continue
 		}
 		if len(h.task.requests) == 0 {
-			busy = append(busy, h)
+			e.busy = append(e.busy, h)
 		}
 		h.task.requests = append(h.task.requests, req)
 	}
-	for _, h := range busy {
-		h.task.load += len(h.task.requests)*loadTurns - h.task.load/loadTurns
+}
+
+// runTasks returns, in order, the requests that were shared out and have not begun.
+func (e *Engine) runTasks(requests []*group.Request) (left []*group.Request) {
+	e.sideBySide = true
+	e.World.Parallel(len(e.busy), func(i int) { e.runTask(e.busy[i]) })
+	e.sideBySide = false
+
+	if slices.ContainsFunc(e.busy, func(h *hosted) bool { return h.task.begun < len(h.task.requests) }) {
+		for _, req := range requests {
+			if h := e.touch(req.Group); h != nil {
+				if h.task.begun--; h.task.begun < 0 {
+					left = append(left, req)
+				}
+			}
+		}
 	}
-	slices.SortStableFunc(busy, func(a, b *hosted) int { return b.task.load - a.task.load })
-	return busy
+	for _, h := range e.busy {
+		t := &h.task
+		e.ended = append(e.ended, t.ended...)
+		clear(t.requests)
+		clear(t.ended)
+		t.requests, t.ended, t.begun = t.requests[:0], t.ended[:0], 0
+	}
+	clear(e.busy)
+	e.busy = e.busy[:0]
+	return left
 }
 
 // untoldTimeMax is how much work a task may do before it tells the pacer, which takes the lock.
 const untoldTimeMax = 100 * time.Microsecond
 
 // runTask may run on any thread. Without the lock it touches only its own group, which reaches the engine
-// through a sharedHost. It stops at a script, or once all the tasks together have filled the turn.
+// through a sharedHost. It stops at a request that seems slow, or once all the tasks together have filled the turn.
 func (e *Engine) runTask(h *hosted) {
 	t, fetched, untold := &h.task, 0, time.Duration(0)
 	for hasTime := e.tellPacer(0, nil); hasTime && t.begun < len(t.requests); t.begun++ {
@@ -92,7 +110,7 @@ func (e *Engine) runTask(h *hosted) {
 			fetched = prefetchFrom(t.requests, fetched, &t.prefetcher, h.Prefetch)
 		}
 		req := t.requests[t.begun]
-		if req.Flags()&command.Scripted != 0 {
+		if pace.SeemsSlow(req) {
 			break
 		}
 		h.Submit(req)
@@ -102,6 +120,7 @@ func (e *Engine) runTask(h *hosted) {
 			hasTime, untold = e.tellPacer(untold, req), 0
 		}
 	}
+	e.tellPacer(untold, nil)
 	h.Flush()
 }
 
@@ -113,7 +132,7 @@ func (e *Engine) tellPacer(earlier time.Duration, latest *group.Request) (hasTim
 	if latest != nil {
 		e.pacer.Ran(latest)
 	}
-	return e.pacer.Idle()
+	return e.pacer.HasTime()
 }
 
 // prefetchFrom brings in the keys of some requests, from the given one on, and returns where it has stopped.

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/pace"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
 // A threaded world gives each task a goroutine, so that the race detector sees whatever they share.
@@ -19,6 +21,16 @@ type threaded struct {
 	mu        sync.Mutex
 	tasks     int
 	oneThread bool
+
+	watched []*group.Request
+	took    time.Duration // This is what they have taken in tasks.
+}
+
+func (w *threaded) watchedTook() (sum time.Duration) {
+	for _, req := range w.watched {
+		sum += req.Took
+	}
+	return sum
 }
 
 func (w *threaded) Lock()   { w.mu.Lock() }
@@ -26,6 +38,7 @@ func (w *threaded) Unlock() { w.mu.Unlock() }
 
 func (w *threaded) Parallel(n int, task func(int)) {
 	var running sync.WaitGroup
+	before := w.watchedTook()
 	for i := range n {
 		running.Go(func() { task(i) })
 		if w.oneThread {
@@ -34,6 +47,7 @@ func (w *threaded) Parallel(n int, task func(int)) {
 	}
 	running.Wait()
 	w.tasks += n
+	w.took += w.watchedTook() - before
 }
 
 // A sender is one connection to the first node of a cell, which runs its groups side by side.
@@ -52,7 +66,7 @@ func newSender() *sender {
 	}
 	s := &sender{cell: c, engine: c.members[0].engine, pipeline: group.Pipeline{Streams: new(group.Streams)}}
 	s.world = &threaded{World: s.engine.World}
-	s.engine.World, s.engine.ParallelRequestsMin = s.world, 2
+	s.engine.World, s.engine.ParallelWorkMin = s.world, 1
 	return s
 }
 
@@ -178,5 +192,64 @@ func TestAllTasksTogetherStopOnceTheTurnIsFull(t *testing.T) {
 			}
 			last[req.Slot] = place
 		}
+	}
+}
+
+// A timedScript does nothing, and says that it took so long.
+type timedScript time.Duration
+
+func (timedScript) SHA() string                { return "timed" }
+func (timedScript) Compile() error             { return nil }
+func (timedScript) Compiled() bool             { return true }
+func (timedScript) Source() string             { return "" }
+func (s timedScript) UsualTime() time.Duration { return time.Duration(s) }
+
+func (s timedScript) Run(e *command.Eval, _ time.Duration) (time.Duration, error) {
+	return time.Duration(s), e.Return(reply.Item{Kind: reply.Int})
+}
+
+// scripts returns so many calls for each group that the node leads, each from a connection of its own.
+func (s *sender) scripts(t *testing.T, each int, script timedScript) (requests []*group.Request) {
+	for range each {
+		for _, r := range s.plan.Slots.Ranges() {
+			if s.leads(r.First) {
+				req := &group.Request{Group: s.plan.GroupOf(r.First), Batch: commandtest.Batch("evalsha", script.SHA(), 1, "k"), Caller: s}
+				req.Slot, req.Session = r.First, uint64(1+len(requests))
+				if err := req.Attach(script); err != nil {
+					t.Fatal(err)
+				}
+				requests = append(requests, req)
+			}
+		}
+	}
+	return requests
+}
+
+func TestScriptsRunSideBySideIfTheyAreWorthItAndNotSlow(t *testing.T) {
+	for took, shared := range map[time.Duration]bool{time.Microsecond: false, 50 * time.Microsecond: true, 10 * time.Millisecond: false} {
+		s := newSender()
+		s.engine.ParallelWorkMin = 200 * time.Microsecond
+		requests := s.scripts(t, 2, timedScript(took))
+		s.world.watched = requests
+		s.engine.Submit(requests...)
+		if s.turns(1000); len(s.answered) != len(requests) || s.world.took > 0 != shared {
+			t.Errorf("%d scripts of %v were answered, and tasks ran %v of them", len(s.answered), took, s.world.took)
+		}
+	}
+}
+
+func TestABacklogRunsSideBySide(t *testing.T) {
+	const took = 50 * time.Microsecond
+	s := newSender()
+	requests := s.scripts(t, 500, timedScript(took))
+	s.world.watched = requests
+	s.engine.Submit(requests...)
+	s.turns(1000)
+	all := time.Duration(len(requests)) * took
+	if len(s.answered) != len(requests) || s.world.took < all*9/10 {
+		t.Errorf("%d scripts of %d were answered, and tasks ran %v of %v", len(s.answered), len(requests), s.world.took, all)
+	}
+	if intake := s.engine.Intake(); time.Duration(intake)*took > pace.TurnTime/2 || intake < 20 {
+		t.Errorf("a turn takes in %d of them", intake)
 	}
 }

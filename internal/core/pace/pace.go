@@ -36,6 +36,9 @@ const (
 type Host interface {
 	// Run hands a request to its group. If that runs it at once, it sets Took.
 	Run(*group.Request)
+	// RunSideBySide may run some of the requests on several threads, while the pacer HasTime. It counts those with Ran
+	// or Overran, and returns the rest in order. No request passes an earlier one of its group.
+	RunSideBySide([]*group.Request) (left []*group.Request)
 	// Refuse ends a request that has waited too long.
 	Refuse(*group.Request)
 }
@@ -49,6 +52,9 @@ type Pacer struct {
 	restUntil time.Duration // No slow request begins before this.
 	ranSlow   bool          // This turn has run a slow request.
 
+	arrivals Estimate // Of the latest requests.
+
+	gathered  gathering
 	backlog   bool // Requests wait for Flush.
 	lanes     []*lane
 	bySession map[uint64]*lane
@@ -58,7 +64,9 @@ type Pacer struct {
 type lane struct {
 	session   uint64
 	waiting   []waiter
+	gathered  int           // So many of those are in the pacer's gathering.
 	spent     time.Duration // By its requests, since the lane was made.
+	latest    time.Duration // By one of the last to run.
 	slowUntil time.Duration
 }
 
@@ -95,7 +103,10 @@ func (p *Pacer) Tick() time.Duration {
 }
 
 // Idle reports whether no request waits, and there is time for any that comes.
-func (p *Pacer) Idle() bool { return !p.backlog && p.spent < TurnTime && p.now >= p.restUntil }
+func (p *Pacer) Idle() bool { return !p.backlog && p.HasTime() && p.now >= p.restUntil }
+
+// HasTime reports whether the turn may begin another request.
+func (p *Pacer) HasTime() bool { return p.spent < TurnTime }
 
 // Submit runs a request at once, unless the turn is spent or others may deserve it more.
 func (p *Pacer) Submit(req *group.Request) {
@@ -108,7 +119,7 @@ func (p *Pacer) Submit(req *group.Request) {
 	p.Ran(req)
 }
 
-// Ran counts a request that has run without waiting in a lane.
+// Ran counts a request that has run.
 func (p *Pacer) Ran(req *group.Request) {
 	if p.count(req) {
 		p.laneOf(req).charge(req, p.now)
@@ -118,11 +129,11 @@ func (p *Pacer) Ran(req *group.Request) {
 // Flush spends the rest of the turn on requests that wait.
 func (p *Pacer) Flush() {
 	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.demand(), b.demand()) })
-	p.backlog = false
 	for _, l := range p.lanes {
 		p.serve(l)
-		p.backlog = p.backlog || len(l.waiting) > 0
 	}
+	p.runGathered()
+	p.backlog = slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.waiting) > 0 })
 	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
 		idle := len(l.waiting) == 0 && p.now >= l.slowUntil
 		if idle {
@@ -169,7 +180,13 @@ func (p *Pacer) serve(l *lane) {
 	for len(l.waiting) > 0 && p.now-l.waiting[0].since > group.WaitedMax {
 		p.host.Refuse(l.pop())
 	}
-	for len(l.waiting) > 0 && p.spent < TurnTime && p.dueOf(l) <= p.now {
+	for !p.gather(l) {
+		if p.runGathered() {
+			continue
+		}
+		if !p.HasTime() || p.dueOf(l) > p.now {
+			return
+		}
 		l.waiting[0].request.Waited = p.now - l.waiting[0].since
 		req := l.pop()
 		p.host.Run(req)
@@ -203,8 +220,7 @@ func (l *lane) pop() *group.Request {
 }
 
 func (l *lane) charge(req *group.Request, now time.Duration) {
-	l.spent += req.Took
-	l.slowUntil = now
+	l.spent, l.latest, l.slowUntil = l.spent+req.Took, req.Took, now
 	if wasSlow(req) {
 		l.slowUntil += memory
 	}
@@ -220,15 +236,7 @@ func (l *lane) expected() time.Duration {
 	return usualTime(l.waiting[0].request)
 }
 
-// usualTime is how long a request's scripts have lately taken, for any connection.
-func usualTime(req *group.Request) (sum time.Duration) {
-	for _, s := range req.Scripts() {
-		sum += s.UsualTime()
-	}
-	return sum
-}
-
 // wasSlow gives scripts that are usually quick the benefit of the doubt, since a clock times them, and they may only have lost their core.
 func wasSlow(req *group.Request) bool {
-	return req.Took >= TurnTime && (req.Took >= stallTime || len(req.Scripts()) == 0 || usualTime(req) >= TurnTime)
+	return req.Took >= TurnTime && (req.Took >= stallTime || len(req.Scripts()) == 0 || SeemsSlow(req))
 }

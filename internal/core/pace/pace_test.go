@@ -31,6 +31,8 @@ func (n *node) Run(req *group.Request) {
 	n.ran = append(n.ran, req)
 }
 
+func (n *node) RunSideBySide(requests []*group.Request) []*group.Request { return requests }
+
 func (n *node) Refuse(req *group.Request) { n.refused = append(n.refused, req) }
 
 func (n *node) pipeline(session uint64, length int, cost time.Duration) (requests []*group.Request) {

@@ -133,7 +133,7 @@ func (m *machine) launch(found bool) {
 	}
 	p.engine = engine.New(engine.Config{
 		Self: m.id, Map: m.plan, World: p, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(), Found: found,
-		Leases: m.leases, LogBytesMin: s.logBytes, ParallelRequestsMin: 2, Random: s.rand.Uint64, Log: d.Log,
+		Leases: m.leases, LogBytesMin: s.logBytes, ParallelWorkMin: 1, Random: s.rand.Uint64, Log: d.Log,
 		Announce: s.hubFor(p),
 		Watch:    func(m *consensus.Message) { s.auditMessage(p, m); s.springTraps(m) },
 	}, m.clock.read(s.now))

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"math/rand/v2"
+
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -10,6 +12,7 @@ import (
 type crew struct {
 	gathered []*group.Request // These are the clients' requests of this turn.
 	locked   bool
+	shuffler *rand.Rand // It is apart from the run's dice, so that sharing out a turn changes no fault.
 }
 
 func (p *process) submit(req *group.Request) {
@@ -29,13 +32,16 @@ func (p *process) submitGathered() {
 	}
 }
 
-// Parallel runs the tasks one after another, last first.
+// Parallel runs the tasks one after another, in an order that the seed decides.
 func (p *process) Parallel(n int, task func(int)) {
+	if p.shuffler == nil {
+		p.shuffler = rand.New(rand.NewPCG(p.sim.seed, uint64(p.sim.now)))
+	}
 	if n > 1 {
 		p.mark("ran groups side by side")
 	}
-	for i := range n {
-		task(n - 1 - i)
+	for _, i := range p.shuffler.Perm(n) {
+		task(i)
 	}
 }
 

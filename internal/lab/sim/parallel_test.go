@@ -14,6 +14,14 @@ func TestRandomRunsWithGroupsSideBySide(t *testing.T) {
 	})
 }
 
+func TestRandomRunsWithScriptsSideBySide(t *testing.T) {
+	t.Parallel()
+	playShare(t, 25, []string{"ran groups side by side", "script ran"}, func(s *simulation) {
+		s.sideBySide = true
+		s.startCalling((*simulation).writeByScript)
+	})
+}
+
 // B530. The new leader cannot commit without n4, so it sends a snapshot of a state that it last applied to aside.
 // The audit waits for that work at every fourth entry, which would hide the bug, so the logs here have four lengths.
 func TestANewLeaderSendsASnapshotInAFullTurn(t *testing.T) {

@@ -18,7 +18,7 @@ func TestTheCrewRunsEachTaskOnceAndEachJobInOrder(t *testing.T) {
 		}
 		const turns = 500
 		for turn := range turns {
-			w.expect(turn % 4 * parallelRequestsMin)
+			w.expect(turn%4 > 0)
 			w.Aside([]func(){job(2*turn + 1), job(2*turn + 2)})
 			if turn%5 == 0 { // Helpers may have been called for nothing.
 				continue

@@ -137,7 +137,7 @@ func Open(c Config) (*Loop, error) {
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
 		SparesRetired: true, Announce: c.Announce,
 		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
-		MemoryBytesMax: c.MemoryBytesMax, RoomBytes: c.RoomBytes, ParallelRequestsMin: parallelRequestsMin * min(c.Helpers, 1), Random: rand.Uint64, Log: c.Log,
+		MemoryBytesMax: c.MemoryBytesMax, RoomBytes: c.RoomBytes, ParallelWorkMin: parallelWorkMin * time.Duration(min(c.Helpers, 1)), Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))
 	l.describe()

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A thread takes about 0.1 ms to wake, and this many requests take a little longer.
-	parallelRequestsMin = 128
+	// A thread takes about 0.1 ms to wake, so less work than this would be done by then.
+	parallelWorkMin = 256 * time.Microsecond
 	// A thread would take as long to wake again, so none sleeps until it has waited this long for another.
 	spinTimeMax = 300 * time.Microsecond
 )
@@ -111,9 +111,9 @@ func (c *crew) call() {
 }
 
 // expect has the helpers wake while the loop hears its peers, if this turn is likely to need them.
-func (l *Loop) expect(requests int) {
+func (l *Loop) expect(worthSharing bool) {
 	c := &l.crew
-	likely := c.worked && requests >= parallelRequestsMin
+	likely := c.worked && worthSharing
 	if c.called, c.worked = false, false; likely {
 		c.call()
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/pace"
 	"github.com/harrowgate/tappet/internal/net/peer"
 )
 
@@ -32,7 +33,7 @@ func (l *Loop) takeTurns() {
 		}
 		l.config.Poller.Wait(timeout)
 		arrived, requests := l.transport.Arrived(), clients.Take()
-		l.expect(len(requests))
+		l.expect(e.WorthSharing(pace.Weigh(requests)))
 		l.inbox.moveTo(&l.posted)
 
 		// The clock is read after all input. Were the process paused between the
