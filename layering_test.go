@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"ops/backup", "ops/monitor", "lab/fault"},
 	{"ops/admin", "ops/archiver", "front"},
 	{"front/audience"},
-	{"cluster", "node/loop", "front/survey"},
+	{"cluster", "node/loop", "front/survey", "front/budget"},
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view", "listen", "script", "ops/place"},
 	{"cluster/gossip/news", "core/engine", "core/archiving", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},

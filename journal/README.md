@@ -90,6 +90,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [release-figures.md](release-figures.md) | the figures in the manual, checked runs at 2.5M, quicker backups, and a tuning of scripts that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
 | [backend-load.md](backend-load.md) | the load of a real backend, its checker, and Valkey at its best |
+| [client-loops.md](client-loops.md) | several loops for the clients, what they share, and what a request costs them |
 
 | Running a cluster | |
 |---|---|

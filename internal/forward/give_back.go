@@ -33,7 +33,7 @@ const (
 var errTooManyErrands = errors.New("too many are waiting to be given back")
 
 // GiveBack is part of front.Relay.
-func (s *Server) GiveBack(who front.Credentials, pushes []command.Batch) {
+func (s *address) GiveBack(who front.Credentials, pushes []command.Batch) {
 	bytes := 0
 	for _, push := range pushes {
 		bytes += push.Bytes()
@@ -72,7 +72,7 @@ func (st *stream) reclaim() {
 }
 
 // startErrand runs one on a goroutine of its own, unless all would then hold more than bytesMax.
-func (s *Server) startErrand(bytes int, bytesMax int64, run func() error) {
+func (s *address) startErrand(bytes int, bytesMax int64, run func() error) {
 	held, charge := &s.logins.errandBytes, int64(errandBytes+2*bytes) // The client has a copy.
 	end := func(err error) {
 		if err != nil {

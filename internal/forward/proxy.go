@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"time"
 
@@ -53,7 +54,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	if hasUsers {
 		config.Users, plain.LearnLogin = logins.users.Load, loginLearner(logins)
 	}
-	s, err := New(config, logins)
+	s, err := New(config, front.LoopsFor(runtime.GOMAXPROCS(0)), logins)
 	if err != nil {
 		return err
 	}

@@ -15,31 +15,32 @@ import (
 	"github.com/harrowgate/tappet/internal/core/pubsub"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/listen"
-	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// NewRelay returns a forwarder that runs on the loop of a cluster address, which has the given poller. It serves no port of its own.
-func NewRelay(poller *poll.Poller, logins *Logins, log *slog.Logger) front.Relay {
-	return newForwarder(poller.Wake, logins, func() string { return "" }, log)
+// Relays returns front.Config.NewRelay for a cluster address.
+func Relays(logins *Logins, log *slog.Logger) func(wake func()) front.Relay {
+	return relays(logins, func() string { return "" }, log)
 }
 
-func newForwarder(wake func(), logins *Logins, trouble func() string, log *slog.Logger) *Server {
-	return &Server{
-		wake: wake, logins: logins, trouble: trouble, log: log, warnOfLoss: rate.Sometimes{Interval: time.Second},
-		streams: map[streamID]*stream{}, room: semaphore.NewWeighted(returnedBytesMax),
+func relays(logins *Logins, trouble func() string, log *slog.Logger) func(wake func()) front.Relay {
+	shared := &address{
+		logins: logins, trouble: trouble, room: semaphore.NewWeighted(returnedBytesMax), log: log, warnOfLoss: rate.Sometimes{Interval: time.Second},
+	}
+	return func(wake func()) front.Relay {
+		return &forwarder{address: shared, wake: wake, streams: map[streamID]*stream{}}
 	}
 }
 
 // Forward is part of front.Relay.
-func (s *Server) Forward(requests []*group.Request) {
+func (s *forwarder) Forward(requests []*group.Request) {
 	if len(requests)+len(s.streams) > 0 {
-		s.turn(requests, group.DeliverAll)
+		s.turn(requests)
 	}
 }
 
 // PassOn is part of front.Relay.
-func (s *Server) PassOn(who front.Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool)) {
+func (s *forwarder) PassOn(who front.Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool)) {
 	if c := s.logins.known(who); c != nil {
 		c.PassOn(outbox, deadline, done)
 		return
@@ -54,7 +55,7 @@ func (s *Server) PassOn(who front.Credentials, outbox resp.Outbox, deadline time
 }
 
 // Listen is part of front.Relay. The listener lasts until the logins are closed.
-func (s *Server) Listen(who front.Credentials, to listen.Recipient, silenceMax time.Duration) *listen.Listener {
+func (s *forwarder) Listen(who front.Credentials, to listen.Recipient, silenceMax time.Duration) *listen.Listener {
 	return listen.New(s.logins.ctx, reach{s.logins, who}, to, silenceMax)
 }
 

@@ -49,6 +49,9 @@ type attempt struct {
 	conn            net.Conn
 }
 
+// loops is so many that connections which follow each other are in different ones.
+const loops = 3
+
 // silence is the answer of a leader that says no more on that connection.
 const silence = ""
 
@@ -74,7 +77,7 @@ func newRigAt(t *testing.T, plain *front.Plain, users func() *security.Users, an
 		defer r.stalled.RUnlock()
 		return r.trouble.Load().(string)
 	}
-	s, err := New(front.Config{Plain: plain, Users: users, Log: slog.New(slog.DiscardHandler)}, NewLogins(func() client.Options {
+	s, err := New(front.Config{Plain: plain, Users: users, Log: slog.New(slog.DiscardHandler)}, loops, NewLogins(func() client.Options {
 		return client.Options{Addrs: []string{leader.Addr().String()}}
 	}))
 	if err != nil {

@@ -30,75 +30,64 @@ import (
 // returnedBytesMax bounds the large replies that have come back and wait for a turn. Beyond it, no more are read.
 const returnedBytesMax = 32 << 20
 
-// A Server serves one plain address. Its front has one thread, and its turns have another, which alone touches all but the fields below mu.
+// A Server serves one plain address.
 type Server struct {
 	*front.Server
-	poller  *poll.Poller
-	woken   chan struct{}
-	wake    func() // It asks for a turn.
+	pollers poll.Pollers
+	logins  *Logins
+}
+
+// An address is what the forwarders of one address share.
+type address struct {
 	logins  *Logins
 	trouble func() string
+	room    *semaphore.Weighted // It counts returnedBytesMax.
 
 	log        *slog.Logger
 	warnOfLoss rate.Sometimes
+
+	routing sync.Mutex
+	scripts scriptRoutes
+}
+
+// A forwarder sends the requests of one loop. Only that loop touches it, but for the fields below mu.
+type forwarder struct {
+	*address
+	wake func() // It asks for a turn.
 
 	streams      map[streamID]*stream // Each has a batch on its way.
 	unordered    streamID             // This is the last id given to a request that minds no order.
 	spare, ready []*stream            // Every turn reuses these.
 	ended        []*group.Request
-	scripts      scriptRoutes
 	leaving      []*client.Call
 	sender       front.Credentials // All that are leaving are this user's.
 
-	room     *semaphore.Weighted // It counts returnedBytesMax.
 	mu       sync.Mutex
 	returned []*stream // Their batches have ended.
 }
 
-// New returns a server for a configuration that has Plain set. It fills in the Poller, the Relay, Plain.Forward and Plain.AskLeaders.
-func New(config front.Config, logins *Logins) (*Server, error) {
-	poller, err := poll.New(front.TurnPace)
+// New returns a server with so many loops, for a configuration that has Plain set. It fills in Pollers, NewRelay, Plain.Forward and Plain.AskLeaders.
+func New(config front.Config, loops int, logins *Logins) (*Server, error) {
+	pollers, err := poll.NewPollers(loops, front.TurnPace)
 	if err != nil {
 		return nil, err
 	}
-	woken := make(chan struct{}, 1)
-	s := newForwarder(func() {
-		select {
-		case woken <- struct{}{}:
-		default:
-		}
-	}, logins, config.Plain.Trouble, cmp.Or(config.Log, slog.Default()))
-	s.poller, s.woken = poller, woken
-	config.Poller, config.Relay, config.Plain.Forward, config.Plain.AskLeaders = poller, s, logins.forward, logins.askLeaders
-	s.Server = front.New(config)
-	return s, nil
+	config.Pollers, config.NewRelay = pollers, relays(logins, config.Plain.Trouble, cmp.Or(config.Log, slog.Default()))
+	config.Plain.Forward, config.Plain.AskLeaders = logins.forward, logins.askLeaders
+	return &Server{front.New(config), pollers, logins}, nil
 }
 
 // Serve serves a TCP listener until ctx ends. It then answers the commands that it has taken, and closes the logins.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	defer s.poller.Close()
-	exchange, endFront := s.RunWithExchange()
-	defer endFront()
-	exchange.Open(s.wake)
-	served := make(chan struct{})
-	defer func() { served <- struct{}{} }()
-	go func() {
-		for {
-			select {
-			case <-s.woken:
-				s.turn(exchange.Take(), exchange.Answer)
-			case <-served:
-				return
-			}
-		}
-	}()
+	defer s.pollers.Close()
+	defer s.RunWithRelays()()
 	defer s.logins.Close()
 	return s.Server.Serve(ctx, listener)
 }
 
 // turn passes on the answers that have come back, and sends what may go now. It queues all the
 // new requests first, so that those of one pipeline leave as one batch.
-func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request)) {
+func (s *forwarder) turn(requests []*group.Request) {
 	s.mu.Lock()
 	returned := s.returned
 	s.returned = s.spare
@@ -131,7 +120,7 @@ func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request))
 		st.Queue = append(st.Queue, queued{req, now, deadline, patience})
 	}
 	if len(s.ended) > 0 {
-		deliver(s.ended)
+		group.DeliverAll(s.ended)
 		clear(s.ended)
 		s.ended = s.ended[:0]
 	}
@@ -145,7 +134,7 @@ func (s *Server) turn(requests []*group.Request, deliver func([]*group.Request))
 }
 
 // send adds a call to those that leave at the end of the turn. The calls of one user leave together, as long as no other's come between.
-func (s *Server) send(who *front.Credentials, call *client.Call) {
+func (s *forwarder) send(who *front.Credentials, call *client.Call) {
 	if *who != s.sender {
 		s.flush()
 		s.sender = *who
@@ -153,7 +142,7 @@ func (s *Server) send(who *front.Credentials, call *client.Call) {
 	s.leaving = append(s.leaving, call)
 }
 
-func (s *Server) flush() {
+func (s *forwarder) flush() {
 	if len(s.leaving) > 0 {
 		s.logins.start(s.sender, s.leaving...)
 		clear(s.leaving)
@@ -162,7 +151,7 @@ func (s *Server) flush() {
 }
 
 // giveBack hands the loop a stream whose batch has ended. It may be called from any goroutine.
-func (s *Server) giveBack(st *stream) {
+func (s *forwarder) giveBack(st *stream) {
 	s.mu.Lock()
 	s.returned = append(s.returned, st)
 	first := len(s.returned) == 1

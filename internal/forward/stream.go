@@ -26,7 +26,7 @@ const (
 // A stream sends one connection's requests for one slot, in order.
 type stream struct {
 	retry.Stream[queued]
-	server *Server
+	server *forwarder
 	id     streamID
 
 	servedAt time.Time // When a batch last succeeded, if one has.
@@ -34,7 +34,7 @@ type stream struct {
 	// These belong to the client while the batch is on its way.
 	call      client.Call
 	batch     resp.Batch
-	roomBytes int64 // What the reply holds of Server.room.
+	roomBytes int64 // What the reply holds of address.room.
 
 	swollen bool
 }
@@ -42,7 +42,7 @@ type stream struct {
 type streamID int64
 
 // streamOf gives a request that minds no order a stream of its own, with a negative id.
-func (s *Server) streamOf(req *group.Request) streamID {
+func (s *forwarder) streamOf(req *group.Request) streamID {
 	if senderOf(req).MindsOrder() {
 		return streamID(req.Session<<16 | uint64(req.Slot))
 	}
@@ -65,7 +65,7 @@ var streamPool = sync.Pool{New: func() any {
 	return st
 }}
 
-func (s *Server) open(id streamID) *stream {
+func (s *forwarder) open(id streamID) *stream {
 	st := streamPool.Get().(*stream)
 	st.server, st.id, st.servedAt = s, id, time.Time{}
 	s.streams[id] = st
@@ -104,6 +104,8 @@ func (st *stream) sendNext() {
 func (st *stream) connectionFor(caller int) int {
 	for _, req := range st.Batch() {
 		if scripts := req.Scripts(); len(scripts) > 0 {
+			st.server.routing.Lock()
+			defer st.server.routing.Unlock()
 			return firstForScripts + st.server.scripts.take(scriptUse{scriptKind{scripts[0].SHA(), len(st.Batch()) > 1}, req.Session})
 		}
 	}
@@ -115,6 +117,8 @@ const firstForScripts = 1 + clientsApart
 // leaveConnection is for when the batch has ended.
 func (st *stream) leaveConnection() {
 	if st.call.Caller >= firstForScripts {
+		st.server.routing.Lock()
+		defer st.server.routing.Unlock()
 		st.server.scripts.giveBack(st.call.Caller - firstForScripts)
 	}
 }

@@ -22,7 +22,7 @@ func TestAMessageWaitsForAScriptThatTheStoreIsWidening(t *testing.T) {
 	var store sync.WaitGroup
 	store.Go(r.held[0].Span)
 	r.announceSale(1, 4)
-	r.loop.await(r.loop.room.ReadBulletins)
+	r.first().await(r.first().room.ReadBulletins)
 	store.Wait()
 	release()
 	u.expect("7")
@@ -36,12 +36,12 @@ func TestASubscriberThatIsClosedFirstGetsTheRepliesToItsWrites(t *testing.T) {
 	flood := func(r *rig, bytes int) {
 		for ; bytes > 0; bytes -= 1 << 20 {
 			r.announceSale(time.Since(r.started), 1<<20)
-			r.loop.room.ReadBulletins()
+			r.first().room.ReadBulletins()
 		}
 	}
 	for name, end := range map[string]func(*rig){
 		"it may have missed a message": func(r *rig) {
-			for c := range r.loop.conns {
+			for c := range r.first().conns {
 				subscribed{c}.Drop("it has missed one")
 			}
 		},
@@ -54,10 +54,10 @@ func TestASubscriberThatIsClosedFirstGetsTheRepliesToItsWrites(t *testing.T) {
 			u.play("HELLO 3 -> {…")
 			u.listen("0", "sales", "1")
 			seen, release := r.stall("k")
-			r.loop.await(func() { flood(r, replyBehindMax/2) })
+			r.first().await(func() { flood(r, replyBehindMax/2) })
 			u.send("PING\r\nINCR k\r\n") // The first reply waits among the messages.
 			await(t, "the write has reached its group", func() bool { return seen() == 1 })
-			r.loop.await(func() { end(r) })
+			r.first().await(func() { end(r) })
 			await(t, "the subscriber is dropped", func() bool { return r.Stats().Dropped == 1 })
 			u.send("INCR k\r\n")
 			release()

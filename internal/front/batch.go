@@ -61,7 +61,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	}
 	k.relayFor(label)
 	if more := k.Len() - 1; more > 0 {
-		c.server.commands.Add(uint64(more))
+		c.loop.commands.Add(uint64(more))
 	}
 	c.submit(k, max(k.Len(), 1))
 	return nil

@@ -8,7 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/front/audience"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -21,9 +21,9 @@ func twoAddresses(t *testing.T) (loops [2]*loop) {
 		poller, err := poll.New(0)
 		must(t, err)
 		t.Cleanup(poller.Close)
-		config.Poller = poller
+		config.Pollers = poll.Pollers{poller}
 		config.Beside = New(config)
-		loops[i] = config.Beside.loop
+		loops[i] = config.Beside.first()
 	}
 	return loops
 }
@@ -40,6 +40,8 @@ func (l *loop) connect(client origin) *conn {
 	pipe, _ := net.Pipe()
 	c := &conn{server: l.server, loop: l, origin: client, socket: poll.Wrap(pipe)}
 	l.open(c)
+	c.checkProbation()
+	l.population.Add(1)
 	l.enqueue(c)
 	l.conns[c] = true
 	return c
@@ -73,12 +75,12 @@ func TestAUsersSlowReadersLeaveAnotherUserALargeReply(t *testing.T) {
 	loops := twoAddresses(t)
 	loops[0].readSlowly("slow", 1000)
 	if !loops[0].logIn("other", 0).couldGet(reply.BytesMax) {
-		t.Errorf("they hold %d MiB at one address, and the longest reply is refused", loops[0].replies.bytes()>>20)
+		t.Errorf("they hold %d MiB at one address, and the longest reply is refused", loops[0].server.memory.ReplyBytes()>>20)
 	}
 	loops[1].readSlowly("slow", 1000)
 	for _, l := range loops {
 		if !l.logIn("other", 0).couldGet(reply.BytesMax/2) || l.server.dropped.Load() > 0 {
-			t.Errorf("they hold %d MiB at one of two addresses: a large reply is refused, or %d are dropped", l.replies.bytes()>>20, l.server.dropped.Load())
+			t.Errorf("they hold %d MiB at one of two addresses: a large reply is refused, or %d are dropped", l.server.memory.ReplyBytes()>>20, l.server.dropped.Load())
 		}
 	}
 }
@@ -86,8 +88,8 @@ func TestAUsersSlowReadersLeaveAnotherUserALargeReply(t *testing.T) {
 func TestAUsersOverdraftLeavesAnotherUserALargeReply(t *testing.T) {
 	l := twoAddresses(t)[1]
 	writer := l.logIn("slow", 0)
-	writer.holdReplies(replyPoolBytes + overdraftBytes)
-	if !l.logIn("other", 0).couldGet(reply.BytesMax) || !l.logIn("slow", 1).couldGet(replyFloorBytes) {
+	writer.replies.Hold(budget.ReplyBytes + budget.OverdraftBytes)
+	if !l.logIn("other", 0).couldGet(reply.BytesMax) || !l.logIn("slow", 1).couldGet(budget.ModestBytes) {
 		t.Error("another user's longest reply is refused, or the same user's modest one")
 	}
 	if writer.couldGet(1 << 10) {
@@ -97,14 +99,14 @@ func TestAUsersOverdraftLeavesAnotherUserALargeReply(t *testing.T) {
 
 func TestAFullAddressLeavesTheOtherHalfOfThePoolOfReplies(t *testing.T) {
 	loops := twoAddresses(t)
-	loops[1].logIn("app", 0).holdReplies(replyPoolBytes + overdraftBytes)
+	loops[1].logIn("app", 0).replies.Hold(budget.ReplyBytes + budget.OverdraftBytes)
 	if !loops[0].logIn("app", 0).couldGet(reply.BytesMax / 2) {
 		t.Error("a large reply is refused")
 	}
 	for _, user := range []string{"a", "b", "c", "d"} {
 		loops[0].readSlowly(user, 10)
 	}
-	if held := loops[0].replies.bytes(); held > replyPoolBytes/2 {
+	if held := loops[0].server.memory.ReplyBytes(); held > budget.ReplyBytes/2 {
 		t.Errorf("it holds %d MiB", held>>20)
 	}
 }
@@ -118,14 +120,14 @@ func TestTwoAddressesShareThePoolsOfBuffersAndMessages(t *testing.T) {
 			writer.countBuffers()
 			reader.asSubscriber().QueueReplies(megabyte)
 			l.shed()
-			loops[0].turn(func([]*group.Request) bool { return false })
+			loops[0].turn(func(*loop, []*group.Request) bool { return false })
 		}
 	}
 	for _, l := range loops {
-		if held := l.held[buffers]; held > poolBytes[buffers]/2+2<<20 || held < poolBytes[buffers]/2-4<<20 {
+		if held := l.memory.Held()[budget.Buffers]; held > budget.BufferBytes/2+2<<20 || held < budget.BufferBytes/2-4<<20 {
 			t.Errorf("an address has %d MiB of buffers", held>>20)
 		}
-		if held := l.room.ParcelBytes; held > audience.ParcelPoolBytes/2+2<<20 || held < audience.ParcelPoolBytes/2-4<<20 {
+		if held := l.room.ParcelBytes; held > budget.MessageBytes/2+2<<20 || held < budget.MessageBytes/2-4<<20 {
 			t.Errorf("an address has %d MiB of messages", held>>20)
 		}
 	}
@@ -135,21 +137,21 @@ func TestAnOverdraftIsTakenFromTheOtherPools(t *testing.T) {
 	loops := twoAddresses(t)
 	room := func() (bytes int) {
 		for _, l := range []*loop{loops[1], loops[0]} {
-			l.divideMemory()
-			bytes += l.limits[buffers] + l.room.ParcelBytesMax
+			l.shed()
+			bytes += l.limits.Buffers + l.room.ParcelBytesMax
 		}
 		return bytes
 	}
 	before := room()
-	loops[1].logIn("slow", 0).holdReplies(replyPoolBytes + replyReserveBytes + overdraftBytes/2)
-	if freed := before - room(); freed != overdraftBytes/2 {
+	loops[1].logIn("slow", 0).replies.Hold(budget.ReplyBytes + budget.ReserveBytes + budget.OverdraftBytes/2)
+	if freed := before - room(); freed != budget.OverdraftBytes/2 {
 		t.Errorf("the pools have shrunk by %d MiB", freed>>20)
 	}
 }
 
 func TestAWaitingReplyHoldsLittleMoreThanItCountsFor(t *testing.T) {
 	l := twoAddresses(t)[0]
-	l.logIn("slow", 0).holdReplies(replyPoolBytes / 3)
+	l.logIn("slow", 0).replies.Hold(budget.ReplyBytes / 3)
 	k := l.logIn("other", 1).newCall()
 	k.Reply.Budget = k
 	for range 9 {
@@ -162,7 +164,7 @@ func TestAWaitingReplyHoldsLittleMoreThanItCountsFor(t *testing.T) {
 
 // There are no logins here, so no user's share sets the overdraft apart (B104).
 func TestAnOverdraftLeavesOthersTheReserve(t *testing.T) {
-	l := newLoop(New(Config{Plain: new(Plain), Log: slog.New(slog.DiscardHandler)}))
+	l := loneLoop(Config{Plain: new(Plain), Log: slog.New(slog.DiscardHandler)})
 	var writes []*call
 	for host := range 30 {
 		k := l.connect(origin{source: sourceOfHost(host)}).newCall()
@@ -174,20 +176,20 @@ func TestAnOverdraftLeavesOthersTheReserve(t *testing.T) {
 		writes = append(writes, k)
 	}
 	other := l.connect(origin{source: sourceOfHost(30)})
-	if !other.couldGet(replyFloorBytes) {
+	if !other.couldGet(budget.ModestBytes) {
 		t.Error("a modest reply is refused")
 	}
 	for _, k := range writes {
 		k.release()
 	}
-	if l.connect(origin{source: sourceOfHost(31)}).holdReplies(replyPoolBytes + replyReserveBytes); other.couldGet(replyFloorBytes) {
+	if l.connect(origin{source: sourceOfHost(31)}).replies.Hold(budget.ReplyBytes + budget.ReserveBytes); other.couldGet(budget.ModestBytes) {
 		t.Error("the reserve has grown")
 	}
 }
 
 func TestAUsersOverdraftHoldsBackNoPopOfAnotherUser(t *testing.T) {
 	l := twoAddresses(t)[1]
-	l.logIn("slow", 0).holdReplies(replyPoolBytes + overdraftBytes)
+	l.logIn("slow", 0).replies.Hold(budget.ReplyBytes + budget.OverdraftBytes)
 	if !l.logIn("other", 1).newCall().HasRoom() {
 		t.Error("the other user is held back")
 	}
@@ -200,7 +202,7 @@ func TestAnOverdraftHoldsBackNoPopOfAnotherClient(t *testing.T) {
 	known.Bug(t, 104, "held back")
 	l := twoAddresses(t)[1]
 	for host := range 18 {
-		l.logIn("app", host).holdReplies(12 << 20)
+		l.logIn("app", host).replies.Hold(12 << 20)
 	}
 	if !l.logIn("app", 18).newCall().HasRoom() {
 		t.Error("a client that holds nothing is held back")

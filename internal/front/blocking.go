@@ -6,6 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -22,7 +23,7 @@ func (c *conn) beginWait(k *call) {
 
 	bytes := k.CountKeys() * wantBytes
 	k.bytes += bytes
-	c.hold(calls, bytes)
+	c.hold(budget.Calls, bytes)
 }
 
 func (s *Server) countWaits(n int64) {

@@ -10,12 +10,14 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A call is one command on its way to a reply.
 type call struct {
-	row [1]*command.Row // The Request's batch keeps its row here, in a cache line that the store reads anyway.
+	row       [1]*command.Row // The Request's batch keeps its row here, in a cache line that the store reads anyway.
+	loopIndex uint8           // So does an Exchange. It is that of the connection's loop.
 	group.Request
 	conn        *conn
 	next        *call
@@ -35,8 +37,9 @@ type call struct {
 	isJudged    bool // see judge
 	isCopy      bool // likewise
 	watch       watchRole
-	command     uint16 // the Number of its row, if it is to be counted
-	text        []byte // the whole reply, if the call has no batch for the store; otherwise what goes before it
+	lane        placement.GroupID // in the large window
+	command     uint16            // the Number of its row, if it is to be counted
+	text        []byte            // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
 	due, patience time.Duration // See admit and admitTask.
 	write         uint64        // See patience.Event.
@@ -64,7 +67,7 @@ type call struct {
 func (c *conn) newCall() *call {
 	k := c.loop.spare.get()
 	k.conn, k.version, k.credentials, k.arrived = c, c.version, c.credentials, c.inAt
-	k.Reply.RESP3, k.follows = c.version == resp.V3, c.follows
+	k.Reply.RESP3, k.follows, k.loopIndex = c.version == resp.V3, c.follows, uint8(c.loop.index)
 	return k
 }
 
@@ -95,7 +98,7 @@ func (k *call) Answered(*group.Request) {
 		c.server.slow.consider(k)
 	}
 	if values := k.Reply.Len() - 1; values > 1 { // The first item is their array.
-		c.parent.keyBytes = max(c.parent.keyBytes, min(k.replyBytes/values, largeBytesMin))
+		c.client.keyBytes = max(c.client.keyBytes, min(k.replyBytes/values, largeBytesMin))
 	}
 	if k.done = true; c.phase == closed {
 		k.giveBack()
@@ -106,13 +109,13 @@ func (k *call) Answered(*group.Request) {
 	if k.watch == getsTicket {
 		k.keepTicket()
 	}
-	if k.replyBytes > 0 && c.loop.replies.bytes() > replyPoolBytes/4 { // Its buffer may be twice as large as what the pool has counted.
+	if k.replyBytes > 0 && c.loop.server.memory.ReplyBytes() > budget.ReplyBytes/4 { // Its buffer may be twice as large as what the pool has counted.
 		k.Reply.Trim()
 	}
 	// A small reply does not ask, but may wait long.
 	if bytes := min(k.Reply.HeldBytes(), 2*reply.FreeBytes); bytes > keptBytesMax {
 		k.bytes += bytes
-		c.hold(calls, bytes)
+		c.hold(budget.Calls, bytes)
 	}
 	c.checkBar(&k.Request)
 	if k == c.head || c.paused {

@@ -105,11 +105,11 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 		return false
 	}
 	if cmd == nil {
-		c.server.commands.Add(1)
+		c.loop.commands.Add(1)
 		c.unsupported(args[0])
 		return true
 	}
-	if c.waitsForLogin(cmd, args) {
+	if c.needsFirstLoop = cmd.subscribes != nil && c.loop.room == nil; c.needsFirstLoop || c.putsOff(cmd) || c.waitsForLogin(cmd, args) {
 		return false
 	}
 	cmd = cmd.forRole(c.rights.Role)
@@ -125,11 +125,12 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	if large {
 		c.group = c.groupOf(p)
 	}
-	if c.hasNoPlace = large && !c.mayAddLarge(0, weight); c.hasNoPlace && !c.isOverdue() {
+	if c.hasNoPlace = large && !c.claimRoom(weight); c.hasNoPlace && !c.isOverdue() {
 		c.shutOut = weight
 		return false
 	}
-	c.server.commands.Add(1)
+	defer c.leaveWindow()
+	c.loop.commands.Add(1)
 	c.latest = p.Row
 	if roams {
 		c.noteRoaming(p)
@@ -146,7 +147,7 @@ func (c *conn) accept(args [][]byte, bytes int) bool {
 	}
 	if k := c.tail; !k.done {
 		if !k.MayWait() { // It would keep its part of the window for as long as it waits.
-			k.weight, k.large = weight, large
+			k.weight, k.large, k.lane = weight, large, c.group
 			k.countWeight(+1)
 		}
 		c.loop.chargeBytes(max(weight, k.bytes))
@@ -280,7 +281,7 @@ func (c *conn) dispatch(k *call, keys int) {
 		k.Deliver()
 		return
 	}
-	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.parent.keyBytes)) // This is what the store will do for the other keys.
+	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.client.keyBytes)) // This is what the store will do for the other keys.
 	if k.relayed {
 		l.relayed = append(l.relayed, &k.Request)
 	} else {

@@ -1,7 +1,6 @@
 package front
 
 import (
-	"container/list"
 	"context"
 	"io"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -63,11 +63,17 @@ type conn struct {
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
 
 	share
-	origin origin
+	origin  origin
+	client  *clientPart
+	held    budget.Holdings
+	replies budget.Replies
+
+	needsFirstLoop bool // Its next command does. See move.
+	hasMoved       atomic.Bool
+
 	group  placement.GroupID // of its latest large command
-	line   *line             // in which it waits with that, or nil
-	inLine *list.Element
-	expiry *time.Timer // At a plain address, it ends the wait in line, or for room.
+	waiter *waiter           // It is set while that waits for the large window, or has room there.
+	expiry *time.Timer       // At a plain address, it ends the wait in line, or for room.
 
 	profile
 	session uint64
@@ -78,9 +84,8 @@ type conn struct {
 	txn     *transaction // It is nil until WATCH or MULTI.
 	caching bool         // See wouldCache.
 
-	bufferedReplies int // So many bytes of its replies count among the loop's buffers, and not among its replies.
-	pace            readingPace
-	sentWrite       bool // Unlike wrote, this counts one that was not forwarded too.
+	pace      readingPace
+	sentWrite bool // Unlike wrote, this counts one that was not forwarded too.
 
 	connPublishing
 
@@ -91,20 +96,17 @@ type conn struct {
 	connLogin
 }
 
+// start is for a connection that has just logged in.
 func (c *conn) start() {
 	l := c.loop
-	l.readClock()
-	l.conns[c], c.socket.Ready, c.movedAt = true, c.ready, l.ticks
-	c.inAt, c.readableAt, c.openedAt, c.afterPause = l.now, l.now, l.now, true
+	c.socket.Ready, c.inAt, c.readableAt, c.openedAt, c.afterPause = c.ready, l.now, l.now, l.now, true
 	if len(c.in) > 0 { // Otherwise its first read is yet to come.
 		c.noteArrival()
 		c.noteInput(c.in)
 	}
-	l.open(c)
 	c.paused, c.readable = len(c.in) > 0, true // what came with the login, and what TLS has read beyond that
-	c.checkLogin()
-	l.enqueue(c)
-	c.watch() // one that is reset before its first go needs none
+	c.noteActivity()
+	c.checkProbation()
 }
 
 // checkLogin holds an open connection to the users as they are now.
@@ -153,6 +155,7 @@ func (c *conn) expectInput() {
 		c.loop.readClock()
 		c.afterPause, c.wasOwed = !c.midInput(), c.isOwed()
 		c.readable, c.readableAt = true, c.loop.now
+		c.noteActivity()
 	}
 }
 
@@ -206,10 +209,10 @@ func (c *conn) progress() {
 // hasRoom is false only while the connection has calls or a backlog, whose
 // progress will queue it again.
 func (c *conn) hasRoom() bool {
-	if c.parent.heldBack.Load() {
+	if c.client.HeldBack.Load() {
 		return c.head == nil && len(c.socket.Unsent()) == 0
 	}
-	return !c.mustReply() && c.mayAdd(smallWindow) && len(c.socket.Unsent()) < connUnsentBytesMax
+	return !c.mustReply() && c.hasRoomInWindow() && len(c.socket.Unsent()) < connUnsentBytesMax
 }
 
 // runsAlone reports whether the latest call is one that no other may follow yet.
@@ -218,7 +221,7 @@ func (c *conn) runsAlone() bool { return c.tail != nil && c.tail.alone }
 // mustReply reports whether only writing replies can make room for more commands.
 func (c *conn) mustReply() bool {
 	return c.runsAlone() || c.awaitsTail && c.head != nil ||
-		!c.mayAdd(calls) || c.held[calls] >= connCallBytesMax || c.replies.bytes() >= connReplyBytesMax/2
+		!c.hasRoomForCall() || c.held[budget.Calls] >= connCallBytesMax || c.replies.Bytes() >= budget.ConnReplyBytes/2
 }
 
 // settle ends the connection's go, and queues it for another if it has more to do.
@@ -244,12 +247,15 @@ func (c *conn) settle() {
 		c.linger()
 	}
 
+	if c.shutOut == 0 {
+		c.leaveWindow()
+	}
 	switch {
 	case c.canReply() && !c.catchesUp(), c.wantsInput(), c.canPush():
 		c.loop.enqueue(c)
 	case c.paused && c.shutOut > 0:
 		c.block()
-	case c.paused && (c.refusing || c.hasRoom()):
+	case c.paused && !c.isPutOff && (c.refusing || c.hasRoom()):
 		c.loop.enqueue(c)
 	}
 	c.countBuffers()
@@ -261,8 +267,7 @@ func (c *conn) settle() {
 
 // countBuffers counts all that the connection keeps alive, in use or not.
 func (c *conn) countBuffers() {
-	c.leaveReserve()
-	bytes := cap(c.in) + c.aheadBytes + c.rule.HeldBytes() + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[calls] + c.bufferedReplies
+	bytes := cap(c.in) + c.aheadBytes + c.rule.HeldBytes() + c.socket.HeldBytes() + c.pipeline.HeldBytes() + c.held[budget.Calls] + c.replies.LeaveReserve()
 	if c.txn != nil {
 		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.Scripts()...)
 	}
@@ -270,7 +275,7 @@ func (c *conn) countBuffers() {
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()
 	}
-	c.hold(buffers, bytes-c.held[buffers])
+	c.hold(budget.Buffers, bytes-c.held[budget.Buffers])
 }
 
 // watch asks the poller for what the connection does not know already.
@@ -304,11 +309,11 @@ func (c *conn) reply() error {
 		start, repeats, begins := len(out), k.repeats, !k.unshown.More()
 		if repeats > 0 {
 			out = k.appendRepeats(out)
-			l.meter.figures.countErrors(out[start:], repeats-k.repeats)
+			l.meter.countErrors(out[start:], repeats-k.repeats)
 			continue
 		}
 		if out = k.appendReply(out); begins {
-			l.meter.figures.countErrors(out[start:], 1)
+			l.meter.countErrors(out[start:], 1)
 		}
 		if !k.unshown.More() {
 			c.noteReply(k)
@@ -331,9 +336,6 @@ func (c *conn) write(out []byte) error {
 	c.progress()
 	l.chargeBytes(len(out))
 	l.meter.figures.OutputBytes += uint64(len(out))
-	if l.written++; l.written+c.writesAhead() > ownWritesMax && len(out) <= deferredBytesMax && !c.pipeline.Barred() {
-		l.poller.Defer(c.socket)
-	}
 	unsent := len(c.socket.Unsent())
 	_, err := c.stream.Write(out)
 	c.pace.bytes += unsent + len(out) - len(c.socket.Unsent())
@@ -358,7 +360,7 @@ func (c *conn) checkProgress() {
 		c.writable = true
 	}
 	mayHaveGrown := c.txn != nil && len(c.txn.Scripts()) > 0 // Another connection may have had those compiled.
-	if c.writable || c.canReply() || mayHaveGrown || c.holdsReserve() {
+	if c.writable || c.canReply() || mayHaveGrown || c.replies.HoldsReserve() {
 		c.loop.enqueue(c)
 	}
 	if c.loop.ticks-c.movedAt <= patienceTicks {
@@ -416,21 +418,16 @@ func (c *conn) close() {
 			k.release()
 		}
 	}
-	c.bufferReplies(0)
-	c.hold(buffers, -c.held[buffers])
-	c.dequeue()
-	c.leaveLine()
-	delete(l.conns, c)
-	l.poller.Watch(c.socket, poll.Unwatched)
+	c.leaveLoop()
 	c.socket.Release()
 	l.server.connections.closed.Add(1)
 	c.leaveIfDone()
 }
 
 func (c *conn) leaveIfDone() {
-	if c.held[calls] == 0 {
+	if c.held[budget.Calls] == 0 {
 		c.pipeline.Lift() // This closes its last streams.
-		c.hold(sockets, -1)
+		c.hold(budget.Sockets, -1)
 		c.server.connections.add(c.origin, -1)
 		c.server.connections.closed.Add(-1)
 	}
@@ -444,7 +441,7 @@ func (c *conn) push(k *call) {
 	}
 	c.tail, c.sentWrite = k, c.sentWrite || k.Flags()&(command.Write|command.Publishes) != 0
 	k.bytes = max(k.bytes+k.Bytes()+len(k.text), callBytesMin)
-	c.hold(calls, k.bytes)
+	c.hold(budget.Calls, k.bytes)
 }
 
 func (c *conn) pop() *call {

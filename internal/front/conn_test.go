@@ -17,6 +17,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -100,20 +101,21 @@ func TestMalformedInputEndsTheConnectionAfterWhatItIsOwed(t *testing.T) {
 // tickUntilRefusing keeps time while a client leaves replies unread. Once the server refuses its commands, all the time that
 // the client then has passes at once, and the clock stops. So the outcome does not depend on how fast the machine discards them.
 func (r *rig) tickUntilRefusing(every time.Duration) {
-	l := r.loop
 	for pause.For(r.t.Context(), every) {
-		l.soon(func() {
-			for c := range l.conns {
-				if c.refusing || len(c.socket.Unsent()) == 0 {
-					continue
-				}
-				if l.tick(); c.refusing {
-					for range patienceTicks {
-						l.tick()
+		for _, l := range r.loops {
+			l.soon(func() {
+				for c := range l.conns {
+					if c.refusing || len(c.socket.Unsent()) == 0 {
+						continue
+					}
+					if l.tick(); c.refusing {
+						for range patienceTicks {
+							l.tick()
+						}
 					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 
@@ -232,7 +234,7 @@ func TestLargeRepliesBehindAStallAreBounded(t *testing.T) {
 	u.send("GET foo\r\n" + strings.Repeat("GET b\r\n", 40) + "GETDEL b\r\n")
 	u.expect("nil")
 	for i := range 40 {
-		if i < connReplyBytesMax/command.ValueBytesMax-1 {
+		if i < budget.ConnReplyBytes/command.ValueBytesMax-1 {
 			u.expect(`"vvv…`)
 		} else {
 			u.expect("TRYAGAIN…")

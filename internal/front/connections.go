@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/pubsub"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -27,7 +28,7 @@ func init() {
 
 // This file has the commands that list and end the connections of one address.
 
-// visitsMax is how many connections such a command looks at in one turn of the loop.
+// visitsMax is how many connections such a command looks at in one turn of a loop.
 const visitsMax = 128
 
 // lister lets one such command run at a time, so that together they take little of each turn.
@@ -89,7 +90,7 @@ func (c *conn) appendLine(b []byte) []byte {
 		"cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s tot-cmds=%d\n",
 		c.session, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, (now-c.openedAt)/time.Second, (now-max(c.openedAt, c.readableAt))/time.Second,
 		cmp.Or(flags, "N"), c.database, c.subscriber.Count(pubsub.Channel), c.subscriber.Count(pubsub.Pattern), c.subscriber.Count(pubsub.ShardChannel),
-		queued, len(c.in)+c.aheadBytes, len(c.socket.Unsent())+c.subscriber.Behind(), c.held[buffers],
+		queued, len(c.in)+c.aheadBytes, len(c.socket.Unsent())+c.subscriber.Behind(), c.held[budget.Buffers],
 		latest, c.login.Name(), c.version, c.library, c.libraryVersion, c.commands)
 }
 
@@ -214,30 +215,47 @@ func (t task) kill(f filter) (killed int64, err error) {
 	return killed, err
 }
 
-// visit calls do, on the loop, for each open connection that passes the filter.
+// visit calls do for each open connection that passes the filter, on that one's loop. The first loop comes last, so a connection that moves is not missed.
 func (s *Server) visit(f filter, do func(*conn)) error {
-	more := true
+	hasEnded, seen := false, map[*conn]bool{}
 	lister.run(func() {
-		var left []*conn // See poll.keepThread for why this is not an iterator.
-		some := func() {
-			if left == nil {
-				left = slices.Collect(maps.Keys(s.loop.conns))
-			}
-			n := min(len(left), visitsMax)
-			for _, c := range left[:n] {
-				if c.phase == serving && f.passes(c) {
+		for _, l := range slices.Backward(s.loops) {
+			hasEnded = l.visit(func(c *conn) {
+				if !seen[c] && f.passes(c) {
+					seen[c] = true
 					do(c)
 				}
+			})
+			if !hasEnded {
+				return
 			}
-			left, more = left[n:], n < len(left)
-		}
-		for s.loop.await(some) && more {
 		}
 	})
-	if more {
+	if !hasEnded {
 		return errBusyLooking
 	}
 	return nil
+}
+
+// visit takes a few of the loop's open connections in each turn. It reports false if the loop has stopped first.
+func (l *loop) visit(do func(*conn)) bool {
+	var left []*conn // See poll.keepThread for why this is not an iterator.
+	more := true
+	some := func() {
+		if left == nil {
+			left = slices.Collect(maps.Keys(l.conns))
+		}
+		n := min(len(left), visitsMax)
+		for _, c := range left[:n] {
+			if l.conns[c] && c.phase == serving {
+				do(c)
+			}
+		}
+		left, more = left[n:], n < len(left)
+	}
+	for l.await(some) && more {
+	}
+	return !more
 }
 
 // await runs an errand on the loop, for another goroutine. It reports false if the loop has stopped first.

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,7 +74,7 @@ func TestClientListShowsOnlyAnAdminOtherUsers(t *testing.T) {
 
 func TestClientListTakesManyTurns(t *testing.T) {
 	r := newRig(t, Config{})
-	const count = 3*visitsMax + 1
+	const count = loops * (3*visitsMax + 1)
 	var u user
 	for range count {
 		u = r.dial()
@@ -92,21 +93,23 @@ func TestAVisitOutlastsTheLoopsBecomingBusy(t *testing.T) {
 	for range count {
 		r.dial().play("PING -> PONG")
 	}
-	visited := 0
-	var stayBusy func()
-	stayBusy = func() {
+	var visited atomic.Int64
+	var stayBusy func(*loop)
+	stayBusy = func(l *loop) {
 		runtime.LockOSThread() // The rig's poller undoes this before each turn.
-		if visited < count {
-			r.loop.soon(stayBusy)
+		if visited.Load() < count {
+			l.soon(func() { stayBusy(l) })
 		}
 	}
-	must(t, r.visit(nil, func(*conn) {
-		if visited++; visited == 1 {
-			r.loop.soon(stayBusy)
+	var isBusy loopSet
+	must(t, r.visit(nil, func(c *conn) {
+		if visited.Add(1); !isBusy[c.loop.index] {
+			isBusy[c.loop.index] = true
+			c.loop.soon(func() { stayBusy(c.loop) })
 		}
 	}))
-	if visited != count {
-		t.Errorf("%d visits to %d connections", visited, count)
+	if visited.Load() != count {
+		t.Errorf("%d visits to %d connections", visited.Load(), count)
 	}
 }
 
@@ -224,7 +227,7 @@ func TestEachCommandIsCountedOnceForItsNameAndItsUser(t *testing.T) {
 }
 
 func TestOnlySoManyUsersAreCountedApart(t *testing.T) {
-	m := newMeter()
+	m := newMeter(new(names))
 	for i := range 3 * usersMax {
 		m.tallyOf(fmt.Sprint("user", i)).Calls++
 	}

@@ -43,7 +43,7 @@ func (c *census) add(from origin, n int) (all, own int) {
 	return int(c.all.Add(int64(n))), c.of[from]
 }
 
-// greet takes a new client as far as the loop, which it reaches only once it has logged in.
+// greet takes a new client as far as a loop, which it reaches only once it has logged in.
 func (s *Server) greet(guest *lobby.Guest) {
 	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, connLogin: connLogin{credentials: new(Credentials)}, session: s.sessions.Add(1)}
 	var err error
@@ -76,7 +76,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 		guest.SetDeadline(time.Now().Add(s.config.tick))
 		c.stream.Write(resp.AppendError(nil, "ERR max number of clients reached"))
 		guest.Close()
-	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.loop.adopt(c) {
+	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.emptiest().adopt(c) {
 		return
 	}
 	s.connections.add(c.origin, -1)

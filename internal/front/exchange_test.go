@@ -78,7 +78,7 @@ func TestABacklogStaysWithItsConnectionsAndKeepsItsOrder(t *testing.T) {
 		return x.work >= exchangeWorkMax
 	})
 	time.Sleep(50 * time.Millisecond) // A loop that did not stop would take all the rest meanwhile.
-	if taken, most := r.storeTurn(x), int((exchangeWorkMax+turnTimeMax)/(callBytesMin*byteTime))+2; taken > most {
+	if taken, most := r.storeTurn(x), int((exchangeWorkMax+loops*turnTimeMax)/(callBytesMin*byteTime))+2*loops; taken > most {
 		t.Errorf("the store was given %d requests at once, and should get at most %d", taken, most)
 	}
 

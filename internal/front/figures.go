@@ -10,7 +10,7 @@ import (
 	"sync"
 )
 
-// Figures are a loop's totals since the start, which the usual dashboards for Redis draw. Those of several loops add up.
+// Figures are totals since the start, which the usual dashboards for Redis draw.
 type Figures struct {
 	// Only a leader looks keys up, so a plain address has none of these two.
 	Hits, Misses            uint64
@@ -22,34 +22,35 @@ type Figures struct {
 const errorCodesMax, errorCodeBytesMax = 128, 32
 
 // countErrors takes so many copies of a reply, or of its beginning. It is small enough to be inlined.
-func (f *Figures) countErrors(reply []byte, copies int) {
+func (m *meter) countErrors(reply []byte, copies int) {
 	if len(reply) > 0 && (reply[0] == '-' || reply[0] == '!') {
-		f.addErrors(reply, copies)
+		m.addErrors(reply, copies)
 	}
 }
 
-func (f *Figures) addErrors(reply []byte, copies int) {
+func (m *meter) addErrors(reply []byte, copies int) {
 	text := reply[1:]
 	if reply[0] == '!' { // Its length comes first.
 		_, text, _ = bytes.Cut(text, []byte("\n"))
 	}
 	text = text[:min(len(text), errorCodeBytesMax)]
 	code := text[:max(0, bytes.IndexFunc(text, func(r rune) bool { return r < 'A' || r > 'Z' }))]
-	if _, known := f.Errors[string(code)]; len(code) < 3 || !known && len(f.Errors) >= errorCodesMax {
+	_, known := m.figures.Errors[string(code)]
+	if !known && len(code) >= 3 {
+		known, _ = m.names.errorCodes.admit(string(code), errorCodesMax)
+	}
+	if !known {
 		code = []byte("ERR")
 	}
-	f.Errors[string(code)] += uint64(copies)
+	m.figures.Errors[string(code)] += uint64(copies)
 }
 
-func (f *Figures) clone() Figures {
-	copied := *f
-	copied.Errors = maps.Clone(f.Errors)
-	return copied
-}
-
-func (t task) figures() (f Figures) {
-	t.loop.await(func() { f = t.loop.meter.figures.clone() })
-	return f
+func (f *Figures) add(more *Figures) {
+	f.Hits, f.Misses = f.Hits+more.Hits, f.Misses+more.Misses
+	f.InputBytes, f.OutputBytes = f.InputBytes+more.InputBytes, f.OutputBytes+more.OutputBytes
+	for code, count := range more.Errors {
+		f.Errors[code] += count
+	}
 }
 
 // keyspaceFigures are the fields of INFO that come from leaders. A plain address gives the sums of the nodes'.
@@ -69,7 +70,7 @@ func (sums *keyspaceSums) add(id, info string) {
 }
 
 func (t task) figuresInfo() string {
-	f := t.figures()
+	f := t.usageNow()
 	var errors uint64
 	for _, count := range f.Errors {
 		errors += count
@@ -87,7 +88,7 @@ func (t task) figuresInfo() string {
 }
 
 func (t task) errorsInfo() (fields string) {
-	errors := t.figures().Errors
+	errors := t.usageNow().Errors
 	for _, code := range slices.Sorted(maps.Keys(errors)) {
 		fields += fmt.Sprintf("errorstat_%s:count=%d ", code, errors[code])
 	}

@@ -16,7 +16,7 @@ func (k *call) holdsItems() bool {
 // giveBack is for a call whose reply will never be written.
 func (k *call) giveBack() {
 	if k.holdsItems() {
-		k.conn.server.config.Relay.GiveBack(*k.credentials, k.GiveBack(&k.Reply.Values))
+		k.conn.loop.relay.GiveBack(*k.credentials, k.GiveBack(&k.Reply.Values))
 	}
 }
 
@@ -41,7 +41,7 @@ func (c *conn) withholdItems(k *call) {
 
 // Orphaned makes a call a group.Giver.
 func (k *call) Orphaned() group.Caller {
-	return &heir{k.conn.server.config.Relay, *k.credentials, k.GiveBack(&k.Reply.Values)}
+	return &heir{k.conn.loop.relay, *k.credentials, k.GiveBack(&k.Reply.Values)}
 }
 
 // An heir gives back the items of a pop that has committed after its client was told UNCERTAIN.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -64,8 +65,7 @@ func TestAReplyThatNeedsNoStoreAsksForRoom(t *testing.T) {
 	u := r.dial()
 	u.send(encode("SCRIPT", "LOAD", strings.Repeat(" ", 120<<10)))
 	sha := u.reply()
-	r.loop.replies.Add(replyPoolBytes)
-	defer r.loop.replies.Add(-replyPoolBytes)
+	defer r.holdReplies(budget.ReplyBytes)()
 	r.dial().play("SCRIPT SHOW " + sha + " -> TRYAGAIN…")
 	r.dial().play(`EVAL "return ('x'):rep(1e6)" 0 -> TRYAGAIN…`)
 }

@@ -92,11 +92,7 @@ func (t task) clientsInfo() string {
 
 func (t task) memoryInfo() string {
 	used := usedMemory()
-	var peak uint64
-	t.loop.await(func() {
-		peak = max(t.loop.meter.memoryPeak, used)
-		t.loop.meter.memoryPeak = peak
-	})
+	peak := t.gauges.notePeak(used)
 	fields := sizeFields("used_memory", used) + residentMemory() + sizeFields("used_memory_peak", peak) +
 		fmt.Sprintf("used_memory_peak_perc:%.2f%% ", 100*float64(used)/float64(peak))
 	if t.config.DataBytes != nil {
@@ -118,10 +114,8 @@ func sizeFields(name string, bytes uint64) string {
 
 func (t task) statsInfo() string {
 	stats := t.Stats()
-	var perSecond float64
-	t.loop.await(func() { perSecond = t.loop.meter.commandsPerSecond })
 	return fmt.Sprintf("total_connections_received:%d total_commands_processed:%d instantaneous_ops_per_sec:%.0f rejected_connections:%d "+
-		"evicted_keys:0 acl_access_denied_auth:%d %s", t.sessions.Load(), stats.Commands, perSecond, stats.Dropped, stats.LoginsFailed, t.figuresInfo())
+		"evicted_keys:0 acl_access_denied_auth:%d %s", t.sessions.Load(), stats.Commands, t.gauges.rate(), stats.Dropped, stats.LoginsFailed, t.figuresInfo())
 }
 
 func cpuInfo(task) string {
@@ -131,8 +125,7 @@ func cpuInfo(task) string {
 }
 
 func (t task) commandsInfo() string {
-	usage := new(Usage)
-	t.loop.await(func() { usage = t.loop.meter.usage() })
+	usage := t.usageNow()
 	var fields strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(usage.Commands)) {
 		calls, micros := usage.Commands[name].Calls, usage.Commands[name].Wait.Microseconds()

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -16,6 +17,7 @@ type input struct {
 	parser           resp.Parser
 	in               []byte
 	inAt, readableAt time.Duration // When that was seen to have arrived, and when what is in the socket was.
+	inputReadBy      time.Duration // See readBy. It is 0 until that is asked.
 	follows          bool          // The next command came together with the one before it.
 	dropped          bool          // The next command is being skipped, and is owed errNoRoom.
 	hasNoPlace       bool          // The latest command was overdue, and was taken although its window is full.
@@ -52,7 +54,7 @@ func (c *conn) wantsInput() bool {
 func (c *conn) readsAhead() bool {
 	l := c.loop
 	stuck := l.ticks-c.movedAt >= aheadTicks && len(c.socket.Unsent()) > 0 && !c.hasRoom()
-	return (stuck || c.waits()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.held[buffers] < l.limits[buffers]*3/4
+	return (stuck || c.waits()) && !c.refusing && c.aheadBytes < aheadBytesMax && l.memory.Total(budget.Buffers) < l.limits.Buffers*3/4
 }
 
 // nextAhead returns the next piece of what was read ahead, if there is need of one.
@@ -71,7 +73,7 @@ func (c *conn) receive(until time.Duration) {
 		c.noteArrival()
 	}
 	room := l.in
-	if c.parent.heldBack.Load() {
+	if c.client.HeldBack.Load() {
 		room = room[:min(max(heldBackReadBytes, len(c.in)), len(room))]
 	}
 	c.socket.Allow(len(room))
@@ -79,6 +81,7 @@ func (c *conn) receive(until time.Duration) {
 		n, err := c.stream.Read(room)
 		if n > 0 && c.phase == serving {
 			l.meter.figures.InputBytes += uint64(n)
+			c.inputReadBy = 0
 			c.arrive(l.in[:n], until)
 		}
 		if err != nil {

@@ -1,11 +1,11 @@
 package front
 
 import (
-	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/budget"
 )
 
 // A reply cannot be taken back, so enough slow readers could keep the whole pool of replies for as long as they liked. They are left alone
@@ -18,10 +18,34 @@ const (
 	laggardsMax  = 16 << 10
 )
 
-// laggards are what a loop knows of its slow readers.
+// laggards are the slow readers that a server remembers.
 type laggards struct {
-	repliesWanted atomic.Bool    // A client that asks little has been refused in this tick.
-	laggedAt      map[origin]int // in ticks
+	mu        sync.Mutex
+	ticksLeft map[origin]int
+}
+
+func (ls *laggards) add(from origin) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if len(ls.ticksLeft) < laggardsMax {
+		ls.ticksLeft[from] = laggardTicks
+	}
+}
+
+func (ls *laggards) has(from origin) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.ticksLeft[from] > 0
+}
+
+func (ls *laggards) tick() {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for from := range ls.ticksLeft {
+		if ls.ticksLeft[from]--; ls.ticksLeft[from] == 0 {
+			delete(ls.ticksLeft, from)
+		}
+	}
 }
 
 // readingPace is how a connection has got on with a backlog of replies.
@@ -31,45 +55,40 @@ type readingPace struct {
 }
 
 // noteRefusal is for a client that would have held so many bytes of replies. Any goroutine may call it.
-func (l *loop) noteRefusal(clientBytes int) {
-	for i := range l.pair.loops {
-		if each := l.pair.loops[i].Load(); each != nil && clientBytes <= reply.BytesMax {
-			each.repliesWanted.Store(true)
-		}
+func (s *Server) noteRefusal(clientBytes int) {
+	if clientBytes <= reply.BytesMax {
+		s.memory.WantReplies()
 	}
 }
 
-func (c *conn) pooledReplies() int { return c.replies.bytes() - c.bufferedReplies }
-
 func (c *conn) checkPace() {
-	if len(c.socket.Unsent()) == 0 || c.pooledReplies() <= 0 {
+	if len(c.socket.Unsent()) == 0 || c.replies.Pooled() <= 0 {
 		c.pace = readingPace{}
 	} else if c.pace.ticks++; c.pace.ticks > paceTicks { // The first tick only starts the count.
-		c.pace = readingPace{ticks: 1, lags: c.pace.bytes*(patienceTicks/paceTicks) < c.pooledReplies()}
+		c.pace = readingPace{ticks: 1, lags: c.pace.bytes*(patienceTicks/paceTicks) < c.replies.Pooled()}
 	}
 }
 
 // shedLaggards runs in each tick.
 func (l *loop) shedLaggards() {
-	maps.DeleteFunc(l.laggedAt, func(_ origin, at int) bool { return l.ticks-at > laggardTicks })
-	wanted := l.repliesWanted.Swap(false)
+	refusals := l.server.memory.RepliesWanted()
+	wanted := refusals != l.refusals
+	l.refusals = refusals
 	var lagging []*conn
 	for c := range l.conns {
-		if c.onProbation.Load() {
+		if c.replies.OnProbation.Load() {
 			c.checkProbation()
 		}
 		if c.checkPace(); wanted && c.pace.lags {
 			lagging = append(lagging, c)
 		}
 	}
-	slices.SortFunc(lagging, func(a, b *conn) int { return b.pooledReplies() - a.pooledReplies() })
+	slices.SortFunc(lagging, func(a, b *conn) int { return b.replies.Pooled() - a.replies.Pooled() })
 	for _, c := range lagging {
-		if l.freeReplies() >= replyPoolBytes/2 || c.owesItem() {
+		if l.server.memory.FreeReplyBytes() >= budget.ReplyBytes/2 || c.owesItem() {
 			continue
 		}
-		if len(l.laggedAt) < laggardsMax {
-			l.laggedAt[c.origin] = l.ticks
-		}
+		l.server.laggards.add(c.origin)
 		c.hangUp()
 	}
 }
@@ -106,7 +125,4 @@ func (c *conn) hangUp() {
 }
 
 // checkProbation is for a connection that is new, or is on probation already.
-func (c *conn) checkProbation() {
-	_, lagged := c.loop.laggedAt[c.origin]
-	c.onProbation.Store(lagged)
-}
+func (c *conn) checkProbation() { c.replies.OnProbation.Store(c.server.laggards.has(c.origin)) }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/front/budget"
 )
 
 // hoard has many addresses ask for all the replies that they can have, and read none.
@@ -21,16 +23,11 @@ func (r *rig) hoard(first string) {
 	}
 }
 
-func (r *rig) onLoop(errand func()) {
-	done := make(chan bool)
-	r.loop.soon(func() { errand(); close(done) })
-	<-done
-}
-
 func (r *rig) settleDown() {
 	for idle := 0; idle < 3; {
-		r.onLoop(func() {
-			if idle++; len(r.loop.ready) > 0 {
+		idle++
+		r.onEachLoop(func(l *loop) {
+			if len(l.ready) > 0 {
 				idle = 0
 			}
 		})
@@ -40,15 +37,15 @@ func (r *rig) settleDown() {
 // servedWithin asks for a large reply in each tick, and reports whether one had room.
 func (r *rig) servedWithin(ticks int) (served bool) {
 	for ; !served && ticks >= 0; ticks-- {
-		r.onLoop(func() {
-			c := r.loop.arrive(1)
+		r.first().await(func() {
+			c := r.first().arrive(1)
 			c.dequeue()
 			k := c.newCall()
 			served = k.Spend(8 << 20)
 			k.release()
-			c.hold(sockets, -1)
-			r.loop.tick()
+			c.hold(budget.Sockets, -1)
 		})
+		r.onEachLoop((*loop).tick)
 		r.settleDown()
 	}
 	return served
@@ -100,12 +97,10 @@ func TestASlowReaderLosesNoItemThatItHasPopped(t *testing.T) {
 	await(t, "the last item is taken", func() bool { return u.ask("LLEN {part}q") == "0" })
 	r.hoard("")
 	for range 3 * paceTicks { // This goes on as if the pool were never free enough, so that every laggard has its turn.
-		r.onLoop(func() {
-			r.loop.repliesWanted.Store(true)
-			r.loop.replies.Add(replyPoolBytes)
-			r.loop.tick()
-			r.loop.replies.Add(-replyPoolBytes)
-		})
+		r.memory.WantReplies()
+		giveBack := r.holdReplies(budget.ReplyBytes)
+		r.onEachLoop((*loop).tick)
+		giveBack()
 		r.settleDown()
 	}
 
@@ -125,13 +120,13 @@ func TestASlowReaderLosesNoItemThatItHasPopped(t *testing.T) {
 func TestASlowReaderCostsItsHostsOtherConnectionsNothing(t *testing.T) {
 	l := twoAddresses(t)[0]
 	healthy := l.logIn("app", 0)
-	l.laggedAt[healthy.origin] = l.ticks
+	l.server.laggards.add(healthy.origin)
 	l.shedLaggards()
-	l.logIn("other", 1).holdReplies(replyPoolBytes * 3 / 5)
+	l.logIn("other", 1).replies.Hold(budget.ReplyBytes * 3 / 5)
 	if !healthy.couldGet(1 << 20) {
 		t.Error("a connection that was open already is refused")
 	}
-	if fresh := l.logIn("app", 0); !fresh.couldGet(replyFloorBytes) || fresh.couldGet(1<<20) {
+	if fresh := l.logIn("app", 0); !fresh.couldGet(budget.ModestBytes) || fresh.couldGet(1<<20) {
 		t.Error("a new connection should get a modest reply, and no large one")
 	}
 }

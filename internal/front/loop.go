@@ -2,68 +2,65 @@ package front
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
-	"github.com/harrowgate/tappet/internal/script"
 	"github.com/harrowgate/tappet/internal/traffic"
 )
 
 const (
 	readBytesMax  = 64 << 10  // from one connection at a time
 	writeBytesMax = 256 << 10 // likewise, give or take the last value
-
-	// The loop writes to so many connections in each turn, and leaves further small writes to a courier.
-	ownWritesMax     = 16
-	deferredBytesMax = 16 << 10
 )
 
-// A loop is the part of a Server that only one goroutine touches, but for the inbox.
+// A loop serves some of a Server's connections. Only one goroutine touches it, but for the inbox and what is atomic.
 type loop struct {
-	server *Server
-	poller *poll.Poller
+	server      *Server
+	poller      *poll.Poller
+	index       int
+	needsOthers bool // It is one of several at a plain address. See abreast.go.
 
-	mu    sync.Mutex
-	inbox inbox
+	mu         sync.Mutex
+	inbox      inbox
+	population atomic.Int64 // So many connections are in it, or on their way.
 
-	side
 	share
-	laggards
-	overdrawn   replyAccount // See holdForUser.
-	clients     map[origin]*share
-	clientsSeen int
-	conns       map[*conn]bool
-	blocked     []*line // of those that are shut out of the large window; the longest unserved first
-	lines       map[lineKey]*line
-	lanes       map[placement.GroupID]lane
-	owed        time.Duration // all that has been charged for bytes
+	clients map[origin]*clientPart
+	changed []*clientPart // See showHoldings.
+	conns   map[*conn]bool
+	owed    time.Duration // all that has been charged for bytes
+
+	memory         budget.Part
+	limits         budget.Limits // as of the last shed
+	shedAgainAt    time.Duration // Until then, shed does not look for memory to free.
+	awaitsShedding bool          // See leaveSheddingToOthers.
+	refusals       int           // This is budget.Address.RepliesWanted, as of the last tick.
 
 	spare           spareCalls
 	streams         group.Streams
 	batch           []*group.Request
-	written         int // connections, in this turn
 	ticks           int
-	holdsBackSince  time.Duration // It is when shed last found nothing to free, or 0 if no client is held back.
-	warned          []string      // These reasons have been logged in this tick.
 	stopping, ended bool
 	stopped         chan struct{} // closed once it has no connections left
 	users           *security.Users
-	scripts         script.Cache
 	scriptsInUse    scriptsInUse
 
 	loopPatience
+	abreast
 	loopPublishing
 
 	now           time.Duration // as of the last readClock
 	reads, writes Waits         // of this turn
 	meter         meter
+	commands      atomic.Uint64
+	usage         atomic.Pointer[Usage] // as of the last tick
 	sampler       traffic.Sampler
 
 	// Scratch space, which spares every connection its own.
@@ -83,16 +80,22 @@ type inbox struct {
 	tick, stopping bool
 }
 
-func newLoop(s *Server) *loop {
+func newLoop(s *Server, index int, poller *poll.Poller) *loop {
 	l := &loop{
-		server: s, poller: s.config.Poller, in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(),
-		clients: map[origin]*share{}, conns: map[*conn]bool{}, lines: map[lineKey]*line{}, lanes: map[placement.GroupID]lane{},
-		loopPatience: newLoopPatience(),
+		server: s, poller: poller, index: index, needsOthers: s.isPlain() && len(s.config.Pollers) > 1,
+		in: make([]byte, readBytesMax), stopped: make(chan struct{}), meter: newMeter(&s.names),
+		clients: map[origin]*clientPart{}, conns: map[*conn]bool{}, memory: s.memory.NewPart(), limits: s.memory.Limits(),
+		loopPatience: newLoopPatience(), sampler: traffic.Sampler{OneOf: len(s.config.Pollers)},
 	}
-	l.laggedAt = map[origin]int{}
-	l.openRoom()
-	l.joinPair(s.config.Beside)
-	latestServer.Store(s)
+	if l.usage.Store(new(Usage)); s.config.Users != nil {
+		l.users = s.config.Users()
+	}
+	if s.config.NewRelay != nil {
+		l.relay = s.config.NewRelay(poller.Wake)
+	}
+	if index == 0 {
+		l.openRoom()
+	}
 	return l
 }
 
@@ -109,31 +112,25 @@ func (l *loop) soon(errand func()) {
 	l.post(func(in *inbox) { in.errands = append(in.errands, errand) })
 }
 
-// adopt gives the loop a connection, unless it is stopping.
-func (l *loop) adopt(c *conn) (ok bool) {
-	c.loop = l
-	l.post(func(in *inbox) {
-		if ok = !in.stopping; ok {
-			in.arrived = append(in.arrived, c)
-		}
-	})
-	return ok
-}
-
 // keepTime returns once ctx has ended, and then every connection.
-func (l *loop) keepTime(ctx context.Context) {
-	ticker := time.NewTicker(l.server.config.tick)
+func (s *Server) keepTime(ctx context.Context) {
+	ticker := time.NewTicker(s.config.tick)
 	defer ticker.Stop()
-	for stop := ctx.Done(); ; {
+	postAll := func(change func(*inbox)) {
+		for _, l := range slices.Backward(s.loops) {
+			l.post(change)
+		}
+	}
+	for stop, left := ctx.Done(), s.loops; len(left) > 0; {
 		select {
 		case <-ticker.C:
-			l.post(func(in *inbox) { in.tick = true })
+			postAll(func(in *inbox) { in.tick = true })
 		case <-stop:
 			stop = nil
 			ticker.Reset(tickStopping)
-			l.post(func(in *inbox) { in.stopping = true })
-		case <-l.stopped:
-			return
+			postAll(func(in *inbox) { in.stopping = true })
+		case <-left[0].stopped:
+			left = left[1:]
 		}
 	}
 }
@@ -152,7 +149,7 @@ func (l *loop) openInbox() {
 		p.finish()
 	}
 	for _, c := range in.arrived {
-		c.start()
+		c.enter()
 	}
 	for _, errand := range in.errands {
 		errand()
@@ -175,13 +172,17 @@ func (l *loop) openInbox() {
 
 func (l *loop) tick() {
 	l.ticks++
-	l.warned = nil
 	l.spare.shrink()
 	l.readClock()
 	l.watchWaiting()
-	l.room.Tick()
-	l.forgetMarks()
 	l.measure()
+	if l.index == 0 {
+		l.room.Tick()
+		l.forgetMarks()
+		l.server.laggards.tick()
+		l.server.warned.clear()
+		l.server.measure(l.now)
+	}
 	l.checkTrouble()
 	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
 	before := l.users
@@ -202,18 +203,16 @@ func (l *loop) tick() {
 		c.checkProgress()
 	}
 	l.shedLaggards()
-	maps.DeleteFunc(l.clients, func(_ origin, client *share) bool {
-		client.keyBytes /= 2
-		return client.held == [pools]int{}
-	})
+	l.forgetClients()
 }
+
+// warnedMax is for so many reasons a tick.
+const warnedMax = 4
 
 // warn logs one dropped client a tick for each of a few reasons. So a flood cannot fill the disk, and a common reason hides no rare one.
 func (l *loop) warn(c *conn, why string) {
-	const reasonsMax = 4
 	total := l.server.dropped.Add(1)
-	if len(l.warned) < reasonsMax && !slices.Contains(l.warned, why) {
-		l.warned = append(l.warned, why)
+	if _, isNew := l.server.warned.admit(why, warnedMax); isNew {
 		l.server.config.Log.Warn("dropping a client", "client", c.socket.RemoteAddr(), "why", why, "dropped", total)
 	}
 }

@@ -43,14 +43,12 @@ func (c *conn) parks(k *call, keys int) bool {
 		}
 	}
 	p := &parked{call: k, keys: keys, wasAlone: k.alone, hadBytes: hadBytes}
-	p.timer = time.AfterFunc(wait, func() {
-		c.loop.soon(func() {
-			if p.isDue = true; c.phase == closed {
-				c.checkParked()
-			} else {
-				c.loop.enqueue(c) // Input may be waiting to be read.
-			}
-		})
+	p.timer = c.after(wait, func() {
+		if p.isDue = true; c.phase == closed {
+			c.checkParked()
+		} else {
+			c.loop.enqueue(c) // Input may be waiting to be read.
+		}
 	})
 	c.parked, k.alone = p, true
 	return true

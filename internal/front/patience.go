@@ -30,10 +30,11 @@ const (
 
 // connPatience is what a connection keeps for the rules on patience and on copies.
 type connPatience struct {
-	rule      patience.Conn
-	bullSlots map[uint16]bool // It has used BullMQ's keys in these.
-	isWatched bool            // It is in loop.writing.
-	wrote     bool            // It has had a write forwarded, which its client may resend if the connection is closed.
+	rule                       patience.Conn
+	bullSlots                  map[uint16]bool // It has used BullMQ's keys in these.
+	isWatched                  bool            // It is in loop.writing.
+	isActive, isSlow, isPutOff bool            // See abreast.go.
+	wrote                      bool            // It has had a write forwarded, which its client may resend if the connection is closed.
 
 	leaving atomic.Bool // Its client has left, or is being sent away. Any goroutine may ask.
 	gaveUp  atomic.Bool // This is rule.GaveUp, for any goroutine.

@@ -36,7 +36,8 @@ type Plain struct {
 	// Warn, if set, passes a report to the HearWarnings of the other nodes' plain addresses. It must not block.
 	Warn func([]patience.Warning)
 
-	marks sharedMarks
+	marks    sharedMarks
+	warnings sharedWarnings
 }
 
 // Credentials are what a client logged in with. They are empty if the cluster has no users.
@@ -79,7 +80,7 @@ type Sender interface {
 	Refuse(why string)
 }
 
-func (k *call) Identity() (*Credentials, int) { return k.credentials, k.conn.parent.number }
+func (k *call) Identity() (*Credentials, int) { return k.credentials, k.conn.client.number }
 
 func (k *call) MindsOrder() bool { return !k.unordered }
 
@@ -87,7 +88,7 @@ func (k *call) CameRound() bool { return k.cameRound }
 
 func (c *conn) isFromNode() bool { return c.library == resp.NodeLibrary }
 
-// noteSenders copies what a forwarder asks about connections into the calls that are about to leave, since it may run on another thread.
+// noteSenders copies what a forwarder asks about connections into the calls that are about to leave, since it may ask much later.
 func noteSenders(leaving []*group.Request) {
 	for _, req := range leaving {
 		if k, ok := req.Caller.(*call); ok {
@@ -102,15 +103,6 @@ func (k *call) Refuse(why string) {
 }
 
 func (s *Server) isPlain() bool { return s.config.Plain != nil }
-
-// writesAhead counts the connections that wait for their go, if this loop does a forwarder's work too. That leaves
-// it so little time that it gives a crowd's writes to a courier from the first.
-func (c *conn) writesAhead() int {
-	if c.server.isPlain() {
-		return len(c.parent.ready)
-	}
-	return 0
-}
 
 // mode is what HELLO and INFO call the server.
 func (s *Server) mode() string {

@@ -20,7 +20,7 @@ func holdingAll(t *testing.T) (*rig, chan *group.Request) {
 }
 
 func (r *rig) sayOK(req *group.Request) {
-	r.loop.await(func() {
+	req.Caller.(*call).conn.loop.await(func() {
 		req.Reply.OK()
 		req.Answer(group.Done, 0)
 	})

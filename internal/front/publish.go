@@ -7,14 +7,15 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front/audience"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/listen"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// A Relay is the part of a forwarder that publishing and blocking pops need. Every address has one, since any node takes any channel.
+// A Relay is the part of a forwarder that publishing and blocking pops need. Every loop has one, since any node takes any channel.
 type Relay interface {
-	// Forward sends requests to their leaders, and answers earlier ones. A cluster address calls it in every turn.
+	// Forward sends requests to their leaders, and answers earlier ones. Its loop calls it in every turn.
 	Forward([]*group.Request)
 	// PassOn publishes the messages of a request that has run. It calls done from any goroutine. They are settled if each slot has logged them, or a gap.
 	PassOn(who Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool))
@@ -58,7 +59,7 @@ func (c *conn) changesRoute(next route) bool {
 // as a key. A cluster address forwards a lone PUBLISH even to itself, so that its order does not depend on who leads.
 func (k *call) readyToPublish(keys int) int {
 	plain := k.conn.server.isPlain()
-	k.Audience = k.conn.loop.room.Receivers()
+	k.Audience = k.conn.server.first().room.Receivers()
 	switch {
 	case k.Flags()&command.Scripted != 0 || k.HasToken() || k.version == resp.Exact:
 		return keys
@@ -87,7 +88,7 @@ func (k *call) sendMessages() (waits bool) {
 	}
 	c := k.conn
 	k.bytes += len(outbox)
-	c.hold(calls, len(outbox))
+	c.hold(budget.Calls, len(outbox))
 	if c.relays = append(c.relays, relay{k, outbox}); len(c.relays) == 1 {
 		c.relayNext()
 	}
@@ -112,7 +113,7 @@ func (c *conn) relayNext() {
 		outbox = append(outbox, c.relays[n].outbox...)
 	}
 	deadline := c.server.started.Add(c.rule.WaitsSince(max(first.arrived, c.relayedAt)) + min(c.patience(nil), UsualPatience))
-	c.server.config.Relay.PassOn(*first.credentials, outbox, deadline, func(settled bool) {
+	c.loop.relay.PassOn(*first.credentials, outbox, deadline, func(settled bool) {
 		c.loop.soon(func() { c.endRelays(n, settled) })
 	})
 }
@@ -137,11 +138,11 @@ func (c *conn) endRelays(n int, settled bool) {
 	}
 }
 
-// relay trades with a cluster address's forwarder. A plain address's gets all the requests, as its store.
-func (l *loop) relay() {
-	if s := l.server; s.config.Relay != nil && !s.isPlain() {
+// tradeWithRelay is for a cluster address. The relay of a plain address gets all the requests, as its store.
+func (l *loop) tradeWithRelay() {
+	if l.relay != nil && !l.server.isPlain() {
 		noteSenders(l.relayed)
-		s.config.Relay.Forward(l.relayed)
+		l.relay.Forward(l.relayed)
 		clear(l.relayed)
 		l.relayed = l.relayed[:0]
 	}
@@ -160,7 +161,8 @@ type connPublishing struct {
 
 // loopPublishing is what a loop keeps for its publishers and subscribers.
 type loopPublishing struct {
-	room         *audience.Room
+	room         *audience.Room // Only the first loop has one.
+	relay        Relay
 	relayed      []*group.Request // These are for the Relay.
 	knowsCluster bool             // See checkEarlySubscribers.
 }

@@ -24,7 +24,7 @@ func (r heldRelays) PassOn(_ Credentials, _ resp.Outbox, _ time.Time, done func(
 // B1303.
 func TestAReplyWaitsForItsMessages(t *testing.T) {
 	relays := make(heldRelays, 2)
-	u := newRig(t, Config{Relay: relays}).dial()
+	u := newRig(t, Config{NewRelay: func(func()) Relay { return relays }}).dial()
 	const sell = "EVAL \"redis.call('SET', KEYS[1], 'ann') redis.call('PUBLISH', 'sales', 'ann') return 7\" 1 k\r\n"
 	u.send(sell)
 	first := <-relays

@@ -31,6 +31,8 @@ type sharedMarks struct {
 	mu    sync.Mutex
 	marks patience.Marks
 	any   atomic.Bool
+
+	late sync.Mutex // See judge.
 }
 
 func (s *sharedMarks) IsEmpty() bool { return !s.any.Load() }
@@ -53,7 +55,6 @@ type loopPatience struct {
 	lookedAt        time.Duration
 	lagFrom, lagTo  time.Duration // It last lagged between these.
 	following       []byte        // This has arrived behind the command that is being taken, if one is.
-	draining        draining
 	loopWarnings
 	troubledTicks int // See checkTrouble.
 }
@@ -138,12 +139,19 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	following := c.following()
 	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
 	if k.Writes() && !k.MayBlock() && !k.HasToken() || holdsUpRest {
-		k.write = (xxh3.HashSeed(k.Encoded(), c.parent.loginHash+uint64(k.Slot)) | 1) ^ c.parent.hostHash
+		k.write = (xxh3.HashSeed(k.Encoded(), c.client.loginHash+uint64(k.Slot)) | 1) ^ c.client.hostHash
+	}
+	if k.write != 0 && c.loop.now-(k.arrived-c.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
+		c.server.config.Plain.marks.late.Lock()
+		defer c.server.config.Plain.marks.late.Unlock()
 	}
 	verdict := c.step(patience.Event{
-		Kind: patience.Take, Write: k.write, Host: c.parent.hostHash, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
+		Kind: patience.Take, Write: k.write, Host: c.client.hostHash, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
 		Backlogged: c.missedBytes >= hidingBytes, CanWait: canPark && !k.wasParked, CanHold: canPark, Bytes: following,
 	})
+	if k.write != 0 && c.loop.needsOthers {
+		c.checkSlowness()
+	}
 	k.isJudged, k.isCopy = verdict == patience.Run || verdict == patience.Copy, verdict == patience.Copy
 	return verdict
 }
@@ -179,12 +187,10 @@ func (c *conn) noteLeaving(reset bool) {
 // down, ends its input before it closes. Only the reset that follows then shows that it has left a reply unread.
 func (c *conn) awaitReset() {
 	c.mayBeReset = true
-	time.AfterFunc(patience.RestWithin, func() {
-		c.loop.soon(func() {
-			if c.mayBeReset = false; c.phase != closed {
-				c.loop.enqueue(c)
-			}
-		})
+	c.after(patience.RestWithin, func() {
+		if c.mayBeReset = false; c.phase != closed {
+			c.loop.enqueue(c)
+		}
 	})
 }
 
@@ -213,6 +219,7 @@ func (l *loop) watchWaiting() {
 			delete(l.waiting, c)
 		}
 	}
+	l.checkActive()
 	l.warnOtherNodes()
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/front/budget"
 )
 
 // A group with no leader holds each request for 2 s. Those of connections that were reset must still count.
@@ -25,7 +26,7 @@ func TestCallsOfResetConnectionsStillCount(t *testing.T) {
 		u.Close()
 		await(t, "it is closed", func() bool { return r.Stats().Connections == 0 })
 	}
-	if held := seen() * command.ValueBytesMax; held > poolBytes[calls] {
-		t.Errorf("one client, with one connection at a time, has %d MiB in flight; the pool is of %d", held>>20, poolBytes[calls]>>20)
+	if held := seen() * command.ValueBytesMax; held > budget.CallBytes {
+		t.Errorf("one client, with one connection at a time, has %d MiB in flight; the pool is of %d", held>>20, budget.CallBytes>>20)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -42,7 +44,14 @@ type rig struct {
 	runsNothing bool // Each reply is OK. To run a request costs the rig more than it costs the server.
 }
 
-const groups = 6
+// Connections that follow each other are in different loops.
+const groups, loops = 6, 3
+
+// loneLoop returns the only loop of a server. Nothing runs it.
+func loneLoop(config Config) *loop {
+	config.Pollers = poll.Pollers{new(poll.Poller)}
+	return New(config).first()
+}
 
 func newRig(t testing.TB, config Config) *rig {
 	var r *rig
@@ -62,7 +71,7 @@ func newRig(t testing.TB, config Config) *rig {
 
 // newLoneRig has no cluster yet.
 func newLoneRig(t testing.TB, config Config) *rig {
-	return newRigRunBy(t, config, func(r *rig) func() { return r.RunWith(r.turn) })
+	return newRigRunBy(t, config, func(r *rig) func() { return r.run(r.turn) })
 }
 
 func newRigRunBy(t testing.TB, config Config, runLoop func(*rig) (end func())) *rig {
@@ -80,7 +89,7 @@ func newRigRunBy(t testing.TB, config Config, runLoop func(*rig) (end func())) *
 
 	config.Log = slog.New(slog.DiscardHandler)
 	var err error
-	config.Poller, err = poll.New(0)
+	config.Pollers, err = poll.NewPollers(loops, 0)
 	must(t, err)
 	r.Server = New(config)
 	endLoop := runLoop(r)
@@ -96,16 +105,20 @@ func newRigRunBy(t testing.TB, config Config, runLoop func(*rig) (end func())) *
 			t.Error(err)
 		}
 		endLoop()
-		config.Poller.Close()
+		config.Pollers.Close()
 	})
 	t.Cleanup(func() {
 		r.stop()
 		r.intercept = nil
-		r.turn(nil)
-		l := r.loop
-		l.unblock()
-		if l.tick(); l.held != [pools]int{} || l.replies.bytes()+l.streams.Len()+len(l.ready)+l.newcomers+len(l.blocked)+len(l.lanes)+len(l.clients)+len(r.connections.of) != 0 {
-			t.Errorf("the loop still has %+v, with %v blocked, lanes %v and clients %v, %v", &l.share, l.blocked, l.lanes, l.clients, r.connections.of)
+		for _, l := range r.loops {
+			r.turn(l, nil)
+			l.unblock()
+			if l.tick(); *l.memory.Held() != (budget.Holdings{}) || l.streams.Len()+len(l.ready)+l.newcomers+len(l.clients)+int(l.population.Load()) != 0 {
+				t.Errorf("loop %d still holds %v, with %+v and clients %v", l.index, *l.memory.Held(), &l.share, l.clients)
+			}
+		}
+		if w := &r.large; r.memory.ReplyBytes()+w.weight+len(w.blocked)+len(w.lanes)+len(r.clients.all)+len(r.connections.of) != 0 {
+			t.Errorf("the server still has %d bytes of replies, %v blocked, lanes %v and clients %v, %v", r.memory.ReplyBytes(), w.blocked, w.lanes, r.clients.all, r.connections.of)
 		}
 	})
 	return r
@@ -117,15 +130,36 @@ func (r *rig) Submit(requests ...*group.Request) {
 	r.submit(requests)
 }
 
-func (r *rig) turn(requests []*group.Request) {
+func (r *rig) turn(l *loop, requests []*group.Request) (hasRoom bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.intercept == nil {
-		r.submit(r.held)
-		r.held = nil
+		r.held = slices.DeleteFunc(r.held, func(req *group.Request) bool {
+			k, isCall := req.Caller.(*call)
+			isOwn := !isCall || int(k.loopIndex) == l.index
+			if isOwn {
+				r.execute(req)
+			}
+			return isOwn
+		})
 	}
 	r.turnMax = max(r.turnMax, len(requests))
 	r.submit(requests)
+	return true
+}
+
+// onEachLoop returns once every loop has run the errand, one after another.
+func (r *rig) onEachLoop(errand func(*loop)) {
+	for _, l := range r.loops {
+		l.await(func() { errand(l) })
+	}
+}
+
+// holdReplies has a new client hold so many bytes of the pool of replies, until it gives them back.
+func (r *rig) holdReplies(bytes int) (giveBack func()) {
+	replies := budget.Replies{Client: r.memory.NewClient("")}
+	replies.Hold(bytes)
+	return func() { replies.Hold(-bytes) }
 }
 
 func (r *rig) submit(requests []*group.Request) {
@@ -169,7 +203,7 @@ func (r *rig) stall(key string) (seen func() int, release func()) {
 	}
 	return seen, func() {
 		r.setIntercept(nil)
-		r.config.Poller.Wake()
+		r.config.Pollers.Wake()
 	}
 }
 

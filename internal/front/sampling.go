@@ -21,7 +21,12 @@ const (
 )
 
 // Traffic returns samples of the last few seconds' requests. It may be called from any goroutine.
-func (s *Server) Traffic() traffic.Recent { return s.loop.sampler.Recent() }
+func (s *Server) Traffic() (all traffic.Recent) {
+	for _, l := range s.loops {
+		all = all.With(l.sampler.Recent())
+	}
+	return all
+}
 
 // Label names the connection that sent the call, by its address, a space and its name. If a forwarder has sent
 // the call, it is what that said of its own client, which nothing proves.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/script"
 )
@@ -64,7 +65,7 @@ func (l *loop) manageScripts(b *command.Batch, args [][]byte) error {
 	case "exists", "show":
 		return l.attachBySHA(b, args[2:])
 	case "flush":
-		l.scripts = script.Cache{}
+		l.server.scripts.flush()
 	}
 	return nil
 }
@@ -72,10 +73,10 @@ func (l *loop) manageScripts(b *command.Batch, args [][]byte) error {
 // attachBySHA passes over the scripts that this node lacks.
 func (l *loop) attachBySHA(b *command.Batch, shas [][]byte) error {
 	for i := range shas {
-		s := l.scripts.Get(shas[i])
+		s := l.server.scripts.get(shas[i])
 		if s == nil {
 			shas[i] = bytes.ToLower(shas[i])
-			s = l.scripts.Get(shas[i])
+			s = l.server.scripts.get(shas[i])
 		}
 		if s == nil {
 			continue
@@ -89,7 +90,7 @@ func (l *loop) attachBySHA(b *command.Batch, shas [][]byte) error {
 
 // attachBySource replaces a script's source with its SHA.
 func (l *loop) attachBySource(b *command.Batch, source *[]byte) error {
-	s, err := l.scripts.Load(*source, l.server.config.Log)
+	s, err := l.server.scripts.load(*source, l.server.config.Log)
 	if err != nil {
 		return err
 	}
@@ -138,7 +139,7 @@ func needsPreparing(b *command.Batch, keys int) bool {
 func (c *conn) prepare(k *call, keys int) {
 	k.alone, k.bytes = true, k.SourceBytes()
 	c.push(k)
-	batch, mayCompile := k.Batch, !c.loop.scriptsInUse.isFull()
+	batch, mayCompile := k.Batch, c.server.mayCompile()
 	go func() {
 		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || mayCompile && compilerFor(&batch).run(func() {
 			for _, s := range batch.Scripts() {
@@ -174,15 +175,15 @@ func (p preparation) finish() {
 	k, c := p.call, p.call.conn
 	k.alone, k.Slot, k.text = k.watch == getsTicket, p.slot, p.text
 	for _, s := range k.Scripts() {
-		c.loop.scripts.Reweigh(s)
+		c.server.scripts.reweigh(s)
 	}
 	unused := max(0, k.replyBytes-len(k.text))
 	k.replyBytes -= unused
-	c.holdReplies(-unused)
+	c.replies.Hold(-unused)
 	if p.text != nil || c.phase == closed {
 		uncounted := len(k.text) - k.replyBytes
 		k.bytes += uncounted
-		c.hold(calls, uncounted)
+		c.hold(budget.Calls, uncounted)
 		k.Answered(nil)
 		return
 	}

@@ -1,19 +1,59 @@
 package front
 
 import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/script"
 )
 
-// scriptsInUse counts the scripts of the calls that are in the store, which stay alive even if the cache drops them.
-// Each counts once, however many calls share it.
-type scriptsInUse struct {
-	calls map[command.Script]int
-	bytes int
+// A scriptCache is the one script.Cache that all the loops of a server share.
+type scriptCache struct {
+	mu    sync.Mutex
+	cache script.Cache
 }
 
-// isFull reports whether the compiling of new scripts must stop for now.
-func (u *scriptsInUse) isFull() bool { return u.bytes > script.CacheBytesMax }
+func (c *scriptCache) get(sha []byte) *script.Script {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cache.Get(sha)
+}
+
+func (c *scriptCache) load(source []byte, log *slog.Logger) (*script.Script, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cache.Load(source, log)
+}
+
+func (c *scriptCache) reweigh(s command.Script) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cache.Reweigh(s)
+}
+
+func (c *scriptCache) flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cache = script.Cache{}
+}
+
+// scriptsInUse counts the scripts of a loop's calls that are in the store, which stay alive even if the cache drops them.
+// Each counts once, however many of those calls share it.
+type scriptsInUse struct {
+	calls map[command.Script]int
+	bytes atomic.Int64
+}
+
+// mayCompile reports false while so many scripts are in use that the compiling of new ones must stop.
+func (s *Server) mayCompile() bool {
+	var bytes int64
+	for _, l := range s.loops {
+		bytes += l.scriptsInUse.bytes.Load()
+	}
+	return bytes <= script.CacheBytesMax
+}
 
 // hold is for a call whose scripts have been compiled.
 func (u *scriptsInUse) hold(k *call) {
@@ -23,7 +63,7 @@ func (u *scriptsInUse) hold(k *call) {
 	for _, s := range k.Scripts() {
 		k.usesScripts = true
 		if u.calls[s]++; u.calls[s] == 1 {
-			u.bytes += script.HeldBytes(s)
+			u.bytes.Add(int64(script.HeldBytes(s)))
 		}
 	}
 }
@@ -37,7 +77,7 @@ func (u *scriptsInUse) drop(k *call) {
 	for _, s := range k.Scripts() {
 		if u.calls[s]--; u.calls[s] == 0 {
 			delete(u.calls, s)
-			u.bytes -= script.HeldBytes(s)
+			u.bytes.Add(-int64(script.HeldBytes(s)))
 		}
 	}
 }

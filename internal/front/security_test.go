@@ -19,6 +19,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -263,8 +264,8 @@ func TestWhatIsKeptOfALongHelloIsCounted(t *testing.T) {
 		node, login := newCredentials(t)
 		pad(login.TLS)
 		r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users})
-		r.setIntercept(func(*group.Request) bool {
-			counted = r.loop.held[buffers]
+		r.setIntercept(func(req *group.Request) bool {
+			counted = req.Caller.(*call).conn.loop.memory.Total(budget.Buffers)
 			return false
 		})
 		before := heapBytes(t)

@@ -1,8 +1,8 @@
 // Package front speaks to clients. It turns their commands into operations,
 // hands those to the node, and writes the replies in the order asked.
 //
-// One loop serves all the connections in turns, so an idle one costs neither a goroutine nor a buffer, and
-// nothing about them needs a lock. Requests pass to the node's loop and back in lists:
+// A few loops each serve their own connections in turns, so an idle one costs neither a goroutine nor a buffer, and
+// nothing about it needs a lock. What must hold for all of them belongs to the Server. Requests pass to the node's loop and back in lists:
 //
 //	lobby -> door -> conn -> command -> call -> Exchange -> the store
 //	                  ^                          |   ^          |
@@ -20,6 +20,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/front/survey"
 	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/lobby"
@@ -27,10 +28,10 @@ import (
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
-// Config is what a Server needs from the process around it. Every field but Poller may be zero.
+// Config is what a Server needs from the process around it. Every field but Pollers may be zero.
 type Config struct {
-	// Poller is for the server's loop alone.
-	Poller *poll.Poller
+	// Pollers has one for each of the server's loops, and at most LoopsMax.
+	Pollers poll.Pollers
 	// Admin maps each lower-case verb of `TAPPET verb [argument]` to its work.
 	Admin map[string]AdminFunc
 	// UseOfVerb says who else than an admin may send a verb, and how it is recorded.
@@ -66,8 +67,8 @@ type Config struct {
 	PlainAddr string
 	// Plain is set if this server is itself a plain address.
 	Plain *Plain
-	// Relay is needed for publishing and subscribing.
-	Relay Relay
+	// NewRelay makes the Relay of one loop, which takes a turn after each call of wake. It is needed for publishing and subscribing.
+	NewRelay func(wake func()) Relay
 	// SubscriberSilence is how long a slot's messages may be out of reach before its subscribers are closed. With 0, they never are for that.
 	SubscriberSilence time.Duration
 	// Beside is another server of the process, if there is one. The two then share ConnectionsMax, and the pools of memory.
@@ -90,11 +91,11 @@ type Store interface {
 type Server struct {
 	config  Config
 	started time.Time
-	loop    *loop
+	loops   []*loop
 	member  atomic.Pointer[member] // nil until the node belongs to a cluster
 	tasks   context.Context        // of the commands that run off the loop
 
-	sessions, commands, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
+	sessions, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
 
 	files       int // see filesForClients
 	connections *census
@@ -102,11 +103,20 @@ type Server struct {
 	wasWell     atomic.Bool  // see awaitsPeers
 	surveys     survey.Shared
 
+	memory   *budget.Address
+	clients  clients
+	large    largeWindow
+	laggards laggards
+	scripts  scriptCache
+	draining draining
+	warned   nameSet // These reasons have been logged in this tick.
+
 	waitsMu       sync.Mutex
 	reads, writes Waits
 
 	addr            string // where it listens
-	usage           atomic.Pointer[Usage]
+	names           names
+	gauges          gauges
 	slow            slowLog
 	clusterKeyCount keyCountCache
 }
@@ -141,16 +151,22 @@ func New(config Config) *Server {
 		config.Lobby = lobby.New(config.Log)
 	}
 	s := &Server{config: config, started: time.Now(), files: files, connections: &census{of: map[origin]int{}}}
+	process := new(budget.Process)
 	if config.Beside != nil {
-		s.connections = config.Beside.connections
+		s.connections, process = config.Beside.connections, config.Beside.memory.Process()
 	}
-	s.loop = newLoop(s)
-	s.usage.Store(new(Usage))
-	if config.Users != nil {
-		s.loop.users = config.Users()
+	s.memory = process.NewAddress(config.Pollers.Wake)
+	s.clients.all, s.laggards.ticksLeft = map[origin]*client{}, map[origin]int{}
+	s.large.lanes, s.large.lines = map[placement.GroupID]lane{}, map[lineKey]*line{}
+	for i, poller := range config.Pollers {
+		s.loops = append(s.loops, newLoop(s, i, poller))
 	}
+	latestServer.Store(s)
 	return s
 }
+
+// first returns the loop that has the subscribers, and does the server's own chores.
+func (s *Server) first() *loop { return s.loops[0] }
 
 // Attach starts the serving of data. view must be quick, and never return nil.
 func (s *Server) Attach(store Store, view func() *placement.View) {
@@ -158,7 +174,7 @@ func (s *Server) Attach(store Store, view func() *placement.View) {
 }
 
 // Serve serves a TCP listener until ctx ends. It then takes no more commands,
-// answers those that it has taken, closes every connection and returns. A loop must run until then.
+// answers those that it has taken, closes every connection and returns. Its loops must run until then.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -167,7 +183,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.tasks, s.addr = ctx, listener.Addr().String()
 	defer listener.Close()
 
-	running.Go(func() { s.loop.keepTime(ctx) })
+	running.Go(func() { s.keepTime(ctx) })
 	return s.config.Lobby.Serve(ctx, lobby.Port{
 		Listener: listener, Greet: s.greet, Patience: patienceTicks * s.config.tick, Open: s.config.Users == nil && s.config.TLS == nil,
 	})
@@ -189,5 +205,12 @@ type Stats struct {
 func (s *Server) Stats() Stats {
 	s.waitsMu.Lock()
 	defer s.waitsMu.Unlock()
-	return Stats{s.connections.open(), s.commands.Load(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
+	return Stats{s.connections.open(), s.commands(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
+}
+
+func (s *Server) commands() (total uint64) {
+	for _, l := range s.loops {
+		total += l.commands.Load()
+	}
+	return total
 }

@@ -18,7 +18,7 @@ func init() {
 		row{Row: named("quit", -1), role: security.Nobody, local: quit},
 		row{Row: named("readonly", 1), role: security.ReadOnly, local: agree},
 		row{Row: named("readwrite", 1), role: security.ReadOnly, local: agree},
-		row{Row: named("client", -2), role: security.ReadOnly, local: client},
+		row{Row: named("client", -2), role: security.ReadOnly, local: clientCommand},
 	)
 }
 
@@ -117,7 +117,7 @@ func (c *conn) setName(name []byte) error {
 
 func unfitForName(r rune) bool { return r < '!' || r > '~' }
 
-func client(c *conn, args [][]byte, b []byte) []byte {
+func clientCommand(c *conn, args [][]byte, b []byte) []byte {
 	var w command.Word
 	switch sub := string(w.Of(args[1])); {
 	case sub == "setinfo" && len(args) == 4:

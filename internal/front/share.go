@@ -2,14 +2,10 @@ package front
 
 import (
 	"container/heap"
-	"net/netip"
-	"sync/atomic"
 	"time"
-
-	"github.com/harrowgate/tappet/internal/net/security"
 )
 
-// Clients share the loop by start-time fair queueing, and a client's connections share its part likewise. Each is charged
+// Clients share each loop by start-time fair queueing, and a client's connections share its part likewise. Each is charged
 // the time that its goes really take, and the bytes that it gives the store and gets back. The one that has been
 // charged least goes next. Nothing is rationed by the clock, so nobody waits while the node has nothing else to do.
 const (
@@ -21,28 +17,10 @@ const (
 	byteTime = 2 * time.Nanosecond
 )
 
-// An origin names a client: the connections from one address that first logged in as one user.
-type origin struct {
-	source netip.Prefix
-	login  security.Login
-}
-
-// A share is an account, in a tree of three levels: the loop's, its clients', and their connections'.
+// A share is a place in a loop's fair queue, which is a tree of three levels: the loop, its clients, and their connections.
 type share struct {
 	parent *share
 	conn   *conn // if it is a connection's
-	number int   // if it is a client's
-	// These are for a client too. See origin.hashes.
-	hostHash, loginHash uint64
-
-	held    [pools]int
-	replies replyAccount
-	ofUser  *userReplies // if it is a client's, and there are logins
-	// heldBack marks a client whose connections are to take no more memory, since they cannot be closed. See shed.
-	heldBack    atomic.Bool
-	onProbation atomic.Bool // It marks a connection that may have replaced a slow reader. See shedLaggards.
-	// keyBytes is the most that a client's wide reads have got for each key. It halves in each tick.
-	keyBytes int
 
 	charged time.Duration
 	place   int  // in its parent's queue, from 1; or 0
@@ -51,20 +29,6 @@ type share struct {
 	ready     queue         // those below it that have work
 	floor     time.Duration // the charge of the one that is being served. Nobody saves up by being idle
 	newcomers int
-}
-
-// open gives a new connection its account.
-func (l *loop) open(c *conn) {
-	if l.clients[c.origin] == nil {
-		l.clientsSeen++
-		host, login := c.origin.hashes()
-		l.clients[c.origin] = &share{number: l.clientsSeen, hostHash: host, loginHash: login, ofUser: l.repliesOfUser(c)}
-		l.admit(l.clients[c.origin])
-	}
-	l.clients[c.origin].admit(&c.share)
-	c.conn, c.pipeline.Streams = c, &l.streams
-	c.hold(sockets, 1)
-	c.checkProbation()
 }
 
 // admit spaces newcomers' first goes, so that however many come, they get about as much as all the others that have work.
@@ -84,15 +48,16 @@ func (s *share) settleIn() {
 
 // serve gives connections their goes, for about the given time.
 func (l *loop) serve(part time.Duration) {
-	defer l.poller.Dispatch()
-	l.written = 0
 	l.unblock()
-	for end := l.spent() + max(part, goTime); l.now+l.owed < end && len(l.ready) > 0; {
+	for end := l.spent() + max(part, goTime); l.now+l.owed < end && len(l.ready) > 0 && !l.awaitsShedding; {
 		c := l.next()
 		began, owed := l.now, l.owed
 		c.serve(min(began+owed+goTime, end))
 		l.readClock()
 		c.charge(min(l.now-began, goTimeMax) + l.owed - owed)
+		if c.needsFirstLoop {
+			c.move()
+		}
 	}
 	if len(l.ready) > 0 {
 		l.server.slowed.Add(1)
@@ -134,11 +99,15 @@ func (s *share) dequeue() {
 	}
 }
 
-func (s *share) charge(spent time.Duration) {
-	for ; s.parent != nil; s = s.parent {
-		if s.charged += spent; s.place > 0 {
-			heap.Fix(&s.parent.ready, s.place-1)
-		}
+// charge counts a client's time once for each loop that works for it. So it gains nothing on another client by having connections in more of them.
+func (c *conn) charge(spent time.Duration) {
+	c.share.add(spent)
+	c.client.share.add(spent * time.Duration(max(1, c.client.busyLoops.Load())))
+}
+
+func (s *share) add(spent time.Duration) {
+	if s.charged += spent; s.place > 0 {
+		heap.Fix(&s.parent.ready, s.place-1)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -16,13 +15,14 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
-	c := newLoop(New(Config{})).arrive(1)
+	c := loneLoop(Config{}).arrive(1)
 	calls, value := make([]*call, 64), []byte(bigValue)
 	before := heapBytes(t)
 	for i := range calls {
@@ -173,6 +173,7 @@ func TestSmallRecordsDoNotLengthenATurn(t *testing.T) {
 func (l *loop) arrive(host byte) *conn {
 	c := &conn{server: l.server, loop: l, origin: origin{source: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, host}), 32)}}
 	l.open(c)
+	c.checkProbation()
 	l.enqueue(c)
 	return c
 }
@@ -189,7 +190,7 @@ func (l *loop) regular(host byte) *conn {
 
 func TestReconnectingDoesNotStarveOthers(t *testing.T) {
 	const newcomers = 1000
-	l := newLoop(New(Config{}))
+	l := loneLoop(Config{})
 	regular := l.regular(1)
 	regular.charge(goTime)
 	for range newcomers {
@@ -203,7 +204,7 @@ func TestReconnectingDoesNotStarveOthers(t *testing.T) {
 // Five come for each go, and each leaves after its first.
 func TestNewcomersWhoPileUpLeaveOthersAPart(t *testing.T) {
 	const goes = 5000
-	l := newLoop(New(Config{}))
+	l := loneLoop(Config{})
 	regular, had := l.regular(1), 0
 	for range goes {
 		for range 5 {
@@ -222,7 +223,7 @@ func TestNewcomersWhoPileUpLeaveOthersAPart(t *testing.T) {
 
 func TestAClientHasOneShareHoweverManyItsConnections(t *testing.T) {
 	const crowd = 500
-	l := newLoop(New(Config{}))
+	l := loneLoop(Config{})
 	bystander := l.regular(1)
 	for range crowd {
 		l.regular(66)
@@ -260,17 +261,13 @@ func TestAConnectionThatWasResetRunsNothing(t *testing.T) {
 	r := newRig(t, Config{})
 	u := r.dial()
 	u.play("PING -> PONG")
-	stopped := make(chan bool) // the loop, so that it learns of both at once
-	stop := sync.OnceFunc(func() { <-stopped; <-stopped })
-	r.setIntercept(func(*group.Request) bool { stop(); return false })
-	r.dial().send("GET k\r\n")
-	stopped <- true
+	thaw := r.first().freeze() // so that it learns of both at once
 	u.send("INCR k\r\n")
 	u.Conn.Conn.(*net.TCPConn).SetLinger(0)
 	u.Close()
 	r.awaitRest()
-	stopped <- true
-	await(t, "it is closed", func() bool { return r.Stats().Connections == 1 })
+	thaw()
+	await(t, "it is closed", func() bool { return r.Stats().Connections == 0 })
 	r.dial().play("GET k -> nil")
 }
 
@@ -299,14 +296,14 @@ func TestKeysAreChargedForWhatTheyHaveLatelyCost(t *testing.T) {
 }
 
 func TestAClientsUnreadRepliesLeaveAnotherRoomForTheLargest(t *testing.T) {
-	l := newLoop(New(Config{}))
+	l := loneLoop(Config{})
 	for _, bytes := range []int{1 << 20, 240 << 10, 2 << 10} {
 		for range 500 {
 			for k := l.arrive(66).newCall(); k.Spend(bytes); {
 			}
 		}
 	}
-	if held := l.replies.bytes(); held > 96<<20 {
+	if held := l.server.memory.ReplyBytes(); held > 96<<20 {
 		t.Errorf("one client holds %d MiB", held>>20)
 	}
 	if !l.arrive(1).newCall().Spend(reply.BytesMax) {
@@ -319,17 +316,17 @@ func TestNoNumberOfSlowReadersLeavesAnotherWithoutAModestReply(t *testing.T) {
 	l := slowReaders(t, 1000, 64<<10)
 	held := 0
 	for c := range l.conns {
-		held += c.replies.bytes()
+		held += c.replies.Bytes()
 	}
-	if counted := l.replies.bytes() + l.held[buffers]; counted < held {
+	if counted := l.server.memory.ReplyBytes() + l.memory.Held()[budget.Buffers]; counted < held {
 		t.Errorf("they hold %d bytes, but the pools count %d", held, counted)
 	}
 	for c := range l.conns {
 		c.pop().release()
 		c.countBuffers()
 	}
-	if l.replies.bytes() != 0 || l.held[buffers] != 0 {
-		t.Errorf("once all is written, the pools count %d and %d bytes", l.replies.bytes(), l.held[buffers])
+	if l.server.memory.ReplyBytes() != 0 || l.memory.Held()[budget.Buffers] != 0 {
+		t.Errorf("once all is written, the pools count %d and %d bytes", l.server.memory.ReplyBytes(), l.memory.Held()[budget.Buffers])
 	}
 }
 
@@ -339,15 +336,15 @@ func TestSlowReadersLeaveAnotherALargeReply(t *testing.T) {
 }
 
 func slowReaders(t *testing.T, clients, otherBytes int) *loop {
-	l := newLoop(New(Config{Log: slog.New(slog.DiscardHandler)}))
+	l := loneLoop(Config{Log: slog.New(slog.DiscardHandler)})
 	other := l.arrive(0)
 	for i := range clients {
 		for range 4 {
 			l.connect(origin{source: sourceOfHost(i)}).hoardReplies()
 		}
 		k := other.newCall()
-		if !k.Spend(otherBytes) || l.replies.bytes() > 128<<20 {
-			t.Fatalf("%d slow readers hold %d bytes, and the other %d", i+1, l.replies.bytes(), k.replyBytes)
+		if !k.Spend(otherBytes) || l.server.memory.ReplyBytes() > 128<<20 {
+			t.Fatalf("%d slow readers hold %d bytes, and the other %d", i+1, l.server.memory.ReplyBytes(), k.replyBytes)
 		}
 		k.release()
 		if dropped := l.server.dropped.Load(); dropped > 0 {
@@ -394,7 +391,7 @@ func TestManyClientsCannotTakeTheLastConnections(t *testing.T) {
 
 func TestNobodySavesUpByBeingIdle(t *testing.T) {
 	for _, host := range []byte{1, 2} {
-		l := newLoop(New(Config{}))
+		l := loneLoop(Config{})
 		idle := l.regular(host)
 		idle.dequeue()
 		busy := l.regular(1)
@@ -411,7 +408,7 @@ func TestNobodySavesUpByBeingIdle(t *testing.T) {
 // The loop is saturated by light users, whose goes cost 5 µs.
 func TestANewcomerWaitsAboutOneRound(t *testing.T) {
 	const crowd, cost = 40_000, 5 * time.Microsecond
-	l := newLoop(New(Config{}))
+	l := loneLoop(Config{})
 	for range crowd {
 		l.regular(1)
 	}

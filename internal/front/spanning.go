@@ -40,9 +40,9 @@ func (c *conn) roams(p *command.Parsed) bool {
 	}
 	return script.MayRoam(keys, func() *script.Script {
 		if strings.HasPrefix(p.Row.Name, "evalsha") {
-			return c.loop.scripts.Get(bytes.ToLower(p.Args[1]))
+			return c.server.scripts.get(bytes.ToLower(p.Args[1]))
 		}
-		s, _ := c.loop.scripts.Load(p.Args[1], c.server.config.Log) // Taking the command gives the error.
+		s, _ := c.server.scripts.load(p.Args[1], c.server.config.Log) // Taking the command gives the error.
 		return s
 	})
 }

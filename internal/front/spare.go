@@ -6,6 +6,7 @@ import (
 	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/budget"
 )
 
 const (
@@ -61,7 +62,7 @@ func (k *call) release() {
 		c.loop.meter.count(k, c.loop.now-k.arrived)
 	}
 	if k.bytes+k.replyBytes > 0 {
-		c.hold(calls, -k.bytes)
+		c.hold(budget.Calls, -k.bytes)
 		k.Refund()
 		c.pipeline.Replied(&k.Request)
 	}

@@ -30,7 +30,7 @@ func (s *Server) Drain(ctx context.Context) context.Context {
 	drained, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		defer stop()
-		d := &s.loop.draining
+		d := &s.draining
 		d.hasBegun.Store(true)
 		isBusy := func() bool {
 			poppedAt := time.Duration(d.poppedAt.Load())
@@ -45,7 +45,7 @@ func (s *Server) Drain(ctx context.Context) context.Context {
 
 // asksForJobInDrain is false of a pop in a pipeline, whose other writes the client would resend if it were hung up on.
 func (k *call) asksForJobInDrain() bool {
-	return k.conn.loop.draining.hasBegun.Load() && k.Writes() && k.MayWait() && k.opens && !k.follows
+	return k.conn.server.draining.hasBegun.Load() && k.Writes() && k.MayWait() && k.opens && !k.follows
 }
 
 // hangsUpInstead ends the connection of such a pop, which has been parked until now, and reports whether it did.
@@ -61,7 +61,7 @@ func (k *call) hangsUpInstead() bool {
 // notePop is for a call whose reply is being sent.
 func (k *call) notePop() {
 	if k.awaitsItem && k.succeeded() {
-		k.conn.loop.draining.poppedAt.Store(int64(k.conn.loop.now))
+		k.conn.server.draining.poppedAt.Store(int64(k.conn.loop.now))
 	}
 }
 

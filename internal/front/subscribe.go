@@ -15,7 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// This file joins a loop and its connections to package audience.
+// This file joins a server's first loop and its connections to package audience.
 
 func init() {
 	add := func(r *command.Row, take func(c *conn, s *audience.Subscriber, operands [][]byte) (*audience.Request, error)) {
@@ -54,7 +54,7 @@ var topicSearcher = make(core, 1)
 func searchRow(name string, arity int, run func(audience.Search, [][]byte) ([]byte, error)) row {
 	return row{Row: named(name, arity), role: security.ReadOnly, weight: surveyWeight, slow: func(t task, args [][]byte) ([]byte, error) {
 		mayHear := func(topic pubsub.Topic) bool { return allowsTopic(t.rights.Limits, topic) }
-		return run(audience.Search{Room: t.loop.room, Host: surveyHost{t}, MayHear: mayHear, InTurn: topicSearcher.run}, args)
+		return run(audience.Search{Room: t.first().room, Host: surveyHost{t}, MayHear: mayHear, InTurn: topicSearcher.run}, args)
 	}}
 }
 
@@ -135,18 +135,18 @@ func (c *conn) runSubscribed(cmd *row, args [][]byte) bool {
 }
 
 // Announce takes a replica's bulletin, from any goroutine.
-func (s *Server) Announce(b group.Bulletin) { s.loop.room.Announce(b) }
+func (s *Server) Announce(b group.Bulletin) { s.first().room.Announce(b) }
 
 func (l *loop) openRoom() {
 	s := l.server
 	l.room = audience.NewRoom(roomHost{l}, s.isPlain(), func(who Credentials, to listen.Recipient) *listen.Listener {
-		return s.config.Relay.Listen(who, to, s.config.SubscriberSilence)
+		return l.relay.Listen(who, to, s.config.SubscriberSilence)
 	})
 }
 
 // deliver passes on what the listeners have brought, for at most a turn's time.
 func (l *loop) deliver() {
-	if l.room.HasDeliveries() {
+	if l.room != nil && l.room.HasDeliveries() {
 		end := l.spent() + turnTimeMax
 		l.room.Deliver(func() bool { return l.spent() < end })
 	}

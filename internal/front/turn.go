@@ -12,62 +12,89 @@ import (
 const (
 	// TurnPace is how often a busy loop takes a turn. See package poll.
 	TurnPace = 200 * time.Microsecond
-	// turnTimeMax is how long the loop serves connections before it passes their requests on.
+	// turnTimeMax is how long a loop serves connections before it passes their requests on.
 	turnTimeMax = 2 * goTime
 )
 
-// RunWith runs the server's loop until end is called. Twice in each turn, the loop calls store with the requests that
-// it has taken since the last call. The store must deliver their answers during that call or a later one.
-func (s *Server) RunWith(store func([]*group.Request)) (end func()) {
-	return s.loop.run(func(requests []*group.Request) bool {
-		store(requests)
+// A trade gives the store the requests that a loop has taken since its last trade, and delivers answers to that loop. Each loop
+// trades twice in a turn. It serves no connection while the store has no room.
+type trade func(l *loop, requests []*group.Request) (hasRoom bool)
+
+// RunWithRelays runs the loops of a plain address until end is called. Each gives all its requests to its own Relay.
+func (s *Server) RunWithRelays() (end func()) {
+	return s.run(func(l *loop, requests []*group.Request) bool {
+		l.relay.Forward(requests)
 		return true
 	})
 }
 
-// run takes turns until end is called. It serves no connection while trade reports that the store has no room.
-func (l *loop) run(trade func([]*group.Request) (hasRoom bool)) (end func()) {
+// run has each loop take turns on a goroutine of its own, until end is called.
+func (s *Server) run(store trade) (end func()) {
 	var ended atomic.Bool
 	var running sync.WaitGroup
-	running.Go(func() {
-		for hasRoom := true; !ended.Load(); {
-			timeout := time.Hour
-			if hasRoom && len(l.ready) > 0 {
-				timeout = 0
-			} else if l.server.isPlain() {
-				timeout = patience.TickEvery
+	for _, l := range s.loops {
+		running.Go(func() {
+			for mayServe := true; !ended.Load(); {
+				pollBegan := l.now
+				l.poller.Wait(l.timeout(mayServe))
+				mayServe = l.beginTurn(pollBegan) && l.turn(store)
 			}
-			l.poller.Wait(timeout)
-			hasRoom = l.turn(trade)
-		}
-	})
+		})
+	}
 	return func() {
 		ended.Store(true)
-		l.poller.Wake()
+		s.config.Pollers.Wake()
 		running.Wait()
 	}
 }
 
-func (l *loop) turn(trade func([]*group.Request) (hasRoom bool)) (hasRoom bool) {
+// timeout returns how long the loop may sleep.
+func (l *loop) timeout(mayServe bool) time.Duration {
+	switch {
+	case l.awaitsShedding:
+		return shedPause
+	case mayServe && len(l.ready) > 0:
+		return 0
+	case l.server.isPlain():
+		return patience.TickEvery
+	}
+	return time.Hour
+}
+
+// beginTurn reports whether the loop may take one.
+func (l *loop) beginTurn(pollBegan time.Duration) bool {
 	l.readClock()
-	l.watchWaiting()
-	l.openInbox()
+	l.turnBegan = l.now
+	may := !l.needsOthers || l.keepsAbreast()
+	if l.watchWaiting(); may {
+		l.openInbox()
+	}
+	if l.needsOthers {
+		l.showProgress(pollBegan)
+	}
+	return may
+}
+
+func (l *loop) turn(store trade) (hasRoom bool) {
 	l.deliver()
-	l.shed() // The other address may have come to need its half.
-	hasRoom = trade(nil)
-	if l.room.ReadBulletins(); hasRoom {
+	l.shed() // Others may have come to need their part.
+	hasRoom = store(l, nil)
+	if l.room != nil {
+		l.room.ReadBulletins()
+	}
+	if l.retryPutOff(); hasRoom {
 		l.serve(turnTimeMax)
 		l.publishWaits()
 	}
 	if l.server.isPlain() {
 		noteSenders(l.batch)
 	}
-	hasRoom = trade(l.batch)
+	hasRoom = store(l, l.batch)
 	clear(l.batch)
 	l.batch = l.batch[:0]
-	l.relay()
-	if len(l.ready) == 0 { // The loop is about to sleep, and the last answers may have made room in the large window.
-		l.unblock()
-	}
+	l.tradeWithRelay()
+	l.unblock() // The loop may be about to sleep, and the last answers may have made room in the large window.
+	l.showHoldings()
+	l.server.memory.WakeOverfull()
 	return hasRoom
 }

@@ -2,12 +2,10 @@ package front
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/front/budget"
 )
 
 const errNoRoom command.Failure = "TRYAGAIN too many large commands are waiting; nothing was done"
@@ -20,23 +18,27 @@ const (
 
 	// A connection that is held back reads so much at a time, and has one call.
 	heldBackReadBytes = 2 << 10
-	// Replies move into the buffers as they are written, so those may pass their pool. This bounds the two together.
-	heldBytesMax = 128<<20 + replyPoolBytes + replyReserveBytes + overdraftBytes
 )
 
 // shed brings the buffers back within their pool, at the cost of the client that holds the most. That client loses its largest connections.
 // But it would send again the writes that a forwarder has run for them. So there it has large commands refused, and is then held back.
 func (l *loop) shed() {
-	l.divideMemory()
-	l.room.Shed()
-	for l.held[buffers] > l.limits[buffers] {
-		dire := l.held[buffers]+min(l.replies.bytes(), heldBytesMax-poolBytes[buffers]-reply.BytesMax) > heldBytesMax
-		if l.holdsBackSince > 0 && l.now-l.holdsBackSince < shedPause && !dire {
+	s := l.server
+	l.limits, l.awaitsShedding = s.memory.Limits(), false
+	l.shedMessages()
+	for l.memory.Total(budget.Buffers) > l.limits.Buffers {
+		dire := s.memory.IsDire(l.memory.Total(budget.Buffers))
+		if l.now < l.shedAgainAt && !dire {
 			return
 		}
-		switch largest := l.largest(); {
-		case largest.unburden(readBytesMax), dire && largest.unburden(heldBackReadBytes):
-		case largest.wrote && l.server.isPlain() && !dire:
+		l.showHoldings()
+		part := l.clients[s.largestClient()]
+		switch largest := l.largestOf(part); {
+		case l.unburden(part, largest, readBytesMax), dire && l.unburden(part, largest, heldBackReadBytes):
+		case largest == nil:
+			l.leaveSheddingToOthers(dire)
+			return
+		case largest.wrote && s.isPlain() && !dire:
 			l.holdBack()
 			return
 		default:
@@ -44,23 +46,43 @@ func (l *loop) shed() {
 			largest.close()
 		}
 	}
-	if l.holdsBackSince > 0 && l.held[buffers] < l.limits[buffers]*7/8 {
-		l.holdsBackSince = 0
-		for _, client := range l.clients {
-			client.heldBack.Store(false)
-		}
+	if s.clients.holdBack.Load() && l.memory.Total(budget.Buffers) < l.limits.Buffers*7/8 {
+		s.clients.holdBack.Store(false)
+		s.clients.each(func(_ origin, c *client) { c.HeldBack.Store(false) })
 	}
 }
 
-// largest returns one of the largest connections of the client that holds the most.
-func (l *loop) largest() (largest *conn) {
-	client := slices.MaxFunc(slices.Collect(maps.Values(l.clients)), func(a, b *share) int { return a.held[buffers] - b.held[buffers] })
-	seen := 0
+// shedMessages has the subscribers that are furthest behind give way, if this loop has the subscribers.
+func (l *loop) shedMessages() {
+	if l.room != nil {
+		l.room.ParcelBytesMax = l.limits.Messages
+		l.room.Shed()
+		l.memory.Add(budget.Messages, l.room.ParcelBytes-l.memory.Held()[budget.Messages])
+	}
+}
+
+// largestClient returns the one that holds the most buffers, in all loops together.
+func (s *Server) largestClient() (largest origin) {
+	most := -1
+	s.clients.each(func(from origin, c *client) {
+		if held := c.Shown(budget.Buffers); held > most {
+			largest, most = from, held
+		}
+	})
+	return largest
+}
+
+// largestOf returns one of a client's largest connections. That is nil if those are in other loops, and so for a nil part.
+func (l *loop) largestOf(part *clientPart) (largest *conn) {
+	if part == nil {
+		return nil
+	}
+	seen, sockets, held := 0, part.memory.Total(budget.Sockets), part.memory.Total(budget.Buffers)
 	for c := range l.conns {
-		if c.parent != client || c.held[buffers]*client.held[sockets] < client.held[buffers] {
+		if c.client != part || c.held[budget.Buffers]*sockets < held {
 			continue
 		}
-		if largest == nil || c.held[buffers] > largest.held[buffers] {
+		if largest == nil || c.held[budget.Buffers] > largest.held[budget.Buffers] {
 			largest = c
 		}
 		if seen++; seen == shedSampleMax {
@@ -70,25 +92,34 @@ func (l *loop) largest() (largest *conn) {
 	return largest
 }
 
-// holdBack marks the clients that hold at least the average.
-func (l *loop) holdBack() {
-	l.holdsBackSince = l.now
-	for _, client := range l.clients {
-		client.heldBack.Store(client.held[buffers]*len(l.clients) >= l.held[buffers])
+// leaveSheddingToOthers also has the loop take in nothing more for now, if the others have fallen far behind with that.
+func (l *loop) leaveSheddingToOthers(dire bool) {
+	l.wakeOthers()
+	isFarOver := l.memory.Total(budget.Buffers) > l.limits.Buffers+l.limits.Buffers/16
+	if l.awaitsShedding = dire || isFarOver && !l.server.clients.holdBack.Load(); !l.awaitsShedding {
+		l.shedAgainAt = l.now + shedPause
 	}
 }
 
+// holdBack marks the clients that hold at least the average.
+func (l *loop) holdBack() {
+	cs, held := &l.server.clients, l.memory.Total(budget.Buffers)
+	cs.each(func(_ origin, c *client) { c.HeldBack.Store(c.Shown(budget.Buffers)*len(cs.all) >= held) })
+	cs.holdBack.Store(true)
+	l.shedAgainAt = l.now + shedPause
+}
+
 // unburden has a plain address refuse a command or a transaction of at least so many bytes that has not begun, and reports whether there was one.
-// This connection's memory may be in a write that has begun, so it tries its client's others too.
-func (c *conn) unburden(bytesMin int) bool {
-	if !c.server.isPlain() {
+// The memory of the largest connection may be in a write that has begun, so it tries the client's others too. Either may be nil.
+func (l *loop) unburden(part *clientPart, largest *conn, bytesMin int) bool {
+	if !l.server.isPlain() || part == nil {
 		return false
 	}
-	if c.dropUnbegun(bytesMin) {
+	if largest != nil && largest.dropUnbegun(bytesMin) {
 		return true
 	}
-	for other := range c.loop.conns {
-		if other.parent == c.parent && other.dropUnbegun(bytesMin) {
+	for other := range l.conns {
+		if other.client == part && other.dropUnbegun(bytesMin) {
 			return true
 		}
 	}

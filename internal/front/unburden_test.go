@@ -20,8 +20,8 @@ func TestAConnectionWhoseWriteHasBegunIsNotClosedWhileACommandCanBeRefused(t *te
 	}
 	await(t, "many commands have been refused", func() bool {
 		skipping := 0
-		r.loop.await(func() {
-			for c := range r.loop.conns {
+		r.onEachLoop(func(l *loop) {
+			for c := range l.conns {
 				if c.parser.Partial() && len(c.in) == 0 {
 					skipping++
 				}
@@ -44,8 +44,8 @@ func TestAConnectionThatHasWrittenIsNotClosedForItsUnreadReplies(t *testing.T) {
 		go io.WriteString(u, "INCR n\r\n"+strings.Repeat("GET k\r\n", reads))
 		users = append(users, u)
 	}
-	for before := uint64(0); before < 2 || before < r.commands.Load(); time.Sleep(200 * time.Millisecond) {
-		before = r.commands.Load()
+	for before := uint64(0); before < 2 || before < r.commands(); time.Sleep(200 * time.Millisecond) {
+		before = r.commands()
 	}
 	var reading sync.WaitGroup
 	for _, u := range users {

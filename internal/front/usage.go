@@ -31,7 +31,66 @@ type Usage struct {
 }
 
 // Usage is at most a tick old. It may be called from any goroutine.
-func (s *Server) Usage() Usage { return *s.usage.Load() }
+func (s *Server) Usage() Usage {
+	all := newUsage()
+	for _, l := range s.loops {
+		all.add(l.usage.Load())
+	}
+	return *all
+}
+
+// usageNow asks each loop, and so is for a task.
+func (s *Server) usageNow() *Usage {
+	all := newUsage()
+	for _, l := range s.loops {
+		l.await(func() { all.add(l.meter.usage()) })
+	}
+	return all
+}
+
+func newUsage() *Usage {
+	return &Usage{map[string]Tally{}, map[string]Tally{}, Figures{Errors: map[string]uint64{}}}
+}
+
+func (u *Usage) add(more *Usage) {
+	addTallies(u.Commands, more.Commands)
+	addTallies(u.Users, more.Users)
+	u.Figures.add(&more.Figures)
+}
+
+func addTallies(to, more map[string]Tally) {
+	for name, t := range more {
+		to[name] = Tally{to[name].Calls + t.Calls, to[name].Wait + t.Wait}
+	}
+}
+
+// names are those that a server counts apart. Its loops must agree on them.
+type names struct{ users, errorCodes nameSet }
+
+// A nameSet is for any goroutine. The zero value is empty.
+type nameSet struct {
+	mu  sync.Mutex
+	all map[string]bool
+}
+
+// admit adds a name unless there are so many already, and reports whether the set has it then.
+func (s *nameSet) admit(name string, most int) (has, isNew bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if isNew = !s.all[name] && len(s.all) < most; isNew {
+		if s.all == nil {
+			s.all = map[string]bool{}
+		}
+		s.all[name] = true
+	}
+	return s.all[name], isNew
+}
+
+func (s *nameSet) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = nil
+}
 
 // commandNames gives each row its Number, and returns their names in that order. No client can name a row that keeps the number 0.
 var commandNames = sync.OnceValue(func() []string {
@@ -47,20 +106,16 @@ var commandNames = sync.OnceValue(func() []string {
 	return names
 })
 
-// A meter is the loop's own counts, which cost a request no lock and no lookup.
+// A meter is a loop's own counts, which cost a request no lock and no lookup.
 type meter struct {
 	byCommand []Tally // The index is a row's Number.
 	byUser    map[string]*Tally
 	figures   Figures
-
-	// These are as of the last tick.
-	tickedAt             time.Duration
-	commands, memoryPeak uint64
-	commandsPerSecond    float64
+	names     *names
 }
 
-func newMeter() meter {
-	return meter{byCommand: make([]Tally, len(commandNames())), byUser: map[string]*Tally{}, figures: Figures{Errors: map[string]uint64{}}}
+func newMeter(shared *names) meter {
+	return meter{byCommand: make([]Tally, len(commandNames())), byUser: map[string]*Tally{}, figures: Figures{Errors: map[string]uint64{}}, names: shared}
 }
 
 // nameCall notes the command that the latest call answers. One that was only queued counts with its transaction.
@@ -108,7 +163,7 @@ func (t *Tally) add(calls int, wait time.Duration) {
 }
 
 func (m *meter) tallyOf(user string) *Tally {
-	if m.byUser[user] == nil && len(m.byUser) >= usersMax {
+	if has, _ := m.names.users.admit(user, usersMax); !has {
 		user = otherUsers
 	}
 	if m.byUser[user] == nil {
@@ -118,7 +173,8 @@ func (m *meter) tallyOf(user string) *Tally {
 }
 
 func (m *meter) usage() *Usage {
-	u := &Usage{map[string]Tally{}, map[string]Tally{}, m.figures.clone()}
+	u := newUsage()
+	u.Figures.add(&m.figures)
 	for number, t := range m.byCommand {
 		if t.Calls > 0 && number > 0 {
 			u.Commands[commandNames()[number]] = t
@@ -132,10 +188,38 @@ func (m *meter) usage() *Usage {
 
 // measure runs once in each tick.
 func (l *loop) measure() {
-	l.readClock()
-	m, commands := &l.meter, l.server.commands.Load()
-	m.commandsPerSecond = float64(commands-m.commands) / max(l.now-m.tickedAt, time.Millisecond).Seconds()
-	l.server.usage.Store(m.usage())
+	l.usage.Store(l.meter.usage())
 	l.sampler.EndWindow(l.now)
-	m.tickedAt, m.commands, m.memoryPeak = l.now, commands, max(m.memoryPeak, usedMemory())
+}
+
+// gauges are a server's figures that do not add up over its loops.
+type gauges struct {
+	mu                   sync.Mutex
+	measuredAt           time.Duration
+	commands, memoryPeak uint64
+	commandsPerSecond    float64
+}
+
+// measure runs once in each tick of the first loop.
+func (s *Server) measure(now time.Duration) {
+	g, commands := &s.gauges, s.commands()
+	g.notePeak(usedMemory())
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.commandsPerSecond = float64(commands-g.commands) / max(now-g.measuredAt, time.Millisecond).Seconds()
+	g.measuredAt, g.commands = now, commands
+}
+
+// notePeak returns the most memory that has been seen in use.
+func (g *gauges) notePeak(used uint64) uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.memoryPeak = max(g.memoryPeak, used)
+	return g.memoryPeak
+}
+
+func (g *gauges) rate() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.commandsPerSecond
 }

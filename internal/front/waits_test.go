@@ -22,7 +22,7 @@ func BenchmarkWaits(b *testing.B) {
 
 // BenchmarkInspect is all that counting and sampling add to a request, at 500,000 requests a second.
 func BenchmarkInspect(b *testing.B) {
-	l := &loop{server: &Server{}, meter: newMeter()}
+	l := &loop{server: &Server{}, meter: newMeter(new(names))}
 	k := &call{conn: &conn{}, bytes: callBytesMin, command: uint16(commands["get"].Number)}
 	k.Batch, k.conn.ownLabel = command.New("get", "{train:12}:seat:4"), "10.0.0.1:5000 till"
 	for n := 1; b.Loop(); n++ {

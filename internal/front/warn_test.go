@@ -11,7 +11,7 @@ import (
 func TestDroppedClientsAreLoggedOnceATickForEachOfAFewReasons(t *testing.T) {
 	c := &conn{socket: &poll.Socket{Conn: newRig(t, Config{}).dial().Conn}}
 	var log strings.Builder
-	l := newLoop(New(Config{Log: slog.New(slog.NewTextHandler(&log, nil))}))
+	l := loneLoop(Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
 	for _, reasons := range []string{"a a b a c d e", "e a e"} {
 		for why := range strings.FieldsSeq(reasons) {
 			l.warn(c, why)

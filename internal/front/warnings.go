@@ -2,6 +2,7 @@ package front
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/patience"
@@ -11,8 +12,17 @@ import (
 
 // loopWarnings is what a loop keeps for that.
 type loopWarnings struct {
-	writing  []*conn // Their volleys have writes, and may last longer than patience.Brief.
-	warnings bool    // The last report had some.
+	writing []*conn // Their volleys have writes, and may last longer than patience.Brief.
+}
+
+// sharedWarnings make one report of what all the loops have to say.
+type sharedWarnings struct {
+	mu     sync.Mutex
+	byLoop [LoopsMax]struct {
+		warnings []patience.Warning
+		madeAt   time.Duration
+	}
+	wereSent bool // The last report had some.
 }
 
 // watchVolley is for each call that is admitted.
@@ -29,18 +39,34 @@ func (l *loop) warnOtherNodes() {
 	if plain.Warn == nil {
 		return
 	}
-	var report []patience.Warning
+	var own []patience.Warning
 	l.writing = slices.DeleteFunc(l.writing, func(c *conn) (isOver bool) {
-		report, isOver = c.rule.Warn(report, l.now, c.phase != closed && (c.isOwed() || c.paused || c.parked != nil), c.isBacklogged())
+		own, isOver = c.rule.Warn(own, l.now, c.phase != closed && (c.isOwed() || c.paused || c.parked != nil), c.isBacklogged())
 		c.isWatched = !isOver
 		return isOver
 	})
+
+	shared := &plain.warnings
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	kept := &shared.byLoop[l.index]
+	if len(own)+len(kept.warnings) == 0 && l.index > 0 { // The first loop tells of the marks.
+		return
+	}
+	kept.warnings, kept.madeAt = own, l.now
+	var report []patience.Warning
+	for _, each := range shared.byLoop {
+		for _, w := range each.warnings {
+			w.Unsure += max(0, l.now-each.madeAt)
+			report = append(report, w)
+		}
+	}
 	report = plain.marks.Lock().Report(l.now, report)
 	plain.marks.Unlock()
-	if len(report) > 0 || l.warnings {
+	if len(report) > 0 || shared.wereSent {
 		plain.Warn(report)
 	}
-	l.warnings = len(report) > 0
+	shared.wereSent = len(report) > 0
 }
 
 // HearWarnings takes the latest report of another node's plain address. Any goroutine may call it.

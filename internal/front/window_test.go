@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/front/budget"
 )
 
 func TestHeavyUsersShareOneWindowAndALightOnePasses(t *testing.T) {
@@ -74,7 +75,7 @@ func TestAnyAnswerMakesRoomThoughTheFirstIsStalled(t *testing.T) {
 	last := r.held[calls-1].Caller.(*call)
 	r.held = r.held[:calls-1]
 	r.mu.Unlock()
-	r.loop.post(func(in *inbox) { in.finished = append(in.finished, last) })
+	last.conn.loop.post(func(in *inbox) { in.finished = append(in.finished, last) })
 	await(t, "another is taken", func() bool { return seen() > calls })
 }
 
@@ -133,24 +134,25 @@ func TestALargeCommandNeedNotHaveAGroup(t *testing.T) {
 
 // newCrowdedLoop has so many connections that all commands over largeBytesMin are large.
 func newCrowdedLoop() *loop {
-	l := newLoop(New(Config{}))
-	l.held[sockets] = windowBytes / largeBytesMin
+	l := loneLoop(Config{})
+	l.memory.Add(budget.Sockets, windowBytes/largeBytesMin)
 	return l
 }
 
 // fill has the connection take calls of that weight for a group while it may, and counts them.
 func (c *conn) fill(group placement.GroupID, weight, most int) (taken int) {
 	large := c.loop.isLarge(weight)
-	for c.group = group; taken < most && c.mayAdd(smallWindow) && (!large || c.mayAddLarge(0, weight)); taken++ {
+	for c.group = group; taken < most && c.hasRoomInWindow() && (!large || c.claimRoom(weight)); taken++ {
 		k := c.newCall()
-		k.Group, k.weight, k.large = group, weight, large
+		k.lane, k.weight, k.large = group, weight, large
 		k.countWeight(+1)
+		c.leaveWindow()
 	}
 	return taken
 }
 
 func TestACrowdOfSmallCallsShutsNobodyOut(t *testing.T) {
-	l := newLoop(New(Config{}))
+	l := loneLoop(Config{})
 	for range 40_000 {
 		l.arrive(1).fill(1, largeBytesMin, 1)
 	}
@@ -180,18 +182,18 @@ func TestAClientsConnectionsLeaveAnotherRoomInTheWindows(t *testing.T) {
 }
 
 func TestACrowdOfSingleCallsLeavesOtherClientsAPipeline(t *testing.T) {
-	l := newLoop(New(Config{}))
+	l := loneLoop(Config{})
 	for range 6000 {
 		l.arrive(66).fill(1, largeBytesMin, 1)
 	}
-	crowd := l.held[smallWindow]
+	crowd := l.memory.Held()[budget.SmallWindow]
 	if taken := l.arrive(1).fill(1, callWeightMin, math.MaxInt); taken < 1000 {
 		t.Errorf("another client may have %d calls", taken)
 	}
 	for host := range byte(250) {
 		l.arrive(host).fill(1, callWeightMin, math.MaxInt)
 	}
-	if others := l.held[smallWindow] - crowd; others > 2*windowBytes {
+	if others := l.memory.Held()[budget.SmallWindow] - crowd; others > 2*windowBytes {
 		t.Errorf("250 clients add %d bytes to a full window", others)
 	}
 }
@@ -239,7 +241,7 @@ func TestOnlyAsManyAreWokenAsThereIsRoomFor(t *testing.T) {
 	}
 	first, other := all[0], all[500]
 	l.unblock()
-	if waiting := slices.DeleteFunc(all, func(c *conn) bool { return c.line == nil }); len(waiting) != 490 || first.place == 0 || other.place == 0 {
+	if waiting := slices.DeleteFunc(all, func(c *conn) bool { return c.waiter.inLine == nil }); len(waiting) != 490 || first.place == 0 || other.place == 0 {
 		t.Errorf("%d still wait; the first and the other client's are at %d and %d", len(waiting), first.place, other.place)
 	}
 }
@@ -297,17 +299,17 @@ func TestALargeWriteIsWokenWhenOthersStall(t *testing.T) {
 
 // Each comes when the others have taken all that they may.
 func TestNoNumberOfClientsOverfillsAPool(t *testing.T) {
-	l := newLoop(New(Config{}))
+	l := loneLoop(Config{})
 	for i := range 2000 {
 		c := l.arrive(byte(i / 8))
-		for c.mayAdd(calls) {
-			c.hold(calls, callBytesMin)
+		for c.hasRoomForCall() {
+			c.hold(budget.Calls, callBytesMin)
 		}
 		for k := c.newCall(); k.Spend(2 << 10); {
 		}
 	}
-	if l.held[calls] > 64<<20+2000*callBytesMin || l.replies.bytes() > 128<<20 {
-		t.Errorf("they hold %v", l.held)
+	if l.memory.Held()[budget.Calls] > 64<<20+2000*callBytesMin || l.server.memory.ReplyBytes() > 128<<20 {
+		t.Errorf("they hold %v", l.memory.Held())
 	}
 }
 
@@ -319,13 +321,13 @@ func TestAPaddedScanHoldsUpNoLargeWrites(t *testing.T) {
 		if k, ok := req.Caller.(*call); ok {
 			req.Outcome = group.Done
 			req.Reply.OK()
-			time.AfterFunc(roundTrip, func() { r.loop.post(func(in *inbox) { in.finished = append(in.finished, k) }) })
+			time.AfterFunc(roundTrip, func() { k.conn.loop.post(func(in *inbox) { in.finished = append(in.finished, k) }) })
 		} else {
 			r.held = append(r.held, req)
 		}
 		return true
 	})
-	defer r.config.Poller.Wake()
+	defer r.config.Pollers.Wake()
 	defer r.setIntercept(nil)
 	users := make([]user, writers)
 	for i := range users {
@@ -349,7 +351,7 @@ func TestAPaddedScanHoldsUpNoLargeWrites(t *testing.T) {
 
 func TestAClientThatCostTheStoreMoreGoesLater(t *testing.T) {
 	for costly := range 2 {
-		l := newLoop(New(Config{}))
+		l := loneLoop(Config{})
 		conns := []*conn{l.arrive(1), l.arrive(2)}
 		k := conns[costly].newCall()
 		k.Took = 50 * time.Millisecond

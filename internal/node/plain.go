@@ -16,7 +16,7 @@ import (
 func (n *node) newPlain(config front.Config, ports *ports) (*forward.Server, error) {
 	config.Plain = &front.Plain{Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience, Warn: n.member.Warn}
 	config.Beside, config.Keys = n.server, nil
-	s, err := forward.New(config, forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
+	s, err := forward.New(config, n.cpus.clientLoops(), forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
 	if err == nil {
 		n.member.AcceptWarnings(s.HearWarnings)
 	}

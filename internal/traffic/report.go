@@ -125,6 +125,13 @@ func (e estimate) known() bool { return 16*e.variance <= e.sum*e.sum }
 // Recent is the samples of the last few windows, the oldest first. It never changes.
 type Recent []window
 
+// With adds the samples of another Sampler, whose windows end at about the same times.
+func (recent Recent) With(other Recent) Recent {
+	all := slices.Concat(recent, other)
+	slices.SortFunc(all, func(a, b window) int { return cmp.Compare(a.began, b.began) })
+	return all
+}
+
 // samples yields each with the number of commands a second that it has by itself.
 func (recent Recent) samples(yield func(_ *Sample, perSecond float64) bool) {
 	for _, w := range recent {

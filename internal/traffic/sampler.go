@@ -76,6 +76,8 @@ func shorten(text []byte) string {
 
 // A Sampler is for one goroutine, but for Recent. Its zero value is ready.
 type Sampler struct {
+	OneOf int // If it is set, so many samplers share the work, and each picks fewer.
+
 	untilNext time.Duration // So much cost may pass before the next pick.
 	gap       time.Duration // This is the mean of that. At 0, every request is picked.
 	open      window
@@ -106,11 +108,13 @@ func (s *Sampler) Add(cost time.Duration, sample Sample) {
 		sample.chance = -math.Expm1(-float64(cost) / float64(s.gap))
 	}
 	s.open.samples = append(s.open.samples, sample)
-	if extra := len(s.open.samples) - 3*samplesPerWindow/2; extra >= 0 && extra%(samplesPerWindow/10) == 0 { // The load has risen suddenly.
+	if extra := len(s.open.samples) - 3*s.aim()/2; extra >= 0 && extra%(s.aim()/10) == 0 { // The load has risen suddenly.
 		s.gap = max(2*s.gap, time.Microsecond)
 		s.draw()
 	}
 }
+
+func (s *Sampler) aim() int { return samplesPerWindow / max(1, s.OneOf) }
 
 // EndWindow is to be called about once a second, with the time since the sampler was made.
 func (s *Sampler) EndWindow(now time.Duration) {
@@ -118,7 +122,7 @@ func (s *Sampler) EndWindow(now time.Duration) {
 	for _, sample := range s.open.samples {
 		cost += float64(sample.cost) / sample.chance
 	}
-	s.gap = time.Duration(cost / samplesPerWindow)
+	s.gap = time.Duration(cost / float64(s.aim()))
 	s.draw()
 
 	kept := s.Recent()

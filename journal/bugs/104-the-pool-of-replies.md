@@ -7,7 +7,7 @@
 **Cause.** Each new client may take half of what is left of the pool of replies, and nothing took it back. The other pools have a floor, or shed the largest holder. This one had neither.
 
 **Fix** ([call.go](../../internal/front/call.go)). Of the 128 MiB, 16 are now a reserve, from which any client may have up to 64 KiB. The bound on memory is as it was.
-At first about 256 addresses could keep that reserve too. Now a reply has it only until its connection's next go, and then counts among the buffers ([reserve.go](../../internal/front/reserve.go)).
+At first about 256 addresses could keep that reserve too. Now a reply has it only until its connection's next go, and then counts among the buffers ([budget/replies.go](../../internal/front/budget/replies.go)).
 
 **Tests.** `front.TestNoNumberOfSlowReadersLeavesAnotherWithoutAModestReply`, with 1,000 of them. `TestSlowReadersLeaveAnotherALargeReply` is marked.
 

@@ -15,7 +15,7 @@
 ## A node's two addresses now share their pools
 
 One account for both would let slow readers at the plain address, with its overdraft, stop every large reply at the cluster address. Fixed halves would waste half of each pool where only one address is used.
-So each counts what the other holds of a pool as taken, up to half of it ([beside.go](../../internal/front/beside.go)). An address that has more than its half of the buffers or messages gives way as the other fills.
+So each counts what the other holds of a pool as taken, up to half of it (now in [package budget](../../internal/front/budget/budget.go)). An address that has more than its half of the buffers or messages gives way as the other fills.
 
 The script that made a node hold 703 MiB of its 608 now makes it hold 495, in three runs of three. It is `open.TestTwoSetsOfPools`.
 `front.TestTwoAddressesShareThePoolsOfBuffersAndMessages` and `TestAFullAddressLeavesTheOtherHalfOfThePoolOfReplies` cover the rule.

@@ -82,6 +82,27 @@ func (all *Streams) close(s *stream) {
 	}
 }
 
+// Leave takes the streams of a pipeline that has no requests out of its Streams, so that it can go to another thread.
+func (p *Pipeline) Leave() {
+	for _, s := range p.told {
+		*p.Streams.linkTo(s.id), s.next = s.next, nil
+		p.Streams.open--
+	}
+	p.Streams = nil
+}
+
+// Enter gives a pipeline its Streams, at first or after Leave.
+func (p *Pipeline) Enter(all *Streams) {
+	p.Streams = all
+	for _, s := range p.told {
+		if 2*all.open >= len(all.chains) {
+			all.rehash()
+		}
+		*all.linkTo(s.id) = s
+		all.open++
+	}
+}
+
 // rehash leaves four chains for each stream.
 func (all *Streams) rehash() {
 	old := all.chains

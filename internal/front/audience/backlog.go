@@ -13,8 +13,6 @@ import (
 const (
 	// BacklogBytesMax is how far behind a subscriber may be before it is closed, as in Redis.
 	BacklogBytesMax = 32 << 20
-	// ParcelPoolBytes is for all the backlogs of a process.
-	ParcelPoolBytes = 96 << 20
 	parcelBytes     = 64 // This is what one takes besides its text.
 
 	errBehind = "it has subscribed, and does not read its messages as fast as they come"

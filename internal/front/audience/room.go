@@ -10,11 +10,12 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/pubsub"
+	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/listen"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// A Loop is the goroutine that serves a port's connections. Only Soon and Wake are for other goroutines.
+// A Loop is the goroutine that serves a port's subscribers. Only Soon and Wake are for other goroutines.
 type Loop interface {
 	// Soon runs an errand on the loop. Errands keep their order.
 	Soon(errand func())
@@ -30,7 +31,7 @@ type Loop interface {
 // A User is the login under which a listener works.
 type User struct{ Username, Secret string }
 
-// A Room is all the subscribers of one loop, with the node's hub. It is for that loop, except where a method says otherwise.
+// A Room is all the subscribers of one port, with the node's hub. It is for one loop, except where a method says otherwise.
 type Room struct {
 	loop   Loop
 	listen func(User, listen.Recipient) *listen.Listener
@@ -58,7 +59,7 @@ type Room struct {
 func NewRoom(loop Loop, plain bool, listen func(User, listen.Recipient) *listen.Listener) *Room {
 	r := &Room{
 		loop: loop, plain: plain, listen: listen, tables: map[User]*table{}, hubTable: newTable(),
-		listeners: map[*Subscriber]struct{}{}, everyone: map[*Subscriber]struct{}{}, ParcelBytesMax: ParcelPoolBytes,
+		listeners: map[*Subscriber]struct{}{}, everyone: map[*Subscriber]struct{}{}, ParcelBytesMax: budget.MessageBytes,
 	}
 	r.hub = pubsub.NewHub(hubAudience{r})
 	return r

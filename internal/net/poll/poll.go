@@ -44,7 +44,6 @@ type Poller struct {
 	set     *set
 	sockets []*Socket // by descriptor
 	state   atomic.Int32
-	couriers
 
 	pace     time.Duration
 	wokeAt   time.Time // from parking; zero once the monitor has noticed
@@ -67,9 +66,6 @@ func New(pace time.Duration) (*Poller, error) {
 
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
-	if s.deferred {
-		what &^= Writable
-	}
 	if what == s.watched {
 		return nil
 	}
@@ -108,7 +104,6 @@ func (p *Poller) Wait(timeout time.Duration) {
 	p.turnAt = time.Now()
 	p.idleTime += (min(p.turnAt.Sub(now), 8*dozeMax) - p.idleTime) / 8
 	p.set.report(p.report)
-	p.returned(func(s *Socket) { s.Ready(Writable) })
 }
 
 // keepThread ties a busy loop to its thread. The kernel places threads by their recent load, so it would
@@ -156,8 +151,34 @@ func (p *Poller) Wake() {
 }
 
 // Close leaves the sockets open.
-func (p *Poller) Close() {
-	p.away.Wait()
-	p.returned(func(*Socket) {})
-	p.set.close()
+func (p *Poller) Close() { p.set.close() }
+
+// Pollers are those of several loops.
+type Pollers []*Poller
+
+// NewPollers returns so many, as New does.
+func NewPollers(n int, pace time.Duration) (all Pollers, _ error) {
+	for range n {
+		p, err := New(pace)
+		if err != nil {
+			all.Close()
+			return nil, err
+		}
+		all = append(all, p)
+	}
+	return all, nil
+}
+
+// Wake wakes them all.
+func (all Pollers) Wake() {
+	for _, p := range all {
+		p.Wake()
+	}
+}
+
+// Close closes them all.
+func (all Pollers) Close() {
+	for _, p := range all {
+		p.Close()
+	}
 }

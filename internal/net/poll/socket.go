@@ -23,8 +23,6 @@ type Socket struct {
 	unsent    []byte // written, but not yet taken by the kernel
 	passed    int    // how much of its buffer lies before that
 	watched   Readiness
-	deferred  bool // to a courier, which may be using the descriptor
-	released  bool
 }
 
 // Wrap returns conn as a Socket, to put TLS on top of.
@@ -97,7 +95,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 	}
 	var sent int
 	var err error
-	if len(s.unsent) == 0 && !s.deferred {
+	if len(s.unsent) == 0 {
 		if sent, err = s.send(p); err != nil {
 			return 0, err
 		}
@@ -111,7 +109,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 
 // Drain sends what it can of the backlog.
 func (s *Socket) Drain() (sent int, err error) {
-	if len(s.unsent) > 0 && !s.deferred {
+	if len(s.unsent) > 0 {
 		sent, err = s.send(s.unsent)
 		s.advance(sent)
 	}
@@ -143,11 +141,8 @@ func (s *Socket) Abandon() {
 	_ = unix.SetsockoptLinger(s.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 }
 
-// Release closes a detached socket, which no Poller may be watching. If it was deferred, that happens once its courier is back.
+// Release closes a detached socket, which no Poller may be watching.
 func (s *Socket) Release() {
-	if s.released = true; s.deferred {
-		return
-	}
 	if s.fd >= 0 {
 		unix.Close(s.fd)
 	}
