@@ -43,3 +43,33 @@ func TestARecordOfASlotThatIsGoneLeavesNoKeyAtTheTaker(t *testing.T) {
 		t.Errorf("the taker has %d keys and %d records", taker.Keys(), taker.retries.records)
 	}
 }
+
+// B1930. A group keeps the records of a slot that has left, so each return would add them again.
+func TestRecordsDoNotMultiplyWhenASlotReturns(t *testing.T) {
+	const slot = 7
+	token, slots := Token{1}, placement.SlotRange{First: slot, Last: slot}
+	giver, taker, now := NewOverlay(New()), NewOverlay(New()), time.Second
+	commit := func(o *Overlay, change func(*Draft)) {
+		now += time.Millisecond
+		draft := o.Draft(now)
+		change(draft)
+		draft.Admit()
+		o.state.Apply(o.Seal())
+	}
+	commit(giver, func(d *Draft) {
+		d.Remember(Record{Token: token, Slot: slot, Expiry: RetryWindowMillis, Reply: Value{Small: []byte("reply")}})
+	})
+	for range 10 {
+		commit(taker, func(d *Draft) {
+			for part := range giver.state.Freeze().Export(slots).Parts(func() int { return 1 << 20 }) {
+				d.Stage(slots, part)
+			}
+		})
+		giver, taker = taker, giver
+	}
+	for _, o := range []*Overlay{giver, taker} {
+		if reply, _ := o.Draft(now).Recall(token); string(reply.Small) != "reply" || o.state.retries.records != 1 {
+			t.Errorf("a group has %d records, and the reply %q", o.state.retries.records, reply.Small)
+		}
+	}
+}

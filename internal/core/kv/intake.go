@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"bytes"
+
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -34,9 +36,22 @@ func (d *Draft) Stage(slots placement.SlotRange, part []byte) bool {
 		if e.Kind.HasLife() {
 			e.N = d.lifeUntil(stagedExpiry(int64(e.N)))
 		}
-		d.log(e)
+		if e.Kind != Remember || !d.stillRemembers(e) {
+			d.log(e)
+		}
 	}
 	return true
+}
+
+// stillRemembers reports whether the group has that very record, from when the slot was last here. It has been kept for as long as is promised
+// by the time that it expires, so it needs no copy. Copies would multiply with each return, since all of them travel.
+func (d *Draft) stillRemembers(e Effect) bool {
+	in, offset := d.over.state.retries.find(Token(e.Key), d.clock)
+	if in == nil {
+		return false
+	}
+	r, _ := in.at(offset)
+	return bytes.Equal(r.value.Small, e.Value)
 }
 
 // Vouches reports whether a part is the first of an Export that has its slots' awaited records.
