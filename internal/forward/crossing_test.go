@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // slowPipeline takes about 1.2 s at a slowRig, in which no reply is late.
@@ -68,6 +70,19 @@ func TestAScriptThatRunsASlowPipelineTwiceGetsNoError(t *testing.T) {
 	}
 	if sales.Load() != 2 {
 		t.Fatalf("its write was sent %d times", sales.Load())
+	}
+}
+
+// Jedis closes every connection in this way.
+func TestAScriptThatClosesWithAResetAndRunsAgainGetsNoError(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1931, `reply 1 is "UNCERTAIN`)
+	r, _ := slowRig(t, "v")
+	for range 2 {
+		script := r.send(slowPipeline...)
+		script.expect("done", "", "", "", "v")
+		script.tcp().SetLinger(0)
+		script.Close()
 	}
 }
 

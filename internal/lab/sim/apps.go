@@ -71,11 +71,13 @@ type appConn struct {
 	owed   []*order // The app waits for the replies to these, unless it has left the connection.
 	closed bool
 	reset  bool
-	resent bool // It has carried the copy of a volley.
+	resent bool // It has carried the copy of a volley, and has not paused since for long enough to show where that ended.
 	heard  int  // So many replies have reached it while it was open.
 	unsent int  // So many pieces are yet to be sent.
 	timer  int  // This tells the latest timeout from those that no longer count.
 	length int  // The sales had this length after the connection's last write.
+
+	sentAt time.Duration // This is for its last piece.
 }
 
 func (s *simulation) addApp(at *shop, via *forwarder, h habits) *app {
@@ -133,12 +135,13 @@ func (a *app) send(orders []*order) {
 		o.requests, o.answer, pipeline = append(o.requests, r), nil, append(pipeline, r)
 	}
 	a.note("%s sends %d commands to %v, from %v", a.name, len(orders), a.via, orders[0].words)
-	c.owed, c.resent = orders, c.resent || a.resends > 0
+	c.owed, c.resent = orders, a.resends > 0 || c.resent && a.now-c.sentAt < patience.RestWithin
 	a.sendPieces(c, slices.Collect(slices.Chunk(pipeline, cmp.Or(a.pieceMax, len(pipeline)))))
 }
 
 // sendPieces does not wait for replies, and begins the timeout once all are sent.
 func (a *app) sendPieces(c *appConn, pieces [][]*plainRequest) {
+	c.sentAt = a.now
 	a.travel(c, func(acked int) { c.far.receive(pieces[0], acked) })
 	if c.unsent = len(pieces) - 1; c.unsent > 0 {
 		a.after(a.upTo(a.pieceGap), func() { a.sendPieces(c, pieces[1:]) })

@@ -72,5 +72,6 @@ func (s *simulation) readCollection(a *attempt) history.Outcome {
 // unaudited picks out the effects that auditEffects does not work out afresh. Those on collections
 // depend on their encodings, so only the history and the replicas' digests judge them.
 func (s *simulation) unaudited(e kv.Effect) bool {
-	return e.Kind == kv.Seed || e.Kind == kv.Mark || e.Kind == kv.Verdict || e.Kind == kv.Vouch || s.roaming != nil && handedOver(e) || bytes.Contains(e.Key, []byte(collectionPrefix))
+	mayVouch := e.Kind == kv.Vouch && s.plan.Level.KeepsAwaited() // Release 1.1 could not read one.
+	return e.Kind == kv.Seed || e.Kind == kv.Mark || e.Kind == kv.Verdict || mayVouch || s.roaming != nil && handedOver(e) || bytes.Contains(e.Key, []byte(collectionPrefix))
 }
