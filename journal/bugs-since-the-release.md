@@ -1,15 +1,16 @@
 # Every bug since release 1.0
 
-This table has the 34 bugs that are open, and the 431 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 35 bugs that are open, and the 432 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
+| [B1931](bugs/1931-a-reset-passes-for-a-timeout.md) | A client that closes with a reset is taken to have timed out | **Open** | The kernel sends the same reset for an unread reply, and an error does less harm than a double write. |
 | [B1821](bugs/1821-a-reply-is-lost-on-its-way.md) | An item is lost if its reply is lost on the way to its client | **Open** | The cluster sees the same if the worker has read the job. |
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that committed after its client had timed out lost its item | Fixed | The item comes back by a write of its own, so later items can pass it. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes, through restarts and moves. [No server can cure the rest](incurable.md#b711-a-group-forgets-a-write-in-doubt). |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | It is fixed unless a load balancer acknowledges the reply, which [no server can see through](incurable.md#b1730-and-b1788-what-is-left-of-a-resent-pipeline). |
-| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | It is fixed for up to 32 pieces, at 1 KiB for each connection. [Some limit must stay](incurable.md#b1730-and-b1788-what-is-left-of-a-resent-pipeline). |
+| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | It is fixed for up to 32 pieces, at 1 KiB for each connection. [The rest could be cured](incurable.md#b1788-does-not-stand), with more needless errors after a stall. |
 | [B1830](bugs/1830-a-hidden-end-let-a-copy-run.md) | A long pipeline ran twice if the end of its connection was stuck behind it | Fixed | An equal volley begins 0.1 to 1.2 s later. |
 | [B1831](bugs/1831-untaken-writes-ran-twice.md) | Writes that were yet to be taken ran beside their copies | Fixed | Calls that follow the copy of a very long pipeline at once can get `UNCERTAIN`. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
@@ -470,3 +471,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1865](bugs/1865-hidden-keys-could-be-counted.md) | A user with limits could count the hidden keys of a tag | Fixed | Such a user has no `DBSIZE`, and one of its pages can go through 65,535 keys of each group. |
 | [B1820](bugs/1820-a-restart-of-a-node-ended-a-busy-worker.md) | A planned restart of a node lost the jobs of busy workers at its plain address | Fixed | Such a node takes up to 3 s longer to stop. |
 | [B1822](bugs/1822-a-node-that-had-just-started-refused-a-queue.md) | A node that had just started told job queues that it was cut off | Fixed | A node that starts in a minority refuses them up to 1.7 s later. |
+| [B1930](bugs/1930-retry-records-multiplied.md) | Retry records multiplied when a slot kept returning to a group | Fixed | One look-up for each record that moves. |

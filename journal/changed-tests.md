@@ -40,6 +40,19 @@ Each test of the client's listener is in `core/pubsub`, with its cases. B1411's 
 The simulator's audit of effects skips marks, verdicts, announcements and the shops' keys, which older runs did not make or which other judges see. The models of moves and voids gained rules, and kept their old properties.
 The script `full-node-drops-messages` now floods for up to 40 s, not 10, and gives up unless it has reached its trigger. The rig of `script/rewrite` follows the new way in which a script's command is sent.
 
+## The tests that changed with giving back and the rules on copies
+
+Another model, which had written none of these changes, checked them.
+
+| Change | Verdict |
+|---|---|
+| B1614's test has a leader with a real queue, and its second pop waits for 60 s | As strict. The next pop must still get the job, which now can only come by a push. The old leader never made a pop wait. |
+| The planted "recalled pop" expects "was not served" | As strict. The scenario is unchanged and must still fail, at the only order that it checks. Another planted bug shows that a lost item is noticed. |
+| `auditAnswer` allows a needless error behind a copy that was not read whole | It was too wide, since it held for the rest of that connection. It now ends with the first pause of 0.25 s, as the specification says. 400 seeds of `TestForwarderSeeds` pass. |
+| Even seeds of `TestForwarderSeeds` run at level 12 | Stricter for those, since a restart excuses nothing there. Level 11 keeps 50 of the 100 seeds, with the same judges. |
+| The audit of effects skips `Vouch` | It would have missed one that was logged at level 11. It now skips them only from level 12. |
+| `MEMORY USAGE` gives 39, and not 54 | As strict. It is still exact, and follows from a charge of 8 bytes for the index in place of 24, and one more for the value's length. |
+
 ## What is weaker, and stays so
 
 - **Celery is spared the restart of the proxy.** That fault is new, and Celery 5.2 failed it, as it does on Valkey ([B1720](bugs/1720-a-restart-of-the-proxy-ended-a-busy-worker.md)). So nothing shows that Celery outlasts it.

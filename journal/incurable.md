@@ -9,9 +9,9 @@ This page is reasoning alone: none of the designs below was built or measured.
 | [B970](bugs/970-given-up-nodes-serve.md) | Yes | Erase the given-up nodes' directories before those machines start again. |
 | [B971](bugs/971-half-a-journey.md) | Only as a choice between two losses | If whole writes matter more than recent ones, restore a backup and do not recover. |
 | [B1821](bugs/1821-a-reply-is-lost-on-its-way.md), which is what remains of B1614 | Not for B1614, which is now fixed. It does for this | Take jobs with `BLMOVE` or a consumer group. |
-| [B711](bugs/711-errors-harmed-job-queues.md) | Yes, but only its author has tried to refute it | Make jobs safe to run twice, and take them with `BLMOVE` or a consumer group. |
-| [B1730](bugs/1730-a-reply-crosses-a-timeout.md), behind a load balancer | Only as a choice between a double write and a needless error. Only its author has tried to refute it | Give long pipelines ample timeouts, or turn their retries off. |
-| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md), beyond its limits | The limits can be moved, but not removed. Only its author has tried to refute it | Use a transaction, or turn retries off. |
+| [B711](bugs/711-errors-harmed-job-queues.md) | Yes | Make jobs safe to run twice, and take them with `BLMOVE` or a consumer group. |
+| [B1730](bugs/1730-a-reply-crosses-a-timeout.md), behind a load balancer | Yes, since a balancer may hold up any reply | Give long pipelines ample timeouts, or turn their retries off. |
+| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md), beyond its limits | [No](#b1788-does-not-stand). It can be cured with needless errors after a stall, so it is an ordinary open bug | Use a transaction, or turn retries off. |
 
 ## B9: a resent read sees the write that followed it
 
@@ -73,9 +73,9 @@ If the forwarder or node that holds the reply dies, the others likewise cannot k
 | Have the forwarder log that it is about to write the reply, or that it has. | It can die between the two steps, in either order. |
 | Take the worker's next command as its receipt. | A worker that has the job may lose its connection before that, and the job would run twice. This is what `BLMOVE` offers, to programs that ask for it. |
 
-**It stands,** though only its author has tried to refute it. Redis has the same loss.
+**It stands,** and did [against a second model](#a-second-model-on-b711-b1730-b1788-and-b1821). Redis has the same loss.
 
-Some cases inside it could be told apart, at a cost, and are not. A leader that has stayed leader could know that it never sent a dead forwarder the reply. A server could know that its kernel never took all of a large reply.
+Some cases inside it could be told apart, at a cost, and are not. A leader that has stayed leader could know that it never sent a dead forwarder the reply.
 And a client that hangs up within 150 ms of its command is answered, since it may only have stopped sending. [The specification](../spec/giving_back.md#limits) has the bounds on giving back.
 
 **What to do.** Take jobs with `BLMOVE` or a consumer group, which keep a job until it is acknowledged. A worker that dies after a pop loses its job in any case.
@@ -112,9 +112,51 @@ A script that reads all its replies, and runs the same pipeline again, shows jus
 A balancer that passes packets on hides nothing.
 
 **B1788 beyond its limits.** Until the copy comes, the pieces of a pipeline look like separate calls, of which a connection may make any number. So to know every copy, a forwarder would have to remember all of them.
-And a copy that pauses looks like a caller that waits for its reply, which must be answered in the end. Both limits are choices, at 32 bytes a piece for each connection and a delay of equal writes after a stall, but some limit there must be.
+And a copy that pauses looks like a caller that waits for its reply, which must be answered in the end. Both limits are choices, at 32 bytes a piece for each connection and a delay of equal writes after a stall, and their author concluded that there must be some limit. [That does not stand](#b1788-does-not-stand).
 
 ## A reply that is held up beyond its node
 
 This is B1730 for a lone write. A node answers at once, but its load balancer stalls with the reply, and the client resends at any node. Every node gets the same bytes at the same times as if the client had read the reply and called again.
 Errors, warnings and records at the leader all go by what some node saw, so none of them can tell the two apart. Only a token of the client's can. A node that itself stops is different, since it knows that it has not answered. That is [B1840](bugs/1840-a-frozen-node-warns-nobody.md), which is costly to cure, but not incurable.
+
+## A second model on B711, B1730, B1788 and B1821
+
+A model that had written neither the code nor these arguments tried again. It asked of each whether a server could avoid the loss or the double write, at a price that Tappet already pays elsewhere.
+A needless `UNCERTAIN` after a stall is such a price, since B710 was cured with it.
+
+### B711 stands
+
+| Attempt | What came of it |
+|---|---|
+| Forget a reply only when the 8 MiB are needed, and never by age. | Bounded memory does not require the 15 minutes, so that limit is a choice. Without it, dead forwarders' replies would stay for good, and travel with every snapshot. The limit on room would remain. |
+| Give each forwarder credit for its writes in doubt, and refuse a new forwarder when none is left. | Nothing is forgotten, but enough crashes shut every forwarder out until an operator frees the credit. The operator then faces the same question. |
+| Never answer a forgotten write, so that Celery cannot queue it again. | The client hangs for good, and a pop's item is gone all the same. |
+| Keep a forgotten pop's item in a list of dead letters. | That list grows without limit, and nobody can say which of its jobs ran. |
+
+### B1730 stands
+
+| Attempt | What came of it |
+|---|---|
+| Learn of the balancer from the PROXY protocol or a setting, and refuse the second run of a slow pipeline only there. | This answers the objection that it "would fail everywhere", and a client that closes with a reset [pays that price already](bugs/1931-a-reset-passes-for-a-timeout.md). But it covers only slow pipelines. |
+| Refuse it only if the first ended at a whole number of seconds, as timeouts do. | That guesses at the client, and misses a timeout of 1.3 s. |
+| Refuse every write that equals one of the last few seconds, on a new connection. | Only this covers a quick reply that the balancer holds up. It would refuse a healthy cluster's `INCR`s from any client without a pool, and the balancer may hold a reply for longer. |
+
+So the slow pipeline alone is a choice, but no choice closes the bug.
+
+### B1788 does not stand
+
+The argument was that a forwarder must remember every piece, and must answer a caller that pauses. But a forwarder that forgets can err on the safe side, and `UNCERTAIN` is an answer.
+
+- **More than 32 pieces.** Each connection keeps a Bloom filter of the pieces that it has had to forget. Once it stalls or ends late, a write of that host and login which the filter may hold is treated as a piece. A full filter refuses too much for 3.5 s, and never too little.
+- **A copy that pauses.** Refuse a write that equals a piece even if nothing follows it. An honest caller then gets one needless error for each mark, as it already does for the last volley.
+
+Both cost errors only after a stall or a late end, though more of them than today, and RQ's repeated heartbeats would need care. That is a reason to weigh the cure, and not a proof that there is none.
+
+### B1821 stands, with one case less
+
+| Attempt | What came of it |
+|---|---|
+| Give back a reply whose end the kernel never took. | This works, since no client can have all of it. That is not built yet. |
+| Give back a reply whose end was never acknowledged. | The acknowledgement may be what was lost. |
+| Answer nobody who has closed their own half, even within 150 ms. | That ends `echo BLPOP q 1 \| nc`, and still loses a reply that crosses the end. |
+| Let a forwarder that is stopped in an outage wait until the group is back, or save its items. | Its service manager kills it, and a proxy has no disk. It is then a forwarder that has died. |

@@ -65,7 +65,6 @@ What was seen once, and what became of it.
 - **To free 30 MB on five full disks was not enough** beside 200 large writers. Up to 64 MiB that have waited go out as one frame, and the log takes the room first. With more freed they served within 1 s. The manual now says how much.
 - **A node that runs out of files can exit, and blame a sync,** if it cannot open its directory to sync the log's. That is on purpose (`wal.TestNoShortageExcusesTheLogsSync`), and a restart mends it.
 - **A moving slot was twice unserved for over 5 s in the simulator.** That led to [B1580](bugs/1580-a-giver-without-gossip.md) and [B1581](bugs/1581-a-taker-without-gossip.md).
-- **Retry records multiply if a slot keeps returning to a group.** The group still has them, takes them in again, and later exports every copy. That needs several moves of one slot within 30 s, and costs memory. It was [seen only in the simulator](pops-in-an-outage.md#the-slow-seed).
 - **Sidekiq lost 2 of 290 jobs in pauses of 13 and 45 s.** That was [B1614](bugs/1614-a-pop-commits-after-its-client-left.md). Sidekiq leaves a pop at its own timeout, and that pop has taken a job or then takes one. With two or three nodes of three paused, it lost 7 of 704 and 6 of 709 jobs, and logged only timeouts. A Valkey that was paused in the same way lost 19 of 725.
 
 ## Still to be tried

@@ -113,4 +113,19 @@ That design was removed because seed 87 of `TestRandomRunsWithForwarders` took 4
 A profile put 81% of the time in the simulator's audit, which takes a digest of a group's whole state at every fourth entry. The seed has one node, whose slots roam between its groups hundreds of times.
 After 20 s one group had 114,687 retry records for 1,711 tokens, and later one token had 1,715 copies. A group keeps the records of a slot that has left, takes them in again when the slot returns, and exports every copy the next time. So they multiply with each move until they expire.
 
-With the holding switched off the seed takes another course, with under a third of the digests, but it too had a group with 41,203 records. So the design only changed the draws. The copies cost memory and time, and are [listed as a lead](leads.md).
+With the holding switched off the seed takes another course, with under a third of the digests, but it too had a group with 41,203 records. So the design only changed the draws. The copies were [B1930](bugs/1930-retry-records-multiplied.md).
+
+## Trying to break it
+
+A model that had written none of this ran three nodes and a proxy, with 25 or 60 workers on bare sockets. They drew a blocking pop, an address, a protocol and one of three databases, and a timeout from 1 ms to 2.5 s.
+At its timeout a worker closed its own half and read to the end, so every reply that was written was counted. Each item named its key and database. Every run had pauses of one or two nodes or the proxy, and splits.
+
+| Further faults, in 70 or 80 s | Items | Hang-ups | Delivered twice, or misplaced | Lost |
+|---|---|---|---|---|
+| None | 14,854 | 7,521 | 0 | 0 |
+| One node is of release 1.1, has no workers, and is killed or stopped five times | 11,250 | 5,696 | 0 | 0 |
+| 16 planned restarts | 38,791 | 6,025 | 0 | 0 |
+| 12 kills, with all workers at the proxy | 24,288 | 5,880 | 0 | 0 |
+| 5 kills and 5 planned restarts, with workers at those nodes too | 40,862 | 6,280 | 0 | 8 |
+
+Items were lost only where a node was killed under its own workers, as [B1821](bugs/1821-a-reply-is-lost-on-its-way.md) says. The eight were not traced one by one.

@@ -11,6 +11,6 @@ That was a bare socket. redis-rb 4 sends such pieces when another thread is busy
 
 **Cost.** Up to 1 KiB for each connection that writes, and two checksums for each volley. While such a mark lasts, an equal write of that host and login waits for 0.25 s.
 
-**What is left.** Pipelines of more pieces, or with longer pauses. [Any limit leaves some](../incurable.md#b1730-and-b1788-what-is-left-of-a-resent-pipeline). `sim.TestAPipelineOfMorePiecesThanAreRemembered` is marked.
+**What is left.** Pipelines of more pieces, or with longer pauses. [Those could be cured too](../incurable.md#b1788-does-not-stand), with more needless errors after a stall, but that is not built. `sim.TestAPipelineOfMorePiecesThanAreRemembered` is marked.
 
 **Tests.** `forward.TestAPipelineThatWasSentInPiecesIsNotRunAgain`, `forward.TestOnlyAClientThatDoesNotWaitForItsRepliesIsCopyingEarlierPieces` and `sim.TestAPipelineThatIsSentInPieces`. The seeded runs draw clients that send in pieces.
