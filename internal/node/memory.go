@@ -101,21 +101,21 @@ func (b processBound) collectorLimit(arenaBytes, liveBytes int64) int64 {
 	return min(max(limit, liveBytes+liveBytes/headroomParts+headroomBytesMin), b.heapBytes(0), b.asked)
 }
 
-// tendArena keeps as much memory ready as the arena could take in eight intervals, gives back the rest, and has the collector allow for both. It runs until ctx ends.
+// tendArena keeps as much memory ready as the arena could grow by in four intervals, gives back the rest, and has the collector allow for both. It runs until ctx ends.
 func (b processBound) tendArena(ctx context.Context) {
 	const stepBytes = 8 << 20 // The arena is supplied in such steps, and a smaller change is not worth stopping the world for.
 	var ahead, set int64
-	for taken, going := arena.Measure().Taken, true; going; going = pause.Until(ctx, pause.Beat(memoryInterval)) {
+	for used, going := arena.Measure().Used, true; going; going = pause.Until(ctx, pause.Beat(memoryInterval)) {
 		now := arena.Measure()
 		if limit := b.collectorLimit(now.Used+now.Ready, liveBytes()); max(limit-set, set-limit) > stepBytes {
 			debug.SetMemoryLimit(limit)
 			set = limit
 		}
-		ahead, taken = min(max(8*(now.Taken-taken), ahead/32*31), aheadBytesMax, b.bytes/64), now.Taken
+		ahead, used = min(max(4*(now.Used-used), ahead/16*15), aheadBytesMax, b.bytes/64), now.Used
 		if ahead < stepBytes/8 {
 			ahead = 0
 		}
-		arena.Prepare(ahead, 2*ahead+min(8*ahead, stepBytes), touchAll)
+		arena.Prepare(ahead, ahead+ahead/2+min(8*ahead, stepBytes), touchAll)
 	}
 }
 

@@ -33,7 +33,6 @@ var supply struct {
 
 	ready, bare stock
 	used        atomic.Int64 // In slabs.
-	taken       atomic.Int64 // The slabs so far.
 }
 
 // A stock sums up one of the two maps of all regions.
@@ -127,7 +126,6 @@ func takeSlab() mappedSlab {
 		r, bit = takeBare(1)
 	}
 	supply.used.Add(1)
-	supply.taken.Add(1)
 	return mappedSlab{r.slab(bits.TrailingZeros64(bit)), r, bit}
 }
 
@@ -140,12 +138,11 @@ func (s mappedSlab) release() {
 type Usage struct {
 	Used  int64 // Arenas hold this much,
 	Ready int64 // and this much more is resident for them to take.
-	Taken int64 // They have taken this much so far.
 }
 
 // Measure may be called at any time, from any goroutine.
 func Measure() Usage {
-	return Usage{supply.used.Load() * slabBytes, supply.ready.slabs.Load() * slabBytes, supply.taken.Load() * slabBytes}
+	return Usage{supply.used.Load() * slabBytes, supply.ready.slabs.Load() * slabBytes}
 }
 
 // Prepare has the system supply memory until at least the first amount is ready, and gives it back what is ready beyond the second.
