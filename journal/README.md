@@ -66,6 +66,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [exhaustion.md](exhaustion.md) | one client that wants all of a node |
 | [effects.md](effects.md) | the leader decides, and the log carries effects |
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
+| [arena.md](arena.md) | keys in compact pages outside Go's heap, and the new bound on memory |
 | [frozen-state.md](frozen-state.md) | one way to read a frozen state, for the archive and for memory that we manage |
 | [hashed-pages.md](hashed-pages.md) | making a write cheap to apply, and a seat small |
 | [large-nodes.md](large-nodes.md) | 100M seats on three nodes |

@@ -14,7 +14,7 @@ The readers are the snapshot on disk, the transfer to a peer, the digest, the ex
 | `Comparable` and `Compared` | the same, without what may differ between sound replicas | digests and `salvage` |
 | `End()` | nothing. The state may then reuse the memory | every reader, once |
 
-Only `kv.Loan` has `End` so far. The work on memory gives it to every frozen state, and the archive is to be written as if it had.
+Every frozen state has had `End` since [the arena](arena.md), and `Share` gives a second reader a handle of its own.
 The export of moving slots stays inside `kv`. Nothing outside may keep a key or a value that points into a frozen state.
 
 **Options that we rejected, by reasoning alone.**

@@ -1,5 +1,7 @@
 # Making a write cheap to apply
 
+Pages have since left Go's heap, and their cells have shrunk: see [arena.md](arena.md).
+
 ## The problem
 
 Every node applies every write, so at 2.5M requests a second each applies about 500,000. A profile of `cd4e996` put finding and applying at 1,310 ns

@@ -55,3 +55,6 @@ A sound voter that is kept behind was serving 0.6 s after either other voter was
 A fourth review read the new field, and found nothing: a node that is unknown or down is ignored, and a claim counts only while its leader is up.
 
 An independent AI model found the undoing exact. With a voter in doubt and two of three nodes up, `58d8208` failed 22 of 80 reads, and this build none, at a peak of 779 MiB of 536.
+
+**With [the arena](../arena.md) it is smaller, and still open.** Pages now give their memory back after deletes, a snapshot is received to the disk, and those that replace large states are loaded in turn.
+But a replica still holds its old copy while it loads the new one, and a node that is given more than fits must still hold it. Both marked tests fail as before.

@@ -25,8 +25,6 @@ type region struct {
 	index int64
 }
 
-func (r *region) slab(i int) []byte { return r.bytes[i*slabBytes:][:slabBytes:slabBytes] }
-
 var supply struct {
 	regions atomic.Pointer[[]*region]
 	mapping sync.Mutex // It is held to add a region, which takes a lock in the kernel anyway. Prepare does that ahead of the need.
@@ -111,27 +109,6 @@ func takeBare(most int) (*region, uint64) {
 		supply.mapping.Unlock()
 		supply.bare.put(r, wholeRegion)
 	}
-}
-
-// A mappedSlab is one that has been taken from the supply.
-type mappedSlab struct {
-	bytes  []byte
-	region *region
-	bit    uint64
-}
-
-func takeSlab() mappedSlab {
-	r, bit := supply.ready.take(1)
-	if r == nil {
-		r, bit = takeBare(1)
-	}
-	supply.used.Add(1)
-	return mappedSlab{r.slab(bits.TrailingZeros64(bit)), r, bit}
-}
-
-func (s mappedSlab) release() {
-	supply.used.Add(-1)
-	supply.ready.put(s.region, s.bit)
 }
 
 // Usage is what all arenas together have outside Go's heap, in bytes.
