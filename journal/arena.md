@@ -43,7 +43,7 @@ Cursors must then be widened. A cell's offset has a spare bit, which checkpoints
 ## The bound
 
 A node may still take three times its limit where the machine has that. Where it has not, it needs an eighth more than the limit and 2.5 GiB, and the default limit follows from that: 49 GiB of 64.
-A ticket counts 127 bytes, so that is **70% of the machine in keys and values, by arithmetic. We have not run a node of that size.** Smaller machines get less: 61% of 16 GiB.
+A ticket counts 127 bytes, so that is **70% of the machine in keys and values, by arithmetic. We have not run a node of that size.** Smaller machines get less: 60% of 16 GiB.
 
 The price is the disk. A start holds the log since each group's snapshot, so a node that is nearly full takes checkpoints more often, and may write eight times its log. Checkpoints of changes would end that.
 The tails of the logs shrink with the spare memory too. A snapshot is received to the disk and then loaded, and states of up to 1 GiB in all are replaced at once. [B30](bugs/30-a-full-follower.md) stays open.
@@ -73,7 +73,7 @@ We had hoped for 4 to 6 µs from the collector, and got 0.5. The log's entries a
 | One slot | 454 → 525 | 373 → 342 | 127 → 105 |
 
 Applying is no quicker. Tight pages are copied more often as they grow, and a bulk load took 4.2 µs of CPU a key against 3.5, in one run of each. A write's garbage fell from 62 bytes to 1.
-A profile showed three cache misses, in the schedule's comparisons, in rescheduling after each removal, and in gaps that were too small. Together they were 15% of its samples. We removed them at once, and did not time each.
+A profile showed three cache misses, in the schedule's comparisons, in rescheduling after each removal, and in gaps that were too small. Together they were about a tenth of its samples. We removed them at once, and did not time each.
 
 **Bytes for a ticket,** with 5 million loaded through one node. Its key has 20 bytes. As a string it has 96 more, and as a hash it has five fields with 95 bytes of names and values.
 
@@ -84,7 +84,7 @@ A profile showed three cache misses, in the schedule's comparisons, in reschedul
 
 The first column includes the node's other heap, which is now 44 and 51 bytes a ticket beside the arena. A pattern that suits Valkey's allocator, with a value of 88 bytes, takes 142 there.
 **At this size the whole process is larger than Valkey's:** 277 and 347 resident bytes a ticket after the restart, against 169 and 188. Just after loading it was 366 and 401, which is more than the 326 and 378 of before.
-The logs' tails and the room for garbage take 0.7 to 1.5 GB whatever the data. We then made the node keep less of the arena ready, and did not repeat these runs. Resident memory is below Valkey's only from some 50 million tickets on.
+The logs' tails and the room for garbage take 0.7 to 1.5 GB whatever the data. We then made the node keep less of the arena ready, and did not repeat these runs. Resident memory is below Valkey's only from about 40 million tickets on, by estimate.
 
 `BenchmarkTickets` with `-tickets 250000000` holds 135 bytes a ticket, or 33.8 GB, with the pages' headers. A collection then took 244 ms, and freezing one group of 50 took 5.5 ms.
 
