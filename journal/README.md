@@ -125,6 +125,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [awaited-tokens.md](awaited-tokens.md) | settling a forwarded write after its retry record has gone |
 | [numbered-databases.md](numbered-databases.md) | databases 1 to 15, each a slot that travels with a hash slot |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
+| [restoring.md](restoring.md) | restoring a second or some keys from the archive, and backups in S3 |
 | [recover.md](recover.md) | bringing back groups that have lost their majority |
 | [recovering-by-slot.md](recovering-by-slot.md) | choosing the newest copy of each slot |
 | [kubernetes.md](kubernetes.md) | the manifest for three zones, and how far it was tried |

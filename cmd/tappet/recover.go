@@ -99,7 +99,8 @@ func readRemains(ctx context.Context, addr, where string, keys place.SecretKeys)
 }
 
 func printTorn(lines []string) {
-	fmt.Printf("\nThe archive shows %d parts of writes across groups that are left in half. It cannot show those of which it has no part.\n", len(lines))
+	fmt.Printf("\nThe archive shows %d parts of writes across groups that are left in half.\n", len(lines))
+	fmt.Println("If group 0 was lost too, the archive ended with it. Most such writes are then missing here, since they were made in its last second.")
 	for _, line := range lines {
 		fmt.Println("  " + line)
 	}

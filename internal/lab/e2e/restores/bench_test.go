@@ -1,15 +1,19 @@
 package restores
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io/fs"
 	"os/exec"
 	"path/filepath"
-	"syscall"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
@@ -44,7 +48,9 @@ func BenchmarkRestore(b *testing.B) {
 	timed(b, "", "bench", "--duration", "20s", "--rate", "20000", "--seats", "100000", "--clients", "1000", addr)
 	time.Sleep(2 * time.Second)
 	timed(b, "history of a key", "archive", "history", "--key-file", secret, archive, "ticket:1")
-	timed(b, "matching a tenth", "restore", "--at", "latest", "--key-file", secret, "--match", "ticket:*0", addr, archive)
+	empty := e2e.StartCluster(b, lab.Config{Nodes: 1, Groups: benchGroups})
+	timed(b, "putting back a tenth", "restore", "--at", "latest", "--key-file", secret, "--match", "ticket:*0", empty.Nodes[0].Addr, archive)
+	empty.Nodes[0].Stop()
 	old.Nodes[0].Stop()
 	b.Logf("the archive has %d MB", sizeOf(b, archive)>>20)
 
@@ -57,15 +63,33 @@ func BenchmarkRestore(b *testing.B) {
 
 // timed runs a command, and logs what it cost if it has a name.
 func timed(b *testing.B, name string, args ...string) time.Duration {
+	var out strings.Builder
 	cmd, began := exec.CommandContext(b.Context(), e2e.Binary, args...), time.Now()
-	if out, err := cmd.CombinedOutput(); err != nil {
-		b.Fatalf("%v: %v\n%s", args, err, out)
-	}
+	cmd.Stdout, cmd.Stderr = &out, &out
+	e2e.NoError(b, cmd.Start())
+	ctx, ended := context.WithCancel(b.Context())
+	peak := make(chan uint64)
+	go func() { peak <- peakBytes(ctx, cmd.Process.Pid) }()
+	err := cmd.Wait()
 	took, used := time.Since(began), cmd.ProcessState
-	if name != "" {
-		b.Logf("%s: %.1f s, with %.1f s of CPU and %d MB in the command", name, took.Seconds(), (used.UserTime() + used.SystemTime()).Seconds(), used.SysUsage().(*syscall.Rusage).Maxrss>>10)
+	if ended(); err != nil {
+		b.Fatalf("%v: %v\n%s", args, err, &out)
+	}
+	if bytes := <-peak; name != "" {
+		b.Logf("%s: %.1f s, with %.1f s of CPU and %d MB in the command", name, took.Seconds(), (used.UserTime() + used.SystemTime()).Seconds(), bytes>>20)
 	}
 	return took
+}
+
+// peakBytes watches a process on Linux. What the kernel reports at its end would include the memory of its parent.
+func peakBytes(ctx context.Context, pid int) (peak uint64) {
+	process, err := procfs.NewProc(pid)
+	for err == nil && pause.For(ctx, 50*time.Millisecond) {
+		var status procfs.ProcStatus
+		status, err = process.NewStatus()
+		peak = max(peak, status.VmHWM)
+	}
+	return peak
 }
 
 func backupOfTickets(b *testing.B) (dir string) {
