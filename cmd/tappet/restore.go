@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/ops/replay"
 )
@@ -17,6 +20,7 @@ type restoreFlags struct {
 	from       backup.Location
 	at         moment
 	verifyOnly bool
+	takeOver   bool
 	matchFlags
 }
 
@@ -45,6 +49,9 @@ unproven: undamaged, but not known to have every key. An unproven backup can be 
 			if f.verifyOnly != (len(args) == 1) {
 				return exitError{2, errors.New("usage: " + cmd.UseLine())}
 			}
+			if f.takeOver && (f.verifyOnly || f.pattern != nil) {
+				return exitError{2, errors.New("--take-over is only for a restore into a new cluster")}
+			}
 			if err := f.checkMatch(); err != nil {
 				return exitError{2, err}
 			}
@@ -56,6 +63,9 @@ unproven: undamaged, but not known to have every key. An unproven backup can be 
 	// verifies anyway. Turn it on for backups that are kept or were copied. See journal/backups.md.
 	cmd.Flags().BoolVar(&f.verifyOnly, "verify", false, "only check the backup or the archive; no cluster is needed")
 	cmd.Flags().Func("at", "take the archive's state of this `time`, such as 2027-01-09T14:02:59Z, or 'latest'", f.at.set)
+	// This spares every program a new URL after a disaster. It is off because the old cluster would serve the same clients, if it still ran.
+	// Turn it on once the old nodes are wiped or powered off for good. See journal/restoring.md.
+	cmd.Flags().BoolVar(&f.takeOver, "take-over", false, "also serve the clients that name the old cluster, which must be gone for good")
 	addKeyFileFlag(cmd, &f.from.Keys)
 	f.matchFlags.add(cmd)
 	root.AddCommand(cmd)
@@ -90,6 +100,9 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 		return verifyBackup(ctx, from)
 	case f.pattern != nil:
 		return f.putBack(ctx, addr, from, archive, cut)
+	case f.takeOver && archive != nil && time.Since(archive.End()) < silenceBeforeTakeOver:
+		return fmt.Errorf("the old cluster was still writing its archive at %s, so it may be serving; "+
+			"power its nodes off or wipe them, and wait for %v (nothing was changed)", replay.FormatTime(archive.End()), silenceBeforeTakeOver)
 	case cut != nil: // The archive may grow meanwhile, and then the same flag would name another cut.
 		operator().Progress(fmt.Sprintf("restoring the state of %s; if this is interrupted, give that time to --at", replay.FormatTime(cut.Until)))
 	}
@@ -101,6 +114,21 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 	if m.Unproven != "" {
 		fmt.Printf("That is all that the backup holds, but it is unproven: %s.\n", m.Unproven)
 	}
+	if f.takeOver {
+		return takeOver(ctx, addr, m.Cluster)
+	}
+	return nil
+}
+
+// silenceBeforeTakeOver is longer than a failover keeps an archive from growing.
+const silenceBeforeTakeOver = 10 * time.Second
+
+// takeOver comes last, so that the old clients never see the cluster empty.
+func takeOver(ctx context.Context, addr, oldID string) error {
+	if _, err := operator().Configure(ctx, addr, &controller.Assignment{Name: placement.FormerIDSetting, Value: oldID}); err != nil {
+		return fmt.Errorf("the data is restored, but the old cluster's clients are not yet served: %w; run 'tappet config URL %s %s'", err, placement.FormerIDSetting, oldID)
+	}
+	fmt.Printf("The cluster now also serves the clients that name cluster %s. Never start that one's nodes again.\n", oldID)
 	return nil
 }
 

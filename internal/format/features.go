@@ -14,3 +14,6 @@ func (l Level) KeepsAwaited() bool { return l >= Third }
 
 // HasWarnings reports whether nodes may warn each other of the pipelines that their clients could resend.
 func (l Level) HasWarnings() bool { return l >= Third }
+
+// HasFormerID reports whether the map may name a cluster whose clients this one has taken over.
+func (l Level) HasFormerID() bool { return l >= Third }

@@ -86,7 +86,7 @@ func (c *conn) appendGreeting(b []byte) []byte {
 	if !c.clusterChecked {
 		return resp.AppendError(b, errNoCluster)
 	}
-	g := resp.Greeting{Cluster: s.clusterID(), Plain: s.config.PlainAddr, UnixMilli: s.config.TokenTime().UnixMilli()}
+	g := resp.Greeting{Cluster: c.shownID(), Plain: s.config.PlainAddr, UnixMilli: s.config.TokenTime().UnixMilli()}
 	g.Guessed = s.config.GuessesTime != nil && s.config.GuessesTime()
 	g.Disputed = s.disputesTime()
 	if s.config.Users != nil {

@@ -39,7 +39,8 @@ func masterOf(view *placement.View, g placement.GroupID) placement.NodeID {
 	return view.Leaders[g]
 }
 
-func mastersOf(view *placement.View) []master {
+// mastersOf lists the nodes for a client that knows the cluster by the id.
+func mastersOf(view *placement.View, id string) []master {
 	m := view.Map
 	ranges := make([][][2]uint16, len(m.Nodes)+1)
 	for _, r := range m.Slots.Ranges() {
@@ -54,7 +55,7 @@ func mastersOf(view *placement.View) []master {
 		}
 		host, port, _ := net.SplitHostPort(peer.Client)
 		number, _ := strconv.Atoi(port)
-		shown := master{peer, redisID(m, node.ID), node.ID == view.Self, host, number, ranges[node.ID]}
+		shown := master{peer, redisID(id, node.ID), node.ID == view.Self, host, number, ranges[node.ID]}
 		if peer.Down {
 			down = append(down, shown)
 		} else {
@@ -65,8 +66,8 @@ func mastersOf(view *placement.View) []master {
 }
 
 // redisID is 40 hex digits, as in Redis.
-func redisID(m *placement.Map, id placement.NodeID) string {
-	return fmt.Sprintf("%08x%s", id, clusterid.Mark(m.Cluster))
+func redisID(cluster string, id placement.NodeID) string {
+	return fmt.Sprintf("%08x%s", id, clusterid.Mark(cluster))
 }
 
 // errFailed is not given to CLUSTER SLOTS ANYWAY. Tappet's own client sends that, since it waits out an outage, and restores a cluster.
@@ -87,25 +88,25 @@ func cluster(c *conn, args [][]byte, b []byte) []byte {
 	}
 	switch view := member.view(); sub {
 	case "myid":
-		return resp.AppendBulk(b, redisID(view.Map, view.Self))
+		return resp.AppendBulk(b, redisID(c.shownID(), view.Self))
 	case "slots": // ioredis hangs for good if a node gives it the slots, and then says that the cluster has failed.
 		if len(args) == 2 && c.server.config.Failed() {
 			return resp.AppendError(b, errFailed)
 		}
-		return appendSlots(b, view)
+		return appendSlots(b, view, c.shownID())
 	case "shards":
-		return appendShards(b, c.version, view)
+		return appendShards(b, c.version, view, c.shownID())
 	case "nodes":
-		return c.version.AppendText(b, clusterNodes(view))
+		return c.version.AppendText(b, clusterNodes(view, c.shownID()))
 	case "info":
 		return c.version.AppendText(b, clusterInfo(view, c.loop.server.config.Conditions(), c.loop.server.config.Failed()))
 	}
 	return appendUnknownSubcommand(b, args, "COUNTKEYS, COUNTKEYSINSLOT, FEEDS, FLUSHKEYS, GETKEYSINSLOT, INFO, KEYSLOT, MYID, NODES, SCAN, SHARDS and SLOTS")
 }
 
-func appendSlots(b []byte, view *placement.View) []byte {
+func appendSlots(b []byte, view *placement.View, id string) []byte {
 	b = resp.AppendArray(b, len(view.Slots.Ranges()))
-	for _, m := range mastersOf(view) {
+	for _, m := range mastersOf(view, id) {
 		for _, r := range m.ranges {
 			b = resp.AppendInt(resp.AppendInt(resp.AppendArray(b, 3), int64(r[0])), int64(r[1]))
 			b = resp.AppendBulk(resp.AppendInt(resp.AppendBulk(resp.AppendArray(b, 3), m.host), int64(m.port)), m.id)
@@ -114,10 +115,10 @@ func appendSlots(b []byte, view *placement.View) []byte {
 	return b
 }
 
-func appendShards(b []byte, version resp.Version, view *placement.View) []byte {
+func appendShards(b []byte, version resp.Version, view *placement.View, id string) []byte {
 	var shards []byte
 	count := 0
-	for _, m := range mastersOf(view) {
+	for _, m := range mastersOf(view, id) {
 		if len(m.ranges) == 0 {
 			continue
 		}
@@ -134,9 +135,9 @@ func appendShards(b []byte, version resp.Version, view *placement.View) []byte {
 	return append(resp.AppendArray(b, count), shards...)
 }
 
-func clusterNodes(view *placement.View) string {
+func clusterNodes(view *placement.View, id string) string {
 	var text strings.Builder
-	for _, m := range mastersOf(view) {
+	for _, m := range mastersOf(view, id) {
 		flags, link := "master", "connected"
 		if m.self {
 			flags = "myself,master"
@@ -157,7 +158,7 @@ func clusterNodes(view *placement.View) string {
 // failed, which is Redis's term for what one node believes. The state is ok while any slot is, as on a Redis that does not require
 // full coverage: ioredis sends nothing at all to a cluster that says otherwise, and one group's trouble is not the others'.
 func clusterInfo(view *placement.View, conditions []group.Condition, failed bool) string {
-	masters := mastersOf(view)
+	masters := mastersOf(view, view.Map.Cluster)
 	size := 0
 	for _, m := range masters {
 		size += min(len(m.ranges), 1)

@@ -208,7 +208,7 @@ func TestCutOffNodeRefusesToCountOrScan(t *testing.T) {
 func TestOnlyLeadersAreShown(t *testing.T) {
 	r := newRig(t, Config{})
 	u := r.dial()
-	one, two, three := redisID(r.view.Map, 1), redisID(r.view.Map, 2), redisID(r.view.Map, 3)
+	one, two, three := redisID(r.view.Map.Cluster, 1), redisID(r.view.Map.Cluster, 2), redisID(r.view.Map.Cluster, 3)
 	u.send("CLUSTER MYID\r\nCLUSTER KEYSLOT foo\r\nCLUSTER INFO\r\nCLUSTER SHARDS\r\nCLUSTER NODES\r\n")
 	u.expect(`"`+one+`"`, "12182", `"cluster_state:ok…`,
 		`[["slots" [2731 5461 8192 10922 13654 16383] "nodes" [["id" "`+one+`" "port" 7001 "ip" "10.0.0.1" "endpoint" "10.0.0.1" "role" "master"…`,
@@ -235,7 +235,7 @@ func TestALeaderThatIsDownIsShownLast(t *testing.T) {
 	r := newRig(t, Config{})
 	view := placement.NewView(r.view.Map, 3)
 	view.Peers[0].Down = true
-	if masters := mastersOf(view); masters[0].Down || len(masters[2].ranges) != groups/2 {
+	if masters := mastersOf(view, "c"); masters[0].Down || len(masters[2].ranges) != groups/2 {
 		t.Errorf("the masters are %+v", masters)
 	}
 }

@@ -31,7 +31,7 @@ func (c *conn) checkCluster(cmd *row, args [][]byte) error {
 		return errors.New(errNoCluster) // it would run off the loop, and the node could have a cluster by then
 	case id == "":
 		return nil
-	case c.cluster == id || c.cluster == "" && !clusterid.MustBeNamed(id):
+	case c.server.answersTo(c.cluster) || c.cluster == "" && !clusterid.MustBeNamed(id):
 		c.clusterChecked = true // a process never changes its cluster
 		return nil
 	case c.cluster != "":
@@ -72,8 +72,31 @@ func (s *Server) needsName(cmd *row, args [][]byte) bool {
 // nameCluster notes the id in a password, and reports whether it may be that of this node's cluster.
 func (c *conn) nameCluster(id string) bool {
 	c.cluster, c.clusterChecked = strings.Clone(id), false // without the secret that follows it
-	own := c.server.clusterID()
-	return own == "" || own == id
+	return c.server.clusterID() == "" || c.server.answersTo(id)
+}
+
+// answersTo reports whether an id is the cluster's own, or that of one which it has taken over.
+func (s *Server) answersTo(id string) bool {
+	return id != "" && (id == s.clusterID() || id == s.formerID())
+}
+
+// formerID is empty for a proxy, which answers only to the id by which it has itself named the cluster.
+func (s *Server) formerID() string {
+	if s.config.Beside != nil {
+		return s.config.Beside.formerID()
+	}
+	if member := s.member.Load(); member != nil {
+		return member.view().Map.Settings.FormerID
+	}
+	return ""
+}
+
+// shownID returns the id by which the client knows the cluster. Tappet's own client hangs up on a node that gives another.
+func (c *conn) shownID() string {
+	if c.clusterChecked && c.cluster != "" {
+		return c.cluster
+	}
+	return c.server.clusterID()
 }
 
 // clusterID is empty until the node serves a cluster.

@@ -2,7 +2,9 @@ package placement
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,6 +40,11 @@ type Settings struct {
 	Archive     string        `json:"archive,omitempty"`
 	ArchiveKey  string        `json:"archive_key,omitempty"`  // These are age public keys, or "none", or "" if the operator has not said.
 	ArchiveKeep time.Duration `json:"archive_keep,omitempty"` // Read it through ArchivePeriod.
+
+	// FormerID is that of a cluster which this one has taken over, or "". Clients that name it are served, so no program needs a new URL.
+	// It is off by default, since nothing then tells a client which of the two it has reached. Turn it on only once the other is gone for good.
+	// See journal/restoring.md.
+	FormerID string `json:"former_id,omitempty"`
 }
 
 // MergePatience returns how long a group must be idle to be merged, or 0 if none ever is.
@@ -66,6 +73,10 @@ var replaceAfter = timeSetting("replace-after", "how long a node is down before 
 // AllSettings lists every setting, in order of name.
 var AllSettings = []Setting{
 	archivePlace, archiveKeep, archiveKey,
+	{
+		Name: FormerIDSetting, Help: "the id of a cluster that is gone for good, whose clients this one serves too, or off (the default)",
+		Get: func(s Settings) string { return cmp.Or(s.FormerID, valueOff) }, Set: setFormerID,
+	},
 	{
 		Name: "leader-zone", Help: "the zone in which groups are led while it is well, or off (the default)",
 		Get: func(s Settings) string { return cmp.Or(s.LeaderZone, valueOff) }, Set: setLeaderZone,
@@ -139,6 +150,27 @@ func setLeaderZone(m *Map, zone string) error {
 		m.Settings.LeaderZone = ""
 	default:
 		return fmt.Errorf("leader-zone must be off, or a zone that 'tappet status' shows, and not %q", zone)
+	}
+	return nil
+}
+
+// FormerIDSetting is the name of that setting.
+const FormerIDSetting = "former-id"
+
+var idShape = regexp.MustCompile(`^(dev-)?[a-z2-7]{16,26}$`)
+
+func setFormerID(m *Map, value string) error {
+	switch id := strings.TrimPrefix(value, "tappet-"); {
+	case value == valueOff, value == valueDefault:
+		m.Settings.FormerID = ""
+	case !idShape.MatchString(id):
+		return errors.New("former-id must be off, or a cluster's id as 'tappet archive status' shows it, without any secret")
+	case id == m.Cluster:
+		return errors.New("that is this cluster's own id; give the id of the one that it replaces")
+	case !m.Level.HasFormerID():
+		return errors.New("former-id needs the newest format level; upgrade every node, and run 'tappet upgrade finish'")
+	default:
+		m.Settings.FormerID = id
 	}
 	return nil
 }

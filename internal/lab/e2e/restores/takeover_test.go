@@ -1,0 +1,61 @@
+package restores
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/lab"
+	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+func TestARestoredClusterTakesOverTheOldOnesClients(t *testing.T) {
+	t.Parallel()
+	old := startArchived(t, lab.Config{Nodes: 1, Groups: 2, MustBeNamed: true}, t.TempDir(), "")
+	e2e.NoError(t, old.store.Set(t.Context(), "seat", "ann", 0))
+	old.awaitArchived()
+	fresh := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 3, MustBeNamed: true, Plain: true})
+	url := fresh.URL(fresh.Nodes[0].Addr)
+	restore := []string{"restore", "--take-over", "--at", "latest", url, old.place}
+	e2e.Refuses(t, fresh, "may be serving", restore...)
+	ask := func(password, addr string) error {
+		return e2e.Attempt(t.Context(), resp.Dialer{Password: password}, addr, "DBSIZE")
+	}
+	e2e.FailWith(t, ask(old.Login.Password, fresh.Nodes[0].Addr), "another cluster")
+
+	old.Nodes[0].Kill()
+	e2e.Eventually(t, func() error {
+		_, err := fresh.Tappet(t.Context(), restore...)
+		if err != nil && !strings.Contains(err.Error(), "may be serving") {
+			t.Fatal(err)
+		}
+		return err
+	})
+	for _, password := range []string{old.Login.Password, fresh.Login.Password} {
+		for _, n := range fresh.Nodes {
+			for _, addr := range []string{n.Addr, n.Plain} {
+				e2e.Eventually(t, func() error { return ask(password, addr) })
+				store, err := client.Dial(t.Context(), client.Options{Addrs: []string{addr}, Password: password})
+				e2e.NoError(t, err)
+				if buyer, _, err := store.Get(t.Context(), "seat"); buyer != "ann" {
+					t.Errorf("at %s the seat has %q: %v", addr, buyer, err)
+				}
+				store.Close()
+			}
+		}
+	}
+	e2e.FailWith(t, ask(clusterid.Password(clusterid.New(), ""), fresh.Nodes[0].Addr), "another cluster")
+	e2e.Refuses(t, fresh, "own id", "config", url, "former-id", fresh.Login.Password)
+	e2e.Refuses(t, fresh, "without any secret", "config", url, "former-id", old.Login.Password+".secret")
+	_, err := fresh.Tappet(t.Context(), "config", url, "former-id", "off")
+	e2e.NoError(t, err)
+	e2e.Eventually(t, func() error {
+		if ask(old.Login.Password, fresh.Nodes[0].Addr) == nil {
+			return errors.New("the old id is still served")
+		}
+		return nil
+	})
+}
