@@ -122,7 +122,7 @@ Errors, warnings and records at the leader all go by what some node saw, so none
 ## A second model on B711, B1730, B1788 and B1821
 
 A model that had written neither the code nor these arguments tried again. It asked of each whether a server could avoid the loss or the double write, at a price that Tappet already pays elsewhere.
-A needless `UNCERTAIN` after a stall is such a price, since B710 was cured with it.
+A needless `UNCERTAIN` after a stall is such a price, since B710 was cured with it. Only the attempt that became B1932 was built.
 
 ### B711 stands
 
@@ -156,7 +156,7 @@ Both cost errors only after a stall or a late end, though more of them than toda
 
 | Attempt | What came of it |
 |---|---|
-| Give back a reply whose end the kernel never took. | This works, since no client can have all of it. That is not built yet. |
+| Give back a reply whose end the kernel never took. | This works, since no client can have all of it. It is [B1932](bugs/1932-a-torn-reply-lost-its-items.md), which is fixed. |
 | Give back a reply whose end was never acknowledged. | The acknowledgement may be what was lost. |
 | Answer nobody who has closed their own half, even within 150 ms. | That ends `echo BLPOP q 1 \| nc`, and still loses a reply that crosses the end. |
 | Let a forwarder that is stopped in an outage wait until the group is back, or save its items. | Its service manager kills it, and a proxy has no disk. It is then a forwarder that has died. |

@@ -84,8 +84,9 @@ type conn struct {
 	txn     *transaction // It is nil until WATCH or MULTI.
 	caching bool         // See wouldCache.
 
-	pace      readingPace
-	sentWrite bool // Unlike wrote, this counts one that was not forwarded too.
+	pace        readingPace
+	unsentItems unsentItems
+	sentWrite   bool // Unlike wrote, this counts one that was not forwarded too.
 
 	connPublishing
 
@@ -271,7 +272,7 @@ func (c *conn) countBuffers() {
 	if c.txn != nil {
 		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.Scripts()...)
 	}
-	bytes += c.subscriber.HeldBytes()
+	bytes += c.subscriber.HeldBytes() + c.unsentItems.dropUntil(c.socket.Taken())
 	if secure, ok := c.stream.(security.Conn); ok {
 		bytes += secure.Shed()
 	}
@@ -302,7 +303,8 @@ func (c *conn) reply() error {
 	}
 	l := c.loop
 	out, told := l.out[:0], c.pipeline.Told()
-	for c.canReply() && len(out) < writeBytesMax {
+	var popped *call // Its reply ends this write.
+	for popped == nil && c.canReply() && len(out) < writeBytesMax {
 		k := c.head
 		k.warmNext()
 		c.withholdItems(k)
@@ -319,7 +321,11 @@ func (c *conn) reply() error {
 			c.noteReply(k)
 			l.observe(k)
 			l.inspect(k)
-			c.pop().release()
+			if c.pop(); k.holdsItems() {
+				popped = k
+			} else {
+				k.release()
+			}
 		}
 	}
 	if cap(out) <= 2*command.ValueBytesMax {
@@ -328,7 +334,12 @@ func (c *conn) reply() error {
 	if c.repliedAt = l.ticks; !told {
 		c.toldAt = l.ticks
 	}
-	return c.writeReplies(out)
+	err := c.writeReplies(out)
+	if popped != nil {
+		c.followItems(popped, err)
+		popped.release()
+	}
+	return err
 }
 
 func (c *conn) write(out []byte) error {
@@ -412,6 +423,7 @@ func (c *conn) close() {
 	c.endTransaction()
 	c.subscriber.Close()
 	c.checkWait()
+	c.giveBackUnsent()
 	for c.head != nil {
 		if k := c.pop(); k.done {
 			k.giveBack()

@@ -22,6 +22,7 @@ type Socket struct {
 	emptied   bool
 	unsent    []byte // written, but not yet taken by the kernel
 	passed    int    // how much of its buffer lies before that
+	taken     uint64 // how much the kernel has taken in all
 	watched   Readiness
 }
 
@@ -51,6 +52,9 @@ func (s *Socket) Emptied() bool { return s.emptied }
 
 // Unsent is what the kernel has not yet taken.
 func (s *Socket) Unsent() []byte { return s.unsent }
+
+// Taken is how many bytes the kernel has taken since the socket was detached.
+func (s *Socket) Taken() uint64 { return s.taken }
 
 // HeldBytes is the size of the whole buffer that Unsent lies in.
 func (s *Socket) HeldBytes() int { return s.passed + cap(s.unsent) }
@@ -125,6 +129,7 @@ func (s *Socket) advance(sent int) {
 func (s *Socket) send(p []byte) (int, error) {
 	n, err := write(s.fd, p)
 	if err == nil {
+		s.taken += uint64(n)
 		return n, nil
 	}
 	if err == unix.EAGAIN {
