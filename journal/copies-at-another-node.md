@@ -64,8 +64,34 @@ go-redis sent one pipeline of `INCR`s to a healthy cluster. Only the warnings ac
 
 - A write, or any pipeline, gets an error at a plain address after 0.8 s without progress, where it had 1.7 s. That includes a script or a large write that needs so long. A write across groups that meets contention is not tried again, since that takes 1.2 s in hand. `--patience 1700ms` brings the old times back.
 - A pipeline that begins like a long one at another node waits for 0.1 to 0.4 s. If that node has fallen silent, it gets `UNCERTAIN`.
-- A lone write pays for no warning. Its hash is now XXH3, which every process computes alike.
+- A lone write pays for no warning, but for its [witnesses](#witnesses). Its hash is now XXH3, which every process computes alike.
+
+## Witnesses
+
+The third case ([B1840](bugs/1840-a-frozen-node-warns-nobody.md)) needs somebody else to hear of every write before it can run, and of every reply after it has left. We built the last row, and weighed the others by reasoning.
+
+| Design | Why not |
+|---|---|
+| Hashes in the retry records, and a mark from each forwarder of how far it has answered | One slow write holds that mark back, so a silence would put many answered writes in doubt. It changes what is stored, and needs a fence against an original that arrives late. |
+| Announce to every node | The cost of a turn would grow with the cluster. |
+| Witnesses that warn when the node falls silent | A write may have stalled for 0.7 s before its node freezes. Its copy then comes after a silence of only 0.3 s. |
+| **Two witnesses, which warn of any volley that is 0.5 s old** | Chosen. The warning is the one that the node would give, so the receivers need no new rule. |
+
+The loop writes the frame itself, before it passes the turn's requests on. So no write waits for an acknowledgement, and the kernel delivers the frame even if the process stops right after.
+
+The simulator found one more way to run a write twice. A client's second attempt went to the frozen node, and used up its timeout there, so the third came after the marks of the first had expired. At a node, marks now last for 12 s.
+
+Here the same redis-rb client used all five nodes, and made more calls. These are single runs on three cores.
+
+| Fault | Writes that ran twice, before | After | `UNCERTAIN`, after |
+|---|---|---|---|
+| One node freezes for 3 s (two runs) | 4 and 1 | 0 and 0 | 5 and 1 |
+| One node freezes for 1.2 s | 3 | 0 | 0 |
+| One node is killed | 1 | 1 | 0 |
+
+With ten connections of `valkey-benchmark -t incr` at each node, a profile of 7 s gave 4.1% of a node's CPU time to announcing and 2.2% to witnessing. With pipelines of 16 it gave 1.9% and 1.6%. Nearly all of that is the calls to the kernel, and TLS was off.
+Through HAProxy, 50 connections made 7,500 and 8,300 writes a second before, and 8,500 and 7,100 after. With pipelines of 16 they made 59,000 and 72,000 before, and 52,000 and 61,000 after. The machine was too busy for those to show a cost of that size.
 
 ## What is left
 
-The third case is [B1840](bugs/1840-a-frozen-node-warns-nobody.md).
+A node that is killed closes its connections, so its clients resend before any warning. That is [B1841](bugs/1841-a-copy-outruns-its-warning.md).

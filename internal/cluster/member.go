@@ -119,8 +119,9 @@ type Member struct {
 	movers  movers
 	relayed map[string]Verb // see AcceptRelayed
 
-	archiver Archiver // see SetArchiver
-	warnings warnings
+	archiver  Archiver // see SetArchiver
+	warnings  warnings
+	witnesses witnesses
 
 	backupUntil  atomic.Int64 // see NoteBackup
 	outage       outage
@@ -224,6 +225,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	close(m.running)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { m.gossip.Run(ctx); return nil })
+	tasks.Go(func() error { m.keepWitnesses(ctx); return nil })
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { return m.followMap(ctx) })

@@ -35,6 +35,8 @@ const (
 	forArchive  purpose = "archive" // questions for the archiver, each with its answer
 	forRollCall purpose = "roll"    // only the hello and its answer
 	forWarnings purpose = "warnings"
+
+	forAnnouncements purpose = "announcements"
 )
 
 type hello struct {
@@ -78,6 +80,7 @@ type answer struct {
 
 var (
 	errNoCluster  = errors.New("the node belongs to no cluster yet: found one with 'tappet init', or start it with --join")
+	errNoWitness  = errors.New("the node has no plain address")
 	errStarting   = errors.New("the node is still reading its disk")
 	errOtherBuild = errors.New("the two builds cannot serve in one cluster; run one version of Tappet on all nodes")
 )
@@ -127,6 +130,8 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		m.serveRelayed(ctx, conn)
 	case h.Purpose == forArchive && m.archiver != nil:
 		m.archiver.Serve(ctx, conn)
+	case h.Purpose == forAnnouncements:
+		m.serveAnnouncements(ctx, conn)
 	case h.Purpose == forWarnings:
 		m.serveWarnings(ctx, conn, h.From)
 	case h.Purpose == forGossip:
@@ -202,6 +207,8 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			u.hear(h.Waiting)
 		}
 		return answer{Waiting: m.waiting()}, nil
+	case h.Purpose == forAnnouncements && m.witnesses.take == nil:
+		return answer{}, errNoWitness
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:

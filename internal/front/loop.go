@@ -93,7 +93,7 @@ func newLoop(s *Server, index int, poller *poll.Poller) *loop {
 	if s.config.NewRelay != nil {
 		l.relay = s.config.NewRelay(poller.Wake)
 	}
-	if index == 0 {
+	if l.announcer = s.newAnnouncer(); index == 0 {
 		l.openRoom()
 	}
 	return l

@@ -40,6 +40,7 @@ func (c *conn) enter() {
 	l := c.loop
 	l.readClock()
 	l.conns[c], c.movedAt, c.repliedAt, c.toldAt = true, l.ticks, l.ticks, l.ticks
+	c.rule.AnnounceTo(l.announcer)
 	isNew := c.client == nil
 	if l.open(c); isNew {
 		c.start()
@@ -61,6 +62,7 @@ func (c *conn) move() {
 	c.hold(budget.Sockets, -1)
 	c.pipeline.Leave()
 	c.handOverPatience()
+	c.rule.AnnounceTo(nil)
 	c.user = nil
 	c.hasMoved.Store(true)
 	if !first.adopt(c) {

@@ -35,8 +35,11 @@ type Plain struct {
 	IsProxy  bool
 	// Warn, if set, passes a report to the HearWarnings of the other nodes' plain addresses. It must not block.
 	Warn func([]patience.Warning)
+	// Announce, if set, passes a frame to the Witness of some of them. It returns once that would arrive even if this process stopped.
+	Announce func(frame []byte)
 
 	marks    sharedMarks
+	witness  sharedWitness
 	warnings sharedWarnings
 }
 

@@ -88,6 +88,7 @@ func (l *loop) turn(store trade) (hasRoom bool) {
 	}
 	if l.server.isPlain() {
 		noteSenders(l.batch)
+		l.announce(false)
 	}
 	hasRoom = store(l, l.batch)
 	clear(l.batch)

@@ -63,7 +63,7 @@ func (m *message) write(w io.Writer, b []byte) ([]byte, error) {
 
 // read replaces the message with the next. That lies in the buffer, which it returns for the one after.
 func (m *message) read(r io.Reader, buffer []byte) ([]byte, error) {
-	b, err := readBytes(r, messageBytesMax, buffer)
+	b, err := ReadBytes(r, messageBytesMax, buffer)
 	if err != nil {
 		return nil, err
 	}
@@ -87,14 +87,15 @@ func WriteFrame(w io.Writer, v any) error {
 
 // ReadFrame is the inverse of WriteFrame. It reads no further than the frame.
 func ReadFrame(r io.Reader, v any, bytesMax uint32) error {
-	body, err := readBytes(r, bytesMax, nil)
+	body, err := ReadBytes(r, bytesMax, nil)
 	if err != nil {
 		return err
 	}
 	return json.Unmarshal(body, v)
 }
 
-func readBytes(r io.Reader, bytesMax uint32, buffer []byte) ([]byte, error) {
+// ReadBytes is ReadFrame for a body that is not JSON. It uses the buffer again.
+func ReadBytes(r io.Reader, bytesMax uint32, buffer []byte) ([]byte, error) {
 	var size uint32
 	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
 		return nil, err

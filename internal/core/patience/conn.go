@@ -101,6 +101,9 @@ type Conn struct {
 	inputAt   time.Duration
 	host      uint64
 
+	announcer *Announcer
+	isGrown   bool // It is among that one's grown.
+
 	volley   volley
 	pieces   pieces
 	writes   []write // The client may not have read the replies to these.
@@ -134,6 +137,8 @@ type volley struct {
 	unsureUntil time.Duration // If the connection ends before then, the client may have missed a late reply.
 	hasCopy     bool
 	taken       int           // These are all its requests.
+	replied     int           // So many of them have had replies.
+	number      uint64        // It has one once it is announced.
 	streamsFrom time.Duration // See Warning.Streams.
 	hidden      *hiddenEnd
 }
@@ -290,6 +295,9 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	if v.taken++; v.first != 0 {
 		v.requests++
 	}
+	if e.Write != 0 && verdict == Run {
+		c.announceWrite(now)
+	}
 	if !isPiece { // Otherwise the copy of the next piece is yet to come.
 		c.mayRepeat, c.movedOn = c.mayRepeat && e.Write == 0, true
 		if e.Write != 0 {
@@ -379,6 +387,8 @@ func (c *Conn) reply(now time.Duration, e *Event, shared Shared) {
 	if c.repliedAt = now; e.Succeeded {
 		c.servedAt = now
 	}
+	c.volley.replied++
+	c.announceReply(now)
 }
 
 func (c *Conn) end(now time.Duration, e *Event, shared Shared) {
@@ -435,7 +445,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 			})
 		}
 	}
-	if c.lease.until = now + ResendWithin; v.hasCopy {
+	if c.lease.until = now + ResendWithin; v.hasCopy || c.announcer != nil { // A load balancer may give a frozen node the next attempt.
 		c.lease.until = now + resendAgainWithin
 	}
 }

@@ -38,7 +38,9 @@ type Warning struct {
 	// Lasts is for a mark.
 	Lasts time.Duration `json:"lasts,omitempty"`
 
-	// Unsure is for a volley that is under way. Its client may have been gone for so long, behind input that is unread.
+	// Volley is for one that is under way, and is the same whether its node or a Witness warns of it.
+	Volley uint64 `json:"volley,omitempty"`
+	// Unsure is for such a volley too. Its client may have been gone for so long, behind input that is unread or a node that is silent.
 	Unsure time.Duration `json:"unsure,omitempty"`
 	// Streams is for such a volley too. Its requests are answered as they come, as on a connection that many callers share.
 	Streams bool `json:"streams,omitempty"`
@@ -66,7 +68,7 @@ func (c *Conn) Warn(to []Warning, now time.Duration, owed, backlogged bool) (_ [
 	if now-v.began < warnAfter {
 		return to, false
 	}
-	state := Warning{Streams: now >= v.streamsFrom, HasUnread: backlogged}
+	state := Warning{Volley: v.number, Streams: now >= v.streamsFrom, HasUnread: backlogged}
 	if backlogged {
 		state.Unsure = c.silence(now)
 	}
@@ -126,12 +128,18 @@ type heard struct {
 	sureAt time.Duration // If it is under way, its client was still there at about this time.
 }
 
+// hasStayed reports whether the volley's client has stayed since a write came, so that this is another's.
+func (h *heard) hasStayed(e *Event) bool { return h.sureAt >= e.Since+crossingTime }
+
 // Hear takes another node's Report in place of its last. If no more come, a volley that was under way counts as marked.
 func (ms *Marks) Hear(now time.Duration, from int, report []Warning) {
-	earlier := map[uint64]*heard{}
+	earlier, spent := map[uint64]*heard{}, map[uint64]bool{}
 	ms.forgetHeard(func(h *heard) bool {
 		if h.from == from && h.Mark != 0 {
 			earlier[h.Mark] = h
+		}
+		if h.Volley != 0 && h.mark.count <= 0 {
+			spent[h.Volley] = true
 		}
 		return h.from == from
 	})
@@ -143,6 +151,9 @@ func (ms *Marks) Hear(now time.Duration, from int, report []Warning) {
 		if h == nil || h.Write != w.Write {
 			h = &heard{Warning: w, mark: w.mark(), from: from, sureAt: now - w.Unsure}
 		}
+		if spent[w.Volley] {
+			h.mark.count = 0
+		}
 		if h.mark.lease.until = now + w.Lasts; w.Mark == 0 {
 			h.mark.lease.until = now + resendAgainWithin
 		}
@@ -151,7 +162,7 @@ func (ms *Marks) Hear(now time.Duration, from int, report []Warning) {
 }
 
 func (w *Warning) mark() mark {
-	isCut := len(w.Following) == warnedBytesMax || w.Sums != nil
+	isCut := len(w.Following) < w.Bytes || w.Sums != nil
 	return mark{
 		lease: new(lease), count: 1, isVolley: true, following: w.Following, isCut: isCut, requests: w.Requests,
 		goesOn: isCut || len(w.Following) > 0, bytes: w.Bytes, hasUnread: w.HasUnread,
@@ -180,10 +191,20 @@ func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks) (found *mark,
 	if c.volley.first != 0 {
 		return nil, false
 	}
-	for _, h := range ms.heard[e.Write^e.Host] {
+	all := ms.heard[e.Write^e.Host]
+	var settled map[uint64]bool // Several nodes may warn of one volley, and the word of any is enough.
+	for _, h := range all {
+		if h.Volley != 0 && (h.mark.count <= 0 || h.hasStayed(e)) {
+			if settled == nil {
+				settled = map[uint64]bool{}
+			}
+			settled[h.Volley] = true
+		}
+	}
+	for _, h := range all {
 		switch underWay := h.Mark == 0; {
-		case !h.mark.appliesTo(e) || !h.fits(e.Bytes):
-		case underWay && h.sureAt >= e.Since+crossingTime: // Its client has stayed since this write came, so this is another's.
+		case settled[h.Volley] || !h.mark.appliesTo(e) || !h.fits(e.Bytes):
+		case underWay && h.hasStayed(e):
 		case underWay && h.Streams && len(e.Bytes) == 0: // Such a volley may last for hours, and must not hold up every write that equals its first.
 		case underWay && e.CanHold && (c.heldAt == 0 || now-c.heldAt < wordWithin):
 			holds = true

@@ -22,6 +22,9 @@ type forwarder struct {
 	copies      patience.Marks
 	unconfirmed map[*shop][]byte
 	cut         cut
+	announcer   *patience.Announcer
+	witnessed   patience.Witness
+	isFrozen    bool // It does nothing more, and leaves its connections open.
 	hasWarned   bool // Its last report had warnings.
 	conns       []*plainConn
 	errands     int // So many calls are under way to give items back.
@@ -47,6 +50,7 @@ const longPatience = 25 * sec
 
 func (s *simulation) addForwarder(set forwarderSettings) *forwarder {
 	f := &forwarder{simulation: s, forwarderSettings: set, number: len(s.forwarders) + 1, unconfirmed: map[*shop][]byte{}}
+	f.announcer = patience.NewAnnouncer(uint64(f.number) << 48)
 	s.forwarders = append(s.forwarders, f)
 	s.note("%v has %+v", f, set)
 	s.every(patience.TickEvery, f.tick)
@@ -60,6 +64,9 @@ func (f *forwarder) patienceFor(at *shop, blocks, nearWrite bool) time.Duration 
 }
 
 func (f *forwarder) tick() {
+	if f.isFrozen {
+		return
+	}
 	f.copies.Forget(f.now - patience.ResendWithin)
 	open := f.conns[:0]
 	for _, c := range f.conns {
@@ -133,7 +140,9 @@ type plainRequest struct {
 
 func (f *forwarder) accept(at *shop, reply func(*plainRequest)) *plainConn {
 	c := &plainConn{forwarder: f, at: at, reply: reply}
-	f.conns = append(f.conns, c)
+	if f.conns = append(f.conns, c); f.isPlain {
+		c.rule.AnnounceTo(f.announcer)
+	}
 	return c
 }
 
@@ -190,6 +199,9 @@ func (c *plainConn) park(verdict patience.Verdict) {
 
 // proceed sends the replies that are next in order, takes what there is room for, and sends the next batch.
 func (c *plainConn) proceed() {
+	if c.isFrozen {
+		return
+	}
 	for {
 		if len(c.taken) > 0 && c.taken[0].ended {
 			r := c.taken[0]
@@ -208,7 +220,7 @@ func (c *plainConn) proceed() {
 	if c.endIsStuck {
 		c.end(false, c.acked)
 	}
-	if !c.sending && len(c.stream.Queue) > 0 {
+	if c.announce(false); !c.sending && len(c.stream.Queue) > 0 {
 		c.sendNext()
 	}
 }

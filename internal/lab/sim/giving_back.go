@@ -77,7 +77,7 @@ func (r *plainRequest) insist(b command.Batch, writes bool, then func(*command.R
 // mayGiveBack reports whether some forwarder has yet to settle a pop that no client will get.
 func (s *simulation) mayGiveBack() bool {
 	return slices.ContainsFunc(s.forwarders, func(f *forwarder) bool {
-		return f.errands > 0 || slices.ContainsFunc(f.conns, func(c *plainConn) bool { return c.leaving && len(c.taken) > 0 })
+		return f.errands > 0 || !f.isFrozen && slices.ContainsFunc(f.conns, func(c *plainConn) bool { return c.leaving && len(c.taken) > 0 })
 	})
 }
 

@@ -16,9 +16,12 @@ func (f *forwarder) warnOthers() {
 			c.isWatched = !isOver
 		}
 	}
-	report = f.copies.Report(f.now, report)
+	witnessed := f.witnessed.Warn(f.now)
+	f.copies.Hear(f.now, f.number, witnessed)
+	report = f.copies.Report(f.now, append(report, witnessed...))
+	f.announce(true)
 	isNews := len(report) > 0 || f.hasWarned
-	if f.hasWarned = len(report) > 0; !isNews || f.losesWarnings && f.cut.sends && f.now < f.cut.until {
+	if f.hasWarned = len(report) > 0; !isNews || f.isUnheard() {
 		return
 	}
 	for _, other := range f.forwarders {
@@ -26,6 +29,21 @@ func (f *forwarder) warnOthers() {
 			f.after(f.hop, func() { other.copies.Hear(f.now, f.number, slices.Clone(report)) })
 		}
 	}
+}
+
+func (f *forwarder) isUnheard() bool { return f.losesWarnings && f.cut.sends && f.now < f.cut.until }
+
+// announce has one witness, which is the forwarder before this one. Apps roam the other way round.
+func (f *forwarder) announce(isTick bool) {
+	frame, witness := slices.Clone(f.announcer.Frame(f.now, isTick)), f.forwarders[(f.number+len(f.forwarders)-2)%len(f.forwarders)]
+	if frame == nil || f.isUnheard() {
+		return
+	}
+	f.after(f.hop, func() {
+		if err := witness.witnessed.Take(f.now, frame); err != nil {
+			f.violated("a witness could not read a frame: %v", err)
+		}
+	})
 }
 
 // mayRoam reports whether spec/patience.md lets an app with these habits resend at another forwarder.
@@ -37,6 +55,5 @@ func (f *forwarder) mayRoam(h habits, at *shop) bool {
 	case !h.timesVolley:
 		return true
 	}
-	// If the first forwarder is cut off before it has warned the other, only its error can come in time (B1840).
-	return f.isPlain && h.resendsAnswered && h.pieceMax == 0 && (!f.losesWarnings || h.timeout >= given+sec)
+	return f.isPlain && h.resendsAnswered && h.pieceMax == 0
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/patience"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // balanced starts two plain addresses with the defaults, and returns the first.
@@ -34,11 +33,13 @@ var (
 	roamer = habits{distance: ms, timeout: sec, timesVolley: true, closes: true, resendsMax: 3, resendsAnswered: true, roams: true}
 )
 
-// B1028. The writes run, but their replies are lost.
+// B1028. The write runs, but its reply is lost, and no warning gets out.
 func TestAPlainAddressAnswersBeforeOneSecond(t *testing.T) {
 	t.Parallel()
 	scenario(t, three, func(c stage) {
 		f, at := c.balanced(1000)
+		witness, _ := c.proxy(false)
+		witness.isFrozen = true
 		c.troubledUntil, f.cut = time.Hour, cut{since: c.now, until: c.now + 5*sec, replies: true}
 		c.addApp(at, f, roamer).begin(at.sell("once"))
 		c.wait(100 * ms)
@@ -87,10 +88,9 @@ func TestEqualLongPipelinesAtTwoAddressesBothRun(t *testing.T) {
 	})
 }
 
-// The first node is cut off before it has warned the other, but after a success that has put its error off.
+// B1840. The first node is cut off before it has warned the other, but after a success that has put its error off.
 func TestAPipelineWhoseNodeIsCutOffEarly(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1840, "runs outnumber calls")
 	scenario(t, slowDisks, func(c stage) {
 		f, at := c.balanced(1)
 		c.troubledUntil = time.Hour
@@ -98,5 +98,52 @@ func TestAPipelineWhoseNodeIsCutOffEarly(t *testing.T) {
 		c.wait(400 * ms)
 		f.cut = cut{c.now, c.now + time.Minute, true, true}
 		c.auditShops()
+	})
+}
+
+// B1840. Of three nodes, the first freezes at any moment. The third is its witness, and its clients resend at the second.
+func TestWritesRunOnceWhenTheirNodeFreezes(t *testing.T) {
+	t.Parallel()
+	scenarios(t, 20, slowDisks, func(c stage) {
+		c.proxy(false)
+		f, at := c.balanced(oneOf(c.dice, 2, 1000))
+		c.troubledUntil = time.Hour
+		for range 8 {
+			h := roamer
+			h.volleyMax, h.pause, h.alike, h.timesVolley = oneOf(c.dice, 1, 1, 3, 100), 50*ms, c.chance(0.2), c.chance(0.5)
+			h.timeout, h.resendsAfter = oneOf(c.dice, sec, sec, 3*sec, 5*sec), oneOf(c.dice, 0, 3*sec)
+			h.closes = h.timeout < 3*sec || c.chance(0.5)
+			h.timesVolley = h.timesVolley && h.closes
+			c.addApp(at, f, h).think()
+		}
+		if c.wait(c.upTo(sec)); c.chance(0.5) { // Its writes may have stalled for a while by then.
+			f.cut = cut{since: c.now, until: c.now + time.Hour, replies: true}
+			c.wait(c.upTo(sec))
+		}
+		f.isFrozen = true
+		c.wait(10 * sec)
+		c.auditShops()
+		c.expect(c.marks["app timed out"] > 0, "the script is stuck, since nothing was resent")
+	})
+}
+
+// A write that was answered before the freeze leaves nothing, and one in doubt costs one error at a node, however many warn of it.
+func TestAFrozenNodeCostsOneErrorForEachWriteInDoubt(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		f, at := c.balanced(1000)
+		c.troubledUntil = time.Hour
+		c.addApp(at, f, habits{distance: ms}).begin(at.sell("answered"))
+		c.wait(50 * ms)
+		c.addApp(at, f, habits{timeout: sec}).begin(at.sell("in doubt"))
+		c.wait(µs)
+		f.isFrozen = true
+		c.wait(2 * sec)
+		for _, value := range []string{"answered", "in doubt", "in doubt", "in doubt"} {
+			c.addApp(at, c.forwarders[1], habits{distance: ms}).begin(at.sell(value))
+			c.wait(sec)
+		}
+		c.auditShops()
+		c.expect(c.marks["app got an error"] == 1, "there were %d errors", c.marks["app got an error"])
 	})
 }

@@ -79,12 +79,26 @@ func TestAPipelineOfGoRedisThatIsResentAtAnotherNodeRunsOnce(t *testing.T) {
 	}
 }
 
-// The node stops once the write has run, but before it has answered the pipeline or warned the others.
+// B1840. The second node's witnesses are the third and the fourth, so the first hears of the write only from them.
 func TestAWriteWhoseNodeFreezesRunsOnce(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 1840, "the write ran 2 times")
-	nodes := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1, Plain: true}).Nodes
-	c, dials := balanced(t, nodes, 3*time.Second)
+	stopUnderWrite(t, func(n *lab.Node) {
+		n.Pause()
+		t.Cleanup(n.Resume)
+	})
+}
+
+func TestAWriteWhoseNodeIsKilledRunsOnce(t *testing.T) {
+	t.Parallel()
+	known.Sometimes(t, 1841, "the write ran 2 times")
+	stopUnderWrite(t, (*lab.Node).Kill)
+}
+
+// stopUnderWrite stops a node once a write has run, but before it has answered the pipeline or warned the others.
+func stopUnderWrite(t *testing.T, stop func(*lab.Node)) {
+	nodes := e2e.StartSteadyCluster(t, lab.Config{Nodes: 5, Groups: 1, Plain: true}).Nodes
+	time.Sleep(time.Second) // The nodes find their witnesses.
+	c, dials := balanced(t, nodes[:2], time.Second)
 	observer, _ := balanced(t, nodes[:1], time.Minute)
 	var call sync.WaitGroup
 	call.Go(func() {
@@ -94,8 +108,7 @@ func TestAWriteWhoseNodeFreezesRunsOnce(t *testing.T) {
 		})
 	})
 	e2e.Eventually(t, func() error { return observer.Get(t.Context(), "sales").Err() })
-	nodes[1].Pause()
-	defer nodes[1].Resume()
+	stop(nodes[1])
 	call.Wait()
 	if runs := observer.Get(t.Context(), "sales").Val(); runs != "1" {
 		t.Errorf("the write ran %s times, in %d attempts", runs, dials.Load())
