@@ -1,6 +1,6 @@
 # Every bug since release 1.0
 
-This table has the 35 bugs that are open, and the 433 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 35 bugs that are open, and the 434 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
@@ -22,7 +22,8 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B970](bugs/970-given-up-nodes-serve.md) | Nodes that were given up serve until they hear from the cluster | **Open** | To the nodes, it looks like a start in which they must serve. |
 | [B971](bugs/971-half-a-journey.md) | A recovery can keep half of a write across groups | **Open** | To the survivors, it looks like a write that had no other part. |
 | [B1028](bugs/1028-a-write-outlived-its-client.md) | A write that was resent at another node ran twice | Fixed | A plain address gives a write an error after 0.8 s, where it waited for 1.7 s. |
-| [B1840](bugs/1840-a-frozen-node-warns-nobody.md) | A write runs twice if its node freezes or dies, and its client resends it at another | **Open** | A cure must tell other nodes of every write and every reply. |
+| [B1840](bugs/1840-a-frozen-node-warns-nobody.md) | A write ran twice if its node froze, and its client resent it at another | Fixed | A node whose plain address takes writes spends 3 to 6% of its CPU time on it. |
+| [B1841](bugs/1841-a-copy-outruns-its-warning.md) | A write runs twice if its node is killed, and its client resends it at once | **Open** | The copy comes before any warning. A cure must tell every node of every write, or hold all writes after a death. |
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | Fixed | Such a script gets UNCERTAIN if its channel has no leader in time. |
 | [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | Fixed | `TIME` is refused until the clocks catch up, or an operator resets it. |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend | **Open** | No node can stop a client from reordering its own commands. |

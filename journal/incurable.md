@@ -117,7 +117,7 @@ And a copy that pauses looks like a caller that waits for its reply, which must 
 ## A reply that is held up beyond its node
 
 This is B1730 for a lone write. A node answers at once, but its load balancer stalls with the reply, and the client resends at any node. Every node gets the same bytes at the same times as if the client had read the reply and called again.
-Errors, warnings and records at the leader all go by what some node saw, so none of them can tell the two apart. Only a token of the client's can. A node that itself stops is different, since it knows that it has not answered. That is [B1840](bugs/1840-a-frozen-node-warns-nobody.md), which is costly to cure, but not incurable.
+Errors, warnings and records at the leader all go by what some node saw, so none of them can tell the two apart. Only a token of the client's can. A node that itself stops is different, since it knows that it has not answered. That is [B1840](bugs/1840-a-frozen-node-warns-nobody.md), which is fixed for a node that freezes, and [B1841](bugs/1841-a-copy-outruns-its-warning.md), which is costly to cure, but not incurable.
 
 ## A second model on B711, B1730, B1788 and B1821
 

@@ -27,6 +27,6 @@ So every rule fails one of two clients that look alike. We chose to serve the on
 
 We now choose the other client. At first a plain address answered within 1.8 s, which left redis-rb, and go-redis in a pipeline that is served for longer than its timeout. Release 1.1 had spared both by guessing their libraries.
 
-Both are fixed. A plain address answers a write within 0.9 s, and warns the other nodes of a pipeline that lasts longer. [The decision](../copies-at-another-node.md) has the figures and the costs. What is left is a node that stops, which is [B1840](1840-a-frozen-node-warns-nobody.md).
+Both are fixed. A plain address answers a write within 0.9 s, and warns the other nodes of a pipeline that lasts longer. [The decision](../copies-at-another-node.md) has the figures and the costs. A node that freezes was [B1840](1840-a-frozen-node-warns-nobody.md).
 
 The tests are `forward.TestAPlainAddressAnswersAWriteWithinOneSecondByDefault`, `resends.TestAPipelineOfGoRedisThatIsResentAtAnotherNodeRunsOnce`, those in `sim/warnings_test.go`, and the seeded runs, whose clients now resend elsewhere after 1 s.
