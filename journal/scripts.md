@@ -2,6 +2,8 @@
 
 **The problem.** Without scripts, 200 buyers of the best four seats took 110 round trips and 8 s each, and lock libraries could acquire but not release.
 
+This page tells of our time with the engine Lunar. [lua-engine.md](lua-engine.md) has the engine that replaced it.
+
 All figures here are from a shared 32-core machine with a load average of 50 to 200, so trust ratios more than times.
 
 ## The engine and its guards

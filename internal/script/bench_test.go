@@ -29,7 +29,7 @@ var workloads = []struct {
 			if string.byte(map,i)==48 then run=run+1 else run=0 end
 			if run>=want then local c=math.abs(col-want/2-width/2)+math.floor(i/width) if c<cost then best,cost=i-want,c end end end
 		redis.call("setrange",KEYS[1],best,string.rep("1",want)) return best`, strings.Repeat("01100000011", 91)[:1000], "40 4", 59},
-	// These are the worst cases, with little but polls and guarded functions.
+	// These are the worst cases, with no commands.
 	{name: "loop", source: `local n=0 for i=1,1000 do n=n+i end return n`, want: 500500},
 	{name: "fib", source: `local function f(n) if n<2 then return n end return f(n-1)+f(n-2) end return f(15)`, want: 610},
 	{name: "library", source: `local t={} for i=1,100 do table.insert(t,(("k:%d"):format(i*37%100):gsub(":","-"))) end

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/script/sandbox"
 )
 
 // CacheBytesMax is room for 10,000 short scripts, or 100 of the largest that job queues use.
@@ -35,8 +34,8 @@ func (c *Cache) Get(sha []byte) *Script {
 
 // Load returns the script that has this source, and keeps it. It does not compile it.
 func (c *Cache) Load(source []byte, log *slog.Logger) (*Script, error) {
-	if len(source) > sandbox.SourceBytesMax {
-		return nil, sandbox.ErrSource
+	if len(source) > sourceBytesMax {
+		return nil, errSourceSize
 	}
 	sha := Sum(source)
 	s := c.use(sha[:])

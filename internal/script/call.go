@@ -3,71 +3,82 @@ package script
 import (
 	"errors"
 
-	lua "github.com/mmcdole/lunar"
-
-	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/script/lua"
+	"github.com/harrowgate/tappet/internal/script/numeral"
 )
 
-// These natives run a script's commands, and bring their replies in.
+// These run a script's commands, and bring their replies in.
 
-const commandBytesMax = 8 << 20
-
-// A call between Lua and Go costs far more than a value does, so one call carries many of an array's. These bound its work.
-const valuesAtOnce, bytesAtOnce = 256, 16 << 10
+const (
+	commandBytesMax = 8 << 20
+	// A command can be long, but the limit on work bounds all of a script's together.
+	commandFuel, argumentFuel = 1000, 16
+	// In slices, a script may pause after so many items of a reply.
+	itemsAtOnce = 256
+)
 
 var errCommandSize = errors.New("ERR the script sent a command that is too large, as the limit is 8 MiB, and changed nothing")
 
-// marks are how redis.lua names the kinds of items that a script sees as tables. They are RESP's.
-var marks = [...]string{
-	reply.Array: "*", reply.Set: "~", reply.Map: "%", reply.Status: "+", reply.Error: "-",
-	reply.Double: ",", reply.BigNumber: "(", reply.Verbatim: "=",
-}
-
-func newString(f lua.Frame, s []byte) lua.Value {
-	sandbox.CheckLength(f, len(s))
-	return lua.String(string(s))
-}
-
-// call runs a command, and returns its reply if that is a string or an integer. Otherwise it returns nothing, and leaves the reply to take.
-func (m *vm) call(f lua.Frame) lua.Outcome {
-	m.runCommand(f)
-	switch it := m.peek(); it.Kind {
-	case reply.Bulk:
-		return f.ReturnValue(newString(f, it.Bytes))
-	case reply.Int:
-		return f.ReturnNumber(float64(it.Int))
+func call(c lua.Call) lua.Value {
+	v, failed := vmOf(c).command(c.Args)
+	if failed {
+		c.Raise(v)
 	}
-	return f.Return()
+	return v
 }
 
-// fails runs a command whose reply the script does not use, and returns whether that is an error.
-func (m *vm) fails(f lua.Frame) lua.Outcome {
-	m.runCommand(f)
-	return f.ReturnBool(m.peek().Kind == reply.Error)
+func protectedCall(c lua.Call) lua.Value {
+	v, _ := vmOf(c).command(c.Args)
+	return v
 }
 
-func (m *vm) runCommand(f lua.Frame) {
-	if why := m.readArguments(f); why != "" {
-		var refusal reply.Values
-		refusal.Add(reply.Item{Kind: reply.Error, Bytes: []byte(why)})
-		m.unread = refusal.Cursor()
-		return
+// command returns a command's reply, and whether that is an error.
+func (m *vm) command(args []lua.Value) (_ lua.Value, failed bool) {
+	if why := m.readArguments(args); why != "" {
+		return wrap(m.Machine, errorField, lua.String(why)), true
 	}
 	m.inCommand = true
 	items, err := m.eval.Call(m.args)
-	m.inCommand, m.unread = false, items
-	if err != nil {
-		sandbox.Stop(f, err)
+	if m.inCommand = false; err != nil {
+		m.Stop(err)
 	}
 	m.mayPause()
+	first := m.next(&items)
+	return m.build(first, &items), first.Kind == reply.Error
 }
 
 func (m *vm) mayPause() {
-	if m.eval.InSlices() && m.eval.Worked(m.sandbox.Lap()) {
-		m.sandbox.Lap()
+	if m.eval.InSlices() && m.eval.Worked(m.Lap()) {
+		m.Lap()
 	}
+}
+
+// readArguments fills m.args with copies, since a command may change them. Or else it says why it cannot.
+func (m *vm) readArguments(values []lua.Value) (why string) {
+	if len(values) == 0 {
+		return "ERR Please specify at least one argument for this call"
+	}
+	args, text := m.args[:0], m.text[:0]
+	for _, v := range values {
+		start := len(text)
+		switch {
+		case v.IsString():
+			text = append(text, v.Text()...)
+		case v.IsNumber():
+			text = reply.AppendFloat(text, v.Number()) // Lua's own spelling would keep only 14 digits.
+			m.Spend(argumentFuel)
+		default:
+			return "ERR Command arguments must be strings or integers"
+		}
+		if len(text) > commandBytesMax {
+			m.Stop(errCommandSize)
+		}
+		args = append(args, text[start:len(text):len(text)])
+	}
+	m.args, m.text = args, text
+	m.Spend(commandFuel + len(args)*argumentFuel + len(text)/4)
+	return ""
 }
 
 // next moves a cursor past an item, and returns that as the script's version of RESP has it.
@@ -78,118 +89,62 @@ func (m *vm) next(items *reply.Cursor) reply.Item {
 	return items.Next().InRESP2()
 }
 
-func (m *vm) peek() reply.Item {
-	items := m.unread
-	return m.next(&items)
+// take returns the next value of a reply, which is number i of its collection.
+func (m *vm) take(items *reply.Cursor, i int) lua.Value {
+	if m.Spend(argumentFuel); i%itemsAtOnce == itemsAtOnce-1 {
+		m.mayPause()
+	}
+	return m.build(m.next(items), items)
 }
 
-// readArguments fills m.args, or says why it cannot.
-func (m *vm) readArguments(f lua.Frame) (why string) {
-	if f.ArgumentCount() == 0 {
-		return "ERR Please specify at least one argument for this call"
-	}
-	m.args, m.text = m.args[:0], m.text[:0]
-	for i := range f.ArgumentCount() {
-		start := len(m.text)
-		switch f.Kind(i) {
-		case lua.StringKind:
-			s, _ := f.String(i)
-			m.text = append(m.text, s...)
-		case lua.NumberKind:
-			n, _ := f.Number(i)
-			m.text = reply.AppendFloat(m.text, n) // Lua's own spelling would keep only 14 digits.
-		default:
-			return "ERR Command arguments must be strings or integers"
-		}
-		end := len(m.text)
-		if end > commandBytesMax {
-			sandbox.Stop(f, errCommandSize)
-		}
-		m.args = append(m.args, m.text[start:end:end])
-	}
-	return ""
-}
-
-// take returns the next item of a command's reply. If redis.lua has to build a table for it, the second
-// result is its mark, and the first is its text, its number or its length. For an array, a third says whether gathered has the items.
-func (m *vm) take(f lua.Frame) lua.Outcome {
-	m.mayPause()
-	it := m.next(&m.unread)
-	var value lua.Value
+// build returns the value that begins with an item. Its parts follow.
+func (m *vm) build(it reply.Item, rest *reply.Cursor) lua.Value {
 	switch it.Kind {
 	case reply.Bulk:
-		return f.ReturnValue(newString(f, it.Bytes))
+		return m.NewBytes(it.Bytes)
 	case reply.Int:
-		return f.ReturnNumber(float64(it.Int))
+		return lua.Number(float64(it.Int))
 	case reply.Bool:
-		return f.ReturnBool(it.Int != 0)
-	case reply.Null, reply.NullArray:
-		if m.eval.RESP3 {
-			return f.ReturnNil()
-		}
-		return f.ReturnBool(false)
+		return lua.Bool(it.Int != 0)
+	case reply.Status:
+		return wrap(m.Machine, statusField, m.NewBytes(it.Bytes))
+	case reply.Error:
+		return wrap(m.Machine, errorField, m.NewBytes(it.Bytes))
+	case reply.BigNumber:
+		return wrap(m.Machine, bigNumberField, m.NewBytes(it.Bytes))
 	case reply.Double:
-		x, _ := sandbox.ParseNumber(string(it.Bytes))
-		value = lua.Number(x)
-	case reply.Array:
-		return f.ReturnValues(lua.Number(float64(it.Int)), lua.String(marks[it.Kind]), lua.Bool(m.gather(it.Int)))
-	case reply.Set, reply.Map:
-		value = lua.Number(float64(it.Int))
-	default:
-		value = newString(f, it.Bytes)
+		n, _ := numeral.Parse(string(it.Bytes))
+		return wrap(m.Machine, doubleField, lua.Number(n))
+	case reply.Verbatim:
+		parts := wrap(m.Machine, formatField, m.NewBytes(it.Bytes[:formatBytes]))
+		m.RawSet(parts.Table(), lua.String(stringField), m.NewBytes(it.InRESP2().Bytes))
+		return wrap(m.Machine, verbatimField, parts)
+	case reply.Array, reply.Set, reply.Map:
+		return m.buildCollection(it.Kind, int(it.Int), rest)
 	}
-	return f.ReturnValues(value, lua.String(marks[it.Kind]))
+	if m.eval.RESP3 {
+		return lua.Nil
+	}
+	return lua.False
 }
 
-// gather reads a whole array into m.values, if it is short and has only strings, integers and RESP2's nulls.
-func (m *vm) gather(length int64) bool {
-	if length > valuesAtOnce {
-		return false
-	}
-	items, bytes := m.unread, 0
-	m.dropValues()
-	for range length {
-		it := m.next(&items)
-		switch bytes += len(it.Bytes); {
-		case it.Kind == reply.Bulk && bytes <= bytesAtOnce:
-			m.values = append(m.values, lua.String(string(it.Bytes)))
-		case it.Kind == reply.Int:
-			m.values = append(m.values, lua.Number(float64(it.Int)))
-		case it.Kind == reply.Null && !m.eval.RESP3:
-			m.values = append(m.values, lua.Bool(false))
-		default:
-			m.dropValues()
-			return false
+func (m *vm) buildCollection(kind reply.Kind, length int, items *reply.Cursor) lua.Value {
+	if kind == reply.Array {
+		t := m.NewTable(length, 0)
+		for i := range length {
+			m.SetAt(t, i+1, m.take(items, i))
 		}
+		return t.Value()
 	}
-	m.unread = items
-	return true
-}
-
-func (m *vm) gathered(f lua.Frame) lua.Outcome {
-	defer m.dropValues()
-	return f.ReturnValues(m.values...)
-}
-
-func (m *vm) dropValues() {
-	clear(m.values)
-	m.values = m.values[:0]
-}
-
-func (m *vm) setVersion(f lua.Frame) lua.Outcome {
-	version, _ := f.Number(0)
-	m.eval.RESP3 = version == 3
-	return f.Return()
-}
-
-// permits returns nil for a command that does not exist.
-func (m *vm) permits(f lua.Frame) lua.Outcome {
-	if m.readArguments(f) != "" {
-		return f.ReturnNil()
+	t := m.NewTable(0, length)
+	if kind == reply.Set {
+		for i := range length {
+			m.RawSet(t, m.take(items, i), lua.True)
+		}
+		return wrap(m.Machine, setField, t.Value())
 	}
-	row := command.Lookup(m.args[0])
-	if row == nil {
-		return f.ReturnNil()
+	for i := range length {
+		m.RawSet(t, m.take(items, i), m.take(items, i))
 	}
-	return f.ReturnBool(m.eval.Permits(row, m.args))
+	return wrap(m.Machine, mapField, t.Value())
 }

@@ -14,7 +14,7 @@ func TestNilStandsForAnOptionalArgument(t *testing.T) {
 		return {("a:b:c"):gsub(":", "-", nil)} -> *2 a-b-c 2
 		return {table.concat({1, 2}, nil, nil, nil), table.remove({3}, nil), tonumber("4", nil), unpack({5}, nil, nil)} -> *4 12 3 4 5
 		error("no", nil) -> -ERR user_script:1: no…
-		return ("abc"):sub(1, false) -> -ERR user_script:1: bad argument #3 to 'sub'…`)
+		return ("abc"):sub(1, false) -> -ERR user_script:1: bad argument #2 to 'sub'…`)
 }
 
 func TestAnInfiniteScoreIsANumber(t *testing.T) {
@@ -53,7 +53,7 @@ func TestAnglesRoundAsInC(t *testing.T) {
 
 func TestArgumentsShowNothingOfEarlierScripts(t *testing.T) {
 	st := newStore()
-	for range cap(idle) {
+	for range 4 {
 		st.eval(`return #ARGV`, make([]string, 8)...)
 	}
 	if got := st.eval(`ARGV[2] = nil return {unpack(ARGV, 3)}`, "a", "b", "c"); got != "*1 c" {
@@ -68,7 +68,7 @@ func TestArgumentsShowNothingOfEarlierScripts(t *testing.T) {
 		`local t = {["unpack"] = rawset} t.unpack(ARGV, "secret", 1)`,
 		`local _, t = ipairs(ARGV) t.secret = 1`,
 	} {
-		for range cap(idle) {
+		for range 4 {
 			st.eval(source)
 		}
 		st.play(t, `

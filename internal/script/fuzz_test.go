@@ -22,7 +22,7 @@ func FuzzScripts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, source string) {
 		st := newStore()
 		st.allowed = 5 * time.Millisecond
-		if got := st.eval(source); got == "-"+errEngine.Error() || strings.Contains(got, "unsupported syntax") {
+		if got := st.eval(source); got == "-"+errEngine.Error() {
 			t.Error(got)
 		}
 		newStore().play(t, pristine)

@@ -32,6 +32,12 @@ func (st *store) batch(s *Script, args ...string) command.Batch {
 	return b
 }
 
+// marks are RESP's.
+var marks = [...]string{
+	reply.Array: "*", reply.Set: "~", reply.Map: "%", reply.Status: "+", reply.Error: "-",
+	reply.Double: ",", reply.BigNumber: "(", reply.Verbatim: "=",
+}
+
 // eval returns the items of a script's reply, with a space after each but the last.
 func (st *store) eval(source string, args ...string) string {
 	var r command.Reply

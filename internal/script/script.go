@@ -1,6 +1,4 @@
 // Package script runs Redis's Lua scripts. All that a script can reach of the store is a [command.Eval].
-//
-// Nothing outside this package and those below it knows which Lua engine is used.
 package script
 
 import (
@@ -15,8 +13,13 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/script/lua"
 )
+
+// sourceBytesMax bounds the time that a script takes to compile, which cannot be interrupted.
+const sourceBytesMax = 128 << 10
+
+var errSourceSize = errors.New("ERR the script is too large, as the limit is 128 KiB")
 
 // A SHA names a script. It is the SHA-1 of the source, in lower-case hexadecimal.
 type SHA [2 * sha1.Size]byte
@@ -38,7 +41,7 @@ type Script struct {
 
 	compiling sync.Once
 	compiled  atomic.Bool // The rest is set before this, and never changes.
-	program   *sandbox.Program
+	program   *lua.Program
 	readOnly  bool // The first line is "#!lua flags=no-writes".
 	err       error
 }
@@ -64,7 +67,7 @@ func (s *Script) UsualTime() time.Duration {
 
 func (s *Script) note(took time.Duration) { s.lastTook[1].Store(s.lastTook[0].Swap(int64(took))) }
 
-// Compile can take a tenth of a second the first time. Its error is in the words of a reply.
+// Compile can take some tens of milliseconds the first time. Its error is in the words of a reply.
 func (s *Script) Compile() error {
 	s.compiling.Do(func() {
 		if err := s.compile(); err != nil {
@@ -76,11 +79,14 @@ func (s *Script) Compile() error {
 }
 
 func (s *Script) compile() error {
+	if len(s.source) > sourceBytesMax {
+		return errSourceSize
+	}
 	body, err := s.readFlags()
 	if err != nil {
 		return err
 	}
-	s.program, err = sandbox.Compile(body)
+	s.program, err = lua.Compile(body, environment())
 	if err != nil {
 		return fmt.Errorf("ERR Error compiling script (new function): %w", err)
 	}
@@ -94,11 +100,11 @@ func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration
 		return 0, err
 	}
 	if allowed <= 0 {
-		return 0, sandbox.ErrTime
+		return 0, lua.ErrTime
 	}
 	e.ReadOnly = e.ReadOnly || s.readOnly
-	took, err = takeVM().run(s, e, allowed)
-	if errors.Is(err, sandbox.ErrTime) { // In slices, its time may have begun anew just as it was stopped.
+	took, err = machines.Get().(*vm).run(s, e, allowed)
+	if errors.Is(err, lua.ErrTime) { // In slices, its time may have begun anew just as it was stopped.
 		took = max(took, allowed)
 	}
 	s.note(took)
@@ -141,8 +147,8 @@ func (s *Script) readFlags() (body string, err error) {
 func HeldBytes(scripts ...command.Script) (bytes int) {
 	for _, s := range scripts {
 		bytes += 512 + len(s.Source())
-		if lua, ok := s.(*Script); ok && lua.Compiled() && lua.program != nil {
-			bytes += lua.program.HeldBytes()
+		if own, ok := s.(*Script); ok && own.Compiled() && own.program != nil {
+			bytes += own.program.HeldBytes()
 		} else {
 			bytes += messageBytesMax + usualGrowth*len(s.Source())
 		}

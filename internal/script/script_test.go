@@ -77,7 +77,7 @@ func TestAScriptLeavesNothingForTheNext(t *testing.T) {
 const pristine = `return {(pcall(function() return leak end)), string.leak or math[1] or ARGV.leak or getmetatable(_G).leak or 0, ` +
 	`("a"):upper(), type(redis.call), #KEYS, cjson.encode(1.25)} -> *6 nil 0 A function 1 1.25`
 
-// The rewriter goes round the globals, and round redis.call, where it can.
+// The compiler looks up the globals, and calls redis.call directly, where it can.
 func TestShortcutsChangeNoScriptsMeaning(t *testing.T) {
 	newStore().play(t, `
 		local redis={call=type} return redis.call(1) -> number
@@ -138,11 +138,11 @@ func TestTheCacheKeepsWhatWasUsedLast(t *testing.T) {
 	}
 }
 
-// Short arrays cross between Lua and Go in one call, and others item by item.
+// Short arrays and strings lie in the machine's pool, and others in Go's heap.
 func TestArraysOfEverySizeAndKindCrossWhole(t *testing.T) {
 	st := newStore()
-	for _, length := range []int{0, 1, valuesAtOnce - 1, valuesAtOnce, valuesAtOnce + 1, 3 * valuesAtOnce} {
-		for _, padding := range []string{"", strings.Repeat("x", 100), strings.Repeat("x", bytesAtOnce/valuesAtOnce)} {
+	for _, length := range []int{0, 1, 255, 256, 257, 768, 3000} {
+		for _, padding := range []string{"", strings.Repeat("x", 100), strings.Repeat("x", 64)} {
 			want := fmt.Sprint("*", length)
 			for i := range length {
 				want += fmt.Sprint(" ", padding, i+1)

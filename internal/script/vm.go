@@ -1,75 +1,63 @@
 package script
 
 import (
-	"cmp"
 	"context"
-	_ "embed"
 	"errors"
 	"log/slog"
 	"runtime/debug"
+	"strconv"
+	"sync"
 	"time"
 
-	lua "github.com/mmcdole/lunar"
 	"golang.org/x/time/rate"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/script/lib"
-	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/script/lua"
 )
 
-// A vm is a sandbox with Redis's libraries. It runs one script at a time, and no run can see anything of an earlier one.
+// These are the inputs of a run.
+const keysInput, argsInput = 0, 1
+
+var environment = sync.OnceValue(func() *lua.Environment {
+	globals, redis := lib.Globals(), redisFunctions.Table(redisConstants)
+	globals["redis"], globals["server"] = redis, redis
+	globals["KEYS"], globals["ARGV"] = lua.Input(keysInput), lua.Input(argsInput)
+	return lua.NewEnvironment(globals)
+})
+
+// A vm is a machine that can reach the store. It runs one script at a time.
 type vm struct {
-	sandbox *sandbox.Sandbox
-	driver  lua.Value
+	*lua.Machine
 	running
 
 	// Every command reuses these.
-	args   [][]byte
-	text   []byte
-	values []lua.Value
+	args [][]byte
+	text []byte
 }
 
 // running is what lasts for one run.
 type running struct {
 	script    *Script
 	eval      *command.Eval
+	libraries lib.State
 	inCommand bool
-	unread    reply.Cursor // This is the rest of the last command's reply.
-	failure   error
 }
 
-var (
-	//go:embed redis.lua
-	redisSource  string
-	redisLibrary = sandbox.NewLibrary(redisSource)
-)
+func (m *vm) Libraries() *lib.State { return &m.libraries }
 
-// idle keeps vms between runs, since making one takes as long as a hundred short scripts.
-// A sync.Pool would make one for each core that a loop ever runs on, and each may hold a full heap of garbage.
-var idle = make(chan *vm, 4)
-
-func takeVM() *vm {
-	select {
-	case m := <-idle:
-		return m
-	default:
-	}
-	m := &vm{sandbox: sandbox.New()}
-	lib.Install(m.sandbox)
-	m.driver = m.sandbox.Install(redisLibrary, sandbox.Natives{
-		"call": m.call, "fails": m.fails, "take": m.take, "gathered": m.gathered, "setresp": m.setVersion, "permits": m.permits,
-		"put": m.put, "putArray": m.putArray, "putSpecial": m.putSpecial, "raise": m.raise, "tooDeep": tooDeep,
-		"sha1hex": sha1hex, "log": m.writeLog,
-	})
+// machines keeps vms between runs, since making one takes as long as dozens of short scripts.
+var machines = sync.Pool{New: func() any {
+	m := new(vm)
+	m.Machine = lua.NewMachine(m)
 	return m
-}
+}}
 
 var errEngine = errors.New("ERR the Lua engine failed, and the script changed nothing; see the node's log")
 
 // run lets a fault in the Lua engine cost only the script that met it. A fault in a command is left to its runner, which undoes the whole request.
 func (m *vm) run(s *Script, e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
-	m.running = running{script: s, eval: e}
+	m.script, m.eval = s, e
 	returned := false
 	defer func() {
 		if returned {
@@ -79,43 +67,52 @@ func (m *vm) run(s *Script, e *command.Eval, allowed time.Duration) (took time.D
 			s.say(slog.LevelError, "the Lua engine failed", "fault", recover(), "stack", string(debug.Stack()))
 		}
 	}()
-	took, err = m.sandbox.Run(m.driver, s.program, e.Keys, e.Args, allowed)
+	took, err = m.Run(environment(), allowed, m.evaluate)
 	returned = true
-	return took, cmp.Or(err, m.failure)
+	return took, err
+}
+
+func (m *vm) evaluate() {
+	m.SetInput(keysInput, m.list(m.eval.Keys))
+	m.SetInput(argsInput, m.list(m.eval.Args))
+	var result lua.Value
+	if failure, failed := m.Try(func() { result = m.Apply(m.script.program.Main()) }); failed {
+		m.Stop(m.describe(failure))
+	}
+	m.put(result, 1)
+}
+
+// list does not copy the words, which stay as they are until the run ends.
+func (m *vm) list(words [][]byte) lua.Value {
+	t := m.NewTable(len(words), 0)
+	for i, word := range words {
+		m.CheckLength(len(word))
+		m.SetAt(t, i+1, lua.Borrow(word))
+	}
+	return t.Value()
+}
+
+// describe returns the reply for an error that the script has not caught.
+func (m *vm) describe(f lua.Failure) error {
+	text, place := "ERR unknown error", ""
+	if t := f.Value.Table(); t == nil {
+		text = "ERR " + lib.Show(m.Machine, f.Value).Text()
+	} else if own := t.Field("err"); own.IsText() {
+		text = lib.Show(m.Machine, own).Text()
+	}
+	if f.Line != 0 {
+		place = ", on @" + lua.ScriptName + ":" + strconv.Itoa(f.Line)
+	}
+	return errors.New(oneLine.Replace(shorten(text)) + " script: " + m.script.sha + place + ".")
 }
 
 func (m *vm) release() {
 	const keptMax = 4 << 10
-	if m.sandbox.Worn() {
-		return
-	}
 	m.running = running{}
 	if cap(m.args)+cap(m.text) > keptMax {
 		m.args, m.text = nil, nil
 	}
-	select {
-	case idle <- m:
-	default:
-	}
-}
-
-func sha1hex(f lua.Frame) lua.Outcome {
-	s, _ := f.CoerceString(0)
-	sha := Sum([]byte(s))
-	return f.ReturnString(string(sha[:]))
-}
-
-// writeLog takes one of Redis's four levels, and the words of a message.
-func (m *vm) writeLog(f lua.Frame) lua.Outcome {
-	n, _ := f.Number(0)
-	level := []slog.Level{slog.LevelDebug, slog.LevelDebug, slog.LevelInfo, slog.LevelWarn}[int(n)]
-	message, _ := f.CoerceString(1)
-	for i := 2; i < f.ArgumentCount() && len(message) < messageBytesMax; i++ {
-		word, _ := f.CoerceString(i)
-		message += " " + word
-	}
-	m.script.say(level, "a script says", "message", shorten(message))
-	return f.Return()
+	machines.Put(m)
 }
 
 // logRate keeps scripts from filling the disk, by letting them write ten lines a second in all.

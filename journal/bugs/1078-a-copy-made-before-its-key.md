@@ -6,7 +6,7 @@
 
 **What failed.** B917, B1002, B1007 and a first fix of this bug each gave the check another form, and each left a case out.
 
-**Fix.** There is now one form, in [assignment.go](../../internal/script/rewrite/assignment.go). It spells the assignment out in the steps that Lua's compiler takes, and checks the key just before each store. Powers read a local base last, and polls pass over a local that may be read later.
+**Fix.** There is now one form, in `rewrite/assignment.go`, which [our own engine](../lua-engine.md) has since replaced. It spells the assignment out in the steps that Lua's compiler takes, and checks the key just before each store. Powers read a local base last, and polls pass over a local that may be read later.
 
 **Tests.** `rewrite.TestARewrittenScriptReadsItsLocalsWhenLuaDoes` runs 3,000 random programs with and without rewriting. We also sent 5,000 such programs to real processes and to Valkey. Release 1.0 differed on 197, the build before this fix on 1,402, and this one on none.
 A first grammar also took the length of tables with holes, which Lua leaves undefined. Lunar often chooses another border than Redis, in all three builds.

@@ -3,45 +3,54 @@ package lib
 import (
 	"errors"
 
-	lua "github.com/mmcdole/lunar"
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/script/lua"
+	"github.com/harrowgate/tappet/internal/script/numeral"
 )
 
-// A messagePack holds the bytes that cmsgpack.lua is writing or reading.
-type messagePack struct {
-	bytes []byte // What has been written.
+var packConstants = Fields{"_NAME": lua.String("cmsgpack"), "_VERSION": lua.String("lua-cmsgpack 0.4.0")}
 
-	rest   []byte // What is still to be read. It shares the memory of a Lua string, so it must not be changed.
-	length int    // The length of that whole string.
+var packFunctions = Functions{
+	"pack":         pack,
+	"unpack":       func(c lua.Call) lua.Value { return unpackSome(c, 0, 0) },
+	"unpack_one":   func(c lua.Call) lua.Value { return unpackSome(c, 1, c.OptionalInt(1, 0)) },
+	"unpack_limit": func(c lua.Call) lua.Value { return unpackSome(c, c.OptionalInt(1, 0), c.OptionalInt(2, 0)) },
 }
 
-func (m *messagePack) begin(f lua.Frame) lua.Outcome {
-	m.bytes = m.bytes[:0]
-	return f.Return()
-}
+// A table that lies deeper than packDepthMax is written as nil, which also ends a cycle.
+const packDepthMax = 16
 
-// put writes any value but a table, for which it returns true. What MessagePack has no type for becomes nil.
-func (m *messagePack) put(f lua.Frame) lua.Outcome {
-	switch f.Kind(0) {
-	case lua.TableKind:
-		return f.ReturnBool(true)
-	case lua.StringKind:
-		s, _ := f.String(0)
-		return m.grow(f, msgp.AppendString(m.bytes, s))
-	case lua.NumberKind:
-		n, _ := f.Number(0)
-		return m.grow(f, appendShortest(m.bytes, n))
-	case lua.BoolKind:
-		truth, _ := f.Bool(0)
-		return m.grow(f, msgp.AppendBool(m.bytes, truth))
+func pack(c lua.Call) lua.Value {
+	if len(c.Args) == 0 {
+		c.FailArgument(-1, "MessagePack pack needs input.")
 	}
-	return m.grow(f, msgp.AppendNil(m.bytes))
+	out := c.Buffer()
+	for _, v := range c.Args {
+		out = appendPacked(c, out, v, 0)
+	}
+	return c.Finish(out)
+}
+
+// appendPacked writes what MessagePack has no type for as nil.
+func appendPacked(c lua.Call, out []byte, v lua.Value, depth int) []byte {
+	c.CheckLength(len(out))
+	c.Spend(8)
+	switch kind := v.Type(); {
+	case kind == lua.TypeString:
+		return msgp.AppendString(out, v.Text())
+	case kind == lua.TypeNumber:
+		return appendShortest(out, v.Number())
+	case kind == lua.TypeBoolean:
+		return msgp.AppendBool(out, v.IsTrue())
+	case kind == lua.TypeTable && depth < packDepthMax:
+		return appendTable(c, out, v.Table(), depth+1)
+	}
+	return msgp.AppendNil(out)
 }
 
 func appendShortest(b []byte, n float64) []byte {
-	switch whole := sandbox.Truncate(n); {
+	switch whole := numeral.Truncate(n); {
 	case float64(whole) != n:
 		return msgp.AppendFloat(b, n)
 	case whole < 0:
@@ -51,88 +60,103 @@ func appendShortest(b []byte, n float64) []byte {
 	}
 }
 
-func (m *messagePack) putArray(f lua.Frame) lua.Outcome {
-	n, _ := f.Number(0)
-	return m.grow(f, msgp.AppendArrayHeader(m.bytes, uint32(n)))
+// appendTable writes an array if the keys are exactly 1 to n, and otherwise a map.
+func appendTable(c lua.Call, out []byte, t *lua.Table, depth int) []byte {
+	if count, highest, ok := positions(c, t); ok && float64(count) == highest {
+		out = msgp.AppendArrayHeader(out, uint32(count))
+		for i := range count {
+			out = appendPacked(c, out, t.At(i+1), depth)
+		}
+		return out
+	}
+	var count uint32
+	for range c.Items(t) {
+		count++
+	}
+	out = msgp.AppendMapHeader(out, count)
+	for key, v := range c.Items(t) {
+		out = appendPacked(c, appendPacked(c, out, key, depth), v, depth)
+	}
+	return out
 }
 
-func (m *messagePack) putMap(f lua.Frame) lua.Outcome {
-	n, _ := f.Number(0)
-	return m.grow(f, msgp.AppendMapHeader(m.bytes, uint32(n)))
-}
-
-func (m *messagePack) grow(f lua.Frame, bytes []byte) lua.Outcome {
-	sandbox.CheckLength(f, len(bytes))
-	m.bytes = bytes
-	return f.Return()
-}
-
-func (m *messagePack) finish(f lua.Frame) lua.Outcome { return f.ReturnString(string(m.bytes)) }
-
-// open takes the input, the most values to read, the offset to begin at, and the name of the calling
-// function. It returns that most, or nil if the caller wants all of the values and no offset.
-func (m *messagePack) open(f lua.Frame) lua.Outcome {
-	function, _ := f.String(3)
-	input, limit, offset := sandbox.String(f, function, 0), sandbox.Int(f, function, 1, 0), sandbox.Int(f, function, 2, 0)
+// unpackSome returns up to so many values from an offset, after the offset at which the next call should begin, which is -1 at the end.
+// With neither a limit nor an offset, it returns just the values, and all of them.
+func unpackSome(c lua.Call, limit, offset int) lua.Value {
+	input := c.String(0)
 	if offset < 0 || limit < 0 {
-		sandbox.Fail(f, "Invalid request to unpack with offset of %d and limit of %d.", offset, len(input))
+		c.Fail("Invalid request to unpack with offset of %d and limit of %d.", offset, len(input))
 	} else if offset > len(input) {
-		sandbox.Fail(f, "Start offset %d greater than input length %d.", offset, len(input))
+		c.Fail("Start offset %d greater than input length %d.", offset, len(input))
 	}
-	if m.rest, m.length = msgp.UnsafeBytes(input[offset:]), len(input); limit == 0 && offset == 0 {
-		return f.ReturnNil()
+	u, whole := unpacker{c, msgp.UnsafeBytes(input[offset:])}, limit == 0 && offset == 0
+	values := make([]lua.Value, 0, 4)
+	for len(u.rest) > 0 && (whole || len(values) < limit) {
+		if values = append(values, u.value(1)); len(values) > lua.PushedMax {
+			c.Fail("stack overflow (too many return values at once; use unpack_one or unpack_limit instead.)")
+		}
 	}
-	return f.ReturnNumber(float64(limit))
+	if !whole && len(u.rest) == 0 {
+		c.Push(lua.Int(-1))
+	} else if !whole {
+		c.Push(lua.Int(len(input) - len(u.rest)))
+	}
+	return c.Return(values...)
 }
 
-// offset returns how much has been read, or -1 if that is everything.
-func (m *messagePack) offset(f lua.Frame) lua.Outcome {
-	if len(m.rest) == 0 {
-		return f.ReturnNumber(-1)
-	}
-	return f.ReturnNumber(float64(m.length - len(m.rest)))
+type unpacker struct {
+	lua.Call
+	rest []byte // It shares the memory of a Lua string, so it must not be changed.
 }
 
-// take returns the next value. For an array or a map it returns the length, and then whether it is a map.
-func (m *messagePack) take(f lua.Frame) lua.Outcome {
-	if len(m.rest) == 0 {
-		failToRead(f, msgp.ErrShortBytes)
+func (u *unpacker) value(depth int) lua.Value {
+	if checkDepth(u.Call, depth); len(u.rest) == 0 {
+		u.fail(msgp.ErrShortBytes)
 	}
-	switch msgp.NextType(m.rest) {
+	u.Spend(8)
+	switch msgp.NextType(u.rest) {
 	case msgp.StrType:
-		return f.ReturnString(read(f, m, msgp.ReadStringBytes))
+		return u.NewBytes(read(u, msgp.ReadStringZC))
 	case msgp.IntType:
-		return f.ReturnNumber(float64(read(f, m, msgp.ReadInt64Bytes)))
+		return lua.Number(float64(read(u, msgp.ReadInt64Bytes)))
 	case msgp.UintType:
-		return f.ReturnNumber(float64(read(f, m, msgp.ReadUint64Bytes)))
+		return lua.Number(float64(read(u, msgp.ReadUint64Bytes)))
 	case msgp.Float32Type, msgp.Float64Type:
-		return f.ReturnNumber(read(f, m, msgp.ReadFloat64Bytes))
+		return lua.Number(read(u, msgp.ReadFloat64Bytes))
 	case msgp.BoolType:
-		return f.ReturnBool(read(f, m, msgp.ReadBoolBytes))
+		return lua.Bool(read(u, msgp.ReadBoolBytes))
 	case msgp.ArrayType:
-		return f.ReturnValues(lua.Number(float64(read(f, m, msgp.ReadArrayHeaderBytes))), lua.Bool(false))
+		t := u.NewTable(0, 0)
+		for i := range int(read(u, msgp.ReadArrayHeaderBytes)) {
+			u.SetAt(t, i+1, u.value(depth+1))
+		}
+		return t.Value()
 	case msgp.MapType:
-		return f.ReturnValues(lua.Number(float64(read(f, m, msgp.ReadMapHeaderBytes))), lua.Bool(true))
+		t := u.NewTable(0, 0)
+		for range read(u, msgp.ReadMapHeaderBytes) {
+			u.RawSet(t, u.value(depth+1), u.value(depth+1))
+		}
+		return t.Value()
 	case msgp.NilType:
-		m.rest = m.rest[1:]
+		u.rest = u.rest[1:]
 	default:
-		failToRead(f, errors.ErrUnsupported)
+		u.fail(errors.ErrUnsupported)
 	}
-	return f.ReturnNil()
+	return lua.Nil
 }
 
-func read[T any](f lua.Frame, m *messagePack, parse func([]byte) (T, []byte, error)) T {
-	v, rest, err := parse(m.rest)
+func read[T any](u *unpacker, parse func([]byte) (T, []byte, error)) T {
+	v, rest, err := parse(u.rest)
 	if err != nil {
-		failToRead(f, err)
+		u.fail(err)
 	}
-	m.rest = rest
+	u.rest = rest
 	return v
 }
 
-func failToRead(f lua.Frame, err error) {
+func (u *unpacker) fail(err error) {
 	if errors.Is(err, msgp.ErrShortBytes) {
-		sandbox.Fail(f, "Missing bytes in input.")
+		u.Fail("Missing bytes in input.")
 	}
-	sandbox.Fail(f, "Bad data format in input.")
+	u.Fail("Bad data format in input.")
 }

@@ -6,119 +6,170 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	lua "github.com/mmcdole/lunar"
-
-	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/script/lua"
 )
 
-// A jsonReader splits the text that cjson.decode is reading into tokens.
+// A token is what cjson calls it in an error. Any other than these describes a fault.
+type token string
+
+const (
+	objectBegin token = "T_OBJ_BEGIN"
+	objectEnd   token = "T_OBJ_END"
+	arrayBegin  token = "T_ARR_BEGIN"
+	arrayEnd    token = "T_ARR_END"
+	colon       token = "T_COLON"
+	comma       token = "T_COMMA"
+	endOfText   token = "T_END"
+
+	// These have a value.
+	stringToken  token = "T_STRING"
+	numberToken  token = "T_NUMBER"
+	booleanToken token = "T_BOOLEAN"
+	nullToken    token = "T_NULL"
+)
+
+var punctuation = [256]token{'{': objectBegin, '}': objectEnd, '[': arrayBegin, ']': arrayEnd, ':': colon, ',': comma}
+
+// A jsonReader is one call of cjson.decode.
 type jsonReader struct {
+	lua.Call
+	*jsonSettings
 	text      string
-	start, at int    // Where the last token began, and where it ended.
-	found     string // What an error calls that token.
-
-	invalidAllowed bool
+	start, at int // The last token began here, and ended here.
+	found     token
+	scalar    lua.Value // This is its value, if it has one.
 }
 
-var punctuationNames = [256]string{
-	'{': "T_OBJ_BEGIN", '}': "T_OBJ_END", '[': "T_ARR_BEGIN", ']': "T_ARR_END", ':': "T_COLON", ',': "T_COMMA",
-}
-
-// open takes the text, and the setting decode_invalid_numbers.
-func (r *jsonReader) open(f lua.Frame) lua.Outcome {
-	*r = jsonReader{text: sandbox.String(f, "decode", 0)}
-	r.invalidAllowed, _ = f.Bool(1)
+func decodeJSON(c lua.Call, settings *jsonSettings) lua.Value {
+	checkOneArgument(c)
+	r := jsonReader{Call: c, jsonSettings: settings, text: c.String(0)}
 	if len(r.text) >= 2 && (r.text[0] == 0 || r.text[1] == 0) {
-		sandbox.Fail(f, "JSON parser does not support UTF-16 or UTF-32")
+		c.Fail("JSON parser does not support UTF-16 or UTF-32")
 	}
+	c.Spend(len(r.text) / 4)
 	r.text, _, _ = strings.Cut(r.text, "\x00")
-	return f.Return()
+	r.next()
+	v := r.value(1)
+	r.next()
+	r.expect(endOfText, "the end")
+	return v
 }
 
-// expected raises the error for a token that is out of place.
-func (r *jsonReader) expected(f lua.Frame) lua.Outcome {
-	wanted, _ := f.String(0)
-	sandbox.Fail(f, "Expected %s but found %s at character %d", wanted, r.found, r.start+1)
-	return f.Return()
+func (r *jsonReader) expect(wanted token, name string) {
+	if r.found != wanted {
+		r.Fail("Expected %s but found %s at character %d", name, r.found, r.start+1)
+	}
 }
 
-// tooDeep raises the error for a bracket at the given depth.
-func (r *jsonReader) tooDeep(f lua.Frame) lua.Outcome {
-	depth, _ := f.Integer(0)
-	sandbox.Fail(f, "Found too many nested data structures (%d) at character %d", depth, r.at)
-	return f.Return()
+// value reads the one that begins with the last token.
+func (r *jsonReader) value(depth int) lua.Value {
+	if !r.scalar.IsNil() {
+		return r.scalar
+	} else if r.found != objectBegin {
+		r.expect(arrayBegin, "value")
+	}
+	if checkDepth(r.Call, depth); float64(depth) > r.decodeDepthMax.Number() {
+		r.Fail("Found too many nested data structures (%d) at character %d", depth, r.at)
+	}
+	t := r.NewTable(0, 0)
+	if r.found == arrayBegin {
+		r.fillArray(t, depth+1)
+	} else {
+		r.fillObject(t, depth+1)
+	}
+	return t.Value()
 }
 
-// token returns a punctuation mark, "null", "end", "invalid", or "value" and the value.
-func (r *jsonReader) token(f lua.Frame) lua.Outcome {
+func (r *jsonReader) fillArray(t *lua.Table, depth int) {
+	for i, more := 1, r.next() != arrayEnd; more; i, more = i+1, r.goesOn(arrayEnd, "comma or array end") {
+		r.SetAt(t, i, r.value(depth))
+	}
+}
+
+func (r *jsonReader) fillObject(t *lua.Table, depth int) {
+	for more := r.next() != objectEnd; more; more = r.goesOn(objectEnd, "comma or object end") {
+		r.expect(stringToken, "object key string")
+		key := r.scalar
+		r.next()
+		r.expect(colon, "colon")
+		r.next()
+		r.RawSet(t, key, r.value(depth))
+	}
+}
+
+// goesOn reads the end of an array or an object, or else a comma and the token after it.
+func (r *jsonReader) goesOn(end token, wanted string) bool {
+	if r.next() == end {
+		return false
+	}
+	r.expect(comma, wanted)
+	r.next()
+	return true
+}
+
+func (r *jsonReader) next() token {
 	for r.at < len(r.text) && r.text[r.at] <= ' ' && strings.IndexByte(" \t\n\r", r.text[r.at]) >= 0 {
 		r.at++
 	}
-	r.start = r.at
-	var value lua.Value
+	r.start, r.scalar = r.at, lua.Nil
+	r.Spend(8)
 	switch rest := r.text[r.at:]; {
 	case rest == "":
-		r.found = "T_END"
-		return f.ReturnString("end")
-	case punctuationNames[rest[0]] != "":
-		r.found, r.at = punctuationNames[rest[0]], r.at+1
-		return f.ReturnString(rest[:1])
+		r.found = endOfText
+	case punctuation[rest[0]] != "":
+		r.found, r.at = punctuation[rest[0]], r.at+1
 	case rest[0] == '"':
-		value, r.found = r.readString(f.State())
+		r.found = r.readString()
 	case strings.HasPrefix(rest, "null"):
-		r.found, r.at = "T_NULL", r.at+len("null")
-		return f.ReturnString("null")
+		r.found, r.scalar, r.at = nullToken, lua.Null, r.at+len("null")
 	case strings.HasPrefix(rest, "true"):
-		value, r.found, r.at = lua.Bool(true), "T_BOOLEAN", r.at+len("true")
+		r.found, r.scalar, r.at = booleanToken, lua.True, r.at+len("true")
 	case strings.HasPrefix(rest, "false"):
-		value, r.found, r.at = lua.Bool(false), "T_BOOLEAN", r.at+len("false")
+		r.found, r.scalar, r.at = booleanToken, lua.False, r.at+len("false")
 	default:
-		value, r.found = r.readNumber(rest)
+		r.found = r.readNumber(rest)
 	}
-	if !value.Valid() {
-		return f.ReturnString("invalid")
-	}
-	return f.ReturnValues(valueToken, value)
+	return r.found
 }
-
-var valueToken = lua.String("value")
 
 // readNumber also reads what C takes for a number and JSON does not, unless the script has forbidden that.
-func (r *jsonReader) readNumber(rest string) (_ lua.Value, found string) {
-	numeral := rest[:len(rest)-len(strings.TrimLeftFunc(rest, inNumeral))]
-	n, ok := sandbox.ParseNumber(numeral)
-	switch {
-	case ok && (r.invalidAllowed || strictNumeral(numeral)):
-		r.at += len(numeral)
-		return lua.Number(n), "T_NUMBER"
-	case rest[0] == '-' || isDigit(rest[0]) || rest[0] == '+' && r.invalidAllowed:
-		return lua.Value{}, "invalid number"
+func (r *jsonReader) readNumber(rest string) token {
+	end, lenient := 0, r.decodeInvalid.IsTrue()
+	for end < len(rest) && (isAlphanumeric(rest[end]) || rest[end] == '+' || rest[end] == '-' || rest[end] == '.') {
+		end++
 	}
-	return lua.Value{}, "invalid token"
+	n, ok := r.ToNumber(lua.String(rest[:end]))
+	switch {
+	case ok && (lenient || isStrictNumeral(rest[:end])):
+		r.scalar, r.at = lua.Number(n), r.at+end
+		return numberToken
+	case rest[0] == '-' || isDigit(rest[0]) || rest[0] == '+' && lenient:
+		return "invalid number"
+	}
+	return "invalid token"
 }
 
-func inNumeral(c rune) bool {
-	return '0' <= c && c <= '9' || 'a' <= c|0x20 && c|0x20 <= 'z' || c == '+' || c == '-' || c == '.'
-}
-
-// strictNumeral is false for a plus sign, a word, hexadecimal and leading zeros.
-func strictNumeral(s string) bool {
+// isStrictNumeral is false for a plus sign, a word, hexadecimal and leading zeros.
+func isStrictNumeral(s string) bool {
 	s = strings.TrimPrefix(s, "-") + " "
 	return isDigit(s[0]) && !(s[0] == '0' && (isDigit(s[1]) || s[1]|0x20 == 'x'))
 }
 
-func isDigit(c byte) bool { return '0' <= c && c <= '9' }
-
 // readString leaves start at the fault, if there is one.
-func (r *jsonReader) readString(state *lua.State) (_ lua.Value, found string) {
-	s := make([]byte, 0, 64)
-	for r.at++; r.at < len(r.text); {
+func (r *jsonReader) readString() token {
+	s := r.Buffer()
+	for r.at++; ; {
+		end := r.at
+		for end < len(r.text) && r.text[end] != '"' && r.text[end] != '\\' {
+			end++
+		}
+		s, r.at = append(s, r.text[r.at:end]...), end
 		switch rest := r.text[r.at:]; {
+		case rest == "":
+			return r.fault("unexpected end of string")
 		case rest[0] == '"':
-			r.at++
-			return state.String(string(s)), "T_STRING"
-		case rest[0] != '\\':
-			s, r.at = append(s, rest[0]), r.at+1
+			r.scalar, r.at = r.Finish(s), r.at+1
+			return stringToken
 		case strings.HasPrefix(rest, `\u`):
 			c, length := readCodePoint(rest)
 			if length == 0 {
@@ -131,12 +182,11 @@ func (r *jsonReader) readString(state *lua.State) (_ lua.Value, found string) {
 			return r.fault("invalid escape code")
 		}
 	}
-	return r.fault("unexpected end of string")
 }
 
-func (r *jsonReader) fault(what string) (_ lua.Value, found string) {
+func (r *jsonReader) fault(what token) token {
 	r.start = r.at
-	return lua.Value{}, what
+	return what
 }
 
 // readCodePoint reads one \u escape, or two that are a surrogate pair. The length is 0 if s begins with neither.

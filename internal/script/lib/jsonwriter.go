@@ -2,110 +2,143 @@ package lib
 
 import (
 	"encoding/hex"
-	"math"
 	"strconv"
 	"strings"
 
-	lua "github.com/mmcdole/lunar"
-
-	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/script/lua"
+	"github.com/harrowgate/tappet/internal/script/numeral"
 )
 
 // Each of these bytes is written as a backslash and the letter at the same place.
 // encoding/json is of no use here, because cjson passes on bytes that are not UTF-8.
 const escapedBytes, escapeLetters = "\"\\/\b\f\n\r\t", `"\/bfnrt`
 
-// A jsonWriter holds the text that cjson.encode is writing. Its functions take the punctuation that comes first, and then a value.
+// A jsonWriter is one call of cjson.encode.
 type jsonWriter struct {
-	text      []byte
-	precision int
-	// These say what becomes of infinities and NaN: whether they are written at all, and whether as null.
-	invalidAllowed, invalidAsNull bool
+	lua.Call
+	*jsonSettings
+	out []byte
 }
 
-// begin takes the settings encode_number_precision and encode_invalid_numbers.
-func (w *jsonWriter) begin(f lua.Frame) lua.Outcome {
-	precision, _ := f.Number(0)
-	allowed, isBool := f.Bool(1)
-	*w = jsonWriter{text: w.text[:0], precision: int(precision), invalidAllowed: allowed, invalidAsNull: !isBool}
-	return f.Return()
+func encodeJSON(c lua.Call, settings *jsonSettings) lua.Value {
+	checkOneArgument(c)
+	w := jsonWriter{c, settings, c.Buffer()}
+	w.value(c.Args[0], 1)
+	return c.Finish(w.out)
 }
 
-func (w *jsonWriter) finish(f lua.Frame) lua.Outcome {
-	sandbox.CheckLength(f, len(w.text))
-	return f.ReturnString(string(w.text))
-}
-
-func (w *jsonWriter) punctuate(f lua.Frame) {
-	sandbox.CheckLength(f, len(w.text))
-	punctuation, _ := f.String(0)
-	w.text = append(w.text, punctuation...)
-}
-
-func (w *jsonWriter) putText(f lua.Frame) lua.Outcome {
-	w.punctuate(f)
-	return f.Return()
-}
-
-// put writes any value but a table, for which it returns true.
-func (w *jsonWriter) put(f lua.Frame) lua.Outcome {
-	switch w.punctuate(f); f.Kind(1) {
-	case lua.TableKind:
-		return f.ReturnBool(true)
-	case lua.StringKind:
-		w.putString(f)
-	case lua.NumberKind:
-		w.putNumber(f)
-	case lua.BoolKind:
-		truth, _ := f.Bool(1)
-		w.text = strconv.AppendBool(w.text, truth)
-	case lua.NilKind, lua.UserDataKind: // The only userdata is cjson.null.
-		w.text = append(w.text, "null"...)
+func (w *jsonWriter) value(v lua.Value, depth int) {
+	switch v.Type() {
+	case lua.TypeString:
+		w.text(v.Text())
+	case lua.TypeNumber:
+		w.number(v.Number())
+	case lua.TypeTable:
+		w.table(v.Table(), depth)
+	case lua.TypeBoolean:
+		w.out = strconv.AppendBool(w.out, v.IsTrue())
+	case lua.TypeNil, lua.TypeUserdata:
+		w.out = append(w.out, "null"...)
 	default:
-		sandbox.Fail(f, "Cannot serialise %s: type not supported", f.Kind(1))
+		w.Fail("Cannot serialise %s: type not supported", v.Type())
 	}
-	return f.Return()
+	w.CheckLength(len(w.out))
+	w.Spend(8)
 }
 
-func (w *jsonWriter) putKey(f lua.Frame) lua.Outcome {
-	switch w.punctuate(f); f.Kind(1) {
-	case lua.StringKind:
-		w.putString(f)
-	case lua.NumberKind:
-		w.text = append(w.text, '"')
-		w.putNumber(f)
-		w.text = append(w.text, '"')
-	default:
-		sandbox.Fail(f, "Cannot serialise %s: table key must be a number or string", f.Kind(1))
+func (w *jsonWriter) table(t *lua.Table, depth int) {
+	if checkDepth(w.Call, depth); float64(depth) > w.encodeDepthMax.Number() {
+		w.Fail("Cannot serialise, excessive nesting (%d)", depth)
 	}
-	return f.Return()
-}
-
-func (w *jsonWriter) putNumber(f lua.Frame) {
-	switch n, _ := f.Number(1); {
-	case !math.IsNaN(n) && !math.IsInf(n, 0):
-		w.text = strconv.AppendFloat(w.text, n, 'g', w.precision, 64)
-	case w.invalidAsNull:
-		w.text = append(w.text, "null"...)
-	case w.invalidAllowed:
-		w.text = append(w.text, lua.Number(n).String()...)
-	default:
-		sandbox.Fail(f, "Cannot serialise number: must not be NaN or Inf")
-	}
-}
-
-func (w *jsonWriter) putString(f lua.Frame) {
-	s, _ := f.String(1)
-	text := append(w.text, '"')
-	for _, c := range []byte(s) {
-		if c >= ' ' && c != '"' && c != '\\' && c != '/' && c != 0x7f {
-			text = append(text, c)
-		} else if i := strings.IndexByte(escapedBytes, c); i >= 0 {
-			text = append(text, '\\', escapeLetters[i])
-		} else {
-			text = hex.AppendEncode(append(text, `\u00`...), []byte{c})
-			sandbox.CheckLength(f, len(text))
+	if length := w.arrayLength(t); length > 0 {
+		for i, before := 1, byte('['); float64(i) <= length; i, before = i+1, ',' {
+			w.out = append(w.out, before)
+			w.value(t.At(i), depth+1)
 		}
+		w.out = append(w.out, ']')
+		return
 	}
-	w.text = append(text, '"')
+	w.out = append(w.out, '{')
+	start := len(w.out)
+	for key, v := range w.Items(t) {
+		if len(w.out) > start {
+			w.out = append(w.out, ',')
+		}
+		w.key(key)
+		w.value(v, depth+1)
+	}
+	w.out = append(w.out, '}')
+}
+
+// arrayLength returns that of a table that is to be written as an array, or 0 for an object.
+func (w *jsonWriter) arrayLength(t *lua.Table) float64 {
+	count, highest, ok := positions(w.Call, t)
+	switch ratio := w.sparseRatio.Number(); {
+	case !ok:
+	case ratio == 0 || highest <= float64(count)*ratio || highest <= w.sparseSafe.Number():
+		return highest
+	case !w.sparseAsObject.IsTrue():
+		w.Fail("Cannot serialise table: excessively sparse array")
+	}
+	return 0
+}
+
+// positions counts a table's keys and finds the highest, if all of them are whole numbers from 1 up.
+func positions(c lua.Call, t *lua.Table) (count int, highest float64, ok bool) {
+	if list, whole := t.List(); whole {
+		return len(list), float64(len(list)), true
+	}
+	for key := range c.Items(t) {
+		if !key.IsNumber() || key.Number() < 1 || !isWhole(key.Number()) {
+			return 0, 0, false
+		}
+		count, highest = count+1, max(highest, key.Number())
+	}
+	return count, highest, true
+}
+
+func (w *jsonWriter) key(key lua.Value) {
+	switch {
+	case key.IsString():
+		w.text(key.Text())
+	case key.IsNumber():
+		w.out = append(w.out, '"')
+		w.number(key.Number())
+		w.out = append(w.out, '"')
+	default:
+		w.Fail("Cannot serialise %s: table key must be a number or string", key.Type())
+	}
+	w.out = append(w.out, ':')
+}
+
+func (w *jsonWriter) number(n float64) {
+	switch finite := numeral.IsFinite(n); {
+	case finite && w.precision != jsonDefaults.precision:
+		w.out = strconv.AppendFloat(w.out, n, 'g', int(w.precision.Number()), 64)
+	case finite || w.encodeInvalid == lua.True:
+		w.out = numeral.Append(w.out, n)
+	case w.encodeInvalid.IsString():
+		w.out = append(w.out, "null"...)
+	default:
+		w.Fail("Cannot serialise number: must not be NaN or Inf")
+	}
+}
+
+func (w *jsonWriter) text(s string) {
+	w.Spend(len(s) / 4)
+	out, copied := append(w.out, '"'), 0
+	for i := range len(s) {
+		c := s[i]
+		if c >= ' ' && c != '"' && c != '\\' && c != '/' && c != 0x7f {
+			continue
+		}
+		out, copied = append(out, s[copied:i]...), i+1
+		if at := strings.IndexByte(escapedBytes, c); at >= 0 {
+			out = append(out, '\\', escapeLetters[at])
+		} else {
+			out = hex.AppendEncode(append(out, `\u00`...), []byte{c})
+		}
+		w.CheckLength(len(out))
+	}
+	w.out = append(append(out, s[copied:]...), '"')
 }

@@ -1,41 +1,74 @@
-// Package lib has the libraries that Redis gives its scripts: cjson, cmsgpack, bit and struct.
+// Package lib has the harmless parts of Lua's standard library, and those that Redis adds: cjson, cmsgpack, bit and struct.
 // Their results and the texts of their errors are those of Redis.
-//
-// As package sandbox requires, Lua walks and builds the tables, and Go reads and writes the bytes.
 package lib
 
 import (
-	_ "embed"
+	"maps"
 
-	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/script/lua"
 )
 
-var (
-	//go:embed cjson.lua
-	cjsonSource string
-	//go:embed cmsgpack.lua
-	cmsgpackSource string
+// Globals returns the libraries, for a lua.Environment. The Host of its machines must be a Host of this package.
+func Globals() map[string]lua.Value {
+	globals := baseFunctions.Values()
+	maps.Copy(globals, Fields{
+		"_VERSION":  lua.String("Lua 5.1"),
+		"coroutine": coroutineFunctions.Table(nil),
+		"math":      mathFunctions.Table(mathConstants),
+		"os":        Functions{"clock": clock}.Table(nil),
+		"string":    stringFunctions.Table(nil),
+		"table":     tableFunctions.Table(nil),
 
-	cjson, cmsgpack     = sandbox.NewLibrary(cjsonSource), sandbox.NewLibrary(cmsgpackSource)
-	bitwise, structured = allNative("bit"), allNative("struct")
-)
-
-// Install adds the libraries to a sandbox.
-func Install(s *sandbox.Sandbox) {
-	writer, reader, pack := new(jsonWriter), new(jsonReader), new(messagePack)
-	s.Install(cjson, sandbox.Natives{
-		"begin": writer.begin, "put": writer.put, "putKey": writer.putKey, "putText": writer.putText, "finish": writer.finish,
-		"open": reader.open, "token": reader.token, "expected": reader.expected, "tooDeep": reader.tooDeep,
+		"bit":      bitFunctions.Table(nil),
+		"cjson":    jsonFunctions(func(c lua.Call) *jsonSettings { return stateOf(c).jsonSettings() }).Table(jsonConstants),
+		"cmsgpack": packFunctions.Table(packConstants),
+		"struct":   structFunctions.Table(nil),
 	})
-	s.Install(cmsgpack, sandbox.Natives{
-		"begin": pack.begin, "put": pack.put, "putArray": pack.putArray, "putMap": pack.putMap, "finish": pack.finish,
-		"open": pack.open, "take": pack.take, "offset": pack.offset,
-	})
-	s.Install(bitwise, bitNatives)
-	s.Install(structured, sandbox.Natives{"pack": structPack, "unpack": structUnpack, "size": structSize})
+	return globals
 }
 
-// allNative returns a library that shows scripts its natives as they are.
-func allNative(name string) sandbox.Library {
-	return sandbox.NewLibrary("local go, box = ... box.globals." + name + " = box.seal(go)")
+func clock(c lua.Call) lua.Value { return lua.Number(c.Elapsed().Seconds()) }
+
+// Functions are those of a library, and Fields are its other values.
+type (
+	Functions map[string]lua.Native
+	Fields    = map[string]lua.Value
+)
+
+// Values returns the functions as values for an environment.
+func (fs Functions) Values() Fields {
+	values := Fields{}
+	for name, f := range fs {
+		values[name] = lua.Function(f)
+	}
+	return values
+}
+
+// Table returns a read-only table of the functions and the constants.
+func (fs Functions) Table(constants Fields) lua.Value {
+	fields := fs.Values()
+	maps.Copy(fields, constants)
+	return lua.ReadOnlyTable(fields, nil).Value()
+}
+
+// A State is what a script can change in the libraries. In Redis that lasts until the server stops, but here each run begins with the zero value.
+type State struct {
+	random   generator
+	json     jsonSettings
+	usedJSON bool // Until then, json lacks its defaults.
+}
+
+// A Host keeps the State of its machine's run.
+type Host interface{ Libraries() *State }
+
+func stateOf(c lua.Call) *State { return c.Host.(Host).Libraries() }
+
+// recursionMax bounds the depth to which a library follows nested data, whatever a script has set.
+const recursionMax = 4000
+
+// checkDepth keeps Go's stack small.
+func checkDepth(c lua.Call, depth int) {
+	if depth > recursionMax {
+		c.Fail("stack overflow")
+	}
 }

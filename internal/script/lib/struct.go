@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	lua "github.com/mmcdole/lunar"
-
-	"github.com/harrowgate/tappet/internal/script/sandbox"
+	"github.com/harrowgate/tappet/internal/script/lua"
 )
+
+var structFunctions = Functions{"pack": structPack, "unpack": structUnpack, "size": structSize}
 
 const (
 	integerBytesMax = 32
@@ -29,24 +29,25 @@ type field struct {
 }
 
 // fields reads the format, which is the function's first argument.
-func fields(f lua.Frame, function string) iter.Seq[field] {
-	format := sandbox.String(f, function, 0)
+func fields(c lua.Call) iter.Seq[field] {
+	format := c.String(0)
 	count := func(fallback int) int {
 		rest := strings.TrimLeft(format, "0123456789")
 		digits, n := format[:len(format)-len(rest)], 0
 		if format = rest; digits == "" {
 			return fallback
 		}
+		c.Spend(len(digits))
 		for _, digit := range digits {
 			if n = 10*n + int(digit-'0'); n > math.MaxInt32 {
-				sandbox.Fail(f, "integral size overflow")
+				c.Fail("integral size overflow")
 			}
 		}
 		return n
 	}
 	return func(yield func(field) bool) {
 		for next := (field{alignment: 1}); format != ""; {
-			sandbox.Poll(f)
+			c.Spend(8)
 			next.kind, format = format[0], format[1:]
 			switch next.kind {
 			case ' ':
@@ -56,19 +57,19 @@ func fields(f lua.Frame, function string) iter.Seq[field] {
 				continue
 			case '!':
 				if next.alignment = count(8); next.alignment == 0 || next.alignment&(next.alignment-1) != 0 {
-					sandbox.Fail(f, "alignment %d is not a power of 2", next.alignment)
+					c.Fail("alignment %d is not a power of 2", next.alignment)
 				}
 				continue
 			case 'c':
 				next.size = count(1)
 			case 'i', 'I':
 				if next.size = count(4); next.size > integerBytesMax {
-					sandbox.Fail(f, "integral size %d is larger than limit of %d", next.size, integerBytesMax)
+					c.Fail("integral size %d is larger than limit of %d", next.size, integerBytesMax)
 				}
 			default:
 				var known bool
 				if next.size, known = fieldBytes[next.kind]; !known {
-					sandbox.FailArgument(f, function, 0, fmt.Sprintf("invalid format option '%c'", next.kind))
+					c.FailArgument(0, fmt.Sprintf("invalid format option '%c'", next.kind))
 				}
 			}
 			if !yield(next) {
@@ -88,14 +89,12 @@ func (d field) padding(offset int) int {
 }
 
 func (d field) appendNumber(out []byte, n float64) []byte {
-	x := uint64(sandbox.Truncate(n))
-	switch {
-	case d.kind == 'f':
+	x := unsigned(n)
+	switch d.kind {
+	case 'f':
 		x = uint64(math.Float32bits(float32(n)))
-	case d.kind == 'd':
+	case 'd':
 		x = math.Float64bits(n)
-	case n >= 1<<63:
-		x = uint64(sandbox.Truncate(n-1<<63)) ^ 1<<63
 	}
 	for i := range d.size {
 		out = append(out, byte(x>>(8*i)))
@@ -126,87 +125,86 @@ func (d field) number(data string) float64 {
 	return float64(x)
 }
 
-func structPack(f lua.Frame) lua.Outcome {
-	var out []byte
-	arg := 0
-	for d := range fields(f, "pack") {
+func structPack(c lua.Call) lua.Value {
+	out, arg := c.Buffer(), 0
+	for d := range fields(c) {
 		out = append(out, make([]byte, d.padding(len(out)))...)
 		switch d.kind {
 		case 'x':
 			out = append(out, 0)
 		case 's':
 			arg++
-			out = append(append(out, sandbox.String(f, "pack", arg)...), 0)
+			out = append(append(out, c.String(arg)...), 0)
 		case 'c':
 			arg++
-			s := sandbox.String(f, "pack", arg)
+			s := c.String(arg)
 			if len(s) < d.size {
-				sandbox.FailArgument(f, "pack", arg+1, "string too short") // Redis names the next argument too.
+				c.FailArgument(arg+1, "string too short") // Redis names the next argument too.
 			} else if d.size > 0 {
 				s = s[:d.size]
 			}
 			out = append(out, s...)
 		default:
 			arg++
-			out = d.appendNumber(out, sandbox.Number(f, "pack", arg))
+			out = d.appendNumber(out, c.Number(arg))
 		}
-		sandbox.CheckLength(f, len(out))
+		c.CheckLength(len(out))
 	}
-	return f.ReturnString(string(out))
+	return c.Finish(out)
 }
 
-func structUnpack(f lua.Frame) lua.Outcome {
-	format, data, at := fields(f, "unpack"), sandbox.String(f, "unpack", 1), sandbox.Int(f, "unpack", 2, 1)-1
+func structUnpack(c lua.Call) lua.Value {
+	format, data, at := fields(c), c.String(1), c.OptionalInt(2, 1)-1
 	if at < 0 {
-		sandbox.FailArgument(f, "unpack", 2, "offset must be 1 or greater")
+		c.FailArgument(2, "offset must be 1 or greater")
 	}
 	need := func(bytes float64) {
 		if !(0 <= bytes && bytes <= float64(len(data)-at)) {
-			sandbox.FailArgument(f, "unpack", 1, "data string too short")
+			c.FailArgument(1, "data string too short")
 		}
 	}
 	var results []lua.Value
 	for d := range format {
 		at += d.padding(at)
 		if need(float64(d.size)); len(results) >= resultsMax {
-			sandbox.Fail(f, "stack overflow (too many results)")
+			c.Fail("stack overflow (too many results)")
 		}
 		switch d.kind {
 		case 'x':
 		case 's':
 			s, _, ended := strings.Cut(data[at:], "\x00")
 			if !ended {
-				sandbox.Fail(f, "unfinished string in data")
+				c.Fail("unfinished string in data")
 			}
-			results, d.size = append(results, lua.String(strings.Clone(s))), len(s)+1
+			results, d.size = append(results, c.NewString(s)), len(s)+1
 		case 'c':
 			if d.size == 0 { // The previous result is the length, and is not returned.
 				last := len(results) - 1
-				if last < 0 || results[last].Kind() != lua.NumberKind {
-					sandbox.Fail(f, "format 'c0' needs a previous size")
+				if last < 0 || !results[last].IsNumber() {
+					c.Fail("format 'c0' needs a previous size")
 				}
-				length, _ := results[last].AsNumber()
+				length := results[last].Number()
 				need(math.Trunc(length))
 				results, d.size = results[:last], int(length)
 			}
-			results = append(results, lua.String(strings.Clone(data[at:at+d.size])))
+			results = append(results, c.NewString(data[at:at+d.size]))
 		default:
 			results = append(results, lua.Number(d.number(data[at:])))
 		}
 		at += d.size
 	}
-	return f.ReturnValues(append(results, lua.Number(float64(at+1)))...)
+	return c.Return(append(results, lua.Number(float64(at+1)))...)
 }
 
-func structSize(f lua.Frame) lua.Outcome {
+func structSize(c lua.Call) lua.Value {
 	size := 0
-	for d := range fields(f, "size") {
+	for d := range fields(c) {
 		if d.kind == 's' {
-			sandbox.FailArgument(f, "size", 0, "option 's' has no fixed size")
+			c.FailArgument(0, "option 's' has no fixed size")
 		} else if d.kind == 'c' && d.size == 0 {
-			sandbox.FailArgument(f, "size", 0, "option 'c0' has no fixed size")
+			c.FailArgument(0, "option 'c0' has no fixed size")
 		}
 		size += d.padding(size) + d.size
 	}
-	return f.ReturnNumber(float64(size))
+	return lua.Number(float64(size))
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 )
 
-// These programs try the compiler and the rewriter: long expressions, captured variables, lists of values, metamethods and coroutines.
+// These programs try the compiler: long expressions, captured variables, lists of values, metamethods and coroutines.
 func TestLuasConstructsMeanTheSameAsInValkey(t *testing.T) {
 	t.Parallel()
 	theirs := e2e.StartRedisAs(t, valkeyServer)

@@ -84,7 +84,7 @@ func withoutLua(command []string) []string {
 	return command
 }
 
-// Lua words some of its own errors differently, so try shows only that there was one. A NaN has a sign only in C.
+// A NaN has a sign only in C.
 const luaPrelude = `local function show(...)
 	local list = {}
 	for i = 1, select("#", ...) do
@@ -93,7 +93,7 @@ const luaPrelude = `local function show(...)
 	end
 	return list
 end
-local function try(f) local result = show(pcall(f)) return result[1] == "true" and result or "failed" end
+local function try(f) return show(pcall(f)) end
 local n, s, t, log = 3, "ab", {3, 1, 2}, {}
 `
 

@@ -65,7 +65,7 @@ func workloads(b *testing.B) []workload {
 		const job, options = "\x99\xa9bull:{q}:\xa0\xa4mail\xce\x6b\x40\x00\x00\xc0\xc0\xc0\xc0\xc0", "\x81\xa8attempts\x03" // These are MessagePack.
 		return append(keys, job, fmt.Sprintf(`{"to":"user%d@example.com"}`, i), options)
 	}}
-	return []workload{
+	return append([]workload{
 		{"empty", []step{{`return 1`, owner}}, `^1$`},
 		{"hold-wins", []step{hold}, `^1 \d+$`},
 		{"hold-loses", []step{hold, hold}, `^0 256$`},
@@ -74,7 +74,7 @@ func workloads(b *testing.B) []workload {
 		{"unlock", []step{lock, unlock}, `^1$`},
 		{"limiter", []step{limit}, `^1$`},
 		{"bullmq-add", []step{addJob}, `^\d+$`},
-	}
+	}, computations()...)
 }
 
 func bullScript(b *testing.B, name string) string {
