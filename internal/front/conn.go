@@ -281,7 +281,7 @@ func (c *conn) countBuffers() {
 
 // watch asks the poller for what the connection does not know already.
 func (c *conn) watch() {
-	watched := poll.Broken
+	watched := poll.Broken | poll.Once
 	if !c.readable && !c.ended {
 		watched |= poll.Readable
 	}
@@ -431,7 +431,7 @@ func (c *conn) close() {
 		}
 	}
 	c.leaveLoop()
-	c.socket.Release()
+	l.poller.Discard(c.socket)
 	l.server.connections.closed.Add(1)
 	c.leaveIfDone()
 }

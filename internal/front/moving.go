@@ -59,6 +59,7 @@ func (c *conn) move() {
 		return
 	}
 	c.leaveLoop()
+	from.poller.Watch(c.socket, poll.Unwatched)
 	c.hold(budget.Sockets, -1)
 	c.pipeline.Leave()
 	c.handOverPatience()
@@ -82,7 +83,6 @@ func (c *conn) leaveLoop() {
 	c.leaveWindow()
 	delete(l.conns, c)
 	l.population.Add(-1)
-	l.poller.Watch(c.socket, poll.Unwatched)
 }
 
 // soonFor is soon for an errand about a connection. It is dropped if that has left for another loop by then.

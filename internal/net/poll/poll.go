@@ -44,6 +44,7 @@ type Poller struct {
 	set     *set
 	sockets []*Socket // by descriptor
 	state   atomic.Int32
+	closer
 
 	pace     time.Duration
 	wokeAt   time.Time // from parking; zero once the monitor has noticed
@@ -66,6 +67,9 @@ func New(pace time.Duration) (*Poller, error) {
 
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
+	if what&Once != 0 { // It costs nothing to go on watching for these, and a system call to stop.
+		what |= Readable | Ended
+	}
 	if what == s.watched {
 		return nil
 	}
@@ -87,6 +91,7 @@ func (p *Poller) WakeOn(fd int) error { return p.set.watch(fd, Unwatched, Readab
 // Wait begins the next turn. It returns once it has told some sockets that they
 // are ready, after a Wake, or at the latest after about the timeout.
 func (p *Poller) Wait(timeout time.Duration) {
+	p.closeDiscarded()
 	keepThread(p.idleTime < p.pace)
 	now := time.Now()
 	due, took := now.Add(timeout), now.Sub(p.turnAt)
@@ -132,7 +137,9 @@ func (p *Poller) await(due time.Time) {
 
 func (p *Poller) report(fd int, is Readiness) {
 	if fd >= 0 && fd < len(p.sockets) && p.sockets[fd] != nil {
-		p.sockets[fd].Ready(is)
+		s := p.sockets[fd]
+		s.endIsDue = s.endIsDue || s.watched&Once != 0 && is&(Ended|Broken) != 0
+		s.Ready(is)
 	}
 }
 
@@ -150,8 +157,12 @@ func (p *Poller) Wake() {
 	}
 }
 
-// Close leaves the sockets open.
-func (p *Poller) Close() { p.set.close() }
+// Close leaves the sockets open that have not been discarded.
+func (p *Poller) Close() {
+	p.closeDiscarded()
+	p.closing.Wait()
+	p.set.close()
+}
 
 // Pollers are those of several loops.
 type Pollers []*Poller

@@ -17,6 +17,10 @@ import (
 // Ended says that the peer will send no more, even if its input has yet to be read.
 const Ended Readiness = unix.POLLRDHUP
 
+// Once has a socket reported only when something new has come, and always watched for input. Its loop must
+// remember that it is readable until it is Emptied, and then makes no system call to change what is watched.
+const Once Readiness = unix.EPOLLET
+
 // A set is an epoll set. A loop that parks waits for it through Go's own poller.
 // But that wakes a thread for every event that it sees, so it sees the set only
 // through a gate, a second set, which is open only while the loop is parked.
@@ -78,6 +82,10 @@ func (s *set) watch(fd int, from, to Readiness) error {
 	return unix.EpollCtl(s.fd, unix.EPOLL_CTL_MOD, fd, &event)
 }
 
+// forget and remove are watch in two parts, for a descriptor that leaves the set. Any goroutine may do the second.
+func (s *set) forget()       { s.size-- }
+func (s *set) remove(fd int) { _ = unix.EpollCtl(s.fd, unix.EPOLL_CTL_DEL, fd, nil) }
+
 // collect reports whether any descriptor is ready within the timeout. The scheduler is not told of the
 // wait, so it must be short; the signal by which the collector stops a goroutine ends it.
 func (s *set) collect(timeout time.Duration) bool {
@@ -107,7 +115,9 @@ func (s *set) park(timeout time.Duration) {
 		})
 	}
 	_ = s.setGate(unix.EPOLL_CTL_MOD, s.fd, Unwatched)
-	s.collect(0)
+	if len(s.events) == 0 { // Some are reported only once.
+		s.collect(0)
+	}
 }
 
 // doze is a Nap of which, as with collect, the scheduler is not told.
@@ -118,7 +128,7 @@ func doze(d time.Duration) {
 
 var ring = binary.NativeEndian.AppendUint64(nil, 1)
 
-func (s *set) interrupt() { _, _ = write(s.bellFD, ring) }
+func (s *set) interrupt() { _, _ = transfer(unix.SYS_WRITE, s.bellFD, ring, 0) }
 
 func (s *set) close() {
 	s.gate.Close()
@@ -127,13 +137,13 @@ func (s *set) close() {
 	unix.Close(s.fd)
 }
 
-// These calls never block, so the scheduler need not hear of them.
+// These calls never block, so the scheduler need not hear of them. Those that are only for sockets skip the kernel's checks for files.
 
-func read(fd int, p []byte) (int, error)  { return transfer(unix.SYS_READ, fd, p) }
-func write(fd int, p []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, p) }
+func read(fd int, p []byte) (int, error)  { return transfer(unix.SYS_RECVFROM, fd, p, 0) }
+func write(fd int, p []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) }
 
-func transfer(call uintptr, fd int, p []byte) (int, error) {
-	n, _, errno := syscall.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
+	n, _, errno := syscall.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

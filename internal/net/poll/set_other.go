@@ -12,6 +12,9 @@ import (
 // Ended is never reported here, where only reading shows the end of the input.
 const Ended Readiness = 0
 
+// Once means nothing here, where a socket is reported for as long as it is ready.
+const Once Readiness = 0
+
 // A set on poll(2) is slow with many connections, but lets any Unix run a
 // cluster for development. On Linux, `go test -tags poll` tests it.
 // That is all the tag gains, so it is off; give it after changing this file. The
@@ -33,6 +36,10 @@ func (s *set) watch(fd int, _, to Readiness) error {
 	}
 	return nil
 }
+
+// No socket is watched Once, so none is left to these.
+func (s *set) forget()    {}
+func (s *set) remove(int) {}
 
 func (s *set) poll(milliseconds int) bool {
 	s.fds = append(s.fds[:0], unix.PollFd{Fd: int32(s.bell.Fd()), Events: unix.POLLIN})

@@ -20,6 +20,7 @@ type Socket struct {
 	fd        int // -1 until detached
 	allowance int // how many bytes may yet be read in this turn
 	emptied   bool
+	endIsDue  bool   // The end of the input has been reported Once, so a short read does not show that nothing is left.
 	unsent    []byte // written, but not yet taken by the kernel
 	passed    int    // how much of its buffer lies before that
 	taken     uint64 // how much the kernel has taken in all
@@ -83,7 +84,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return 0, unix.EAGAIN
 	}
 	n, err := read(s.fd, p)
-	s.allowance, s.emptied = s.allowance-n, n < len(p)
+	s.allowance, s.emptied = s.allowance-n, n < len(p) && (!s.endIsDue || n == 0)
 	switch {
 	case err != nil:
 		return 0, err

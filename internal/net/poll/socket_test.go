@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // connect returns a poller, a detached socket, and its other end.
@@ -44,5 +46,49 @@ func TestTheEndOfABacklogCountsForItsWholeBuffer(t *testing.T) {
 	}
 	if s.HeldBytes() != 0 {
 		t.Errorf("it still counts %d bytes", s.HeldBytes())
+	}
+}
+
+func TestAnEndThatComesWithInputIsNotMissed(t *testing.T) {
+	p, s, far := connect(t)
+	io.WriteString(far, "last words")
+	far.Close()
+	time.Sleep(10 * time.Millisecond) // Both are then reported together.
+	var got []byte
+	var err error
+	s.Ready = func(Readiness) {
+		buffer, n := make([]byte, 100), 0
+		for s.Allow(1000); err == nil || err == unix.EAGAIN && !s.Emptied(); {
+			n, err = s.Read(buffer)
+			got = append(got, buffer[:n]...)
+		}
+		if err == unix.EAGAIN {
+			err = nil
+		}
+	}
+	p.Watch(s, Readable|Once)
+	for range 3 {
+		p.Wait(10 * time.Millisecond)
+	}
+	if string(got) != "last words" || err != io.EOF {
+		t.Errorf("it has read %q and %v", got, err)
+	}
+}
+
+func TestEveryDiscardedSocketIsClosed(t *testing.T) {
+	p, _, _ := connect(t)
+	var fars []net.Conn
+	for range 3 * closesMax {
+		_, s, far := connect(t)
+		s.Ready = func(Readiness) { t.Error("a discarded socket is reported") }
+		p.Watch(s, Readable|Once)
+		p.Discard(s)
+		fars = append(fars, far)
+	}
+	p.Wait(0)
+	for _, far := range fars {
+		if _, err := far.Read(make([]byte, 1)); err != io.EOF {
+			t.Fatal(err)
+		}
 	}
 }
