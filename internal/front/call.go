@@ -118,7 +118,9 @@ func (k *call) Answered(*group.Request) {
 		c.hold(budget.Calls, bytes)
 	}
 	c.checkBar(&k.Request)
-	if k == c.head || c.paused {
+	if k == c.head {
+		c.loop.enqueueAnswered(c)
+	} else if c.paused {
 		c.loop.enqueue(c)
 	}
 }

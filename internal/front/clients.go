@@ -32,7 +32,7 @@ type client struct {
 // A clientPart is a client's connections in one loop.
 type clientPart struct {
 	*client
-	share
+	branch
 	memory budget.Part
 	// keyBytes is the most that its wide reads have got for each key. It halves in each tick.
 	keyBytes          int
@@ -93,7 +93,7 @@ func (l *loop) open(c *conn) {
 	part := l.clients[c.origin]
 	if part == nil {
 		part = &clientPart{client: l.server.join(c.origin)}
-		part.memory, l.clients[c.origin] = part.NewPart(), part
+		part.memory, part.below, l.clients[c.origin] = part.NewPart(), &part.branch, part
 		l.admit(&part.share)
 	}
 	c.share, c.client, c.replies.Client = share{conn: c}, part, part.Client

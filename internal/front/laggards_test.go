@@ -27,7 +27,7 @@ func (r *rig) settleDown() {
 	for idle := 0; idle < 3; {
 		idle++
 		r.onEachLoop(func(l *loop) {
-			if len(l.ready) > 0 {
+			if l.ready.len() > 0 {
 				idle = 0
 			}
 		})

@@ -31,7 +31,7 @@ type loop struct {
 	inbox      inbox
 	population atomic.Int64 // So many connections are in it, or on their way.
 
-	share
+	branch
 	clients map[origin]*clientPart
 	changed []*clientPart // See showHoldings.
 	conns   map[*conn]bool

@@ -1,7 +1,6 @@
 package front
 
 import (
-	"container/heap"
 	"time"
 )
 
@@ -19,24 +18,28 @@ const (
 
 // A share is a place in a loop's fair queue, which is a tree of three levels: the loop, its clients, and their connections.
 type share struct {
-	parent *share
-	conn   *conn // if it is a connection's
+	parent *branch
+	conn   *conn   // if it is a connection's
+	below  *branch // if it is a client's
 
 	charged time.Duration
-	place   int  // in its parent's queue, from 1; or 0
+	spot         // in its parent's queue
 	isNew   bool // it waits there for its first go
+}
 
-	ready     queue         // those below it that have work
-	floor     time.Duration // the charge of the one that is being served. Nobody saves up by being idle
+// A branch is a share that has others below it.
+type branch struct {
+	share
+	ready     queue // those that have work
 	newcomers int
 }
 
 // admit spaces newcomers' first goes, so that however many come, they get about as much as all the others that have work.
-func (s *share) admit(newcomer *share) {
-	others := len(s.ready) - s.newcomers
+func (s *branch) admit(newcomer *share) {
+	others := s.ready.len() - s.newcomers
 	s.newcomers++
 	newcomer.parent, newcomer.isNew = s, true
-	newcomer.charged = s.floor + goTime*time.Duration(s.newcomers)/time.Duration(others+1)
+	newcomer.charged = s.ready.floor + goTime*time.Duration(s.newcomers)/time.Duration(others+1)
 }
 
 func (s *share) settleIn() {
@@ -49,7 +52,7 @@ func (s *share) settleIn() {
 // serve gives connections their goes, for about the given time.
 func (l *loop) serve(part time.Duration) {
 	l.unblock()
-	for end := l.spent() + max(part, goTime); l.now+l.owed < end && len(l.ready) > 0 && !l.awaitsShedding; {
+	for end := l.spent() + max(part, goTime); l.now+l.owed < end && l.ready.len() > 0 && !l.awaitsShedding; {
 		c := l.next()
 		began, owed := l.now, l.owed
 		c.serve(min(began+owed+goTime, end))
@@ -59,7 +62,7 @@ func (l *loop) serve(part time.Duration) {
 			c.move()
 		}
 	}
-	if len(l.ready) > 0 {
+	if l.ready.len() > 0 {
 		l.server.slowed.Add(1)
 	}
 }
@@ -74,27 +77,48 @@ func (l *loop) spent() time.Duration {
 func (l *loop) chargeBytes(n int) { l.owed += time.Duration(n) * byteTime }
 
 // next takes the connection that has had least, of the client that has had least.
-func (s *share) next() *conn {
-	for ; s.conn == nil; s = s.ready[0] {
-		s.floor = max(s.floor, s.ready[0].charged)
-		s.ready[0].settleIn()
-	}
-	s.dequeue()
-	return s.conn
+func (l *loop) next() *conn {
+	client := l.ready.first()
+	client.settleIn()
+	c := client.below.ready.first().conn
+	c.dequeue()
+	return c
 }
 
+// enqueue gives a connection a go.
 func (l *loop) enqueue(c *conn) {
-	for s := &c.share; s.parent != nil && s.place == 0 && c.phase != closed; s = s.parent {
-		if s.conn == nil || c.shutOut == 0 { // to wait for the window is not to be idle
-			s.charged = max(s.charged, s.parent.floor)
-		}
-		heap.Push(&s.parent.ready, s)
+	if c.place > 0 || c.phase == closed {
+		return
+	}
+	q := &c.parent.ready
+	if c.shutOut == 0 { // to wait for the window is not to be idle
+		c.charged = max(c.charged, q.floor)
+	}
+	q.push(&c.share)
+	l.enqueueClient(c.parent)
+}
+
+// enqueueAnswered is enqueue for a connection whose oldest call has been answered.
+func (l *loop) enqueueAnswered(c *conn) {
+	if c.place > 0 || c.head != c.tail || c.paused || c.readable || c.head.replyBytes > 0 {
+		l.enqueue(c)
+		return
+	}
+	c.parent.ready.answered.push(&c.share)
+	l.enqueueClient(c.parent)
+}
+
+func (l *loop) enqueueClient(client *branch) {
+	if client.place == 0 {
+		client.charged = max(client.charged, l.ready.floor)
+		l.ready.push(&client.share)
 	}
 }
 
-func (s *share) dequeue() {
-	for ; s.place > 0 && len(s.ready) == 0; s = s.parent {
-		heap.Remove(&s.parent.ready, s.place-1)
+// dequeue takes a connection out of the queue, if it is there.
+func (c *conn) dequeue() {
+	for s := &c.share; s.place > 0 && (s.below == nil || s.below.ready.len() == 0); s = &s.parent.share {
+		s.parent.ready.remove(s)
 		s.settleIn()
 	}
 }
@@ -107,30 +131,6 @@ func (c *conn) charge(spent time.Duration) {
 
 func (s *share) add(spent time.Duration) {
 	if s.charged += spent; s.place > 0 {
-		heap.Fix(&s.parent.ready, s.place-1)
+		s.parent.ready.recharge(s)
 	}
-}
-
-// A queue is a heap of shares, by their charges.
-type queue []*share
-
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].charged < q[j].charged }
-
-func (q queue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].place, q[j].place = i+1, j+1
-}
-
-func (q *queue) Push(x any) {
-	s := x.(*share)
-	*q = append(*q, s)
-	s.place = len(*q)
-}
-
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	s := (*q)[last]
-	s.place, (*q)[last], *q = 0, nil, (*q)[:last]
-	return s
 }

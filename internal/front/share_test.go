@@ -80,12 +80,15 @@ func TestATurnIsBoundedAndShared(t *testing.T) {
 }
 
 func TestALightUserDoesNotQueueBehindHeavyOnes(t *testing.T) {
-	const hogs, each = 50, 20
+	const hogs, each = 50, 20 // for each loop
 	r := newRig(t, Config{})
 	light := r.dial()
 	light.play("PING -> PONG")
 	heavy, passedBy := 0, make(chan int, 1)
 	r.setIntercept(func(req *group.Request) bool {
+		if req.Caller.(*call).loopIndex != 0 { // The other loops run beside the light user's, and not ahead of it.
+			return false
+		}
 		if !req.Writes() {
 			passedBy <- heavy - hogs*each/2
 		} else if heavy++; heavy == hogs*each/2 {
@@ -94,8 +97,12 @@ func TestALightUserDoesNotQueueBehindHeavyOnes(t *testing.T) {
 		return false
 	})
 	writes := strings.Repeat(encode("SET", "k", bigValue[:60<<10]), each)
-	for range hogs {
-		go io.WriteString(r.dial(), writes)
+	var users []user
+	for range loops * hogs {
+		users = append(users, r.dial())
+	}
+	for _, u := range users {
+		go io.WriteString(u, writes)
 	}
 	if passed := <-passedBy; passed > hogs/5 {
 		t.Errorf("a read waited for %d large writes", passed)

@@ -53,7 +53,7 @@ func (l *loop) timeout(mayServe bool) time.Duration {
 	switch {
 	case l.awaitsShedding:
 		return shedPause
-	case mayServe && len(l.ready) > 0:
+	case mayServe && l.ready.len() > 0:
 		return 0
 	case l.server.isPlain():
 		return patience.TickEvery
