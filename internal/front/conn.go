@@ -44,6 +44,8 @@ type conn struct {
 	loop               *loop // nil until it has logged in
 	socket             *poll.Socket
 	stream             io.ReadWriter // the socket, or TLS over it
+	secure             security.Conn // It is that TLS, or else empty.
+	footprint          security.Footprint
 	phase              phase
 	readable, writable bool // the socket is, or may be
 	ended              bool // the client will send no more
@@ -100,7 +102,7 @@ type conn struct {
 // start is for a connection that has just logged in.
 func (c *conn) start() {
 	l := c.loop
-	c.socket.Ready, c.inAt, c.readableAt, c.openedAt, c.afterPause = c.ready, l.now, l.now, l.now, true
+	c.inAt, c.readableAt, c.openedAt, c.afterPause = l.now, l.now, l.now, true
 	if len(c.in) > 0 { // Otherwise its first read is yet to come.
 		c.noteArrival()
 		c.noteInput(c.in)
@@ -109,6 +111,8 @@ func (c *conn) start() {
 	c.noteActivity()
 	c.checkProbation()
 }
+
+func (c *conn) isSecure() bool { return c.secure.Conn != nil }
 
 // checkLogin holds an open connection to the users as they are now.
 func (c *conn) checkLogin() {
@@ -131,7 +135,6 @@ func (c *conn) checkLogin() {
 func (c *conn) ready(is poll.Readiness) {
 	switch {
 	case is&poll.Broken != 0 && (c.phase != lingering || c.ended):
-		c.loop.readClock()
 		c.noteLeaving(!c.ended || c.mayBeReset)
 		c.close()
 		return
@@ -139,7 +142,6 @@ func (c *conn) ready(is poll.Readiness) {
 		c.writable = true
 	}
 	if is&poll.Ended != 0 { // A copy of its write may be read in this very turn.
-		c.loop.readClock()
 		c.noteLeaving(false)
 	}
 	if is != poll.Writable {
@@ -153,8 +155,7 @@ func (c *conn) ready(is poll.Readiness) {
 
 func (c *conn) expectInput() {
 	if !c.readable {
-		c.loop.readClock()
-		c.afterPause, c.wasOwed = !c.midInput(), c.isOwed()
+		c.afterPause, c.wasOwed = c.server.isPlain() && !c.midInput(), c.isOwed()
 		c.readable, c.readableAt = true, c.loop.now
 		c.noteActivity()
 	}
@@ -273,8 +274,8 @@ func (c *conn) countBuffers() {
 		bytes += c.txn.HeldBytes() + script.HeldBytes(c.txn.Scripts()...)
 	}
 	bytes += c.subscriber.HeldBytes() + c.unsentItems.dropUntil(c.socket.Taken())
-	if secure, ok := c.stream.(security.Conn); ok {
-		bytes += secure.Shed()
+	if c.isSecure() {
+		bytes += c.secure.Shed()
 	}
 	c.hold(budget.Buffers, bytes-c.held[budget.Buffers])
 }
@@ -408,8 +409,8 @@ func (c *conn) finish() {
 func (c *conn) linger() {
 	if c.phase == finishing {
 		c.phase, c.movedAt = lingering, c.loop.ticks
-		if secure, ok := c.stream.(security.Conn); ok {
-			secure.CloseWrite()
+		if c.isSecure() {
+			c.secure.CloseWrite()
 		}
 		c.socket.CloseWrite()
 	}
@@ -420,6 +421,7 @@ func (c *conn) linger() {
 func (c *conn) close() {
 	l := c.loop
 	c.phase, c.input, c.stream, c.shutOut = closed, input{}, nil, 0
+	c.secure, c.footprint = security.Conn{}, security.Footprint{}
 	c.endTransaction()
 	c.subscriber.Close()
 	c.checkWait()

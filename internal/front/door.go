@@ -51,6 +51,9 @@ func (s *Server) greet(guest *lobby.Guest) {
 		s.dropped.Add(1)
 		return
 	}
+	if secure, ok := c.stream.(security.Conn); ok {
+		c.stream, c.secure, c.footprint = secure.Conn, secure, secure.Footprint()
+	}
 	var replies []byte
 	if s.config.Users == nil {
 		c.setRights(security.Rights{Role: security.Admin})
@@ -60,8 +63,8 @@ func (s *Server) greet(guest *lobby.Guest) {
 		}
 		guest.SetDeadline(time.Now().Add(s.config.tick))
 		c.stream.Write(replies)
-		if secure, ok := c.stream.(security.Conn); ok {
-			secure.CloseWrite()
+		if c.isSecure() {
+			c.secure.CloseWrite()
 		}
 		guest.CloseWrite()
 		io.Copy(io.Discard, guest) // closing while input still arrives would reset the replies away

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harrowgate/tappet/internal/front/budget"
-	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -93,7 +92,7 @@ func (c *conn) receive(until time.Duration) {
 		}
 		// TLS yields one record at a time, and may hold thousands. They keep until the next go.
 		// A bare socket is read until it says that it is empty, or a lone command would pass for the start of a pipeline.
-		if _, secure := c.stream.(security.Conn); c.paused || secure && l.spent() >= until {
+		if c.paused || c.isSecure() && l.spent() >= until {
 			return
 		}
 	}

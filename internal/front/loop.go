@@ -35,6 +35,7 @@ type loop struct {
 	clients map[origin]*clientPart
 	changed []*clientPart // See showHoldings.
 	conns   map[*conn]bool
+	polled  []readyConn   // in this turn
 	owed    time.Duration // all that has been charged for bytes
 
 	memory         budget.Part

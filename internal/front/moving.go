@@ -41,6 +41,7 @@ func (c *conn) enter() {
 	l.readClock()
 	l.conns[c], c.movedAt, c.repliedAt, c.toldAt = true, l.ticks, l.ticks, l.ticks
 	c.rule.AnnounceTo(l.announcer)
+	c.socket.Ready = func(is poll.Readiness) { l.polled = append(l.polled, readyConn{c, is}) }
 	isNew := c.client == nil
 	if l.open(c); isNew {
 		c.start()

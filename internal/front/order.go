@@ -2,7 +2,6 @@ package front
 
 import (
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 // Package group keeps the order of a connection's requests, and bars a slot once one of them is turned away. All that it
@@ -25,8 +24,7 @@ func (c *conn) atRest() bool { return !c.midInput() && !c.runsAlone() && len(c.s
 
 // midInput reports whether something has arrived, or may have, that is yet to be taken.
 func (c *conn) midInput() bool {
-	secure, ok := c.stream.(security.Conn)
-	return len(c.in) > 0 || c.paused || c.parser.Partial() || c.readable || ok && secure.MidRecord()
+	return len(c.in) > 0 || c.paused || c.parser.Partial() || c.readable || c.isSecure() && c.secure.MidRecord()
 }
 
 // catchesUp has replies wait while a bar stands and there is more to take, or a backlog in which its

@@ -54,6 +54,7 @@ func (l *loop) serve(part time.Duration) {
 	l.unblock()
 	for end := l.spent() + max(part, goTime); l.now+l.owed < end && l.ready.len() > 0 && !l.awaitsShedding; {
 		c := l.next()
+		c.parent.ready.warmNext()
 		began, owed := l.now, l.owed
 		c.serve(min(began+owed+goTime, end))
 		l.readClock()

@@ -65,6 +65,7 @@ func (l *loop) timeout(mayServe bool) time.Duration {
 func (l *loop) beginTurn(pollBegan time.Duration) bool {
 	l.readClock()
 	l.turnBegan = l.now
+	l.hearPoller()
 	may := !l.needsOthers || l.keepsAbreast()
 	if l.watchWaiting(); may {
 		l.openInbox()

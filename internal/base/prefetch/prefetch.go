@@ -4,7 +4,10 @@
 // nothing that a program can see, so on other processors than amd64 and arm64 there is none.
 package prefetch
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 // Value fetches *p, ready to be written.
 func Value[T any](p *T) {
@@ -21,5 +24,23 @@ func Start[T any](s []T) {
 	if cap(s) > 0 {
 		first := unsafe.SliceData(s)
 		lines(unsafe.Pointer(first), min(uintptr(cap(s))*unsafe.Sizeof(*first), startBytes))
+	}
+}
+
+// A Region is a value whose type is not known when the program is compiled. The zero value is empty.
+type Region struct {
+	start unsafe.Pointer
+	bytes uintptr
+}
+
+// RegionOf returns what a pointer points to.
+func RegionOf(pointer reflect.Value) Region {
+	return Region{pointer.UnsafePointer(), pointer.Type().Elem().Size()}
+}
+
+// Fetch fetches it, ready to be written.
+func (r Region) Fetch() {
+	if r.start != nil {
+		lines(r.start, r.bytes)
 	}
 }
