@@ -44,6 +44,9 @@ func (s *State) prefetchWindow() {
 	var keyed [windowMax]uint8
 	for i := range s.window {
 		e := &s.window[i]
+		if i > 0 && e.continues(&s.window[i-1]) {
+			continue
+		}
 		if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
 			keyed[len(s.prefetcher.probes)] = uint8(i)
 			s.prefetcher.Fetch(s.Tx(e.Slot), e.Key)
@@ -60,9 +63,13 @@ func (s *State) prefetchWindow() {
 
 func (s *State) applyWindow() {
 	s.prefetchWindow()
-	for i := range s.window {
-		e := &s.window[i]
-		kinds[e.Kind].apply(s, e)
+	for rest := s.window; len(rest) > 0; {
+		if e := &rest[0]; kinds[e.Kind].changes == oneElement {
+			rest = s.editRun(rest)
+		} else {
+			kinds[e.Kind].apply(s, e)
+			rest = rest[1:]
+		}
 	}
 	clear(s.window)
 	s.window = s.window[:0]
@@ -125,8 +132,16 @@ func (s *State) create(e *Effect) {
 	s.openSlot(e.Slot).put(e.Key, Value{Type: Type(e.Value[0])}, s.expiryAfter(e.N))
 }
 
-// edit puts an element, or removes some.
-func (s *State) edit(e *Effect) {
+// continues reports whether both effects edit the same collection.
+func (e *Effect) continues(last *Effect) bool {
+	return kinds[e.Kind].changes == oneElement && kinds[last.Kind].changes == oneElement && e.Slot == last.Slot && bytes.Equal(e.Key, last.Key)
+}
+
+// editRun applies the first effect, which puts an element or removes some, and returns those that are left.
+// A small collection is copied out of its page and back again, so the edits that follow share that for as long as it keeps its form.
+// The result is the same as if each had been applied by itself.
+func (s *State) editRun(effects []Effect) (left []Effect) {
+	e := &effects[0]
 	slot := s.openSlot(e.Slot)
 	rank := e.rankIn(slot)
 	v, expiry, found := slot.keys.get(rank, e.Key)
@@ -139,33 +154,47 @@ func (s *State) edit(e *Effect) {
 	if v.Large != nil && !inPlace {
 		elements = elements.Fork()
 	}
-	switch e.Kind {
-	case PutElement:
-		elements.Put(e.Name, e.Value)
-	case RemoveElement:
-		elements.Remove(e.Name)
-	case RemoveRange:
-		e.cut(&elements)
-	}
 	// A tree becomes small again only well below the bound, so that one which hovers there does not go back and forth.
-	if inPlace && elements.Size() > smallBytesMax/2 {
+	staysInPlace := func() bool { return inPlace && elements.Size() > smallBytesMax/2 }
+	staysSmall := func() bool { return found && v.Type != String && v.Large == nil && s.packs(&elements) }
+	e.editIn(&elements)
+	for left = effects[1:]; len(left) > 0 && left[0].continues(e) && (staysInPlace() || staysSmall()); left = left[1:] {
+		left[0].editIn(&elements)
+	}
+	if staysInPlace() {
 		slot.keys.add(tally{bytes: int64(elements.Size() - v.Large.tree.Size())})
 		*v.Large.tree = elements
 		slot.keys.list(e.Key, v.Large)
 	} else {
 		slot.keys.put(rank, e.Key, s.collection(v.Type, elements), expiry)
 	}
+	return left
+}
+
+func (e *Effect) editIn(elements *tree.Tree) {
+	switch e.Kind {
+	case PutElement:
+		elements.Put(e.Name, e.Value)
+	case RemoveElement:
+		elements.Remove(e.Name)
+	case RemoveRange:
+		e.cut(elements)
+	}
 }
 
 // collection returns the value that holds the elements, which is valid until the next call.
 func (s *State) collection(t Type, elements tree.Tree) Value {
-	var small bool
-	s.packed, small = elements.Pack(s.packed[:0], smallBytesMax)
-	if small {
+	if s.packs(&elements) {
 		return Value{Type: t, Small: s.packed}
 	}
 	s.borrowed = nil // The tree may have grown in that buffer, and then keeps it.
 	return Value{Type: t, Large: &Large{tree: new(elements), epoch: s.epoch}}
+}
+
+// packs reports whether the elements are few enough to lie in a page, and if so leaves them in s.packed.
+func (s *State) packs(elements *tree.Tree) (small bool) {
+	s.packed, small = elements.Pack(s.packed[:0], smallBytesMax)
+	return small
 }
 
 func (s *State) flush(e *Effect) { s.openSlot(e.Slot).keys.clear() }

@@ -75,7 +75,7 @@ const (
 var kinds = [kindsEnd]struct {
 	hasSlot bool
 	changes scope
-	apply   func(*State, *Effect)
+	apply   func(*State, *Effect)         // It is nil for the edits of elements, which State.editRun applies.
 	follow  func(*Overlay, Effect, clock) // It is nil if an overlay cannot show the effect.
 }{
 	Stamp:         {false, noKeys, (*State).stamp, (*Overlay).stamp},
@@ -88,9 +88,9 @@ var kinds = [kindsEnd]struct {
 	Exhaust:       {false, noKeys, (*State).exhaust, nil},
 	Rename:        {true, twoKeys, (*State).rename, (*Overlay).rename},
 	Create:        {true, oneKey, (*State).create, (*Overlay).create},
-	PutElement:    {true, oneElement, (*State).edit, (*Overlay).edit},
-	RemoveElement: {true, oneElement, (*State).edit, (*Overlay).edit},
-	RemoveRange:   {true, oneElement, (*State).edit, (*Overlay).removeRange},
+	PutElement:    {true, oneElement, nil, (*Overlay).edit},
+	RemoveElement: {true, oneElement, nil, (*Overlay).edit},
+	RemoveRange:   {true, oneElement, nil, (*Overlay).removeRange},
 	Flush:         {true, allKeys, (*State).flush, (*Overlay).flush},
 	Seed:          {true, noKeys, (*State).seed, (*Overlay).seed},
 	Describe:      {true, noKeys, (*State).describe, (*Overlay).describe},
@@ -148,7 +148,7 @@ func (e *Effect) decode(d *wire.Decoder) {
 
 func (e *Effect) known() bool {
 	switch {
-	case kinds[e.Kind].apply == nil || e.Slot >= Slots && e.Slot != Borrowed:
+	case kinds[e.Kind].apply == nil && kinds[e.Kind].changes != oneElement || e.Slot >= Slots && e.Slot != Borrowed:
 		return false
 	case e.Kind == Create:
 		return len(e.Value) == 1 && Type(e.Value[0]) < typesEnd
