@@ -20,6 +20,8 @@ const (
 type Clients interface {
 	// Take returns the requests that have come. The slice is valid until the next call.
 	Take() []*group.Request
+	// Limit has further requests stay with their connections while so many wait for Take.
+	Limit(requests int)
 	// Answer has requests that have ended delivered to their callers, in order. It does not keep the slice.
 	Answer(ended []*group.Request)
 }
@@ -49,6 +51,7 @@ func (l *Loop) takeTurns() {
 		e.Submit(requests...)
 		l.reapLog() // as late as its acknowledgements can still leave in this turn
 		e.Flush()
+		clients.Limit(e.Intake())
 		l.describeIfDue()
 		l.submitLog()
 	}
