@@ -127,6 +127,32 @@ No difference shows. `3c53905a` once had 14.2, 9.7 and 9.5 ms at 2.5M, so we ran
 | `3c53905a` | 16.8/3.1, 14.7/0.6, 10.3/0.1 | 5.3, 5.3, 4.8 |
 | `b96e0245` | 22.5/2.9, 9.7/0.1, 12.9/0.2 | 5.3, 4.7, 5.1 |
 
+## A summary
+
+Steal time was over 1% in the runs in *italics*. CPU is that of all servers, in the median run. Reads wait about as long as writes.
+
+| Requests a second | Seconds | Write p99 of each run, ms | CPU an operation, µs |
+|---|---|---|---|
+| 2M | 60 | *22*, 7.6, 7.3 | 5.2 |
+| 2.5M | 60 | *41*, 14, 15, *23*, 9.7, 13 | 5.1 |
+| 2.5M, checked | 60 | *79*, 16, 14 | 4.8 |
+| Redis, 1M | 60 | 10, 7.8, 8.0 | 7.9 |
+| Redis, 1.25M | 6 | 38, 11, 9.2 | 6.9 |
+| Redis with `WAIT 2`, 100,000 | 6 | *13*, 8.9, 9.4 | 44 |
+| The peak of 150,000 | 6 | 5.3, 3.8, 4.7 | 28 |
+| Redis, the peak | 6 | *4.8*, 4.2, 4.0 | 29 |
+| The peak, on 40,000 connections | 5 | 95, 11, 18 | |
+| 1.5M with a token on each write | 60 | *13*, 14, 14 | 7.0 |
+| 1.5M on 60 groups | 30 | *52*, 11, 12 | 7.0 |
+| 1.9M with a node down | 30 | *1,630*, 11, 9.2 | 4.8 |
+| 600,000 on one train | 15 | 15, 10.1, 7.9 | 4.6 |
+| 600,000 on one key | 15 | 12, 6.4, 6.3 | 4.5 |
+| 75,000 scripts on one train | 5 | 5.1, 9.2, *40* | 30 |
+| 2M with free syncs | 4 | *1,778*, 5.5, 7.0 | 5.2 |
+| Redis likewise, on 15 shards | 4 | *471*, 4.4, 7.5 | 11 |
+
+A checked run records 13.4M operations, on 1% of the coaches and on some hot ones, the hottest among them. All three histories were valid.
+
 ## The targets that the release missed
 
 | Target | Measured | Bottleneck |
