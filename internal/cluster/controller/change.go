@@ -32,6 +32,8 @@ type Change struct {
 	Signer string `json:"signer,omitempty"`
 	// Leave has the archive begin a new history.
 	Leave *placement.HistoryEnd `json:"leave,omitempty"`
+	// Seal notes who writes the archive's manifests.
+	Seal *placement.SealerTurn `json:"seal,omitempty"`
 	// Read changes nothing, but is answered from the meta group and not from gossip.
 	Read bool `json:"read,omitempty"`
 }
@@ -58,6 +60,10 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 	}
 	if c.Leave != nil {
 		next.EndHistory(*c.Leave)
+		return nil
+	}
+	if c.Seal != nil {
+		next.Archive.TakeTurn(*c.Seal)
 		return nil
 	}
 	if c.Loss != nil {

@@ -126,6 +126,8 @@ type Manifest struct {
 	Number  Number       `json:"number"`
 	Level   format.Level `json:"level"`         // This is the cluster's format level.
 	Key     string       `json:"key,omitempty"` // The history's objects are encrypted to this age public key, if there is one.
+	// Sealer tells the next writer whether this is from its own cluster or from a clone. A reader has no use for it.
+	Sealer placement.SealerID `json:"sealer,omitempty"`
 
 	Pieces []Piece `json:"pieces,omitempty"`
 	Bases  []Base  `json:"bases,omitempty"`

@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,12 +81,13 @@ func (s *Sealer) dropSealed() {
 		return
 	}
 	latest := s.last.Latest
+	var dropped archive.Cut // Only the last tells, since one that was passed over may be from before a step of the clock.
 	for ; len(s.pending) > 0 && s.pending[0].Mark <= latest.Mark; s.pending = s.pending[1:] {
-		if s.pending[0].Time.After(latest.Time) {
-			s.broken = "group 0 has gone back to an earlier state"
-		}
+		dropped = s.pending[0]
 	}
-	if len(s.pending) > 0 && s.pending[0].Time.Before(latest.Time.Add(-clockStepMax)) {
-		s.broken = "the cluster's clock has gone back"
+	if dropped.Time.After(latest.Time) {
+		s.broken = WentBack
+	} else if len(s.pending) > 0 && s.pending[0].Time.Before(latest.Time.Add(-clockStepMax)) {
+		s.broken = cmp.Or(s.broken, ClockWentBack)
 	}
 }

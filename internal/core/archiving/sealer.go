@@ -34,7 +34,7 @@ type Sealer struct {
 	expiry   Expiry
 	wroteAt  time.Duration
 	waitFrom time.Duration // Since then, a cut that cannot be read has kept later ones waiting. It is 0 if none does.
-	broken   string
+	broken   Break
 	status   Status // as of the latest cut
 }
 
@@ -71,8 +71,18 @@ func (s *Sealer) Newest() *archive.Manifest {
 	return s.last
 }
 
-// Broken says why the history cannot go on, or is empty. The host then asks for a new one.
-func (s *Sealer) Broken() string { return s.broken }
+// A Break is why a history cannot go on.
+type Break string
+
+const (
+	// WentBack means that the archive has more of this cluster than the cluster has. It may be a clone, so the host gives up the place (A9).
+	WentBack Break = "a group has gone back to an earlier state"
+	// ClockWentBack has the host ask for a new history.
+	ClockWentBack Break = "the cluster's clock has gone back"
+)
+
+// Broken is empty while the history can go on.
+func (s *Sealer) Broken() Break { return s.broken }
 
 // Issued takes in a cut that this node has issued, a map that is at least as new, and the pages if it lacks any.
 // It returns the nodes that are to be polled.
@@ -127,7 +137,7 @@ func (s *Sealer) Hear(node placement.NodeID, report *Report, now time.Time) {
 		return
 	}
 	if report.Forked {
-		s.broken = "a group has gone back to an earlier state"
+		s.broken = WentBack
 	}
 	for g, mark := range report.Marked {
 		if mark > s.acks[g].mark {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -15,12 +16,42 @@ type Archive struct {
 	Signer  string `json:"signer,omitempty"`  // This is the secret seed of the key that signs manifests, in hex.
 	History string `json:"history,omitempty"` // This names the one that is being written, or was last.
 	Count   uint32 `json:"count,omitempty"`   // It rises with each history.
+	// Sealers are those that this cluster has last let write the history, the latest first. A clone of the cluster comes to have others.
+	Sealers [16]SealerID `json:"sealers,omitzero"`
+}
+
+// A SealerID is drawn at random each time that a node begins to write manifests. It is never 0.
+type SealerID uint64
+
+// A SealerTurn asks that a sealer may write a history's next manifests.
+type SealerTurn struct {
+	History string   `json:"history"`
+	Sealer  SealerID `json:"sealer"`
+	After   SealerID `json:"after,omitempty"` // This one wrote the newest manifest, if there is any.
+}
+
+// Allows reports whether the turn goes on from a manifest of this cluster's own.
+func (a *Archive) Allows(t SealerTurn) bool {
+	return a.History == t.History && (t.After == 0 || slices.Contains(a.Sealers[:], t.After))
+}
+
+// TakeTurn notes the sealer, if its turn is allowed. However many take turns in vain, the one that wrote last is not forgotten.
+func (a *Archive) TakeTurn(t SealerTurn) {
+	for _, id := range []SealerID{t.After, t.Sealer} {
+		if id != 0 && a.Allows(t) {
+			others := slices.DeleteFunc(slices.Clone(a.Sealers[:]), func(other SealerID) bool { return other == id })
+			a.Sealers[0] = id
+			copy(a.Sealers[1:], others)
+		}
+	}
 }
 
 // A HistoryEnd asks for a new history in place of one that cannot go on. A late copy of it changes nothing.
 type HistoryEnd struct {
 	History string `json:"history"`
 	At      int64  `json:"at"` // This is the Unix millisecond.
+	// Signer, if it is set, replaces the cluster's key. The place's label has the old one, so the cluster can never write there again.
+	Signer string `json:"signer,omitempty"`
 }
 
 var errArchiveLevel = errors.New("an archive needs the newest format level; upgrade every node, and run 'tappet upgrade finish'")
@@ -49,6 +80,7 @@ func (m *Map) BeginHistory(tag int64) {
 func (m *Map) EndHistory(end HistoryEnd) {
 	if m.IssuesMarks() && m.Archive.History == end.History {
 		m.BeginHistory(end.At)
+		m.Archive.Signer = cmp.Or(end.Signer, m.Archive.Signer)
 	}
 }
 

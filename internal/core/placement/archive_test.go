@@ -51,3 +51,18 @@ func TestAMapOfAnEarlierLevelGetsNothingOfTheArchive(t *testing.T) {
 		t.Errorf("the map has %+v", m.Archive)
 	}
 }
+
+func TestASealerGoesOnOnlyFromTheClustersOwn(t *testing.T) {
+	a := Archive{History: "h"}
+	a.TakeTurn(SealerTurn{History: "h", Sealer: 1})
+	for id := range SealerID(100) { // None of these writes anything.
+		a.TakeTurn(SealerTurn{History: "h", Sealer: 2 + id, After: 1})
+	}
+	for after, want := range map[SealerID]bool{1: true, 100: true, 101: true, 500: false} {
+		turn, was := SealerTurn{History: "h", Sealer: 200, After: after}, a
+		if a.TakeTurn(turn); a.Allows(turn) != want || (a == was) == want {
+			t.Errorf("after %d, the map has %v", after, a.Sealers)
+		}
+		a = was
+	}
+}

@@ -26,6 +26,7 @@ const (
 // sealing is the node's work on one history while it leads group 0.
 type sealing struct {
 	*shipping
+	id       placement.SealerID
 	pollers  map[placement.NodeID]wake
 	reported wake
 
@@ -43,7 +44,7 @@ func (s *shipping) leadsMeta() bool {
 func (s *shipping) sealWhileLeading(ctx context.Context) {
 	for pause.Until(ctx, pause.Beat(leadCheckEvery)) {
 		if m := s.Member.View().Map; s.leadsMeta() && m.Archive.History == string(s.history) {
-			(&sealing{shipping: s, pollers: map[placement.NodeID]wake{}, reported: newWake(), sealer: archiving.NewSealer(m)}).run(ctx)
+			(&sealing{shipping: s, id: newSealerID(), pollers: map[placement.NodeID]wake{}, reported: newWake(), sealer: archiving.NewSealer(m)}).run(ctx)
 		}
 	}
 }
@@ -60,6 +61,7 @@ func (s *sealing) run(ctx context.Context) {
 	defer stop()
 	go s.writeManifests(ctx)
 	go s.prune(ctx)
+	go s.watchHistories(ctx)
 	for s.leadsMeta() {
 		if s.cut(ctx); !pause.Until(ctx, pause.Beat(controller.CutEvery)) {
 			return
@@ -152,24 +154,37 @@ func (s *sealing) resume(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, findTimeout)
 	defer cancel()
-	newest, err := s.site.catalog(ctx).Newest(s.history)
-	if err == nil {
-		s.withSealer(func(sealer *archiving.Sealer) { sealer.Resume(newest) })
+	histories, err := s.checkHistories(ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	newest, err := s.site.catalog(ctx).Newest(s.history)
+	if err != nil {
+		return err
+	}
+	if err := s.enlist(ctx, newest); err != nil {
+		return err
+	}
+	if s.withSealer(func(sealer *archiving.Sealer) { sealer.Resume(newest) }); newest == nil {
+		return s.awaitStillness(ctx, histories) // The nodes store their bases meanwhile.
+	}
+	return nil
 }
 
 func (s *sealing) writeManifest(ctx context.Context) error {
 	var next *archiving.Composition
-	var broken string
+	var broken archiving.Break
 	s.withSealer(func(sealer *archiving.Sealer) { next, broken = sealer.Compose(time.Since(s.began)), sealer.Broken() })
-	if broken != "" {
+	if broken == archiving.WentBack {
+		return s.giveUp(ctx, string(broken))
+	} else if broken != "" {
 		s.Log.Warn("the archive begins a new history", "reason", broken)
 		return s.endHistory(ctx, string(s.history))
 	}
 	if next == nil {
 		return errNothingDue
 	}
+	next.Sealer = s.id
 	err := s.site.create(ctx, next.Manifest)
 	if err == nil {
 		s.withSealer(func(sealer *archiving.Sealer) { sealer.Written(next, time.Since(s.began)) })

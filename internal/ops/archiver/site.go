@@ -87,7 +87,7 @@ func (s *site) check(ctx context.Context) error {
 	case label.Cluster != s.label.Cluster:
 		return fmt.Errorf("%s holds the archive of another cluster, %s; name another place", s.where, label.Cluster)
 	case label != s.label:
-		return fmt.Errorf("%s holds an archive that another key has signed, from an earlier life of this cluster; name another place", s.where)
+		return fmt.Errorf("%w in %s, because a clone of it has written there or its disks have gone back; set 'archive' to another place, or to off", errGivenUp, s.where)
 	}
 	return nil
 }

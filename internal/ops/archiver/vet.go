@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -22,6 +23,8 @@ const (
 	// trialTimeout is spent twice at most, within the ten seconds for which an operator's program waits.
 	trialTimeout = 4 * time.Second
 	trialsAtOnce = 256
+	// catchUpTimeout is how long turning the archive off waits for it. One whose place has failed must not stay on for that reason.
+	catchUpTimeout = 5 * time.Second
 )
 
 // A trial has a node find the label in a place, and write there.
@@ -30,7 +33,7 @@ type trial struct {
 	Signer string `json:"signer"` // Its map may not have this yet.
 }
 
-// Vet fails unless the nodes could write the archive that an assignment asks for. It labels a place that is new.
+// Vet fails unless the nodes could write the archive that an assignment asks for. It labels a place that is new, and lets an archive that is to end catch up.
 func (a *Archiver) Vet(ctx context.Context, set controller.Assignment) error {
 	setting, err := placement.FindSetting(set.Name)
 	if err != nil || set.Name != placement.ArchiveSetting && set.Name != placement.ArchiveKeySetting {
@@ -54,8 +57,26 @@ func (a *Archiver) Vet(ctx context.Context, set controller.Assignment) error {
 		return err
 	case set.Name == placement.ArchiveSetting && where != "":
 		return a.prepare(ctx, where, where == was.Archive)
+	case where == "" && was.Archive != "":
+		a.awaitCaughtUp(ctx)
 	}
 	return nil
+}
+
+// awaitCaughtUp returns once the archive has every write that has been acknowledged so far, or has had its time.
+func (a *Archiver) awaitCaughtUp(ctx context.Context) {
+	s := a.shipping.Load()
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for now := s.store.AgreedTime(); !s.overview().Through.After(now); {
+		if !pause.For(ctx, leadCheckEvery) {
+			a.Log.Warn("the archive is turned off before it has caught up", "through", s.overview().Through)
+			return
+		}
+	}
 }
 
 func (a *Archiver) prepare(ctx context.Context, where string, inUse bool) error {

@@ -168,25 +168,3 @@ func TestANewHistoryBeginsWheneverTheOldCannotGoOn(t *testing.T) {
 	set(t, c, "archive", string(dir))
 	expectHistories(1)
 }
-
-// Its log would otherwise reuse indexes that the archive has, with other entries.
-func TestANodeThatHasGoneBackBeginsANewHistory(t *testing.T) {
-	t.Parallel()
-	c, dir := startArchived(t, lab.Config{Nodes: 1, Groups: 2})
-	node, old := c.Nodes[0], filepath.Join(t.TempDir(), "old")
-	node.Stop()
-	e2e.NoError(t, os.CopyFS(old, os.DirFS(node.Dir)))
-	e2e.Restart(t, c)
-	e2e.PlantKeys(t, c)
-	awaitArchived(t, c)
-	awaitHistories(t, dir, 1)
-
-	e2e.NoError(t, node.Reboot())
-	e2e.NoError(t, os.RemoveAll(node.Dir))
-	e2e.NoError(t, os.CopyFS(node.Dir, os.DirFS(old)))
-	e2e.NoError(t, node.Start())
-	e2e.Vouch(t, c, node)
-	awaitHistories(t, dir, 2)
-	awaitArchived(t, c)
-	expectUnbroken(t, dir, place.SecretKeys{})
-}

@@ -41,3 +41,11 @@ func TestBadSettingsAreRefusedWithTheCause(t *testing.T) {
 		t.Errorf("the archive is %q", got)
 	}
 }
+
+func TestTurningTheArchiveOffKeepsItsLastSecond(t *testing.T) {
+	t.Parallel()
+	c, dir := startArchived(t, lab.Config{Nodes: 3, Groups: 2})
+	e2e.AskLeader(t, c, "SET", "original", "1")
+	set(t, c, "archive", "off")
+	expectLatest(t, dir, "original")
+}
