@@ -20,8 +20,8 @@ import (
 
 type backendFlags struct {
 	benchFlags
-	plan  backend.Plan
-	proxy bool
+	plan            backend.Plan
+	proxy, bySecond bool
 }
 
 func backendCommand(asJSON *bool) *cobra.Command {
@@ -56,6 +56,9 @@ Exit status: 0 valid; 1 invalid, or the run went wrong; 2 bad flags.`,
 					return exitError{2, fmt.Errorf("--%s is for a cluster that bench starts itself, so it cannot go with an address", name)}
 				}
 			}
+			if f.bySecond && (f.search || len(f.rates) > 0) {
+				return exitError{2, errors.New("--by-second is for a run at one --rate; with several, --json has every second")}
+			}
 			f.asJSON = *asJSON
 			if err = f.run(cmd.Context(), addrs); errors.As(err, new(bench.Misuse)) {
 				return exitError{2, err}
@@ -79,6 +82,7 @@ Exit status: 0 valid; 1 invalid, or the run went wrong; 2 bad flags.`,
 	flags.BoolVar(&f.search, "capacity", false, "search for the highest rate that it holds, beginning at --rate")
 	flags.Float64SliceVar(&f.rates, "rates", nil, "try just these rates instead")
 	flags.DurationVar(&f.within, "within", 10*time.Millisecond, "the write p99 up to which a rate counts as held")
+	flags.BoolVar(&f.bySecond, "by-second", false, "show each second of a single run, with each node's share of the answers, its CPU and its slowest answer in ms")
 	f.registerCluster(flags)
 	flags.Lookup("groups").Usage = "its groups (default: as many as tappet init chooses)"
 	flags.BoolVar(&f.proxy, "proxy", false, "go through one proxy, which gets --cores-per-node too")
@@ -133,6 +137,9 @@ func (f *backendFlags) measure(ctx context.Context, target *bench.Target, access
 	result, err := bench.RunBackend(ctx, target, b, f.options)
 	if err != nil {
 		return err
+	}
+	if f.bySecond && !f.asJSON {
+		result.WriteSeconds(os.Stdout)
 	}
 	return f.print(result)
 }

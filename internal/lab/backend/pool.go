@@ -30,6 +30,7 @@ type pool struct {
 
 	idle    queue[*conn]
 	waiting queue[*request] // These have found no idle connection.
+	shares  []Share         // These are of the present run, by the second.
 }
 
 type queue[T any] struct {

@@ -81,6 +81,9 @@ func (t *thread) connect() error {
 func (t *thread) drive(ctx context.Context, start time.Time, requests iter.Seq[request], underWayMax int) {
 	t.start, t.pages, t.firstError, t.misfit = start, nil, nil, nil
 	t.retryAt, t.patrolAt = t.now(), t.now()
+	for _, p := range t.pools {
+		p.shares = nil
+	}
 	burst := 0
 	for r := range requests {
 		if burst++; burst%burstMax == 0 {
@@ -168,6 +171,8 @@ func (t *thread) take(c *conn, r *request, reply []byte) {
 	switch {
 	case resp.Kind(reply[0]) != resp.Error && r.take(reply):
 		t.end(r)
+		share := c.pool.shareFor(r)
+		share.Answers, share.Slowest = share.Answers+1, max(share.Slowest, r.returned-r.due)
 	case resp.Kind(reply[0]) != resp.Error:
 		t.misfit = cmp.Or(t.misfit, fmt.Errorf("the reply %q %w", reply, resp.ErrMisfit))
 		t.fail(r, unknown, t.misfit)
@@ -175,14 +180,15 @@ func (t *thread) take(c *conn, r *request, reply []byte) {
 		c.send(r, true)
 		return
 	default:
-		t.refused(r, strings.TrimSpace(string(reply[1:])))
+		t.refused(r, c.pool, strings.TrimSpace(string(reply[1:])))
 	}
 	c.pool.offer(c)
 }
 
-func (t *thread) refused(r *request, why string) {
+func (t *thread) refused(r *request, by *pool, why string) {
 	switch words := strings.Fields(why + " . . ."); words[0] {
 	case "MOVED":
+		by.shareFor(r).Moved++
 		if *t.leaderOf(r) = t.placeOf(words[2]); !t.isOverdue(r) {
 			t.submit(r)
 			return

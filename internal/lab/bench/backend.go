@@ -57,7 +57,7 @@ func RunBackend(ctx context.Context, target *Target, b *backend.Backend, options
 	if err := errors.Join(watching.Wait(), ctx.Err()); err != nil {
 		return nil, errors.Join(err, target.crashed())
 	}
-	result.Report = b.Report(plan.Duration)
+	result.Report, result.Shares = b.Report(plan.Duration), target.nameShares(b.Shares())
 
 	answers, wrong, err := b.Check(ctx)
 	switch result.Checked = answers; {

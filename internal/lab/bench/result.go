@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/check"
+	"github.com/harrowgate/tappet/internal/lab/backend"
 	"github.com/harrowgate/tappet/internal/lab/judge"
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
@@ -25,6 +26,8 @@ type Result struct {
 	Recovery     *load.Millis  `json:"recovery_ms,omitempty"` // from the event, or the end of the surge
 	Servers      Servers       `json:"servers"`
 	GeneratorCPU time.Duration `json:"generator_cpu_ns"`
+	// Shares has each node's part in a backend's load, by its name and the second.
+	Shares map[string][]backend.Share `json:"shares,omitempty"`
 
 	// These mean something only if Job.Check is set.
 	SeatsTaken   int           `json:"seats_taken"`
@@ -185,6 +188,9 @@ func (r *Result) String() string {
 	if r.Servers.Count > 0 {
 		say("servers     %.1f µs of CPU an operation over all %d; at most %d MB of memory and %d MB of disk each",
 			s.CPUMicros, r.Servers.Count, s.MemoryBytes/1e6, s.DiskBytes/1e6)
+	}
+	if len(r.Shares) > 1 {
+		say("balance     %.0f%% of the answers came from the busiest node of their second", 100*r.BusiestShare())
 	}
 	if raft := r.Servers.Raft; raft != nil {
 		say("raft        %d new terms; %.1f reads to a group's round of confirmation", raft.Terms, ratio(raft.Reads, raft.Rounds))
