@@ -2,7 +2,6 @@ package lib
 
 import (
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -18,7 +17,7 @@ const (
 )
 
 // These are the sizes on the 64-bit, little-endian machines that Redis runs on.
-var fieldBytes = map[byte]int{'b': 1, 'B': 1, 'h': 2, 'H': 2, 'l': 8, 'L': 8, 'T': 8, 'f': 4, 'd': 8, 'x': 1, 's': 0}
+var fieldBytes = [256]int8{'b': 1, 'B': 1, 'h': 2, 'H': 2, 'l': 8, 'L': 8, 'T': 8, 'f': 4, 'd': 8, 'x': 1}
 
 // A field is one item of a format, with the byte order and the alignment that are in force for it.
 type field struct {
@@ -28,55 +27,57 @@ type field struct {
 	alignment int
 }
 
-// fields reads the format, which is the function's first argument.
-func fields(c lua.Call) iter.Seq[field] {
-	format := c.String(0)
-	count := func(fallback int) int {
-		rest := strings.TrimLeft(format, "0123456789")
-		digits, n := format[:len(format)-len(rest)], 0
-		if format = rest; digits == "" {
-			return fallback
-		}
-		c.Spend(len(digits))
-		for _, digit := range digits {
-			if n = 10*n + int(digit-'0'); n > math.MaxInt32 {
-				c.Fail("integral size overflow")
+// A layout reads the format, which is the function's first argument, a field at a time.
+type layout struct {
+	field
+	rest string
+}
+
+func layoutOf(c lua.Call) layout { return layout{field{alignment: 1}, c.String(0)} }
+
+// next reports whether there is another field.
+func (l *layout) next(c lua.Call) bool {
+	for l.rest != "" {
+		c.Spend(8)
+		switch l.kind, l.rest = l.rest[0], l.rest[1:]; l.kind {
+		case ' ':
+			continue
+		case '<', '>':
+			l.bigEndian = l.kind == '>'
+			continue
+		case '!':
+			if l.alignment = l.count(c, 8); l.alignment == 0 || l.alignment&(l.alignment-1) != 0 {
+				c.Fail("alignment %d is not a power of 2", l.alignment)
+			}
+			continue
+		case 'c':
+			l.size = l.count(c, 1)
+		case 'i', 'I':
+			if l.size = l.count(c, 4); l.size > integerBytesMax {
+				c.Fail("integral size %d is larger than limit of %d", l.size, integerBytesMax)
+			}
+		default:
+			if l.size = int(fieldBytes[l.kind]); l.size == 0 && l.kind != 's' {
+				c.FailArgument(0, fmt.Sprintf("invalid format option '%c'", l.kind))
 			}
 		}
-		return n
+		return true
 	}
-	return func(yield func(field) bool) {
-		for next := (field{alignment: 1}); format != ""; {
-			c.Spend(8)
-			next.kind, format = format[0], format[1:]
-			switch next.kind {
-			case ' ':
-				continue
-			case '<', '>':
-				next.bigEndian = next.kind == '>'
-				continue
-			case '!':
-				if next.alignment = count(8); next.alignment == 0 || next.alignment&(next.alignment-1) != 0 {
-					c.Fail("alignment %d is not a power of 2", next.alignment)
-				}
-				continue
-			case 'c':
-				next.size = count(1)
-			case 'i', 'I':
-				if next.size = count(4); next.size > integerBytesMax {
-					c.Fail("integral size %d is larger than limit of %d", next.size, integerBytesMax)
-				}
-			default:
-				var known bool
-				if next.size, known = fieldBytes[next.kind]; !known {
-					c.FailArgument(0, fmt.Sprintf("invalid format option '%c'", next.kind))
-				}
-			}
-			if !yield(next) {
-				return
-			}
-		}
+	return false
+}
+
+// count reads the number after a letter, if there is one.
+func (l *layout) count(c lua.Call, fallback int) (n int) {
+	if l.rest == "" || !isDigit(l.rest[0]) {
+		return fallback
 	}
+	for ; l.rest != "" && isDigit(l.rest[0]); l.rest = l.rest[1:] {
+		if n = 10*n + int(l.rest[0]-'0'); n > math.MaxInt32 {
+			c.Fail("integral size overflow")
+		}
+		c.Spend(1)
+	}
+	return n
 }
 
 // padding is how many bytes come before the field, if it would otherwise begin at the offset.
@@ -127,7 +128,7 @@ func (d field) number(data string) float64 {
 
 func structPack(c lua.Call) lua.Value {
 	out, arg := c.Buffer(), 0
-	for d := range fields(c) {
+	for d := layoutOf(c); d.next(c); {
 		out = append(out, make([]byte, d.padding(len(out)))...)
 		switch d.kind {
 		case 'x':
@@ -154,7 +155,7 @@ func structPack(c lua.Call) lua.Value {
 }
 
 func structUnpack(c lua.Call) lua.Value {
-	format, data, at := fields(c), c.String(1), c.OptionalInt(2, 1)-1
+	d, data, at := layoutOf(c), c.String(1), c.OptionalInt(2, 1)-1
 	if at < 0 {
 		c.FailArgument(2, "offset must be 1 or greater")
 	}
@@ -163,8 +164,8 @@ func structUnpack(c lua.Call) lua.Value {
 			c.FailArgument(1, "data string too short")
 		}
 	}
-	var results []lua.Value
-	for d := range format {
+	results := make([]lua.Value, 0, 8)
+	for d.next(c) {
 		at += d.padding(at)
 		if need(float64(d.size)); len(results) >= resultsMax {
 			c.Fail("stack overflow (too many results)")
@@ -198,7 +199,7 @@ func structUnpack(c lua.Call) lua.Value {
 
 func structSize(c lua.Call) lua.Value {
 	size := 0
-	for d := range fields(c) {
+	for d := layoutOf(c); d.next(c); {
 		if d.kind == 's' {
 			c.FailArgument(0, "option 's' has no fixed size")
 		} else if d.kind == 'c' && d.size == 0 {

@@ -75,16 +75,19 @@ func angle(y, x wide) float64 {
 	return guess + y.times(cos).plus(x.times(sin).negated()).hi/(x.hi*cos.hi+y.hi*sin.hi)
 }
 
-// sinCos sums the Taylor series, with enough terms for an angle within ±π/4.
 func sinCos(x float64) (sin, cos wide) {
-	rest, quarters := reduce(x)
-	square := rest.times(rest).negated()
-	sin, cos = one, one
-	for n := 24.0; n > 0; n -= 2 {
-		sin = sin.times(square).over(n * (n + 1)).plus(one)
-		cos = cos.times(square).over(n * (n - 1)).plus(one)
+	turned, quarters := reduce(x)
+	steps := math.RoundToEven(turned.hi * stepsPerUnit)
+	near := sinesAndCosines[int(math.Abs(steps))]
+	if steps < 0 {
+		near.sin = near.sin.negated()
 	}
-	sin = sin.times(rest)
+	rest := exactSum(turned.hi-steps/stepsPerUnit, turned.lo)
+	square := rest.hi * rest.hi
+	sinOfRest := exactSum(rest.hi, rest.lo-rest.hi*square*(1.0/6-square*(1.0/120-square/5040)))
+	cosOfRest := one.plus(rest.halfSquare(-square * square * (1.0/24 - square*(1.0/720-square/40320))).negated())
+	sin = near.sin.times(cosOfRest).plus(near.cos.times(sinOfRest))
+	cos = near.cos.times(cosOfRest).plus(near.sin.times(sinOfRest).negated())
 	for range quarters {
 		sin, cos = cos, sin.negated()
 	}
@@ -95,6 +98,10 @@ func sinCos(x float64) (sin, cos wide) {
 func reduce(x float64) (rest wide, quarters int) {
 	if math.Abs(x) <= math.Pi/4 {
 		return wide{hi: x}, 0
+	} else if math.Abs(x) < 1<<30 { // Three parts of π/2 are then enough.
+		n := math.RoundToEven(x * (2 / math.Pi))
+		most := wide{hi: halfPi.hi}.times(wide{hi: n})
+		return exactSum(x-most.hi, -most.lo).plus(wide{halfPi.lo, halfPiThirdPart}.times(wide{hi: -n})), int(n) & 3
 	}
 	exact := new(big.Float).SetPrec(piBits).Mul(big.NewFloat(x), quartersPerRadian())
 	whole, _ := new(big.Float).Add(exact, big.NewFloat(math.Copysign(0.5, x))).Int(nil)
@@ -105,6 +112,8 @@ func reduce(x float64) (rest wide, quarters int) {
 }
 
 var halfPi = wide{math.Pi / 2, 6.123233995736766e-17}
+
+const halfPiThirdPart = -1.4973849048591698e-33
 
 // piBits leaves over 200 after the point, even for the largest number.
 const piBits = 1280

@@ -1,10 +1,14 @@
 // Package libm computes powers, logarithms and angles as exactly as the C library that Redis uses.
 //
 // Those of package math can be wrong in the last few bits, which shows once a script rounds the result.
-// These work with twice the precision, and round once. Package math still answers the special cases.
+// These work with twice the precision, and round once. Each looks up a nearby value in a table, and goes the rest of the way
+// by a short series, of which only the first terms need that precision. Package math still answers the special cases.
 package libm
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 var ln2 = wide{math.Ln2, 2.3190468138462996e-17}
 
@@ -37,52 +41,78 @@ func Log10(x float64) float64 {
 
 // Pow returns x to the power of y.
 func Pow(x, y float64) float64 {
-	rough, base := math.Pow(x, y), math.Abs(x)
-	switch size := math.Abs(rough); {
-	case !isPositiveAndFinite(size) || base == 1 || y == 0:
-		return rough
-	case y == math.Trunc(y) && 0 < y && y <= 64 && 1e-280 < size && size < 1e280:
+	base, whole := math.Abs(x), y == math.Trunc(y)
+	switch {
+	case !isPositiveAndFinite(base) || !isPositiveAndFinite(math.Abs(y)) || base == 1 || x < 0 && !whole:
+		return math.Pow(x, y)
+	case y == 0.5:
+		return math.Sqrt(x)
+	case whole && 0 < y && y <= 64:
 		// Such a power can lie exactly between two numbers, and only exact products then round it rightly.
-		power := wide{hi: x}
-		for range int(y) - 1 {
-			power = power.times(wide{hi: x})
+		if power := wholePower(x, int(y)); 1e-280 < math.Abs(power) && math.Abs(power) < 1e280 {
+			return power
 		}
-		return power.hi
 	}
-	return math.Copysign(exp(log(base).times(wide{hi: y})), rough)
+	exponent := log(base)
+	if rough := exponent.hi * y; math.Abs(rough) < exponentMax {
+		exponent = exponent.times(wide{hi: y})
+	} else {
+		exponent = wide{hi: rough}
+	}
+	power := exp(exponent)
+	if x < 0 && math.Mod(y, 2) != 0 {
+		return -power
+	}
+	return power
 }
 
+func wholePower(x float64, n int) float64 {
+	power := wide{hi: x}
+	for bit := bits.Len(uint(n)) - 2; bit >= 0; bit-- {
+		if power = power.times(power); n>>bit&1 != 0 {
+			power = power.times(wide{hi: x})
+		}
+	}
+	return power.hi
+}
+
+// exponentMax is beyond those whose powers of e are in range.
+const exponentMax = 750
+
 func exp(x wide) float64 {
-	if !(math.Abs(x.hi) < 750) { // The result is out of range, or not a number.
+	if !(math.Abs(x.hi) < exponentMax) { // The result is out of range, or not a number.
 		return math.Exp(x.hi)
 	}
 	scaled, twos := expInParts(x)
 	return math.Ldexp(scaled.hi, twos)
 }
 
-// expInParts returns exp(x) as a number near 1, and a power of two.
+// expInParts returns exp(x) as a number from 1 to 2, and a power of two.
 func expInParts(x wide) (scaled wide, twos int) {
-	n := math.Round(x.hi / math.Ln2)
-	return expm1(x.plus(ln2.times(wide{hi: -n}))).plus(one), int(n)
+	steps := math.RoundToEven(x.hi * (stepsPerUnit / math.Ln2))
+	rest := x.plus(ln2.times(wide{hi: -steps / stepsPerUnit}))
+	r := rest.hi
+	tail := r * r * r * (1.0/6 + r*(1.0/24+r*(1.0/120+r*(1.0/720+r/5040))))
+	near := powersOfTwo[int(steps)&(stepsPerUnit-1)]
+	return near.plus(near.times(rest.plus(rest.halfSquare(tail)))), int(steps) >> stepBits
 }
 
-// expm1 sums the Taylor series of exp(x)-1, with enough terms for an x within ±0.35.
-func expm1(x wide) (sum wide) {
-	for n := 20.0; n > 0; n-- {
-		sum = sum.plus(one).times(x).over(n)
-	}
-	return sum
-}
-
-// log improves on package math by one step of Newton's method.
 func log(x float64) wide {
-	fraction, twos := math.Frexp(x)
-	if fraction < math.Sqrt2/2 {
-		fraction, twos = 2*fraction, twos-1
+	fraction, twos := nearOne(x)
+	near := logarithms[int(fraction*stepsPerUnit+0.5)]
+	product := float64(fraction * near.inverse)
+	rest := exactSum(product-1, math.FMA(fraction, near.inverse, -product))
+	r := rest.hi
+	tail := r * r * r * (1.0/3 - r*(1.0/4-r*(1.0/5-r*(1.0/6-r*(1.0/7-r*(1.0/8-r/9))))))
+	return rest.plus(rest.halfSquare(-tail).negated()).plus(near.log.plus(ln2.times(wide{hi: float64(twos)})))
+}
+
+// nearOne divides x by a power of two, so that it lies between the root of 2 and half of that.
+func nearOne(x float64) (fraction float64, twos int) {
+	if fraction, twos = math.Frexp(x); fraction < math.Sqrt2/2 {
+		return 2 * fraction, twos - 1
 	}
-	guess := math.Log(fraction)
-	step := expm1(wide{hi: -guess}).times(wide{hi: fraction}).plus(wide{hi: fraction - 1})
-	return step.plus(wide{hi: guess}).plus(ln2.times(wide{hi: float64(twos)}))
+	return fraction, twos
 }
 
 // A wide is a number with about 106 bits: the nearest float64, and the remainder.
@@ -106,6 +136,12 @@ func (a wide) plus(b wide) wide {
 func (a wide) times(b wide) wide {
 	product := float64(a.hi * b.hi) // The conversion keeps the compiler from fusing this with a sum.
 	return exactSum(product, math.FMA(a.hi, b.hi, -product)+a.hi*b.lo+a.lo*b.hi)
+}
+
+// halfSquare returns half of a's square, plus a number that is much smaller.
+func (a wide) halfSquare(small float64) wide {
+	square := float64(a.hi * a.hi)
+	return wide{square / 2, math.FMA(a.hi, a.hi, -square)/2 + a.hi*a.lo + small}
 }
 
 func (a wide) over(b float64) wide {

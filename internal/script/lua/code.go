@@ -96,7 +96,7 @@ const (
 	opSetList  // a[x+1], a[x+2] and so on = the b values after a
 	opGet      // a = b[c]
 	opGetAt    // a = b[k], where k is the number x+1
-	opGetField // a = b[k], where k is a name
+	opGetField // a = b[k], where k is a name, and x is its hash
 	opMethod   // a, a+1 = b[k], b; and x is the entry of that name among the methods of strings, or -1
 	opSet      // a[b] = c
 	opSetField // a[k] = c, where k is a name

@@ -122,7 +122,7 @@ func (c *compiler) index(to uint8, e *syntax.Index) {
 	in := instruction{op: opGet, a: to}
 	switch key, _ := c.constant(e.Key); {
 	case isName(key):
-		in.op, in.b, in.k = opGetField, c.operand(e.Object), key
+		in.op, in.b, in.k, in.x = opGetField, c.operand(e.Object), key, int32(hash(key))
 	case key.IsNumber() && 1 <= key.Number() && key.Number() <= math.MaxInt32 && key == Int(int(key.Number())):
 		in.op, in.b, in.k, in.x = opGetAt, c.operand(e.Object), key, int32(key.Number())-1
 	default:

@@ -44,6 +44,19 @@ func (m *Machine) Index(object, key Value) Value {
 	return Nil
 }
 
+// field is Index for a name of the program. An entry that it finds takes the name's own bytes, so that sprint finds it next time.
+func (m *Machine) field(object, name Value) Value {
+	if t := object.Table(); t != nil && !t.readOnly {
+		if i := t.find(name); i >= 0 && !t.entries[i].value.IsNil() {
+			t.entries[i].key = name
+			return t.entries[i].value
+		} else if t.meta == nil {
+			return Nil
+		}
+	}
+	return m.Index(object, name)
+}
+
 // setIndex does object[key] = v.
 func (m *Machine) setIndex(object, key, v Value) {
 	for passed := range chainMax {
@@ -114,7 +127,7 @@ func (m *Machine) compute(op opcode, a, b float64) float64 {
 	case opModulo:
 		return a - float64(math.Floor(a/b)*b) // The conversion keeps Go from fusing the two, which would round differently.
 	case opPower:
-		m.Spend(SlowFuel / 4)
+		m.Spend(8 * stepFuel)
 		return libm.Pow(a, b)
 	}
 	return -a

@@ -45,7 +45,7 @@ func (m *Machine) sprint(floor int) *instruction {
 
 		case opGet:
 			if t := r[in.b]; t.is(tagTable) {
-				if i, ok := t.table().position(r[in.c]); ok && !t.table().array[i].IsNil() {
+				if i, ok := t.table().position(r[in.c]); ok && (t.table().meta == nil || !t.table().array[i].IsNil()) {
 					r[in.a] = t.table().array[i]
 					continue
 				}
@@ -58,7 +58,12 @@ func (m *Machine) sprint(floor int) *instruction {
 				}
 			}
 		case opGetField:
-			if t := r[in.b]; t.is(tagTable) {
+			if t := r[in.b]; t.is(tagTable) && t.table().index != nil {
+				if e := t.table().probe(in.k, uint32(in.x)); e != nil && !e.value.IsNil() {
+					r[in.a] = e.value
+					continue
+				}
+			} else if t.is(tagTable) {
 				if e, sure := t.table().glance(in.k); e != nil && !e.value.IsNil() {
 					r[in.a] = e.value
 					continue
@@ -80,7 +85,7 @@ func (m *Machine) sprint(floor int) *instruction {
 				}
 			}
 		case opSetField:
-			if t := r[in.a].Table(); t != nil && !t.readOnly {
+			if t := r[in.a].Table(); t != nil && !t.readOnly && t.index == nil {
 				if e, sure := t.glance(in.k); e != nil && !e.value.IsNil() {
 					e.value = r[in.c]
 					continue
@@ -288,18 +293,28 @@ func quickModulo(x, y float64) (rest float64, ok bool) {
 	return x - float64(float64(int64(quotient))*y), 0 < quotient && quotient < 1<<62
 }
 
-// glance looks for a name's entry without comparing any strings. The compiler gives equal names the same bytes, so that mostly works.
-// If it finds none, it says whether there surely is none.
+// The compiler gives equal names the same bytes, and a table takes those for its key once the name has been looked up in it.
+// So these two mostly find a name's entry without comparing any strings.
+
+// glance is for a table with no index. If it finds no entry, it says whether there surely is none.
 func (t *Table) glance(name Value) (_ *entry, sure bool) {
-	if t.index != nil {
-		return nil, false
-	}
+	sure = true
 	for i := range t.entries {
-		if e := &t.entries[i]; e.key == name {
+		e := &t.entries[i]
+		if e.key == name {
 			return e, true
-		} else if !e.key.differsPlainly(name) {
-			return nil, false
+		}
+		sure = sure && e.key.differsPlainly(name)
+	}
+	return nil, sure
+}
+
+// probe is for a table with an index. It may miss the entry.
+func (t *Table) probe(name Value, hash uint32) *entry {
+	for mask := uint32(len(t.index) - 1); t.index[hash&mask] != 0; hash++ {
+		if e := &t.entries[t.index[hash&mask]-1]; e.key == name {
+			return e
 		}
 	}
-	return nil, true
+	return nil
 }

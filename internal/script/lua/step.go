@@ -47,11 +47,13 @@ func (m *Machine) operate(f *frame, in *instruction, a int) {
 	switch in.op {
 	case opGet:
 		result = m.Index(r[in.b], r[in.c])
-	case opGetAt, opGetField:
+	case opGetAt:
 		result = m.Index(r[in.b], in.k)
+	case opGetField:
+		result = m.field(r[in.b], in.k)
 	case opMethod:
 		object := r[in.b]
-		result = m.Index(object, in.k)
+		result = m.field(object, in.k)
 		m.stack[a+1] = object
 	case opNewTable:
 		result = m.NewTable(int(in.x), powerOfTwo(int(in.b))).Value()

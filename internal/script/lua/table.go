@@ -4,6 +4,9 @@ import (
 	"hash/maphash"
 	"iter"
 	"maps"
+	"math"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -30,12 +33,22 @@ type entry struct{ key, value Value }
 const unindexedMax = 8
 
 // seed is random, so that no script can choose keys that collide.
-var seed = maphash.MakeSeed()
+var (
+	seed     = maphash.MakeSeed()
+	mixSeeds = [...]uint64{rand.Uint64(), rand.Uint64() | 1, rand.Uint64() | 1}
+)
+
+// mix is several times quicker than maphash. One round would leave some runs of whole numbers in long clusters.
+func mix(n uint64) uint32 {
+	high, low := bits.Mul64(n^mixSeeds[0], mixSeeds[1])
+	high, low = bits.Mul64(high^low, mixSeeds[2])
+	return uint32(high ^ low)
+}
 
 func hash(key Value) uint32 {
 	switch {
 	case key.IsNumber():
-		return uint32(maphash.Comparable(seed, key.Number()))
+		return mix(math.Float64bits(key.Number() + 0)) // The sum makes the two zeros one.
 	case key.IsString():
 		return uint32(maphash.String(seed, key.Text()))
 	}
