@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
 // Each subcommand lives in the file of its name and adds itself to root.
@@ -67,8 +69,9 @@ func adviceOnCertificate(message string) string {
 // userinfo finds what comes before the host of a URL, even of one that is mistyped.
 var userinfo = regexp.MustCompile(`:/*(.+@)`)
 
-// hidePasswords is for an error that may quote the arguments, as those of the flags' parser do.
+// hidePasswords is for an error that may quote the arguments, as those of the flags' parser do. It hides secret keys too.
 func hidePasswords(message string, args []string) string {
+	message = place.HideSecretKeys(message)
 	for _, arg := range args {
 		for _, part := range append([]string{arg}, strings.Split(arg, ",")...) {
 			if found := userinfo.FindStringSubmatch(part); found != nil {

@@ -26,9 +26,11 @@ func (c *Call) dictionary(key []byte, kind kv.Type) dictionary {
 
 // nameOf returns the name of a member's element, which is valid until the next name is made.
 func (d dictionary) nameOf(member []byte) []byte {
-	cursor := uint32(siphash.Hash(0, 0, member)) | firstCursor // To forge one member with a given cursor takes some 2³¹ tries.
-	return append(binary.BigEndian.AppendUint32(d.c.name[:0], cursor), member...)
+	return append(binary.BigEndian.AppendUint32(d.c.name[:0], cursorOf(member)), member...)
 }
+
+// To forge one member with a given cursor takes some 2³¹ tries.
+func cursorOf(member []byte) uint32 { return uint32(siphash.Hash(0, 0, member)) | firstCursor }
 
 // members returns the ranks of the members' elements.
 func (d dictionary) members() span {

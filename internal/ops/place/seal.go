@@ -2,10 +2,10 @@ package place
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -26,10 +26,13 @@ type PublicKey struct{ recipients []age.Recipient }
 // ErrSecretKey is for one that was given in place of a public key.
 var ErrSecretKey = errors.New("that is a secret key; give its public key, which begins with age1, and keep the secret one for restoring")
 
+var secretKey = regexp.MustCompile(`(?i)(AGE-SECRET-KEY-)[\w-]+`)
+
 // HasSecretKey reports whether a text has one anywhere.
-func HasSecretKey(text string) bool {
-	return strings.Contains(strings.ToUpper(text), "AGE-SECRET-KEY-")
-}
+func HasSecretKey(text string) bool { return secretKey.MatchString(text) }
+
+// HideSecretKeys is for a text that may be logged.
+func HideSecretKeys(text string) string { return secretKey.ReplaceAllString(text, "$1***") }
 
 // ParsePublicKey reads NoKey, or age public keys with commas between them. Any one of their secret keys opens an object.
 func ParsePublicKey(text string) (PublicKey, error) {
@@ -83,13 +86,19 @@ func compress(w io.Writer, fill func(io.Writer) error) error {
 // SecretKeys open sealed objects. The zero SecretKeys open only those that are not encrypted.
 type SecretKeys struct{ identities []age.Identity }
 
+// A key that was pasted often has these beside it.
+var edgeSpaces = regexp.MustCompile(`(?m)^[ \t]+|[ \t]+$`)
+
 // ReadSecretKeys reads a file of the form that age-keygen writes. It may hold several keys.
 func ReadSecretKeys(path string) (SecretKeys, error) {
+	if HasSecretKey(path) {
+		return SecretKeys{}, errors.New("that is the secret key itself; give the name of a file that has it")
+	}
 	text, err := textfile.Read(path)
 	if err != nil {
 		return SecretKeys{}, err
 	}
-	identities, err := age.ParseIdentities(bytes.NewReader(text))
+	identities, err := age.ParseIdentities(strings.NewReader(edgeSpaces.ReplaceAllString(string(text), "")))
 	if err != nil {
 		return SecretKeys{}, fmt.Errorf("%s is not a file of age secret keys, whose lines begin with AGE-SECRET-KEY-", path) // age's error may quote the file
 	}

@@ -198,9 +198,11 @@ func (r *Remains) Torn(lost map[placement.GroupID]bool) (lines []string) {
 			line = "unless a survivor's log has it, " + line
 		}
 		var writes []string
+		story := newStory(func(write string) { writes = append(writes, write) })
 		for _, e := range p.writes {
-			writes = append(writes, quote(e.Key)+" "+describe(e, e.Key))
+			story.tell(quote(e.Key)+" ", e, e.Key)
 		}
+		story.end()
 		lines = append(lines, fmt.Sprintf(line, append(groups, strings.Join(writes, "; "))...))
 	}
 	slices.Sort(lines)
