@@ -41,7 +41,7 @@ func earliestUnspent(clocks []int64, spent func(int64) bool) int64 {
 // spent reports whether some group here would refuse a token of that time.
 func (e *Engine) spent(clock int64) bool {
 	for _, h := range e.replicas {
-		if h.State().Spent(clock) {
+		if h.Spent(clock) {
 			return true
 		}
 	}

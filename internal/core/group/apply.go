@@ -14,8 +14,9 @@ type store struct {
 	replayed uint64    // the writes up to this index were in it from the start
 	incoming *kv.State // the snapshot being installed
 
-	contents     Contents // as last measured
-	misfitLogged bool     // for this state
+	contents     Contents      // as last measured
+	spent        kv.SpentTimes // likewise
+	misfitLogged bool          // for this state
 }
 
 // Contents is what a group's state holds.
@@ -49,8 +50,12 @@ func (g *Group) Measure() {
 		g.host.Logger().Error("the log has a change to a key that this replica lacks, so it or its leader has gone wrong; "+
 			"'tappet status' names a replica that differs once they have been compared", "group", g.replica.Group(), "changes", state.Misfits())
 	}
+	g.spent.CopyFrom(state)
 	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.Undecided(), state.LedgerLen(), state.Databases(), state.Expired()}
 }
+
+// Spent reports whether the state refused unseen tokens of this Unix millisecond when it was last measured. It waits for nothing that is applied aside.
+func (g *Group) Spent(made int64) bool { return g.spent.Spent(made) }
 
 // State returns what has been applied, which may be stale. It must not be changed.
 func (g *Group) State() *kv.State {

@@ -41,6 +41,15 @@ const slotBytes = 2
 // Spent reports whether an unseen token of this Unix millisecond is refused, as it may be one that was forgotten.
 func (s *State) Spent(made int64) bool { return s.ran.closed.cover(made) }
 
+// SpentTimes is a copy of what Spent goes by.
+type SpentTimes struct{ closed Spans }
+
+// CopyFrom reuses the memory of the last copy.
+func (t *SpentTimes) CopyFrom(s *State) { t.closed = append(t.closed[:0], s.ran.closed...) }
+
+// Spent is State.Spent, as of the copy.
+func (t *SpentTimes) Spent(made int64) bool { return t.closed.cover(made) }
+
 // spend closes a stretch of time in which tokens ran elsewhere, and whose awaited records are missing.
 func (s *State) spend(from, to int64) {
 	if s.closeTime(from, to) {
