@@ -56,6 +56,7 @@ type steering struct {
 	unsized        bool // see awaitsSizes
 	uneven         bool
 	unevenSince    time.Duration
+	seenThen       []placement.Sighting
 	absences       absences
 	strains        strains
 	busy           bool
@@ -144,12 +145,26 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 	next.StartMoves(v)
 	next.LeadFromZone(v)
 
+	c.steerLeaders(next, v, seen, now)
+}
+
+// steerLeaders evens out a load that has stayed as it is. By the time that it could follow one that shifts, that would be elsewhere,
+// and the map would pile groups on the next busy node. Package leading follows those.
+func (c *Controller) steerLeaders(next *placement.Map, v *placement.View, seen []placement.Sighting, now time.Duration) {
 	switch {
 	case !next.Next().BalanceLeaders(v, seen): // a trial, on a copy
 		c.uneven = false
-	case !c.uneven:
-		c.uneven, c.unevenSince = true, now
-	case now-c.unevenSince >= unevenFor:
-		next.BalanceLeaders(v, seen)
+	case c.uneven && now-c.unevenSince < unevenFor:
+	case !c.uneven || !next.BalanceLeaders(v, lasting(c.seenThen, seen)):
+		c.uneven, c.unevenSince, c.seenThen = true, now, seen
 	}
+}
+
+// lasting gives each group the load that it had both then and now.
+func lasting(then, now []placement.Sighting) []placement.Sighting {
+	both := slices.Clone(now)
+	for g := range min(len(then), len(now)) {
+		both[g].Load = min(then[g].Load, now[g].Load)
+	}
+	return both
 }
