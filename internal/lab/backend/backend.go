@@ -53,7 +53,7 @@ func Open(ctx context.Context, plan Plan, addrs []string, access resp.Dialer) (*
 	return b, nil
 }
 
-// connect gives the threads two thirds of the cores. The others are for the kernel's part of sending, and for the collector.
+// connect gives the threads five sixths of the cores. The others are for the collector and the meter.
 func (b *Backend) connect(ctx context.Context, addrs []string) error {
 	ranges, err := lean.AskLeaders(ctx, b.access, addrs...)
 	if err != nil {
@@ -65,7 +65,7 @@ func (b *Backend) connect(ctx context.Context, addrs []string) error {
 	}
 	const threadsMax = 16
 	perNode := max(1, b.plan.Connections/len(nodes))
-	threads := max(1, min(runtime.GOMAXPROCS(0)*2/3, threadsMax, perNode))
+	threads := max(1, min(runtime.GOMAXPROCS(0)*5/6, threadsMax, perNode))
 	for i := range threads {
 		poller, err := poll.New(0)
 		if err != nil {

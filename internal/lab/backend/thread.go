@@ -17,7 +17,7 @@ import (
 
 const (
 	// nap lets a few requests fall due together. It is a sleep in the kernel, since a late timer would count as the store's wait.
-	nap = 100 * time.Microsecond
+	nap = 200 * time.Microsecond
 	// A thread that is behind still takes its replies after sending so many requests.
 	burstMax = 64
 	// Requests that were turned away are sent again this often, and silent connections are looked for.
