@@ -17,3 +17,6 @@ func (l Level) HasWarnings() bool { return l >= Third }
 
 // HasFormerID reports whether the map may name a cluster whose clients this one has taken over.
 func (l Level) HasFormerID() bool { return l >= Third }
+
+// HasBurdens reports whether nodes may tell each other what their groups cost them, and how busy they are.
+func (l Level) HasBurdens() bool { return l >= Third }

@@ -108,6 +108,8 @@ type Config struct {
 	Log           *slog.Logger
 	// ParallelWorkMin is how long requests must be likely to take for its groups to run side by side. With 0, they never do.
 	ParallelWorkMin time.Duration
+	// CoreTime returns the CPU time that the process has used, divided by its cores. Without it, the node does not balance leaders by their cost.
+	CoreTime func() time.Duration
 	// Announce, if set, is given what the replicas apply. It is called from jobs and tasks too, without the Lock.
 	Announce func(group.Bulletin)
 	// Watch, if set, is shown each message as it is made, which may be well before it is sent.
@@ -144,10 +146,11 @@ type Engine struct {
 	storage
 	checkpoints
 	scrubbing
-	policy  *leading.Policy
-	seats   []leading.Replica // the replicas, as that sees them
-	leaving bool
-	space   Space
+	policy   *leading.Policy
+	seats    []leading.Replica // the replicas, as that sees them
+	busyness busyClocks
+	leaving  bool
+	space    Space
 
 	overfull []placement.NodeID // see weighNeighbours
 }

@@ -33,7 +33,20 @@ func (e *Engine) Probed(took time.Duration) { e.policy.Probed(took) }
 
 // Worked says how much CPU time the engine's thread has used since the last turn began. A tick that is late by no more than
 // that was held up by the node's load, which would hold up any other leader as much. So only the rest counts against the node.
-func (e *Engine) Worked(cpu time.Duration) { e.worked = cpu }
+func (e *Engine) Worked(cpu time.Duration) { e.worked, e.busyness.loop = cpu, e.busyness.loop+cpu }
+
+// busyClocks count the CPU time that has been used since the last tick.
+type busyClocks struct {
+	loop           time.Duration // This is the engine's own thread's.
+	coreTimeBefore time.Duration // This is Config.CoreTime at that tick.
+}
+
+// lap goes by the engine's thread or by all cores, since either may be the first to be full.
+func (b *busyClocks) lap(coreTime time.Duration) time.Duration {
+	busy := max(b.loop, coreTime-b.coreTimeBefore)
+	*b = busyClocks{coreTimeBefore: coreTime}
+	return busy
+}
 
 // Greeted says how much time has just gone to connections that had yet to log in. A node that gave way for
 // the wait that they cause would let anyone choose its cell's leaders, and they could follow to the next.
@@ -56,10 +69,18 @@ type seat struct {
 
 func (s seat) HandOver(to placement.NodeID) { s.group.HandOver(to) }
 
+func (s seat) Served() leading.Served {
+	counts := s.group.Counts()
+	return leading.Served{Requests: counts.Ops, Took: counts.Took}
+}
+
 func (e *Engine) tickPolicy() {
 	late := max(0, e.now.Monotonic-e.nextTick-e.worked)
 	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.diskFull(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
 	c.Occupied = e.pacer.Tick() + e.excuseStrangers(late)
+	if c.Balances = e.CoreTime != nil && e.Map.Level.HasBurdens(); c.Balances {
+		c.Busy = e.busyness.lap(e.CoreTime())
+	}
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}
@@ -104,6 +125,8 @@ func (h host) Backlog(node placement.NodeID, group placement.GroupID) int {
 func (h host) TooLarge(bytes int) bool { return h.policy.TooLarge(bytes) }
 
 func (h host) Zone(node placement.NodeID) string { return h.Map.Zone(node) }
+
+func (h host) InLeaderZone(node placement.NodeID) bool { return h.Map.InLeaderZone(node) }
 
 func (h host) Health(node placement.NodeID) consensus.Health {
 	its := h.policy.Health(node)

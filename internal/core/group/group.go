@@ -434,7 +434,12 @@ type Counts struct {
 	Expired uint64 `json:"expired"`
 	// TokensRefused counts the writes whose tokens were too old or too new.
 	TokensRefused uint64 `json:"tokens_refused"`
+	// Took is the estimated time of the commands of the requests served.
+	Took time.Duration `json:"-"`
 }
+
+// Counts returns the group's, which costs far less than its Status.
+func (g *Group) Counts() Counts { return g.counts }
 
 // Status describes the group. The result shares no memory with it.
 func (g *Group) Status() Status {

@@ -82,6 +82,7 @@ func (g *Group) answer(req *Request, outcome Outcome) {
 	}
 	if outcome == Done && req.errand == nil {
 		g.counts.Ops++
+		g.counts.Took += req.Took
 		g.demand.count(placement.Home(req.Slot))
 		g.counts.Reads += wire.Bit(!req.Writes())
 	}

@@ -12,6 +12,8 @@
 //     Any other loss against its will begins only that probation. Only a minority rests. One that has lost its last group hangs up, unless it is needed.
 //  4. A follower that could do without its leader ignores frames from it that come far too late.
 //  5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
+//  6. But a node that is short of CPU, and whose groups cost clearly more than its share, gives some to peers that have less.
+//     They stay away for as long as their return would undo that (balance.go).
 //
 // It can only have a replica hand over or resign, and say who is willing to lead, which
 // sets the order in an election. So no answer's correctness rests on it. It has no I/O and no clock.
@@ -70,6 +72,8 @@ type Host interface {
 	Saturated(placement.NodeID) bool
 	// Pad has the link to a node carry so many bytes of nothing.
 	Pad(to placement.NodeID, bytes int)
+	// InLeaderZone reports whether the cluster prefers the leaders to be in one zone, and the node is in that.
+	InLeaderZone(placement.NodeID) bool
 }
 
 // A Replica is all that the policy sees of a group, and all that it can ask of it.
@@ -85,6 +89,7 @@ type Replica interface {
 	Preferred() placement.NodeID
 	Going() bool
 	Successors() []placement.NodeID
+	Served() Served
 
 	HandOver(placement.NodeID)
 	Resign()
@@ -102,6 +107,9 @@ type Circumstances struct {
 	Leaving        bool               // it is shutting down
 	Copying        []placement.NodeID // those that it is sending snapshots
 	MapIsOld       bool               // a peer has a newer one
+
+	Balances bool          // The node takes part in rule 6. It knows how busy it is, and its peers can read that.
+	Busy     time.Duration // This is for how long its CPU has been in use since the last tick.
 }
 
 // A Policy is one node's.
@@ -112,6 +120,7 @@ type Policy struct {
 	measure
 	links
 	loads
+	balance
 
 	reason        string        // for standing aside; "" if it is willing to lead
 	outdoneUntil  time.Duration // so that a noisy measure does not make that flicker
@@ -138,6 +147,11 @@ type seat struct {
 	crossedAt time.Duration // its entries were last seen to wait for full links; see load.go
 	opening   bool          // or only for their windows to open
 	ending    bool          // the last of them is about to be sent
+
+	served      Served // as of the last tick; see balance.go
+	weighed     bool   // in this leadership
+	cost        meter
+	unwelcomeAt time.Duration // its return would last have burdened the preferred node
 }
 
 // New returns the policy of a node that has just started.
@@ -184,6 +198,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 			p.rest(restTime)
 		}
 	}
+	p.tickBalance(replicas)
 	// Old heartbeats in its queues would keep followers loyal. A closed connection tells them that it has gone.
 	// But a new one takes round trips to open, so that is only for followers that could go on meanwhile.
 	if lost && !leads && slices.ContainsFunc(replicas, p.dispensable) {
@@ -370,10 +385,9 @@ func (p *Policy) handOver(r Replica, s *seat, sheds bool) bool {
 	}
 	for _, node := range r.Successors() {
 		peer := p.peer(node)
-		welcome := node == r.Preferred() && peer.welcomes(r.Group())
+		welcome := node == r.Preferred() && peer.welcomes(r.Group()) && !p.staysAway(peer, r.Group())
 		if peer.willing() && (going || peer.steady() && (sheds || welcome)) {
-			s.triedAt = p.Now
-			r.HandOver(node)
+			p.pass(r, peer)
 			return true
 		}
 	}
@@ -382,11 +396,15 @@ func (p *Policy) handOver(r Replica, s *seat, sheds bool) bool {
 
 // welcomes gives each group its own moment in the probation.
 func (r *report) welcomes(group placement.GroupID) bool {
-	moment := probationTime * time.Duration(int(group)*37%100) / 100
+	moment := momentIn(probationTime, group)
 	if !r.reversed {
 		moment = probationTime - moment
 	}
 	return r.rest <= moment
+}
+
+func momentIn(length time.Duration, group placement.GroupID) time.Duration {
+	return length * time.Duration(int(group)*37%100) / 100
 }
 
 // Unfit says, in words, why the node avoids leading; or "".

@@ -24,6 +24,7 @@ type report struct {
 	load          int           // bytes in flight on a full link for which its writes wait; see load.go
 	writeBytesMax int           // that its links could carry, if they have just failed to; or 0
 	links         []link
+	burden
 }
 
 // A link is the wait for one peer's acknowledgement.
@@ -45,29 +46,41 @@ type Header struct {
 	report     *report // only in a greeting
 }
 
+// A Header says whether a report follows, and whether that ends with a burden. It does only at a format level that HasBurdens.
+const noReport, weighedReport = 0, 2
+
 // Append appends the encoding of h to b.
 func (h Header) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.report != nil))
+	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.report != nil)+wire.Bit(h.report != nil && h.report.weighed))
 	if r := h.report; r != nil {
 		b = wire.AppendUints(b, wire.Bit(r.willing), wire.Bit(r.roomy), wire.Bit(r.reversed), micros(r.rest), micros(r.local), uint64(r.load), uint64(r.writeBytesMax), uint64(len(r.links)))
 		for _, l := range r.links {
 			b = wire.AppendUints(b, uint64(l.to), micros(l.wait), uint64(l.rate>>10))
 		}
+		if r.weighed {
+			b = wire.AppendUints(b, uint64(max(0, r.cost)*burdenParts), uint64(r.busy*burdenParts))
+		}
 	}
 	return b
 }
+
+// A burden's figures are sent in so many parts of one.
+const burdenParts = 10_000
 
 func micros(d time.Duration) uint64 { return uint64(d / time.Microsecond) }
 
 // DecodeHeader is the inverse of Header.Append.
 func DecodeHeader(d *wire.Decoder) Header {
 	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint()), deaf: d.Bool()}
-	if d.Bool() {
+	if follows := d.Uint(); follows != noReport {
 		duration := func() time.Duration { return time.Duration(min(d.Uint(), micros(never))) * time.Microsecond }
 		h.report = &report{willing: d.Bool(), roomy: d.Bool(), reversed: d.Bool(), rest: duration(), local: duration(), load: int(min(d.Uint(), loadBytesMax)), writeBytesMax: int(d.Uint())}
 		h.report.links = make([]link, d.Count())
 		for i := range h.report.links {
 			h.report.links[i] = link{placement.NodeID(d.Uint()), duration(), int(d.Uint() << 10)}
+		}
+		if follows == weighedReport {
+			h.report.burden = burden{true, float64(d.Uint()) / burdenParts, float64(d.Uint()) / burdenParts}
 		}
 	}
 	return h

@@ -11,7 +11,7 @@ func (m *Map) LeadFromZone(v *View) {
 	led := m.countLed()
 	for i := range m.Groups[1:] {
 		g := &m.Groups[1+i]
-		if eligible := m.eligibleLeaders(g, v); len(eligible) > 0 && m.inLeaderZone(eligible[0]) && !slices.Contains(eligible, g.Leader) {
+		if eligible := m.eligibleLeaders(g, v); len(eligible) > 0 && m.InLeaderZone(eligible[0]) && !slices.Contains(eligible, g.Leader) {
 			led[g.Leader]--
 			g.Leader = slices.MinFunc(eligible, func(a, b NodeID) int { return led[a] - led[b] })
 			led[g.Leader]++
@@ -22,12 +22,13 @@ func (m *Map) LeadFromZone(v *View) {
 // eligibleLeaders returns the members that are up, but only those in the preferred zone if there are any.
 func (m *Map) eligibleLeaders(g *Group, v *View) []NodeID {
 	up := slices.DeleteFunc(slices.Clone(g.Members), func(id NodeID) bool { return v.Peer(id).Down })
-	if !slices.ContainsFunc(up, m.inLeaderZone) {
+	if !slices.ContainsFunc(up, m.InLeaderZone) {
 		return up
 	}
-	return slices.DeleteFunc(up, func(id NodeID) bool { return !m.inLeaderZone(id) })
+	return slices.DeleteFunc(up, func(id NodeID) bool { return !m.InLeaderZone(id) })
 }
 
-func (m *Map) inLeaderZone(id NodeID) bool {
+// InLeaderZone reports whether the setting leader-zone names the zone of a node.
+func (m *Map) InLeaderZone(id NodeID) bool {
 	return m.Settings.LeaderZone != "" && m.Zone(id) == m.Settings.LeaderZone
 }

@@ -135,7 +135,7 @@ func Open(c Config) (*Loop, error) {
 	l.inbox.wake = c.Poller.Wake
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
-		SparesRetired: true, Announce: c.Announce,
+		SparesRetired: true, Announce: c.Announce, CoreTime: coreTime,
 		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, RoomBytes: c.RoomBytes, ParallelWorkMin: parallelWorkMin * time.Duration(min(c.Helpers, 1)), Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())

@@ -1,6 +1,18 @@
 package loop
 
-import "time"
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func threadTime() time.Duration { return cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) }
+
+var cores = time.Duration(runtime.GOMAXPROCS(0))
+
+// coreTime is the CPU time that the process has used, divided by its cores.
+func coreTime() time.Duration { return cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) / cores }
 
 // A workMeter tells the time that the loop spends computing from the time that it spends waiting, for a core or for anything else.
 type workMeter struct{ readAt, threadTime time.Duration }

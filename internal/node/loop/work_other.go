@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// threadTime is the CPU time of the calling thread, or 0.
-func threadTime() time.Duration {
+// cpuTime reads a clock of CPU time, or returns 0.
+func cpuTime(clock int32) time.Duration {
 	var reading unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &reading)
+	_ = unix.ClockGettime(clock, &reading)
 	return time.Duration(reading.Nano())
 }
