@@ -96,6 +96,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | Running a cluster | |
 |---|---|
 | [placement.md](placement.md) | deciding where groups go |
+| [balancing-by-cost.md](balancing-by-cost.md) | why long runs failed, and how a busy node gives groups away |
 | [rebalancing.md](rebalancing.md) | splitting groups unasked, and sharing them among cells by bytes and load |
 | [handoffs.md](handoffs.md) | moving slots between groups, and founding groups in a serving cluster |
 | [gossip.md](gossip.md) | who is up, and who leads |

@@ -61,7 +61,7 @@ These are write p99s in ms, on five nodes of four cores with one disk. Each figu
 The runs at 60,000 and 80,000 took turns with those of 1.1.0 and of Valkey. Tappet's at 35,000 and 50,000 were made later, on another machine. The one of 338 ms had 3% steal time, and two of its requests failed.
 
 **Our wrong guess** was that a short run gives the capacity. Eight seconds said 75,000, and a minute says between 35,000 and 50,000. A short run sees only one set of popular trains, and a minute sees six.
-We think that one of the six puts several of the busiest trains on one node, whose single client thread is then full. The medians stay near 3 ms while the p99 goes to hundreds, which fits. We have not traced it, and a stall that comes with snapshots or the collector would fit too.
+We thought that one of the six put several of the busiest trains on one node, whose single client thread is then full. The medians stay near 3 ms while the p99 goes to hundreds, which fits. That was wrong: [our own balancing of leaders was the cause](balancing-by-cost.md).
 Valkey's slots are placed differently, so it may have had better luck with the same trains. A claim of a ratio needs other sets of popular trains as well, which `--trains` gives.
 
-The servers spent 80 to 130 µs of CPU on a request at these rates, against a floor of 11 to 13. The generator's own cost at full load has not been measured yet.
+The servers spent 80 to 130 µs of CPU on a request at these rates, against a floor of 11 to 13. The generator takes 24 to 28 µs at 160,000 a second and above.

@@ -45,7 +45,16 @@ The unit test's node was left with 29%. A return now waits until it has been har
 
 These are runs of 60 s on five nodes of four cores: `tappet bench backend --cores-per-node 4 --duration 60s --rate R --by-second`. Each figure is one run, and all histories were valid.
 
-RESULTS
+| Requests a second | 100,000 | 130,000 | 160,000 | 200,000 | 240,000 | 280,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Write p99 before, in ms | 8.1 | 96 | | | | |
+| With the controller's fix alone | | | 11 (2%) | falls behind (8%) | | |
+| With both | 5.4 | 6.6 | 7.7 | 20 (8%) | 930 (13%) | falls behind (5%) |
+| The busiest node's share before | 43% | 54% | | | | |
+| With the controller's fix alone | | | 31% | 33% | | |
+| With both | 23% | 24% | 23% | 23% | 24% | 25% |
+
+The figures in brackets are steal time. Those runs were on another and busier machine, so the two at 160,000 do not compare exactly. The run of the first table had older builds of the rest of the node, and 2% steal time.
 
 ## What a handover costs
 
@@ -56,5 +65,6 @@ At 100,000 a second, 29 handovers caused 57,000 redirections and no other error.
 
 - A node that is already full when the load shifts builds a backlog before it can act, and that backlog then follows the group. So near its capacity, the cluster still has bad seconds.
 - The map's policies for dividing groups go by the leaders that the map prefers. They can copy slots to ease a node that has already given those groups away.
+- A node takes no group if its engine's thread is 90% busy. We have not measured whether that holds moves up near capacity, where every node's thread may be so.
 - Two nodes can choose the same taker in the same tick. That one then gives something away in turn.
 - The generator takes 24 to 28 µs of CPU for a request, and the aim was 15. In a profile, half was the kernel's sending and receiving, which on one machine includes delivery to the server's socket. A fifth was naps, which are now longer, and a seventh was TLS.
