@@ -4,7 +4,7 @@
 
 **How it showed.** A node that ran on a clone of another's directory, as a staging machine does that starts from a snapshot, archived to the same place with no complaint.
 It wrote a later history, which restores prefer, and whose pruning removes earlier ones. An original that came back after its clones had run went on archiving too.
-A plain copy of a directory does not serve at all, so this needs a snapshot of a volume or a machine, or `tappet dev`.
+A plain copy of the files does not serve by itself. But with `cp -a` of one node of three, two new nodes and `tappet recover`, `restore --at latest` gave the copy's value of a key while the original was still archiving. It now gives the original's.
 
 **Cause.** A clone has the cluster's id and its signing key, so the label let it in. It did notice that the archive was ahead of its logs, but took that for a disk that had gone back, for which the cure was a new history.
 

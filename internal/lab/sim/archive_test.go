@@ -53,9 +53,8 @@ func TestElectionsAndASplitMakeNoGap(t *testing.T) {
 			s.wait(3*sec + s.upTo(sec))
 		}
 		s.await("the split", s.hasSplit)
-		if s.expectSpans(1); s.marks["cut passed over"] > 0 {
-			s.violated("the archive has the wrong gaps: %d cuts were passed over", s.marks["cut passed over"])
-		}
+		s.expectSpans(1)
+		s.expectEveryCut()
 	})
 }
 

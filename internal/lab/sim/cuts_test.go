@@ -52,6 +52,7 @@ func cutsInARush(t *testing.T, least map[string]int, start func(*simulation) *ar
 		s.heal()
 		s.auditHealed()
 		archive.auditCuts()
+		archive.expectEveryCut()
 		s.auditJourneys()
 		s.auditHistory()
 	})
@@ -90,8 +91,16 @@ func cutScenario(t *testing.T, story func(*archive)) {
 		archive := s.startCutting(controller.CutEvery, ms)
 		s.wait(3 * sec)
 		story(archive)
+		archive.expectEveryCut()
 	}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// expectEveryCut is for a run whose place never fails. The audits read only the cuts that are listed, so one that was passed over could hide a tear.
+func (a *archive) expectEveryCut() {
+	if n := a.marks["cut passed over"]; n > 0 {
+		a.violated("the archive has the wrong gaps: %d cuts were passed over", n)
 	}
 }
 

@@ -122,6 +122,9 @@ func (a *Archiver) claim(ctx context.Context, t *trial, m *placement.Map, inUse 
 	if err := s.check(ctx); !errors.Is(err, errNoLabel) {
 		return err
 	}
+	if _, err := place.Read(ctx, s.place, place.BackupManifest); err == nil {
+		return fmt.Errorf("%s holds a backup; name another place", s.where)
+	}
 	if folders, err := s.catalog(ctx).Folders(); err != nil {
 		return err
 	} else if len(folders) > 0 {

@@ -39,7 +39,7 @@ const (
 	formatOfLevel11   = 4
 	firstProvenFormat = 3
 
-	manifestName = "manifest.json"
+	manifestName = place.BackupManifest
 	sumsName     = "SHA256SUMS"
 )
 

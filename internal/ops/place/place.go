@@ -39,6 +39,9 @@ type Object struct {
 	Bytes int64
 }
 
+// BackupManifest is an object that every backup has. No archive may share its place, since a restore would then find only that.
+const BackupManifest = "manifest.json"
+
 const s3Scheme = "s3://"
 
 // IsS3 reports whether a user's name for a place means a bucket.

@@ -42,6 +42,15 @@ func TestBadSettingsAreRefusedWithTheCause(t *testing.T) {
 	}
 }
 
+// B1954.
+func TestAnArchiveDoesNotHideABackup(t *testing.T) {
+	t.Parallel()
+	c, dir := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1}), filepath.Join(t.TempDir(), "backup")
+	tappet(t, c, "backup", c.Nodes[0].Addr, dir)
+	e2e.Refuses(t, c, "holds a backup", "config", c.Nodes[0].Addr, "archive", dir)
+	tappet(t, c, "restore", "--verify", dir)
+}
+
 func TestTurningTheArchiveOffKeepsItsLastSecond(t *testing.T) {
 	t.Parallel()
 	c, dir := startArchived(t, lab.Config{Nodes: 3, Groups: 2})
