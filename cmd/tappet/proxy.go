@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -62,6 +63,9 @@ cluster and log in as they would at a node, and each request is sent on under it
 			}
 			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
 			proxy := forward.Proxy{Cluster: cluster, TLS: secure, Patience: patience, SubscriberSilence: subscriberSilence, Log: log, Audit: audit}
+			cores := runtime.GOMAXPROCS(0)
+			proxy.Loops = forward.ProxyLoopsFor(cores)
+			runtime.GOMAXPROCS(max(cores, proxy.Loops+2)) // A busy loop keeps its processor while it dozes, and the links to the leaders need some.
 			if httpAddr != "" {
 				if proxy.Started, err = watchProxy(cmd.Context(), httpAddr, log); err != nil {
 					return exitError{2, fmt.Errorf("%w; give --http a free HOST:PORT of this machine", err)}

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,12 +26,17 @@ type Proxy struct {
 	Patience time.Duration
 	// SubscriberSilence is that of front.Config.
 	SubscriberSilence time.Duration
+	// Loops is ProxyLoopsFor the process's cores, unless it is set.
+	Loops int
 
 	Log   *slog.Logger
 	Audit *auditlog.Log // It may be nil.
 	// Started, if set, is given the server just before it begins to serve. It must not block.
 	Started func(*front.Server)
 }
+
+// ProxyLoopsFor returns how many loops a proxy should have on so many cores. They do about three quarters of its work.
+func ProxyLoopsFor(cores int) int { return min(max(1, cores*3/4), front.LoopsMax) }
 
 // Serve finds the cluster, and then serves a TCP listener until ctx ends.
 func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
@@ -54,7 +60,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	if hasUsers {
 		config.Users, plain.LearnLogin = logins.users.Load, loginLearner(logins)
 	}
-	s, err := New(config, front.LoopsFor(runtime.GOMAXPROCS(0)), logins)
+	s, err := New(config, cmp.Or(p.Loops, ProxyLoopsFor(runtime.GOMAXPROCS(0))), logins)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ const (
 	// patience is for the forwarder's own questions. A client's request brings its deadline with it.
 	patience = front.UsualPatience
 
-	keptBytesMax = 1 << 10 // A stream that has held more is not used again.
+	keptBytesMax = 8 << 10 // A stream that has held more is not used again. A script travels with its source.
 
 	// queuedMin is the shortest wait in a queue that a leader is told of. See command.GiveWayMax.
 	queuedMin = 20 * time.Millisecond

@@ -103,13 +103,14 @@ type Server struct {
 	wasWell     atomic.Bool  // see awaitsPeers
 	surveys     survey.Shared
 
-	memory   *budget.Address
-	clients  clients
-	large    largeWindow
-	laggards laggards
-	scripts  scriptCache
-	draining draining
-	warned   nameSet // These reasons have been logged in this tick.
+	memory      *budget.Address
+	clients     clients
+	large       largeWindow
+	laggards    laggards
+	latestLogin atomic.Pointer[Credentials]
+	scripts     scriptCache
+	draining    draining
+	warned      nameSet // These reasons have been logged in this tick.
 
 	waitsMu       sync.Mutex
 	reads, writes Waits

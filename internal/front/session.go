@@ -102,9 +102,18 @@ func (c *conn) logIn(name, password []byte) error {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.login, c.user, c.credentials = login, nil, &Credentials{Username: string(name), Secret: secret}
+	c.login, c.user, c.credentials = login, nil, server.credentialsOf(Credentials{Username: string(name), Secret: secret})
 	c.setRights(rights)
 	return nil
+}
+
+// credentialsOf lets a pool's connections share one copy, which then stays in the cache.
+func (s *Server) credentialsOf(given Credentials) *Credentials {
+	if latest := s.latestLogin.Load(); latest != nil && *latest == given {
+		return latest
+	}
+	s.latestLogin.Store(&given)
+	return &given
 }
 
 func (c *conn) setName(name []byte) error {
