@@ -12,6 +12,8 @@ import (
 const (
 	// TurnPace is how often a busy loop takes a turn. See package poll.
 	TurnPace = 200 * time.Microsecond
+	// A few clients that each wait for a reply are slowed by every pause. A crowd is not, and its requests are then sent on in larger batches.
+	crowdPace, crowdMin = 600 * time.Microsecond, 256
 	// turnTimeMax is how long a loop serves connections before it passes their requests on.
 	turnTimeMax = 2 * goTime
 )
@@ -34,7 +36,10 @@ func (s *Server) run(store trade) (end func()) {
 	var running sync.WaitGroup
 	for _, l := range s.loops {
 		running.Go(func() {
-			for mayServe := true; !ended.Load(); {
+			for mayServe, pace := true, l.poller.Pace(); !ended.Load(); {
+				if l.poller.SetPace(pace); len(l.conns) >= crowdMin && pace > 0 {
+					l.poller.SetPace(crowdPace)
+				}
 				pollBegan := l.now
 				l.poller.Wait(l.timeout(mayServe))
 				mayServe = l.beginTurn(pollBegan) && l.turn(store)

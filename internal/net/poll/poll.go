@@ -65,6 +65,12 @@ func New(pace time.Duration) (*Poller, error) {
 	return &Poller{set: s, pace: pace, turnAt: time.Now()}, err
 }
 
+// SetPace changes the pace that New was given.
+func (p *Poller) SetPace(pace time.Duration) { p.pace = pace }
+
+// Pace returns the present one.
+func (p *Poller) Pace() time.Duration { return p.pace }
+
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
 	if what&Once != 0 { // It costs nothing to go on watching for these, and a system call to stop.
