@@ -27,7 +27,7 @@ func (st *stream) pack() {
 			mark := command.New(command.Together, strconv.Itoa(req.Len()))
 			b.Commands = append(b.Commands, mark.Encoded()...)
 		}
-		b.Commands, b.Writes = req.AppendWithSources(b.Commands, earlier), b.Writes || req.Writes()
+		b.Commands, b.Writes = req.AppendWithSources(b.Commands, earlier, &st.server.args), b.Writes || req.Writes()
 		if sender := senderOf(req.Request); b.Reserve == nil && sender.MayTake() {
 			if b.HasRoom == nil {
 				b.HasRoom = senderOf(head.Request).HasRoom

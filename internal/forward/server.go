@@ -59,6 +59,7 @@ type forwarder struct {
 	unordered    streamID             // This is the last id given to a request that minds no order.
 	spare, ready []*stream            // Every turn reuses these.
 	ended        []*group.Request
+	args         [][]byte
 	leaving      []*client.Call
 	sender       front.Credentials // All that are leaving are this user's.
 

@@ -3,6 +3,7 @@ package command
 import (
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -29,7 +30,7 @@ func (b *Batch) Encoded() []byte { return b.args }
 
 // AppendWithSources appends what Encoded returns, but with each attached script's source in place of its SHA
 // wherever a node that lacks the script would need that. It leaves out the sources that an earlier batch in out has, if there is one.
-func (b *Batch) AppendWithSources(out []byte, earlier *Batch) []byte {
+func (b *Batch) AppendWithSources(out []byte, earlier *Batch, scratch *[][]byte) []byte {
 	if len(b.scripts) == 0 {
 		return append(out, b.args...)
 	}
@@ -37,7 +38,7 @@ func (b *Batch) AppendWithSources(out []byte, earlier *Batch) []byte {
 	if earlier != nil {
 		whole.scripts = slices.Clip(earlier.scripts)
 	}
-	for row, args := range b.Commands(new([][]byte)) {
+	for row, args := range b.Commands(scratch) {
 		switch {
 		case row.Flags&Scripted == 0:
 		case row.Name == "script":
@@ -47,9 +48,10 @@ func (b *Batch) AppendWithSources(out []byte, earlier *Batch) []byte {
 		case b.script(args[1]) != nil && whole.script(args[1]) == nil:
 			s := b.script(args[1])
 			whole.scripts = append(whole.scripts, s)
-			row, args[1] = table[strings.Replace(row.Name, "sha", "", 1)], []byte(s.Source())
+			row, args[1] = table[strings.Replace(row.Name, "sha", "", 1)], unsafe.Slice(unsafe.StringData(s.Source()), len(s.Source())) // Add only reads it.
 		}
 		whole.Add(row, args)
+		clear(args) // Each would keep all of its batch alive.
 	}
 	return whole.args
 }
