@@ -66,6 +66,18 @@ func TestStatisticsAddUpOverTheLoops(t *testing.T) {
 	await(t, "the ticks have counted them", func() bool { return r.Usage().Commands["get"].Calls == loops && r.Stats().Reads.Count == loops })
 }
 
+func TestStatisticsDoNotFallWhenOneLoopHasStopped(t *testing.T) {
+	r := newRig(t, Config{tick: shortTick})
+	users := r.dialEachLoop(resp.Dialer{})
+	users[2].play("GET k -> nil")
+	await(t, "a tick has counted it", func() bool { return r.Usage().Commands["get"].Calls == 1 })
+	r.loops[2].post(func(in *inbox) { in.stopping = true })
+	<-r.loops[2].stopped
+	if info := users[0].ask("INFO commandstats"); !strings.Contains(info, "cmdstat_get:calls=1,") {
+		t.Errorf("INFO says %s", info)
+	}
+}
+
 func TestTheSlowLogAndTheLogOfRefusalsHaveAllLoops(t *testing.T) {
 	var all security.Users
 	ann := resp.Dialer{Username: "ann", Password: all.Add("ann", security.Admin)}

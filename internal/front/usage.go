@@ -43,7 +43,9 @@ func (s *Server) Usage() Usage {
 func (s *Server) usageNow() *Usage {
 	all := newUsage()
 	for _, l := range s.loops {
-		l.await(func() { all.add(l.meter.usage()) })
+		own := l.usage.Load() // This serves for a loop that has stopped before the others.
+		l.await(func() { own = l.meter.usage() })
+		all.add(own)
 	}
 	return all
 }
