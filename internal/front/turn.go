@@ -12,10 +12,12 @@ import (
 const (
 	// TurnPace is how often a busy loop takes a turn. See package poll.
 	TurnPace = 200 * time.Microsecond
-	// A few clients that each wait for a reply are slowed by every pause. A crowd is not, and its requests are then sent on in larger batches.
-	crowdPace, crowdMin = 600 * time.Microsecond, 256
 	// turnTimeMax is how long a loop serves connections before it passes their requests on.
 	turnTimeMax = 2 * goTime
+
+	// A few clients that each wait for a reply are slowed by every pause. A crowd is not, so a loop that has one takes
+	// fewer turns. Each costs a sleep, and at a plain address a packet to every leader.
+	crowdMin, crowdTurnTime = 256, 600 * time.Microsecond
 )
 
 // A trade gives the store the requests that a loop has taken since its last trade, and delivers answers to that loop. Each loop
@@ -36,10 +38,8 @@ func (s *Server) run(store trade) (end func()) {
 	var running sync.WaitGroup
 	for _, l := range s.loops {
 		running.Go(func() {
-			for mayServe, pace := true, l.poller.Pace(); !ended.Load(); {
-				if l.poller.SetPace(pace); len(l.conns) >= crowdMin && pace > 0 {
-					l.poller.SetPace(crowdPace)
-				}
+			for mayServe := true; !ended.Load(); {
+				l.poller.SpaceTurns(l.crowdTime())
 				pollBegan := l.now
 				l.poller.Wait(l.timeout(mayServe))
 				mayServe = l.beginTurn(pollBegan) && l.turn(store)
@@ -51,6 +51,22 @@ func (s *Server) run(store trade) (end func()) {
 		s.config.Pollers.Wake()
 		running.Wait()
 	}
+}
+
+// crowdTime is 0 unless the loop has a crowd.
+func (l *loop) crowdTime() time.Duration {
+	if len(l.conns) < crowdMin {
+		return 0
+	}
+	return crowdTurnTime
+}
+
+// turnTime is no longer for a crowd at a cluster address, where it costs little to pass requests on.
+func (l *loop) turnTime() time.Duration {
+	if l.server.isPlain() {
+		return max(turnTimeMax, l.crowdTime())
+	}
+	return turnTimeMax
 }
 
 // timeout returns how long the loop may sleep.
@@ -89,7 +105,7 @@ func (l *loop) turn(store trade) (hasRoom bool) {
 		l.room.ReadBulletins()
 	}
 	if l.retryPutOff(); hasRoom {
-		l.serve(turnTimeMax)
+		l.serve(l.turnTime())
 		l.publishWaits()
 	}
 	if l.server.isPlain() {

@@ -47,6 +47,7 @@ type Poller struct {
 	closer
 
 	pace     time.Duration
+	paceMin  time.Duration
 	wokeAt   time.Time // from parking; zero once the monitor has noticed
 	turnAt   time.Time
 	turnTime time.Duration // a moving average
@@ -62,14 +63,12 @@ const (
 // New returns a Poller whose loop, once busy, takes a turn at the given pace.
 func New(pace time.Duration) (*Poller, error) {
 	s, err := newSet()
-	return &Poller{set: s, pace: pace, turnAt: time.Now()}, err
+	return &Poller{set: s, pace: pace, paceMin: pace, turnAt: time.Now()}, err
 }
 
-// SetPace changes the pace that New was given.
-func (p *Poller) SetPace(pace time.Duration) { p.pace = pace }
+// SpaceTurns sets the pace, unless the one that New was given is slower.
+func (p *Poller) SpaceTurns(pace time.Duration) { p.pace = max(p.paceMin, pace) }
 
-// Pace returns the present one.
-func (p *Poller) Pace() time.Duration { return p.pace }
 
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
