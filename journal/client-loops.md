@@ -24,3 +24,35 @@ A count of slow connections for each client is enough, because waiting for anoth
 We also found that the first rule was too weak. If one loop stands still with a write unread, it is not enough to hold the copy until that loop has polled, because the copy may then run first and leave no mark. So now all loops stand still together.
 
 A plain address used to give its forwarder a thread of its own. Each loop now runs its own forwarder, and the loops share the connections to the leaders.
+
+## What each step gained
+
+These are for one node on four cores with 10,000 connections, at 60,000 requests a second, on a machine that others shared. Each is one profile of 3 s, in µs of the loops' CPU for a request.
+The kernel's part varied by 1.5 µs between runs of the same code, so the last column is the one to trust. The command was `tappet bench backend --nodes 1 --cores-per-node 4 --rate 60000 --scripts 0.05`, with `perf record -g`.
+
+| | All | Sending | Receiving | epoll and sleeping | Our own code and TLS |
+|---|--:|--:|--:|--:|--:|
+| Two loops | 16.2 | 7.6 | 1.0 | 1.2 | 6.3 |
+| Edge triggering, and `sendto` in place of `write` | 16.0 | 7.9 | 0.8 | 1.1 | 6.1 |
+| No heap for idle connections, and replies first | 13.7 | 6.3 | 0.7 | 0.8 | 5.6 |
+| Prefetching, and one reading of the clock for a poll | 13.4 | 7.1 | 0.7 | 0.9 | 4.4 |
+
+With the usual fifth of scripts, one loop answered 35,000 of those 60,000 a second, and two loops answered all. A request now costs one `recvfrom` and one `sendto`, and `epoll_ctl` has left the profile.
+The floor for an echo server with TLS is 11 to 13 µs. Over half of what is left is the kernel's sending, which on loopback includes the receiver's TCP.
+
+**Wrong guesses.** We expected 5 µs from the fair queue, which an earlier profile had blamed. It gave 0.5. The rest were cache misses, which that profile had charged to whichever function touched a connection first.
+We also meant to make `conn` compact. But crypto/tls keeps about 1 KB for each direction and another for the connection, which we cannot shrink. Prefetching hides both, so `conn` is as large as it was.
+
+**The couriers are gone.** They were goroutines that made a turn's small writes for the one loop. They cost a copy of each reply and a second go for its connection.
+
+## Storms and overload
+
+A second process opened 10,000 TLS connections at once, and two seconds later ended, beside a load of 15,000 requests a second on 2,000 connections. It shared the generator's cores, so these figures are too high by an unknown amount. Each is one run.
+
+| | The load's worst second, write p99 | Another user's slowest request |
+|---|--:|--:|
+| One loop | 387 ms | 36 ms |
+| Two loops, which leave all but eight closes a turn to another goroutine | 60 ms | 25 ms |
+
+A node of three cores that could answer about 32,000 requests a second, nine tenths of them scripts, was offered 80,000 on 10,000 connections. It answered 34,000, and another user's slowest request took 21 ms.
+Fewer of those scripts changed anything, so they were cheaper.
