@@ -175,7 +175,7 @@ func (l *loop) keepsAbreast() bool {
 	return !l.isHeldUp
 }
 
-// showProgress is for once the loop has acted on a poll that began at the given time, and on the clock.
+// showProgress is for the end of a turn whose poll began at the given time. Only Linux tells of an end in the poll itself. Elsewhere the turn must read it.
 func (l *loop) showProgress(pollBegan time.Duration) {
 	before := l.polledAt.get()
 	l.polledAt.set(pollBegan)

@@ -22,6 +22,19 @@ const (
 type laggards struct {
 	mu        sync.Mutex
 	ticksLeft map[origin]int
+
+	found    [LoopsMax][]laggard // by each loop, in its latest tick
+	reported loopSet             // since the last choice
+	refusals int                 // This is budget.Address.RepliesWanted, as of that.
+}
+
+// A laggard is a connection that may be hung up on.
+type laggard struct {
+	conn   *conn
+	loop   *loop
+	origin origin
+	bytes  int
+	isDone bool // It has no command under way, so hanging up frees those bytes at once.
 }
 
 func (ls *laggards) add(from origin) {
@@ -71,26 +84,53 @@ func (c *conn) checkPace() {
 
 // shedLaggards runs in each tick.
 func (l *loop) shedLaggards() {
-	refusals := l.server.memory.RepliesWanted()
-	wanted := refusals != l.refusals
-	l.refusals = refusals
-	var lagging []*conn
+	var found []laggard
 	for c := range l.conns {
 		if c.replies.OnProbation.Load() {
 			c.checkProbation()
 		}
-		if c.checkPace(); wanted && c.pace.lags {
-			lagging = append(lagging, c)
+		if c.checkPace(); c.pace.lags && !c.owesItem() {
+			found = append(found, laggard{c, l, c.origin, c.replies.Pooled(), !c.hasCallUnderWay()})
 		}
 	}
-	slices.SortFunc(lagging, func(a, b *conn) int { return b.replies.Pooled() - a.replies.Pooled() })
-	for _, c := range lagging {
-		if l.server.memory.FreeReplyBytes() >= budget.ReplyBytes/2 || c.owesItem() {
-			continue
+	free := l.server.memory.FreeReplyBytes()
+	for _, each := range l.server.laggards.report(l, found) {
+		if free >= budget.ReplyBytes/2 {
+			return
 		}
-		l.server.laggards.add(c.origin)
-		c.hangUp()
+		if l.server.laggards.add(each.origin); each.isDone {
+			free += each.bytes
+		}
+		each.loop.soon(func() {
+			if each.loop.conns[each.conn] && !each.conn.owesItem() {
+				each.conn.hangUp()
+			}
+		})
 	}
+}
+
+// report takes a loop's laggards. Once every loop has reported, it returns those of all, the largest first, if a client has been refused meanwhile.
+func (ls *laggards) report(l *loop, found []laggard) (all []laggard) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.found[l.index], ls.reported[l.index] = found, true; slices.Contains(ls.reported[:len(l.server.loops)], false) {
+		return nil
+	}
+	if refusals := l.server.memory.RepliesWanted(); refusals != ls.refusals {
+		ls.refusals, all = refusals, slices.Concat(ls.found[:]...)
+	}
+	ls.found, ls.reported = [LoopsMax][]laggard{}, loopSet{}
+	slices.SortFunc(all, func(a, b laggard) int { return b.bytes - a.bytes })
+	return all
+}
+
+func (c *conn) hasCallUnderWay() bool {
+	for k := c.head; k != nil; k = k.next {
+		if !k.done {
+			return true
+		}
+	}
+	return false
 }
 
 // owesItem reports whether a reply that the connection holds may be the only copy of data that its command has removed.
@@ -109,11 +149,8 @@ func (c *conn) hangUp() {
 	if c.phase == serving {
 		c.loop.warn(c, "others need the memory for replies, and this client reads its own too slowly")
 	}
-	c.finish()
-	for k := c.head; k != nil; k = k.next {
-		if !k.done {
-			return
-		}
+	if c.finish(); c.hasCallUnderWay() {
+		return
 	}
 	c.subscriber.Close() // The client would take a message for the rest of a reply.
 	for c.head != nil {

@@ -42,7 +42,6 @@ type loop struct {
 	limits         budget.Limits // as of the last shed
 	shedAgainAt    time.Duration // Until then, shed does not look for memory to free.
 	awaitsShedding bool          // See leaveSheddingToOthers.
-	refusals       int           // This is budget.Address.RepliesWanted, as of the last tick.
 
 	spare           spareCalls
 	streams         group.Streams

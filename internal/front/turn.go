@@ -42,7 +42,9 @@ func (s *Server) run(store trade) (end func()) {
 				l.poller.SpaceTurns(l.crowdTime())
 				pollBegan := l.now
 				l.poller.Wait(l.timeout(mayServe))
-				mayServe = l.beginTurn(pollBegan) && l.turn(store)
+				if mayServe = l.beginTurn() && l.turn(store); l.needsOthers {
+					l.showProgress(pollBegan)
+				}
 			}
 		})
 	}
@@ -83,16 +85,13 @@ func (l *loop) timeout(mayServe bool) time.Duration {
 }
 
 // beginTurn reports whether the loop may take one.
-func (l *loop) beginTurn(pollBegan time.Duration) bool {
+func (l *loop) beginTurn() bool {
 	l.readClock()
 	l.turnBegan = l.now
 	l.hearPoller()
 	may := !l.needsOthers || l.keepsAbreast()
 	if l.watchWaiting(); may {
 		l.openInbox()
-	}
-	if l.needsOthers {
-		l.showProgress(pollBegan)
 	}
 	return may
 }

@@ -69,7 +69,6 @@ func New(pace time.Duration) (*Poller, error) {
 // SpaceTurns sets the pace, unless the one that New was given is slower.
 func (p *Poller) SpaceTurns(pace time.Duration) { p.pace = max(p.paceMin, pace) }
 
-
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
 	if what&Once != 0 { // It costs nothing to go on watching for these, and a system call to stop.
