@@ -14,10 +14,6 @@ const (
 	TurnPace = 200 * time.Microsecond
 	// turnTimeMax is how long a loop serves connections before it passes their requests on.
 	turnTimeMax = 2 * goTime
-
-	// A few clients that each wait for a reply are slowed by every pause. A crowd is not, so a loop that has one takes
-	// fewer turns. Each costs a sleep, and at a plain address a packet to every leader.
-	crowdMin, crowdTurnTime = 256, 600 * time.Microsecond
 )
 
 // A trade gives the store the requests that a loop has taken since its last trade, and delivers answers to that loop. Each loop
@@ -39,7 +35,6 @@ func (s *Server) run(store trade) (end func()) {
 	for _, l := range s.loops {
 		running.Go(func() {
 			for mayServe := true; !ended.Load(); {
-				l.poller.SpaceTurns(l.crowdTime())
 				pollBegan := l.now
 				l.poller.Wait(l.timeout(mayServe))
 				if mayServe = l.beginTurn() && l.turn(store); l.needsOthers {
@@ -53,22 +48,6 @@ func (s *Server) run(store trade) (end func()) {
 		s.config.Pollers.Wake()
 		running.Wait()
 	}
-}
-
-// crowdTime is 0 unless the loop has a crowd.
-func (l *loop) crowdTime() time.Duration {
-	if len(l.conns) < crowdMin {
-		return 0
-	}
-	return crowdTurnTime
-}
-
-// turnTime is no longer for a crowd at a cluster address, where it costs little to pass requests on.
-func (l *loop) turnTime() time.Duration {
-	if l.server.isPlain() {
-		return max(turnTimeMax, l.crowdTime())
-	}
-	return turnTimeMax
 }
 
 // timeout returns how long the loop may sleep.
@@ -104,7 +83,7 @@ func (l *loop) turn(store trade) (hasRoom bool) {
 		l.room.ReadBulletins()
 	}
 	if l.retryPutOff(); hasRoom {
-		l.serve(l.turnTime())
+		l.serve(turnTimeMax)
 		l.publishWaits()
 	}
 	if l.server.isPlain() {

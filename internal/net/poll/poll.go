@@ -47,7 +47,6 @@ type Poller struct {
 	closer
 
 	pace     time.Duration
-	paceMin  time.Duration
 	wokeAt   time.Time // from parking; zero once the monitor has noticed
 	turnAt   time.Time
 	turnTime time.Duration // a moving average
@@ -63,11 +62,8 @@ const (
 // New returns a Poller whose loop, once busy, takes a turn at the given pace.
 func New(pace time.Duration) (*Poller, error) {
 	s, err := newSet()
-	return &Poller{set: s, pace: pace, paceMin: pace, turnAt: time.Now()}, err
+	return &Poller{set: s, pace: pace, turnAt: time.Now()}, err
 }
-
-// SpaceTurns sets the pace, unless the one that New was given is slower.
-func (p *Poller) SpaceTurns(pace time.Duration) { p.pace = max(p.paceMin, pace) }
 
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
