@@ -56,3 +56,39 @@ A second process opened 10,000 TLS connections at once, and two seconds later en
 
 A node of three cores that could answer about 32,000 requests a second, nine tenths of them scripts, was offered 80,000 on 10,000 connections. It answered 34,000, and another user's slowest request took 21 ms.
 Fewer of those scripts changed anything, so they were cheaper.
+
+## On a quiet machine
+
+These compare `6f933ae4`, which has the loops and nothing else, with its parent. They took turns, three times each, for only 3 or 4 s.
+
+| Write p99 in ms, and the servers' µs of CPU for a request | One loop | Several |
+|---|---|---|
+| One node of eight cores, 100,000 a second of the backend load | It fell behind in all three runs. | 9.7, 15, 20, at 44 to 48 µs |
+| Five nodes of five cores, 2M a second of the pipelined load | 58, 20, 38, at 6.3 µs | 25, 18, 26, at 6.8 to 7.2 µs |
+
+So five pipelined connections cost about an eighth more CPU in three loops than in one. Filling the first loop before using the next would avoid that, and would keep fewer loops awake under a light load.
+We did not build it. Most tests have few connections, and would then no longer run on several loops.
+
+## The proxy
+
+A proxy has no engine, and its loops did 25 of its 37 µs for a request, at 40,000 a second. So it has three loops for every four cores.
+Packing a script took 9 µs, because its arguments were allocated and its source was copied twice. Mending that took the forwarder's part from 5.5 to 4.2 µs a request.
+
+**The target of 150,000 a second on four cores is not shown, and is probably not met.** Our one comparison ran on a host that was short of CPU, where the same build answered 48,000 and 120,000 a second for the same CPU time. Two loops answered 41,000 to 59,000 there.
+The trip through `client` is unchanged. Its links cost 8 µs a request and their scheduling 3, partly because each script takes a connection of its own, and so a packet of its own. Every call of a script also carries its source. Those are the next two things to try.
+
+**Slower turns for a crowd lost.** A loop with 256 connections or more took a turn every 600 µs, and at a plain address served for that long too, so that more requests would share a packet.
+One pair of runs showed 37 µs in place of 39 in the proxy, and another 38 in place of 36 in a node. The write p99 was worse in both: 32 ms against 24, and 21 against 8. The machine was crowded, so this is weak evidence.
+The commits are "Take turns more slowly in a loop that has a crowd" and "Give a plain address's crowd longer turns", and "Drop the slower turns for a crowd" removes them.
+
+## Tests that changed
+
+The rigs of `front` and `forward` now have three loops, and a node in a test has as many as its cores give it. [loops_test.go](../internal/front/loops_test.go) has what must hold for all loops together.
+
+| Test | Change |
+|---|---|
+| `TestABacklogStaysWithItsConnectionsAndKeepsItsOrder` | It is looser. The exchange may be passed by one turn of each loop, and not by one turn in all. |
+| `TestALightUserDoesNotQueueBehindHeavyOnes` | It has 50 heavy users in each loop, and counts only the writes of the light user's loop. The limit is the same. |
+| `TestAConnectionThatWasResetRunsNothing`, `TestAVisitOutlastsTheLoopsBecomingBusy` | They stop, or keep busy, the loop that has the connection. |
+| `TestProcessorsHeedALimit` | It expects a processor for each further loop. |
+| The three tests of couriers | They went with the couriers. |
