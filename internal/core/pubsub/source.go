@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ type source struct {
 	ended   Place   // See endingsMax.
 
 	silence  time.Duration // For so long, the slot has been wanted and has had no source.
+	soughtAt time.Duration // A probe was first answered then, since a source last told its progress. It is 0 if none has been.
 	assured  bool          // Nothing is missing up to heard. That takes a node that tells its progress, which no plain address does.
 	standsIn bool          // See Listener.standIn.
 	behind   uint8         // See behindRoundsMax.
@@ -41,11 +43,21 @@ func (s *source) spokeLately(now time.Duration) bool {
 	return s.tap != nil && s.tap.confirmed > 0 && now-s.tap.confirmedAt < failoverMax
 }
 
+// searchMin is how long a listener looks for a source that can repeat what was missed, before it closes any subscriber for the lack of one.
+const searchMin = time.Second
+
+// seek is for each answer to a probe.
+func (s *source) seek(now time.Duration) { s.soughtAt = cmp.Or(s.soughtAt, now) }
+
+func (s *source) isSought(now time.Duration) bool {
+	return s.soughtAt != 0 && now-s.soughtAt < searchMin
+}
+
 // mayPassTo reports whether the subscriptions may go on at another tap, with what that replays.
 func (s *source) mayPassTo(p *Tap, now time.Duration) bool {
 	if s.tap.Addr == p.Addr { // If it hung up before it had taken them, it may do so because of them, and for ever.
 		wasCutOff := s.tap.confirmed > 0 && !s.spokeLately(now)
-		return s.assured && (s.isLive() || wasCutOff)
+		return s.assured && (s.isLive() || wasCutOff || s.isSought(now))
 	}
 	return !s.tap.Plain
 }
@@ -80,7 +92,7 @@ const behindRoundsMax = 10
 
 // progressTo reports false if a leader stays behind what has been heard, as after a recovery that has lost entries. It then counts from there.
 func (s *source) progressTo(at Place, leads bool) (goesOn bool) {
-	s.assured = true
+	s.assured, s.soughtAt = true, 0
 	if !s.before.After(at) {
 		s.before = at
 		s.advance(at)
@@ -96,7 +108,7 @@ func (s *source) progressTo(at Place, leads bool) (goesOn bool) {
 
 // resume is for a slot that is about to be wanted. It counts from the source's last word, so that if that has just failed, the next replays what has come since.
 func (s *source) resume(slot uint16, now time.Duration) {
-	if s.assured, s.silence = false, 0; s.spokeLately(now) {
+	if s.assured, s.silence, s.soughtAt = false, 0, 0; s.spokeLately(now) {
 		if at, told := s.tap.progress.In(slot); told {
 			s.progressTo(at, false)
 		}
@@ -178,9 +190,12 @@ func (l *Listener) seekSources(slots iter.Seq[uint16]) {
 func (l *Listener) probed(slot uint16, by Node) {
 	var p *Tap
 	if by.WayRound { // It can replay nothing, so it would end the subscriptions.
-		if s := &l.sources[slot]; s.sound(slot) {
+		s, now := &l.sources[slot], l.world.Now()
+		if s.sound(slot) {
 			return
-		} else if p = l.standIn(slot); p == nil && s.assured && s.spokeLately(l.world.Now()) {
+		}
+		s.seek(now)
+		if p = l.standIn(slot); p == nil && s.assured && (s.spokeLately(now) || s.isSought(now)) {
 			return
 		}
 	}
@@ -211,6 +226,7 @@ func (l *Listener) adopt(p *Tap, slot uint16, standsIn bool) (goOn bool) {
 			s.tap.set(t.Topic, 0)
 		}
 	}
+	s.seek(l.world.Now())
 	if goOn = s.tap == nil || s.mayPassTo(p, l.world.Now()); !goOn {
 		s.assured = false
 	} else if s.tap != nil {

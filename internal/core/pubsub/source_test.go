@@ -86,6 +86,44 @@ func TestAFollowerStandsInForALeaderThatIsOutOfReach(t *testing.T) {
 	}
 }
 
+// B2030.
+func TestAStandInIsSoughtHoweverLongTheLeaderHasBeenSilent(t *testing.T) {
+	round := Node{Addr: "round", Plain: true, WayRound: true}
+	r := newRig(t)
+	leader := r.findLeader(topicA, 1)
+	r.join(0, topicA)
+	r.answer(leader, topicA, 1)
+	r.Lose(leader)
+	r.now += failoverMax
+	if r.probed(slotOf(topicA), round); r.sources[slotOf(topicA)].tap.Plain {
+		t.Fatal("it went round before any follower could answer")
+	}
+	r.now += searchMin
+	if r.probed(slotOf(topicA), round); !r.sources[slotOf(topicA)].tap.Plain {
+		t.Error("it waits for a follower for ever")
+	}
+}
+
+// B2030. A node that is stopping answers probes on its old connections, and takes no new ones.
+func TestALeaderThatRefusesATapEndsNoSubscriptionAtOnce(t *testing.T) {
+	r := newRig(t)
+	leader := r.findLeader(topicA, 1)
+	r.join(0, topicA)
+	r.answer(leader, topicA, 1)
+	refuse := func() {
+		r.Lose(r.sources[slotOf(topicA)].tap)
+		r.probed(slotOf(topicA), leader.Node)
+	}
+	refuse()
+	if refuse(); len(r.interrupted) > 0 {
+		t.Fatal("the subscriber was closed at once")
+	}
+	r.now += searchMin
+	if refuse(); len(r.interrupted) == 0 {
+		t.Error("the subscriber waits for ever")
+	}
+}
+
 // B799, B1024, B1025 and B1125.
 func TestWhereSubscriptionsMayGoOn(t *testing.T) {
 	const now = time.Hour
