@@ -52,7 +52,9 @@ func lend(c *Call, _ [][]byte) error {
 		l.keys, whole = append(l.keys, lentKey{key: key, slot: placement.Slot(key)}), append(whole, d.Bool())
 	}
 	made := c.loans.open[l.attempt]
-	if made != nil {
+	if made != nil && made.isEmbargo() { // The attempt has ended, so this is a late copy. The embargo may have the keys of other rounds too.
+		return nil
+	} else if made != nil {
 		l = made
 	} else if c.Reply.Letter = c.objection(letter, l, t); c.Reply.Letter != nil || c.halt != OK {
 		return nil

@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,6 +106,21 @@ func TestAnEmbargoEndsThoughItsLettersAreLostOrRepeated(t *testing.T) {
 	w.endsClean()
 	w.replied(sale, "[1 1 1]")
 	w.play("xlen {c}log", "1", "xlen {d}log", "1")
+}
+
+// B1980. The script finds its last key as it runs, so the embargo at D has the keys of two Lends, under the name of the first.
+func TestALateLendThatMeetsItsOwnEmbargoGetsNoAnswer(t *testing.T) {
+	w := newFedTrio(t)
+	sale := w.sendBatch(scripted("evalsha sha 3 b {c}seat {d}seat", "incr {c}seat", "incr {d}seat", "incr {d}seat2"))
+	grants := len(w.sent(command.Granted))
+	w.deliver(w.sent(command.Lend)...)
+	w.pass(consensus.TickInterval)
+	late := slices.ContainsFunc(w.sent(command.Granted)[grants:], func(l *command.Letter) bool { return l.From == 3 })
+	w.D.expect(grants == 3 && !late, "%d loans were granted, and then the embargo: %v", grants, late)
+	w.waiting(sale)
+	w.endsClean()
+	w.replied(sale, "'1'")
+	w.play("mget {d}seat {d}seat2 {c}seat", "['1' '1' '1']", "xlen {d}log", "2")
 }
 
 func TestAnEmbargoLeavesExpiriesAndLentKeysAlone(t *testing.T) {
