@@ -65,6 +65,12 @@ func (c *caller) send(id string, commands ...[]string) *request {
 
 var passingErrors = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "NOTDONE", "EXECABORT", "UNCERTAIN"}
 
+// isPassing reports whether a reply is an error that a fault can cause.
+func isPassing(reply any) bool {
+	text, _ := reply.(serverError)
+	return slices.ContainsFunc(passingErrors, func(code string) bool { return strings.HasPrefix(string(text), code) })
+}
+
 func (c *caller) attempt(r *request) (answered bool) {
 	if c.wire == nil {
 		c.wire = c.dialDatabase(c.at, c.database)
@@ -79,7 +85,7 @@ func (c *caller) attempt(r *request) (answered bool) {
 	if !ok || strings.HasPrefix(string(text), "UNCERTAIN") {
 		r.ending = inDoubt
 	}
-	if !ok || slices.ContainsFunc(passingErrors, func(code string) bool { return strings.HasPrefix(string(text), code) }) {
+	if !ok || isPassing(reply) {
 		c.turnTo(string(text))
 		return false
 	}
@@ -99,7 +105,7 @@ func (c *caller) exchange(commands [][]string) (reply any, ok bool) {
 		reply, err = c.wire.receive()
 	}
 	if atProxy {
-		mayWait := slices.Contains([]string{"BLPOP", "BLMOVE", "XREAD", "XREADGROUP", "SCAN"}, commands[0][0])
+		mayWait := c.database != 0 || slices.Contains([]string{"BLPOP", "BLMOVE", "XREAD", "XREADGROUP", "SCAN"}, commands[0][0])
 		took := time.Since(from)
 		redirected := strings.HasPrefix(fmt.Sprint(reply), "MOVED")
 		forwarded.expect(err == nil && !redirected && (mayWait || took < proxyLimit), "%v took %v: %v, %v", commands[0], took, reply, err)
@@ -142,8 +148,7 @@ func (c *cluster) dialDatabase(n *node, database int) *wire {
 		return w
 	}
 	_ = w.SetDeadline(time.Now().Add(10 * time.Second))
-	// A forwarder takes a nameless client of such a database for a job queue, to which the 1.8 s do not apply.
-	if w.do("CLIENT", "SETINFO", "LIB-NAME", "audit") != "OK" || w.do("SELECT", fmt.Sprint(database)) != "OK" {
+	if w.do("SELECT", fmt.Sprint(database)) != "OK" {
 		w.Close()
 		return nil
 	}

@@ -241,7 +241,7 @@ func (n *node) start() {
 	defer logs.Close()
 	argv := slices.Concat(n.wrapper, []string{*program}, n.args)
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=3")
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *cores))
 	cmd.Stderr, cmd.SysProcAttr = logs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(cmd.Start())
 	n.pid.Store(int64(cmd.Process.Pid))

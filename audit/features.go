@@ -31,18 +31,22 @@ func featureCases() []trial {
 func forwardedCluster(size, groups int, flags ...string) *cluster {
 	c := emptyCluster("case")
 	c.flags, c.leases = flags, slices.Contains(flags, "--leases")
-	c.wrapper = []string{"env", "GOMAXPROCS=5"} // with fewer cores, a busy node does not run its groups side by side
-	proxy := &node{name: "proxy", addr: c.host + ":21400", dir: filepath.Join(c.dir, "proxy"), witness: c.witnesses}
-	c.forwarders = []*node{proxy}
+	c.wrapper = []string{"env", fmt.Sprint("GOMAXPROCS=", max(5, *cores))} // with fewer cores, a busy node does not run its groups side by side
 	for i := range size {
 		plain := fmt.Sprintf("%s:%d", c.host, 21401+i)
 		c.add("--plain", plain, "--zone", string(rune('a'+i%3)))
 		c.forwarders = append(c.forwarders, &node{addr: plain})
 	}
 	c.found(groups)
+	c.forwarders = slices.Insert(c.forwarders, 0, c.startProxy())
+	return c
+}
+
+func (c *cluster) startProxy() *node {
+	proxy := &node{name: "proxy", addr: c.host + ":21400", dir: filepath.Join(c.dir, "proxy"), witness: c.witnesses}
 	proxy.args = append([]string{"proxy", "--listen", proxy.addr, c.url(c.nodes()[0].addr)}, addrs(c.nodes()[1:])...)
 	proxy.start()
-	return c
+	return proxy
 }
 
 // A variety is the light load, with the users of ledgers, queues and scans beside it.

@@ -29,6 +29,7 @@ var (
 	match   = flag.String("faults", "", "run only the faults whose names contain this")
 	wanted  = flag.String("cases", "", "run only the cases whose names match this regular expression")
 	atOnce  = flag.Int("at-once", 3, "how many cases run side by side; each needs about two cores")
+	cores   = flag.Int("cores", 3, "how many cores each node is told that it has, from which it chooses its number of loops and helpers")
 	oneCase = flag.String("case", "", "run the case of just this name, in this process")
 	program = flag.String("binary", "", "tappet binary to audit (default: built from the parent directory)")
 	// This and the next four each add a case that no other covers: two upgrades, a large cluster, and the manual's two ways to deploy. That

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -49,7 +50,10 @@ var crashReport = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
 
 // requireNoCrash reads the logs, since a story starts a node again without asking why it had ended.
 func (c *cluster) requireNoCrash() {
-	for _, n := range append([]*node{c.forwarders[0]}, c.nodes()...) {
+	for _, n := range slices.Concat(c.forwarders, c.nodes()) {
+		if n.dir == "" { // A plain address has its node's log.
+			continue
+		}
 		crash := crashReport.Find(must(os.ReadFile(n.dir + ".log")))
 		survives.expect(crash == nil, "%s: %s", n.dir, crash)
 	}

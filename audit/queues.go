@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"log"
 	"slices"
 	"sync"
 	"time"
@@ -102,25 +104,44 @@ func (q *queue) judge(c *cluster) {
 		}
 	}
 	queued.expect(len(taken) == len(taker), "%s has items that nobody pushed", q.key)
-	q.judgeOrder(taken, taker, nulls)
+	givenBack := q.judgeOrder(taken, taker, nulls)
+	queued.expect(givenBack == 0 || givenBack <= doubts, "%s: %d items came back, and only %d pops could have had them", q.key, givenBack, doubts)
 }
 
 // judgeOrder requires that while an item was certainly in the queue, nobody got a null or a later item.
-func (q *queue) judgeOrder(pushes []*request, taker map[string]*request, nulls []*request) {
+// The one excuse is that a pop had it, and gave it back. It returns how many items needed that excuse.
+func (q *queue) judgeOrder(pushes []*request, taker map[string]*request, nulls []*request) (givenBack int) {
+	// These are the pops that give back what they cannot deliver. Each takes one item.
+	mayGiveBack := slices.DeleteFunc(slices.Clone(q.pops), func(r *request) bool { return r.ending != inDoubt || r.commands[0][0] != "BLPOP" })
 	for _, push := range pushes {
 		if push.ending != done {
 			continue
 		}
-		until := taker[push.id].from
+		until, missedBy := taker[push.id].from, []*request(nil)
 		for _, null := range nulls {
 			if push.to < null.from && null.to < until {
-				queued.breach("%s: %+v missed %s", q.key, *null, push.id)
+				missedBy = append(missedBy, null)
 			}
 		}
 		for _, later := range pushes {
 			if push.to < later.from && taker[later.id].to < until {
-				queued.breach("%s: %s overtook %s", q.key, later.id, push.id)
+				missedBy = append(missedBy, taker[later.id])
 			}
 		}
+		if missedBy == nil {
+			continue
+		}
+		first := slices.MinFunc(missedBy, func(a, b *request) int { return cmp.Compare(a.to, b.to) })
+		holder := slices.IndexFunc(mayGiveBack, func(r *request) bool { return r.from < first.to && push.from < r.to+int64(settleWithin) })
+		if holder < 0 {
+			queued.breach("%s: %+v missed %s", q.key, *first, push.id)
+			continue
+		}
+		log.Printf("%s: %+v gave back %s, which was pushed at %d", q.key, *mayGiveBack[holder], push.id, push.from)
+		mayGiveBack, givenBack = slices.Delete(mayGiveBack, holder, holder+1), givenBack+1
 	}
+	return givenBack
 }
+
+// settleWithin is for how long after its caller's doubt a pop might still take an item. It is the time in which a majority serves again.
+const settleWithin = 5 * time.Second
