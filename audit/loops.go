@@ -50,6 +50,9 @@ func (a *attack) mixEverything(n []*node) {
 	a.load.spawn(a.rng, 16, func(rng *rand.Rand) {
 		a.load.every(30*time.Millisecond, func() { a.wander(rng) })
 	})
+	a.load.spawn(a.rng, 1, func(rng *rand.Rand) {
+		a.load.every(4*time.Second, func() { a.clearBacklog(rng) })
+	})
 	time.Sleep(3 * time.Second)
 	for _, each := range n {
 		// Each loop has a set of its own, and the node has two addresses.
@@ -219,6 +222,45 @@ func (a *attack) wander(rng *rand.Rand) {
 	_ = own.send([]string{"BLPOP", name + ":jobs", "0"})
 	if far.pipe([]string{"RPUSH", name + ":jobs", before}) != nil && expect(own.take(1), []any{name + ":jobs", before}) {
 		killAsItMoves()
+	}
+}
+
+// clearingScript removes the keys that a list names, and counts those that had the right value.
+const clearingScript = `local right = 0
+	for _, key in ipairs(redis.call('LRANGE', KEYS[1], 0, -1)) do
+		if redis.call('GETDEL', key) == key then right = right + 1 end
+	end
+	redis.call('DEL', KEYS[1])
+	return right`
+
+// clearBacklog runs a script that is too long for one turn. It pauses with values in hand, while its node goes on serving.
+func (a *attack) clearBacklog(rng *rand.Rand) {
+	w := a.dialAdmin(pick(rng, a.forwarders...))
+	if w == nil {
+		return
+	}
+	defer w.Close()
+	const parts, partKeys = 25, 1000
+	list := "{" + a.load.fresh() + "}"
+	exist := []string{"EXISTS", list}
+	for part := range parts {
+		set, push := []string{"MSET"}, []string{"RPUSH", list}
+		for i := range partKeys {
+			key := fmt.Sprint(list, part*partKeys+i)
+			set, push = append(set, key, key), append(push, key)
+		}
+		if exist = append(exist, pick(rng, push[2:]...)); w.pipe(set, push) == nil {
+			return
+		}
+	}
+	_ = w.SetDeadline(time.Now().Add(hangsAfter))
+	reply := w.do("EVAL", clearingScript, "1", list)
+	if count, ran := reply.(int64); ran {
+		cleared.expect(count == parts*partKeys, "%s had %d right values", list, count)
+	}
+	if left := w.pipe(exist); left != nil {
+		_, ran := reply.(int64)
+		cleared.expect(left[0] == int64(0) || !ran && left[0] == int64(1+parts), "%s has %v of its sample left, after %v", list, left, reply)
 	}
 }
 

@@ -84,6 +84,7 @@ var (
 	survives    = promised("No node, proxy or tool crashes or hangs")
 	acrossLoops = promised("A connection keeps its state, and admins find it, on any loop")
 	mirrored    = promised("The only user of some keys gets the replies that Redis gives")
+	cleared     = promised("A script that clears a backlog does so whole or not at all")
 	thrifty     = promised("The checker finishes, within its limits")
 	sound       = promised("The checker passes no bad history")
 	complete    = promised("The checker's counterexamples are real")
