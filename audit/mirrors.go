@@ -122,7 +122,7 @@ func (m *mirror) draw() []string {
 
 func (m *mirror) step() {
 	if m.store == nil {
-		if m.store, _ = m.dial(pick(m.rng, m.forwarders...), time.Second); m.store == nil {
+		if m.store = m.dialAdmin(pick(m.rng, m.forwarders...)); m.store == nil {
 			return
 		}
 	}
