@@ -10,6 +10,7 @@ package engine
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -119,13 +120,14 @@ type Config struct {
 // An Engine is for one goroutine at a time.
 type Engine struct {
 	Config
-	now      Time
-	nextTick time.Duration
-	ticks    int
-	worked   time.Duration // see Worked
-	greeted  time.Duration // in about the last 16 ticks; see Greeted
-	lateness time.Duration // of those ticks
-	heldUp   time.Duration // by the last turn's requests; see pace.Pacer.Begin
+	now       Time
+	nextTick  time.Duration
+	groupsDue time.Duration // no group is Due before this
+	ticks     int
+	worked    time.Duration // see Worked
+	greeted   time.Duration // in about the last 16 ticks; see Greeted
+	lateness  time.Duration // of those ticks
+	heldUp    time.Duration // by the last turn's requests; see pace.Pacer.Begin
 
 	replicas []*hosted // in order of group
 	byGroup  []*hosted // indexed by group; nil where there is none
@@ -170,7 +172,7 @@ type hosted struct {
 
 // New starts the stored replicas and makes those that are missing. It begins a turn.
 func New(c Config, now Time) *Engine {
-	e := &Engine{Config: c, now: now, nextTick: now.Monotonic}
+	e := &Engine{Config: c, now: now, nextTick: now.Monotonic, groupsDue: math.MaxInt64}
 	e.policy = leading.New(host{e}, c.Self, len(c.Map.Groups))
 	e.makeRoomFor(len(c.Map.Groups))
 	e.writers = map[placement.GroupID]writer{}
@@ -233,8 +235,8 @@ func (e *Engine) Begin(now Time) {
 // NextTick is the monotonic time by which another turn is due, even with no input.
 func (e *Engine) NextTick() time.Duration { return e.nextTick }
 
-// NextTurn is the same, or sooner if requests are waiting for a turn with time to spare.
-func (e *Engine) NextTurn() time.Duration { return min(e.nextTick, e.pacer.Due()) }
+// NextTurn is the same, or sooner if requests are waiting for a turn with time to spare, or to be tried again.
+func (e *Engine) NextTurn() time.Duration { return min(e.nextTick, e.pacer.Due(), e.groupsDue) }
 
 // Submit takes in clients' requests, in order.
 func (e *Engine) Submit(requests ...*group.Request) {
@@ -344,6 +346,7 @@ func (e *Engine) flush() {
 	} else if e.untendedTicks > 0 {
 		e.tendStates()
 	}
+	e.touchDue()
 	for e.flushGroups(); e.flushPost(); {
 		e.flushGroups()
 	}
@@ -355,10 +358,25 @@ func (e *Engine) flush() {
 	}
 }
 
+// touchDue has the groups flushed that cannot wait for the next tick.
+func (e *Engine) touchDue() {
+	if e.now.Monotonic < e.groupsDue {
+		return
+	}
+	e.groupsDue = math.MaxInt64
+	for _, h := range e.replicas {
+		if h.Due() <= e.now.Monotonic {
+			e.touch(h.id)
+		} else {
+			e.groupsDue = min(e.groupsDue, h.Due())
+		}
+	}
+}
+
 func (e *Engine) flushGroups() {
 	for _, h := range e.touched {
 		h.Flush()
-		h.touched = false
+		h.touched, e.groupsDue = false, min(e.groupsDue, h.Due())
 		if leader := h.Replica().Leader(); leader != h.leader {
 			if h.leader == e.Self {
 				for _, l := range e.links {

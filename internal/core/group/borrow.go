@@ -28,7 +28,7 @@ type stage uint8
 
 const (
 	idle       stage = iota // It has asked for nothing.
-	resting                 // It starts again at the next tick.
+	resting                 // It starts again by the next tick.
 	asking                  // It waits for its keys.
 	ready                   // It has them.
 	ran                     // Its reply waits to be confirmed.
@@ -42,6 +42,7 @@ type attempt struct {
 	reign           *reign
 	number          uint64
 	peeks           int
+	declined        bool   // It rests because a lender has declined. See declined.go.
 	hurriedIn       *reign // It is set if the read borrows with peeks to spare.
 	began           time.Duration
 	bytes           int // This is its part of the reign's borrowedBytes.
@@ -60,10 +61,11 @@ type borrower struct {
 	attempts      map[uint64]*attempt
 	numbered      uint64
 	borrowedBytes int
-	outcomes      []*delivery // They are in order of stamp.
-	unsent        int         // So many of the last have yet to be committed.
-	claims        []*claim    // They are in the order in which they lapse.
-	inTouchAt     int         // The latest tick in which the leader was seen to reach a majority.
+	outcomes      []*delivery   // They are in order of stamp.
+	unsent        int           // So many of the last have yet to be committed.
+	claims        []*claim      // They are in the order in which they lapse.
+	retryAt       time.Duration // A declined attempt starts again then, unless this is 0.
+	inTouchAt     int           // The latest tick in which the leader was seen to reach a majority.
 }
 
 func (g *Group) nextAttempt() command.Attempt {
@@ -129,6 +131,13 @@ func (g *Group) endAttempt(req *Request) {
 func (g *Group) rest(a *attempt) {
 	g.abandon(a)
 	g.advance(a, resting)
+}
+
+// restart ends a rest.
+func (g *Group) restart(a *attempt) {
+	g.advance(a, idle)
+	a.resumedAt, a.declined = g.host.Now(), false
+	g.waiting.push(a.Request)
 }
 
 // borrow is for a request that has run, and lacked keys.
@@ -197,7 +206,9 @@ func (g *Group) hear(a *attempt, answer *command.Letter) {
 		}
 		g.abandon(a)
 		g.resume(req)
-	case !agreed || g.reign.borrowedBytes > borrowedBytesMax:
+	case !agreed:
+		g.restDeclined(a)
+	case g.reign.borrowedBytes > borrowedBytesMax:
 		g.rest(a)
 	case !b.Complete():
 		g.advance(a, a.stage)
@@ -246,9 +257,7 @@ func (g *Group) tickAttempts() {
 			g.reign.noteStarved(a)
 			g.answer(a.Request, Contended)
 		case a.stage == resting:
-			g.advance(a, idle)
-			a.resumedAt = now
-			g.waiting.push(a.Request)
+			g.restart(a)
 		case a.resendAt <= now:
 			g.repost(g.ask(a)...)
 		}

@@ -288,6 +288,9 @@ func (g *Group) HandOver(to placement.NodeID) {
 // Flush ends a turn: the writes submitted since the last one become one
 // entry, and the reads join one round of confirmation.
 func (g *Group) Flush() {
+	if g.Due() <= g.host.Now() {
+		g.retryDeclined()
+	}
 	if g.wake(); g.mayRelease && g.reign != nil {
 		g.releaseHeld()
 	}

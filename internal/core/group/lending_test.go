@@ -88,6 +88,26 @@ func TestTheYoungerOfTwoCommandsGivesUpWhatTheOlderNeeds(t *testing.T) {
 	w.endsClean()
 }
 
+func TestADeclinedCommandTriesAgainLongBeforeTheNextTick(t *testing.T) {
+	w := newTrio(t)
+	w.keep(command.Return)
+	older := w.send("mset b 1 c 1 d 1")
+	w.pass(consensus.TickInterval)
+	younger := []*Request{w.send("mset f 2 c 2 d 2"), w.send("mset f 3 c 3 d 3")}
+	w.release()
+	w.replied(older, "OK")
+	for i, next := range younger {
+		w.waiting(younger[i:]...)
+		w.B.expect(w.B.Due() == w.B.now+retryEvery, "the home is due at %v", w.B.Due())
+		w.B.now += retryEvery
+		w.settle()
+		w.replied(next, "OK")
+	}
+	w.play("mget c d", "['3' '3']")
+	w.endsClean()
+	w.B.expect(w.B.Due() == never, "the home is still due")
+}
+
 func TestLateCopiesOfLettersOverwriteNothingAndLockNothingForLong(t *testing.T) {
 	w := newTrio(t)
 	w.play("mset b 1 c 1", "OK", "set c later", "OK")
