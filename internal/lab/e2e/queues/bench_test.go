@@ -64,27 +64,6 @@ func (c benchConn) usage() (seconds, bytes float64) {
 	return field("used_cpu_sys") + field("used_cpu_user"), field("used_memory_rss")
 }
 
-// BenchmarkCommands reports the server's processor time for each command of a deep pipeline.
-func BenchmarkCommands(b *testing.B) {
-	eachServer(b, func(b *testing.B, addr string) {
-		for _, line := range []string{"XADD s * seat 4 state sold", "XREAD COUNT 10 STREAMS s 0", "XADD t MAXLEN ~ 10000 * seat 4 state sold"} {
-			b.Run(line, func(b *testing.B) {
-				const depth = 500
-				c := dial(b, addr)
-				before, _ := c.usage()
-				for b.Loop() {
-					c.send(strings.Repeat(line+"\r\n", depth))
-					for range depth {
-						c.receive()
-					}
-				}
-				after, _ := c.usage()
-				b.ReportMetric((after-before)*1e6/float64(b.N*depth), "cpu-µs/command")
-			})
-		}
-	})
-}
-
 // BenchmarkWaking times an XADD until the last of its blocked readers has the entry. It also reports what they cost while they wait.
 func BenchmarkWaking(b *testing.B) {
 	for _, n := range []int{1, 3000, 10_000} {
