@@ -57,9 +57,6 @@ func (d *delta) stored() Value {
 
 // latest returns the last uncommitted change to an element, or nil.
 func (d *delta) latest(name []byte) *change {
-	if d == &unchanged {
-		return nil
-	}
 	return d.over.elements.get(d.space, name)
 }
 
@@ -121,8 +118,10 @@ func (c *collection) rank(name []byte) int {
 }
 
 func (c *collection) get(name []byte) (value []byte, present bool) {
-	if latest := c.latest(name); latest != nil {
-		return latest.value.Small, latest.expiry != deleted
+	if c.changes > 0 {
+		if latest := c.latest(name); latest != nil {
+			return latest.value.Small, latest.expiry != deleted
+		}
 	}
 	return c.base.Get(name)
 }

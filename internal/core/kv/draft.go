@@ -79,6 +79,7 @@ func (d *Draft) rollback(to Savepoint) {
 	d.effects, d.record, d.adds = d.effects[:to.effects], d.record[:to.record], to.adds
 	d.editList = editList{d.edits[:to.edits], to.taken, to.edits}
 	d.borrowed = d.borrowed[:to.borrowed]
+	d.over.recent.forget()
 	for i, l := range d.over.layers() {
 		for l.last() > to.changes[i] {
 			undone := l.undo()

@@ -45,8 +45,8 @@ func (o *Overlay) find(slot uint16, key []byte) holding {
 
 // lookUp also tells a key that has expired from one that is not stored.
 func (o *Overlay) lookUp(slot uint16, key []byte) (h holding, stored bool) {
-	flushedUpTo, flushed := o.number(slot, flushKey)
-	if c := o.keys.get(space(slot), key); c != nil && c.number > int(flushedUpTo) {
+	c, flushed := o.latest(slot, key)
+	if c != nil {
 		return c.holding, c.expiry != deleted
 	}
 	if !flushed {
@@ -107,7 +107,7 @@ func (o *Overlay) rename(e Effect, at clock) {
 func (o *Overlay) edit(e Effect, at clock) {
 	h := o.carry(e.Slot, e.Key)
 	// The key leads to the delta, so it must stay in the overlay for as long as the element does.
-	if c := o.keys.get(space(e.Slot), e.Key); c == nil || c.stamp < at.now {
+	if c, _ := o.latest(e.Slot, e.Key); c == nil || c.stamp < at.now {
 		o.set(e.Slot, e.Key, h, at)
 	}
 	d := h.delta
