@@ -35,7 +35,7 @@ func (x collection) elements() int {
 	return x.c.Elements(x.key).Len()
 }
 
-func (x collection) empty() bool { return x.elements() == 0 }
+func (x collection) empty() bool { return x.c.failed() || !x.c.Elements(x.key).Exceeds(0) }
 
 func (x collection) get(name []byte) (value []byte, present bool) {
 	if !x.c.spend(lookupSteps, len(x.key)+len(name)) {
@@ -87,7 +87,7 @@ func (x collection) put(name, value []byte) {
 func (x collection) drop(name []byte) {
 	switch {
 	case !x.c.spend(changeSteps, len(x.key)+len(name)):
-	case x.elements() == 1:
+	case !x.c.Elements(x.key).Exceeds(1):
 		x.c.Delete(x.key)
 	default:
 		x.c.Elements(x.key).Remove(name)

@@ -22,8 +22,9 @@ type delta struct {
 	start     tree.Tree // Until then, these stand in for them. It is empty unless a RemoveRange has made the delta.
 
 	// Most writes are never followed by a question about order, so the trees stay empty until one is asked, or the changes are many.
-	changes int // The number that are uncommitted.
-	ordered bool
+	changes  int // The number that are uncommitted.
+	removals int // So many of those remove an element.
+	ordered  bool
 
 	added  tree.Tree // The changed names that the leader sees, each with the number of its latest change.
 	hidden tree.Tree // The changed names that are committed.
@@ -58,6 +59,13 @@ func (d *delta) stored() Value {
 // latest returns the last uncommitted change to an element, or nil.
 func (d *delta) latest(name []byte) *change {
 	return d.over.elements.get(d.space, name)
+}
+
+// count is told of each change with 1 when it is made, and with -1 when it is committed or undone.
+func (d *delta) count(c *change, sign int) {
+	if d.changes += sign; c.expiry == deleted {
+		d.removals += sign
+	}
 }
 
 // unorderedMax bounds the work that earlier commands can leave to the one that first needs the order.
@@ -111,6 +119,8 @@ func (c *collection) len() int {
 	c.order()
 	return c.base.Len() - c.hidden.Len() + c.added.Len()
 }
+
+func (c *collection) exceeds(n int) bool { return c.base.Len()-c.removals > n || c.len() > n }
 
 func (c *collection) rank(name []byte) int {
 	c.order()

@@ -84,7 +84,7 @@ func (d *Draft) rollback(to Savepoint) {
 		for l.last() > to.changes[i] {
 			undone := l.undo()
 			if l == &d.over.elements {
-				undone.delta.changes--
+				undone.delta.count(&undone, -1)
 				undone.delta.index(undone.key, undone.delta.latest(undone.key))
 			}
 		}

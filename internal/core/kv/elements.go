@@ -32,6 +32,12 @@ func (e Elements) Len() int {
 	return c.len()
 }
 
+// Exceeds reports whether there are more than n elements. Unlike Len, it seldom has to put the uncommitted changes in order.
+func (e Elements) Exceeds(n int) bool {
+	c := e.open()
+	return c.exceeds(n)
+}
+
 // Size returns about how many bytes the committed elements take.
 func (e Elements) Size() int {
 	c := e.open()

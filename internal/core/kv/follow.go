@@ -116,9 +116,10 @@ func (o *Overlay) edit(e Effect, at clock) {
 		element.value.Small, element.expiry = e.Value, Never
 	}
 	o.elements.add(d.space, e.Name, element, at, chargeFor(e.Name, element.value.Small))
+	made := o.elements.at(o.elements.last())
 	d.stamp = at.now
-	d.index(e.Name, o.elements.at(o.elements.last()))
-	if d.changes++; d.changes > unorderedMax {
+	d.index(e.Name, made)
+	if d.count(made, 1); d.changes > unorderedMax {
 		d.order()
 	}
 }

@@ -136,7 +136,7 @@ func (o *Overlay) rebase() {
 	}
 	for i := range elements {
 		d, name := elements[i].delta, elements[i].key
-		if d.changes--; d.stamp <= now || !d.ordered {
+		if d.count(&elements[i], -1); d.stamp <= now || !d.ordered {
 			d.added, d.hidden, d.ordered = tree.Tree{}, tree.Tree{}, false
 		} else if latest := d.latest(name); latest.stamp > now {
 			d.index(name, latest)
