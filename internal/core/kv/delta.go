@@ -68,8 +68,9 @@ func (d *delta) count(c *change, sign int) {
 	}
 }
 
-// unorderedMax bounds the work that earlier commands can leave to the one that first needs the order.
-const unorderedMax = 256
+// unorderedMax bounds the work that earlier commands can leave to the one that first needs the order, to a few milliseconds.
+// It is more than a stream of large writes to one key has uncommitted, since a write to an ordered delta costs twice as much.
+const unorderedMax = 1 << 13
 
 // order must come before the trees are read.
 func (d *delta) order() {
