@@ -30,7 +30,8 @@ type delta struct {
 	hidden tree.Tree // The changed names that are committed.
 
 	stamp time.Duration // No element was changed later.
-	walks int           // The number of walks that are reading the trees.
+	walks int           // The number of walks that are under way.
+	read  bool          // The latest of them has begun since the trees were last forked.
 }
 
 // unchanged is the delta of every collection that has no uncommitted changes.
@@ -89,8 +90,8 @@ func (d *delta) index(name []byte, latest *change) {
 	if !d.ordered {
 		return
 	}
-	if d.walks > 0 {
-		d.added, d.hidden = d.added.Fork(), d.hidden.Fork()
+	if d.walks > 0 && d.read {
+		d.added, d.hidden, d.read = d.added.Fork(), d.hidden.Fork(), false
 	}
 	if latest != nil && latest.expiry != deleted {
 		d.added.Put(name, binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(latest.number)))

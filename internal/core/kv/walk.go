@@ -33,7 +33,8 @@ func (c *collection) walkCommitted(from, to int, direction Direction, yield func
 }
 
 func (c *collection) walkMerged(from, to int, direction Direction, yield func(name, value []byte) bool) {
-	c.walks++ // A write during the walk then forks the trees, and leaves those of the cursors as they are.
+	c.read = true
+	c.walks++ // The first write during the walk then forks the trees, and leaves those of the cursors as they are.
 	defer func() { c.walks-- }()
 	m := merger{over: c.over, pool: &c.over.state.keys, step: int(direction), base: c.base.Cursor(), hidden: c.hidden.Cursor(), added: c.added.Cursor()}
 	if direction == Ascending {
