@@ -6,10 +6,11 @@ type Cursor struct {
 	tree Tree
 
 	leaf         leaf
+	marks        marks
 	first, count int // The ranks that the leaf holds.
 
-	starts [leafElementsMax]uint16 // The offsets of its elements, up to index known.
-	known  int
+	starts      [leafElementsMax]uint16 // The offsets of its elements, from one index up to another.
+	from, known int
 }
 
 // Cursor returns a cursor over t.
@@ -27,6 +28,11 @@ func (c *Cursor) At(rank int) (name, value []byte, ok bool) {
 		c.descend(rank)
 	}
 	i := rank - c.first
+	if i < c.from || i > c.known+1 {
+		if near := c.marks.upTo(i); i < c.from || near.rank > c.known {
+			c.from, c.known, c.starts[near.rank] = near.rank, near.rank, uint16(near.offset)
+		}
+	}
 	for ; c.known < i; c.known++ {
 		_, _, end := c.leaf.element(int(c.starts[c.known]))
 		c.starts[c.known+1] = uint16(end)
@@ -44,5 +50,5 @@ func (c *Cursor) descend(rank int) {
 		}
 		n = &n.children[i]
 	}
-	c.leaf, c.first, c.count, c.known = n.leaf, first, n.count, 0
+	c.leaf, c.marks, c.first, c.count, c.from, c.known = n.leaf, n.marks, first, n.count, 0, 0
 }

@@ -24,6 +24,11 @@ func (l leaf) element(start int) (name, value []byte, end int) {
 	return l[at:middle:middle], l[middle:end:end], end
 }
 
+func (l leaf) nameAt(start int) []byte {
+	name, _, _ := l.element(start)
+	return name
+}
+
 // A place is the bytes of a leaf that an element takes, or the empty stretch where it belongs.
 type place struct {
 	start, end int
@@ -34,8 +39,9 @@ type place struct {
 func (p place) found() bool { return p.start < p.end }
 
 // skim passes over the elements before a name, several at a time, since a step costs much less than a comparison. It may stop a few short.
-func (l leaf) skim(name []byte) (start, rank int) {
+func (l leaf) skim(name []byte, from mark) (start, rank int) {
 	const stride = 8
+	start, rank = from.offset, from.rank
 	for {
 		at := start
 		for range stride - 1 {
@@ -55,8 +61,9 @@ func (l leaf) skim(name []byte) (start, rank int) {
 	}
 }
 
-func (l leaf) search(name []byte) (p place) {
-	p.start, p.rank = l.skim(name)
+// search begins at a mark that is not beyond the name.
+func (l leaf) search(name []byte, from mark) (p place) {
+	p.start, p.rank = l.skim(name, from)
 	for p.end = p.start; p.start < len(l); p.rank++ {
 		other, value, end := l.element(p.start)
 		order := bytes.Compare(other, name)

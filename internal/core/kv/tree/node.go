@@ -15,7 +15,7 @@ const (
 )
 
 // nodeBytes is the size of a node in its parent's list.
-const nodeBytes = 88
+const nodeBytes = 96
 
 // A node has either children or a leaf. Nodes lie in their parent's list and not behind pointers, so each fork
 // that has copied a list has its own mark on every node in it.
@@ -25,10 +25,14 @@ type node struct {
 	bytes    int    // What they and the nodes below this one take.
 	children []node
 	leaf     leaf
+	marks    marks
 	shared   bool // Another tree may be reading children or leaf.
 }
 
 func (n *node) isLeaf() bool { return n.children == nil }
+
+// search finds the place of a name in n's leaf.
+func (n *node) search(name []byte) place { return n.leaf.search(name, n.marks.before(n.leaf, name)) }
 
 // childFor returns the index of the child whose range holds the name.
 func (n *node) childFor(name []byte) int {
@@ -71,7 +75,8 @@ func (n *node) change(e *edit) {
 }
 
 func (n *node) changeLeaf(e *edit) {
-	at := n.leaf.search(e.name)
+	from, count := n.marks.before(n.leaf, e.name), n.count
+	at := n.leaf.search(e.name, from)
 	if at.found() {
 		n.count--
 	} else if e.removes {
@@ -81,14 +86,18 @@ func (n *node) changeLeaf(e *edit) {
 		n.count++
 	}
 	n.leaf = n.leaf.splice(at, e, n.shared)
+	n.marks.shift(at.start, len(n.leaf)-n.bytes, n.count-count)
 	n.bytes, n.shared = len(n.leaf), false
+	if n.leaf.oversized() || n.bytes > markedBytesMin && at.rank-from.rank > n.count/3+1 {
+		n.marks = marksOf(n.leaf, n.count)
+	}
 }
 
 // leafBeside returns the child in which to put a name that falls in the range of an oversized leaf.
 // Unless it is that leaf's own name, this is a new leaf, so that a short edit never copies a long element.
 func (n *node) leafBeside(i int, name []byte) int {
 	long := &n.children[i]
-	other, _, _ := long.leaf.element(0)
+	other := long.leaf.nameAt(0)
 	var added node
 	switch bytes.Compare(name, other) {
 	case 0:
@@ -143,6 +152,7 @@ func (n *node) split(i int) {
 		cut, left.count, right.low = whole.leaf.middle()
 		left.leaf, right.leaf = slices.Clone(whole.leaf[:cut]), slices.Clone(whole.leaf[cut:])
 		left.bytes, right.bytes, right.count = len(left.leaf), len(right.leaf), whole.count-left.count
+		left.marks, right.marks = marksOf(left.leaf, left.count), marksOf(right.leaf, right.count)
 	} else {
 		half := len(whole.children) / 2
 		left.children, right.children = slices.Clone(whole.children[:half]), slices.Clone(whole.children[half:])

@@ -45,7 +45,7 @@ func (n *node) siftLeaf(from, to int, goes func(name, value []byte) bool) {
 	}
 	if n.count < count {
 		n.leaf = slices.Concat(kept, n.leaf[run:])
-		n.bytes, n.shared = len(n.leaf), false
+		n.bytes, n.shared, n.marks = len(n.leaf), false, marks{}
 	}
 }
 

@@ -23,7 +23,7 @@ func (t *Tree) Get(name []byte) (value []byte, found bool) {
 	for !n.isLeaf() {
 		n = &n.children[n.childFor(name)]
 	}
-	at := n.leaf.search(name)
+	at := n.search(name)
 	return at.value, at.found()
 }
 
@@ -37,7 +37,7 @@ func (t *Tree) Rank(name []byte) (rank int) {
 		}
 		n = &n.children[i]
 	}
-	return rank + n.leaf.search(name).rank
+	return rank + n.search(name).rank
 }
 
 // Put adds or replaces an element. It copies its arguments, which must not point into the tree.

@@ -51,6 +51,7 @@ func checkShape(t *testing.T, n *node) (height int) {
 		if n.bytes != len(n.leaf) || cap(n.leaf) > 2*len(n.leaf)+leafBytesMax {
 			t.Fatalf("a leaf counts %d bytes, has %d and takes %d", n.bytes, len(n.leaf), cap(n.leaf))
 		}
+		checkMarks(t, n)
 		return 0
 	}
 	exact := *n
@@ -66,6 +67,19 @@ func checkShape(t *testing.T, n *node) (height int) {
 		height = below + 1
 	}
 	return height
+}
+
+func checkMarks(t *testing.T, n *node) {
+	t.Helper()
+	var want mark
+	for i := range marksMax {
+		for ; want.rank < n.marks.at(i).rank; want.rank++ {
+			_, _, want.offset = n.leaf.element(want.offset)
+		}
+		if n.marks.at(i) != want {
+			t.Fatalf("mark %d is %v, not %v", i, n.marks.at(i), want)
+		}
+	}
 }
 
 func TestAgreesWithAMapAndLeavesForksAlone(t *testing.T) {
