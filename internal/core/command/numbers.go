@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/big"
 	"strconv"
+
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 const errNotFloat Failure = "ERR value is not a valid float"
@@ -17,6 +19,9 @@ func overflows(n, amount int64) bool { return n+amount < n != (amount < 0) }
 
 // parseFloat reads a decimal number as C does. One that is too large or too small is well formed, but not in range.
 func (c *Call) parseFloat(text []byte) (x float64, wellFormed, inRange bool) {
+	if n, ok := wire.ParseInt(text); ok { // Most scores are whole numbers.
+		return float64(n), true, true
+	}
 	if len(text) > floatBytesMax || bytes.ContainsAny(text, "_xX") || !c.spend(parsingSteps(text), 0) {
 		return 0, false, false
 	}
