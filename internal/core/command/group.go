@@ -112,11 +112,12 @@ func scanSlots(c *Call, args [][]byte) error {
 	if !positionOK || !countOK {
 		return ErrNotInteger
 	}
-	if !c.requireRun(run) {
-		return nil
-	}
 	var found []kv.Found
 	slot, next := c.ScanOnward(run.Last, uint32(position), int(count), func(f kv.Found) { found = append(found, f) })
+	// A run may have thousands of slots, and the reply says nothing of those after the one at which the next call begins.
+	if run.Last = min(run.Last, slot); !c.requireRun(run) {
+		return nil
+	}
 	c.Reply.Array(2 + 3*len(found))
 	c.Reply.Int(int64(slot))
 	c.Reply.Int(int64(next))
