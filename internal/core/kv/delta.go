@@ -19,37 +19,48 @@ type delta struct {
 	// The committed elements are at the key home, if the collection's making is committed.
 	home      []byte
 	committed bool
-	start     tree.Tree // Until then, these stand in for them. It is empty unless a RemoveRange has made the delta.
+	start     *tree.Tree // Until then, these stand in for them, if a RemoveRange has made the delta.
 
-	// Most writes are never followed by a question about order, so the trees stay empty until one is asked, or the changes are many.
 	changes  int // The number that are uncommitted.
 	removals int // So many of those remove an element.
-	ordered  bool
 
-	added  tree.Tree // The changed names that the leader sees, each with the number of its latest change.
-	hidden tree.Tree // The changed names that are committed.
+	// Most writes are never followed by a question about order, so this is noOrdering until one is asked, or the changes are many.
+	*ordering
 
 	stamp time.Duration // No element was changed later.
 	walks int           // The number of walks that are under way.
 	read  bool          // The latest of them has begun since the trees were last forked.
 }
 
-// unchanged is the delta of every collection that has no uncommitted changes.
-var unchanged delta
+type ordering struct {
+	added  tree.Tree // The changed names that the leader sees, each with the number of its latest change.
+	hidden tree.Tree // The changed names that are committed.
+}
+
+// These never change.
+var (
+	noOrdering ordering
+	unchanged  = delta{ordering: &noOrdering} // It is the delta of every collection that has no uncommitted changes.
+)
+
+func (d *delta) ordered() bool { return d.ordering != &noOrdering }
 
 func (o *Overlay) newDelta(slot uint16) *delta {
 	o.deltas++
-	return &delta{over: o, space: o.deltas, slot: slot}
+	return &delta{over: o, space: o.deltas, slot: slot, ordering: &noOrdering}
 }
 
 // commitAt notes that the committed state has the collection at a key.
 func (d *delta) commitAt(key []byte) { d.home, d.committed = append(d.home[:0], key...), true }
 
 func (d *delta) base() tree.Tree {
-	if !d.committed {
-		return d.start
+	switch {
+	case d.committed:
+		return d.stored().elements()
+	case d.start != nil:
+		return *d.start
 	}
-	return d.stored().elements()
+	return tree.Tree{}
 }
 
 func (d *delta) stored() Value {
@@ -58,9 +69,7 @@ func (d *delta) stored() Value {
 }
 
 // latest returns the last uncommitted change to an element, or nil.
-func (d *delta) latest(name []byte) *change {
-	return d.over.elements.get(d.space, name)
-}
+func (d *delta) latest(name []byte) *change { return d.over.elements.get(d.space, name) }
 
 // count is told of each change with 1 when it is made, and with -1 when it is committed or undone.
 func (d *delta) count(c *change, sign int) {
@@ -75,10 +84,10 @@ const unorderedMax = 1 << 13
 
 // order must come before the trees are read.
 func (d *delta) order() {
-	if d.ordered || d.changes == 0 {
+	if d.ordered() || d.changes == 0 {
 		return
 	}
-	d.ordered = true
+	d.ordering = new(ordering)
 	for latest := range d.over.elements.all(d.space, 0) {
 		d.index(latest.key, latest)
 	}
@@ -87,7 +96,7 @@ func (d *delta) order() {
 // index brings the trees up to date for one name, given its last uncommitted change or nil.
 // That is all that it takes to follow a write, an undo or a commit.
 func (d *delta) index(name []byte, latest *change) {
-	if !d.ordered {
+	if !d.ordered() {
 		return
 	}
 	if d.walks > 0 && d.read {

@@ -3,7 +3,6 @@ package kv
 import (
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/kv/tree"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -136,8 +135,8 @@ func (o *Overlay) rebase() {
 	}
 	for i := range elements {
 		d, name := elements[i].delta, elements[i].key
-		if d.count(&elements[i], -1); d.stamp <= now || !d.ordered {
-			d.added, d.hidden, d.ordered = tree.Tree{}, tree.Tree{}, false
+		if d.count(&elements[i], -1); d.stamp <= now || !d.ordered() {
+			d.ordering = &noOrdering
 		} else if latest := d.latest(name); latest.stamp > now {
 			d.index(name, latest)
 		} else {

@@ -72,14 +72,14 @@ func (o *Overlay) removeRange(e Effect, at clock) {
 	}
 	e.cut(&elements)
 	h.delta = o.newDelta(e.Slot)
-	h.delta.start = elements
+	h.delta.start = &elements
 	o.set(e.Slot, e.Key, h, at)
 }
 
 // fork returns what the leader sees, as a tree that no commit disturbs.
 func (d *delta) fork() tree.Tree {
 	d.order()
-	base := d.start
+	base := d.base()
 	if d.committed {
 		base = d.over.state.share(d.stored())
 	}
