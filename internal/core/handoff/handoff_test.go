@@ -332,6 +332,7 @@ func TestARunOfSlotsFromAnOldTableIsRefused(t *testing.T) {
 	p.move(t)
 	want(t, p.taker.do(command.CountSlots+" 12"), "0")
 	want(t, p.taker.do(command.FlushSlots+" 13"), command.RunDivided.String())
+	want(t, p.taker.do(command.Scan+" 13 0 1000"), command.RunDivided.String())
 	if got := p.giver.run(command.New(command.CountSlots, "20")).Reply.Err; got != command.RunDivided {
 		t.Errorf("the giver answered %v", got)
 	}

@@ -288,6 +288,8 @@ func (t *trial) check(view Tx, m model) {
 
 func (t *trial) checkElements(e Elements, m map[string]string) {
 	names := slices.Sorted(maps.Keys(m))
+	t.expect("Exceeds", e.Exceeds(len(names)), false)
+	t.expect("Exceeds one fewer", e.Exceeds(len(names)-1), true)
 	t.expect("Len", e.Len(), len(names))
 	for range 3 {
 		name := t.name()

@@ -106,6 +106,41 @@ func TestARangeShowsTheElementsAsTheyWereWhenItBegan(t *testing.T) {
 	}
 }
 
+func TestARangeWithinARangeShowsTheElementsAsTheyWereWhenItBegan(t *testing.T) {
+	d := NewOverlay(New()).Draft(1)
+	fillLedger(4)(d)
+	elements, left := d.Tx(0).Elements(ledger), 4
+	for name := range elements.All() {
+		elements.Remove(name)
+		left--
+		seen := 0
+		for other, value := range elements.All() {
+			if seen++; string(value) == "new" {
+				t.Fatalf("it showed %q, which was added meanwhile", other)
+			}
+			elements.Remove([]byte("0"))
+			elements.Put([]byte("0"), []byte("new"))
+		}
+		if elements.Remove([]byte("0")); seen != left {
+			t.Fatalf("it showed %d of %d elements", seen, left)
+		}
+	}
+}
+
+// The changes after a rollback have the same numbers as those that it undid.
+func TestAKeyIsLookedUpAgainAfterARollback(t *testing.T) {
+	tx := NewOverlay(New()).Draft(1).Tx(0)
+	tx.Put(seat(0), []byte("ann"), Never)
+	before := tx.Savepoint()
+	tx.Put(seat(0), []byte("bob"), Never)
+	tx.Get(seat(0))
+	tx.Rollback(before)
+	tx.Put(seat(1), []byte("cy"), Never)
+	if v, _, _ := tx.Get(seat(0)); string(v.Bytes()) != "ann" {
+		t.Errorf("it holds %q", v.Bytes())
+	}
+}
+
 func TestAMistakeOfACommandPanicsBeforeItChangesAnything(t *testing.T) {
 	s := New()
 	commit(s, 0, fillLedger(3))
