@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 )
@@ -15,12 +16,13 @@ const (
 )
 
 // nodeBytes is the size of a node in its parent's list.
-const nodeBytes = 96
+const nodeBytes = 104
 
 // A node has either children or a leaf. Nodes lie in their parent's list and not behind pointers, so each fork
 // that has copied a list has its own mark on every node in it.
 type node struct {
 	low      string // No name below this node sorts before low. It is empty in a first child.
+	head     uint64 // This is headOf(low), which saves a search the cache miss of reading that. The parent's recount sets it.
 	count    int    // The number of elements below this node.
 	bytes    int    // What they and the nodes below this one take.
 	children []node
@@ -36,7 +38,18 @@ func (n *node) search(name []byte) place { return n.leaf.search(name, n.marks.be
 
 // childFor returns the index of the child whose range holds the name.
 func (n *node) childFor(name []byte) int {
-	return sort.Search(len(n.children)-1, func(i int) bool { return n.children[i+1].low > string(name) })
+	head := headOf(name)
+	return sort.Search(len(n.children)-1, func(i int) bool {
+		next := &n.children[i+1]
+		return next.head > head || next.head == head && next.low > string(name)
+	})
+}
+
+// headOf returns a name's first bytes. Names with different heads sort as those do.
+func headOf[Name string | []byte](name Name) uint64 {
+	var head [8]byte
+	copy(head[:], name)
+	return binary.BigEndian.Uint64(head[:])
 }
 
 // unshare gives n memory of its own.
@@ -196,11 +209,12 @@ func (n *node) absorb(right *node) {
 	n.recount()
 }
 
-// recount derives an inner node's totals from its children's.
+// recount follows any change to an inner node's list of children. It derives the node's totals from theirs.
 func (n *node) recount() {
 	n.count, n.bytes = 0, 0
 	for i := range n.children {
 		child := &n.children[i]
+		child.head = headOf(child.low)
 		n.count += child.count
 		n.bytes += nodeBytes + len(child.low) + child.bytes
 	}
