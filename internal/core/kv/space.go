@@ -18,8 +18,6 @@ const (
 	roomMin = 4
 	// A record looks at no more gaps than this.
 	gapsTriedMax = 4
-	// A record of this size that grows or shrinks stays where it is. To move it would soon use up the page's spare room.
-	slidingBytesMin = 128
 )
 
 // release makes a gap of a record's room.
@@ -78,36 +76,6 @@ func (r *room) takeGap(data []byte, need int) (offset, size int) {
 	}
 	r.gapMax = uint16(largest)
 	return 0, 0
-}
-
-// refitGap gives the gap that a record has just left the size of its successor, by sliding the later records.
-// It does nothing if the record is short, if it has left no gap, or if the page lacks the room.
-func (p *page) refitGap(offset, need int) {
-	if need < slidingBytesMin || int(p.gap) != offset+1 {
-		return
-	}
-	data := p.data()
-	size, next := gapAt(data, offset)
-	by := need - size
-	if size < slidingBytesMin || -paddingMax < by && by <= 0 || int(p.used)+by > len(data) {
-		return
-	}
-	copy(data[offset+need:], data[offset+size:p.used])
-	p.used += uint16(by)
-	cells := p.cells()
-	for i, c := range cells {
-		later := below(uint32(offset), uint32(c.offset())) & below(uint32(c.offset()), nowhere)
-		cells[i].at += uint16(by & -later)
-	}
-	p.gap = next
-	p.addGap(data, offset, need)
-	for at := offset; next != 0; _, next = gapAt(data, at) {
-		if int(next) > offset {
-			next += uint16(by)
-			binary.LittleEndian.PutUint16(data[at+2:], next)
-		}
-		at = int(next) - 1
-	}
 }
 
 // pack appends some cells' records to data, with no gaps, and points the cells there. Their padding stays.

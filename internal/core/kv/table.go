@@ -86,7 +86,6 @@ func (t *table) tryPut(p *page, r *record, size int) bool {
 	vacant, oldExpiry := i, int64(Never)
 	if found {
 		oldExpiry = t.drop(p, p.cells()[i], old)
-		p.refitGap(p.cells()[i].offset(), size)
 	} else if v, ok := p.vacancyFor(i); ok {
 		vacant = v
 	} else {

@@ -161,34 +161,6 @@ func TestRecordsOfOneSizeTakeEachOthersRoom(t *testing.T) {
 	}
 }
 
-func TestLongRecordsGrowAndShrinkWhereTheyAre(t *testing.T) {
-	table, random := &New().openSlot(0).keys, rand.New(rand.NewPCG(1, 2))
-	var values [20][]byte
-	put := func(i, size int) {
-		values[i] = bytes.Repeat([]byte{byte(random.Int())}, size)
-		table.put(uint32(i)<<24, nil, Value{Small: values[i]}, 1)
-	}
-	for i := range values {
-		put(i, 500)
-	}
-	for _, short := range []int{3, 11, 17} { // These leave gaps, which must slide too.
-		put(short, 20)
-	}
-	before := *table.pages[0]
-	for step := range 2000 {
-		put(2*random.IntN(len(values)/2), 450+random.IntN(51))
-		checkShape(t, table, len(values))
-		for i, want := range values {
-			if got, _, _ := table.get(uint32(i)<<24, nil); !bytes.Equal(got.Small, want) {
-				t.Fatalf("step %d: record %d is wrong", step, i)
-			}
-		}
-		if table.pages[0].block != before.block && !arena.Checked {
-			t.Fatalf("step %d: the page was copied", step)
-		}
-	}
-}
-
 func TestARecordOfAnySizeFitsAGapOfAnySize(t *testing.T) {
 	for gap := range 50 {
 		for size := range 50 {
