@@ -59,7 +59,9 @@ func (c benchConn) pipeline(lines string) {
 // BenchmarkCommands reports the server's processor time for each form in a deep pipeline, on small and large collections.
 func BenchmarkCommands(b *testing.B) {
 	for _, size := range []int{16, 100_000} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) { eachServer(b, func(b *testing.B, addr string) { timeForms(b, dial(b, addr), size) }) })
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			eachServer(b, func(b *testing.B, addr string) { timeForms(b, dial(b, addr), size) })
+		})
 	}
 }
 
