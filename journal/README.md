@@ -164,6 +164,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [review-of-recovery.md](review-of-recovery.md) | what a model tried against recovery and unaided splits, and what it found |
 | [scripts.md](scripts.md) | Lua: its guards, its tokens, and floods of slow scripts |
 | [lua-engine.md](lua-engine.md) | a Lua engine of our own, with the limits built in |
+| [functions.md](functions.md) | libraries of functions, with a copy in every group |
 | [torture.md](torture.md) | faults on real processes |
 | [starved.md](starved.md) | two fault tests that failed on an overloaded machine |
 | [audit.md](audit.md) | attacking the store from outside, and what that missed |

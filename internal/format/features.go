@@ -6,6 +6,9 @@ func (l Level) HasMarks() bool { return l >= Third }
 // LogsVerdicts reports whether a group may log which of its replicas were found to differ.
 func (l Level) LogsVerdicts() bool { return l >= Third }
 
+// HasFunctions reports whether a group may log a catalog of functions.
+func (l Level) HasFunctions() bool { return l >= Third }
+
 // HasLooseFeeds reports whether a feed may be declared with ORDER LOOSE.
 func (l Level) HasLooseFeeds() bool { return l >= Third }
 

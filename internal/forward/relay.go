@@ -54,6 +54,11 @@ func (s *forwarder) PassOn(who front.Credentials, outbox resp.Outbox, deadline t
 	}()
 }
 
+// Ask is part of front.Relay.
+func (s *forwarder) Ask(who front.Credentials, b *resp.Batch, deadline time.Time) error {
+	return s.logins.forward(who, b, deadline)
+}
+
 // Listen is part of front.Relay. The listener lasts until the logins are closed.
 func (s *forwarder) Listen(who front.Credentials, to listen.Recipient, silenceMax time.Duration) *listen.Listener {
 	return listen.New(s.logins.ctx, reach{s.logins, who}, to, silenceMax)

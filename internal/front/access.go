@@ -218,11 +218,15 @@ func (c *conn) recordLogin(login security.Login, rights security.Rights) {
 	}
 }
 
-// recordFlush is for a batch that has an Admin command. The store has no others than flushes.
+// recordFlush is for a batch that has an Admin command. All are flushes, but for the step that brings a catalog of functions.
 func (c *conn) recordFlush(k *call) {
 	for _, row := range k.Rows() {
 		if row.Flags&command.Admin != 0 {
-			c.actor().onBehalfOf(k.relayedFor).record(auditlog.Event{Kind: auditlog.Flush, Command: row.Name, Database: int(k.Database())})
+			kind := auditlog.Flush
+			if row.Name == command.OfferCatalog {
+				kind = auditlog.Admin
+			}
+			c.actor().onBehalfOf(k.relayedFor).record(auditlog.Event{Kind: kind, Command: row.Name, Database: int(k.Database())})
 			return
 		}
 	}

@@ -36,6 +36,9 @@ func (t task) forward(b *resp.Batch) error {
 	if t.flushes {
 		b.Sender = t.call
 	}
+	if !t.isPlain() {
+		return t.first().relay.Ask(*t.credentials, b, began.Add(left))
+	}
 	return t.config.Plain.Forward(*t.credentials, b, began.Add(left))
 }
 

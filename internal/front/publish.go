@@ -13,12 +13,14 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// A Relay is the part of a forwarder that publishing and blocking pops need. Every loop has one, since any node takes any channel.
+// A Relay is the part of a forwarder that publishing, blocking pops and FUNCTION need. Every loop has one, since any node takes any channel.
 type Relay interface {
 	// Forward sends requests to their leaders, and answers earlier ones. Its loop calls it in every turn.
 	Forward([]*group.Request)
 	// PassOn publishes the messages of a request that has run. It calls done from any goroutine. They are settled if each slot has logged them, or a gap.
 	PassOn(who Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool))
+	// Ask is Plain.Forward for a cluster address. Any goroutine may call it.
+	Ask(who Credentials, _ *resp.Batch, deadline time.Time) error
 	// Listen returns a listener that works under the given login.
 	Listen(who Credentials, to listen.Recipient, silenceMax time.Duration) *listen.Listener
 	// GiveBack runs the pushes that undo a pop whose reply no client got, however long that takes. It returns at once.

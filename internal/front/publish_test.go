@@ -19,6 +19,8 @@ func (heldRelays) GiveBack(Credentials, []command.Batch) {}
 
 func (heldRelays) Listen(Credentials, listen.Recipient, time.Duration) *listen.Listener { return nil }
 
+func (heldRelays) Ask(Credentials, *resp.Batch, time.Time) error { panic("no test here asks") }
+
 func (r heldRelays) PassOn(_ Credentials, _ resp.Outbox, _ time.Time, done func(bool)) { r <- done }
 
 // B1303.

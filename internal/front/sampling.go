@@ -90,10 +90,13 @@ func (l *loop) sampleOf(k *call) traffic.Sample {
 // namesMax is how many different commands name a batch.
 const namesMax = 3
 
-// nameOf tells scripts apart, by the start of their SHA-1.
+// nameOf tells scripts apart, by the start of their SHA-1, and functions by the start of their names.
 func nameOf(row *command.Row, args [][]byte) string {
 	if strings.HasPrefix(row.Name, "evalsha") {
 		return "script " + string(bytes.ToLower(args[1][:min(len(args[1]), 12)]))
+	}
+	if row.CallsFunction() {
+		return "function " + strings.ToValidUTF8(string(args[1][:min(len(args[1]), 32)]), "?")
 	}
 	return row.Name
 }

@@ -28,6 +28,8 @@ func (l *loop) add(b *command.Batch, row *command.Row, args [][]byte) (err error
 	case row.Flags&command.Scripted == 0:
 	case row.Name == "script":
 		err = l.manageScripts(b, args)
+	case row.CallsFunction():
+		err = l.attachFunction(b, args[1])
 	case strings.HasPrefix(row.Name, "evalsha"):
 		err = l.attachBySHA(b, args[1:2])
 	default:
@@ -44,6 +46,14 @@ func (l *loop) attach(b *command.Batch, s *script.Script) error {
 		b.ScriptTime = member.view().Map.Settings.ScriptTimeMax()
 	}
 	return b.Attach(s)
+}
+
+// attachFunction passes over a name that no function could have.
+func (l *loop) attachFunction(b *command.Batch, name []byte) error {
+	if len(name) > command.FunctionNameBytesMax {
+		return nil
+	}
+	return l.attach(b, l.server.scripts.function(name, l.server.config.Log))
 }
 
 // checkScript refuses a lone EVALSHA whose text a plain address lacks, so that the client sends it. The leader may have the script,
@@ -131,7 +141,7 @@ func isUncompiled(s command.Script) bool { return !s.Compiled() }
 
 // needsPreparing reports whether a batch that names so many keys has work to do that would hold up the loop.
 func needsPreparing(b *command.Batch, keys int) bool {
-	return b.Flags()&command.Scripted != 0 && (keys == 0 || b.Stateless() || slices.ContainsFunc(b.Scripts(), isUncompiled))
+	return b.Flags()&command.Scripted != 0 && (keys == 0 && !b.CallsFunctions() || b.Stateless() || slices.ContainsFunc(b.Scripts(), isUncompiled))
 }
 
 // prepare compiles a call's scripts on a goroutine, while the connection runs nothing else. Scripts that declare no keys run
@@ -152,7 +162,7 @@ func (c *conn) prepare(k *call, keys int) {
 		switch {
 		case ready && batch.Stateless():
 			ready = describer.run(run)
-		case ready && keys == 0 && batch.OnlyScriptsUseData():
+		case ready && keys == 0 && batch.OnlyScriptsUseData() && !batch.CallsFunctions():
 			ready = interpreter.run(run)
 			keys = 1
 		}

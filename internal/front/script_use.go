@@ -27,6 +27,12 @@ func (c *scriptCache) load(source []byte, log *slog.Logger) (*script.Script, err
 	return c.cache.Load(source, log)
 }
 
+func (c *scriptCache) function(name []byte, log *slog.Logger) *script.Script {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cache.Function(name, log)
+}
+
 func (c *scriptCache) reweigh(s command.Script) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

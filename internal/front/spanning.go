@@ -39,6 +39,9 @@ func (c *conn) roams(p *command.Parsed) bool {
 		keys = nil // The key after ONCE is not one of the script's.
 	}
 	return script.MayRoam(keys, func() *script.Script {
+		if p.Row.CallsFunction() { // Only a group has its text.
+			return nil
+		}
 		if strings.HasPrefix(p.Row.Name, "evalsha") {
 			return c.server.scripts.get(bytes.ToLower(p.Args[1]))
 		}

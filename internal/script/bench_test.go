@@ -41,19 +41,24 @@ func BenchmarkScripts(b *testing.B) {
 	for _, w := range workloads {
 		b.Run(w.name, func(b *testing.B) {
 			st := newStore()
-			st.eval(`redis.call("set","k",ARGV[1])`, w.value)
-			batch, overlay := st.batch(load(w.source), strings.Fields(w.args)...), kv.NewOverlay(st.state)
-			var runner command.Runner
-			var r command.Reply
-			b.ReportAllocs()
-			for b.Loop() {
-				draft := overlay.Draft(st.state.Now() + 1)
-				runner.Run(draft, &batch, command.Clocks{Wall: 1}, &r)
-				draft.Discard()
-			}
-			if r.First().Int != w.want {
-				b.Fatalf("%+v", r.First())
-			}
+			st.measure(b, st.batch(load(w.source), strings.Fields(w.args)...), w.value, w.want)
 		})
+	}
+}
+
+// measure runs a batch again and again, with the same value in its key.
+func (st *store) measure(b *testing.B, batch command.Batch, value string, want int64) {
+	st.eval(`redis.call("set","k",ARGV[1])`, value)
+	overlay := kv.NewOverlay(st.state)
+	var runner command.Runner
+	var r command.Reply
+	b.ReportAllocs()
+	for b.Loop() {
+		draft := overlay.Draft(st.state.Now() + 1)
+		runner.Run(draft, &batch, command.Clocks{Wall: 1}, &r)
+		draft.Discard()
+	}
+	if r.First().Int != want {
+		b.Fatalf("%+v", r.First())
 	}
 }

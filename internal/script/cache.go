@@ -26,7 +26,7 @@ type cached struct {
 // Get returns the named script, or nil if there is none or it is known not to compile.
 func (c *Cache) Get(sha []byte) *Script {
 	s := c.use(sha)
-	if s == nil || s.Compiled() && s.err != nil {
+	if s == nil || s.isFunction || s.Compiled() && s.err != nil {
 		return nil
 	}
 	return s
@@ -44,6 +44,16 @@ func (c *Cache) Load(source []byte, log *slog.Logger) (*Script, error) {
 		c.add(s)
 	}
 	return s, nil
+}
+
+// Function returns the script that stands for a function, and keeps it, so that it learns how long that takes.
+func (c *Cache) Function(name []byte, log *slog.Logger) *Script {
+	s := c.use(append(append(make([]byte, 0, 64), command.FunctionPrefix...), name...))
+	if s == nil {
+		s = NewFunction(string(name), log)
+		c.add(s)
+	}
+	return s
 }
 
 func (c *Cache) use(sha []byte) *Script {

@@ -91,7 +91,9 @@ func writeLog(c lua.Call) lua.Value {
 		}
 	}
 	c.Spend(lua.SlowFuel + len(message))
-	vmOf(c).script.say(levels[int(level)], "a script says", "message", shorten(string(message)))
+	if m := vmOf(c); m.register == nil || m.eval == nil { // A library's top level speaks only when it is loaded.
+		m.script.say(levels[int(level)], "a script says", "message", shorten(string(message)))
+	}
 	return c.Return()
 }
 

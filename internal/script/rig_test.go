@@ -38,10 +38,14 @@ var marks = [...]string{
 	reply.Double: ",", reply.BigNumber: "(", reply.Verbatim: "=",
 }
 
-// eval returns the items of a script's reply, with a space after each but the last.
 func (st *store) eval(source string, args ...string) string {
+	return st.run(st.batch(load(source), args...))
+}
+
+// run returns the items of a reply, with a space after each but the last.
+func (st *store) run(b command.Batch) string {
 	var r command.Reply
-	commandtest.Run(st.state, st.batch(load(source), args...), 1e12, &r)
+	commandtest.Run(st.state, b, 1e12, &r)
 	var words []string
 	for items := r.Cursor(); items.More(); {
 		it := items.Next()

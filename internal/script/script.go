@@ -38,6 +38,8 @@ type Script struct {
 	lastTook    [2]atomic.Int64
 
 	keepsToItsKeys func() bool
+	isFunction     bool
+	function       string // This is its name, in lower case.
 
 	compiling sync.Once
 	compiled  atomic.Bool // The rest is set before this, and never changes.
@@ -49,8 +51,22 @@ type Script struct {
 // New returns a script that has yet to be compiled. The log is where redis.log will write.
 func New(source []byte, log *slog.Logger) *Script {
 	sha := Sum(source)
-	s := &Script{sha: string(sha[:]), source: string(source), log: log}
+	s := named(string(sha[:]), log)
+	s.source = string(source)
 	s.keepsToItsKeys = sync.OnceValue(func() bool { return keepsToItsKeys(s.source) })
+	return s
+}
+
+// NewFunction returns a script that stands for whichever function has the name when it runs.
+func NewFunction(name string, log *slog.Logger) *Script {
+	s := named(command.FunctionPrefix+name, log)
+	s.isFunction, s.function, s.keepsToItsKeys = true, strings.ToLower(name), func() bool { return false }
+	s.compiling.Do(func() { s.compiled.Store(true) })
+	return s
+}
+
+func named(sha string, log *slog.Logger) *Script {
+	s := &Script{sha: sha, log: log}
 	for range len(s.lastTook) {
 		s.note(10 * time.Millisecond) // It counts as slow until it has run, or a flood of different ones would never have to rest.
 	}
@@ -102,13 +118,27 @@ func (s *Script) Run(e *command.Eval, allowed time.Duration) (took time.Duration
 	if allowed <= 0 {
 		return 0, lua.ErrTime
 	}
-	e.ReadOnly = e.ReadOnly || s.readOnly
-	took, err = machines.Get().(*vm).run(s, e, allowed)
+	if s.isFunction {
+		took, err = s.runFunction(e, allowed)
+	} else {
+		took, err = s.runSource(e, allowed)
+	}
 	if errors.Is(err, lua.ErrTime) { // In slices, its time may have begun anew just as it was stopped.
 		took = max(took, allowed)
 	}
 	s.note(took)
 	return took, err
+}
+
+func (s *Script) runSource(e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
+	e.ReadOnly = e.ReadOnly || s.readOnly
+	m := machines.Get().(*vm)
+	return m.run(s, e, environment(), allowed, func() {
+		m.evaluate(s.sha, func() lua.Value {
+			m.setInputs()
+			return m.Apply(s.program.Main())
+		})
+	})
 }
 
 // readFlags returns the source without its "#!" line, but with the same line numbers.

@@ -16,14 +16,14 @@ import (
 	"github.com/harrowgate/tappet/internal/script/lua"
 )
 
-// These are the inputs of a run.
-const keysInput, argsInput = 0, 1
+// These are the inputs of a run. A function has no globals for them, and they only keep its values alive.
+const keysInput, argsInput, callbackInput = 0, 1, 2
 
 var environment = sync.OnceValue(func() *lua.Environment {
 	globals, redis := lib.Globals(), redisFunctions.Table(redisConstants)
 	globals["redis"], globals["server"] = redis, redis
 	globals["KEYS"], globals["ARGV"] = lua.Input(keysInput), lua.Input(argsInput)
-	return lua.NewEnvironment(globals)
+	return lua.NewEnvironment("user_script", globals)
 })
 
 // A vm is a machine that can reach the store. It runs one script at a time.
@@ -42,6 +42,8 @@ type running struct {
 	eval      *command.Eval
 	libraries lib.State
 	inCommand bool
+	// register is set while the top level of a library runs. The strings that it is given do not last.
+	register func(_ command.Function, callback lua.Value)
 }
 
 func (m *vm) Libraries() *lib.State { return &m.libraries }
@@ -56,7 +58,7 @@ var machines = sync.Pool{New: func() any {
 var errEngine = errors.New("ERR the Lua engine failed, and the script changed nothing; see the node's log")
 
 // run lets a fault in the Lua engine cost only the script that met it. A fault in a command is left to its runner, which undoes the whole request.
-func (m *vm) run(s *Script, e *command.Eval, allowed time.Duration) (took time.Duration, err error) {
+func (m *vm) run(s *Script, e *command.Eval, env *lua.Environment, allowed time.Duration, body func()) (took time.Duration, err error) {
 	m.script, m.eval = s, e
 	returned := false
 	defer func() {
@@ -67,19 +69,26 @@ func (m *vm) run(s *Script, e *command.Eval, allowed time.Duration) (took time.D
 			s.say(slog.LevelError, "the Lua engine failed", "fault", recover(), "stack", string(debug.Stack()))
 		}
 	}()
-	took, err = m.Run(environment(), allowed, m.evaluate)
+	took, err = m.Run(env, allowed, body)
 	returned = true
 	return took, err
 }
 
-func (m *vm) evaluate() {
-	m.SetInput(keysInput, m.list(m.eval.Keys))
-	m.SetInput(argsInput, m.list(m.eval.Args))
+// evaluate makes the reply of a result, or of an error in the script or function that has the name.
+func (m *vm) evaluate(name string, compute func() lua.Value) {
 	var result lua.Value
-	if failure, failed := m.Try(func() { result = m.Apply(m.script.program.Main()) }); failed {
-		m.Stop(m.describe(failure))
+	if failure, failed := m.Try(func() { result = compute() }); failed {
+		m.Stop(m.describe(name, failure))
 	}
 	m.put(result, 1)
+}
+
+func (m *vm) setInputs() (keys, args lua.Value) {
+	keys = m.list(m.eval.Keys)
+	m.SetInput(keysInput, keys)
+	args = m.list(m.eval.Args)
+	m.SetInput(argsInput, args)
+	return keys, args
 }
 
 // list does not copy the words, which stay as they are until the run ends.
@@ -93,17 +102,21 @@ func (m *vm) list(words [][]byte) lua.Value {
 }
 
 // describe returns the reply for an error that the script has not caught.
-func (m *vm) describe(f lua.Failure) error {
-	text, place := "ERR unknown error", ""
-	if t := f.Value.Table(); t == nil {
-		text = "ERR " + lib.Show(m.Machine, f.Value).Text()
-	} else if own := t.Field("err"); own.IsText() {
-		text = lib.Show(m.Machine, own).Text()
-	}
+func (m *vm) describe(name string, f lua.Failure) error {
+	text, place := m.textOf(f), ""
 	if f.Line != 0 {
-		place = ", on @" + lua.ScriptName + ":" + strconv.Itoa(f.Line)
+		place = ", on @" + m.Chunk() + ":" + strconv.Itoa(f.Line)
 	}
-	return errors.New(oneLine.Replace(shorten(text)) + " script: " + m.script.sha + place + ".")
+	return errors.New(oneLine.Replace(shorten(text)) + " script: " + name + place + ".")
+}
+
+func (m *vm) textOf(f lua.Failure) string {
+	if t := f.Value.Table(); t == nil {
+		return "ERR " + lib.Show(m.Machine, f.Value).Text()
+	} else if own := t.Field("err"); own.IsText() {
+		return lib.Show(m.Machine, own).Text()
+	}
+	return "ERR unknown error"
 }
 
 func (m *vm) release() {

@@ -25,10 +25,11 @@ type Standing struct {
 // TellStandingWith gives the runner what EndOfSlots needs.
 func (x *Runner) TellStandingWith(standing func() Standing) { x.call.standing = standing }
 
-func endOfSlots(c *Call, args [][]byte) error {
-	run, err := c.parseRun(args[1])
+// servedRun returns the last slot of a run up to which the group holds each just as it holds the first.
+func (c *Call) servedRun(lastSlot []byte) (last uint16, _ error) {
+	run, err := c.parseRun(lastSlot)
 	if err != nil || c.Batch.Database() != 0 || c.standing == nil {
-		return errRun
+		return 0, errRun
 	}
 	standing, tenure, last := c.standing(), c.Tenure(), run.First
 	// A slot that has never moved looks the same in every group. Only the table shows whose it is.
@@ -37,8 +38,17 @@ func endOfSlots(c *Call, args [][]byte) error {
 			break
 		}
 	}
+	return last, nil
+}
+
+func endOfSlots(c *Call, args [][]byte) error {
+	last, err := c.servedRun(args[1])
+	if err != nil {
+		return err
+	}
+	standing := c.standing()
 	c.Reply.Array(4)
-	for _, n := range []uint64{uint64(last), tenure.Version, standing.Term, uint64(standing.Stamp)} {
+	for _, n := range []uint64{uint64(last), c.Tenure().Version, standing.Term, uint64(standing.Stamp)} {
 		c.Reply.Int(int64(n))
 	}
 	return nil

@@ -40,7 +40,7 @@ func (b *Batch) AppendWithSources(out []byte, earlier *Batch, scratch *[][]byte)
 	}
 	for row, args := range b.Commands(scratch) {
 		switch {
-		case row.Flags&Scripted == 0:
+		case row.Flags&Scripted == 0 || row.CallsFunction():
 		case row.Name == "script":
 			if verb, _ := ScriptVerb(args); verb == "load" {
 				args[2] = []byte(b.script(args[2]).Source())
@@ -93,7 +93,7 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Ba
 
 func mayBeForwardedAlone(name []byte) bool {
 	switch string(name) {
-	case FlushSlots, EndOfSlots, Received, Confirm, Void:
+	case FlushSlots, EndOfSlots, ShowCatalog, OfferCatalog, Received, Confirm, Void:
 		return true
 	}
 	return false

@@ -59,7 +59,7 @@ func survey(c *Call, s Step) Verdict {
 	}
 	c.replaceExport(export{})
 	t := c.tenureIn(s)
-	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Copy: t.Copy, Parts: t.Parts, Bytes: c.bytesIn(s), Closing: c.state.Closing(), Bequest: c.Restoration().Bequest()}
+	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Copy: t.Copy, Parts: t.Parts, Bytes: c.bytesIn(s), Closing: c.state.Closing(), Bequest: c.Restoration().Bequest(), Catalog: c.Catalog()}
 	return Agreed
 }
 
@@ -108,7 +108,7 @@ func drain(c *Call, s Step) Verdict {
 		return verdict
 	}
 	backlog := c.export.backlog
-	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Bytes: int64(backlog.Bytes()), Export: backlog.Drain(), Closing: c.state.Closing()}
+	c.Reply.Shipment = &Shipment{Given: c.hasGiven(s), Bytes: int64(backlog.Bytes()), Export: backlog.Drain(), Closing: c.state.Closing(), Catalog: c.Catalog()}
 	c.Reply.Shipment.Gathered, c.export.emptiedAt = c.logTime-c.export.emptiedAt, c.logTime
 	return Agreed
 }

@@ -29,6 +29,8 @@ const (
 	Pause = "handoff-pause"
 	// Give has the giver part with the slots for good, if they are still paused for this copy. The taker has all N parts of it.
 	Give = "handoff-give"
+	// Equip brings the taker the giver's catalog of functions, as its Data.
+	Equip = "handoff-equip"
 	// Take has the taker serve them, if it has all N parts. Its Data is the giver's Closing.
 	Take = "handoff-take"
 	// Drop has the giver delete them.
@@ -75,6 +77,7 @@ type Shipment struct {
 	Export      kv.Export
 	Closing     []byte
 	Bequest     []byte // After Survey, this is the giver's record of a restore.
+	Catalog     string // This comes with the Closing.
 
 	Gathered time.Duration // After Drain, the changes are those of so long a time.
 }
@@ -85,7 +88,7 @@ func init() {
 		register(Row{Name: name, Arity: 3, Flags: Read | handsOff, Run: runStep(run)})
 	}
 	for name, run := range map[string]func(*Call, Step) Verdict{
-		Begin: beginStaging, Part: stagePart, Take: take,
+		Begin: beginStaging, Part: stagePart, Equip: equip, Take: take,
 		Resume: resume, Pause: pause, Give: give, Drop: drop,
 	} {
 		register(Row{Name: name, Arity: 3, Flags: Write | handsOff, Run: runStep(run)})

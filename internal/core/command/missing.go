@@ -9,7 +9,6 @@ import (
 var missing = []struct{ names, advice string }{
 	{"hexpire hpexpire hexpireat hpexpireat hexpiretime hpexpiretime httl hpttl hpersist hgetex hsetex",
 		"single fields cannot expire; give each its own key, or keep the deadlines in a sorted set"},
-	{"function fcall fcall_ro", "Tappet has no functions; send the code with EVAL"},
 	{"module", "Tappet has no modules"},
 	{"pfadd pfcount pfmerge", "Tappet has no HyperLogLog; a set counts exactly"},
 	{"geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore",

@@ -18,6 +18,7 @@ const joinedWrittenBytesMax = 2 << 20
 // A Script is a program that runs commands. Its interpreter needs a clock, so it lies outside the core.
 type Script interface {
 	// SHA returns the script's name, which is the SHA-1 of its Source in lower-case hexadecimal.
+	// One that stands for a function has no source, and is named as FunctionPrefix says.
 	SHA() string
 	Source() string
 	// Compile is slow until the script is Compiled, so it has been called before a batch reaches its group.
@@ -45,6 +46,9 @@ const (
 	errKeysNegative   Failure = "ERR Number of keys can't be negative"
 	errKeysMissing    Failure = "ERR Number of keys can't be greater than number of args"
 )
+
+// ErrNotBusy is the reply to any request to kill a script, which ends by itself sooner than anyone could ask.
+const ErrNotBusy Failure = "NOTBUSY No scripts in execution right now."
 
 // Attach gives the batch a script that one of its commands names.
 func (b *Batch) Attach(s Script) error {
@@ -82,9 +86,12 @@ func (b *Batch) script(sha []byte) Script {
 	return b.scripts[i]
 }
 
-func eval(c *Call, args [][]byte) error {
+func eval(c *Call, args [][]byte) error { return c.runScript(c.Batch.script(args[1]), args) }
+
+// runScript takes the arguments of EVALSHA or FCALL.
+func (c *Call) runScript(script Script, args [][]byte) error {
 	keys, isNumber := wire.ParseInt(args[2])
-	script, rest := c.Batch.script(args[1]), args[3:]
+	rest := args[3:]
 	switch {
 	case !isNumber:
 		return ErrNotInteger
@@ -170,8 +177,8 @@ func describeScripts(c *Call, args [][]byte) error {
 	switch verb {
 	case "flush":
 		c.Reply.OK()
-	case "kill": // A script ends by itself sooner than anyone could ask.
-		return Failure("NOTBUSY No scripts in execution right now.")
+	case "kill":
+		return ErrNotBusy
 	case "exists":
 		c.Reply.Array(len(args) - 2)
 		for _, sha := range args[2:] {

@@ -109,7 +109,11 @@ func (p *twins) play(script [][]string) {
 		case throw <= 2:
 			p.send(append([][]string{{p.oneOf("exists", "incr"), p.home()}}, some...)...)
 		case throw == 3:
-			p.sendScript([]string{p.oneOf("evalsha", "evalsha", "evalsha_ro"), "sha", "2", p.home(), p.key()}, some)
+			verb := p.oneOf("evalsha", "evalsha", "evalsha_ro")
+			if len(script)%3 == 0 {
+				verb = strings.Replace(verb, "evalsha", "fcall", 1)
+			}
+			p.sendScript([]string{verb, "sha", "2", p.home(), p.key()}, some)
 		default:
 			some = some[:1]
 			p.send(some...)
@@ -191,10 +195,18 @@ func (p *twins) send(commands ...[]string) {
 func (p *twins) sendScript(eval []string, commands [][]string) {
 	p.request(append([][]string{eval}, commands...), func(l *layout) command.Batch {
 		b := l.batch([][]string{eval})
-		_ = b.Attach(recital{commands: l.spell(commands)})
+		var s command.Script = recital{commands: l.spell(commands)}
+		if b.CallsFunctions() {
+			s = asFunction{s}
+		}
+		_ = b.Attach(s)
 		return b
 	})
 }
+
+type asFunction struct{ command.Script }
+
+func (f asFunction) SHA() string { return command.FunctionPrefix + f.Script.SHA() }
 
 func (p *twins) request(commands [][]string, batchFor func(*layout) command.Batch) {
 	p.apart.carried = nil

@@ -112,6 +112,8 @@ type Mover struct {
 	outranked   bool // the last run's Begin was refused
 
 	mark placement.Mark // the highest that either group has answered with
+
+	equipped string // the catalog that the taker has been given
 }
 
 // ask takes a step to one of the groups with the other's mark, which that logs before the step's effects (C2 of spec/marks.md).
@@ -125,7 +127,7 @@ func (m *Mover) ask(group func(command.Step) Answer, step command.Step) Answer {
 // Run returns nil once the giver has dropped the slots. After an error it can be called again.
 func (m *Mover) Run() error {
 	insists := m.outranked
-	m.outranked = false
+	m.outranked, m.equipped = false, ""
 	resumed := m.ask(m.Host.AskGiver, command.Step{Name: command.Resume})
 	if err := resumed.err(command.Resume); err != nil {
 		return err
@@ -155,7 +157,7 @@ func (m *Mover) deliver(slots *command.Shipment, term uint64, insists bool) erro
 	room := uint64(slots.Bytes)
 	if slots.Given {
 		m.copy, m.parts = slots.Copy, slots.Parts
-		if err := m.askTaker(command.Take, m.parts, slots.Closing); !errors.Is(err, errCopyLost) {
+		if err := m.take(slots); !errors.Is(err, errCopyLost) {
 			return err
 		}
 		room = 0 // It is too late to refuse.
@@ -165,6 +167,9 @@ func (m *Mover) deliver(slots *command.Shipment, term uint64, insists bool) erro
 	if m.outranked = errors.Is(err, errCopyLost); errors.Is(err, errPast) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	if err := m.equip(slots.Catalog); err != nil { // So clients wait for it only if it changes meanwhile.
 		return err
 	}
 	if err := m.copyAhead(); err != nil {
@@ -221,7 +226,27 @@ func (m *Mover) switchOver() error {
 	if _, err := m.askGiver(command.Give); err != nil {
 		return err
 	}
+	return m.take(last)
+}
+
+// take needs what the giver has said after its Pause.
+func (m *Mover) take(last *command.Shipment) error {
+	if err := m.equip(last.Catalog); err != nil {
+		return err
+	}
 	return m.askTaker(command.Take, m.parts, last.Closing)
+}
+
+// equip has the taker commit the giver's catalog (L5 of spec/functions.md), unless it has done so in this run.
+func (m *Mover) equip(catalog string) error {
+	if catalog == m.equipped {
+		return nil
+	}
+	err := m.askTaker(command.Equip, 0, []byte(catalog))
+	if err == nil {
+		m.equipped = catalog
+	}
+	return err
 }
 
 // pause asks again while the giver waits for its loans. To begin another copy would take so long that it made new ones.

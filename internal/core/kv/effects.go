@@ -56,6 +56,7 @@ const (
 	Verdict // The findings about replicas that differ become Value.
 	Vouch   // Snapshots and exports have the awaited records from now on. Some may be missing up to Unix millisecond N.
 	Await   // The record of the token Key is kept until it is confirmed, if N is 1. If N is 0, it is confirmed.
+	Offer   // The catalog of functions becomes Value, if that is newer.
 
 	kindsEnd
 )
@@ -99,6 +100,7 @@ var kinds = [kindsEnd]struct {
 	Enter:         {false, noKeys, (*State).enter, nil},
 	Announce:      {false, noKeys, (*State).announce, func(*Overlay, Effect, clock) {}},
 	Verdict:       {false, noKeys, (*State).verdict, nil},
+	Offer:         {false, noKeys, (*State).offer, nil},
 	Mark:          {false, noKeys, (*State).mark, (*Overlay).mark},
 	Vouch:         {false, noKeys, (*State).vouch, func(*Overlay, Effect, clock) {}}, // Its N is for slots that are not served yet.
 	Await:         {true, noKeys, (*State).await, func(*Overlay, Effect, clock) {}},

@@ -1,12 +1,13 @@
 package kv
 
-// A note is something small that a state keeps about its group as a whole. Tags are stored in snapshots: never renumber them.
+// A note is something that a state keeps about its group as a whole. Tags are stored in snapshots: never renumber them.
 type noteTag uint8
 
 const (
 	findingsNote noteTag = iota
 	markNote
 	vouchNote // The state has applied a Vouch.
+	catalogNote
 
 	noteTagsEnd
 )

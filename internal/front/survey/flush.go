@@ -15,8 +15,8 @@ import (
 // A plain address empties the groups side by side, so that a flush takes about as long as any other write.
 // One that took longer could outlast its client's timeout at every try, or go on long after that client had gone.
 
-// flushesAtOnceMax bounds the parts of one flush that are under way.
-const flushesAtOnceMax = 256
+// partsAtOnceMax bounds the parts of one command that are under way.
+const partsAtOnceMax = 256
 
 // flushKeyspace is FLUSHDB.
 func flushKeyspace(space keyspace, args [][]byte) ([]byte, error) {
@@ -48,11 +48,11 @@ func flushFailed(err error) error {
 }
 
 // sideBySide begins no further part after an error.
-func sideBySide(parts int, flush func(part int) error) error {
+func sideBySide(parts int, run func(part int) error) error {
 	running, ctx := errgroup.WithContext(context.Background())
-	running.SetLimit(flushesAtOnceMax)
+	running.SetLimit(partsAtOnceMax)
 	for i := 0; i < parts && ctx.Err() == nil; i++ {
-		running.Go(func() error { return flush(i) })
+		running.Go(func() error { return run(i) })
 	}
 	return running.Wait()
 }

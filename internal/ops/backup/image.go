@@ -33,6 +33,7 @@ type Image struct {
 	loans    []command.Attempt
 	times    []time.Duration // This has each group's log time, from group 1.
 	latest   *kv.LatestCopies
+	catalog  string // the newest that any group has
 	cover    *cover
 	contents // only if it is one of several in a Refill
 }

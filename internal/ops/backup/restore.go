@@ -34,6 +34,9 @@ func Restore(ctx context.Context, a admin.Admin, addr string, from Source) (*Man
 		t, err = findTarget(ctx, a, addr, backup)
 	}
 	if err == nil {
+		t.catalog, err = t.chooseCatalog()
+	}
+	if err == nil {
 		err = t.checkEmpty(ctx)
 	}
 	if errors.Is(err, refusal(command.Restored)) || errors.Is(err, refusal(command.OtherBackup)) {
@@ -93,7 +96,10 @@ func (t *target) checkEmpty(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		return t.checkNeverFilled(ctx, group)
+		if err := t.checkNeverFilled(ctx, group); err != nil {
+			return err
+		}
+		return t.checkNoLibraries(ctx, group)
 	}
 	return t.everyGroup(ctx, check)
 }
@@ -227,12 +233,12 @@ func (t *target) fill(ctx context.Context, first, last int, wanted func(slot uin
 // no token that may have run in the old cluster will run in this one.
 func (t *target) open(ctx context.Context, tokens kv.Spans) error {
 	open := func(ctx context.Context, group placement.GroupID) error {
-		var spend []op
+		last := t.fillCatalog()
 		for _, span := range tokens {
-			spend = append(spend, opOf(command.Spend, span.From, span.To))
+			last = append(last, opOf(command.Spend, span.From, span.To))
 		}
 		// Apart, since part of a batch may run without the rest.
-		if err := t.step(ctx, group, spend...); err != nil {
+		if err := t.step(ctx, group, last...); err != nil {
 			return err
 		}
 		return t.step(ctx, group, opOf(command.Open))

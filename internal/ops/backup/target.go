@@ -23,6 +23,7 @@ type target struct {
 	slots     *placement.SlotTable
 	splitting bool
 	backup    *Image
+	catalog   string // of functions, which its groups are to have
 	window    window
 	id        kv.BackupID
 }

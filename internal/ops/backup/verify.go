@@ -38,6 +38,7 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 	outcomes := make([][]*command.Outcome, backup.Groups)
 	loans := make([][]command.Attempt, backup.Groups)
 	backup.times = make([]time.Duration, backup.Groups)
+	catalogs := make([]string, 1+backup.Groups)
 	var slots cover
 	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(ctx context.Context, group placement.GroupID) error {
 		state, err := backup.Load(ctx, group)
@@ -50,6 +51,7 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 		}
 		ran[group-1], outcomes[group-1] = state.Tokens(), command.OutcomesIn(state)
 		backup.times[group-1], loans[group-1] = state.Now(), command.LoansIn(state)
+		catalogs[group] = state.Catalog()
 		slots.note(group, state)
 		return nil
 	})
@@ -61,6 +63,6 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 		return nil, nil, errors.Join(err, backup.Close())
 	}
 	backup.cover, backup.latest, backup.outcomes = &slots, slots.Latest(), slices.Concat(append(outcomes, backup.Forgotten)...)
-	backup.loans = slices.Concat(loans...)
+	backup.loans, backup.catalog = slices.Concat(loans...), slices.Max(catalogs)
 	return backup, kv.Union(ran...), nil
 }

@@ -195,7 +195,7 @@ func (r *run) result(notes ...string) Result {
 		notes = append(notes, fmt.Sprintf("%d of the strings are HyperLogLogs. Tappet keeps their bytes, but has no PFCOUNT or PFADD.", n))
 	}
 	if r.source.hasFunctions {
-		notes = append(notes, "The source has functions, which Tappet lacks. Send their code with EVAL.")
+		notes = append(notes, "The source has libraries of functions, which are not copied. FUNCTION LIST WITHCODE shows them, and FUNCTION LOAD adds each to the target.")
 	}
 	return Result{r.equal.Load(), r.leftOut.Load(), r.written.Load(), r.others.Load(), append(notes, r.queues.notes...)}
 }

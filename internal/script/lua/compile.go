@@ -11,7 +11,7 @@ import (
 func Compile(source string, env *Environment) (*Program, error) {
 	p, err := compile(source, env)
 	if err != nil {
-		return nil, fmt.Errorf("%s:%w", ScriptName, err)
+		return nil, fmt.Errorf("%s:%w", env.chunk, err)
 	}
 	return p, nil
 }

@@ -5,8 +5,8 @@ import (
 	"strconv"
 )
 
-// ScriptName is what Redis calls a script in errors.
-const ScriptName = "user_script"
+// Chunk returns what errors call the running program.
+func (m *Machine) Chunk() string { return m.env.chunk }
 
 // A Failure is an error that a script may catch.
 type Failure struct {
@@ -59,7 +59,7 @@ func (m *Machine) Where(level int) string {
 	for i := len(m.frames) - 1; i >= 0 && level > 0; i-- {
 		f := &m.frames[i]
 		if level == 1 && f.closure != nil {
-			return ScriptName + ":" + strconv.Itoa(f.line()) + ": "
+			return m.Chunk() + ":" + strconv.Itoa(f.line()) + ": "
 		}
 		if level--; f.tail {
 			level--

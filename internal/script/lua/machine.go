@@ -13,7 +13,7 @@ var (
 )
 
 const (
-	inputsMax = 2
+	inputsMax = 3
 	// These bound the buffers that a machine keeps from one run to the next.
 	keptBytesMax, keptFramesMax = 64 << 10, 32
 )

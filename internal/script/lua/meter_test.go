@@ -7,7 +7,7 @@ import (
 
 // bareEnvironment has only what the machine itself provides.
 func bareEnvironment() *Environment {
-	return NewEnvironment(map[string]Value{"string": ReadOnlyTable(nil, nil).Value()})
+	return NewEnvironment("test", map[string]Value{"string": ReadOnlyTable(nil, nil).Value()})
 }
 
 // runBy runs a script that is allowed 100 ms, by a clock that moves on by gap(n) before its nth reading.

@@ -160,6 +160,14 @@ func (v Value) Coroutine() *Coroutine {
 
 // These do not check the tag.
 
+// Detached returns a copy of a Lua function that later runs may call too. There is none if it has captured a variable.
+func (v Value) Detached() (_ Value, ok bool) {
+	if !v.is(tagClosure) || len(v.closure().captured) > 0 {
+		return Nil, false
+	}
+	return (&closure{prototype: v.closure().prototype, shared: true}).value(), true
+}
+
 func (v Value) table() *Table     { return (*Table)(v.p) }
 func (v Value) closure() *closure { return (*closure)(v.p) }
 func (v Value) native() *native   { return (*native)(v.p) }

@@ -224,7 +224,7 @@ func TestCommandsAreDescribedAsInValkey(t *testing.T) {
 	for _, ours := range e2e.AskLeader(t, e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1}), "COMMAND").Items {
 		name, firstKey := ours.Items[0].Text, ours.Items[3].Int
 		theirs := askValkey(name)
-		if theirs.Kind == resp.Null || firstKey == 0 || strings.HasPrefix(name, "eval") { // Valkey decides that for each script.
+		if theirs.Kind == resp.Null || firstKey == 0 || strings.HasPrefix(name, "eval") || name == "fcall" { // Valkey decides that for each script.
 			continue
 		}
 		if name == "xgroup" { // Valkey gives the flags to each subcommand.
