@@ -44,6 +44,7 @@ The floor for an echo server with TLS is 11 to 13 µs. Over half of what is left
 We also meant to make `conn` compact. But crypto/tls keeps about 1 KB for each direction and another for the connection, which we cannot shrink. Prefetching hides both, so `conn` is as large as it was.
 
 **The couriers are gone.** They were goroutines that made a turn's small writes for the one loop. They cost a copy of each reply and a second go for its connection.
+Subscribers are all in one loop, so a wide fan-out may miss them. In one noisy run of `BenchmarkFanOut` each, a message reached 5,000 subscribers in 109 ms in place of 119 at a node, but in 98 ms in place of 53 at a proxy. Valkey took 81 and 104 ms beside those.
 
 ## Storms and overload
 
