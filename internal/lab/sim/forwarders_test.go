@@ -151,7 +151,6 @@ func TestAPipelineThatIsSentInPieces(t *testing.T) {
 
 func TestAPipelineOfMorePiecesThanAreRemembered(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1788, "runs outnumber calls")
 	stallPieces(t, 60)
 }
 
