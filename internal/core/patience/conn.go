@@ -282,7 +282,6 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 		v.hasCopy = v.hasCopy || verdict == Copy
 	}
 	if c.heldAt, c.hasUntaken = 0, len(e.Bytes) > 0; e.Write != 0 {
-		c.pieces.writes.add(e.Write)
 		isFirst := v.first == 0
 		if isFirst {
 			v.first, c.host = e.Write, e.Host
@@ -329,11 +328,6 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 		case m == nil && piece == nil && (awaitsWord || c.awaitsHiddenEnd(now, e, marks)):
 			return Hold, false
 		case m == nil && piece == nil:
-			for _, f := range marks.forgotten {
-				if f.host == e.Host && e.Since <= f.lease.until && admits(&mark{lease: f.lease}) && f.mayHold(e.Write) {
-					return Copy, false
-				}
-			}
 			return Run, false
 		case m == nil || piece != nil && piece.requests >= m.requests:
 			m = piece
@@ -432,9 +426,6 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 	if c.lease == nil {
 		c.lease = &lease{owner: c}
 		marks.addPieces(c.pieces.all, c.lease)
-		if c.pieces.hasForgotten {
-			marks.forgotten = append(marks.forgotten, &forgottenMark{c.pieces.writes, c.lease, c.host})
-		}
 	}
 	if v.first != 0 && (v.mark == nil || v.mark.lease != c.lease) {
 		if v.mark != nil {

@@ -55,7 +55,6 @@ type Marks struct {
 	ofPieces table // These are apart, since a write that has nothing behind it fits none of them.
 
 	hiddenEnds []*hiddenEnd
-	forgotten  []*forgottenMark
 
 	// See warnings.go.
 	shared []sharedMark
@@ -76,7 +75,7 @@ type Shared interface {
 
 // IsEmpty is part of Shared.
 func (ms *Marks) IsEmpty() bool {
-	return len(ms.byWrite)+len(ms.ofPieces)+len(ms.forgotten)+len(ms.hiddenEnds)+len(ms.heard) == 0
+	return len(ms.byWrite)+len(ms.ofPieces)+len(ms.hiddenEnds)+len(ms.heard) == 0
 }
 
 // Lock is part of Shared.
@@ -89,7 +88,6 @@ func (ms *Marks) Unlock() {}
 func (ms *Marks) Forget(before time.Duration) {
 	ms.byWrite.forget(before)
 	ms.ofPieces.forget(before)
-	ms.forgotten = slices.DeleteFunc(ms.forgotten, func(f *forgottenMark) bool { return f.lease.until < before })
 	ms.hiddenEnds = slices.DeleteFunc(ms.hiddenEnds, func(h *hiddenEnd) bool { return h.forget(before) })
 	ms.shared = slices.DeleteFunc(ms.shared, func(m sharedMark) bool { return m.of.count <= 0 || m.of.lease.until < before })
 	ms.forgetHeard(func(h *heard) bool { return h.mark.lease.until < before })
@@ -139,12 +137,15 @@ func (ms *Marks) addPieces(all []piece, l *lease) {
 // findPiece returns the mark of an earlier volley that fits a write, or else one that may, if more input may come.
 // One with the given lease fits unless it differs.
 func (ms *Marks) findPiece(e *Event, replayed *lease, admits func(*mark) bool) (found *mark, best fit) {
+	if len(e.Bytes) == 0 && !e.CanWait && replayed == nil {
+		return nil, differs
+	}
 	for _, m := range ms.ofPieces[e.Write] {
 		if !m.appliesTo(e) || !admits(m) {
 			continue
 		}
 		fit := m.piece.fit(e.Bytes)
-		if fit == mayFit && (m.lease == replayed || !e.CanWait) {
+		if fit == mayFit && m.lease == replayed {
 			fit = fits
 		}
 		switch {

@@ -76,32 +76,6 @@ func (p *piece) fit(following []byte) fit {
 type pieces struct {
 	all    []piece
 	oldest int
-
-	writes       filter
-	hasForgotten bool
-}
-
-// A filter is a Bloom filter of writes.
-type filter [128]uint64
-
-func (f *filter) add(write uint64) {
-	for i := range 3 {
-		bit := write >> (8 + 16*i) % (64 * uint64(len(f)))
-		f[bit/64] |= 1 << (bit % 64)
-	}
-}
-
-func (f *filter) mayHold(write uint64) bool {
-	with := *f
-	with.add(write)
-	return with == *f
-}
-
-// A forgottenMark stands for all the pieces that a connection had no room for.
-type forgottenMark struct {
-	filter
-	lease *lease
-	host  uint64
 }
 
 func (ps *pieces) add(p piece) {
@@ -109,7 +83,6 @@ func (ps *pieces) add(p piece) {
 		ps.all = append(ps.all, p)
 		return
 	}
-	ps.hasForgotten = true
 	ps.all[ps.oldest], ps.oldest = p, (ps.oldest+1)%piecesMax
 }
 

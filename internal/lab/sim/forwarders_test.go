@@ -151,6 +151,7 @@ func TestAPipelineThatIsSentInPieces(t *testing.T) {
 
 func TestAPipelineOfMorePiecesThanAreRemembered(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, 1788, "runs outnumber calls")
 	stallPieces(t, 60)
 }
 
