@@ -122,6 +122,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [delivered-or-closed.md](delivered-or-closed.md) | a message is delivered, or its subscriber is closed |
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [forwarder-patience.md](forwarder-patience.md) | how long the forwarder keeps a client waiting, and how it knows a resent write |
+| [a-node-that-is-killed.md](a-node-that-is-killed.md) | how the other nodes hear of a death before its clients can resend |
 | [copies-at-another-node.md](copies-at-another-node.md) | why a plain address answers writes early, and warns other nodes of long pipelines |
 | [awaited-tokens.md](awaited-tokens.md) | settling a forwarded write after its retry record has gone |
 | [numbered-databases.md](numbered-databases.md) | databases 1 to 15, each a slot that travels with a hash slot |

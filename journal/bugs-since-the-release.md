@@ -1,6 +1,6 @@
 # Every bug since release 1.0
 
-This table has the 35 bugs that are open, and the 442 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 35 bugs that are open, and the 444 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
@@ -10,7 +10,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that committed after its client had timed out lost its item | Fixed | The item comes back by a write of its own, so later items can pass it. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | The proxy's errors harmed job queues that would have waited | **Open** | A group must forget in the end. The replies of pops and of patient writes are now kept for 15 minutes, through restarts and moves. [No server can cure the rest](incurable.md#b711-a-group-forgets-a-write-in-doubt). |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md) | A pipeline runs twice if its last reply crosses its client's timeout | **Open** | It is fixed unless a load balancer acknowledges the reply, which [no server can see through](incurable.md#b1730-and-b1788-what-is-left-of-a-resent-pipeline). |
-| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | It is fixed for up to 32 pieces, at 1 KiB for each connection. [The rest could be cured](incurable.md#b1788-does-not-stand), with more needless errors after a stall. |
+| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md) | The start of a pipeline runs twice if it was answered before the rest was sent | **Open** | It is fixed for up to 32 pieces, at 1 KiB for each connection. [A cure of the rest](incurable.md#the-cure-of-b1788-was-tried-and-the-argument-stands-after-all) refuses honest writes on a healthy cluster. |
 | [B1830](bugs/1830-a-hidden-end-let-a-copy-run.md) | A long pipeline ran twice if the end of its connection was stuck behind it | Fixed | An equal volley begins 0.1 to 1.2 s later. |
 | [B1831](bugs/1831-untaken-writes-ran-twice.md) | Writes that were yet to be taken ran beside their copies | Fixed | Calls that follow the copy of a very long pipeline at once can get `UNCERTAIN`. |
 | [B1301](bugs/1301-messages-lost-before-an-upgrade-is-finished.md) | Until an upgrade is finished, a failover loses messages with no sign | Fixed | A running cluster of 1.0 must pass through 1.1.0. |
@@ -23,7 +23,9 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B971](bugs/971-half-a-journey.md) | A recovery can keep half of a write across groups | **Open** | To the survivors, it looks like a write that had no other part. |
 | [B1028](bugs/1028-a-write-outlived-its-client.md) | A write that was resent at another node ran twice | Fixed | A plain address gives a write an error after 0.8 s, where it waited for 1.7 s. |
 | [B1840](bugs/1840-a-frozen-node-warns-nobody.md) | A write ran twice if its node froze, and its client resent it at another | Fixed | A node whose plain address takes writes spends 3 to 6% of its CPU time on it. |
-| [B1841](bugs/1841-a-copy-outruns-its-warning.md) | A write runs twice if its node is killed, and its client resends it at once | **Open** | The copy comes before any warning. A cure must tell every node of every write, or hold all writes after a death. |
+| [B1841](bugs/1841-a-copy-outruns-its-warning.md) | A write ran twice if its node was killed, and its client resent it at once | Fixed | Writes at plain addresses wait for up to 0.3 s when a node dies. |
+| [B2010](bugs/2010-no-witness-speaks-in-time.md) | A write runs twice if its node stops, and no witness speaks for it in time | **Open** | It could be narrowed. To close it, equal writes must wait for each other on a healthy cluster. |
+| [B2011](bugs/2011-a-short-mark-hid-a-warning.md) | A pipeline ran twice if a short mark hid another node's warning of it | Fixed | Such a copy may be held for up to 0.4 s before it is refused. |
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | Fixed | Such a script gets UNCERTAIN if its channel has no leader in time. |
 | [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | Fixed | `TIME` is refused until the clocks catch up, or an operator resets it. |
 | [B9](bugs/09-pipeline-order.md) | A pipelined request overtook one that its client would resend | **Open** | No node can stop a client from reordering its own commands. |

@@ -94,4 +94,4 @@ Through HAProxy, 50 connections made 7,500 and 8,300 writes a second before, and
 
 ## What is left
 
-A node that is killed closes its connections, so its clients resend before any warning. That is [B1841](bugs/1841-a-copy-outruns-its-warning.md).
+A node that is killed closes its connections, so its clients resend before any warning. That was [B1841](bugs/1841-a-copy-outruns-its-warning.md), and [has a page of its own](a-node-that-is-killed.md).

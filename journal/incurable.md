@@ -1,7 +1,7 @@
 # Bugs that are said to have no cure
 
 A review argued that no server can cure B9, B970, B971 or B1614. A model that had written none of the code then tried to refute each argument.
-This page is reasoning alone: none of the designs below was built or measured.
+This page is reasoning alone, but where it says that a design was built.
 
 | Bug | Does the argument stand? | What a user should do |
 |---|---|---|
@@ -11,7 +11,7 @@ This page is reasoning alone: none of the designs below was built or measured.
 | [B1821](bugs/1821-a-reply-is-lost-on-its-way.md), which is what remains of B1614 | Not for B1614, which is now fixed. It does for this | Take jobs with `BLMOVE` or a consumer group. |
 | [B711](bugs/711-errors-harmed-job-queues.md) | Yes | Make jobs safe to run twice, and take them with `BLMOVE` or a consumer group. |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md), behind a load balancer | Yes, since a balancer may hold up any reply | Give long pipelines ample timeouts, or turn their retries off. |
-| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md), beyond its limits | [No](#b1788-does-not-stand). It can be cured with needless errors after a stall, so it is an ordinary open bug | Use a transaction, or turn retries off. |
+| [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md), beyond its limits | Yes, [after a trial of the cure](#the-cure-of-b1788-was-tried-and-the-argument-stands-after-all). Its limits can be moved, but to remove them refuses honest writes on a healthy cluster | Use a transaction, or turn retries off. |
 
 ## B9: a resent read sees the write that followed it
 
@@ -112,12 +112,12 @@ A script that reads all its replies, and runs the same pipeline again, shows jus
 A balancer that passes packets on hides nothing.
 
 **B1788 beyond its limits.** Until the copy comes, the pieces of a pipeline look like separate calls, of which a connection may make any number. So to know every copy, a forwarder would have to remember all of them.
-And a copy that pauses looks like a caller that waits for its reply, which must be answered in the end. Both limits are choices, at 32 bytes a piece for each connection and a delay of equal writes after a stall, and their author concluded that there must be some limit. [That does not stand](#b1788-does-not-stand).
+And a copy that pauses looks like a caller that waits for its reply, which must be answered in the end. Both limits are choices, at 32 bytes a piece for each connection and a delay of equal writes after a stall, and their author concluded that there must be some limit. A second model [disputed that](#b1788-does-not-stand), and a third [tried its cure](#the-cure-of-b1788-was-tried-and-the-argument-stands-after-all).
 
 ## A reply that is held up beyond its node
 
 This is B1730 for a lone write. A node answers at once, but its load balancer stalls with the reply, and the client resends at any node. Every node gets the same bytes at the same times as if the client had read the reply and called again.
-Errors, warnings and records at the leader all go by what some node saw, so none of them can tell the two apart. Only a token of the client's can. A node that itself stops is different, since it knows that it has not answered. That is [B1840](bugs/1840-a-frozen-node-warns-nobody.md), which is fixed for a node that freezes, and [B1841](bugs/1841-a-copy-outruns-its-warning.md), which is costly to cure, but not incurable.
+Errors, warnings and records at the leader all go by what some node saw, so none of them can tell the two apart. Only a token of the client's can. A node that itself stops is different, since it knows that it has not answered. That is [B1840](bugs/1840-a-frozen-node-warns-nobody.md), which is fixed for a node that freezes, and [B1841](bugs/1841-a-copy-outruns-its-warning.md), which is fixed for one that is killed.
 
 ## A second model on B711, B1730, B1788 and B1821
 
@@ -160,3 +160,36 @@ Both cost errors only after a stall or a late end, though more of them than toda
 | Give back a reply whose end was never acknowledged. | The acknowledgement may be what was lost. |
 | Answer nobody who has closed their own half, even within 150 ms. | That ends `echo BLPOP q 1 \| nc`, and still loses a reply that crosses the end. |
 | Let a forwarder that is stopped in an outage wait until the group is back, or save its items. | Its service manager kills it, and a proxy has no disk. It is then a forwarder that has died. |
+
+## The cure of B1788 was tried, and the argument stands after all
+
+A third model built [the sketch above](#b1788-does-not-stand), with a filter of 1 KiB, in the commit "Try refusing every write that may be an earlier piece". "Drop the trial of refusing every possible piece" removes it.
+It does end the double write in `sim.TestAPipelineOfMorePiecesThanAreRemembered`, once the filter holds every write and not only the first of each piece. But the sketch was wrong to say that its errors need a stall.
+
+**A copy that pauses.** Take two histories of a healthy cluster.
+
+- A worker calls `INCR k` n times, and reads each reply. It then calls `BLPOP`, and is stopped a second later. Its successor calls `INCR k` n times.
+- A client sends n times `INCR k` and a `BLPOP` as one pipeline, with pauses. It times out after a second, and resends that, with pauses.
+
+The forwarder must answer the successor in the end, so let the pauses be as long as its answers take. It then gets the same bytes at the same times in both. It must either refuse the successor's n calls, or run n writes twice, and n has no bound.
+To refuse only after a stall leaves this case as it is. It would also give a thread that has counted for an hour, and timed out once, an hour of errors.
+
+**More pieces.** A pooled connection makes any number of different writes, and a pipeline may have begun at any of them. Once they far outnumber the bits that the forwarder keeps, it cannot tell most new writes from them.
+So after any late end, it must at least delay nearly every write of that host to see whether more follows, and refuse every pipeline. More memory puts that point off, and does not remove it.
+
+**The price.** Twelve threads of redis-rb 4.8 used a proxy and three nodes, each with a timeout of 1 s and a pause of 5 ms between calls. One more connection made about 2,100 writes, and then ended late. The table counts the others' calls in the next 2.5 s, as served and `UNCERTAIN`.
+These are single runs, four at a time on three cores.
+
+| That connection | The other threads' calls | Without the cure | With it |
+|---|---|---|---|
+| Closes during a `BLPOP`, on a healthy cluster | `SET` of a new key | 829 and 0 | 717 and 133 |
+| | Sidekiq's push of a new job | 751 and 0 | 664 and 118 |
+| | `INCR` of a counter that it had used | 37 and 0 | 0 and 1,249 |
+| Times out in a stall of 1.3 s | `SET` of a new key | 865 and 0 | 591 and 393 |
+| | Sidekiq's push of a new job | 798 and 0 | 0 and 934 |
+| | `INCR` of a counter that it had used | 36 and 0 | 0 and 1,072 |
+
+The filter was not yet full. In an earlier run, after 5,056 writes, it refused 58% of the new keys on the healthy cluster.
+The table also shows what today's rule costs: the counter's calls each wait for 0.25 s while the marks last, so 37 were served where about 800 would have been.
+
+**It stands as a choice.** Users would not accept that stopping a worker fails other workers' writes, for the sake of a client that takes seconds to send one pipeline. [B1931](bugs/1931-a-reset-passes-for-a-timeout.md) is the same choice made the other way, and no rule that we found ends both.

@@ -226,6 +226,7 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { m.gossip.Run(ctx); return nil })
 	tasks.Go(func() error { m.keepWitnesses(ctx); return nil })
+	tasks.Go(func() error { m.keepLifelines(ctx); return nil })
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { return m.followMap(ctx) })

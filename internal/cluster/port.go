@@ -37,6 +37,7 @@ const (
 	forWarnings purpose = "warnings"
 
 	forAnnouncements purpose = "announcements"
+	forLifeline      purpose = "lifeline"
 )
 
 type hello struct {
@@ -131,7 +132,9 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 	case h.Purpose == forArchive && m.archiver != nil:
 		m.archiver.Serve(ctx, conn)
 	case h.Purpose == forAnnouncements:
-		m.serveAnnouncements(ctx, conn)
+		m.serveAnnouncements(ctx, conn, h.From)
+	case h.Purpose == forLifeline:
+		m.serveLifeline(ctx, conn, h.From)
 	case h.Purpose == forWarnings:
 		m.serveWarnings(ctx, conn, h.From)
 	case h.Purpose == forGossip:
@@ -207,7 +210,7 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			u.hear(h.Waiting)
 		}
 		return answer{Waiting: m.waiting()}, nil
-	case h.Purpose == forAnnouncements && m.witnesses.take == nil:
+	case (h.Purpose == forAnnouncements || h.Purpose == forLifeline) && m.witnesses.own == nil:
 		return answer{}, errNoWitness
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil

@@ -3,8 +3,6 @@ package cluster
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -13,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
 // This file carries the announcements of a node's plain address to its witnesses. See spec/patience.md.
@@ -26,17 +25,33 @@ const (
 	chooseWitnessesEvery = 200 * time.Millisecond
 )
 
-type witnesses struct {
-	take func(frame []byte) error
+// A Witness is a node's plain address, as the others' concern it. Package patience says what each method is for.
+type Witness interface {
+	Witness(node int, frame []byte) error
+	HearDeath()
+	Testify(node int) [][]byte
+	HearTestimony(testimony []byte) error
+}
 
-	mu     sync.Mutex
-	conns  map[placement.NodeID]net.Conn
-	buffer []byte
+type witnesses struct {
+	own Witness // It is nil if the node has no plain address.
+
+	links            // to those of this node
+	buffer    []byte // under their lock
+	lifelines links
+	ends      *tcp.EndWatch // of the others' lifelines
+	// lastFrames has a channel for each node that is announcing to this one, which is closed once all its frames are taken.
+	lastFrames sync.Map
 }
 
 // AcceptAnnouncements makes the node a witness for others, and has it look for witnesses of its own. It must be called before Serve.
-func (m *Member) AcceptAnnouncements(take func(frame []byte) error) {
-	m.witnesses.take, m.witnesses.conns = take, map[placement.NodeID]net.Conn{}
+func (m *Member) AcceptAnnouncements(own Witness) (err error) {
+	w := &m.witnesses
+	w.own = own
+	w.links.prepare(forAnnouncements, nil)
+	w.lifelines.prepare(forLifeline, appendFrame(nil, nil))
+	w.ends, err = tcp.NewEndWatch()
+	return err
 }
 
 // Announce returns once the kernel has the frame, which then arrives even if this process stops.
@@ -44,7 +59,7 @@ func (m *Member) Announce(frame []byte) {
 	w := &m.witnesses
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.buffer = append(binary.BigEndian.AppendUint32(w.buffer[:0], uint32(len(frame))), frame...)
+	w.buffer = appendFrame(w.buffer[:0], frame)
 	for id, conn := range w.conns {
 		err := conn.SetWriteDeadline(time.Now().Add(announceWithin))
 		if err == nil {
@@ -61,8 +76,7 @@ func (m *Member) Announce(frame []byte) {
 func (m *Member) keepWitnesses(ctx context.Context) {
 	w := &m.witnesses
 	defer w.keepOnly(nil)
-	askAgainAt := map[placement.NodeID]time.Time{}
-	for ok := w.take != nil; ok; ok = pause.For(ctx, chooseWitnessesEvery) {
+	for ok := w.own != nil; ok; ok = pause.For(ctx, chooseWitnessesEvery) {
 		v := m.View()
 		if !v.Map.Level.HasWarnings() {
 			continue
@@ -71,65 +85,25 @@ func (m *Member) keepWitnesses(ctx context.Context) {
 		after := 1 + slices.IndexFunc(nodes, func(n placement.Node) bool { return n.ID == v.Self })
 		var chosen []placement.NodeID
 		for _, n := range slices.Concat(nodes[after:], nodes[:max(0, after-1)]) {
-			if len(chosen) == witnessesMax || v.Peer(n.ID).Down || time.Now().Before(askAgainAt[n.ID]) {
-				continue
-			}
-			if err := m.reachWitness(ctx, n.ID); err == nil {
+			if len(chosen) < witnessesMax && !v.Peer(n.ID).Down && m.reach(ctx, &w.links, n.ID) {
 				chosen = append(chosen, n.ID)
-			} else if err.Error() == errNoWitness.Error() {
-				askAgainAt[n.ID] = time.Now().Add(time.Minute)
 			}
 		}
 		w.keepOnly(chosen)
 	}
 }
 
-func (m *Member) reachWitness(ctx context.Context, id placement.NodeID) error {
-	w := &m.witnesses
-	w.mu.Lock()
-	isConnected := w.conns[id] != nil
-	if w.mu.Unlock(); isConnected {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	conn, _, err := m.dial(ctx, m.View().Peer(id).Peer, hello{Purpose: forAnnouncements, To: id})
-	if err != nil {
-		return err
-	}
-	w.mu.Lock()
-	w.conns[id] = conn
-	w.mu.Unlock()
-	go func() { // A witness sends nothing, so this notices its end before a frame is lost to that.
-		_, _ = io.Copy(io.Discard, conn)
-		w.mu.Lock()
-		if w.conns[id] == conn {
-			delete(w.conns, id)
-		}
-		w.mu.Unlock()
-		conn.Close()
-	}()
-	return nil
-}
-
-func (w *witnesses) keepOnly(chosen []placement.NodeID) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for id, conn := range w.conns {
-		if !slices.Contains(chosen, id) {
-			delete(w.conns, id)
-			go conn.Close()
-		}
-	}
-}
-
-func (m *Member) serveAnnouncements(ctx context.Context, conn net.Conn) {
+func (m *Member) serveAnnouncements(ctx context.Context, conn net.Conn, from placement.NodeID) {
+	w, ended := &m.witnesses, make(chan struct{})
+	w.lastFrames.Store(from, ended)
+	defer w.lastFrames.CompareAndDelete(from, ended)
+	defer close(ended)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var frame []byte
 	for in := bufio.NewReaderSize(conn, 64<<10); ; {
 		var err error
-		if frame, err = gossip.ReadBytes(in, announcementBytesMax, frame); err != nil || m.witnesses.take(frame) != nil {
+		if frame, err = gossip.ReadBytes(in, announcementBytesMax, frame); err != nil || w.own.Witness(int(from), frame) != nil {
 			return
 		}
 	}

@@ -82,6 +82,7 @@ func (c *conn) leaveLoop() {
 	c.hold(budget.Buffers, -c.held[budget.Buffers])
 	c.dequeue()
 	c.leaveWindow()
+	c.rule.Leave(l.now)
 	delete(l.conns, c)
 	l.population.Add(-1)
 }

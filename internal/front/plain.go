@@ -37,6 +37,8 @@ type Plain struct {
 	Warn func([]patience.Warning)
 	// Announce, if set, passes a frame to the Witness of some of them. It returns once that would arrive even if this process stopped.
 	Announce func(frame []byte)
+	// SeesDeath, if set, reports whether another node has died, of which HearDeath may not have been told yet. It must not block.
+	SeesDeath func() bool
 
 	marks    sharedMarks
 	witness  sharedWitness

@@ -55,6 +55,7 @@ type loopPatience struct {
 	lookedAt        time.Duration
 	lagFrom, lagTo  time.Duration // It last lagged between these.
 	following       []byte        // This has arrived behind the command that is being taken, if one is.
+	soughtDeathsIn  time.Duration // This is the turnBegan of the last lookForDeaths.
 	loopWarnings
 	troubledTicks int // See checkTrouble.
 }
@@ -140,6 +141,7 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
 	if k.Writes() && !k.MayBlock() && !k.HasToken() || holdsUpRest {
 		k.write = (xxh3.HashSeed(k.Encoded(), c.client.loginHash+uint64(k.Slot)) | 1) ^ c.client.hostHash
+		c.loop.lookForDeaths()
 	}
 	if k.write != 0 && c.loop.now-(k.arrived-c.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
 		c.server.config.Plain.marks.late.Lock()

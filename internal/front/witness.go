@@ -47,10 +47,41 @@ func (l *loop) warnAsWitness() []patience.Warning {
 	return due
 }
 
-// Witness takes a frame that another node's plain address has announced. Any goroutine may call it.
-func (s *Server) Witness(frame []byte) error {
+// Witness takes a frame that another node's plain address has announced. Any goroutine may call it, and the three that follow.
+func (s *Server) Witness(node int, frame []byte) error {
 	w := &s.config.Plain.witness
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.Take(time.Since(s.started), frame)
+	return w.Take(time.Since(s.started), node, frame)
+}
+
+// Testify returns what a node that has ended had left in doubt, for the HearTestimony of every node.
+func (s *Server) Testify(node int) [][]byte {
+	w := &s.config.Plain.witness
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.Testify(node)
+}
+
+// HearDeath holds all writes until a dead node's witnesses have had time to testify.
+func (s *Server) HearDeath() {
+	marks := &s.config.Plain.marks
+	defer marks.Unlock()
+	marks.Lock().HearDeath(time.Since(s.started))
+}
+
+// HearTestimony takes what some node's Testify has returned.
+func (s *Server) HearTestimony(testimony []byte) error {
+	marks := &s.config.Plain.marks
+	defer marks.Unlock()
+	return marks.Lock().HearTestimony(time.Since(s.started), testimony)
+}
+
+// lookForDeaths is for each write. It asks once in a turn, after the poll that has found the turn's input.
+func (l *loop) lookForDeaths() {
+	if sees := l.server.config.Plain.SeesDeath; sees != nil && l.soughtDeathsIn != l.turnBegan {
+		if l.soughtDeathsIn = l.turnBegan; sees() {
+			l.server.HearDeath()
+		}
+	}
 }

@@ -14,12 +14,15 @@ import (
 
 // newPlain returns the server of the node's plain address, which admits the same clients as its cluster address.
 func (n *node) newPlain(config front.Config, ports *ports) (*forward.Server, error) {
-	config.Plain = &front.Plain{Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience, Warn: n.member.Warn, Announce: n.member.Announce}
+	config.Plain = &front.Plain{
+		Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience,
+		Warn: n.member.Warn, Announce: n.member.Announce, SeesDeath: n.member.SeesDeath,
+	}
 	config.Beside, config.Keys = n.server, nil
 	s, err := forward.New(config, n.cpus.clientLoops(), forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
 	if err == nil {
 		n.member.AcceptWarnings(s.HearWarnings)
-		n.member.AcceptAnnouncements(s.Witness)
+		err = n.member.AcceptAnnouncements(s)
 	}
 	return s, err
 }

@@ -11,6 +11,6 @@ That was a bare socket. redis-rb 4 sends such pieces when another thread is busy
 
 **Cost.** Up to 1 KiB for each connection that writes, and two checksums for each volley. While such a mark lasts, an equal write of that host and login waits for 0.25 s.
 
-**What is left.** Pipelines of more pieces, or with longer pauses. [Those could be cured too](../incurable.md#b1788-does-not-stand), with more needless errors after a stall, but that is not built. `sim.TestAPipelineOfMorePiecesThanAreRemembered` is marked.
+**What is left.** Pipelines of more pieces, or with longer pauses. [We tried a cure](../incurable.md#the-cure-of-b1788-was-tried-and-the-argument-stands-after-all), and any such cure must refuse honest writes on a healthy cluster. `sim.TestAPipelineOfMorePiecesThanAreRemembered` is marked.
 
 **Tests.** `forward.TestAPipelineThatWasSentInPiecesIsNotRunAgain`, `forward.TestOnlyAClientThatDoesNotWaitForItsRepliesIsCopyingEarlierPieces` and `sim.TestAPipelineThatIsSentInPieces`. The seeded runs draw clients that send in pieces.

@@ -148,6 +148,7 @@ type write struct {
 	since   time.Duration // It arrived then, or was answered then if it has been.
 	offset  int           // So many of the volley's bytes lie before its end.
 	isFirst bool
+	line    uint32 // in its announcer's ledger, or 0
 }
 
 // copying is the state of a connection that seems to be resending a marked volley.
@@ -287,7 +288,7 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 			v.first, c.host = e.Write, e.Host
 			v.follow(e.Bytes)
 		}
-		c.writes = c.memory.Append(c.writes, write{e.Write, e.Since, v.bytes - len(e.Bytes), isFirst})
+		c.writes = c.memory.Append(c.writes, write{e.Write, e.Since, v.bytes - len(e.Bytes), isFirst, 0})
 		if v.hidden != nil {
 			v.hidden.take(now, e.Write, shared)
 		}
@@ -315,17 +316,20 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 	marks, k := shared.Lock(), &c.copying
 	defer shared.Unlock()
 	if k.of == nil {
+		if e.CanHold && now < marks.holdsUntil {
+			return Hold, false
+		}
 		admits := func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen }
 		m := marks.find(e, admits)
 		piece, fit := marks.findPiece(e, c.replays, admits)
 		awaitsWord := false
-		if m == nil && piece == nil {
-			m, awaitsWord = c.findWarning(now, e, marks)
+		if piece == nil {
+			m, awaitsWord = c.findWarning(now, e, marks, m)
 		}
 		switch {
 		case fit == mayFit && (c.heldAt == 0 || now-c.heldAt < GiveUpAfter): // A client that is still sending after that is taken to be copying.
 			return Wait, false
-		case m == nil && piece == nil && (awaitsWord || c.awaitsHiddenEnd(now, e, marks)):
+		case awaitsWord, m == nil && piece == nil && c.awaitsHiddenEnd(now, e, marks):
 			return Hold, false
 		case m == nil && piece == nil:
 			return Run, false
@@ -377,6 +381,7 @@ func (c *Conn) reply(now time.Duration, e *Event, shared Shared) {
 	}
 	if e.Write != 0 && !c.ended { // A client that has closed may never read it, and a reset then marks the write again.
 		c.writes[c.answered].since = now
+		c.strike(now, &c.writes[c.answered])
 		c.answered++
 		read := c.answered
 		if now-c.volley.began >= GiveUpAfter {

@@ -186,10 +186,11 @@ func (ms *Marks) forgetHeard(drops func(*heard) bool) {
 	}
 }
 
-// findWarning returns the mark of another node's volley that this one may be a copy of, or else whether only a newer warning can tell.
-func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks) (found *mark, holds bool) {
-	if c.volley.first != 0 {
-		return nil, false
+// findWarning returns the mark of another node's volley that this one may be a copy of, if that is longer than the one that is known to fit, which may be nil.
+// Otherwise it returns that one, and whether only a newer warning can tell.
+func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks, known *mark) (found *mark, holds bool) {
+	if found = known; c.volley.first != 0 {
+		return found, false
 	}
 	all := ms.heard[e.Write^e.Host]
 	var settled map[uint64]bool // Several nodes may warn of one volley, and the word of any is enough.
@@ -203,7 +204,7 @@ func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks) (found *mark,
 	}
 	for _, h := range all {
 		switch underWay := h.Mark == 0; {
-		case settled[h.Volley] || !h.mark.appliesTo(e) || !h.fits(e.Bytes):
+		case settled[h.Volley] || !h.mark.appliesTo(e) || !h.fits(e.Bytes) || known != nil && h.Requests <= known.requests:
 		case underWay && h.hasStayed(e):
 		case underWay && h.Streams && len(e.Bytes) == 0: // Such a volley may last for hours, and must not hold up every write that equals its first.
 		case underWay && e.CanHold && (c.heldAt == 0 || now-c.heldAt < wordWithin):
@@ -212,5 +213,5 @@ func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks) (found *mark,
 			found = &h.mark
 		}
 	}
-	return found, holds
+	return found, holds && found == known
 }

@@ -27,6 +27,19 @@ func TestAMarkOfAnotherNodeRefusesOneCopy(t *testing.T) {
 	}
 }
 
+// B2011.
+func TestAShortMarkDoesNotHideTheWarningOfALongerVolley(t *testing.T) {
+	here, there := &forwarder{t: t}, &forwarder{t: t}
+	long, short := here.connect().send("a b c", "RRR"), there.connect().send("a", "R")
+	for _, c := range []*client{short, long} {
+		c.wait(GiveUpAfter)
+		c.close(true)
+	}
+	long.tell(there)
+	there.connect().send("a b c", "CCC")
+	there.connect().send("a", "C")
+}
+
 func TestAPipelineIsKnownElsewhereByALongPieceThatWasAnswered(t *testing.T) {
 	here, there := &forwarder{t: t}, &forwarder{t: t}
 	const length = followingBytesMax

@@ -24,13 +24,14 @@ const (
 
 // An Announcer makes the frames that one loop sends to its node's witnesses.
 //
-// A frame is the announcer's number and then records. Each is the number of a volley, as a distance from the announcer's,
+// A frame is the announcer's number, the changes to its ledger, and then records. Each is the number of a volley, as a distance from the announcer's,
 // and the count of its requests. That is 0 if it has been answered. Otherwise its age, its first write, the bytes behind that and the start of those follow.
 type Announcer struct {
 	number, volleys uint64
 	grown           []*Conn // Their volleys have taken writes since the last frame.
 	answered        []answered
 	openUntil       time.Duration // The witnesses may have volleys until then.
+	ledger          ledger
 	frame           []byte
 }
 
@@ -57,10 +58,16 @@ func (c *Conn) AnnounceTo(a *Announcer) {
 	c.announcer, c.isGrown, c.volley.number = a, false, 0
 }
 
-// announceWrite is for a write that may run.
+// announceWrite is for the connection's latest write, if that may run.
 func (c *Conn) announceWrite(now time.Duration) {
 	a, v := c.announcer, &c.volley
-	if a == nil || c.isGrown || v.number != 0 && now-v.began > announcedFor {
+	if a == nil {
+		return
+	}
+	if w := &c.writes[len(c.writes)-1]; !w.isFirst {
+		w.line = a.ledger.enter(w.hash ^ c.host)
+	}
+	if c.isGrown || v.number != 0 && now-v.began > announcedFor {
 		return
 	}
 	if v.number == 0 {
@@ -80,10 +87,10 @@ func (c *Conn) announceReply(now time.Duration) {
 // Frame returns what the witnesses must have been sent before any write is that has been taken so far, or nil. It is valid until the next call.
 // In a tick there may be one without any such write, which shows that the loop is running.
 func (a *Announcer) Frame(now time.Duration, isTick bool) []byte {
-	if len(a.grown) == 0 && (!isTick || now > a.openUntil) {
+	if len(a.grown)+len(a.ledger.entered) == 0 && (!isTick || now > a.openUntil && len(a.ledger.struck) == 0) {
 		return nil
 	}
-	b := binary.BigEndian.AppendUint64(wire.Reusable(a.frame), a.number)
+	b := a.ledger.appendChanges(binary.BigEndian.AppendUint64(wire.Reusable(a.frame), a.number), now)
 	left := 0
 	for ; left < len(a.answered) && now-a.answered[left].at >= leavesWithin; left++ {
 		if done := a.answered[left]; done.conn == nil || done.conn.volley.number != done.volley || done.conn.volley.taken == done.taken {
@@ -105,10 +112,11 @@ func (a *Announcer) Frame(now time.Duration, isTick bool) []byte {
 
 // A Witness keeps what other nodes have announced. The zero value is empty.
 //
-// It needs no limit of its own. It has at most one volley for each connection that those nodes have served in the last announcedFor.
+// It needs no limit of its own. It has at most one volley for each connection that those nodes have served in the last announcedFor, and a ledger for each of their loops.
 type Witness struct {
 	announcers map[uint64]*announced
 	orphans    map[uint64]orphan
+	ledgers    map[uint64]*ledgerCopy // by announcer
 }
 
 // announced is what one Announcer has yet to answer.
@@ -134,8 +142,8 @@ func (v witnessed) warning(number uint64) Warning {
 	return Warning{Volley: number, Write: v.write, Requests: v.requests, Bytes: v.bytes, Following: v.following}
 }
 
-// Take takes a Frame, which it does not keep.
-func (w *Witness) Take(now time.Duration, frame []byte) error {
+// Take takes a Frame of some node, and does not keep it.
+func (w *Witness) Take(now time.Duration, node int, frame []byte) error {
 	d := wire.NewDecoder(frame)
 	head := d.Take(8)
 	if d.Err() != nil {
@@ -144,8 +152,14 @@ func (w *Witness) Take(now time.Duration, frame []byte) error {
 	number := binary.BigEndian.Uint64(head)
 	a := w.announcers[number]
 	if w.announcers == nil {
-		w.announcers, w.orphans = map[uint64]*announced{}, map[uint64]orphan{}
+		w.announcers, w.orphans, w.ledgers = map[uint64]*announced{}, map[uint64]orphan{}, map[uint64]*ledgerCopy{}
 	}
+	l := w.ledgers[number]
+	if l == nil {
+		l = &ledgerCopy{node: node}
+		w.ledgers[number] = l
+	}
+	l.takeChanges(&d)
 	if a == nil || w.adopts(a, now) {
 		a = &announced{volleys: map[uint64]witnessed{}}
 		w.announcers[number] = a

@@ -71,7 +71,7 @@ type appConn struct {
 	owed   []*order // The app waits for the replies to these, unless it has left the connection.
 	closed bool
 	reset  bool
-	resent bool // It has carried the copy of a volley, and has not paused since for long enough to show where that ended.
+	resent bool // It has carried the copy of a volley that was too long to be read, and has not paused since for long enough to show where that ended.
 	heard  int  // So many replies have reached it while it was open.
 	unsent int  // So many pieces are yet to be sent.
 	timer  int  // This tells the latest timeout from those that no longer count.
@@ -135,7 +135,8 @@ func (a *app) send(orders []*order) {
 		o.requests, o.answer, pipeline = append(o.requests, r), nil, append(pipeline, r)
 	}
 	a.note("%s sends %d commands to %v, from %v", a.name, len(orders), a.via, orders[0].words)
-	c.owed, c.resent = orders, a.resends > 0 || c.resent && a.now-c.sentAt < patience.RestWithin
+	copiesUnread := a.resends > 0 && a.via.buffer > 0 && len(a.volley) > a.via.buffer
+	c.owed, c.resent = orders, copiesUnread || c.resent && a.now-c.sentAt < patience.RestWithin
 	a.sendPieces(c, slices.Collect(slices.Chunk(pipeline, cmp.Or(a.pieceMax, len(pipeline)))))
 }
 
@@ -216,9 +217,22 @@ func (a *app) timeOut(c *appConn) {
 		return
 	}
 	if a.roams {
-		a.via = a.forwarders[a.via.number%len(a.forwarders)]
+		a.via = a.via.next()
 	}
 	a.after(a.upTo(a.resendsAfter), func() { a.send(again) })
+}
+
+// loseForwarder is for when that dies. The app treats the end of its connection like a timeout.
+func (a *app) loseForwarder() {
+	c := a.conn
+	a.via = a.via.next()
+	a.after(a.distance, func() {
+		if c != nil && c == a.conn {
+			if a.conn = nil; len(c.owed) > 0 {
+				a.timeOut(c)
+			}
+		}
+	})
 }
 
 func (a *app) finish() {
@@ -244,7 +258,7 @@ func (a *app) auditAnswer(c *appConn, o *order) {
 	if !a.mildFaults || a.alike || a.resends > 0 || r.recalled {
 		return
 	}
-	if r.isCopy && c.resent && a.via.buffer > 0 && a.volleyMax > a.via.buffer {
+	if r.isCopy && c.resent {
 		return // The forwarder had not read all of the first volley, so only a pause could show it where the copy ended.
 	}
 	if o.sentAt > a.troubledUntil+patience.Usual {

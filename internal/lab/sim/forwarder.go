@@ -25,6 +25,7 @@ type forwarder struct {
 	announcer   *patience.Announcer
 	witnessed   patience.Witness
 	isFrozen    bool // It does nothing more, and leaves its connections open.
+	isDead      bool // It is frozen, and its connections have ended.
 	hasWarned   bool // Its last report had warnings.
 	conns       []*plainConn
 	errands     int // So many calls are under way to give items back.
@@ -75,6 +76,8 @@ func (f *forwarder) tick() {
 		}
 		if !c.leaving || c.isOwed() || c.isWatched {
 			open = append(open, c)
+		} else {
+			c.rule.Leave(f.now)
 		}
 	}
 	if f.conns = open; f.isPlain {

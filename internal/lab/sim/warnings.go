@@ -40,10 +40,47 @@ func (f *forwarder) announce(isTick bool) {
 		return
 	}
 	f.after(f.hop, func() {
-		if err := witness.witnessed.Take(f.now, frame); err != nil {
+		if err := witness.witnessed.Take(f.now, f.number, frame); err != nil {
 			f.violated("a witness could not read a frame: %v", err)
 		}
 	})
+}
+
+// kill stands in for cluster/lifelines.go, and for the kernel, which ends the lifelines and then the clients' connections.
+func (f *forwarder) kill() {
+	f.note("%v is killed", f)
+	f.isFrozen, f.isDead = true, true
+	for _, other := range f.forwarders {
+		f.after(f.hop, func() {
+			if other.isFrozen {
+				return
+			}
+			other.copies.HearDeath(f.now)
+			for _, testimony := range other.witnessed.Testify(f.number) {
+				f.marks["testimony given"]++
+				for _, hearer := range f.forwarders {
+					f.after(f.upTo(100*ms), func() {
+						if err := hearer.copies.HearTestimony(f.now, testimony); err != nil {
+							f.violated("a node could not read a testimony: %v", err)
+						}
+					})
+				}
+			}
+		})
+	}
+	for _, a := range f.apps {
+		if a.via == f {
+			a.loseForwarder()
+		}
+	}
+}
+
+// next returns the forwarder to which a load balancer turns after this one.
+func (f *forwarder) next() *forwarder {
+	if f = f.forwarders[f.number%len(f.forwarders)]; f.isDead {
+		return f.next()
+	}
+	return f
 }
 
 // mayRoam reports whether spec/patience.md lets an app with these habits resend at another forwarder.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/patience"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // balanced starts two plain addresses with the defaults, and returns the first.
@@ -124,6 +125,58 @@ func TestWritesRunOnceWhenTheirNodeFreezes(t *testing.T) {
 		c.wait(10 * sec)
 		c.auditShops()
 		c.expect(c.marks["app timed out"] > 0, "the script is stuck, since nothing was resent")
+	})
+}
+
+// B1841. Of three nodes, the first is killed at any moment. The third is its witness. For many seeds:
+//
+//	go test ./internal/lab/sim -run TestWritesRunOnceWhenTheirNodeIsKilled -timeout 0 -seeds 100000
+func TestWritesRunOnceWhenTheirNodeIsKilled(t *testing.T) {
+	t.Parallel()
+	for n := range max(20, *seeds/50) {
+		t.Run(strconv.FormatUint(*first+n, 10), func(t *testing.T) {
+			t.Parallel()
+			scenario(t, slowDisks.seeded(*first+n), killUnderWrites)
+		})
+	}
+}
+
+func killUnderWrites(c stage) {
+	c.proxy(false)
+	f, at := c.balanced(oneOf(c.dice, 2, 1000))
+	for range 8 {
+		c.addApp(at, f, habits{
+			distance: c.hop + oneOf(c.dice, 0, ms), volleyMax: oneOf(c.dice, 1, 1, 3, 100), pause: 50 * ms, alike: c.chance(0.3),
+			closes: true, resendsMax: 1, resendsAfter: oneOf(c.dice, 0, 0, 100*ms, 3*sec), resendsAnswered: c.chance(0.5), roams: c.chance(0.5),
+		}).think()
+	}
+	for _, other := range c.forwarders[1:] { // Unless their writes are alike, these must get no error.
+		c.addApp(at, other, habits{distance: ms, volleyMax: 3, pause: 50 * ms, alike: c.chance(0.2)}).think()
+	}
+	c.wait(c.upTo(3 * sec))
+	c.await("a write", func() bool { return slices.ContainsFunc(f.conns, func(c *plainConn) bool { return len(c.taken) > 0 }) })
+	if c.chance(0.3) { // A large process takes a while to die, and a frozen one may be killed.
+		f.isFrozen = true
+		c.wait(c.upTo(2 * sec))
+	}
+	f.kill()
+	c.wait(5 * sec)
+	c.auditShops()
+	c.expect(c.marks["app timed out"] > 0, "the script is stuck, since nothing was resent")
+}
+
+func TestAWriteWhoseNodeIsKilledWithItsWitnesses(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 2010, "runs outnumber calls")
+	scenario(t, slowDisks, func(c stage) {
+		c.proxy(false)
+		f, at := c.balanced(1000)
+		witness := c.forwarders[2]
+		c.addApp(at, f, habits{distance: ms, closes: true, resendsMax: 1}).begin(at.sell("once"))
+		c.wait(10 * ms)
+		witness.kill()
+		f.kill()
+		c.auditShops()
 	})
 }
 

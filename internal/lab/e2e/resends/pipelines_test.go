@@ -14,7 +14,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // balanced returns a client whose connections go to the nodes' plain addresses in turn, and the number of those connections.
@@ -88,9 +87,9 @@ func TestAWriteWhoseNodeFreezesRunsOnce(t *testing.T) {
 	})
 }
 
+// B1841.
 func TestAWriteWhoseNodeIsKilledRunsOnce(t *testing.T) {
 	t.Parallel()
-	known.Sometimes(t, 1841, "the write ran 2 times")
 	stopUnderWrite(t, (*lab.Node).Kill)
 }
 
