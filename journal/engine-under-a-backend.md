@@ -92,3 +92,15 @@ This is µs of CPU for each request, at 60,000 a second on five nodes that share
 | **All** | **56.5** |
 
 Allocation is 1.4 of those, and no caller has more than a sixth of it. A fifth of the peers' part is the bare TCP acknowledgement that each read sends.
+
+## Losing a node
+
+Each of these three pairs of runs had 140,000 requests a second for 9 s, on five nodes of four cores with leaders balanced by cost. Every history was valid. We changed nothing for them.
+
+| The busiest node is | p99 of writes, ms | p99.9 of reads | The slowest read | Failed |
+|---|---|---|---|---|
+| Killed | 23, 52, 49 | 113, 188, 209 | 918, 647, 643 | 408, 375, 382 |
+| Paused | 1,884, 1,942, 1,884 | no answer | no answer | 7,423, 8,296, 6,054 |
+
+The targets are that the backlog drains in 0.25 s and in 1 s. The first holds for all but a thousandth of the reads. The second was missed. The generator says that its connections to the paused node were all busy,
+and the p99 is near its timeout of 2 s. So we suppose that it waits that long before it looks for the new leaders, but we have not traced it.
