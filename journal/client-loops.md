@@ -80,7 +80,7 @@ The trip through `client` is unchanged. Its links cost 8 µs a request and their
 
 **Slower turns for a crowd lost.** A loop with 256 connections or more took a turn every 600 µs, and at a plain address served for that long too, so that more requests would share a packet.
 One pair of runs showed 37 µs in place of 39 in the proxy, and another 38 in place of 36 in a node. The write p99 was worse in both: 32 ms against 24, and 21 against 8. The machine was crowded, so this is weak evidence.
-The commits are "Take turns more slowly in a loop that has a crowd" and "Give a plain address's crowd longer turns", and "Drop the slower turns for a crowd" removes them.
+The commits are `2bae6657` and `8d215349`, and `ee2b3611` removes them.
 
 ## Tests that changed
 
