@@ -87,7 +87,7 @@ func checkShape(t *testing.T, table *table, records int) {
 		t.Fatalf("its pool counts %d pages and %d blocks, and it has %d, with room for %d", table.pool.pages, table.pool.arena.Blocks(), n, cap(table.pages))
 	}
 	for _, p := range table.pages {
-		if p.wasteful() || int(p.cellCount) > 4*int(p.records)+64 {
+		if p.wasteful() || p.records > pageRecordsMax || len(p.data()) > 2*int(p.live)+1024 || int(p.cellCount) > 4*int(p.records)+64 {
 			t.Fatalf("a page is out of shape: %d records in %d cells, %d of %d bytes", p.records, p.cellCount, p.live, len(p.data()))
 		}
 	}
