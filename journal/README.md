@@ -72,6 +72,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [large-nodes.md](large-nodes.md) | 100M seats on three nodes |
 | [range-removal.md](range-removal.md) | how one effect removes any number of elements |
 | [one-ordered-map.md](one-ordered-map.md) | how a collection is stored, and how a leader sees it |
+| [cheaper-collections.md](cheaper-collections.md) | making writes to collections cheaper, and every family of commands beside Valkey |
 | [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [streams.md](streams.md) | how a stream and its groups are encoded |
 | [feeds.md](feeds.md) | how changes and expiries get into a feed |
