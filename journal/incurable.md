@@ -163,7 +163,7 @@ Both cost errors only after a stall or a late end, though more of them than toda
 
 ## The cure of B1788 was tried, and the argument stands after all
 
-A third model built [the sketch above](#b1788-does-not-stand), with a filter of 1 KiB, in the commit "Try refusing every write that may be an earlier piece". "Drop the trial of refusing every possible piece" removes it.
+A third model built [the sketch above](#b1788-does-not-stand), with a filter of 1 KiB, in the commit "Try refusing every write that may be an earlier piece" (`d30ae387`). "Drop the trial of refusing every possible piece" (`97f24c36`) removes it.
 It does end the double write in `sim.TestAPipelineOfMorePiecesThanAreRemembered`, once the filter holds every write and not only the first of each piece. But the sketch was wrong to say that its errors need a stall.
 
 **A copy that pauses.** Take two histories of a healthy cluster.
