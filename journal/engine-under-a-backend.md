@@ -74,6 +74,12 @@ These runs of 2 s took turns, with five nodes on five cores of a busy machine.
 
 The slowest waits fell by up to half, and the median did not. Two earlier pairs of runs, on a busier disk, varied too much to show anything. To cure the median, a home would have to run all of its waiting requests under one loan. That changes the protocol, and we have not built it.
 
+## One train
+
+`tappet bench backend --nodes 1 --connections 2000 --trains 2 --skew 10 --scripts 1` sends nearly all its scripts to one train. We ran it once at each rate, for 4 s, with one node and the generator on five cores of a busy machine.
+At 50,000 a second the p99 was 12.7 ms, and 77% of the scripts wrote. Offered 100,000, it answered 95,800 with a p99 of 371 ms, and 13% wrote.
+So the target of 100,000 within 10 ms is not shown, and we have not timed other trains beside it. We did not build losing attempts that run side by side on one state.
+
 ## The last profile
 
 This is µs of CPU for each request, at 60,000 a second on five nodes that shared five cores with the generator. Their turns were therefore longer than usual. The floor of 11 to 13 is that of an echo server with TLS.
