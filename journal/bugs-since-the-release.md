@@ -1,6 +1,6 @@
 # Every bug since release 1.0
 
-This table has the 35 bugs that are open, and the 444 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 35 bugs that are open, and the 445 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
@@ -475,6 +475,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1820](bugs/1820-a-restart-of-a-node-ended-a-busy-worker.md) | A planned restart of a node lost the jobs of busy workers at its plain address | Fixed | Such a node takes up to 3 s longer to stop. |
 | [B1822](bugs/1822-a-node-that-had-just-started-refused-a-queue.md) | A node that had just started told job queues that it was cut off | Fixed | A node that starts in a minority refuses them up to 1.7 s later. |
 | [B1930](bugs/1930-retry-records-multiplied.md) | Retry records multiplied when a slot kept returning to a group | Fixed | One look-up for each record that moves. |
+| [B1920](bugs/1920-a-status-stalled-the-loop.md) | Each status made the engine's loop wait for its followers' work | Fixed | A node that leads no group learns of a spent time up to half a second later. |
 | [B1932](bugs/1932-a-torn-reply-lost-its-items.md) | A blocking pop lost its items if its client left in the middle of a large reply | Fixed | A connection keeps a copy of the items until the kernel has taken their reply. |
 | [B1950](bugs/1950-a-clone-took-over-the-archive.md) | A clone took over its original's archive | Fixed | A single node whose disk has gone back needs another place. |
 | [B1951](bugs/1951-turning-the-archive-off-dropped-a-second.md) | Turning the archive off dropped its last second | Fixed | The command takes about a second. |
