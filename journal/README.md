@@ -60,6 +60,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [speed.md](speed.md) | what each change to it gained |
 | [loop.md](loop.md) | one loop for clients, peers and the engine |
 | [cores.md](cores.md) | a thread for the clients, groups side by side, and huge pages |
+| [engine-under-a-backend.md](engine-under-a-backend.md) | scripts on the helpers, a bounded intake, the pace of turns, and scripts over several groups |
 | [tail.md](tail.md) | where the last milliseconds are: threads, cache misses, and wrong guesses |
 | [sharing.md](sharing.md) | sharing that loop without throttling anyone |
 | [overload.md](overload.md) | more load than a node can take |
