@@ -182,6 +182,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [bugs-since-the-release.md](bugs-since-the-release.md) | one table of what was fixed since release 1.0, what that cost, and what is open and why |
 | [changed-tests.md](changed-tests.md) | whether the tests that changed since release 1.1 are as strict |
 | [check-after-1.1.md](check-after-1.1.md) | an independent check of patience, subscriptions, feeds, imports and limits under faults |
+| [check-of-several-loops.md](check-of-several-loops.md) | an independent check of several client loops, scripts side by side and keys outside the heap |
 | [pops-in-an-outage.md](pops-in-an-outage.md) | giving back the item of a pop that no client got, and the designs that lost |
 | [incurable.md](incurable.md) | four bugs that are said to have no cure, and attempts to cure them |
 | [breaking-the-forwarder.md](breaking-the-forwarder.md) | an attempt to break the rules on copies, subscriptions and feeds: what broke, and what held |

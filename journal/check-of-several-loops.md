@@ -17,9 +17,11 @@ The first runs were on `103e1c9e` with `-tags checked`. The later ones were on `
 | The audit's cases P81, P103, P117, P122 and P126, while processes fail | 6 | 363,000 operations in histories, and 189,000 checks of feeds | B1980, and the first two rules below. P117 held after the fix |
 | `tappet bench backend --event kill`, with TLS | 1 | 66,000 operations | Valid |
 | `tappet torture --forwarded`, with scripts, watches and journeys | 2 | 742,000 operations, and 21 faults | Valid, and every promise was kept, but both **failed** for testing too little |
+| The same with no journeys | 1 | 450,000 operations, and 12 faults | Passed, with 99% answered |
+| The audit's cases B24 (fewer arguments), B25, B26, B55 and P62, on one node | 5 | | The limits on memory and connections held |
 
 Only 28% of torture's requests were answered, where it requires 80%. A short run with the same mix had 29%, and 43% on release 1.1.0, so the mix is too much for both.
-The likely cause is that it sends its journeys in the pipelines of two connections, where they take turns. Why this release answers fewer was not traced. It gives a pipeline at a plain address half as long.
+The journeys are the cause, probably because it sends them in the pipelines of two connections, where they take turns. Why this release answers fewer was not traced. It gives a pipeline at a plain address half as long.
 
 Two more runs of P131 with TLS and `-race` gave no verdict. One was stopped for lack of time. The other shared its cores with a compiler, its nodes were four times not ready within 40 s, and it ran out of time. No run reported a race.
 
@@ -45,7 +47,7 @@ Two more runs of P131 with TLS and `-race` gave no verdict. One was stopped for 
 ## What was not checked
 
 - Load near a node's capacity, and whether scripts ran on the helpers in these runs.
-- The limits on memory and connections, and fairness, with several loops. That code was only read.
+- Fairness between loops, whose code was only read, and a store that is full.
 - Real job queues and client libraries other than go-redis, faults of disks, and clusters that mix releases.
 - P131 and P132 have not been seen to fail on a planted bug.
 - The archive, and whatever landed after `34f9dd34`, such as functions and the balancing of leaders by cost.
