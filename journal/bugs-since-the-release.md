@@ -1,6 +1,6 @@
 # Every bug since release 1.0
 
-This table has the 35 bugs that are open, and the 446 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 35 bugs that are open, and the 447 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
@@ -25,6 +25,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1840](bugs/1840-a-frozen-node-warns-nobody.md) | A write ran twice if its node froze, and its client resent it at another | Fixed | A node whose plain address takes writes spends 3 to 6% of its CPU time on it. |
 | [B1841](bugs/1841-a-copy-outruns-its-warning.md) | A write ran twice if its node was killed, and its client resent it at once | Fixed | Writes at plain addresses wait for up to 0.3 s when a node dies. |
 | [B2010](bugs/2010-no-witness-speaks-in-time.md) | A write runs twice if its node stops, and no witness speaks for it in time | **Open** | It could be narrowed. To close it, equal writes must wait for each other on a healthy cluster. |
+| [B2012](bugs/2012-a-witness-overruled-its-node.md) | A long pipeline ran twice, because a witness vouched for a client that had gone | Fixed | An equal write can get one more needless `UNCERTAIN`. |
 | [B2011](bugs/2011-a-short-mark-hid-a-warning.md) | A pipeline ran twice if a short mark hid another node's warning of it | Fixed | Such a copy may be held for up to 0.4 s before it is refused. |
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | Fixed | Such a script gets UNCERTAIN if its channel has no leader in time. |
 | [B1362](bugs/1362-time-repeats-if-clocks-differ.md) | TIME can repeat or go back | Fixed | `TIME` is refused until the clocks catch up, or an operator resets it. |

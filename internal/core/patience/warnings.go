@@ -193,7 +193,7 @@ func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks, known *mark) 
 		return found, false
 	}
 	all := ms.heard[e.Write^e.Host]
-	var settled map[uint64]bool // Several nodes may warn of one volley, and the word of any is enough.
+	var settled map[uint64]bool // Several nodes may warn of one volley, and the word of any is enough. But only its own node knows if its end may be hidden.
 	for _, h := range all {
 		if h.Volley != 0 && (h.mark.count <= 0 || h.hasStayed(e)) {
 			if settled == nil {
@@ -204,7 +204,7 @@ func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks, known *mark) 
 	}
 	for _, h := range all {
 		switch underWay := h.Mark == 0; {
-		case settled[h.Volley] || !h.mark.appliesTo(e) || !h.fits(e.Bytes) || known != nil && h.Requests <= known.requests:
+		case settled[h.Volley] && !h.HasUnread || !h.mark.appliesTo(e) || !h.fits(e.Bytes) || known != nil && h.Requests <= known.requests:
 		case underWay && h.hasStayed(e):
 		case underWay && h.Streams && len(e.Bytes) == 0: // Such a volley may last for hours, and must not hold up every write that equals its first.
 		case underWay && e.CanHold && (c.heldAt == 0 || now-c.heldAt < wordWithin):
