@@ -18,10 +18,15 @@ The first runs were on `103e1c9e` with `-tags checked`. The later ones were on `
 | `tappet bench backend --event kill`, with TLS | 1 | 66,000 operations | Valid |
 | `tappet torture --forwarded`, with scripts, watches and journeys | 2 | 742,000 operations, and 21 faults | Valid, and every promise was kept, but both **failed** for testing too little |
 | The same with no journeys | 1 | 450,000 operations, and 12 faults | Passed, with 99% answered |
+| `tappet torture`, with no forwarder | 1 | 273,000 operations, and 4 faults | Valid, but it **failed**: see below |
+| `tappet bench backend --event pause --proxy` | 1 | 66,000 operations | Valid |
 | The audit's cases B24 (fewer arguments), B25, B26, B55 and P62, on one node | 5 | | The limits on memory and connections held |
 
 Only 28% of torture's requests were answered, where it requires 80%. A short run with the same mix had 29%, and 43% on release 1.1.0, so the mix is too much for both.
 The journeys are the cause, probably because it sends them in the pipelines of two connections, where they take turns. Why this release answers fewer was not traced. It gives a pipeline at a plain address half as long.
+
+After a restart of all nodes, three groups took 5.0 to 5.2 s to serve, where 5 s is promised. Three clusters were sharing the three cores, and the manual excepts restarts on few cores.
+Alone on those cores, two such restarts took at most 1 s. The slow one was not traced further.
 
 Two more runs of P131 with TLS and `-race` gave no verdict. One was stopped for lack of time. The other shared its cores with a compiler, its nodes were four times not ready within 40 s, and it ran out of time. No run reported a race.
 
@@ -49,5 +54,5 @@ Two more runs of P131 with TLS and `-race` gave no verdict. One was stopped for 
 - Load near a node's capacity, and whether scripts ran on the helpers in these runs.
 - Fairness between loops, whose code was only read, and a store that is full.
 - Real job queues and client libraries other than go-redis, faults of disks, and clusters that mix releases.
-- P131 and P132 have not been seen to fail on a planted bug.
+- P131 has not been seen to fail on a planted bug. P132 fails on release 1.1.0, with a write that runs at two nodes.
 - The archive, and whatever landed after `34f9dd34`, such as functions and the balancing of leaders by cost.
