@@ -65,3 +65,17 @@ We thought that one of the six put several of the busiest trains on one node, wh
 Valkey's slots are placed differently, so it may have had better luck with the same trains. A claim of a ratio needs other sets of popular trains as well, which `--trains` gives.
 
 The servers spent 80 to 130 µs of CPU on a request at these rates, against a floor of 11 to 13. The generator takes 24 to 28 µs at 160,000 a second and above.
+
+## With several loops
+
+These runs of 60 s came after [the client loops](client-loops.md), [the engine's changes](engine-under-a-backend.md), [the new Lua engine](lua-engine.md), [the arena](arena.md) and [balancing by cost](balancing-by-cost.md), which also found why long runs had failed.
+The build was 48ba45a5, and the two systems took turns on one machine. Its host was starved for much of the time, so each write p99 in ms has its steal time in brackets.
+
+| | First | Second | Third | µs of CPU a request |
+|---|---|---|---|---|
+| Valkey, 50,000 a second | 672 (48%) | 106 (32%) | 11.2 (0.5%) | 156 to 176 |
+| Tappet, 150,000 | 2,056 (32%), and 56,581 requests failed | 8.6 (2.9%) | 38 (22%) | 59 to 61 |
+| Tappet, 200,000 | 15.6 (1.5%) | 1,106 (25%) | 19.1 (1.3%) | 52 to 53 |
+
+So on a quiet host Tappet holds 150,000 and not 200,000, and Valkey just misses 50,000, as it did before. That suggests a ratio of three, but rests on one quiet run of each, and Valkey had only two I/O threads.
+The floor is still 11 to 13 µs. Of our 52, about 24 is what five nodes spend whatever the load, and 28 comes with each request.
