@@ -167,7 +167,8 @@ func (a *attack) wander(rng *rand.Rand) {
 	name, database := a.load.fresh(), []string{"SELECT", pick(rng, "0", "3")}
 	expect := func(got []any, want ...any) bool {
 		if got != nil {
-			acrossLoops.expect(fmt.Sprint(got) == fmt.Sprint(want), "%s at %s got %.200v, and not %.200v", name, at.addr, got, want)
+			same := slices.EqualFunc(got, want, func(x, y any) bool { return fmt.Sprint(x) == fmt.Sprint(y) })
+			acrossLoops.expect(same, "%s at %s got %.200v, and not %.200v", name, at.addr, got, want)
 		}
 		return got != nil
 	}
