@@ -265,6 +265,15 @@ func TestNewLimitsHoldForWhatIsQueued(t *testing.T) {
 	u.play("EXEC -> EXECABORT Transaction discarded because of: NOPERM No permissions to access a key")
 }
 
+// B2031
+func TestNewLimitsHoldForTheNextCommandWithNoTick(t *testing.T) {
+	g := newGuardedRig(t, Config{tick: time.Hour}, map[string]string{"crm": "read-write"})
+	u := g.as("crm")
+	u.play("GET {t}b -> nil")
+	g.change("crm", "read-write ~{t}a")
+	u.play("GET {t}b -> NOPERM…")
+}
+
 // B1765
 func TestAReaderCannotFlushScripts(t *testing.T) {
 	g := newGuardedRig(t, Config{}, map[string]string{"reader": "read-only", "app": "read-write"})

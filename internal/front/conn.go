@@ -114,6 +114,13 @@ func (c *conn) start() {
 
 func (c *conn) isSecure() bool { return c.secure.Conn != nil }
 
+// heedUsers is for each tick, and for input that has just been read. So once one connection has met a change of the users, all do, in any loop.
+func (c *conn) heedUsers() {
+	if users := c.server.config.Users; users != nil && users() != c.checkedAgainst {
+		c.checkLogin()
+	}
+}
+
 // checkLogin holds an open connection to the users as they are now.
 func (c *conn) checkLogin() {
 	users := c.server.config.Users
@@ -121,10 +128,11 @@ func (c *conn) checkLogin() {
 		return
 	}
 	before := c.rights
-	if rights := users().RightsOf(c.login); !rights.Equal(before) {
+	c.checkedAgainst = users()
+	if rights := c.checkedAgainst.RightsOf(c.login); !rights.Equal(before) {
 		c.setRights(rights)
 	}
-	if c.rights.Role == security.Nobody || !c.mayKeepTopics(users()) {
+	if c.rights.Role == security.Nobody || !c.mayKeepTopics(c.checkedAgainst) {
 		c.fail(errNoAuth)
 	} else if c.waits() && (roleFor(c.tail.Flags()) > c.rights.Role || c.rights.Limits != nil && !c.rights.Limits.Equal(before.Limits)) {
 		c.finish() // That ends the wait.

@@ -78,7 +78,7 @@ func (c *conn) receive(until time.Duration) {
 	c.socket.Allow(len(room))
 	for {
 		n, err := c.stream.Read(room)
-		if n > 0 && c.phase == serving {
+		if c.heedUsers(); n > 0 && c.phase == serving {
 			l.meter.figures.InputBytes += uint64(n)
 			c.inputReadBy = 0
 			c.arrive(l.in[:n], until)

@@ -11,7 +11,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/poll"
-	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/traffic"
 )
 
@@ -49,7 +48,6 @@ type loop struct {
 	ticks           int
 	stopping, ended bool
 	stopped         chan struct{} // closed once it has no connections left
-	users           *security.Users
 	scriptsInUse    scriptsInUse
 
 	loopPatience
@@ -87,9 +85,7 @@ func newLoop(s *Server, index int, poller *poll.Poller) *loop {
 		clients: map[origin]*clientPart{}, conns: map[*conn]bool{}, memory: s.memory.NewPart(), limits: s.memory.Limits(),
 		loopPatience: newLoopPatience(), sampler: traffic.Sampler{OneOf: len(s.config.Pollers)},
 	}
-	if l.usage.Store(new(Usage)); s.config.Users != nil {
-		l.users = s.config.Users()
-	}
+	l.usage.Store(new(Usage))
 	if s.config.NewRelay != nil {
 		l.relay = s.config.NewRelay(poller.Wake)
 	}
@@ -185,10 +181,6 @@ func (l *loop) tick() {
 	}
 	l.checkTrouble()
 	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
-	before := l.users
-	if users := l.server.config.Users; users != nil {
-		l.users = users()
-	}
 	for c := range l.conns {
 		if overdue {
 			c.close()
@@ -196,9 +188,7 @@ func (l *loop) tick() {
 		}
 		c.finishAtRest()
 		c.checkPatience()
-		if l.users != before {
-			c.checkLogin()
-		}
+		c.heedUsers()
 		c.checkLeaver()
 		c.checkProgress()
 	}

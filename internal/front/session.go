@@ -215,6 +215,7 @@ func appendFields(b []byte, version resp.Version, namesAndValues ...any) []byte 
 type connLogin struct {
 	login security.Login
 	standing
+	checkedAgainst  *security.Users
 	credentials     *Credentials // They are for forwarding.
 	askedAboutLogin bool         // The cluster was asked about the login in the next command.
 	loginUnchecked  error        // It is why that had no answer.
