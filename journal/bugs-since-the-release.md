@@ -1,6 +1,6 @@
 # Every bug since release 1.0
 
-This table has the 35 bugs that are open, and the 449 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 35 bugs that are open, and the 450 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
@@ -489,3 +489,4 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1980](bugs/1980-a-late-lend-met-its-embargo.md) | A late request for a loan crashed a lender whose keys were under embargo | Fixed | None. |
 | [B2030](bugs/2030-a-stall-closed-a-proxys-subscribers.md) | A stall of 3 s, or a restart, could close all of a proxy's subscribers | Fixed | Those who must be closed learn of it up to a second later. |
 | [B2031](bugs/2031-loops-met-new-limits-apart.md) | Each client loop met a change of the users at its own tick | Fixed | One comparison for each read. |
+| [B2032](bugs/2032-a-quick-call-waited-among-a-flood.md) | A quick call of a script waited among a flood of slow ones | Fixed | A forwarder opens its connections for scripts sooner. |

@@ -11,6 +11,17 @@ type scriptRoute struct {
 	scriptUse
 }
 
+// suits ranks routes that are equally busy. A leader holds slow scripts against the connection that brought them, so a caller keeps to its own, or takes a fresh one.
+func (r *scriptRoute) suits(use scriptUse) int {
+	switch r.session {
+	case use.session:
+		return 2
+	case 0:
+		return 1
+	}
+	return 0
+}
+
 // A scriptUse is a script, and the client's connection that sent it. A route has that of the batch which found it idle.
 type scriptUse struct {
 	kind    scriptKind
@@ -54,7 +65,7 @@ func (routes *scriptRoutes) choose(use scriptUse) int {
 				emptiestAlike = i
 			}
 		}
-		if r.batches < routes[emptiest].batches {
+		if best := &routes[emptiest]; r.batches < best.batches || r.batches == best.batches && r.suits(use) > best.suits(use) {
 			emptiest = i
 		}
 	}

@@ -41,3 +41,16 @@ func TestAFloodOfLoneCallsLeavesAnIdleRouteForTheSameScript(t *testing.T) {
 		t.Fatalf("a quick call waits behind %d others", others)
 	}
 }
+
+// B2032.
+func TestACallerKeepsToARouteThatNoFloodHasUsed(t *testing.T) {
+	var routes scriptRoutes
+	use := func(session uint64) int {
+		route := routes.take(scriptUse{scriptKind{sha: "a"}, session})
+		routes.giveBack(route)
+		return route
+	}
+	if flood, own := use(1), use(2); own == flood || use(1) != flood || use(2) != own {
+		t.Errorf("the callers began on routes %d and %d, and did not keep apart", flood, own)
+	}
+}

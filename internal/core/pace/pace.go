@@ -68,6 +68,8 @@ type lane struct {
 	spent     time.Duration // By its requests, since the lane was made.
 	latest    time.Duration // By one of the last to run.
 	slowUntil time.Duration
+	// Its last request was quick, though the script is slow for others. It goes first until then, or until it has a slow one.
+	trustedUntil time.Duration
 }
 
 type waiter struct {
@@ -128,14 +130,14 @@ func (p *Pacer) Ran(req *group.Request) {
 
 // Flush spends the rest of the turn on requests that wait.
 func (p *Pacer) Flush() {
-	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.demand(), b.demand()) })
+	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.demand(p.now), b.demand(p.now)) })
 	for _, l := range p.lanes {
 		p.serve(l)
 	}
 	p.runGathered()
 	p.backlog = slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.waiting) > 0 })
 	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
-		idle := len(l.waiting) == 0 && p.now >= l.slowUntil
+		idle := len(l.waiting) == 0 && p.now >= max(l.slowUntil, l.trustedUntil)
 		if idle {
 			delete(p.bySession, l.session)
 		}
@@ -188,10 +190,12 @@ func (p *Pacer) serve(l *lane) {
 			return
 		}
 		l.waiting[0].request.Waited = p.now - l.waiting[0].since
-		req := l.pop()
+		seemedSlow, req := l.expected() >= TurnTime, l.pop()
 		p.host.Run(req)
 		p.count(req)
-		l.charge(req, p.now)
+		if l.charge(req, p.now); seemedSlow && req.Took < TurnTime {
+			l.trustedUntil = p.now + memory
+		}
 	}
 }
 
@@ -222,12 +226,17 @@ func (l *lane) pop() *group.Request {
 func (l *lane) charge(req *group.Request, now time.Duration) {
 	l.spent, l.latest, l.slowUntil = l.spent+req.Took, req.Took, now
 	if wasSlow(req) {
-		l.slowUntil += memory
+		l.slowUntil, l.trustedUntil = l.slowUntil+memory, 0
 	}
 }
 
 // demand is what the lane has had, and would if all of its requests were like the next. So one call of a script goes before a flood of them.
-func (l *lane) demand() time.Duration { return l.spent + time.Duration(len(l.waiting))*l.expected() }
+func (l *lane) demand(now time.Duration) time.Duration {
+	if now < l.trustedUntil && len(l.waiting) == 1 {
+		return -1
+	}
+	return l.spent + time.Duration(len(l.waiting))*l.expected()
+}
 
 func (l *lane) expected() time.Duration {
 	if len(l.waiting) == 0 {

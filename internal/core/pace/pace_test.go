@@ -126,3 +126,27 @@ func TestAQuickScriptThatLostItsCoreBeginsNoRest(t *testing.T) {
 		}
 	}
 }
+
+// B2032.
+func TestACallerForWhomASlowScriptIsQuickGoesBeforeNewcomers(t *testing.T) {
+	n := newNode()
+	call := func(session uint64, cost time.Duration) *group.Request {
+		req := n.pipeline(session, 1, cost)[0]
+		if err := req.Attach(usuallyTakes{usual: 100 * ms}); err != nil {
+			t.Fatal(err)
+		}
+		return req
+	}
+	first, second := call(1, 0), call(1, 0)
+	for n.turn(call(2, 100*ms), first); !slices.Contains(n.ran, first); {
+		n.turn()
+	}
+	n.turn(call(3, 100*ms), call(4, 100*ms), call(5, 100*ms))
+	before := len(n.ran)
+	for n.turn(second); !slices.Contains(n.ran, second); {
+		n.turn()
+	}
+	if passed := slices.Index(n.ran, second) - before; passed > 0 {
+		t.Errorf("it waited for %d more slow requests", passed)
+	}
+}
