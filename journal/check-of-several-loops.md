@@ -56,3 +56,8 @@ Two more runs of P131 with TLS and `-race` gave no verdict. One was stopped for 
 - Real job queues and client libraries other than go-redis, faults of disks, and clusters that mix releases.
 - P131 has not been seen to fail on a planted bug. P132 fails on release 1.1.0, with a write that runs at two nodes.
 - The archive, and whatever landed after `34f9dd34`, such as functions and the balancing of leaders by cost.
+
+## Repeated after the last fixes
+
+Twelve cases ran once more on 74139a5a, all at the same time on 32 cores, with eight for each node's `GOMAXPROCS`. All passed, and no node of the audit crashed.
+They were P81, P103, P117, P126, both forms of P131 and of P132, a minute of torture directly and through forwarders, and the backend load with a kill and with a pause. The forwarded torture had no journeys, and no case used functions.
