@@ -34,14 +34,16 @@ var layers = [][]string{
 	{"client/booking", "ops/changes", "ops/importer", "lab/scripted", "forward"},
 	{"client/feed"},
 	{"client", "ops/rescue"},
-	{"ops/backup", "ops/monitor", "lab/fault"},
+	{"dispatch"},
+	{"ops/backup", "ops/sites", "ops/monitor", "lab/fault"},
 	{"ops/admin", "ops/archiver", "front"},
 	{"front/audience"},
 	{"cluster", "node/loop", "front/survey", "front/budget"},
+	{"core/standby"},
 	{"disk", "net/peer", "cluster/gossip", "net/security", "check", "cluster/controller"},
 	{"cluster/view", "listen", "script", "ops/place"},
 	{"cluster/gossip/news", "core/engine", "core/archiving", "disk/wal", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "check/jepsen"},
-	{"core/pace", "core/pubsub", "core/handoff", "core/archive"},
+	{"core/pace", "core/pubsub", "core/handoff", "core/archive", "libraries"},
 	{"core/group", "core/marks", "core/leading", "core/link", "core/command/commandtest", "core/reply/replytest", "script/lib"},
 	{"script/lua", "core/consensus", "core/command"},
 	{"core/recovery", "core/kv"},
@@ -49,19 +51,20 @@ var layers = [][]string{
 	{"resp", "script/syntax", "script/libm", "traffic"},
 	{"core/retry", "script/numeral"},
 	{"core/patience", "core/reply"},
+	{"core/tally"},
 	{"core/access", "net/auditlog", "core/placement", "core/kv/tree", "net/clusterid", "typed/address", "wire", "net/poll", "net/tcp", "net/tcp/tcptest", "base/pause", "history", "lab/forms", "lab/known", "lab/heavy", "lab/relay"},
-	{"base/arena", "base/fifo", "format", "base/glob", "base/inturn", "base/prefetch", "base/release", "base/shrink", "typed", "typed/textfile"},
+	{"base/arena", "base/fifo", "format", "base/glob", "base/inturn", "base/phases", "base/prefetch", "base/release", "base/shrink", "typed", "typed/textfile"},
 }
 
 // A package of one of these sets imports none of ours from outside it.
 var (
 	core = []string{
-		"core/access", "core/engine", "core/pace", "core/pubsub", "core/handoff", "core/archive", "core/archiving", "core/marks", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/retry", "core/reply", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
+		"core/access", "core/engine", "core/pace", "core/pubsub", "core/handoff", "core/archive", "core/archiving", "core/standby", "core/marks", "core/group", "core/leading", "core/link", "core/consensus", "core/recovery", "core/membership", "core/command", "core/retry", "core/reply", "core/tally", "core/kv", "core/kv/tree", "core/placement", "wire", "typed",
 		"cluster/controller", "cluster/view", "cluster/gossip/news", "base/arena", "base/fifo", "format", "base/glob", "base/prefetch", "base/shrink",
 	}
 	checker = []string{"check", "check/confirm", "check/explain", "check/replay", "check/search", "check/synth", "history", "check/jepsen"}
 	// The client brings neither Raft nor the server into its users' programs.
-	client = []string{"client", "client/booking", "client/feed", "core/access", "base/glob", "format", "base/prefetch", "history", "base/pause", "net/clusterid", "typed", "typed/address", "typed/textfile", "core/placement", "core/reply", "core/retry", "resp", "net/security", "net/tcp", "disk/wal", "wire"}
+	client = []string{"client", "dispatch", "client/booking", "client/feed", "core/access", "base/glob", "format", "base/prefetch", "history", "base/pause", "net/clusterid", "typed", "typed/address", "typed/textfile", "core/placement", "core/reply", "core/retry", "resp", "net/security", "net/tcp", "disk/wal", "wire"}
 )
 
 // What the core must be handed, so that the simulator can replay it.

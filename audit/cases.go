@@ -28,7 +28,8 @@ type trial struct {
 func allCases() []trial {
 	return slices.Concat(labCases(), volumeCases(), foundingCases(), copyCases(), pipelineCases(), goClientCases(),
 		slowCases(), hostileCases(), strangerCases(), memoryCases(), signalCases(), upkeepCases(), checkerCases(), limitCases(), sizeCases(), machineCases(),
-		featureCases(), changeCases(), journeyCases(), toolCases(), orderCases(), operatorCases(), loopCases())
+		featureCases(), changeCases(), journeyCases(), toolCases(), orderCases(), operatorCases(), loopCases(), checkpointCases(),
+		siteCases(), archiveCases())
 }
 
 // A tally is what a case found out about one promise.
@@ -62,7 +63,7 @@ func (t trial) apart(logPath string) string {
 	logs := must(os.Create(logPath))
 	defer logs.Close()
 	cmd := exec.Command(must(os.Executable()), "-case", t.name, "-binary", *program, "-older", *older, "-newer", *newer, "-seed", fmt.Sprint(*seed),
-		"-cores", fmt.Sprint(*cores), "-nodes", fmt.Sprint(*many), fmt.Sprint("-systemd=", *systemd), "-image", *image)
+		"-rounds", fmt.Sprint(*rounds), "-cores", fmt.Sprint(*cores), "-nodes", fmt.Sprint(*many), fmt.Sprint("-systemd=", *systemd), "-image", *image)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "TMPDIR="+scratch), logs
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	from := time.Now()

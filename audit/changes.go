@@ -32,10 +32,15 @@ type bustle struct {
 func startBustle(groups int, flags ...string) *bustle {
 	c, rng := forwardedCluster(5, groups, flags...), random(0)
 	b := &bustle{variety: &variety{attack: &attack{cluster: c, load: startLightLoad(c, rng), rng: rng, doing: *oneCase}}}
+	b.startChanging()
+	return b
+}
+
+func (b *bustle) startChanging() {
 	for i := range 8 {
 		t := &train{tag: fmt.Sprintf("{train%d}", i), writes: map[string]sale{}}
 		b.trains = append(b.trains, t)
-		c.insist(t.feed(), "FEED", t.feed(), "PREFIX", t.tag+"seat:", "MAXBYTES", fmt.Sprint(32<<20))
+		b.insist(t.feed(), "FEED", t.feed(), "PREFIX", t.tag+"seat:", "MAXBYTES", fmt.Sprint(32<<20))
 		b.repeat(i, 10*time.Millisecond, t.follow)
 		b.repeat(i+1, 50*time.Millisecond, t.look)
 		for way := range 3 {
@@ -58,11 +63,10 @@ func startBustle(groups int, flags ...string) *bustle {
 		b.channels = append(b.channels, ch)
 		b.repeat(i, 20*time.Millisecond, ch.publish)
 		for way := range 3 {
-			subscribe := pick(rng, []string{"SUBSCRIBE", ch.name}, []string{"PSUBSCRIBE", fmt.Sprint("ne*", i)})
+			subscribe := pick(b.rng, []string{"SUBSCRIBE", ch.name}, []string{"PSUBSCRIBE", fmt.Sprint("ne*", i)})
 			b.repeat(way, 100*time.Millisecond, func(c *caller) { ch.listen(b.load, c.at, subscribe...) })
 		}
 	}
-	return b
 }
 
 // calm lets the load run with no fault. It returns when that began and ended, or no time at all if leaders kept changing.

@@ -56,7 +56,7 @@ func (ch *channel) listen(l *load, at *node, subscribe ...string) {
 			continue
 		}
 		message, err := w.receive()
-		if err != nil {
+		if err != nil || isPassing(message) { // A site that stops serving says so, and then closes.
 			break
 		}
 		parts := words(message)

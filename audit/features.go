@@ -16,7 +16,7 @@ func featureCases() []trial {
 	under := func(faults func(*attack) []fault) func() {
 		return varied(5, func(a *attack, _ []*node) { a.run(faults(a)) })
 	}
-	return []trial{
+	cases := []trial{
 		{"P81 every feature while processes fail", under((*attack).processFaults)},
 		{"P81 every feature while the network fails", under((*attack).networkFaults)},
 		{"P81 every feature while disks deceive", under((*attack).diskFaults)},
@@ -25,6 +25,10 @@ func featureCases() []trial {
 		{"P95 two nodes die in turn, and return", varied(7, (*attack).deaths)},
 		{"P97 a cluster is killed, copied and salvaged", salvageCopies},
 	}
+	if *older != "" {
+		cases = append(cases, trial{"P112 every feature, and resends, through a rolling upgrade", varyThroughUpgrade})
+	}
+	return cases
 }
 
 // forwardedCluster has three zones, a plain address on each node, and a proxy.
@@ -59,13 +63,19 @@ type variety struct {
 func startVariety(size int) *variety {
 	c, rng := forwardedCluster(size, 10), random(0)
 	v := &variety{attack: &attack{cluster: c, load: startLightLoad(c, rng), rng: rng, doing: *oneCase}}
-	for i := range 12 {
+	v.startLedgersAndQueues(12)
+	time.Sleep(2 * time.Second)
+	return v
+}
+
+func (v *variety) startLedgersAndQueues(count int) {
+	for i := range count {
 		g := &ledger{tag: fmt.Sprintf("{ledger%d}", i)}
 		v.ledgers = append(v.ledgers, g)
 		q := &queue{key: fmt.Sprint("queue", i), stream: i%2 == 0}
 		v.queues = append(v.queues, q)
 		if q.stream {
-			c.insist(q.key, "ONCE", q.key, newToken(), "XGROUP", "CREATE", q.key, "all", "0", "MKSTREAM")
+			v.insist(q.key, "ONCE", q.key, newToken(), "XGROUP", "CREATE", q.key, "all", "0", "MKSTREAM")
 			v.repeat(i/2, 10*time.Millisecond, q.follow)
 		}
 		for way := range 3 {
@@ -75,8 +85,6 @@ func startVariety(size int) *variety {
 		}
 	}
 	v.startScans()
-	time.Sleep(2 * time.Second)
-	return v
 }
 
 // repeat has one more caller take steps until the load stops.

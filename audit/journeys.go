@@ -73,13 +73,16 @@ func startExchange(groups int, flags ...string) *exchange {
 		}
 	}
 	x.repeat(0, time.Millisecond, func(c *caller) { c.keepBooks(time.Duration(200+c.rng.IntN(6000)) * time.Millisecond) })
-	x.repeat(0, time.Second, func(*caller) {
-		for _, g := range x.status().Groups {
-			compared.expect(len(g.Odd)+len(g.Disputed) == 0, "%+v", g)
-		}
-	})
+	x.repeat(0, time.Second, func(*caller) { x.requireAlike() })
 	time.Sleep(3 * time.Second)
 	return x
+}
+
+// requireAlike looks at what the replicas' comparisons of their digests have found.
+func (a *attack) requireAlike() {
+	for _, g := range a.status().Groups {
+		compared.expect(len(g.Odd)+len(g.Disputed) == 0, "%+v", g)
+	}
 }
 
 func (x *exchange) startBackups() {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -163,14 +164,17 @@ func (g *ledger) judge(c *cluster, redis *wire) {
 	}
 }
 
+var references atomic.Int32
+
 // reference starts an empty Redis, which ends with this process.
 func (c *cluster) reference() *wire {
-	redis := exec.Command("redis-server", "--bind", c.host, "--port", "21801", "--protected-mode", "no", "--save", "", "--dir", c.dir)
+	port := fmt.Sprint(21800 + references.Add(1))
+	redis := exec.Command("redis-server", "--bind", c.host, "--port", port, "--protected-mode", "no", "--save", "", "--dir", c.dir)
 	redis.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(redis.Start())
 	for range 100 {
 		time.Sleep(100 * time.Millisecond)
-		conn, err := net.Dial("tcp", c.host+":21801")
+		conn, err := net.Dial("tcp", c.host+":"+port)
 		if err == nil {
 			return newWire(conn)
 		}

@@ -30,12 +30,7 @@ func threaded(name string, story func(a *attack, n []*node)) func() {
 		*cores = max(*cores, 8)
 		c := emptyCluster(name)
 		defer c.close()
-		for i := range 5 {
-			plain := fmt.Sprintf("%s:%d", c.host, 21401+i)
-			c.add("--plain", plain, "--log-bytes", "4MiB")
-			c.forwarders = append(c.forwarders, &node{addr: plain})
-		}
-		c.found(20)
+		c.foundWithPlainAddresses(5, 20, "--log-bytes", "4MiB")
 		if c.tls == nil {
 			c.forwarders = append(c.forwarders, c.startProxy())
 		}
@@ -43,6 +38,16 @@ func threaded(name string, story func(a *attack, n []*node)) func() {
 		story(a, c.nodes())
 		c.requireNoCrash()
 	}
+}
+
+// foundWithPlainAddresses starts nodes whose plain addresses become the forwarders.
+func (c *cluster) foundWithPlainAddresses(size, groups int, flags ...string) {
+	for i := range size {
+		plain := fmt.Sprintf("%s:%d", c.host, 21401+i)
+		c.add(append([]string{"--plain", plain}, flags...)...)
+		c.forwarders = append(c.forwarders, &node{addr: plain})
+	}
+	c.found(groups)
 }
 
 func (a *attack) mixEverything(n []*node) {

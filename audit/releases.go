@@ -11,9 +11,49 @@ import (
 	"time"
 )
 
+// running returns a wrapper that has a node run another binary.
+func running(binary string) []string { return []string{"sh", "-c", `shift; exec "$0" "$@"`, binary} }
+
+// restartAs stops or kills each node in turn, and starts it on that binary.
+func (a *attack) restartAs(binary string, nodes ...*node) {
+	for _, m := range nodes {
+		signal(pick(a.rng, syscall.SIGTERM, syscall.SIGKILL), m)
+		<-m.exited
+		m.wrapper = running(binary)
+		start(m)
+		a.struck++
+		upgraded.expect(a.settle(a.doing), "%s does not serve", m.name)
+		time.Sleep(time.Second)
+	}
+}
+
+// varyThroughUpgrade freezes a node at each step, so that writes are resent. They may go to another address only once the upgrade is finished.
+func varyThroughUpgrade() {
+	newer := *program
+	*program = *older
+	varied(5, func(a *attack, n []*node) {
+		*program = newer
+		a.restartAs(newer, n[:2]...)
+		judgeMixed := a.startResenders(a.forwarders[1:][:2], false) // Release 1.1.0 runs a copy if its own forwarder was frozen.
+		for i, m := range n[2:] {
+			a.freeze(n[i%2], m)
+			a.restartAs(newer, m)
+		}
+		a.admin("upgrade", "finish", n[1].addr)
+		time.Sleep(hearsay)
+		judgeFinished := a.startResenders(a.forwarders[1:], true)
+		a.freeze(n[0], n[1])
+		a.freeze(n[2])
+		a.restartAs(newer, n[1])
+		upgraded.faults.Add(a.struck)
+		judgeMixed()
+		judgeFinished()
+	})()
+}
+
 // roll takes the nodes to the next release one at a time, back, and there again. Only then may the upgrade finish, and then none can go back.
 func (a *attack) roll(n []*node) {
-	current, next := n[0].wrapper, []string{"sh", "-c", `shift; exec "$0" "$@"`, *newer}
+	current, next := n[0].wrapper, running(*newer)
 	restart := func(wrapper []string, nodes ...*node) {
 		for _, m := range nodes {
 			signal(pick(a.rng, syscall.SIGTERM, syscall.SIGKILL), m)

@@ -15,7 +15,7 @@ import (
 
 // freezeOne has clients resend at any plain address, as they do behind a load balancer.
 func (a *attack) freezeOne(n []*node) {
-	judge := a.startResenders(true)
+	judge := a.startResenders(a.forwarders, true)
 	for range 8 {
 		a.freeze(pick(a.rng, n...))
 	}
@@ -24,7 +24,7 @@ func (a *attack) freezeOne(n []*node) {
 
 // freezeMost has each client resend where it first sent.
 func (a *attack) freezeMost(n []*node) {
-	judge := a.startResenders(false)
+	judge := a.startResenders(a.forwarders, false)
 	for i := range 8 {
 		first := a.rng.IntN(3)
 		a.freeze([][]*node{n[first : first+3], a.forwarders[len(n):], n, n[first : first+1]}[i%4]...)
@@ -50,18 +50,19 @@ type resent struct {
 
 // startResenders starts clients that close their connection after a timeout and send the same bytes again, as stock clients do.
 // Each has a pool of open connections, so a copy can reach a forwarder that is frozen, and mostly reaches another of its loops.
-func (a *attack) startResenders(roves bool) (judge func()) {
+func (a *attack) startResenders(forwarders []*node, roves bool) (judge func()) {
 	var mu sync.Mutex
 	var record []*resent
 	var copies atomic.Int64
+	plain := slices.DeleteFunc(slices.Clone(forwarders), func(f *node) bool { return f.dir != "" })
 	a.load.spawn(a.rng, 90, func(rng *rand.Rand) {
 		const attemptsMax = 3
-		home, timeout := pick(rng, a.forwarders...), pick(rng, 1100*time.Millisecond, 2*time.Second)
+		home, timeout := pick(rng, forwarders...), pick(rng, 1100*time.Millisecond, 2*time.Second)
 		var pool []*wire
 		a.load.every(25*time.Millisecond, func() {
 			for len(pool) < attemptsMax {
 				if roves {
-					home = pick(rng, a.forwarders[:len(a.nodes())]...)
+					home = pick(rng, plain...)
 				}
 				w, err := a.dial(home, 200*time.Millisecond)
 				if err != nil {

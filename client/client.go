@@ -21,20 +21,13 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"net"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/cpu"
-
 	"github.com/harrowgate/tappet/history"
-	"github.com/harrowgate/tappet/internal/net/tcp"
+	"github.com/harrowgate/tappet/internal/dispatch"
 )
 
 // Options configure a Client. Only Addrs is needed.
@@ -54,12 +47,10 @@ type Options struct {
 	// a host's last addresses while the name servers are slow or fail.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
-	// ConnsPerNode is how many connections calls to one node are spread over.
+	// ConnsPerNode is how many connections the writes to one node are spread over. Reads have as many of their own.
 	// Each is opened when first needed. The default is 1. While a node holds
 	// a request up, its other groups get a connection each, up to 64. Calls across slots have their own.
 	ConnsPerNode int
-	// ConnsApart is for Tappet's own forwarder. It sets this many of those connections apart: their calls never share one with other calls.
-	ConnsApart int
 
 	// Timeout bounds a call that has no deadline of its own, not counting the timeout of a command that blocks. The default is 10 s.
 	Timeout time.Duration
@@ -73,13 +64,6 @@ type Options struct {
 	// questions a second on each busy connection. It is off because a client's own clock is what shows that all the
 	// nodes' are wrong together. Turn it on where this machine's time cannot be trusted. See journal/plain-address.md.
 	ClusterTime bool
-	// NoProxy refuses to connect to `tappet proxy`. The proxy itself sets it, so that no request goes in a circle.
-	NoProxy bool
-
-	// Direct keeps the client from using a plain address, except to get round a leader that it cannot reach. It gains nothing
-	// for an application. A node's own forwarder sets it, so that no request goes in a circle. See journal/plain-address.md.
-	Direct bool
-
 	// PendingMax bounds the calls in progress; further ones end with ErrNotDone. The default is 1,048,576.
 	PendingMax int
 
@@ -90,119 +74,71 @@ type Options struct {
 	Recorder *history.Recorder
 }
 
-func (o *Options) setDefaults() {
-	o.ConnsPerNode = max(o.ConnsPerNode, 1)
-	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
-	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, 3*time.Second)
-	o.PendingMax = cmp.Or(o.PendingMax, 1<<20)
-	if o.Dial == nil {
-		o.Dial = tcp.Dial
-	}
-}
-
 // A call's error wraps one of these if the client itself ended the call.
 var (
-	ErrClosed     = errors.New("the client is closed")
-	ErrOverloaded = errors.New("too much load: slow down")
+	ErrClosed     = dispatch.ErrClosed
+	ErrOverloaded = dispatch.ErrOverloaded
+	// ErrTooLarge is the cause of a call whose command is larger than a node accepts.
+	ErrTooLarge = dispatch.ErrTooLarge
+	// ErrDenied marks a failure to log in that trying again will not fix.
+	ErrDenied = dispatch.ErrDenied
 )
 
 // A Client talks to one cluster for all its life: the one that its URL names, or else the one
 // that Options.Addrs belonged to when it was dialled. It is safe for any number of goroutines.
-type Client struct {
-	options Options
-	cluster string // set before any link is made
-	routes  routes
-	role    knownRole
-	budget  retryBudget
-	endings endings
-	refused atomic.Int64  // calls, ever, that an overloaded link did not take
-	busy    chan struct{} // wakes the patrol when pending leaves zero
-	reading chan struct{} // see readingMax
+type Client dispatch.Client
 
-	outboxBytes   atomic.Int64 // see outboxBytesMax
-	confirmations confirmations
-
-	busyLinks  atomic.Int64 // those that had work when the patrol last came by
-	caughtUpAt time.Time    // the patrol's own: see unmet
-
-	ctx        context.Context // ends with Close
-	stop       context.CancelFunc
-	closed     atomic.Bool
-	patrolDone chan struct{}
-
-	// Every call changes these, so they share no cache line with what every call reads.
-	_        cpu.CacheLinePad
-	pending  atomic.Int64 // calls begun and not yet ended, with the client's own questions
-	admitted atomic.Int64 // the callers' calls that have no result yet
-	wave     wave
-	_        cpu.CacheLinePad
-
-	mu      sync.Mutex
-	links   []*link // only ever appended to
-	resting []*Call // backing off before another attempt
-}
+func (c *Client) core() *dispatch.Client { return (*dispatch.Client)(c) }
 
 // Dial returns a client once some node has told it who leads what. It keeps
 // trying until ctx ends or Options.Timeout has passed.
 func Dial(ctx context.Context, options Options) (*Client, error) {
-	if len(options.Addrs) == 0 {
-		return nil, errors.New("client: Options.Addrs needs the address of at least one node")
-	}
-	if err := options.readURLs(); err != nil {
-		return nil, fmt.Errorf("client: Options.Addrs: %w", err)
-	}
-	looksUpHosts := options.Dial == nil
-	options.setDefaults()
-	c := &Client{options: options, busy: make(chan struct{}, 1), reading: make(chan struct{}, readingMax), patrolDone: make(chan struct{})}
-	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.routes.init(c)
-	c.wave.places = map[*link]int{}
-	go c.patrol()
-
-	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
-	defer cancel()
-	err := c.findCluster(ctx)
-	if err == nil {
-		err = c.routes.discover(ctx)
-	}
-	if err != nil {
-		c.Close()
-		return nil, fmt.Errorf("client: no cluster at %v: %w", options.Addrs, err)
-	}
-	go c.followNodes(looksUpHosts)
-	return c, nil
+	c, err := dispatch.Dial(ctx, dispatch.Options(options), dispatch.Application)
+	return (*Client)(c), err
 }
 
 // Close ends every call in progress, as not done or unknown, and returns once they have ended.
 // Later calls end with [ErrNotDone].
-func (c *Client) Close() {
-	c.closed.Store(true)
-	c.stop()
-	<-c.patrolDone
-}
+func (c *Client) Close() { c.core().Close() }
+
+// Addrs returns the addresses of the client's seeds, and of the nodes that it has learned of.
+func (c *Client) Addrs() []string { return c.core().Addrs() }
 
 // Do carries out a command. It returns within some milliseconds of ctx's end.
 func (c *Client) Do(ctx context.Context, command Command) Result {
-	return c.await(ctx, &Call{Command: command})
-}
-
-func (c *Client) await(ctx context.Context, call *Call) Result {
-	done := make(chan struct{})
-	call.Finished, call.ctx = func(*Call) { close(done) }, ctx
-	call.Deadline, _ = ctx.Deadline()
-	c.Go(call)
-	<-done
+	call := &Call{Command: command}
+	c.core().Await(ctx, call.depart())
+	call.settle()
 	return call.Result
 }
 
 // Go starts a call and returns at once. Calls that overlap may take effect in
 // any order; see [Session].
-func (c *Client) Go(call *Call) {
-	now := time.Now()
-	if c.begin(call, now) {
-		c.start(call, now)
+func (c *Client) Go(call *Call) { c.core().Go(call.depart()) }
+
+// GoAll is [Client.Go] for each of the calls, and does not keep the slice. It costs less, since the calls for one node leave in one write.
+func (c *Client) GoAll(calls []*Call) {
+	all := make([]*dispatch.Call, len(calls))
+	for i, call := range calls {
+		all[i] = call.depart()
 	}
+	c.core().GoAll(all)
 }
+
+// A Session starts calls without waiting, yet in order: a call is not sent until
+// the session's earlier calls on any of its keys have ended. So no retry
+// overtakes or trails a later call. Calls on different keys run side by side.
+//
+// A write that ended as unknown is not sent again, but an attempt already made
+// may still take effect after later calls. Conditions guard against that.
+type Session dispatch.Session
+
+// Session returns a new session. It needs no closing.
+func (c *Client) Session() *Session { return (*Session)(c.core().Session()) }
+
+// Go starts a call, as [Client.Go] does. Its deadline runs while it waits its turn,
+// though it ends no sooner than the calls ahead of it.
+func (s *Session) Go(call *Call) { (*dispatch.Session)(s).Go(call.depart()) }
 
 // Get reads a key.
 func (c *Client) Get(ctx context.Context, key string) (value string, found bool, err error) {

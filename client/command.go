@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -101,72 +102,72 @@ func (c *Command) routingKey() string {
 	if c.Database == 0 {
 		return c.Keys[0]
 	}
-	return keyFor(placement.Database(c.Database).Slot(nil))
+	return dispatch.KeyFor(placement.Database(c.Database).Slot(nil))
 }
 
 var conditionWords = [...]string{IfAbsent: "NX", IfPresent: "XX", IfEquals: "IFEQ", IfDiffers: "IFNE"}
 
 // encode writes the command, and with a write leaves room for its token.
-func (c *Command) encode(r *request) {
-	r.reset()
+func (c *Command) encode(r *dispatch.Request) {
+	r.Reset()
 	if c.writes() {
-		r.word("ONCE", c.routingKey())
-		r.leaveRoomForToken()
+		r.Word("ONCE", c.routingKey())
+		r.LeaveRoomForToken()
 	}
 	switch {
 	case c.spelledOut():
 		c.encodeSpelledOut(r)
 	case c.Kind == Get && len(c.Keys) == 1:
-		r.word("GET", c.Keys[0])
+		r.Word("GET", c.Keys[0])
 	case c.Kind == Get:
-		r.word("MGET")
-		r.word(c.Keys...)
+		r.Word("MGET")
+		r.Word(c.Keys...)
 	case c.Kind == Set:
 		c.encodeSet(r)
 	case c.Kind == Del && c.If == IfEquals:
-		r.word("MDELIFEQ")
-		r.number(int64(len(c.Keys)))
-		r.word(c.Keys...)
-		r.word(c.Expect)
+		r.Word("MDELIFEQ")
+		r.Number(int64(len(c.Keys)))
+		r.Word(c.Keys...)
+		r.Word(c.Expect)
 	case c.Kind == Del:
-		r.word("DEL")
-		r.word(c.Keys...)
+		r.Word("DEL")
+		r.Word(c.Keys...)
 	case c.Kind == Incr:
-		r.word("INCRBY", c.Keys[0])
-		r.number(c.increment())
+		r.Word("INCRBY", c.Keys[0])
+		r.Number(c.increment())
 	case c.persists(): // PERSIST answers 0 both for a key that is absent and for one that is permanent already.
 		both := Command{Kind: Transaction, Keys: c.Keys, Queued: [][]string{{"PERSIST", c.Keys[0]}, {"EXISTS", c.Keys[0]}}}
 		both.encodeSpelledOut(r)
 	case c.Kind == Expire:
-		r.word("PEXPIRE", c.Keys[0])
-		r.number(c.ttlMillis())
+		r.Word("PEXPIRE", c.Keys[0])
+		r.Number(c.ttlMillis())
 	case c.Kind == TimeToLive:
-		r.word("PTTL", c.Keys[0])
+		r.Word("PTTL", c.Keys[0])
 	}
 }
 
-func (c *Command) encodeSet(r *request) {
+func (c *Command) encodeSet(r *dispatch.Request) {
 	if len(c.Keys) == 1 {
-		r.word("SET")
+		r.Word("SET")
 	} else {
-		r.word("MSETEX")
-		r.number(int64(len(c.Keys)))
+		r.Word("MSETEX")
+		r.Number(int64(len(c.Keys)))
 	}
 	for i, key := range c.Keys {
-		r.word(key, c.Values[i])
+		r.Word(key, c.Values[i])
 	}
 	if c.If != Always {
-		r.word(conditionWords[c.If])
+		r.Word(conditionWords[c.If])
 	}
 	if c.If == IfEquals || c.If == IfDiffers {
-		r.word(c.Expect)
+		r.Word(c.Expect)
 	}
 	if c.TTL > 0 {
-		r.word("PX")
-		r.number(c.ttlMillis())
+		r.Word("PX")
+		r.Number(c.ttlMillis())
 	}
 	if c.KeepTTL {
-		r.word("KEEPTTL")
+		r.Word("KEEPTTL")
 	}
 }
 
@@ -184,8 +185,8 @@ func (o Outcome) String() string { return [...]string{"unknown", "done", "not do
 
 // Every error of a call wraps exactly one of these, as well as its cause.
 var (
-	ErrNotDone = errors.New("not done")
-	ErrUnknown = errors.New("outcome unknown")
+	ErrNotDone = dispatch.ErrNotDone
+	ErrUnknown = dispatch.ErrUnknown
 )
 
 // A Value is what a key held.
@@ -207,25 +208,25 @@ type Result struct {
 }
 
 // read fills in the result from a reply that is not an error.
-func (r *Result) read(c *Command, from *reply) error {
+func (r *Result) read(c *Command, from *dispatch.Reply) error {
 	switch {
 	case c.spelledOut():
-		r.Reply = from.export()
-	case c.Kind == Get && from.kind == '$' && len(c.Keys) == 1:
-		r.Saw = append(r.Saw, Value{from.text, !from.null})
-	case c.Kind == Get && from.kind == '*' && len(from.items) == len(c.Keys):
-		for _, item := range from.items {
-			r.Saw = append(r.Saw, Value{item.text, !item.null})
+		r.Reply = export(from)
+	case c.Kind == Get && from.Kind() == '$' && len(c.Keys) == 1:
+		r.Saw = append(r.Saw, Value{from.Text(), !from.IsNull()})
+	case c.Kind == Get && from.Kind() == '*' && len(from.Items()) == len(c.Keys):
+		for _, item := range from.Items() {
+			r.Saw = append(r.Saw, Value{item.Text(), !item.IsNull()})
 		}
-	case c.Kind == Set && (from.kind == '+' || from.null):
-		r.Refused = from.null
-	case c.persists() && len(from.items) == 2:
-		r.N, r.Refused = from.items[0].number, from.items[1].number == 0
-	case c.Kind != Get && from.kind == ':':
-		r.N = from.number
+	case c.Kind == Set && (from.Kind() == '+' || from.IsNull()):
+		r.Refused = from.IsNull()
+	case c.persists() && len(from.Items()) == 2:
+		r.N, r.Refused = from.Items()[0].Int(), from.Items()[1].Int() == 0
+	case c.Kind != Get && from.Kind() == ':':
+		r.N = from.Int()
 		r.Refused = r.N == 0 && (c.If != Always || c.Kind == Expire)
 	default:
-		return fmt.Errorf("the reply %q %w", from.kind, resp.ErrMisfit)
+		return fmt.Errorf("the reply %q %w", from.Kind(), resp.ErrMisfit)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	typed "github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -47,7 +48,7 @@ type FeedTally struct {
 func (c *Client) FeedCensus(ctx context.Context) (FeedCensus, error) {
 	var bounds []int64 // The routes only say how to share the work out. They may be stale.
 	for slot := range uint16(placement.Slots) {
-		if slot == 0 || c.routes.group(slot) == slot {
+		if slot == 0 || c.core().Group(slot) == slot {
 			bounds = append(bounds, int64(slot))
 		}
 	}
@@ -88,7 +89,7 @@ func (c *Client) feedsOf(ctx context.Context, first, end int64) (all FeedCensus,
 	}()
 	for slot < end {
 		step := &resp.Batch{Slot: uint16(slot), Read: []string{"CLUSTER", "FEEDS", strconv.FormatInt(slot, 10)}}
-		if result := c.await(ctx, &Call{Batch: step}); result.Err != nil {
+		if result := c.core().Await(ctx, &dispatch.Call{Batch: step}); result.Err != nil {
 			return all, result.Err
 		}
 		items := step.Reply.Cursor()

@@ -1,12 +1,8 @@
 package client
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
-	"github.com/harrowgate/tappet/internal/typed/address"
 )
 
 // Login sets TLS, Username and Password from a user's directory, as made by
@@ -20,23 +16,4 @@ func (o *Options) Login(dir string) error {
 		o.Password = clusterid.Password(id, login.Password)
 	}
 	return err
-}
-
-// readURLs leaves only bare addresses in Addrs, and moves the rest of each URL into the login.
-func (o *Options) readURLs() (err error) {
-	login := security.Client{TLS: o.TLS, Username: o.Username, Password: o.Password}
-	o.Addrs = slices.Clone(o.Addrs)
-	for i, addr := range o.Addrs {
-		switch {
-		case security.IsURL(addr):
-			o.Addrs[i], err = login.UseURL(addr)
-		case o.Dial == nil: // the program's own dialer may take any kind of address
-			o.Addrs[i], err = address.HostPort(addr)
-		}
-		if err != nil {
-			return fmt.Errorf("address %d: %w", i+1, err)
-		}
-	}
-	o.TLS, o.Username, o.Password = login.TLS, login.Username, login.Password
-	return nil
 }

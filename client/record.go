@@ -18,13 +18,14 @@ var (
 	recordedOutcomes = [...]history.Outcome{Unknown: history.Unknown, Done: history.OK, NotDone: history.Failed}
 )
 
-// record is for a call that is about to be sent. Reads that a history has no place for can explain no other call.
-func (call *Call) record(recorder *history.Recorder) {
-	switch {
-	case call.raw != nil || call.Batch != nil || call.Kind == TimeToLive:
+// Record leaves out the reads that a history has no place for, since they can explain no other call.
+func (p *payload) Record(recorder *history.Recorder, spans bool) {
+	switch call := (*Call)(p); {
+	case call.Kind == TimeToLive:
 	case call.spelledOut():
 		recorder.LeaveOut(fmt.Errorf("a script, a transaction or a command by Send, on %q, cannot be recorded; if it writes no key of the history, send it by a client with no Recorder", call.Keys[0]))
 	default:
+		call.spans = spans
 		call.recorded = recorder.Begin(call.question())
 	}
 }
@@ -38,7 +39,7 @@ func (call *Call) question() history.Op {
 	switch call.Kind {
 	case Set:
 		op.Values, op.TTL, op.KeepTTL = call.Values, call.TTL, call.KeepTTL
-		op.Apart = op.TTL > 0 && call.state.Spans
+		op.Apart = op.TTL > 0 && call.spans
 	case Incr:
 		op.By = call.increment()
 	case Expire:

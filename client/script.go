@@ -47,13 +47,3 @@ func (s *Script) wordsBySHA(keys, args []string) []string {
 	words[0], words[1] = "EVALSHA", s.sha
 	return words
 }
-
-// includeSource encodes a call of the kind Eval again, for a node that lacks its script. The token stays the same,
-// because an earlier attempt may yet run. To a node, a script is the same command whether or not its source comes with it.
-func (call *Call) includeSource() {
-	r := &call.request
-	token := [tokenTextBytes]byte(r.body[r.tokenAt:])
-	whole := Command{Kind: Other, Database: call.Database, Keys: call.Keys, Args: call.Script.Words(call.Keys, call.Args...)}
-	whole.encode(r)
-	copy(r.body[r.tokenAt:], token[:])
-}

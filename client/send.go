@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -87,7 +87,7 @@ func (r Reply) Map() map[string]string {
 func (c *Command) spelledOut() bool { return c.Kind >= Other }
 
 // encodeSpelledOut writes a resp.Batch, whose answer keeps the errors of commands apart from those of the store.
-func (c *Command) encodeSpelledOut(r *request) {
+func (c *Command) encodeSpelledOut(r *dispatch.Request) {
 	commands, mode := c.Queued, resp.AsTransaction
 	switch c.Kind {
 	case Other:
@@ -105,59 +105,23 @@ func (c *Command) encodeSpelledOut(r *request) {
 	if c.Database != 0 {
 		mode |= resp.InDatabase
 	}
-	if r.asReader {
-		mode |= resp.AsReader
-	}
-	r.batch(c.routingKey(), mode, "", encoded)
-}
-
-func (r *request) batch(key string, mode resp.BatchMode, label string, commands []byte) {
-	r.word("BATCH", key)
-	word := strconv.AppendInt(make([]byte, 0, 160), int64(mode), 10)
-	if label != "" {
-		word = append(append(word, ' '), label...)
-	}
-	r.bytes(word)
-	r.commandsAt = len(r.body)
-	r.bytes(commands)
-}
-
-// dropLast removes the last word, which begins at the given place.
-func (r *request) dropLast(at int) { r.words, r.body = r.words-1, r.body[:at] }
-
-func (r *request) dropElapsed() {
-	if r.elapsedAt > 0 {
-		r.dropLast(r.elapsedAt)
-		r.elapsedAt = 0
-	}
-}
-
-func (r *request) replaceCommands(commands []byte) {
-	r.dropElapsed()
-	r.dropLast(r.commandsAt)
-	r.bytes(commands)
-}
-
-func (r *request) setElapsed(d time.Duration) {
-	r.dropElapsed()
-	r.elapsedAt = len(r.body)
-	r.number(d.Microseconds())
+	r.Batch(c.routingKey(), mode, "", encoded)
 }
 
 // export copies a reply that came in the version resp.Exact.
-func (r *reply) export() Reply {
+func export(r *dispatch.Reply) Reply {
 	switch {
-	case r.null:
+	case r.IsNull():
 		return Reply{Null: true}
-	case r.kind == '!':
-		return Reply{Err: CommandError(r.text)}
-	case r.kind == ':' || r.kind == '#':
-		return Reply{Int: r.number, Text: strconv.FormatInt(r.number, 10)}
+	case r.Kind() == '!':
+		return Reply{Err: CommandError(r.Text())}
+	case r.Kind() == ':' || r.Kind() == '#':
+		return Reply{Int: r.Int(), Text: strconv.FormatInt(r.Int(), 10)}
 	}
-	exported := Reply{Text: r.text}
-	exported.Items = slices.Grow(exported.Items, len(r.items))
-	for i := range r.items {
-		exported.Items = append(exported.Items, r.items[i].export())
+	exported := Reply{Text: r.Text()}
+	exported.Items = slices.Grow(exported.Items, len(r.Items()))
+	for i := range r.Items() {
+		exported.Items = append(exported.Items, export(&r.Items()[i]))
 	}
 	return exported
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -25,8 +26,8 @@ func (c *Client) Watch(ctx context.Context, keys ...string) (Watch, error) {
 	}
 	w := Watch{keys: slices.Clone(keys)}
 	for _, part := range placement.BySlot(keys) {
-		call := &Call{Batch: &resp.Batch{Slot: placement.Slot([]byte(part[0])), Read: append([]string{"WATCHTICKET"}, part...)}}
-		if err := c.await(ctx, call).Err; err != nil {
+		call := &dispatch.Call{Batch: &resp.Batch{Slot: placement.Slot([]byte(part[0])), Read: append([]string{"WATCHTICKET"}, part...)}}
+		if err := c.core().Await(ctx, call).Err; err != nil {
 			return Watch{}, err
 		}
 		w.guards = append(w.guards, append([]string{"WATCHSINCE", string(call.Batch.Reply.First().Bytes)}, part...))

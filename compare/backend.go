@@ -44,7 +44,7 @@ two replicas of each primary and syncs every write, but waits for no replica. Gi
 	flags.Float64SliceVar(&b.rates, "rates", nil, "try just these rates instead")
 	flags.IntVar(&b.plan.Connections, "connections", b.plan.Connections, "connections to all the nodes together")
 	flags.IntVar(&b.coresPerNode, "cores-per-node", 4, "cores of each machine; the generator gets the rest")
-	flags.IntVar(&b.ioThreads, "io-threads", 2, "Valkey's setting of that name, for each primary")
+	flags.IntVar(&b.ioThreads, "io-threads", 3, "Valkey's setting of that name, for each primary")
 	flags.IntVar(&s.redisShards, "redis-shards", s.redisShards, "Valkey's primaries")
 	return cmd
 }

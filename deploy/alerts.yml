@@ -71,6 +71,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Some times of the last hour cannot be restored. 'tappet archive status' lists the gaps."}
 
+      - alert: TappetStandbyBehind
+        expr: min by (job) (tappet_standby_behind_seconds) > 30 or max by (job) (tappet_standby_whole) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The standby is far behind, or has no whole copy. 'tappet standby status' says why."}
+
       - alert: TappetNodeDown
         expr: min by (job) (tappet_cluster_nodes{state="down"}) > 0
         for: 5m

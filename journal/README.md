@@ -37,6 +37,8 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [embargoes.md](embargoes.md) | the order of a feed when a key is lent: hide the write, and hold up no other |
 | [marks.md](marks.md) | cutting all groups' logs at one state |
 | [archive-writer.md](archive-writer.md) | getting the logs into an archive without the store waiting for it |
+| [standby.md](standby.md) | a second site that follows by whole cuts, and takes over |
+| [breaking-the-standby.md](breaking-the-standby.md) | an independent check of what the standby promises, and its six finds |
 | [lending-review.md](lending-review.md) | what a model's review of lending found, and what held |
 | [watch.md](watch.md) | a watch is a ticket that the client holds |
 | [booking.md](booking.md) | selling a seat once, though requests come late |
@@ -60,6 +62,8 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [speed.md](speed.md) | what each change to it gained |
 | [loop.md](loop.md) | one loop for clients, peers and the engine |
 | [cores.md](cores.md) | a thread for the clients, groups side by side, and huge pages |
+| [engine-on-every-core.md](engine-on-every-core.md) | where the time of a request goes, why the slowest were slow, seats for the loops, and what stands in the way |
+| [the-slowest-writes.md](the-slowest-writes.md) | why syncs stalled for 4 ms, short turns after a stall, and what is left of the slowest writes |
 | [engine-under-a-backend.md](engine-under-a-backend.md) | scripts on the helpers, a bounded intake, the pace of turns, and scripts over several groups |
 | [tail.md](tail.md) | where the last milliseconds are: threads, cache misses, and wrong guesses |
 | [sharing.md](sharing.md) | sharing that loop without throttling anyone |
@@ -68,12 +72,16 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [effects.md](effects.md) | the leader decides, and the log carries effects |
 | [state-layout.md](state-layout.md) | how a group keeps its keys |
 | [arena.md](arena.md) | keys in compact pages outside Go's heap, and the new bound on memory |
+| [checkpoints.md](checkpoints.md) | checkpoints that write only what has changed, copies that read files, and 250 million tickets |
 | [frozen-state.md](frozen-state.md) | one way to read a frozen state, for the archive and for memory that we manage |
 | [hashed-pages.md](hashed-pages.md) | making a write cheap to apply, and a seat small |
 | [large-nodes.md](large-nodes.md) | 100M seats on three nodes |
 | [range-removal.md](range-removal.md) | how one effect removes any number of elements |
+| [field-expiry.md](field-expiry.md) | how the fields of a hash expire, and how their deadlines change groups |
 | [one-ordered-map.md](one-ordered-map.md) | how a collection is stored, and how a leader sees it |
 | [cheaper-collections.md](cheaper-collections.md) | making writes to collections cheaper, and every family of commands beside Valkey |
+| [commands-beside-valkey.md](commands-beside-valkey.md) | four large gaps to Valkey, the table of every family of commands, and Valkey's tests of functions |
+| [one-train.md](one-train.md) | a rush on one train: trying scripts as reads, and journeys that share a loan |
 | [types.md](types.md) | the encodings of collections, the limit on work, and their speed beside Valkey |
 | [streams.md](streams.md) | how a stream and its groups are encoded |
 | [feeds.md](feeds.md) | how changes and expiries get into a feed |
@@ -89,16 +97,25 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [other-libraries.md](other-libraries.md) | libraries that the choice of commands did not come from |
 | [outside-suites.md](outside-suites.md) | what Valkey's tests and real libraries still fail |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
+| [real-machines.md](real-machines.md) | the backend load on 5 to 45 machines, and across sites |
 | [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
 | [release-figures.md](release-figures.md) | the figures in the manual, checked runs at 2.5M, quicker backups, and a tuning of scripts that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
+| [where-the-time-goes.md](where-the-time-goes.md) | the main job beside the hardware's limits and beside Valkey, and what stands in the way |
+| [request-path.md](request-path.md) | why a pipelined request costs more than in 1.1.0, what was removed, and the gaps to Valkey that remain |
 | [backend-load.md](backend-load.md) | the load of a real backend, its checker, and Valkey at its best |
 | [client-loops.md](client-loops.md) | several loops for the clients, what they share, and what a request costs them |
+| [idle-threads-send.md](idle-threads-send.md) | convoys of requests, helpers that send the client loops' replies, checkpoints that give way, and fewer collections |
+| [crowds-and-readers.md](crowds-and-readers.md) | storms of connections, overload, feeds' readers and wide fan-out, and why io_uring gained nothing |
+| [numbered-batches.md](numbered-batches.md) | how a proxy's requests share packets to their leaders, and what limits a proxy |
+| [a-faster-proxy.md](a-faster-proxy.md) | three sleeps that delayed a lone write, and seats, pages and garbage at a full proxy |
 
 | Running a cluster | |
 |---|---|
 | [placement.md](placement.md) | deciding where groups go |
 | [balancing-by-cost.md](balancing-by-cost.md) | why long runs failed, and how a busy node gives groups away |
+| [losing-a-node.md](losing-a-node.md) | each phase of a failover under load, and which of them were the generator's |
+| [sites.md](sites.md) | who leads after a site is lost, and why reads have their own connections |
 | [rebalancing.md](rebalancing.md) | splitting groups unasked, and sharing them among cells by bytes and load |
 | [handoffs.md](handoffs.md) | moving slots between groups, and founding groups in a serving cluster |
 | [gossip.md](gossip.md) | who is up, and who leads |
@@ -125,11 +142,12 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [plain-address.md](plain-address.md) | one forwarder, so that stock clients never resend |
 | [forwarder-patience.md](forwarder-patience.md) | how long the forwarder keeps a client waiting, and how it knows a resent write |
 | [a-node-that-is-killed.md](a-node-that-is-killed.md) | how the other nodes hear of a death before its clients can resend |
+| [copies-at-the-leader.md](copies-at-the-leader.md) | how a leader knows a write that was resent at another node, what that costs, and why cheaper rules fail |
 | [copies-at-another-node.md](copies-at-another-node.md) | why a plain address answers writes early, and warns other nodes of long pipelines |
 | [awaited-tokens.md](awaited-tokens.md) | settling a forwarded write after its retry record has gone |
 | [numbered-databases.md](numbered-databases.md) | databases 1 to 15, each a slot that travels with a hash slot |
 | [backups.md](backups.md) | backups are reads, and restores are writes to closed groups |
-| [restoring.md](restoring.md) | restoring a second or some keys from the archive, and backups in S3 |
+| [restoring.md](restoring.md) | restoring a second or some keys from the archive, how long that takes, and backups in S3 |
 | [recover.md](recover.md) | bringing back groups that have lost their majority |
 | [recovering-by-slot.md](recovering-by-slot.md) | choosing the newest copy of each slot |
 | [kubernetes.md](kubernetes.md) | the manifest for three zones, and how far it was tried |
@@ -183,8 +201,11 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [changed-tests.md](changed-tests.md) | whether the tests that changed since release 1.1 are as strict |
 | [check-after-1.1.md](check-after-1.1.md) | an independent check of patience, subscriptions, feeds, imports and limits under faults |
 | [check-of-several-loops.md](check-of-several-loops.md) | an independent check of several client loops, scripts side by side and keys outside the heap |
+| [check-of-checkpoints-and-trials.md](check-of-checkpoints-and-trials.md) | an independent check of patches, scripts that are tried as reads, shared loans and fields that expire |
+| [check-of-the-standby.md](check-of-the-standby.md) | an independent check of the standby with other features, of the archive, and of resent writes with real clients |
 | [pops-in-an-outage.md](pops-in-an-outage.md) | giving back the item of a pop that no client got, and the designs that lost |
-| [incurable.md](incurable.md) | four bugs that are said to have no cure, and attempts to cure them |
+| [incurable.md](incurable.md) | the bugs that are said to have no cure, and attempts to cure them |
 | [breaking-the-forwarder.md](breaking-the-forwarder.md) | an attempt to break the rules on copies, subscriptions and feeds: what broke, and what held |
 | [leads.md](leads.md) | what was seen once, and what became of it |
+| [following-the-manual.md](following-the-manual.md) | what tripped a model that ran a cluster from the manual alone, and what was rewritten |
 | [manual.md](manual.md) | a manual in plain sentences, and the details that left it |

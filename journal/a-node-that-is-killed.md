@@ -1,6 +1,6 @@
 # A write whose node is killed
 
-[spec/patience.md](../spec/patience.md#when-a-node-dies) states the rule. This page says how [B1841](bugs/1841-a-copy-outruns-its-warning.md) was fixed.
+This page says how [B1841](bugs/1841-a-copy-outruns-its-warning.md) was first fixed. [Tallies](copies-at-the-leader.md) have since replaced this design, whose code is in `f3c48967`.
 
 ## The problem
 

@@ -47,7 +47,33 @@ tappet bench 127.0.0.1:7001 --driver lean --tokens --rate 150000 --seats 500000 
 
 Five nodes fill three cores, so their CPU says little. A profile of them at the peak gave 1.9% to collecting and sealing pieces, nearly all of it to zstd.
 The single node had a core to spare, and also wrote a base of each group. It paid 0.4 to 0.6 µs an operation, which is 3 to 4% of what five nodes spend, and 8 to 12% of its own.
-**The target of under 1 ms of p99 is not shown.** The runs without an archive differ from each other by far more than that. It needs quiet machines, with a node on each.
+Those runs could not show the cost in p99, since the ones without an archive differ from each other by far more than 1 ms.
+
+So we ran the peak on a quiet machine of 32 cores (AMD EPYC), with five for each node. Each row is a run without an archive, and then one with it. The archive was encrypted, and shared one disk with all five logs.
+
+```sh
+go test ./internal/lab/e2e/archiving -run xxx -bench ArchiveCost -benchtime 1x -v -pairs 4 -cores 5 -duration 15s
+```
+
+| CPU for an operation, off; on | Write p99, off; on | Read p99, off; on | Most behind |
+|---|---|---|--:|
+| 39.6; 39.6 µs | 5.3; 5.6 ms | 3.7; 4.0 ms | 1.50 s |
+| 38.0; 38.1 µs | 5.0; 5.6 ms | 3.7; 3.9 ms | 1.50 s |
+| 38.2; 38.8 µs | 5.3; 6.1 ms | 3.9; 3.8 ms | 1.51 s |
+| 38.6; 39.4 µs | 5.2; 6.7 ms | 3.4; 4.6 ms | 1.51 s |
+
+The archive cost 0.1 to 2.1% of CPU, against a target of 5%. It added 0.3, 0.6, 0.9 and 1.5 ms to the write p99, so **the target of 1 ms holds on average, and was missed in one pair of four.**
+A profile gave the archive 1.2% of the nodes' CPU, of which the engine's thread had 0.04%. Most is zstd, which runs for about 7 ms at a stretch on each node, once a second. That and the syncs on the shared disk are the likely causes of the rise, but we did not tell them apart.
+
+So the compression now gives way after every 32 KiB, [as a checkpoint does](idle-threads-send.md). The builds before and after that took turns on another EPYC, with two pairs in each turn. Each figure is one pair's difference.
+
+| | Rise in the write p99, ms | Rise in CPU, % | Steal time in the three turns, % |
+|---|---|---|---|
+| Before, `233c9953` | 1.9, 0.3, -0.7, 0.6, -1.6, 0.2 | 1.1, -0.6, 0.2, 1.3, 1.2, 0.5 | 2.5, 0.1, 1.6 |
+| After, `464a2ea3` | -0.2, 0.1, 0.0, 1.3, 0.1, 0.2 | 0.3, 1.9, 1.6, 3.3, 0.8, -0.9 | 0.7, 0.6, 0.3 |
+
+The archive was at most 1.51 s behind in all of them. With the change, five pairs of six are within 0.2 ms and the mean is 0.25, but one is still over 1 ms.
+**The change's own gain is not shown,** since the runs before it differ by more than that. Runs without an archive had p99s from 4.1 to 7.3 ms.
 
 A run at the peak left 56 MB of pieces, with its 500,000 seats. In one run, an idle node of five used 4.5% of a core with the archive, and 2.7% without.
 

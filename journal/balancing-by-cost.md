@@ -63,8 +63,7 @@ At 100,000 a second, 29 handovers caused 57,000 redirections and no other error.
 
 ## What is left
 
-- A node that is already full when the load shifts builds a backlog before it can act, and that backlog then follows the group. So near its capacity, the cluster still has bad seconds.
+- A node that is already full when the load shifts builds a backlog before it can act, and that backlog then follows the group. It [now acts sooner](engine-on-every-core.md#a-full-node-gives-groups-away-sooner-74cc2e5a).
 - The map's policies for dividing groups go by the leaders that the map prefers. They can copy slots to ease a node that has already given those groups away.
-- A node takes no group if its engine's thread is 90% busy. We have not measured whether that holds moves up near capacity, where every node's thread may be so.
-- Two nodes can choose the same taker in the same tick. That one then gives something away in turn.
+- Two nodes can choose the same taker if their ticks fall within a round trip. That one then gives something away in turn.
 - The generator takes 24 to 28 µs of CPU for a request, and the aim was 15. In a profile, half was the kernel's sending and receiving, which on one machine includes delivery to the server's socket. A fifth was naps, which are now longer, and a seventh was TLS.

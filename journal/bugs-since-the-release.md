@@ -1,10 +1,27 @@
 # Every bug since release 1.0
 
-This table has the 35 bugs that are open, and the 450 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the 36 bugs that are open, and the 486 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
+| [B2411](bugs/2411-a-takeover-ended-too-soon.md) | `restore --take-over` ended before all nodes served the old clients | Fixed | The command asks each node once more. |
+| [B2410](bugs/2410-dev-took-an-exported-login.md) | `tappet dev` failed in a shell that had exported a login | Fixed | None. |
+| [B2362](bugs/2362-an-original-arrives-after-a-cut.md) | A write that a cut has held up runs after its copy | **Open** | The forwarder has never seen it before. Probes of idle connections could cure the longer cuts, and are not built. |
+| [B2364](bugs/2364-a-late-reply-ended-a-doubt.md) | A late reply ended the doubt about the rest of its pipeline | Fixed | None. |
+| [B2363](bugs/2363-a-stop-settled-lost-replies.md) | A node that stopped settled writes whose replies were lost | Fixed | Each such write can cost one needless error. |
+| [B2220](bugs/2220-a-tally-is-settled-too-soon.md) | A write ran twice if its tally was settled before its client was done with it | Fixed | A write that changes nothing takes a commit at a plain address, and equal writes wait or fail for 12 s after a node has died. |
+| [B2300](bugs/2300-a-stop-cut-a-pipeline-between-pieces.md) | A node that was told to stop cut a pipeline between two pieces | Fixed | A client that has just written waits 0.25 s for its last reply from that node. |
+| [B2290](bugs/2290-a-cut-carried-an-old-standby-lag.md) | A cut carried an old value of standby-lag | Fixed | A change of the setting can cost one cut. |
+| [B2291](bugs/2291-start-missed-a-new-key.md) | `standby start` missed a key that had just been written | Fixed | One more question to each node. |
+| [B2360](bugs/2360-a-new-standby-served-its-pairs-clients.md) | A new standby served its pair's clients for a moment | Fixed | None. |
+| [B2361](bugs/2361-a-checkpoint-cut-the-list-short.md) | A checkpoint often cut the list of lost writes short | Fixed | A primary keeps up to 5 s more log on its disks. |
+| [B2084](bugs/2084-late-markings-renewed-a-permit.md) | Late markings let a node serve beyond standby-lag | Fixed | A primary stops 0.25 s sooner, and a node that starts waits that much longer. |
+| [B2085](bugs/2085-a-lagging-replica-listed-nothing.md) | A replica that lagged could say that no write was lost | Fixed | None. |
+| [B2080](bugs/2080-an-old-primary-served-again.md) | An old primary served again after it had heard of the new one | Fixed | None. |
+| [B2081](bugs/2081-a-step-from-logs-that-were-given-up.md) | A late step of a handoff emptied a slot after a promotion | Fixed | A step is one byte longer. |
+| [B2082](bugs/2082-a-standby-brought-a-retired-group-back.md) | A standby brought a retired group back, and its controller crashed | Fixed | Such an old primary cannot be the standby. |
+| [B2083](bugs/2083-a-list-left-out-what-it-had.md) | An incomplete list of lost writes left out entries that it still had | Fixed | An incomplete list may have a few changes from before the cut. |
 | [B1931](bugs/1931-a-reset-passes-for-a-timeout.md) | A client that closes with a reset is taken to have timed out | **Open** | The kernel sends the same reset for an unread reply, and an error does less harm than a double write. |
 | [B1821](bugs/1821-a-reply-is-lost-on-its-way.md) | An item is lost if its reply is lost on the way to its client | **Open** | The cluster sees the same if the worker has read the job. |
 | [B1614](bugs/1614-a-pop-commits-after-its-client-left.md) | A pop that committed after its client had timed out lost its item | Fixed | The item comes back by a write of its own, so later items can pass it. |
@@ -24,7 +41,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1028](bugs/1028-a-write-outlived-its-client.md) | A write that was resent at another node ran twice | Fixed | A plain address gives a write an error after 0.8 s, where it waited for 1.7 s. |
 | [B1840](bugs/1840-a-frozen-node-warns-nobody.md) | A write ran twice if its node froze, and its client resent it at another | Fixed | A node whose plain address takes writes spends 3 to 6% of its CPU time on it. |
 | [B1841](bugs/1841-a-copy-outruns-its-warning.md) | A write ran twice if its node was killed, and its client resent it at once | Fixed | Writes at plain addresses wait for up to 0.3 s when a node dies. |
-| [B2010](bugs/2010-no-witness-speaks-in-time.md) | A write runs twice if its node stops, and no witness speaks for it in time | **Open** | It could be narrowed. To close it, equal writes must wait for each other on a healthy cluster. |
+| [B2010](bugs/2010-no-witness-speaks-in-time.md) | A write runs twice if its node stops, and no witness speaks for it in time | Fixed | Writes at plain addresses cost more, and one that another node has had within 3 s takes two commits. |
 | [B2012](bugs/2012-a-witness-overruled-its-node.md) | A long pipeline ran twice, because a witness vouched for a client that had gone | Fixed | An equal write can get one more needless `UNCERTAIN`. |
 | [B2011](bugs/2011-a-short-mark-hid-a-warning.md) | A pipeline ran twice if a short mark hid another node's warning of it | Fixed | Such a copy may be held for up to 0.4 s before it is refused. |
 | [B1303](bugs/1303-an-overdue-message-was-overtaken.md) | An overdue message could be overtaken at another address | Fixed | Such a script gets UNCERTAIN if its channel has no leader in time. |
@@ -48,11 +65,11 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B65](bugs/65-sixteen-snapshots-at-a-time.md) | Three of five, two of them behind, needed over 6 s on long links | **Open** | It was shortened, but one run of 30 still misses the 5 s. |
 | [B922](bugs/922-journeys-share-a-connection.md) | Journeys overload a connection that many callers share | **Open** | A partial fix reordered writes, and was undone. |
 | [B923](bugs/923-crowd-borrows-one-key.md) | A crowd that borrows one key gets UNCERTAIN | **Open** | A cure needs replies that can pass one another. |
-| [B924](bugs/924-script-flood-starves-callers.md) | A flood of one script times out its other callers | **Open** | A cure needs replies that can pass one another. |
+| [B924](bugs/924-script-flood-starves-callers.md) | A flood of one script times out its other callers | **Open** | The forwarder's part is fixed. A leader cannot tell a quick caller from the others until it has run one of its calls. |
 | [B720](bugs/720-a-wait-outlasted-its-timeout.md) | A wait was answered long after its timeout | **Open** | Its fix lost popped items (B1181). No other has been tried. |
 | [B1360](bugs/1360-a-slow-move-is-overtaken.md) | A blocked move whose loan takes over 500 ms can be overtaken | **Open** | A fix held up pushes in a healthy group. |
 | [B1411](bugs/1411-slow-subscriptions-that-did-not-catch-up.md) | Three kinds of slow subscription did not catch up | Fixed | The subscriptions that wait at one address keep 8 MiB of copies at most. |
-| [B1413](bugs/1413-a-lent-key-holds-up-its-neighbours.md) | Requests for a lent key make a forwarder's healthy writes fail | **Open** | A cure needs replies that can pass one another. |
+| [B1413](bugs/1413-a-lent-key-holds-up-its-neighbours.md) | Requests for a lent key make a forwarder's healthy writes fail | Fixed | A node now answers a forwarder's batches in any order. Nodes of 1.1.0 still do not. |
 | [B58](bugs/58-unreached.md) | A node that clients cannot reach kept its groups | **Open** | The Go client and the proxy go round, but a stock cluster client cannot. |
 | [B1384](bugs/1384-disks-that-are-slow-by-turns.md) | Disks that are slow by turns move leaders every few seconds | **Open** | It conflicts with the promise that a slow leader gives way. |
 | [B1581](bugs/1581-a-taker-without-gossip.md) | Slots wait if their taker's next leader has no gossip | **Open** | It has shown only in the simulator. No fix has been tried. |
@@ -490,3 +507,23 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B2030](bugs/2030-a-stall-closed-a-proxys-subscribers.md) | A stall of 3 s, or a restart, could close all of a proxy's subscribers | Fixed | Those who must be closed learn of it up to a second later. |
 | [B2031](bugs/2031-loops-met-new-limits-apart.md) | Each client loop met a change of the users at its own tick | Fixed | One comparison for each read. |
 | [B2032](bugs/2032-a-quick-call-waited-among-a-flood.md) | A quick call of a script waited among a flood of slow ones | Fixed | A forwarder opens its connections for scripts sooner. |
+| [B2040](bugs/2040-old-functions-ran-after-new.md) | Old functions ran after the new ones had been seen | Fixed | Calls pause for about two commits at each change. |
+| [B2041](bugs/2041-a-clone-of-a-silent-original.md) | A clone took over the archive while its original was down | Fixed | A cluster whose nodes all get new addresses at once needs another place. |
+| [B2042](bugs/2042-a-clone-at-the-same-addresses.md) | A clone at its original's addresses takes over the archive | **Open** | The clone sees just what a restarted original would. |
+| [B2043](bugs/2043-a-pop-takes-its-item-unseen.md) | A pop takes its item, and its client never sees that | **Open** | The program may have meant to discard the item, so to give it back could undo a write. |
+| [B2140](bugs/2140-a-preempted-go-starved-a-connection.md) | Under overload, a connection whose go had been preempted starved for seconds | Fixed | Among one client's connections, a very short request no longer passes the short ones. |
+| [B2044](bugs/2044-a-give-back-lost-the-expiry.md) | A key that was given back had lost its expiry | Fixed | A pop from a key that expires has two more items in its reply between nodes. |
+| [B2120](bugs/2120-helpers-left-a-backlog-to-the-loop.md) | Once a node had a backlog, its helpers stopped helping, and it answered half as much | Fixed | None. |
+| [B2121](bugs/2121-several-nodes-filled-one.md) | Several busy nodes gave groups to the same idle one | Fixed | A second busy node waits 120 ms for its turn. |
+| [B2260](bugs/2260-a-rider-shortened-a-field.md) | A field's hold could end early when its hash was moved on a shared loan | Fixed | None. |
+| [B2241](bugs/2241-a-replaced-primary-fenced-its-successor.md) | `standby stop` at a replaced primary fenced the site that served | Fixed | Dropping a standby that is down takes a flag, and up to 3 s. |
+| [B2242](bugs/2242-lost-fields-had-their-stored-names.md) | The list of lost writes gave fields their stored names | Fixed | None. |
+| [B2243](bugs/2243-a-switch-lost-acknowledged-writes.md) | A planned switch lost acknowledged writes | Fixed | None. |
+| [B2244](bugs/2244-a-killed-rejoin-left-part-of-a-list.md) | A `rejoin` that was killed left part of a list | Fixed | None. |
+| [B2245](bugs/2245-a-feed-kept-its-era-through-a-promotion.md) | A feed kept its era through a promotion | Fixed | None. |
+| [B2122](bugs/2122-a-read-waited-for-large-writes-that-tied.md) | A light connection waited for a round of large writes | Fixed | None. |
+| [B2246](bugs/2246-a-subscriber-followed-to-the-other-site.md) | A proxy's subscribers got messages twice after a switch, or missed some | Fixed | In a pair of sites, a replica decodes its duty three times for each batch of entries. |
+| [B2261](bugs/2261-a-lease-answered-writes.md) | With leases, a minority answered repeats of writes, and scripts that wrote nothing | Fixed | With leases, reads wait for a round while such a write does. |
+| [B2292](bugs/2292-a-starting-node-seemed-well-for-a-moment.md) | A starting node seemed well for a moment, and then refused a job queue | Fixed | None. |
+| [B2330](bugs/2330-a-busy-loop-held-up-every-sync.md) | A busy loop held up every sync on its machine | Fixed | Any thread that wakes on a loop's core interrupts it. |
+| [B2293](bugs/2293-a-stale-directory-hid-a-wrong-state.md) | A directory that was far behind hid a wrong state from salvage | Fixed | Salvage refuses more ties. |

@@ -320,7 +320,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | With two nodes out on a slow network, an election could take 2.5 s † | simulator, timing 1,000 elections | Two that stood within a round trip gave each other a pre-vote, and split a bare majority. | `TestRivalsOnASlowNetworkDoNotSplitTheVote` |
 | On a slow network that was split one way or in part, an election could take over 5 s † | review, then reproduced | The cure for split votes had a candidate withdraw even for a rival that could reach no majority, and kept asking. | `TestNobodyWithdrawsForARivalThatCannotWin` |
 | Followers ignored every candidate for 600 ms after their leader had stepped down † | torture's logs | They waited out its silence, though it was itself asking for votes. | `TestFollowersGiveUpALeaderThatStandsAgain` |
-| During a split of 1,000 nodes, one Go client in twenty timed out on groups that were serving | 100 machines | One answer from the small side left it asking only nodes on that side for routes. | `client.TestOneAnswerDoesNotHideTheNodesThatServe` |
+| During a split of 1,000 nodes, one Go client in twenty timed out on groups that were serving | 100 machines | One answer from the small side left it asking only nodes on that side for routes. | `dispatch.TestOneAnswerDoesNotHideTheNodesThatServe` |
 | During a split, go-redis stayed on the small side until it ended, and rueidis for 7 s | following up the last, on 15 processes | That side answered `CLUSTERDOWN`, on which go-redis keeps its routes, and named only itself as leader. | `slow.TestClientsFindTheMajorityThroughTheSmallSide`, `view.TestViewNamesTheBestLiveLeader` |
 | Moving a leader could take dozens of elections | slow requests on 50 machines; then the simulator | The successor still had the old map, and handed the group back. | `TestALeadershipIsNotHandedBackOnAnOldMap` |
 | Near a cluster's limit, requests timed out as groups were passed from node to node | 100 machines, at 15M a second | A node short of CPU gave all its groups away at once, and swamped the next. | `TestLeaderShortOfCPUGivesGroupsAwayOneAtATime` |
@@ -355,8 +355,8 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | A loop could sleep through its input until the next packet or tick | a test that hung | Opening the gate made no edge if the set was still on its ready list. | `poll.TestNothingThatComesAsTheLoopParksIsMissed` |
 | One client that sent a byte in each TLS record held the loop for 300 ms at a time | an independent review | A go read all the records that had come, and parsed the unfinished command again for each. | `front.TestSmallRecordsDoNotLengthenATurn` |
 | A client that kept reconnecting went ahead of every open connection | an independent review | Each newcomer started at the least charge, which then never rose. | `front.TestReconnectingDoesNotStarveOthers` |
-| On a slow network, most requests were refused as overload | torture | A connection could have only 2,048 commands unanswered, and the Go client gave up on a node 150 ms behind. | `client.TestNothingButOverloadIsRefused` |
-| The Go client refused a bulk load that was merely deep | reading its rule | It took a long backlog for overload, though that did not grow. | `client.TestNothingButOverloadIsRefused` |
+| On a slow network, most requests were refused as overload | torture | A connection could have only 2,048 commands unanswered, and the Go client gave up on a node 150 ms behind. | `dispatch.TestNothingButOverloadIsRefused` |
+| The Go client refused a bulk load that was merely deep | reading its rule | It took a long backlog for overload, though that did not grow. | `dispatch.TestNothingButOverloadIsRefused` |
 | Requests for a stalled group held up other groups', and a crowd of small calls starved a larger one | an independent review | They all waited for room in one window. | `front.TestAStalledGroupHoldsUpNoOther`, `front.TestACrowdOfSmallCallsShutsNobodyOut` |
 | A new connection waited 4 s behind 40,000 light ones | the same | It started a whole go behind them, and theirs are short. | `front.TestANewcomerWaitsAboutOneRound` |
 | A rush of honest clients from afar kept each other out | the same | They waited for the network and not in line, so the oldest was evicted. | `lobby.TestARushFromAfarGetsSomeIn` |
@@ -405,10 +405,10 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | Reads alone took a node past its memory bound | an independent review | Small replies that waited behind an unread one were counted nowhere. | `front.TestSmallRepliesBehindAStallAreBounded` |
 | The Go client refused 40% of calls for ever, on a network that had slowed gradually | the same | Refusals renewed their own limit. | `client/overload_test.go` |
 | After all five machines lost power, on disks of 125 MiB a second, service took 5.7 s | an independent check on five machines | To write fewer bytes, snapshots had been made rarer, and a start read 600 MiB. | `engine.TestAtThePeakTheLogIsShorterThanTheState` |
-| The Go client stopped refusing when a node's capacity collapsed; and from 200 ms away it let an overloaded node do under half of what it could | a model of one link | It inferred the distance from calls that had queued, and left it out of the limit. | `client.TestOverloadIsStillRefusedWhenCapacityCollapses`, `client.TestOverloadIsRefusedFromFarAway` |
-| After an overload, the Go client refused batches for ever, if a few other calls kept the link busy | an independent review | Only an empty link counted as caught up, and each batch's refusals renewed a limit that followed from the last. | `client.TestALimitEndsThoughTheLinkIsNeverIdle` |
+| The Go client stopped refusing when a node's capacity collapsed; and from 200 ms away it let an overloaded node do under half of what it could | a model of one link | It inferred the distance from calls that had queued, and left it out of the limit. | `dispatch.TestOverloadIsStillRefusedWhenCapacityCollapses`, `dispatch.TestOverloadIsRefusedFromFarAway` |
+| After an overload, the Go client refused batches for ever, if a few other calls kept the link busy | an independent review | Only an empty link counted as caught up, and each batch's refusals renewed a limit that followed from the last. | `dispatch.TestALimitEndsThoughTheLinkIsNeverIdle` |
 | On slow disks, 8,000 connections with one write each left another client's connection one call at a time | the same | The call that every connection may have overfilled the window. | `front.TestACrowdOfSingleCallsLeavesOtherClientsAPipeline` |
-| The Go client refused callers who were catching up after a pause of their own process | `tappet bench`, stopped for 2.5 s | Their backlog grew as an overload's does. | `client.TestNothingButOverloadIsRefused` |
+| The Go client refused callers who were catching up after a pause of their own process | `tappet bench`, stopped for 2.5 s | Their backlog grew as an overload's does. | `dispatch.TestNothingButOverloadIsRefused` |
 | With two idle disks hung, `/ok-to-stop` let a third node go † | an independent review | Nothing tried a disk that had nothing to write. | `TestIdleNodesNoticeThatTheirDisksHang` |
 | In a cell of six with two nodes dead, followers stayed loyal to a frozen leader's queue for 18 s | the same | They asked whether the cell could do without it, not the group. | `TestFollowersLeaveAFrozenLeadersQueueThoughTheirCellHasNoMajority` |
 | A leader whose frames were lost one way stopped its group for 10 s | the same | It took any follower that had stopped hearing it to be waiting for a large frame. | `TestALeaderThatIsNotHeardSoonStepsDown` |
@@ -448,7 +448,7 @@ B1 to B59 were found in `8d8a9ea` by independent reviews, and the later ones whi
 | `tappet status` exited 0 when nothing served | the same | Only a restore changed its exit status. | `founding.TestThreeRebootedNodesWaitForAVouch`, `tools.TestStatusFailsAtTheMemoryLimit` |
 | One node that was cut off silenced the alert for groups at risk | review | The alert takes the lowest count, and that node counted every group as stopped, and so none as at risk. | `monitor.TestMetricsRepeatWhatLeadersSay` |
 | `INFO keyspace` was empty | the same | There was no such section. | `members.TestInfoCountsEachKeyOnce` |
-| A write that waited 30 s in the Go client ended as unknown, though it had never run | an independent review | Its token was made when it was queued, and was too old when it was sent. | `clients.TestAWriteThatWaitsToBeSentStillRuns`, `client.TestATokenIsRenewedOnlyIfNoCopyCanRun` |
+| A write that waited 30 s in the Go client ended as unknown, though it had never run | an independent review | Its token was made when it was queued, and was too old when it was sent. | `clients.TestAWriteThatWaitsToBeSentStillRuns`, `dispatch.TestATokenIsRenewedOnlyIfNoCopyCanRun` |
 | The examples failed after the README's own commands | the same | They gave up at a seat that was taken. | `clients.TestExamplesRunAfterTheReadmesCommands` |
 | `tappet dev` said nothing when a node died | the same | It did not watch them. | `tools.TestDevLeavesNodesToWhoeverKillsThemAndResumes` |
 | A replica that a heartbeat had shown to be amnesiac could, as leader, count itself among those it heard, and step down late | mutation testing | It noted its new incarnation while it was still sound, and a note only improves. | `consensus.TestAHeartbeatExposesWhatASoundReplicaHasForgotten` |

@@ -23,7 +23,7 @@ The first runs were on `103e1c9e` with `-tags checked`. The later ones were on `
 | The audit's cases B24 (fewer arguments), B25, B26, B55 and P62, on one node | 5 | | The limits on memory and connections held |
 
 Only 28% of torture's requests were answered, where it requires 80%. A short run with the same mix had 29%, and 43% on release 1.1.0, so the mix is too much for both.
-The journeys are the cause, probably because it sends them in the pipelines of two connections, where they take turns. Why this release answers fewer was not traced. It gives a pipeline at a plain address half as long.
+The journeys are the cause, probably because it sends them in the pipelines of two connections, where they take turns. Why this release answers fewer was not traced. It gives a pipeline at a plain address half as long. [Later runs](numbered-batches.md#two-older-questions) found no difference between the releases.
 
 After a restart of all nodes, three groups took 5.0 to 5.2 s to serve, where 5 s is promised. Three clusters were sharing the three cores, and the manual excepts restarts on few cores.
 Alone on those cores, two such restarts took at most 1 s. The slow one was not traced further.

@@ -44,7 +44,7 @@ The floor for an echo server with TLS is 11 to 13 µs. Over half of what is left
 We also meant to make `conn` compact. But crypto/tls keeps about 1 KB for each direction and another for the connection, which we cannot shrink. Prefetching hides both, so `conn` is as large as it was.
 
 **The couriers are gone.** They were goroutines that made a turn's small writes for the one loop. They cost a copy of each reply and a second go for its connection.
-Subscribers are all in one loop, so a wide fan-out may miss them. In one noisy run of `BenchmarkFanOut` each, a message reached 5,000 subscribers in 109 ms in place of 119 at a node, but in 98 ms in place of 53 at a proxy. Valkey took 81 and 104 ms beside those.
+Subscribers are all in one loop, so a wide fan-out may miss them. In one noisy run of `BenchmarkFanOut` each, a message reached 5,000 subscribers in 109 ms in place of 119 at a node, but in 98 ms in place of 53 at a proxy. Valkey took 81 and 104 ms beside those. [The other loops now help](crowds-and-readers.md#what-each-change-gained).
 
 ## Storms and overload
 
@@ -76,7 +76,7 @@ A proxy has no engine, and its loops did 25 of its 37 µs for a request, at 40,0
 Packing a script took 9 µs, because its arguments were allocated and its source was copied twice. Mending that took the forwarder's part from 5.5 to 4.2 µs a request.
 
 **The target of 150,000 a second on four cores is not shown, and is probably not met.** Our one comparison ran on a host that was short of CPU, where the same build answered 48,000 and 120,000 a second for the same CPU time. Two loops answered 41,000 to 59,000 there.
-The trip through `client` is unchanged. Its links cost 8 µs a request and their scheduling 3, partly because each script takes a connection of its own, and so a packet of its own. Every call of a script also carries its source. Those are the next two things to try.
+The trip through `client` is unchanged. Its links cost 8 µs a request and their scheduling 3, partly because each script takes a connection of its own, and so a packet of its own. Every call of a script also carries its source. [Numbered batches](numbered-batches.md) have since removed both, and a proxy has a loop for every core.
 
 **Slower turns for a crowd lost.** A loop with 256 connections or more took a turn every 600 µs, and at a plain address served for that long too, so that more requests would share a packet.
 One pair of runs showed 37 µs in place of 39 in the proxy, and another 38 in place of 36 in a node. The write p99 was worse in both: 32 ms against 24, and 21 against 8. The machine was crowded, so this is weak evidence.

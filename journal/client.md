@@ -42,7 +42,7 @@ The answer may itself be stale, or come from the wrong side of a split. So it ch
 in doubt, and cannot take traffic from a leader that is serving.
 
 All deadlines, backoffs and doubts belong to one goroutine that looks every 10 ms, and sleeps while there are no calls.
-No call has a timer. Sending a write costs 0.7 µs and one allocation, for its token (`go test ./client -bench Go`).
+No call has a timer. Sending a write costs 0.7 µs and one allocation, for its token (`go test ./internal/dispatch -bench Go`).
 
 ## Retrying without making things worse
 

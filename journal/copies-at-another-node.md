@@ -68,6 +68,8 @@ go-redis sent one pipeline of `INCR`s to a healthy cluster. Only the warnings ac
 
 ## Witnesses
 
+[Tallies](copies-at-the-leader.md) have since replaced the witnesses, whose code is in `f3c48967`. The warnings have stayed.
+
 The third case ([B1840](bugs/1840-a-frozen-node-warns-nobody.md)) needs somebody else to hear of every write before it can run, and of every reply after it has left. We built the last row, and weighed the others by reasoning.
 
 | Design | Why not |

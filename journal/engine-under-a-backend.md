@@ -109,4 +109,4 @@ Each of these three pairs of runs had 140,000 requests a second for 9 s, on five
 | Paused | 1,884, 1,942, 1,884 | no answer | no answer | 7,423, 8,296, 6,054 |
 
 The targets are that the backlog drains in 0.25 s and in 1 s. The first holds for all but a thousandth of the reads. The second was missed. The generator says that its connections to the paused node were all busy,
-and the p99 is near its timeout of 2 s. So we suppose that it waits that long before it looks for the new leaders, but we have not traced it.
+and the p99 is near its timeout of 2 s. So we suppose that it waits that long before it looks for the new leaders, and [a later trace](losing-a-node.md) showed that.

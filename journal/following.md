@@ -70,6 +70,10 @@ A cluster that is already in use would thus always pay with a long stop. `--shar
 Once the import also counted the target's writes, the first and the last row took 0.29 s and 0.43 s, in one run each.
 
 With a BullMQ queue, and a list and a hash of 3,000 elements that never held still, the import finished 0.3 s after it was asked to, and 0.8 s beside five other tests.
+We also moved a million keys of all types into five nodes, three times, with everything on four cores. They had 50,000 hashes with fields that expire, and 500 streams with groups.
+A default BullMQ queue was at work, and a writer made 11,000 changes a second, among them to a hash of 5,000 expiring fields. From stopping the writers to the import's exit took 1.6, 1.4 and 1.2 s.
+Each cluster was then exported to an empty Valkey, whose `DEBUG DIGEST` was that of the source. The jobs that were left all completed on Tappet. The exports took 55 to 85 s.
+
 A source that changes keys faster than the import can copy them makes the lag grow, which the import shows. Deletions are the slowest, since they do not go in bulks.
 
 ## Moving out

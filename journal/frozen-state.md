@@ -20,7 +20,7 @@ The export of moving slots stays inside `kv`. Nothing outside may keep a key or 
 **Options that we rejected, by reasoning alone.**
 
 - *An iterator over records.* It would let a restore filter keys as they are read. But every record would point into a page that a later change may move, and a restore must replay the log before it filters anyway.
-- *Reading the checkpoint's files.* That is where transfers and backups should end up, since it needs no second copy in memory. It can be done behind `WriteTo`, so no reader has to know.
+- *Reading the checkpoint's files.* That is where transfers and backups should end up, since it needs no second copy in memory. It can be done behind `WriteTo`, so no reader has to know. [It has since been built](checkpoints.md#readers-of-frozen-states), as `disk.Copy`.
 - *Declaring a Go interface now.* It would have one implementation and no user.
 
 ## The layout

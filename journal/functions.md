@@ -21,8 +21,26 @@ Snapshots, digests, backups, salvage and the archive all carry a group's notes, 
 
 - **The catalog goes whole.** To send only the change would need each group to have all earlier ones. With whole catalogs and "the newer wins", any step may come late or twice.
 - **The taker gets it in a step of its own,** and not with the Take. The overlay does not follow the catalog, so this way no call depends on when a leader first serves slots that it has taken.
-- **`LIST` shows the oldest copy.** We first meant to ask only the group of slot 0. But programs look at the list, skip the load, and call, and that group has a library before the others do.
-- **Nothing mends a change whose address has died,** but the next change. A node could poll for that, but it would never let its group be idle. The client has had no answer, and stock clients resend.
+
+## Making a change one instant
+
+The first design gave each group the new catalog in one round, so old code ran after new ([B2040](bugs/2040-old-functions-ran-after-new.md)). Only the last of these was built.
+
+| Design | Verdict |
+|---|---|
+| Keep one round, and mend a change whose address has died | It ends the lasting split, but a caller still sees the new code for one key and then the old for another. |
+| Let a group that has a staged catalog ask a deciding group, and run the old code if the change is undecided | The answer is stale by the time that the call runs. |
+| Two rounds, with a deciding group that may also abort | Calls would go on when a group stops in the middle of a change. But every group must keep two catalogs, and there is a third kind of step, for a window of one commit. |
+| Hold only the functions that the change touches | The catalog would have to list them. The library that is being deployed is usually the one in use. |
+| **Two rounds, and anybody may finish them** | Chosen. The two forms differ only in the last bit of the version, so "the newer wins" still orders every step, and snapshots, backups and handoffs need nothing new. |
+
+- **Waiting calls cause the mending.** No node polls the groups, and a change that nobody waits for stays as it is. A caller may be a user who may not change libraries, so its node does the work, over the peers' port.
+- **`LIST` now asks one group.** It used to ask all, and show the oldest copy.
+- **The model found a hole in the first draft.** A group that had been recovered from an old copy could give its slots to a taker whose catalog was released, later than the giver's, and still out of date. So a Pause waits for the release too.
+
+With three nodes, 12 groups and a proxy on three busy cores, redis-py made 20 changes while six threads called. A change took a median of 14 ms through the proxy, and the slowest call took 21 ms. With a library of 120 kB those were 47 and 74 ms. These are single runs.
+
+A model also made 653 changes at random addresses in 70 s, with 15 kills and pauses, 8 splits and 7 backups. None of 103,390 calls and lists by go-redis saw old code after new, 47,230 pipelined writes kept their order, and the three backups that were restored had one version for every key.
 
 ## Running a function
 
@@ -58,10 +76,10 @@ On that node, with four groups, a small library took 13 ms to load, and one of 1
 ## What is left
 
 - **A pipeline of calls whose first key has no tag misses the target.** A connection goes by a script's text to know that it keeps to its declared keys, and it has no function's text. So each call runs alone, as a long script does.
-  An address could guess from the catalog that it last saw, but the leader would then have to send back a call whose guess was stale.
+  An address could guess from the catalog that it last saw, but the leader would then have to send back a call whose guess was stale. By then the calls behind it, in other groups, have run. The two rounds of a change do not help, since they do not reach the addresses.
 - A function that uses a table of its library pays for the top level in each call. Tables that no function changes could be built once.
 - A cluster client's change is asked of every group by every node, which we have not tried in a large cluster.
-- The rules have no model, and the simulator plays no change of a catalog. The tests on real processes cover a paused leader, a restart, a split during changes, and both kinds of restore. None covers `tappet recover`, or an address that dies in the middle of a change.
+- The simulator plays no change of a catalog. The tests on real processes cover a paused leader, a restart, a split during changes, both kinds of restore, `tappet recover`, and an address that dies in the middle of a change.
 - There is no `FUNCTION DUMP` or `RESTORE`, and `tappet import` only says that it has not copied the libraries.
 
 ## Beside Valkey

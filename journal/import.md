@@ -23,7 +23,7 @@ A collection is built under a name of its own in the same slot, with a short exp
 An expiry travels as a length, and is counted from when the source's reply arrived. So no clock matters, and a hold cannot end early.
 
 A stream's entry can be pending after it has been deleted, and only an entry that exists can be claimed. The import adds a stand-in, claims it, and removes it.
-A hash with fields that expire is left out, since its copy would keep them for ever.
+A hash with fields that expire was left out at first, since its copy would have kept them for ever. [field-expiry.md](field-expiry.md) says how it is copied now.
 
 
 ## Figures
@@ -56,9 +56,9 @@ The tests' first run hung for ten minutes. The fault was theirs: a blank line in
 
 ## Making it faster
 
-The aim was 200,000 keys a second. It was not reached on three cores, and was not tried on more.
+The aim was 200,000 keys a second. It was not reached on three cores, and [the next section](#on-eighteen-cores) goes on with more.
 
-`go test ./internal/lab/e2e/imports -run xxx -bench Import -benchtime 1x` imports 500,000 keys, and compares them. The Valkey, the importer and the nodes shared three cores of a machine whose other cores were busy, so the same build varied by a quarter. Each row is one run.
+`go test ./internal/lab/e2e/imports -run xxx -bench Import -benchtime 1x` then imported 500,000 keys, and compared them. The Valkey, the importer and the nodes shared three cores of a machine whose other cores were busy, so the same build varied by a quarter. Each row is one run.
 The times are CPU for one key, over both passes and the sweep.
 
 | Keys, and nodes | Build | Keys a second | Importer | Source | All nodes |
@@ -80,6 +80,42 @@ We guessed that more goroutines would then be enough. But each key woke a gorout
 *Bulks* ("Take small keys through each step of an import together", 8df512ea) take 256 keys through each step on one goroutine. They share the code that reads and writes a key with the jobs, which still get every key that is large, changes or differs.
 A source with under 32 MiB to spare, and an import with `--rate`, use no bulks.
 
-What is left: the source's one thread spends 10 µs on a string's seven commands and two scans, which alone would hold this machine to 100,000 keys a second. `MGET` would be cheaper, but nothing bounds its reply, which is how [B796](bugs/796-an-import-made-its-source-evict.md) made a source evict.
-A quarter of the importer's time is cache misses in its ledger. The nodes get one request for each key, since a scan gives keys in no order of slots.
-The effect of the larger window on other clients' latency was not measured again.
+## On eighteen cores
+
+With cores to spare, the source's one thread was the limit. It was busy for 88% of the two passes, while the importer used under two cores. `valkey-benchmark -P 1000` gave its floor on this Xeon:
+0.94 µs for `PTTL`, 1.34 for `GETRANGE`, and 0.28 for each key of a `SCAN`. So 200,000 keys a second leaves room for four commands a key, and only fewer commands can help.
+
+These runs had a Valkey 9.1.0, the importer and five nodes with 20 groups on 18 cores. The benchmark above now runs the same cases, with a million keys. Each figure is one run.
+*Copying* is the first pass. *In all* includes the comparison and the listing of the target. The rates are thousands of keys a second.
+
+| Keys | Build | Copying | In all | Source, µs a key |
+|---|---|--:|--:|--:|
+| Strings | Before, under a profiler | 182 | 78 | 8.8 |
+| | A second `SCAN`, and the target listed in eight ranges | 238 | 116 | 6.4 |
+| | And 32 bulks at a time, for 16 | 263, 263, 250 | 138, 138, 138 | 6.1 |
+| | And 2 MiB of unanswered writes, for 1, which was not kept | 244 | 128 | 6.5 |
+| Hashes of three fields | Before | 94 | 44 | 18.3 |
+| | No `HLEN`, and the eight ranges | 122 | 59 | 13.8 |
+| | And 32 bulks, with the 2 MiB | 104 | 53 | 17.5 |
+| Half strings, half small collections | Before | 135 | 59 | 12.2 |
+| | After | 147, 164 | 80, 82 | 10.4 |
+| The same, from a cluster of three masters | Before | 117 | 49 | |
+| | After | 205 | 130 | |
+| The same, from one server with `--io-threads 4` | After | 129 | 67 | |
+
+- **A second `SCAN` with `TYPE string`** names a page's strings, and spares each its `TYPE`. It is only a hint: a key that has changed its type gets an error, and goes to a job. To guess that a key is a string would cost nothing, but each wrong guess would show among the source's errors.
+- **A collection is weighed in one command.** `HLEN` only kept `MEMORY USAGE SAMPLES 0` from going through a huge key. `SAMPLES 2000` does that too, and is exact for any key that is light enough for a bulk.
+- **The target's listing** waited for each page in turn, which took 2.8 s for a million keys. In eight ranges it takes 0.6 s.
+- **Up to four masters of a cluster** are read side by side. They used to be read in turn, so a cluster was no faster than one server.
+
+We guessed that the source's I/O threads would help, and they did not. Beside `tappet bench --rate 3000`, others' write p99 was 12.5 ms during the old import and 11.1 ms during the new, in one run of 4 s each.
+
+**So the aim is met for copying strings, or mixed keys from a cluster. It is not met for collections from one server, or if the comparison is counted.** A hash still takes six commands in the first pass, and five in the second. Each that is left has a reason:
+
+| Way to send fewer | Why not |
+|---|---|
+| `MGET`, or no weighing | Nothing bounds the reply, which is how [B796](bugs/796-an-import-made-its-source-evict.md) made a source evict |
+| One `PTTL` for two | A hold that is sold between the commands would arrive as a hold that never ends |
+| No `HPTTL` while `INFO` counts no expiring field | The count is of another instant than the page, so it has the same flaw |
+| Compare the target with the ledger, and read the source once | The comparison would no longer check the reading |
+| `DUMP`, or posing as a replica | [See above](#how-to-read-the-source). This is the one way to go much faster |

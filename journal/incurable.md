@@ -12,6 +12,8 @@ This page is reasoning alone, but where it says that a design was built.
 | [B711](bugs/711-errors-harmed-job-queues.md) | Yes | Make jobs safe to run twice, and take them with `BLMOVE` or a consumer group. |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md), behind a load balancer | Yes, since a balancer may hold up any reply | Give long pipelines ample timeouts, or turn their retries off. |
 | [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md), beyond its limits | Yes, [after a trial of the cure](#the-cure-of-b1788-was-tried-and-the-argument-stands-after-all). Its limits can be moved, but to remove them refuses honest writes on a healthy cluster | Use a transaction, or turn retries off. |
+| [B2043](bugs/2043-a-pop-takes-its-item-unseen.md) | [Yes, as a choice](#b2043-a-pop-that-cannot-block-takes-its-item-unseen) | Take jobs with `LMOVE`, or give the pop a token. |
+| [B2042](bugs/2042-a-clone-at-the-same-addresses.md) | [Yes](#b2042-a-clone-at-its-originals-addresses) | Give a staging cluster no right to write to the archive's place. |
 
 ## B9: a resent read sees the write that followed it
 
@@ -193,3 +195,82 @@ The filter was not yet full. In an earlier run, after 5,056 writes, it refused 5
 The table also shows what today's rule costs: the counter's calls each wait for 0.25 s while the marks last, so 37 were served where about 800 would have been.
 
 **It stands as a choice.** Users would not accept that stopping a worker fails other workers' writes, for the sake of a client that takes seconds to send one pipeline. [B1931](bugs/1931-a-reset-passes-for-a-timeout.md) is the same choice made the other way, and no rule that we found ends both.
+
+## A fourth model on B1788
+
+A model that had written neither the code nor the section above tried to refute it. It built nothing.
+
+| Attempt | What came of it |
+|---|---|
+| The two histories end differently, since a client that has not read its replies closes with a reset. | A pipelining client reads the n replies once it has sent everything, and times out only on the `BLPOP`. Both close cleanly. |
+| Watch the client's TCP window, which shrinks while replies lie unread. | A few small replies do not move it, and a load balancer reads them at once. |
+| Delay the reply to a suspect write by a random time. A caller that waits must follow that delay, and a pipeline cannot. | This is a gap in the argument, which lets the pauses equal the forwarder's delays, as no real client could. But it is easily mended. A reply may be delayed only for its patience, so let each pause be longer than that, and let the successor think for as long between its calls. |
+| Refuse only the first of the n writes, and close the connection, so that the rest never run. | To the client that is a broken connection, so it resends again. The successor would either be refused for good, or get through just as the copy does. |
+| Answer the copy from the remembered replies, and run nothing. | The successor's writes would then be acknowledged and lost, which is worse. |
+| For many pieces, remember none, and after a late end refuse any write of that host which has input behind it. | It needs no memory, but it is the argument's own "refuse every pipeline". |
+
+**It stands as a choice.** The third attempt shows that the limit of 0.25 s could rise to nearly the patience, if equal writes waited that long after a late end. It cannot be removed.
+
+## What is left of B2220
+
+[That bug's](bugs/2220-a-tally-is-settled-too-soon.md) cure keeps a write open until its client seems to be done. These clients seem so, and are not. They are B1788 and B1730 at another node, and nobody but the cure's author has weighed them.
+
+| The client | An honest one that looks the same | What it would cost to refuse both |
+|---|---|---|
+| Pauses for 0.25 s within a pipeline, or has over 32 pieces. A cut in the network between two pieces is such a pause. | One that makes separate calls | The limits can be moved, but each write that is kept costs an error when its node dies. A live node that sees only a pause would have to refuse equal pipelines on a healthy cluster. |
+| Sends one pipeline for over 0.85 s, no faster than it is served, and resends it at a node that has had no warning. | A connection that many callers share | Hours of writes would stay open, or a shared connection would be refused for as long as its writes equalled its first. |
+| Resends the start of a pipeline after 12 s. | Any caller of an equal write | Every equal write would be slow for that much longer after each death. |
+| Is cut off while it has no room for replies. | One that sends a long pipeline before it reads | Two such loads of equal writes at different nodes would refuse each other. |
+
+## B2043: a pop that cannot block takes its item unseen
+
+**The argument.** An `LPOP` commits after its client has left, or has been told `UNCERTAIN`. The item is then either gone, or is pushed back by a write that no client sent.
+A program may use `LPOP` to take a job, or to drop the oldest entry of a capped list, and it sends the same bytes for both. The second kind reads the list after `UNCERTAIN`, as the error tells it to, and sees that the entry has gone. To push that back later would undo a write that has been seen.
+
+| Attempt | Why it fails |
+|---|---|
+| Give it back, as for a blocking pop. | Nobody blocks in order to discard, so there the choice is safe. Here it would make a history that is not linearizable, for programs that are right today. |
+| Hide the list until the reply is known to be delivered. | That limits a queue to one worker's pace, and [a forwarder that is cut off would stop it](pops-in-an-outage.md#options). |
+| Let the resent `LPOP` have the first one's item. | It may be another caller's, which began after a third had seen the list without that item. A token does this safely. |
+
+The same holds for `SPOP`, `GETDEL`, and a pop in a script or a transaction. None of these breaks a promise: the write took effect once, and its client was never told otherwise.
+A blocking pop is not given back either if its holder would need over 128 MiB or about 8,000 errands, which is B711's argument. Two further cases are choices. The Go client has tokens, so its caller can fetch the reply.
+A replica that catches up from a snapshot, or is removed, cannot see whether its entry committed, because a pop at a cluster address has no token and leaves no record.
+
+**What to do.** Take jobs with `LMOVE`, `BLMOVE` or a consumer group, or give the pop a token.
+
+## B2042: a clone at its original's addresses
+
+**The argument.** Take two histories. In one, a cluster is stopped and started again. In the other, it is stopped, and clones of its machines are started at the same addresses. The nodes have the same disks and messages in both, and find the same objects in the place.
+In the first they must go on with the archive, and prune it, or it would grow without limit. So they do that in the second too.
+
+| Attempt | Why it fails |
+|---|---|
+| Have the original hold a lease in the place. | An original that is down renews nothing, and one that restarts must be able to take the lease again. |
+| Go by the hardware too. | A clone of a virtual machine may have the same, and a real cluster in containers has other hardware at each start. It would narrow the bug, at the price of stopping real archives. |
+| Never prune what was written before a restart. | That cures the loss, at the price of unbounded room. `--at latest` must still choose the newest cut, which is the clone's. |
+| Wait for an operator after each restart of the whole cluster. | This does cure it, by an outside word, as in B970. But the archive would then be off after every power cut, until somebody came. |
+
+**What to do.** Give a staging cluster credentials that cannot write to the place. Until the clone prunes, the original's seconds can still be restored by their times.
+
+## A second model on B2042 and B2043
+
+A model that had written neither the code nor the two arguments above tried to refute them. It built nothing.
+
+### B2043 stands as a choice
+
+| Attempt | What came of it |
+|---|---|
+| Give the item back only if nobody has looked at the list since the pop. The history then shows a pop that never ran, which is linearizable. | The argument overlooks this, and it would save the job of a lone worker. But any other worker's pop, any `LLEN` and any feed is such a look, and a new leader does not know what the old one has shown. It narrows the bug, and no busy queue would notice. |
+| Void the pop before answering `UNCERTAIN`. | That needs a commit, and the error is given because the group commits nothing. |
+| Never answer a pop with `UNCERTAIN`, but wait, as for a blocking one. | A patience of `unlimited` does that today. It ends the half of the bug in which the client stays, and hangs those that wanted the error. A client that times out still loses its job. |
+| Push the item back in every case, and call that a write of the server's. | No job is lost, but a program that has seen the oldest entry of its capped list go sees it return. That is the choice which the argument names. |
+
+### B2042 stands
+
+| Attempt | What came of it |
+|---|---|
+| Fence the place with a conditional write, so that only one of the two can go on. | The first to write wins, and that is the clone, since the original is down. |
+| Keep the last cut before each of the latest few restarts, whatever its age. | This answers the objection of unbounded room, and would save the original's last state for a while. But a clone that restarts a few times pushes that out, and `--at latest` still gives the clone's keys. |
+| Wait for an operator only if no node has its witness, and not after every restart of the whole cluster. | A clone has no witnesses, so this cures it more cheaply than the argument says. But nor has a cluster after a power cut, which is when an archive that has silently stopped does most harm. It is still an outside word. |
+| Go by the credentials with which the place is reached. | A clone has its original's, unless somebody gives it others, which is the advice above. |

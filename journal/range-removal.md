@@ -16,7 +16,7 @@ A command that would pass that removes its members one by one, as before. If it 
 The overlay cannot hide a range without knowing its elements. It forks the committed tree instead, makes the pending changes and the removal in the fork, and starts a new delta from there, as `Create` starts one from nothing.
 Undoing, committing and inheriting then need no new rule.
 
-Ranges of up to 4,096 elements still go one by one. So do those of under a fiftieth of a sorted set, those of a borrowed key, and all below format level 11.
+Ranges of up to 4,096 elements still go one by one, or [of up to 48 in a list](commands-beside-valkey.md). So do those of under a fiftieth of a sorted set, those of a borrowed key, and all below format level 11.
 
 ## What else we weighed
 

@@ -164,3 +164,8 @@ A checked run records 13.4M operations, on 1% of the coaches and on some hot one
 | 10 ms at the peak with feeds and 10,000 readers | 57 to 453 ms | Probably each reader's system calls, on one thread a node |
 | 25 ms while 300,000 holds expire into feeds | 23 to 31 ms | Probably reaping, which shares the writes' loop |
 | 500,000 reads a second through a proxy of four cores | 420,000 to 470,000 | Waiting: pipelines of 64 in place of 16 give 530,000 to 730,000 |
+
+## Failures and surges, in short
+
+At 2M, the backlog drained 0.16 to 0.29 s after a node was killed, and 0.9 to 1.3 s after it froze. The targets are 0.25 and 1 s.
+In a rush of five times the peak onto eight coaches, the worst second's p99 was 58, 11 and 12 ms.

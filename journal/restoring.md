@@ -85,5 +85,30 @@ The second had 10M tickets in 20 groups, and a directory for its place. The comm
 | `archive history` | 2.9, 2.7 | 135 MB |
 | `--match` that writes 1M keys, once | 46.1 | 237 MB |
 
-At the worse rate, 100M tickets would take 7.7 minutes, against a target of ten. That size did not fit in our share of the memory, so it has not been run, and nor was S3 timed.
 The nodes used 86% of the restore's CPU, so replaying is not the limit. `--match` reads and writes each key by itself, and is ten times slower. The importer's bulk path would be the next step.
+
+## A hundred million tickets
+
+The target is ten minutes. On a quiet machine of 32 cores (AMD EPYC), a restore of a backup of that size into one node took 204 s. Our time limit ended that run during the restore into five nodes.
+A restore kept only three batches under way, one for each group that it had in memory. Each was encoded, decoded, run and synced before the next was begun, so more cores were of no use.
+
+| Option | Verdict |
+|---|---|
+| Hold more groups in memory | Each takes 500 MB at this size. |
+| A binary form for batches, in place of JSON | It would shorten each step, but nodes of release 1.1 would need the old form too. Not built. |
+| Let four goroutines read each group | Reading a state counts its effort, so they would race. |
+| Deal a group's slots into four lanes, each with a batch under way | **Chosen.** A slot keeps its order. |
+
+Four times the data at once would undo [B769](bugs/769-restore-on-lossy-links.md)'s fix on a slow link. So a restore begins with three batches, adds one for each that is quick, and goes back to three after one that is slow.
+With 5M keys and five nodes on 18 cores, in turn, a restore took 12.6 and 12.5 s before, and 7.8 and 9.4 s after.
+
+```sh
+go test ./internal/lab/e2e/restores -timeout 20m -run xxx -bench Restore/whole -benchtime 1x -v -tickets 100000000
+```
+
+| Tickets | Cores for everything | From the archive into five nodes | The command's memory | Each node's memory; disk |
+|--:|--:|--:|--:|---|
+| 20M | 4, of a busy machine | 45 s | 387 MB | 2.9; 1.9 GB |
+| 100M | 32 | **199 s** | 1,509 MB | 10.3; 9.8 GB |
+
+Each ran once, from an encrypted directory, with all five nodes on one disk. Afterwards 10,000 random tickets were read back. The backup into one node now took 168 s. A restore from S3 has not been timed.

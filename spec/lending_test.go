@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// A lendingCase is one of the six models of lending.md, at one size.
+// A lendingCase is one of the seven models of lending.md, at one size.
 type lendingCase struct{ model, size string }
 
 func TestLending(t *testing.T) {
@@ -17,6 +17,7 @@ func TestLending(t *testing.T) {
 		{"lending_views", "Commands=1 Writes=1"},
 		{"lending_views", "Backup=true Commands=1"},
 		{"lending_feeds", ""},
+		{"lending_convoys", ""},
 	}
 	if *large {
 		cases = append(cases, []lendingCase{
@@ -41,6 +42,7 @@ func TestLendingNeedsEachRule(t *testing.T) {
 		{"lending_lives", "LivesAsLengths=false"}:             "never ends early",
 		{"lending_views", "Backup=true PauseStopsRuns=false"}: whole,
 		{"lending_feeds", "LendersEmbargo=false"}:             later,
+		{"lending_convoys", "OneEntry=false"}:                 whole,
 	}
 	if *large {
 		maps.Copy(cases, map[lendingCase]string{
@@ -86,6 +88,10 @@ func TestLendingNeedsEachRule(t *testing.T) {
 			{"lending_feeds", "RepeatWaits=false"}:                                 later,
 			{"lending_feeds", "EarlyReadersWait=false"}:                            later,
 			{"lending_feeds", "EmbargoIsLogged=false"}:                             later,
+			{"lending_convoys", "RidesOnlyIfCarried=false"}:                        latest,
+			{"lending_convoys", "SeesEarlierRiders=false"}:                         latest,
+			{"lending_convoys", "BumpedForgets=false"}:                             latest,
+			{"lending_convoys", "NoMarkInside=false"}:                              whole,
 		})
 	}
 	for c, property := range cases {

@@ -9,6 +9,8 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/importer"
+
+	"github.com/harrowgate/tappet/internal/dispatch"
 )
 
 func init() {
@@ -42,7 +44,7 @@ It lists each key that it could not copy, and the exit status is then 1.`,
 
 // checkReader is for the login of an export. A scan shows only the keys that its user may read, and says nothing of the others.
 func checkReader(ctx context.Context, cluster *client.Client) (notes []string, _ error) {
-	greeting, err := cluster.Greeting(ctx)
+	greeting, err := (*dispatch.Client)(cluster).Greeting(ctx)
 	if err != nil || greeting.Role == "" { // A cluster without users names no role.
 		return nil, err
 	}

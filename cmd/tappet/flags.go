@@ -46,7 +46,9 @@ func init() {
 func readURLs(args []string) (err error) {
 	for i := 0; i < len(args) && err == nil; i++ {
 		if security.IsURL(args[i]) && !place.IsS3(args[i]) {
-			args[i], err = login.UseURL(args[i])
+			var addrs []string
+			addrs, err = login.UseURLs(args[i])
+			args[i] = strings.Join(addrs, ",")
 		}
 	}
 	return err

@@ -48,14 +48,16 @@ func main() {
 	exit := exitError{1, err}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintln(os.Stderr, "tappet:", hidePasswords(exit.Error(), os.Args[1:])+adviceOnCertificate(exit.Error()))
+		fmt.Fprintln(os.Stderr, "tappet:", hidePasswords(exit.Error(), os.Args[1:])+adviceOnTLS(exit.Error()))
 	}
 	os.Exit(exit.status)
 }
 
-// adviceOnCertificate names the usual cause of an unknown authority. It goes by the text, since some errors pass through others only as that.
-func adviceOnCertificate(message string) string {
+// adviceOnTLS names the usual cause of a handshake that failed. It goes by the text, since some errors pass through others only as that.
+func adviceOnTLS(message string) string {
 	switch {
+	case login.TLS != nil && strings.Contains(message, "first record does not look like a TLS handshake"):
+		return "\nIf that is a node without credentials, leave out --login, unset TAPPET_LOGIN, and begin its URL with redis://."
 	case !strings.Contains(message, x509.UnknownAuthorityError{}.Error()):
 		return ""
 	case login.TLS == nil:

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,9 +21,6 @@ import (
 	"github.com/harrowgate/tappet/internal/node"
 	"github.com/harrowgate/tappet/internal/typed"
 )
-
-// proxyHeapBytes is what the collector aims to stay within. It is about twice what the pools of clients' memory can hold.
-const proxyHeapBytes = 768 << 20
 
 func init() {
 	var port proxyPort
@@ -58,9 +54,7 @@ cluster and log in as they would at a node, and each request is sent on under it
 				return exitError{2, err}
 			}
 			defer audit.Close()
-			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(proxyHeapBytes)
-			}
+			node.TendProxyHeap(cmd.Context())
 			cluster := client.Options{Addrs: addrs, TLS: login.TLS, Username: login.Username, Password: login.Password}
 			proxy := forward.Proxy{Cluster: cluster, TLS: secure, Patience: patience, SubscriberSilence: subscriberSilence, Log: log, Audit: audit}
 			cores := runtime.GOMAXPROCS(0)

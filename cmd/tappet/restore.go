@@ -9,7 +9,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/ops/replay"
@@ -125,7 +124,7 @@ const silenceBeforeTakeOver = 10 * time.Second
 
 // takeOver comes last, so that the old clients never see the cluster empty.
 func takeOver(ctx context.Context, addr, oldID string) error {
-	if _, err := operator().Configure(ctx, addr, &controller.Assignment{Name: placement.FormerIDSetting, Value: oldID}); err != nil {
+	if err := operator().TakeOver(ctx, addr, oldID); err != nil {
 		return fmt.Errorf("the data is restored, but the old cluster's clients are not yet served: %w; run 'tappet config URL %s %s'", err, placement.FormerIDSetting, oldID)
 	}
 	fmt.Printf("The cluster now also serves the clients that name cluster %s. Never start that one's nodes again.\n", oldID)

@@ -118,5 +118,5 @@ func printFates(fates [importer.Fates]int64, passed replay.Passed, changes *repl
 	for _, gap := range changes.Gaps {
 		fmt.Printf("The archive lacks changes from %s to %s.\n", replay.FormatTime(gap.From), replay.FormatTime(gap.Until))
 	}
-	fmt.Printf("The archive's changes end at %s. Any change that it lacks was noticed only if it left another value.\n", replay.FormatTime(changes.Known))
+	fmt.Printf("The archive's changes end at %s. If it lacks a key's last delete, that key may be among those put back.\n", replay.FormatTime(changes.Known))
 }

@@ -37,6 +37,8 @@ them the backup is made, but is called unproven.`,
 			announceBackup(m)
 			if m.Unproven != "" {
 				fmt.Printf("The backup can be restored, but it is unproven: %s.\n", m.Unproven)
+			} else if options.Fenced {
+				fmt.Println("The backup has what this site had. It lacks the other site's later writes, and that of a standby may have some in half.")
 			} else {
 				fmt.Println("The backup has every write that was acknowledged before these nodes stopped, or their directories were copied.")
 			}
@@ -47,6 +49,8 @@ them the backup is made, but is called unproven.`,
 	// This saves what a minority holds; there is no gain to measure. It is off because seats that were sold may then be free again.
 	// Turn it on only when the other directories are gone for good. See journal/salvage.md.
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "make the backup even if acknowledged writes may be missing from it")
+	// This reads a site that has been replaced. It is off because restoring that would undo the other site's sales. See journal/standby.md.
+	cmd.Flags().BoolVar(&options.Fenced, "fenced", false, "read a site that is fenced or is a standby, although the other may have later writes")
 	addSealFlag(cmd, &options.SealTo)
 	root.AddCommand(cmd)
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/archiving"
 	"github.com/harrowgate/tappet/internal/core/marks"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -16,7 +17,7 @@ import (
 type Archiver interface {
 	// Vet tries what an assignment names, if it is one for the archive, before that is made.
 	Vet(context.Context, controller.Assignment) error
-	// Serve answers a connection that another node's DialArchiver has made, and closes it.
+	// Serve answers a connection that another node has made with ToArchiver, and closes it.
 	Serve(context.Context, net.Conn)
 	// Overview returns nil while the archive is off.
 	Overview() *archiving.Overview
@@ -25,11 +26,8 @@ type Archiver interface {
 // SetArchiver must be called before Serve.
 func (m *Member) SetArchiver(a Archiver) { m.archiver = a }
 
-// DialArchiver connects to another node's.
-func (m *Member) DialArchiver(ctx context.Context, to placement.NodeID) (net.Conn, error) {
-	conn, _, err := m.dial(ctx, m.View().Peer(to).Peer, hello{Purpose: forArchive, To: to})
-	return conn, err
-}
+// ToArchiver returns the way to another node's.
+func (m *Member) ToArchiver(to placement.NodeID) gossip.Dial { return m.dialer(to, forArchive) }
 
 // ChangeMap carries out a change, and returns a map that has it.
 func (m *Member) ChangeMap(ctx context.Context, change controller.Change) (*placement.Map, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/handoff"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/libraries"
 )
 
 // This file runs a mover for each handoff whose giver this node leads. Its steps go to the
@@ -51,10 +52,11 @@ func (m *Member) move(ctx context.Context, h placement.Handoff) {
 	defer m.movers.running.Delete(h)
 	defer m.movers.noRoom.Delete(h.Group)
 	c := &courier{Member: m, ctx: ctx}
-	defer c.hangUp()
+	defer c.line.HangUp()
 	mover := handoff.Mover{Host: c, Handoff: h, PartBytes: handoff.PartBytes}
 	log, began := m.config.Log.With("slots", h.SlotRange.String(), "from", h.Group, "to", h.To), time.Now()
-	for ctx.Err() == nil && m.View().HasDuty(h) {
+	for v := m.View(); ctx.Err() == nil && v.HasDuty(h); v = m.View() {
+		mover.Era = v.Map.Site.Era
 		switch err := mover.Run(); {
 		case err == nil:
 			log.Info("handed slots over", "took", time.Since(began).Round(time.Millisecond))
@@ -72,10 +74,11 @@ func (m *Member) move(ctx context.Context, h placement.Handoff) {
 
 // A stepAnswer is the taker's reply to a step.
 type stepAnswer struct {
-	Verdict command.Verdict  `json:"verdict,omitempty"`
-	Leader  placement.NodeID `json:"leader,omitempty"` // Without a verdict, this node may be the one to ask.
-	Mark    placement.Mark   `json:"mark,omitempty"`
-	Silent  bool             `json:"silent,omitempty"` // The node for which the step was meant has not answered.
+	Verdict command.Verdict    `json:"verdict,omitempty"`
+	Leader  placement.NodeID   `json:"leader,omitempty"` // Without a verdict, this node may be the one to ask.
+	Mark    placement.Mark     `json:"mark,omitempty"`
+	Holding *libraries.Holding `json:"holding,omitempty"` // This answers a step for the catalog.
+	Silent  bool               `json:"silent,omitempty"`  // The node for which the step was meant has not answered.
 }
 
 // A sentStep is a step on its way to the taker.
@@ -83,6 +86,8 @@ type sentStep struct {
 	command.Step
 	// For asks the receiver to pass the step on to that node. A release that does not know it answers as any follower would.
 	For placement.NodeID `json:"for,omitempty"`
+	// Catalog, if it is set, is to be run by the group To instead. See libraries.go.
+	Catalog *libraries.Step `json:"catalog,omitempty"`
 }
 
 // A courier is the host of one mover, or passes on the steps of another node's.
@@ -90,8 +95,8 @@ type courier struct {
 	*Member
 	handoff.Gauge
 	ctx    context.Context
-	conn   net.Conn
-	connTo placement.NodeID
+	line   gossip.Line
+	lineTo placement.NodeID
 	route  handoff.Route
 }
 
@@ -111,13 +116,8 @@ func (c *courier) AskGiver(step command.Step) handoff.Answer {
 }
 
 func (c *courier) AskTaker(step command.Step) handoff.Answer {
-	leader, first := c.route.Next(c.View(), step.To)
-	sent := sentStep{Step: step}
-	if first != leader {
-		sent.For = leader
-	}
 	began := time.Now()
-	answer := c.exchange(first, sent)
+	answer := c.send(sentStep{Step: step})
 	c.Note(len(step.Data), time.Since(began), answer.Verdict != 0)
 	if answer.Verdict != 0 {
 		if answer.Verdict == command.Agreed {
@@ -125,16 +125,31 @@ func (c *courier) AskTaker(step command.Step) handoff.Answer {
 		}
 		return handoff.Answer{Verdict: answer.Verdict, Mark: answer.Mark}
 	}
-	c.hangUp()
+	c.failed(answer)
+	return handoff.Answer{}
+}
+
+// send tries the next way to the leader of the step's group.
+func (c *courier) send(step sentStep) stepAnswer {
+	leader, first := c.route.Next(c.View(), step.To)
+	if first != leader {
+		step.For = leader
+	}
+	return c.exchange(first, step)
+}
+
+func (c *courier) failed(answer stepAnswer) {
+	c.line.HangUp()
 	if c.route.Failed(answer.Silent, answer.Leader) {
 		pause.For(c.ctx, stepPause)
 	}
-	return handoff.Answer{}
 }
 
 func (c *courier) exchange(to placement.NodeID, step sentStep) (answer stepAnswer) {
 	v := c.View()
-	if to == v.Self {
+	if to == v.Self && step.Catalog != nil {
+		return c.takeCatalogStep(c.ctx, step.To, *step.Catalog)
+	} else if to == v.Self {
 		return c.takeStep(c.ctx, step.Step)
 	}
 	if v.Map.Node(to) == nil || int(step.To) >= len(v.Leaders) {
@@ -142,18 +157,11 @@ func (c *courier) exchange(to placement.NodeID, step sentStep) (answer stepAnswe
 	}
 	ctx, cancel := c.whileLeaderStays(step.To, step.patience())
 	defer cancel()
-	if c.conn == nil || c.connTo != to {
-		c.hangUp()
-		conn, _, err := c.dial(ctx, v.Peer(to).Peer, hello{Purpose: forHandoff, To: to})
-		if err != nil {
-			return stepAnswer{Silent: true}
-		}
-		c.conn, c.connTo = conn, to
+	if c.lineTo != to {
+		c.line.HangUp()
+		c.lineTo = to
 	}
-	conn := c.conn
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if gossip.WriteFrame(conn, step) != nil || gossip.ReadFrame(conn, &answer, helloBytesMax) != nil {
-		c.hangUp()
+	if c.line.Ask(ctx, c.dialer(to, forHandoff), step, &answer, stepBytesMax) != nil {
 		return stepAnswer{Silent: true}
 	}
 	return answer
@@ -179,19 +187,12 @@ func (c *courier) whileLeaderStays(g placement.GroupID, patience time.Duration) 
 	return ctx, cancel
 }
 
-func (c *courier) hangUp() {
-	if c.conn != nil {
-		c.conn.Close()
-		c.conn = nil
-	}
-}
-
 // serveSteps is the taker's end of a courier's connection.
 func (m *Member) serveSteps(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	onward := &courier{Member: m, ctx: ctx}
-	defer onward.hangUp()
+	defer onward.line.HangUp()
 	for {
 		var step sentStep
 		_ = conn.SetDeadline(time.Now().Add(2 * stepTimeout)) // If the connection is broken, the read says so.
@@ -200,9 +201,9 @@ func (m *Member) serveSteps(ctx context.Context, conn net.Conn) {
 		}
 		to := m.View().Self
 		if step.For != 0 {
-			to = handoff.Onward(m.store.Status().Groups, step.To, step.For)
+			to, step.For = handoff.Onward(m.store.Status().Groups, step.To, step.For), 0
 		}
-		if gossip.WriteFrame(conn, onward.exchange(to, sentStep{Step: step.Step})) != nil {
+		if gossip.WriteFrame(conn, onward.exchange(to, step)) != nil {
 			return
 		}
 	}

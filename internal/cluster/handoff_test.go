@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -22,7 +23,16 @@ func TestAStepIsNotSentOnAConnectionToAnotherNode(t *testing.T) {
 	}
 	toOldLeader, frozen := net.Pipe()
 	defer frozen.Close()
-	c := courier{Member: m, ctx: t.Context(), conn: toOldLeader, connTo: 2}
+	c := courier{Member: m, ctx: t.Context(), lineTo: 2}
+	go func() { // Node 2 answers once, so that the line stays open.
+		if gossip.ReadFrame(frozen, new(sentStep), stepBytesMax) == nil {
+			_ = gossip.WriteFrame(frozen, stepAnswer{}) // If that fails, so does the question.
+		}
+	}()
+	dial := func(context.Context) (net.Conn, error) { return toOldLeader, nil }
+	if err := c.line.Ask(t.Context(), dial, sentStep{}, new(stepAnswer), stepBytesMax); err != nil {
+		t.Fatal(err)
+	}
 	if c.exchange(3, sentStep{}); !dialled {
 		t.Error("a step for node 3 waited for node 2")
 	}

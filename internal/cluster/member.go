@@ -113,6 +113,7 @@ type Member struct {
 	vouches    atomic.Uint64 // that this process has taken
 
 	view    atomic.Pointer[placement.View]
+	looked  atomic.Bool                   // see HasLooked
 	saved   atomic.Pointer[placement.Map] // the latest on the disk
 	newMap  chan struct{}                 // the view has a map that the store lacks
 	streams *streams
@@ -120,8 +121,9 @@ type Member struct {
 	relayed map[string]Verb // see AcceptRelayed
 
 	archiver  Archiver // see SetArchiver
+	siteAgent SiteAgent
 	warnings  warnings
-	witnesses witnesses
+	vouching  vouching
 
 	backupUntil  atomic.Int64 // see NoteBackup
 	outage       outage
@@ -225,8 +227,6 @@ func (m *Member) Run(ctx context.Context, store Store) error {
 	close(m.running)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { m.gossip.Run(ctx); return nil })
-	tasks.Go(func() error { m.keepWitnesses(ctx); return nil })
-	tasks.Go(func() error { m.keepLifelines(ctx); return nil })
 	tasks.Go(func() error { return m.watch(ctx) })
 	tasks.Go(func() error { m.control(ctx); return nil })
 	tasks.Go(func() error { return m.followMap(ctx) })

@@ -33,11 +33,10 @@ const (
 	forHandoff  purpose = "handoff" // steps for the taker of some slots, each with its answer
 	forRelay    purpose = "relay"   // one call of an operator, and its answer
 	forArchive  purpose = "archive" // questions for the archiver, each with its answer
+	forSites    purpose = "sites"   // questions for the site's agent, from this site or the other
 	forRollCall purpose = "roll"    // only the hello and its answer
 	forWarnings purpose = "warnings"
-
-	forAnnouncements purpose = "announcements"
-	forLifeline      purpose = "lifeline"
+	forRivals   purpose = "rivals" // questions for the plain address, each frame with its answer
 )
 
 type hello struct {
@@ -81,7 +80,7 @@ type answer struct {
 
 var (
 	errNoCluster  = errors.New("the node belongs to no cluster yet: found one with 'tappet init', or start it with --join")
-	errNoWitness  = errors.New("the node has no plain address")
+	errNoPlain    = errors.New("the node has no plain address")
 	errStarting   = errors.New("the node is still reading its disk")
 	errOtherBuild = errors.New("the two builds cannot serve in one cluster; run one version of Tappet on all nodes")
 )
@@ -131,10 +130,10 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		m.serveRelayed(ctx, conn)
 	case h.Purpose == forArchive && m.archiver != nil:
 		m.archiver.Serve(ctx, conn)
-	case h.Purpose == forAnnouncements:
-		m.serveAnnouncements(ctx, conn, h.From)
-	case h.Purpose == forLifeline:
-		m.serveLifeline(ctx, conn, h.From)
+	case h.Purpose == forSites && m.siteAgent != nil:
+		m.siteAgent.Serve(ctx, conn)
+	case h.Purpose == forRivals:
+		m.serveRival(ctx, conn)
 	case h.Purpose == forWarnings:
 		m.serveWarnings(ctx, conn, h.From)
 	case h.Purpose == forGossip:
@@ -210,8 +209,8 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 			u.hear(h.Waiting)
 		}
 		return answer{Waiting: m.waiting()}, nil
-	case (h.Purpose == forAnnouncements || h.Purpose == forLifeline) && m.witnesses.own == nil:
-		return answer{}, errNoWitness
+	case h.Purpose == forRivals && m.vouching.vouch == nil:
+		return answer{}, errNoPlain
 	case h.Keep != 0:
 		return answer{MayKeep: m.lookout().mayKeepNumber(h.Keep)}, nil
 	case h.Purpose == forChange:
@@ -231,7 +230,8 @@ func (m *Member) consider(ctx context.Context, h *hello) (answer, error) {
 // dial connects to a peer port and says hello. The caller closes the connection.
 func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answer, error) {
 	h.Levels, h.FromAddr = format.Spoken, m.config.Addrs.Peer
-	if v := m.View(); v != nil {
+	abroad := h.Cluster != "" && h.Cluster != m.View().Map.Cluster // Nothing that two clusters know of their nodes is comparable.
+	if v := m.View(); v != nil && !abroad {
 		h.Cluster, h.From, h.Tip = v.Map.Cluster, v.Self, tipOf(v.Map)
 		h.FromNonce, h.History = v.Map.Node(v.Self).Nonce, historyOf(v.Map)
 		if h.Purpose == forRaft || h.Purpose == forGossip {
@@ -255,10 +255,10 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		}
 		return gossip.ReadFrame(conn, &a, answerBytesMax)
 	})
-	if a.Lost {
+	if a.Lost && !abroad {
 		m.noteGivenUp()
 		err = errLost
-	} else if h.Cluster != "" && m.checkTip(a.Tip) != nil { // then its refusal is void too
+	} else if h.Cluster != "" && !abroad && m.checkTip(a.Tip) != nil { // then its refusal is void too
 		a, err = answer{}, errOtherBranch
 	} else if a.Refused {
 		err = controller.Refuse(a.Error)
@@ -285,6 +285,14 @@ func within(ctx context.Context, conn net.Conn, open func(context.Context) error
 		return fmt.Errorf("no answer from %s: %w", conn.RemoteAddr(), ctx.Err())
 	}
 	return err
+}
+
+// dialer returns the way to a member, at whichever address it has by then.
+func (m *Member) dialer(to placement.NodeID, p purpose) gossip.Dial {
+	return func(ctx context.Context) (net.Conn, error) {
+		conn, _, err := m.dial(ctx, m.View().Peer(to).Peer, hello{Purpose: p, To: to})
+		return conn, err
+	}
 }
 
 // ask has another node carry out a change, and returns a map that has it.

@@ -37,20 +37,14 @@ func (m *Member) relay(ctx context.Context, call Relay) (answer Relayed, _ error
 	if err := m.CheckAddressee(Addressee{Cluster: call.Cluster}); err != nil {
 		return answer, err
 	}
-	v := m.View()
-	if v.Map.Node(call.Node) == nil {
+	if m.View().Map.Node(call.Node) == nil {
 		return answer, fmt.Errorf("the cluster has no node %d", call.Node)
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	conn, _, err := m.dial(ctx, v.Peer(call.Node).Peer, hello{Purpose: forRelay, To: call.Node})
-	if err != nil {
-		return answer, err
-	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	if err = gossip.WriteFrame(conn, call); err == nil {
-		err = gossip.ReadFrame(conn, &answer, relayBytesMax)
-	}
+	var line gossip.Line
+	defer line.HangUp()
+	err := line.Ask(ctx, m.dialer(call.Node, forRelay), call, &answer, relayBytesMax)
 	return answer, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/archiving"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/standby"
 	"github.com/harrowgate/tappet/internal/format"
 )
 
@@ -40,6 +41,7 @@ type Overview struct {
 	Splitting Splitting            `json:"splitting,omitzero"`
 	Repairs   []placement.Repair   `json:"repairs,omitempty"`
 	Archive   *archiving.Overview  `json:"archive,omitempty"`
+	Standby   *standby.Status      `json:"standby,omitempty"`
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
 	Load      Load            `json:"load"` // of all data groups, in operations a second
@@ -239,6 +241,9 @@ func (m *Member) Overview() *Overview {
 	o.Splitting, o.Repairs, o.Unsaved = v.splitting(), v.Repairs(), m.saved.Load().Level < o.Level
 	if m.archiver != nil {
 		o.Archive = m.archiver.Overview()
+	}
+	if m.siteAgent != nil {
+		o.Standby = m.siteAgent.Status()
 	}
 	nodes := make([]NodeOverview, len(v.Map.Nodes)+1)
 	for id := range nodes {

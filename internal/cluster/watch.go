@@ -16,6 +16,9 @@ import (
 // one. The pointer stays the same for as long as the content does.
 func (m *Member) View() *placement.View { return m.view.Load() }
 
+// HasLooked reports whether the view rests on what the node has heard. Until then it is a guess from the map, in which every node is up.
+func (m *Member) HasLooked() bool { return m.looked.Load() }
+
 // watch tells the cluster what this node leads, and keeps the view fresh.
 func (m *Member) watch(ctx context.Context) error {
 	var disk diskWatch
@@ -27,6 +30,7 @@ func (m *Member) watch(ctx context.Context) error {
 	defer alarm.Close()
 	defer m.setAlarm(nil)
 	defer m.movers.ended.Wait()
+	m.movers.ended.Go(func() { m.finishCatalogChanges(ctx) })
 	watcher := view.NewWatcher(m.View())
 	var rates view.Rates
 	spares := true // as the store does from its start
@@ -40,6 +44,7 @@ func (m *Member) watch(ctx context.Context) error {
 		if last := m.view.Swap(v); last.Map != v.Map {
 			offer(m.newMap, struct{}{})
 		}
+		m.looked.Store(true)
 		if rates.Measure(replicas, len(v.Map.Nodes), now) { // So they ride in the report that has the new rates.
 			m.gossip.SetHotTags(m.ownHotTags())
 		}

@@ -4,11 +4,11 @@
 //	identity          format version, cluster, node, a random id, the newest log file, and where the directory has been
 //	starts            where the log ended at each start that no witness vouched for
 //	0000…01.log …     the write-ahead log of all groups
-//	7-1234.snapshot   group 7's state at index 1234
+//	7-1234.snapshot   group 7's state at index 1234: whole, or as a patch to an earlier such file
 //	spare.tmp         an old snapshot, for the next to be written over
 //
-// The log alone says what counts: a snapshot file that it does not name is
-// garbage. No call leaves a goroutine behind, so the simulator runs them as they are.
+// The log alone says what counts: a snapshot file is garbage unless it names that,
+// or a patch that rests on that. No call leaves a goroutine behind, so the simulator runs them as they are.
 // Rules such as W1 are those of spec/README.md.
 package disk
 
@@ -127,7 +127,7 @@ func Open(c Config) (*Disk, []*group.Stored, error) {
 }
 
 func open(c Config) (_ *Disk, _ []*group.Stored, err error) {
-	d := &Disk{Config: c, snapshots: snapshots{indexes: map[placement.GroupID][]uint64{}}}
+	d := &Disk{Config: c}
 	defer func() {
 		if err != nil {
 			d.Close()
@@ -324,7 +324,7 @@ func (d *Disk) identify() (who identity, err error) {
 			d.Dir, who.Node, who.Cluster, d.Node, d.Cluster)
 	}
 	for _, name := range names {
-		d.snapshots.note(name)
+		d.snapshots.noteName(name)
 		if temporaryName.MatchString(name) {
 			if err := d.FS.Remove(filepath.Join(d.Dir, name)); err != nil {
 				return who, err

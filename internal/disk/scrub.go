@@ -3,7 +3,6 @@ package disk
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"io"
 	"maps"
 	"path/filepath"
@@ -58,13 +57,16 @@ func (d *Disk) Files(e Engine, replicas []group.Status) (files []File) {
 		}})
 	}
 	for _, r := range replicas {
-		if id, index := r.Group, r.Snapshot; consensus.NeedsFile(index) && d.snapshots.has(id, index) {
-			name := fmt.Sprintf(snapshotName, id, index)
-			files = append(files, File{Path: filepath.Join(d.Dir, name), Reread: d.rereader(name), Replace: func() bool {
-				e.RewriteSnapshot(id, index)
-				inUse := d.snapshots.has(id, index)
-				if inUse {
+		if !consensus.NeedsFile(r.Snapshot) {
+			continue
+		}
+		for _, file := range d.snapshots.chain(r.Group, r.Snapshot) {
+			name := nameOf(r.Group, file.index)
+			files = append(files, File{Path: filepath.Join(d.Dir, name), Reread: d.rereader(name), Replace: func() (inUse bool) {
+				for _, index := range d.snapshots.condemn(r.Group, file.index) {
+					e.RewriteSnapshot(r.Group, index)
 					d.snapshots.damaged.Store(true)
+					inUse = true
 				}
 				return inUse
 			}})
@@ -125,10 +127,4 @@ func (d *Disk) readJSON(name string, value any) error {
 		d.notes.keep(name, text)
 		return json.Unmarshal(text, value)
 	})
-}
-
-func (s *snapshots) has(group placement.GroupID, index uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Contains(s.indexes[group], index)
 }

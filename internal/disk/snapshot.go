@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -27,81 +26,90 @@ const (
 	spareName = "spare.tmp"
 )
 
-// snapshots knows the files of each group. To list the directory for each discard would take a round of many groups too long.
 type snapshots struct {
+	chains
 	saves atomic.Uint64
 	// damaged means that one has gone bad since the start. Its blocks may stay bad, and the file system may hand them out again.
 	damaged atomic.Bool
-
-	mutex   sync.Mutex
-	indexes map[placement.GroupID][]uint64
 }
 
-// note takes in a file that may exist, if it is a snapshot.
-func (s *snapshots) note(name string) {
-	var group placement.GroupID
-	var index uint64
-	if _, _ = fmt.Sscanf(name, snapshotName, &group, &index); name != fmt.Sprintf(snapshotName, group, index) {
-		return
+// SaveCheckpoint saves the patch if there is one and that pays, and then returns its size. Otherwise it is SaveSnapshot.
+func (d *Disk) SaveCheckpoint(group placement.GroupID, index uint64, whole io.WriterTo, patch *kv.Patch, pace wal.Pace) (patchBytes int64, err error) {
+	if patch == nil || !d.snapshots.takes(group, patch, pace) {
+		_, err := d.save(group, checkpoint{index: index}, whole, pace)
+		return 0, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !slices.Contains(s.indexes[group], index) {
-		s.indexes[group] = append(s.indexes[group], index)
-	}
-}
-
-// takeBefore forgets a group's files from before the index, and returns their names.
-func (s *snapshots) takeBefore(group placement.GroupID, index uint64) (names []string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.indexes[group] = slices.DeleteFunc(s.indexes[group], func(i uint64) bool {
-		if i < index {
-			names = append(names, fmt.Sprintf(snapshotName, group, i))
-		}
-		return i < index
-	})
-	return names
+	return d.save(group, checkpoint{index: index, parent: patch.Parent()}, patch, pace)
 }
 
 // SaveSnapshot makes a group's state at an index durable. It replaces any file
 // of that index, so it is only for what the engine has asked to have saved.
 func (d *Disk) SaveSnapshot(group placement.GroupID, index uint64, state io.WriterTo) error {
-	name := fmt.Sprintf(snapshotName, group, index)
+	_, err := d.save(group, checkpoint{index: index}, state, wal.AtOnce)
+	return err
+}
+
+func (d *Disk) save(group placement.GroupID, file checkpoint, contents io.WriterTo, pace wal.Pace) (bytes int64, err error) {
+	name, reused := nameOf(group, file.index), false
 	temporary := filepath.Join(d.Dir, fmt.Sprint(name, ".", d.saves.Add(1), ".tmp"))
-	err := d.FS.Rename(filepath.Join(d.Dir, spareName), temporary)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if file.parent == 0 { // A patch would free most of the spare's blocks.
+		err := d.FS.Rename(filepath.Join(d.Dir, spareName), temporary)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
+		}
+		reused = err == nil
 	}
-	reused := err == nil
-	defer d.snapshots.note(name)
 	err = wal.WriteOver(d.FS, temporary, filepath.Join(d.Dir, name), func(w io.Writer) error {
 		if reused { // if a crash brought its old name back, it would be discarded a second time
 			if err := wal.SyncDir(d.FS, d.Dir); err != nil {
 				return err
 			}
 		}
-		return wire.WriteChecked(w, name, state)
+		return wire.WriteChecked(meteredWriter{w, &file.bytes}, name, pacedSource{contents, pace})
 	})
 	if err == nil && d.snapshots.damaged.Load() { // What it replaces is about to be given up.
-		err = d.rereader(name)(func(int) error { return nil })
+		err = d.rereader(name)(wal.AtOnce)
 	}
-	return err
+	if err != nil { // The name may stand for the new file or for an old one, whose chain must then stay.
+		d.snapshots.noteName(name)
+		return 0, err
+	}
+	d.snapshots.noteSaved(group, file)
+	return file.bytes, nil
 }
 
-// DiscardSnapshots does away with a group's snapshots from before the index.
+type meteredWriter struct {
+	io.Writer
+	bytes *int64
+}
+
+func (w meteredWriter) Write(p []byte) (int, error) {
+	*w.bytes += int64(len(p))
+	return w.Writer.Write(p)
+}
+
+// A pacedSource is paced as it is made, which is in smaller pieces than it is written in.
+type pacedSource struct {
+	source io.WriterTo
+	pace   wal.Pace
+}
+
+func (s pacedSource) WriteTo(w io.Writer) (int64, error) { return s.source.WriteTo(s.pace.Writer(w)) }
+
+// DiscardSnapshots does away with a group's files from before the index, but for those that its own rests on.
 func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) (err error) {
-	for _, name := range d.snapshots.takeBefore(group, index) {
-		if failure := d.discard(filepath.Join(d.Dir, name)); failure != nil && !errors.Is(failure, fs.ErrNotExist) {
-			d.snapshots.note(name)
+	for _, file := range d.snapshots.takeBefore(group, index) {
+		name := nameOf(group, file.index)
+		if failure := d.discard(filepath.Join(d.Dir, name), file); failure != nil && !errors.Is(failure, fs.ErrNotExist) {
+			d.snapshots.noteName(name)
 			err = errors.Join(err, failure)
 		}
 	}
 	return err
 }
 
-func (d *Disk) discard(path string) error {
-	if d.incomplete || d.snapshots.damaged.Load() { // the file may have a bad sector
+func (d *Disk) discard(path string, file checkpoint) error {
+	if file.parent != 0 || file.lent || d.incomplete || d.snapshots.damaged.Load() { // it is small, is being read, or may have a bad sector
 		return d.FS.Remove(path)
 	}
 	return d.FS.Rename(path, filepath.Join(d.Dir, spareName))
@@ -132,38 +140,49 @@ func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error)
 	return groups, nil
 }
 
-// LoadSnapshot reads what SaveSnapshot has written. The state must be closed.
-func (d *Disk) LoadSnapshot(group placement.GroupID, index uint64) (state *kv.State, err error) {
-	name := fmt.Sprintf(snapshotName, group, index)
-	err = wal.ReadFile(d.FS, filepath.Join(d.Dir, name), func(r *io.SectionReader) (err error) {
-		state, err = kv.Load(wire.ReadChecked(r, name))
-		return err
-	})
-	if err != nil && state != nil {
-		state.Close()
-		return nil, err
+// LoadSnapshot reads what has been saved for an index. The state must be closed. An error is a *fs.PathError, which names the file at fault.
+func (d *Disk) LoadSnapshot(group placement.GroupID, index uint64) (*kv.State, error) {
+	var chain openChain
+	defer func() { chain.close() }()
+	for next := index; next != 0; {
+		file, err := d.openCheckpoint(group, next)
+		if err != nil {
+			return nil, err
+		}
+		chain = slices.Insert(chain, 0, file)
+		parent, takesPatches, err := kv.ParentOf(file.reader())
+		if parent >= next {
+			err = kv.ErrOtherParent
+		}
+		if err != nil {
+			return nil, file.blame(err)
+		}
+		d.snapshots.noteRead(group, checkpoint{index: next, parent: parent, bytes: file.contents.Size(), final: !takesPatches})
+		next = parent
 	}
-	return state, err
+	state, err := kv.LoadChain(chain.readers())
+	if err != nil {
+		return nil, chain[len(chain)-1].blame(err)
+	}
+	state.NoteChangesSince(index)
+	return state, nil
 }
 
-// loadSnapshot returns no state, and no error, if the file is damaged and other nodes may have the group.
-func (d *Disk) loadSnapshot(s *consensus.Stored) (state *kv.State, err error) {
+// loadSnapshot returns no state, and no error, if a file is damaged and other nodes may have the group.
+func (d *Disk) loadSnapshot(s *consensus.Stored) (*kv.State, error) {
 	index, ok := s.SnapshotIndex()
 	if !ok {
 		return kv.New(), nil
 	}
-	path := filepath.Join(d.Dir, fmt.Sprintf(snapshotName, s.Group, index))
-	state, err = d.LoadSnapshot(s.Group, index)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: it is missing", wire.ErrDamaged)
-	}
-	if err == nil {
-		return state, nil
+	state, err := d.LoadSnapshot(s.Group, index)
+	failure, failed := errors.AsType[*fs.PathError](err)
+	if !failed {
+		return state, err
 	}
 	if d.Sole || !errors.Is(err, wire.ErrDamaged) {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", failure.Path, failure.Err)
 	}
 	d.Log.Error("a snapshot cannot be read; the node will copy that group from the others. "+putBackAdvice,
-		"group", s.Group, "file", path, "reason", err)
+		"group", s.Group, "file", failure.Path, "reason", failure.Err)
 	return nil, nil
 }

@@ -5,10 +5,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/core/retry"
+	"github.com/harrowgate/tappet/internal/dispatch"
+	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -20,11 +21,12 @@ const (
 )
 
 // settle answers the requests of a batch that has ended.
-func (st *stream) settle() {
-	st.leaveConnection()
+func (st *stream) settle(isCopy bool) {
 	values := &st.batch.Reply
 	why, fate := "", retry.Served
-	if st.call.Outcome != client.Done {
+	if isCopy {
+		why, fate = front.ErrResent, retry.Uncertain
+	} else if st.call.Outcome != dispatch.Done {
 		why, fate = explain(&st.call.Result)
 	} else if values.First().Kind == reply.Error {
 		fate = retry.Erred
@@ -45,6 +47,7 @@ func (st *stream) settle() {
 	if st.Drop(ended); succeeded && len(st.Queue) > 0 {
 		st.servedAt = time.Now()
 	}
+	st.sent, st.guard = nil, guard{}
 	st.batch.DropReply()
 	if st.roomBytes > 0 {
 		st.server.room.Release(st.roomBytes)
@@ -81,9 +84,11 @@ func (st *stream) refuse(n int, why string) {
 	for i, req := range st.Queue[:n] {
 		sender := senderOf(req.Request)
 		switch {
-		case i >= len(st.Batch()):
+		case why == front.ErrResent && req.Writes(): // All that is queued may be part of the copy.
+			sender.Refuse(why)
+		case why == front.ErrResent || i >= len(st.Batch()):
 			sender.Refuse(errBehind)
-		case st.call.Outcome == client.Unknown && !req.Writes():
+		case st.call.Outcome == dispatch.Unknown && !req.Writes():
 			sender.Refuse(errUnavailable)
 		default:
 			sender.Refuse(why)
@@ -92,21 +97,21 @@ func (st *stream) refuse(n int, why string) {
 }
 
 // explain returns the error for a call that was not done, or may have been.
-func explain(result *client.Result) (why string, _ retry.Fate) {
+func explain(result *dispatch.Result) (why string, _ retry.Fate) {
 	cause, _ := errors.AsType[resp.ServerError](result.Err)
 	said := string(cause)
 	switch refusal := reply.RefusalOf(said); {
-	case result.Outcome == client.Unknown && strings.HasPrefix(said, "UNCERTAIN this token"):
+	case result.Outcome == dispatch.Unknown && strings.HasPrefix(said, "UNCERTAIN this token"):
 		return said, retry.Uncertain
-	case result.Outcome == client.Unknown:
+	case result.Outcome == dispatch.Unknown:
 		return errUncertain, retry.Uncertain
 	case refusal == reply.Final:
 		return said, retry.Rejected
-	case errors.Is(result.Err, client.ErrTooLarge):
-		return "ERR " + client.ErrTooLarge.Error(), retry.Rejected
+	case errors.Is(result.Err, dispatch.ErrTooLarge):
+		return "ERR " + dispatch.ErrTooLarge.Error(), retry.Rejected
 	case refusal == reply.Busy || strings.HasPrefix(said, "LOADING"):
 		return said, retry.NotDone
-	case errors.Is(result.Err, client.ErrOverloaded):
+	case errors.Is(result.Err, dispatch.ErrOverloaded):
 		return errOverloaded, retry.NotDone
 	}
 	return errUnavailable, retry.NotDone

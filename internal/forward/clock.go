@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -32,7 +32,7 @@ func (c *clock) at(moment time.Time) time.Time {
 }
 
 // ask fetches a node's greeting, and learns the time in it.
-func (c *clock) ask(ctx context.Context, cluster *client.Client) (resp.Greeting, error) {
+func (c *clock) ask(ctx context.Context, cluster *dispatch.Client) (resp.Greeting, error) {
 	asked := time.Now()
 	greeting, err := cluster.Greeting(ctx)
 	if err == nil {

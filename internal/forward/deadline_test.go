@@ -72,11 +72,15 @@ func TestPatienceDependsOnTheSettingsAndTheRequestAlone(t *testing.T) {
 			defer stalls.Wait()
 			for _, greeting := range greetings {
 				arrived, over := make(chan struct{}, 100), make(chan struct{})
-				r := newRigAt(t, c.at(), func() *security.Users { return users }, func(attempt) string {
-					arrived <- struct{}{}
-					<-over
+				r := newRigAt(t, c.at(), func() *security.Users { return users }, func(a attempt) string {
+					if !strings.Contains(a.commands, warmUpKey) {
+						arrived <- struct{}{}
+						<-over
+					}
 					return "+done\r\n"
 				})
+				r.warmUp(c.patient[0])
+				r.warmUp(c.hasty[0])
 				ask := func(commands []string) func() string {
 					u := r.send(slices.Insert(slices.Clone(commands), 1, greeting)...)
 					u.expect(make([]string, len(commands))...)
@@ -98,6 +102,23 @@ func TestPatienceDependsOnTheSettingsAndTheRequestAlone(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+const warmUpKey = "warm-up"
+
+// warmUp returns once the forwarder has served a login. To meet the cluster counts against a first request's patience, and on a crowded machine can take all of it.
+func (r *rig) warmUp(login string) {
+	r.t.Helper()
+	u := r.send(login)
+	for u.expect("OK"); ; {
+		v, err := u.send("GET " + warmUpKey).Replies.Read()
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		if v.Text == "done" {
+			return
+		}
 	}
 }
 

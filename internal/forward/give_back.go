@@ -5,11 +5,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/core/retry"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -100,12 +100,12 @@ func (l *Logins) awaitErrands() {
 func (l *Logins) insist(who front.Credentials, b *resp.Batch) error {
 	b.Label, b.Waiting = errandLabel, retry.Waiting{Sender: retry.Tireless{}, OutTrouble: true}
 	for {
-		result := l.call(who, &client.Call{Batch: b, Caller: 1, Deadline: time.Now().Add(patience)})
-		if result.Outcome == client.Done {
+		result := l.call(who, &dispatch.Call{Batch: b, Caller: 1, Deadline: time.Now().Add(patience)})
+		if result.Outcome == dispatch.Done {
 			return errorIn(&b.Reply)
 		}
 		why, fate := explain(result)
-		mayPass := fate == retry.NotDone && !errors.Is(result.Err, client.ErrDenied) || strings.HasPrefix(why, "OOM")
+		mayPass := fate == retry.NotDone && !errors.Is(result.Err, dispatch.ErrDenied) || strings.HasPrefix(why, "OOM")
 		if !mayPass || !pause.For(l.ctx, errandRest) {
 			return result.Err
 		}

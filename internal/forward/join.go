@@ -19,27 +19,20 @@ const scriptWeight = 8
 func (st *stream) pack() {
 	head, b := st.Queue[0], &st.batch
 	*b = resp.Batch{Slot: head.Slot, Commands: b.Commands[:0], Token: head.Token, First: head.First, Reply: b.Reply}
-	st.Next(join)
-	b.Commands = slices.Grow(b.Commands, min(len(st.Batch())*len(head.Encoded()), retry.JoinedBytesMax)) // A pipeline's commands are mostly alike.
-	var earlier *command.Batch
-	for _, req := range st.Batch() {
-		if st.marks(req.Request) {
-			mark := command.New(command.Together, strconv.Itoa(req.Len()))
-			b.Commands = append(b.Commands, mark.Encoded()...)
-		}
-		b.Commands, b.Writes = req.AppendWithSources(b.Commands, earlier, &st.server.args), b.Writes || req.Writes()
+	st.sent, st.hasScripts = st.Next(join), false
+	st.tally()
+	for _, req := range st.sent {
+		b.Writes, st.hasScripts = b.Writes || req.Writes(), st.hasScripts || len(req.Scripts()) > 0
 		if sender := senderOf(req.Request); b.Reserve == nil && sender.MayTake() {
-			if b.HasRoom == nil {
-				b.HasRoom = senderOf(head.Request).HasRoom
+			if b.HasRoom = st.bound.hasRoom; !sender.OnlyTakes() && !req.MayBlock() {
+				st.guard, b.Reserve = guard{unsure: req.Request}, st.bound.admitReply
 			}
-			if !sender.OnlyTakes() && !req.MayBlock() {
-				st.guardReply(req)
-			}
-		}
-		if len(req.Scripts()) > 0 {
-			earlier = &req.Batch
 		}
 	}
+	if st.hasScripts && !slices.ContainsFunc(st.sent, needsSources) {
+		b.WithSources = st.bound.withSources
+	}
+	b.Commands = st.appendCommands(b.Commands, st.hasScripts && b.WithSources == nil)
 	if len(st.Batch()) > 1 || head.Joined {
 		b.Mode = resp.AsTransaction | resp.Joined
 	} else if head.Transaction {
@@ -54,9 +47,42 @@ func (st *stream) pack() {
 	st.swollen = st.swollen || len(b.Commands) > keptBytesMax
 }
 
+// needsSources reports whether a request could go wrong at a leader that lacks its scripts. Any other is just refused there, and sent again with them.
+func needsSources(req queued) bool {
+	return len(req.Scripts()) > 0 && (req.Transaction || req.HasToken() || req.Rows()[0].Name == "script")
+}
+
+// withSources is resp.Batch.WithSources. It runs on a goroutine of the client.
+func (st *stream) withSources() []byte {
+	if st.call.Caller <= clientsApart {
+		st.call.Caller += clientsApart
+	}
+	return st.appendCommands(nil, true)
+}
+
+func (st *stream) appendCommands(out []byte, withSources bool) []byte {
+	out = slices.Grow(out, min(len(st.sent)*len(st.sent[0].Encoded()), retry.JoinedBytesMax)) // A pipeline's commands are mostly alike.
+	if st.report != nil {
+		out = command.AppendTallies(out, st.report)
+	}
+	var earlier *command.Batch
+	for _, req := range st.sent {
+		if st.marks(req.Request) {
+			mark := command.New(command.Together, strconv.Itoa(req.Len()))
+			out = append(out, mark.Encoded()...)
+		}
+		if withSources && len(req.Scripts()) > 0 {
+			out, earlier = req.AppendWithSources(out, earlier, new([][]byte)), &req.Batch
+		} else {
+			out = append(out, req.Encoded()...)
+		}
+	}
+	return out
+}
+
 // marks reports whether a request of the batch has command.Together before it, and so one more reply.
 func (st *stream) marks(req *group.Request) bool {
-	return len(st.Batch()) > 1 && req.Len() > 1 && !req.Joined
+	return len(st.sent) > 1 && req.Len() > 1 && !req.Joined
 }
 
 // packBlocking says how the head of the queue is to wait.

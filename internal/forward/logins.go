@@ -12,6 +12,7 @@ import (
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/base/pause"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -19,12 +20,10 @@ import (
 )
 
 const (
-	// A leader shares its time among connections. So up to this many clients of one user each get their own to it.
+	// A leader shares its time among connections. So up to this many clients of one user each get their own two to it. See stream.connectionFor.
 	clientsApart = 32
-	// Scripts have this many others. See scriptRoutes.
-	scriptsApart = 24
 	// A step of a SCAN holds up its connection, so such steps have one more to themselves.
-	surveyor = clientsApart + scriptsApart + 1
+	surveyor = 2*clientsApart + 1
 	// recheckEvery is how soon a change to the cluster's users is noticed.
 	recheckEvery = time.Second
 	// lastRepliesTime lets the requests of a user who has been removed end by themselves. Their replies may hold items.
@@ -35,7 +34,8 @@ const (
 // It keeps only those that the cluster admits, which bounds their number.
 type Logins struct {
 	options func() client.Options
-	clients sync.Map // It maps front.Credentials to *client.Client.
+	owner   dispatch.Owner
+	clients sync.Map // It maps front.Credentials to *dispatch.Client.
 	dialing singleflight.Group
 	clock   clock
 
@@ -51,7 +51,7 @@ type Logins struct {
 
 // NewLogins takes a function that says how to reach the cluster now. Of its password, only the cluster's name is used.
 func NewLogins(options func() client.Options) *Logins {
-	l := &Logins{options: options}
+	l := &Logins{options: options, owner: dispatch.Node}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.users.Store(new(security.Users))
 	l.addrs.Store(new([]string))
@@ -67,10 +67,10 @@ func (l *Logins) Close() {
 	l.watchers.Wait()
 }
 
-// start is client.GoAll for the given user. It never blocks.
-func (l *Logins) start(who front.Credentials, calls ...*client.Call) {
+// start is dispatch.GoAll for the given user. It never blocks.
+func (l *Logins) start(who front.Credentials, calls ...*dispatch.Call) {
 	if c, ok := l.clients.Load(who); ok {
-		c.(*client.Client).GoAll(calls)
+		c.(*dispatch.Client).GoAll(calls)
 		return
 	}
 	for _, call := range calls {
@@ -79,9 +79,9 @@ func (l *Logins) start(who front.Credentials, calls ...*client.Call) {
 }
 
 // call is start for one call, and waits for its result.
-func (l *Logins) call(who front.Credentials, call *client.Call) *client.Result {
+func (l *Logins) call(who front.Credentials, call *dispatch.Call) *dispatch.Result {
 	done := make(chan struct{})
-	call.Finished = func(*client.Call) { close(done) }
+	call.Finished = func(*dispatch.Call) { close(done) }
 	l.start(who, call)
 	<-done
 	return &call.Result
@@ -89,17 +89,17 @@ func (l *Logins) call(who front.Credentials, call *client.Call) *client.Result {
 
 // forward sends a batch that belongs to no stream, and waits for its reply.
 func (l *Logins) forward(who front.Credentials, batch *resp.Batch, deadline time.Time) error {
-	if result := l.call(who, &client.Call{Batch: batch, Caller: surveyor, Deadline: deadline}); result.Outcome != client.Done {
+	if result := l.call(who, &dispatch.Call{Batch: batch, Caller: surveyor, Deadline: deadline}); result.Outcome != dispatch.Done {
 		why, _ := explain(result)
 		return resp.ServerError(why)
 	}
 	return errorIn(&batch.Reply)
 }
 
-func (l *Logins) startOnceAdmitted(who front.Credentials, call *client.Call) {
+func (l *Logins) startOnceAdmitted(who front.Credentials, call *dispatch.Call) {
 	c, err := l.await(who, call.Deadline)
 	if err != nil {
-		call.Result = client.Result{Outcome: client.NotDone, Err: err}
+		call.Result = dispatch.Result{Outcome: dispatch.NotDone, Err: err}
 		call.Finished(call)
 		return
 	}
@@ -107,24 +107,24 @@ func (l *Logins) startOnceAdmitted(who front.Credentials, call *client.Call) {
 }
 
 // await returns a user's client, and makes it if there is none.
-func (l *Logins) await(who front.Credentials, deadline time.Time) (*client.Client, error) {
+func (l *Logins) await(who front.Credentials, deadline time.Time) (*dispatch.Client, error) {
 	select {
 	case dialed := <-l.dialing.DoChan(fmt.Sprintf("%q", who), func() (any, error) { return l.dial(who) }):
-		return dialed.Val.(*client.Client), dialed.Err
+		return dialed.Val.(*dispatch.Client), dialed.Err
 	case <-time.After(time.Until(deadline)):
 		return nil, context.DeadlineExceeded
 	}
 }
 
-func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
+func (l *Logins) dial(who front.Credentials) (*dispatch.Client, error) {
 	if c, ok := l.clients.Load(who); ok {
-		return c.(*client.Client), nil
+		return c.(*dispatch.Client), nil
 	}
 	options := l.options()
 	id, _ := clusterid.Split(options.Password)
 	options.Username, options.Password = who.Username, clusterid.Password(id, who.Secret)
-	options.ConnsPerNode, options.ConnsApart, options.ClusterTime = surveyor, scriptsApart, true
-	c, err := client.Dial(l.ctx, options)
+	options.ConnsPerNode, options.ClusterTime = surveyor, true
+	c, err := dispatch.Dial(l.ctx, dispatch.Options(options), l.owner)
 	if err != nil {
 		return nil, err
 	}
@@ -144,11 +144,11 @@ func (l *Logins) dial(who front.Credentials) (*client.Client, error) {
 }
 
 // watch keeps the time and a user's rights up to date, and closes its client once the cluster denies it access.
-func (l *Logins) watch(who front.Credentials, c *client.Client) {
+func (l *Logins) watch(who front.Credentials, c *dispatch.Client) {
 	defer c.Close()
 	for pause.For(l.ctx, recheckEvery) {
 		l.addrs.Store(new(c.Addrs()))
-		if errors.Is(l.greet(who, c), client.ErrDenied) {
+		if errors.Is(l.greet(who, c), dispatch.ErrDenied) {
 			l.setRights(who, security.Rights{})
 			l.clients.Delete(who)
 			pause.For(l.ctx, lastRepliesTime)
@@ -158,7 +158,7 @@ func (l *Logins) watch(who front.Credentials, c *client.Client) {
 }
 
 // greet learns the cluster's time, and the user's rights.
-func (l *Logins) greet(who front.Credentials, c *client.Client) error {
+func (l *Logins) greet(who front.Credentials, c *dispatch.Client) error {
 	ctx, cancel := context.WithTimeout(l.ctx, patience)
 	defer cancel()
 	greeting, err := l.clock.ask(ctx, c)

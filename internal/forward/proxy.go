@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
 
@@ -35,19 +37,20 @@ type Proxy struct {
 	Started func(*front.Server)
 }
 
-// ProxyLoopsFor returns how many loops a proxy should have on so many cores. They do about three quarters of its work.
-func ProxyLoopsFor(cores int) int { return min(max(1, cores*3/4), front.LoopsMax) }
+// ProxyLoopsFor returns how many loops a proxy should have on so many cores. They do nearly all of its work.
+func ProxyLoopsFor(cores int) int { return min(cores, front.LoopsMax) }
 
 // Serve finds the cluster, and then serves a TCP listener until ctx ends.
 func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
 	var logins *Logins
-	var scout *client.Client
+	var scout *dispatch.Client
 	logins = NewLogins(func() client.Options { // The first nodes may all have been replaced, and the scout's password changed.
 		options := p.Cluster
 		options.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(options.Addrs, scout.Addrs(), *logins.addrs.Load()))))
 		return options
 	})
+	logins.owner = dispatch.Proxy
 	scout, hasUsers, err := p.meetCluster(ctx, &logins.clock)
 	if err != nil {
 		return err
@@ -64,6 +67,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	poll.NewFullSeats(len(s.pollers)).Give(s.pollers...)
 	if p.Started != nil {
 		p.Started(s.Server)
 	}
@@ -73,9 +77,8 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 
 // meetCluster has p.Cluster name the cluster that it leads to now, so that no later client can end up at another.
 // The client that it returns goes on learning of new nodes.
-func (p *Proxy) meetCluster(ctx context.Context, clock *clock) (scout *client.Client, hasUsers bool, _ error) {
-	p.Cluster.NoProxy = true
-	c, err := client.Dial(ctx, p.Cluster)
+func (p *Proxy) meetCluster(ctx context.Context, clock *clock) (scout *dispatch.Client, hasUsers bool, _ error) {
+	c, err := dispatch.Dial(ctx, dispatch.Options(p.Cluster), dispatch.Proxy)
 	if err != nil {
 		return nil, false, err
 	}
@@ -101,7 +104,7 @@ func loginLearner(logins *Logins) func(front.Credentials) error {
 		case <-time.After(patience):
 			return context.DeadlineExceeded
 		}
-		if _, err := logins.await(who, deadline); !errors.Is(err, client.ErrDenied) {
+		if _, err := logins.await(who, deadline); !errors.Is(err, dispatch.ErrDenied) {
 			return err
 		}
 		return nil

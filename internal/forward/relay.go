@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/pubsub"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/listen"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -20,12 +20,12 @@ import (
 
 // Relays returns front.Config.NewRelay for a cluster address.
 func Relays(logins *Logins, log *slog.Logger) func(wake func()) front.Relay {
-	return relays(logins, func() string { return "" }, log)
+	return relays(logins, func() string { return "" }, nil, log)
 }
 
-func relays(logins *Logins, trouble func() string, log *slog.Logger) func(wake func()) front.Relay {
+func relays(logins *Logins, trouble func() string, tallying *front.Tallying, log *slog.Logger) func(wake func()) front.Relay {
 	shared := &address{
-		logins: logins, trouble: trouble, room: semaphore.NewWeighted(returnedBytesMax), log: log, warnOfLoss: rate.Sometimes{Interval: time.Second},
+		logins: logins, trouble: trouble, tallying: tallying, room: semaphore.NewWeighted(returnedBytesMax), log: log, warnOfLoss: rate.Sometimes{Interval: time.Second},
 	}
 	return func(wake func()) front.Relay {
 		return &forwarder{address: shared, wake: wake, streams: map[streamID]*stream{}}
@@ -65,9 +65,9 @@ func (s *forwarder) Listen(who front.Credentials, to listen.Recipient, silenceMa
 }
 
 // known returns a user's client, or nil while there is none.
-func (l *Logins) known(who front.Credentials) *client.Client {
+func (l *Logins) known(who front.Credentials) *dispatch.Client {
 	stored, _ := l.clients.Load(who)
-	c, _ := stored.(*client.Client)
+	c, _ := stored.(*dispatch.Client)
 	return c
 }
 
@@ -78,9 +78,9 @@ type reach struct {
 }
 
 func (r reach) Ask(b *resp.Batch, deadline time.Time, done func(pubsub.Node, error)) {
-	r.start(r.who, &client.Call{Batch: b, Deadline: deadline, Finished: func(call *client.Call) {
+	r.start(r.who, &dispatch.Call{Batch: b, Deadline: deadline, Finished: func(call *dispatch.Call) {
 		var by pubsub.Node
-		if call.Outcome == client.Done {
+		if call.Outcome == dispatch.Done {
 			by.Addr, by.Plain, by.WayRound = call.AnsweredBy()
 		}
 		done(by, call.Err)

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -12,16 +13,22 @@ import (
 // arrivalsFromRecord is how often a reply must come to be surely a record's. A first attempt that changed nothing has no record, and so runs once more.
 const arrivalsFromRecord = 3
 
-// guardReply is for a batch in which the given request may or may not remove what it replies with.
-func (st *stream) guardReply(unsure queued) {
-	arrivals := 0
-	st.batch.Reserve = func(values *reply.Values) error {
-		if arrivals++; arrivals < arrivalsFromRecord && values.Cost() > reply.FreeBytes && !unsure.Reply.Budget.Spend(values.Cost()) {
-			return resp.ServerError(errOverloaded)
-		}
-		return nil
-	}
+// A guard is for a batch in which some request may or may not remove what it replies with.
+type guard struct {
+	unsure   *group.Request
+	arrivals int
 }
+
+// admit is resp.Batch.Reserve.
+func (g *guard) admit(values *reply.Values) error {
+	if g.arrivals++; g.arrivals < arrivalsFromRecord && values.Cost() > reply.FreeBytes && !g.unsure.Reply.Budget.Spend(values.Cost()) {
+		return resp.ServerError(errOverloaded)
+	}
+	return nil
+}
+
+// hasRoom is resp.Batch.HasRoom.
+func (st *stream) hasRoom() bool { return senderOf(st.sent[0].Request).HasRoom() }
 
 // keepReplies sees to it that the writes of a guarded batch get the replies that it has admitted.
 func (st *stream) keepReplies() {

@@ -1,9 +1,9 @@
 // Package forward is the plain address, both in a node and as `tappet proxy`. It shows a whole cluster as one standalone Redis.
 //
-// Package front speaks to its clients, and package client speaks to the leaders, with its routes, tokens and retries.
+// Package front speaks to its clients, and package dispatch speaks to the leaders, with its routes, tokens and retries.
 // Between the two, this package keeps each connection's order, and says truthfully what became of a request:
 //
-//	front -> stream -> client -> the leader's cluster address
+//	front -> stream -> dispatch -> the leader's cluster address
 //	  ^                  |
 //	  +----- answer <----+
 //
@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/poll"
 )
@@ -33,21 +33,20 @@ const returnedBytesMax = 32 << 20
 // A Server serves one plain address.
 type Server struct {
 	*front.Server
-	pollers poll.Pollers
-	logins  *Logins
+	pollers  poll.Pollers
+	logins   *Logins
+	tallying *front.Tallying
 }
 
 // An address is what the forwarders of one address share.
 type address struct {
-	logins  *Logins
-	trouble func() string
-	room    *semaphore.Weighted // It counts returnedBytesMax.
+	logins   *Logins
+	trouble  func() string
+	tallying *front.Tallying
+	room     *semaphore.Weighted // It counts returnedBytesMax.
 
 	log        *slog.Logger
 	warnOfLoss rate.Sometimes
-
-	routing sync.Mutex
-	scripts scriptRoutes
 }
 
 // A forwarder sends the requests of one loop. Only that loop touches it, but for the fields below mu.
@@ -59,8 +58,7 @@ type forwarder struct {
 	unordered    streamID             // This is the last id given to a request that minds no order.
 	spare, ready []*stream            // Every turn reuses these.
 	ended        []*group.Request
-	args         [][]byte
-	leaving      []*client.Call
+	leaving      []*dispatch.Call
 	sender       front.Credentials // All that are leaving are this user's.
 
 	mu       sync.Mutex
@@ -73,9 +71,9 @@ func New(config front.Config, loops int, logins *Logins) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Pollers, config.NewRelay = pollers, relays(logins, config.Plain.Trouble, cmp.Or(config.Log, slog.Default()))
+	config.Pollers, config.NewRelay = pollers, relays(logins, config.Plain.Trouble, config.Plain.Tallying, cmp.Or(config.Log, slog.Default()))
 	config.Plain.Forward, config.Plain.AskLeaders = logins.forward, logins.askLeaders
-	return &Server{front.New(config), pollers, logins}, nil
+	return &Server{front.New(config), pollers, logins, config.Plain.Tallying}, nil
 }
 
 // Serve serves a TCP listener until ctx ends. It then answers the commands that it has taken, and closes the logins.
@@ -83,6 +81,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.pollers.Close()
 	defer s.RunWithRelays()()
 	defer s.logins.Close()
+	if s.tallying != nil {
+		var settling sync.WaitGroup
+		serving, stop := context.WithCancel(context.Background())
+		settling.Go(func() { s.keepSettling(serving) })
+		defer settling.Wait()
+		defer stop()
+	}
 	return s.Server.Serve(ctx, listener)
 }
 
@@ -96,7 +101,11 @@ func (s *forwarder) turn(requests []*group.Request) {
 	ready := s.ready[:0]
 	for i, st := range returned {
 		warmToSettle(returned[i:])
-		if st.settle(); len(st.Queue) == 0 {
+		isCopy := st.inquiry != nil
+		if isCopy && st.resumes() {
+			continue
+		}
+		if st.settle(isCopy); len(st.Queue) == 0 {
 			st.close()
 		} else {
 			ready = append(ready, st)
@@ -135,7 +144,7 @@ func (s *forwarder) turn(requests []*group.Request) {
 }
 
 // send adds a call to those that leave at the end of the turn. The calls of one user leave together, as long as no other's come between.
-func (s *forwarder) send(who *front.Credentials, call *client.Call) {
+func (s *forwarder) send(who *front.Credentials, call *dispatch.Call) {
 	if *who != s.sender {
 		s.flush()
 		s.sender = *who

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/core/retry"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -17,7 +17,7 @@ const (
 	// patience is for the forwarder's own questions. A client's request brings its deadline with it.
 	patience = front.UsualPatience
 
-	keptBytesMax = 8 << 10 // A stream that has held more is not used again. A script travels with its source.
+	keptBytesMax = 8 << 10 // A stream that has held more is not used again.
 
 	// queuedMin is the shortest wait in a queue that a leader is told of. See command.GiveWayMax.
 	queuedMin = 20 * time.Millisecond
@@ -32,11 +32,22 @@ type stream struct {
 	servedAt time.Time // When a batch last succeeded, if one has.
 
 	// These belong to the client while the batch is on its way.
-	call      client.Call
-	batch     resp.Batch
-	roomBytes int64 // What the reply holds of address.room.
+	sent       []queued // This is its part of the queue, to which the loop may append meanwhile.
+	hasScripts bool
+	call       dispatch.Call
+	batch      resp.Batch
+	roomBytes  int64 // What the reply holds of address.room.
 
+	tallied
+	guard   guard
 	swollen bool
+
+	// These are its own methods, which are bound once so that no batch allocates for them.
+	bound struct {
+		withSources func() []byte
+		hasRoom     func() bool
+		admitReply  func(*reply.Values) error
+	}
 }
 
 type streamID int64
@@ -62,6 +73,7 @@ func senderOf(req *group.Request) front.Sender { return req.Caller.(front.Sender
 var streamPool = sync.Pool{New: func() any {
 	st := new(stream)
 	st.call.Batch, st.call.Finished = &st.batch, st.finished
+	st.bound.withSources, st.bound.hasRoom, st.bound.admitReply = st.withSources, st.hasRoom, st.guard.admit
 	return st
 }}
 
@@ -93,39 +105,29 @@ func (st *stream) sendNext() {
 	}
 	credentials, caller := senderOf(head.Request).Identity()
 	st.batch.Label, st.batch.CameRound = senderOf(head.Request).Label(), senderOf(head.Request).CameRound()
-	st.batch.Spans = head.Spans() && len(head.Scripts()) == 0 // Scripts have connections of their own.
+	st.batch.Spans = head.Spans() && !st.hasScripts
 	sender := senderOf(head.Request)
 	st.batch.Waiting = retry.Waiting{Sender: sender, OutTrouble: sender.WaitsOutTrouble(), ForItem: sender.WaitsForItem()}
 	st.call.Caller, st.call.Deadline = st.connectionFor(caller), head.deadline
 	st.server.send(credentials, &st.call)
 }
 
-// connectionFor returns the number of the connection to the leader that a client's present batch is to take.
+// connectionFor returns the number of the connection to the leader that a client's present batch is to take. Replies pass
+// each other there, but a leader stops reading a connection while it compiles a script, or has too many of its calls.
+// So scripts that may need compiling, or may be a flood, take the client's second connection.
 func (st *stream) connectionFor(caller int) int {
-	for _, req := range st.Batch() {
-		if scripts := req.Scripts(); len(scripts) > 0 {
-			st.server.routing.Lock()
-			defer st.server.routing.Unlock()
-			return firstForScripts + st.server.scripts.take(scriptUse{scriptKind{scripts[0].SHA(), len(st.Batch()) > 1}, req.Session})
-		}
+	first := 1 + caller%clientsApart
+	if st.hasScripts && (st.batch.WithSources == nil || len(st.sent) > 1 || senderOf(st.sent[0].Request).Pipelines()) {
+		return first + clientsApart
 	}
-	return 1 + caller%clientsApart
-}
-
-const firstForScripts = 1 + clientsApart
-
-// leaveConnection is for when the batch has ended.
-func (st *stream) leaveConnection() {
-	if st.call.Caller >= firstForScripts {
-		st.server.routing.Lock()
-		defer st.server.routing.Unlock()
-		st.server.scripts.giveBack(st.call.Caller - firstForScripts)
-	}
+	return first
 }
 
 // finished runs on a goroutine of the client. To wait for room there is what keeps it from reading further replies.
-func (st *stream) finished(*client.Call) {
-	st.roomBytes = 0
+func (st *stream) finished(*dispatch.Call) {
+	if st.roomBytes = 0; st.inquires() {
+		return
+	}
 	if held := st.batch.Reply.HeldBytes(); held > 2*reply.FreeBytes {
 		st.roomBytes = min(int64(held), returnedBytesMax)
 		_ = st.server.room.Acquire(context.Background(), st.roomBytes) // It fails only when its context ends.

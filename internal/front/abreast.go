@@ -85,6 +85,7 @@ func (c *conn) handOverPatience() {
 	}
 	delete(l.waiting, c)
 	l.active, l.writing, l.putOff = slices.DeleteFunc(l.active, isIt), slices.DeleteFunc(l.writing, isIt), slices.DeleteFunc(l.putOff, isIt)
+	l.followed = slices.DeleteFunc(l.followed, isIt)
 	c.isActive, c.isPutOff = false, false
 }
 
@@ -93,6 +94,9 @@ func (c *conn) resume() {
 	l := c.loop
 	if c.isWatched {
 		l.writing = append(l.writing, c)
+	}
+	if c.isFollowed {
+		l.followed = append(l.followed, c)
 	}
 	if c.noteActivity(); c.mayBeReset {
 		c.awaitReset()

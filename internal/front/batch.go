@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"errors"
+	"hash/maphash"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/access"
@@ -23,7 +24,8 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	if !ok || n < 0 || n > int64(resp.BatchModeMax) {
 		return command.ErrSyntax
 	}
-	blocking, ok := parseTry(resp.BatchMode(n), p.Args[4:])
+	rest, number := cutNumber(p.Args[4:])
+	blocking, ok := parseTry(resp.BatchMode(n), rest)
 	if !ok {
 		return command.ErrSyntax
 	}
@@ -38,6 +40,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 		k.Slot = placement.DatabaseAt(k.Slot).Slot(p.Keys[0])
 	}
 	blocking.Confirms = len(label) > 0
+	blocking.TellsLife = blocking.Confirms && number > 0 // A proxy of release 1.1 sends no number, and would show the life to its client.
 	k.Joined, k.Blocking = mode&resp.Joined != 0, blocking
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, func(b *command.Batch, row *command.Row, args [][]byte) error {
 		// A read ignores its token. That would be wrong for a resend, whose sender may have had another role at first.
@@ -63,9 +66,32 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	if more := k.Len() - 1; more > 0 {
 		c.loop.commands.Add(uint64(more))
 	}
-	c.submit(k, max(k.Len(), 1))
+	if c.submit(k, max(k.Len(), 1)); k == c.tail && !k.done && !c.server.isPlain() { // Any other keeps its place.
+		k.number = number
+	}
 	return nil
 }
+
+// cutNumber takes a batch's number, if it has one, from the end of its arguments.
+func cutNumber(args [][]byte) (rest [][]byte, number int64) {
+	if last := len(args) - 1; last >= 0 && len(args[last]) > 0 && args[last][0] == resp.NumberKind {
+		if number, ok := resp.ParseInt(args[last][1:]); ok && number > 0 {
+			return args[:last], number
+		}
+	}
+	return args, 0
+}
+
+// session names the connection that the store holds a slow request against. For a forwarder's script, that is the connection of its client.
+func (k *call) session() uint64 {
+	if k.relayedFor == "" || k.Flags()&command.Scripted == 0 || k.conn.server.isPlain() {
+		return k.conn.session
+	}
+	const forwarded = 1 << 46 // No connection's own is so large, and a slot still fits beside it.
+	return forwarded | (k.conn.session+maphash.String(labelSeed, k.relayedFor))%forwarded
+}
+
+var labelSeed = maphash.MakeSeed()
 
 // parseTry takes the arguments that follow a batch's commands.
 func parseTry(mode resp.BatchMode, args [][]byte) (_ command.Blocking, ok bool) {
@@ -86,7 +112,7 @@ func (c *conn) appendGreeting(b []byte) []byte {
 	if !c.clusterChecked {
 		return resp.AppendError(b, errNoCluster)
 	}
-	g := resp.Greeting{Cluster: c.shownID(), Plain: s.config.PlainAddr, UnixMilli: s.config.TokenTime().UnixMilli()}
+	g := resp.Greeting{Cluster: c.shownID(), Plain: s.config.PlainAddr, UnixMilli: s.config.TokenTime().UnixMilli(), TakesNumbers: !s.isPlain()}
 	g.Guessed = s.config.GuessesTime != nil && s.config.GuessesTime()
 	g.Disputed = s.disputesTime()
 	if s.config.Users != nil {

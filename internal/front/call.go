@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -18,9 +19,12 @@ import (
 type call struct {
 	row       [1]*command.Row // The Request's batch keeps its row here, in a cache line that the store reads anyway.
 	loopIndex uint8           // So does an Exchange. It is that of the connection's loop.
+	timeline  *timeline       // It does too. This is nil unless the call is timed.
 	group.Request
+	room        *callRoom
 	conn        *conn
-	next        *call
+	prev, next  *call
+	number      int64         // of a batch whose reply may pass others
 	version     resp.Version  // as it was when the command came
 	arrived     time.Duration // by the loop's clock
 	done        bool
@@ -42,6 +46,7 @@ type call struct {
 	text        []byte            // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
 	due, patience time.Duration // See admit and admitTask.
+	entry         *tally.Entry  // See open.
 	write         uint64        // See patience.Event.
 
 	credentials *Credentials // as they were when the command came
@@ -118,6 +123,9 @@ func (k *call) Answered(*group.Request) {
 		c.hold(budget.Calls, bytes)
 	}
 	c.checkBar(&k.Request)
+	if k.number != 0 {
+		c.pass(k)
+	}
 	if k == c.head {
 		c.loop.enqueueAnswered(c)
 	} else if c.paused {
@@ -144,10 +152,11 @@ func (k *call) appendReply(b []byte) []byte {
 		if why := k.conn.loop.server.failure(&k.Request); why != "" {
 			return k.appendError(b, why)
 		}
-		b, k.unshown = append(b, k.text...), k.Reply.Cursor()
+		b = append(b, k.text...)
+		k.beginReply()
 	}
 	for {
-		b = k.version.AppendItem(b, k.unshown.Next())
+		b = k.version.AppendNext(b, &k.unshown)
 		if !k.unshown.More() || len(b) >= writeBytesMax {
 			return b
 		}

@@ -291,7 +291,7 @@ func (c *conn) dispatch(k *call, keys int) {
 
 // enrol makes a call's request the connection's next.
 func (c *conn) enrol(k *call) {
-	k.Session, k.Caller, k.Reply.Budget = c.session, k, k
+	k.Session, k.Caller, k.Reply.Budget = k.session(), k, k
 	if k.MayWait() {
 		c.beginWait(k)
 	}

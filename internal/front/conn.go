@@ -56,6 +56,7 @@ type conn struct {
 
 	input
 	head, tail *call                // taken and not yet replied to, oldest first
+	lastPassed *call                // the latest of those that is out of that order: see pass
 	oldest     atomic.Pointer[call] // It is the head as of the last go, for other threads.
 
 	cutWait context.CancelCauseFunc // It is set while the tail may be blocked.
@@ -183,8 +184,7 @@ func (c *conn) serve(until time.Duration) {
 	}
 	c.liftAtRest() // before more replies make a new backlog
 	if c.reply() != nil || c.pushBacklog() != nil {
-		c.noteLeaving(true)
-		c.close()
+		c.closeAsBroken()
 		return
 	}
 	if barred {
@@ -193,6 +193,12 @@ func (c *conn) serve(until time.Duration) {
 		c.read(until)
 	}
 	c.settle()
+}
+
+// closeAsBroken follows a write that has failed.
+func (c *conn) closeAsBroken() {
+	c.noteLeaving(true)
+	c.close()
 }
 
 func (c *conn) drain() error {
@@ -248,6 +254,9 @@ func (c *conn) settle() {
 	c.checkWait()
 	if c.wrote && c.oldest.Load() != c.head {
 		c.oldest.Store(c.head)
+	}
+	if c.phase != serving {
+		c.socket.Recall() // It must not be closed with a part of that unsent.
 	}
 	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 && !c.subscriber.HasBacklog() && !c.mayBeReset {
 		if c.ended {
@@ -317,7 +326,11 @@ func (c *conn) reply() error {
 		k := c.head
 		k.warmNext()
 		c.withholdItems(k)
-		start, repeats, begins := len(out), k.repeats, !k.unshown.More()
+		begins := !k.unshown.More()
+		if begins {
+			out = k.appendNumber(out)
+		}
+		start, repeats := len(out), k.repeats
 		if repeats > 0 {
 			out = k.appendRepeats(out)
 			l.meter.countErrors(out[start:], repeats-k.repeats)
@@ -343,6 +356,9 @@ func (c *conn) reply() error {
 	if c.repliedAt = l.ticks; !told {
 		c.toldAt = l.ticks
 	}
+	if popped == nil && c.mayPost() {
+		return l.poller.Post(c.socket, func() error { return c.writeReplies(out) })
+	}
 	err := c.writeReplies(out)
 	if popped != nil {
 		c.followItems(popped, err)
@@ -351,11 +367,25 @@ func (c *conn) reply() error {
 	return err
 }
 
+// mayPost reports whether another thread may send the replies. Others must be waiting, and nothing may depend on just when these leave.
+func (c *conn) mayPost() bool {
+	const waitingMin = 4
+	return c.parent.ready.len()+c.loop.ready.len() > waitingMin && c.subscriber == nil && !c.pipeline.Told() && !c.server.isPlain()
+}
+
 func (c *conn) write(out []byte) error {
-	l := c.loop
+	c.loop.chargeBytes(len(out))
+	c.noteOutput(len(out))
+	return c.transmit(out)
+}
+
+func (c *conn) noteOutput(bytes int) {
 	c.progress()
-	l.chargeBytes(len(out))
-	l.meter.figures.OutputBytes += uint64(len(out))
+	c.loop.meter.figures.OutputBytes += uint64(bytes)
+}
+
+// transmit touches nothing of the loop's, so another may do it for a fanOut.
+func (c *conn) transmit(out []byte) error {
 	unsent := len(c.socket.Unsent())
 	_, err := c.stream.Write(out)
 	c.pace.bytes += unsent + len(out) - len(c.socket.Unsent())
@@ -364,7 +394,7 @@ func (c *conn) write(out []byte) error {
 
 // canReply leaves a large reply where it is until the client reads: there it is no copy.
 func (c *conn) canReply() bool {
-	if c.head == nil || !c.head.done || c.subscriber.HasBacklog() && c.subscriber.Behind() > replyBehindMax {
+	if c.head == nil || !c.head.done || c.isHeld() || c.subscriber.HasBacklog() && c.subscriber.Behind() > replyBehindMax {
 		return false
 	}
 	if c.head.replyBytes > 0 || c.head.repeats > 0 {
@@ -441,6 +471,7 @@ func (c *conn) close() {
 		}
 	}
 	c.leaveLoop()
+	c.leaveRule()
 	l.poller.Discard(c.socket)
 	l.server.connections.closed.Add(1)
 	c.leaveIfDone()
@@ -456,20 +487,20 @@ func (c *conn) leaveIfDone() {
 }
 
 func (c *conn) push(k *call) {
-	if c.tail == nil {
-		c.head, k.opens = k, true
-	} else {
-		c.tail.next = k
-	}
-	c.tail, c.sentWrite = k, c.sentWrite || k.Flags()&(command.Write|command.Publishes) != 0
+	k.opens = c.tail == nil
+	c.insert(k, c.tail)
+	c.sentWrite = c.sentWrite || k.Flags()&(command.Write|command.Publishes) != 0
 	k.bytes = max(k.bytes+k.Bytes()+len(k.text), callBytesMin)
 	c.hold(budget.Calls, k.bytes)
 }
 
 func (c *conn) pop() *call {
 	k := c.head
-	if c.head, k.next = k.next, nil; c.head == nil {
-		c.tail, c.spanned = nil, nil
+	if c.unlink(k); c.head == nil {
+		c.spanned = nil
+	}
+	if k == c.lastPassed {
+		c.lastPassed = nil
 	}
 	return k
 }

@@ -33,7 +33,13 @@ func TestALimitedUsersPagesDoNotDependOnHiddenKeys(t *testing.T) {
 	g := newGuardedRig(t, Config{}, map[string]string{"crm": "read-write ~*crm:*"})
 	root, crm := g.as("root"), g.as("crm")
 	fill := func(prefix string, keys int) {
-		root.askAll([]string{"EVAL", "for i = 1, ARGV[1] do redis.call('set', KEYS[1] .. i, 1) end", "1", prefix, fmt.Sprint(keys)})
+		mset := []string{"MSET"}
+		for i := range keys {
+			mset = append(mset, fmt.Sprint(prefix, i+1), "1")
+		}
+		if got := root.askAll(mset); got[0] != "OK" {
+			t.Fatal(got)
+		}
 	}
 	cursorIn := regexp.MustCompile(`\d+`)
 	pagesOf := func(options string) (pages []string) {

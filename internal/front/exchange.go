@@ -23,6 +23,7 @@ type Exchange struct {
 	requests    []*group.Request
 	work        time.Duration // This is what the requests were charged.
 	requestsMax int
+	timer       timer
 
 	taken []*group.Request // Only the store uses this.
 }
@@ -41,7 +42,7 @@ type desk struct {
 
 // RunWithExchange runs the server's loops until end is called. While the exchange is not open, every request is answered Busy.
 func (s *Server) RunWithExchange() (x *Exchange, end func()) {
-	x = &Exchange{requestsMax: math.MaxInt}
+	x = &Exchange{requestsMax: math.MaxInt, timer: newTimer(s.started)}
 	for _, l := range s.loops {
 		x.desks = append(x.desks, &desk{loop: l})
 	}
@@ -57,6 +58,7 @@ func (x *Exchange) trade(d *desk, requests []*group.Request) (hasRoom bool) {
 	} else if len(requests) > 0 {
 		x.requests, d.hasLeft = append(x.requests, requests...), true
 		x.work += d.loop.owed - d.owed
+		x.timer.leave(requests)
 	}
 	d.delivering, d.answered = d.answered, d.delivering[:0]
 	d.owed, hasRoom = d.loop.owed, !d.hasLeft || x.work < exchangeWorkMax && len(x.requests) < x.requestsMax
@@ -93,11 +95,12 @@ func (x *Exchange) Open(wake func()) {
 	x.wakeStore = wake
 }
 
-// Limit has the loops take no more commands while so many requests wait. Each loop may pass that by what it takes in one turn.
+// Limit ends a turn of the store. It has the loops take no more commands while so many requests wait. Each loop may pass that by what it takes in one turn.
 func (x *Exchange) Limit(requests int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.requestsMax = requests
+	x.timer.endTurn()
 }
 
 // Take returns the requests that have come since the last call. The slice is valid until the next.
@@ -106,6 +109,7 @@ func (x *Exchange) Take() []*group.Request {
 	var waiting loopSet
 	x.mu.Lock()
 	x.taken, x.requests, x.work = x.requests, x.taken[:0], 0
+	x.timer.beginTurn()
 	for i, d := range x.desks {
 		waiting[i], d.hasLeft, d.hasNoRoom = d.hasNoRoom, false, false
 	}
@@ -132,6 +136,7 @@ func (x *Exchange) Answer(ended []*group.Request) {
 	for _, req := range ended {
 		d := x.deskOf(req)
 		d.answered = append(d.answered, req)
+		x.timer.answer(req)
 	}
 	for i, d := range x.desks {
 		answered[i] = len(d.answered) > 0

@@ -65,10 +65,23 @@ func (r *rig) runStore(x *Exchange) (end func()) {
 }
 
 func TestABacklogStaysWithItsConnectionsAndKeepsItsOrder(t *testing.T) {
+	for _, busy := range []int{1, loops} {
+		t.Run(fmt.Sprint("in ", busy, " loops"), func(t *testing.T) { testBacklog(t, busy) })
+	}
+}
+
+// testBacklog allows each of so many busy loops to pass the exchange's limit by one turn.
+func testBacklog(t *testing.T, busy int) {
 	const each = 5000
 	r, x := newExchangeRig(t)
 	x.Open(func() {})
-	users := []user{r.dial(), r.dial(), r.dial()}
+	var users []user
+	for i := 0; len(users) < 3; i++ {
+		u := r.dial()
+		if u.play("PING -> PONG"); i%loops < busy {
+			users = append(users, u)
+		}
+	}
 	for i, u := range users {
 		u.send(strings.Repeat(fmt.Sprintf("INCR %d\r\n", i), each))
 	}
@@ -78,7 +91,7 @@ func TestABacklogStaysWithItsConnectionsAndKeepsItsOrder(t *testing.T) {
 		return x.work >= exchangeWorkMax
 	})
 	time.Sleep(50 * time.Millisecond) // A loop that did not stop would take all the rest meanwhile.
-	if taken, most := r.storeTurn(x), int((exchangeWorkMax+loops*turnTimeMax)/(callBytesMin*byteTime))+2*loops; taken > most {
+	if taken, most := r.storeTurn(x), int((exchangeWorkMax+time.Duration(busy)*turnTimeMax)/(callBytesMin*byteTime))+2*busy; taken > most {
 		t.Errorf("the store was given %d requests at once, and should get at most %d", taken, most)
 	}
 

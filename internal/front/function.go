@@ -10,6 +10,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/survey"
+	"github.com/harrowgate/tappet/internal/libraries"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/script"
@@ -33,6 +34,8 @@ func init() {
 	)
 }
 
+func (t task) groups() survey.Groups { return survey.Groups{Host: surveyHost{t}} }
+
 // A cluster client sends a change to every node. So a cluster address succeeds if it finds that the change has been made.
 
 func loadLibrary(t task, args [][]byte) ([]byte, error) {
@@ -51,14 +54,14 @@ func loadLibrary(t task, args [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return resp.AppendBulk(nil, library.Name), survey.ChangeCatalog(surveyHost{t}, func(c *command.Catalog) error {
+	return resp.AppendBulk(nil, library.Name), libraries.Change(t.groups(), func(c *command.Catalog) error {
 		return c.Load(library, len(options) > 0 || !t.isPlain() && c.Has(library))
 	})
 }
 
 func deleteLibrary(t task, args [][]byte) ([]byte, error) {
 	name := string(args[2])
-	return []byte(ok), survey.ChangeCatalog(surveyHost{t}, func(c *command.Catalog) error {
+	return []byte(ok), libraries.Change(t.groups(), func(c *command.Catalog) error {
 		if !t.isPlain() && slices.Contains(c.Deleted, name) {
 			return nil
 		}
@@ -72,7 +75,7 @@ func flushLibraries(t task, args [][]byte) ([]byte, error) {
 	} else if command.CheckFlush(args[1:]) != nil {
 		return nil, resp.ServerError("ERR FUNCTION FLUSH only supports SYNC|ASYNC option")
 	}
-	return []byte(ok), survey.ChangeCatalog(surveyHost{t}, func(c *command.Catalog) error {
+	return []byte(ok), libraries.Change(t.groups(), func(c *command.Catalog) error {
 		c.Libraries, c.Deleted = nil, nil
 		return nil
 	})
@@ -96,7 +99,7 @@ func listLibraries(t task, args [][]byte) ([]byte, error) {
 			pattern, filters, rest = bytes.ToLower(rest[1]), true, rest[1:]
 		}
 	}
-	catalog, err := survey.ReadCatalog(surveyHost{t})
+	catalog, err := libraries.Read(t.groups())
 	shown := slices.DeleteFunc(catalog.Libraries, func(l command.Library) bool {
 		return filters && !glob.Match(pattern, bytes.ToLower([]byte(l.Name)))
 	})
@@ -131,7 +134,7 @@ func appendFunction(b []byte, version resp.Version, f command.Function) []byte {
 
 // countFunctions is FUNCTION STATS. None is ever seen running.
 func countFunctions(t task, _ [][]byte) ([]byte, error) {
-	catalog, err := survey.ReadCatalog(surveyHost{t})
+	catalog, err := libraries.Read(t.groups())
 	functions := 0
 	for _, l := range catalog.Libraries {
 		functions += len(l.Functions)

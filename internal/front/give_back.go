@@ -4,6 +4,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/retry"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // The reply to a blocking pop is either written whole or given back, and never both. See spec/giving_back.md.
@@ -11,6 +12,13 @@ import (
 // holdsItems reports whether the call is such a pop, and has taken any.
 func (k *call) holdsItems() bool {
 	return k.Interest != nil && k.Outcome == group.Done && k.Reply.Err == command.OK && k.Reply.Len() > 1 && k.GivesBack()
+}
+
+// beginReply leaves out the life of a pop's key, but for a forwarder that has asked for it.
+func (k *call) beginReply() {
+	if k.unshown.Start(&k.Reply.Values); k.MayBlock() && !(k.version == resp.Exact && k.Blocking.TellsLife) {
+		k.unshown, _ = k.CutLife(&k.Reply.Values)
+	}
 }
 
 // giveBack is for a call whose reply will never be written whole.

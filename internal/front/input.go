@@ -90,6 +90,10 @@ func (c *conn) receive(until time.Duration) {
 			c.readable = !c.ended && !c.socket.Emptied()
 			return
 		}
+		if !c.paused && c.socket.Emptied() && c.isSecure() && c.secure.IsEmpty() { // To be told so by TLS costs an allocation.
+			c.readable = false
+			return
+		}
 		// TLS yields one record at a time, and may hold thousands. They keep until the next go.
 		// A bare socket is read until it says that it is empty, or a lone command would pass for the start of a pipeline.
 		if c.paused || c.isSecure() && l.spent() >= until {

@@ -89,7 +89,7 @@ func newLoop(s *Server, index int, poller *poll.Poller) *loop {
 	if s.config.NewRelay != nil {
 		l.relay = s.config.NewRelay(poller.Wake)
 	}
-	if l.announcer = s.newAnnouncer(); index == 0 {
+	if index == 0 {
 		l.openRoom()
 	}
 	return l

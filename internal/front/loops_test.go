@@ -120,6 +120,30 @@ func TestSubscribersOfEveryLoopHearAMessageAndKeepTheirState(t *testing.T) {
 	}
 }
 
+func TestAWideFanOutKeepsItsOrderAndNeedsNoOtherLoop(t *testing.T) {
+	r := newRig(t, Config{})
+	users := make([]user, 20*pushesPerLoopMin)
+	for i := range users {
+		users[i] = r.dial()
+		users[i].play("HELLO 3 -> {…")
+		users[i].listen("0", "sales", "1")
+	}
+	thaw := r.loops[1].freeze()
+	defer thaw()
+	users[0].Close()
+	for sale := range 20 {
+		if r.announceSale(time.Duration(1+sale), 1+sale); sale == 10 {
+			thaw()
+		}
+		want := users[1].reply()
+		for _, u := range users[2:] {
+			if got := u.reply(); got != want || !strings.Contains(got, "sales") {
+				t.Fatalf("one subscriber got %s, and another %s", want, got)
+			}
+		}
+	}
+}
+
 func TestABarOutlastsAMoveToAnotherLoop(t *testing.T) {
 	r := newRig(t, Config{})
 	u := r.dialEachLoop(resp.Dialer{})[1]
@@ -243,7 +267,7 @@ func TestACopyWaitsUntilAnotherLoopHasSeenTheEndOfItsOriginal(t *testing.T) {
 	if thaw(); len(forwarded) > 0 {
 		r.sayOK(<-forwarded)
 	}
-	users[2].expect(errResent)
+	users[2].expect(ErrResent)
 }
 
 func TestAWriteAndItsCopyDoNotBothRunAfterOneLoopHasStoodStill(t *testing.T) {
@@ -256,7 +280,7 @@ func TestAWriteAndItsCopyDoNotBothRunAfterOneLoopHasStoodStill(t *testing.T) {
 	users[2].send("INCR sales\r\n")
 	time.Sleep(patience.TickEvery)
 	thaw()
-	if replies := []string{users[1].reply(), users[2].reply()}; !slices.Contains(replies, errResent) || !slices.Contains(replies, "1") {
+	if replies := []string{users[1].reply(), users[2].reply()}; !slices.Contains(replies, ErrResent) || !slices.Contains(replies, "1") {
 		t.Errorf("they got %q", replies)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A new connection goes to the loop that has the fewest. It stays there unless it subscribes: all of a
-// server's subscribers are in its first loop, so a message is matched, kept for repeats and encoded only once.
+// server's subscribers are in its first loop, so a message is matched, kept for repeats and encoded only once. See also fan_out.go.
 
 // LoopsMax is more than it takes to keep one engine busy.
 const LoopsMax = 6
@@ -40,7 +40,6 @@ func (c *conn) enter() {
 	l := c.loop
 	l.readClock()
 	l.conns[c], c.movedAt, c.repliedAt, c.toldAt = true, l.ticks, l.ticks, l.ticks
-	c.rule.AnnounceTo(l.announcer)
 	c.socket.Ready = func(is poll.Readiness) { l.polled = append(l.polled, readyConn{c, is}) }
 	isNew := c.client == nil
 	if l.open(c); isNew {
@@ -64,7 +63,6 @@ func (c *conn) move() {
 	c.hold(budget.Sockets, -1)
 	c.pipeline.Leave()
 	c.handOverPatience()
-	c.rule.AnnounceTo(nil)
 	c.user = nil
 	c.hasMoved.Store(true)
 	if !first.adopt(c) {
@@ -82,7 +80,6 @@ func (c *conn) leaveLoop() {
 	c.hold(budget.Buffers, -c.held[budget.Buffers])
 	c.dequeue()
 	c.leaveWindow()
-	c.rule.Leave(l.now)
 	delete(l.conns, c)
 	l.population.Add(-1)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -32,6 +33,9 @@ func (c *conn) checkCluster(cmd *row, args [][]byte) error {
 	case id == "":
 		return nil
 	case c.server.answersTo(c.cluster) || c.cluster == "" && !clusterid.MustBeNamed(id):
+		if why := c.server.whyTurnedAway(); why != "" {
+			return c.checkClosedSite(why, cmd, args)
+		}
 		c.clusterChecked = true // a process never changes its cluster
 		return nil
 	case c.cluster != "":
@@ -75,20 +79,26 @@ func (c *conn) nameCluster(id string) bool {
 	return c.server.clusterID() == "" || c.server.answersTo(id)
 }
 
-// answersTo reports whether an id is the cluster's own, or that of one which it has taken over.
+// answersTo reports whether an id is the cluster's own, that of its pair of sites, or that of one which it has taken over.
 func (s *Server) answersTo(id string) bool {
-	return id != "" && (id == s.clusterID() || id == s.formerID())
+	return id != "" && (id == s.clusterID() || s.hasAlias(id))
 }
 
-// formerID is empty for a proxy, which answers only to the id by which it has itself named the cluster.
-func (s *Server) formerID() string {
+// hasAlias is false for a proxy, which answers only to the id by which it has itself named the cluster.
+func (s *Server) hasAlias(id string) bool {
+	m := s.nodesMap()
+	return m != nil && (id == m.Settings.FormerID || id == m.Site.Name)
+}
+
+// nodesMap is nil for a proxy, and for a node that has no cluster yet.
+func (s *Server) nodesMap() *placement.Map {
 	if s.config.Beside != nil {
-		return s.config.Beside.formerID()
+		return s.config.Beside.nodesMap()
 	}
 	if member := s.member.Load(); member != nil {
-		return member.view().Map.Settings.FormerID
+		return member.view().Map
 	}
-	return ""
+	return nil
 }
 
 // shownID returns the id by which the client knows the cluster. Tappet's own client hangs up on a node that gives another.

@@ -90,3 +90,13 @@ func TestAClustersNameIsNoSecret(t *testing.T) {
 		GET k -> nil`, "SECRET", secret)))
 	r.dial().play("AUTH app " + secret + " -> OK\nGET k -> " + errUnnamed)
 }
+
+// B2360. The node has yet to turn its clients away, and the leaders of some groups may still have the map of an empty cluster that serves.
+func TestAStandbyServesNobodyFromTheMomentThatItHasThePairsName(t *testing.T) {
+	r, pair := newLoneRig(t, Config{}), clusterid.New()
+	r.view.Map.Site = placement.Site{Role: placement.Standby, Turn: 1, Name: pair}
+	r.foundAs(clusterid.New())
+	for _, command := range []string{"GET k", "SET k v"} {
+		r.dial().play(naming(pair, "AUTH OURS -> OK\n"+command+" -> CLUSTERDOWN this site is a standby…"))
+	}
+}

@@ -33,6 +33,8 @@ type connPatience struct {
 	rule                       patience.Conn
 	bullSlots                  map[uint16]bool // It has used BullMQ's keys in these.
 	isWatched                  bool            // It is in loop.writing.
+	isFollowed                 bool            // It is in loop.followed.
+	holdsReplies               bool            // See finishAtRest.
 	isActive, isSlow, isPutOff bool            // See abreast.go.
 	wrote                      bool            // It has had a write forwarded, which its client may resend if the connection is closed.
 
@@ -123,7 +125,7 @@ func (k *call) refusalBy(due time.Duration) string {
 	c := k.conn
 	switch k.judge(false); {
 	case k.isCopy && k.Writes():
-		return errResent
+		return ErrResent
 	case k.isCopy, c.rule.GaveUp(), c.hasNoPlace, due-timeLeftMin <= c.loop.now:
 		return errOverdue
 	case k.write != 0 && c.missed >= k.patience && !c.server.config.Plain.IsProxy:

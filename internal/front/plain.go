@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/patience"
+	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/front/audience"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -35,13 +36,10 @@ type Plain struct {
 	IsProxy  bool
 	// Warn, if set, passes a report to the HearWarnings of the other nodes' plain addresses. It must not block.
 	Warn func([]patience.Warning)
-	// Announce, if set, passes a frame to the Witness of some of them. It returns once that would arrive even if this process stopped.
-	Announce func(frame []byte)
-	// SeesDeath, if set, reports whether another node has died, of which HearDeath may not have been told yet. It must not block.
-	SeesDeath func() bool
+	// Tallying is nil at a proxy.
+	Tallying *Tallying
 
 	marks    sharedMarks
-	witness  sharedWitness
 	warnings sharedWarnings
 }
 
@@ -57,6 +55,8 @@ type Sender interface {
 	Label() string
 	// MindsOrder is false after CLIENT UNORDERED, which lets the connection's requests run side by side.
 	MindsOrder() bool
+	// Pipelines reports whether the request came while its connection was owed another reply.
+	Pipelines() bool
 	// CameRound reports whether the request is on a detour from another node's forwarder.
 	CameRound() bool
 	// Context is for a request that MayWait, and ends if its client leaves.
@@ -77,6 +77,10 @@ type Sender interface {
 	MayTake() bool
 	// OnlyTakes reports whether it surely removes all that it replies with.
 	OnlyTakes() bool
+	// Entry returns the request's in the address's book, or nil if it is no open write.
+	Entry() *tally.Entry
+	// IsFollowed reports whether input has come behind the request. Only the loop may ask.
+	IsFollowed() bool
 	// KeepReply gives back what the request's Budget has spent so far, and makes that agree to any reply.
 	KeepReply()
 	// HasRoom reports whether a request that MayTake may be begun now. Any goroutine may ask, until the request ends.
@@ -88,6 +92,8 @@ type Sender interface {
 func (k *call) Identity() (*Credentials, int) { return k.credentials, k.conn.client.number }
 
 func (k *call) MindsOrder() bool { return !k.unordered }
+
+func (k *call) Pipelines() bool { return !k.opens }
 
 func (k *call) CameRound() bool { return k.cameRound }
 

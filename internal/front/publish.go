@@ -157,6 +157,7 @@ type connPublishing struct {
 	relayedAt time.Duration // This is when some last succeeded.
 
 	subscriber   *audience.Subscriber // It is nil until the connection subscribes.
+	isInFanOut   bool
 	subscribedAs security.Login
 	publishedBy  time.Duration // The connection's own messages were out by then. A subscription that waited behind them must not hear them.
 }
@@ -164,6 +165,7 @@ type connPublishing struct {
 // loopPublishing is what a loop keeps for its publishers and subscribers.
 type loopPublishing struct {
 	room         *audience.Room // Only the first loop has one.
+	fanning      []*conn        // See joinFanOut.
 	relay        Relay
 	relayed      []*group.Request // These are for the Relay.
 	knowsCluster bool             // See checkEarlySubscribers.

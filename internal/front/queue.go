@@ -6,12 +6,14 @@ import (
 )
 
 // A queue has the shares that have work, in the order in which they are to be served. Nearly all of a crowd's connections
-// have been idle, and so are charged exactly the floor. Those need no sorting, and wait in order of arrival.
+// have been idle, and so are level with the floor. Those need no sorting, and wait in order of arrival.
 type queue struct {
 	// floor is the charge of the one that is being served. Nobody saves up by being idle.
 	floor time.Duration
 	// answered are connections that have only a reply to write. They go first, since that ends a request which has had its turn.
+	// But they take turns with the level ones. Answers come in bursts, and if those held up the reading, requests would reach the store in bursts too.
 	answered, level fifo
+	levelIsNext     bool
 	sorted          byCharge
 }
 
@@ -24,10 +26,19 @@ type spot struct {
 func (q *queue) len() int { return q.answered.len + q.level.len + len(q.sorted) }
 
 func (q *queue) push(s *share) {
-	if s.charged == q.floor {
+	if s.charged <= q.floor {
 		q.level.push(s)
 	} else {
 		heap.Push(&q.sorted, s)
+	}
+}
+
+// forgive is for a share that has had all that it asked for, and is about to be pushed. If it is ahead by less than a go, it comes level.
+// So a crowd with one request each is served in rounds. The floor rises by as much for all, so that those who are further ahead are reached.
+func (q *queue) forgive(s *share) {
+	if ahead := s.charged - q.floor; ahead > 0 && ahead < goTime {
+		q.floor += max(1, ahead/time.Duration(q.len()+1))
+		s.charged = q.floor
 	}
 }
 
@@ -51,12 +62,15 @@ func (q *queue) recharge(s *share) {
 }
 
 // first returns the one to serve next, and raises the floor to it. The queue must not be empty.
+// One that has been idle wins a tie, since busy ones that do alike are charged alike, and may all tie (B2122).
 func (q *queue) first() *share {
-	if q.answered.len > 0 {
+	if q.levelIsNext = q.answered.len > 0 && (!q.levelIsNext || q.level.len == 0); q.levelIsNext {
 		return q.answered.peek(0)
 	}
-	if len(q.sorted) == 0 || q.level.len > 0 && q.sorted[0].charged > q.floor {
-		return q.level.peek(0)
+	if len(q.sorted) == 0 || q.level.len > 0 && q.sorted[0].charged >= q.floor {
+		s := q.level.peek(0)
+		s.charged = q.floor
+		return s
 	}
 	q.floor = max(q.floor, q.sorted[0].charged)
 	return q.sorted[0]

@@ -36,6 +36,19 @@ func TestAQueueServesWhoeverHasHadLeast(t *testing.T) {
 	}
 }
 
+// B2122.
+func TestAnIdleShareGoesBeforeBusyOnesThatTie(t *testing.T) {
+	var q queue
+	for range 50 {
+		q.push(&share{charged: goTime})
+	}
+	q.remove(q.first())
+	idle := &share{charged: q.floor}
+	if q.push(idle); q.first() != idle {
+		t.Error("it waits for them")
+	}
+}
+
 func TestAReplyGoesBeforeItsClientsOtherConnectionsAreRead(t *testing.T) {
 	l := loneLoop(Config{})
 	answered := l.regular(1)
@@ -47,5 +60,20 @@ func TestAReplyGoesBeforeItsClientsOtherConnectionsAreRead(t *testing.T) {
 	k.Answered(nil)
 	if order := []*conn{l.next(), l.next(), l.next()}; !slices.Equal(order, append([]*conn{answered}, crowd...)) {
 		t.Error("the reply waits for a round of the others, or those have lost their order")
+	}
+}
+
+func TestABurstOfRepliesTakesTurnsWithTheReading(t *testing.T) {
+	var q queue
+	var replies, reads [3]share
+	for i := range replies {
+		q.answered.push(&replies[i])
+		q.push(&reads[i])
+	}
+	for i, want := range []*share{&replies[0], &reads[0], &replies[1], &reads[1], &replies[2], &reads[2]} {
+		if q.peek(0) != want || q.first() != want {
+			t.Fatalf("go %d is for another connection, or another is fetched for it", i)
+		}
+		q.remove(want)
 	}
 }

@@ -1,8 +1,10 @@
 package front
 
 import (
+	"bytes"
 	"hash/maphash"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +18,8 @@ import (
 // That cannot be told from another thread's equal write, so it must neither run nor share the reply of the first. UNCERTAIN is true of both.
 
 const (
-	errResent = "UNCERTAIN a client may have just given up waiting for the same write, which may or may not take effect; read the key to learn which"
+	// ErrResent is the answer to a write that may be a copy.
+	ErrResent = "UNCERTAIN a client may have just given up waiting for the same write, which may or may not take effect; read the key to learn which"
 
 	// hidingBytes of input may have filled a socket, so that the end of its connection has yet to be sent.
 	hidingBytes = 16 << 10
@@ -55,7 +58,8 @@ type loopPatience struct {
 	lookedAt        time.Duration
 	lagFrom, lagTo  time.Duration // It last lagged between these.
 	following       []byte        // This has arrived behind the command that is being taken, if one is.
-	soughtDeathsIn  time.Duration // This is the turnBegan of the last lookForDeaths.
+	followed        []*conn       // The rule follows their replies.
+	followedAt      time.Duration
 	loopWarnings
 	troubledTicks int // See checkTrouble.
 }
@@ -109,6 +113,9 @@ func (c *conn) noteArrival() {
 
 func (c *conn) noteInput(piece []byte) {
 	if len(piece) > 0 && c.server.isPlain() {
+		if c.afterPause && c.isFollowed {
+			c.follow()
+		}
 		c.step(patience.Event{Kind: patience.Input, Paused: c.afterPause, Owed: c.wasOwed, Missed: c.missed > 0, Bytes: piece})
 		if c.afterPause = false; c.missed > 0 {
 			c.missedBytes += len(piece)
@@ -139,9 +146,9 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	}
 	following := c.following()
 	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
-	if k.Writes() && !k.MayBlock() && !k.HasToken() || holdsUpRest {
+	mayRunAgain := k.Writes() && !k.MayBlock() && !k.HasToken()
+	if mayRunAgain || holdsUpRest {
 		k.write = (xxh3.HashSeed(k.Encoded(), c.client.loginHash+uint64(k.Slot)) | 1) ^ c.client.hostHash
-		c.loop.lookForDeaths()
 	}
 	if k.write != 0 && c.loop.now-(k.arrived-c.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
 		c.server.config.Plain.marks.late.Lock()
@@ -151,6 +158,9 @@ func (k *call) judge(canPark bool) patience.Verdict {
 		Kind: patience.Take, Write: k.write, Host: c.client.hostHash, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
 		Backlogged: c.missedBytes >= hidingBytes, CanWait: canPark && !k.wasParked, CanHold: canPark, Bytes: following,
 	})
+	if mayRunAgain && verdict == patience.Run {
+		k.open()
+	}
 	if k.write != 0 && c.loop.needsOthers {
 		c.checkSlowness()
 	}
@@ -167,10 +177,48 @@ func (k *call) mayStillBlock() bool {
 func (c *conn) noteReply(k *call) {
 	if k.isJudged {
 		k.notePop()
-		c.step(patience.Event{Kind: patience.Reply, Write: k.write, Blocks: k.mayStillBlock(), Succeeded: k.succeeded()})
+		c.step(patience.Event{Kind: patience.Reply, Write: k.write, Blocks: k.mayStillBlock(), Succeeded: k.succeeded(), WasCopy: bytes.Contains(k.text, []byte(ErrResent))})
+		if !c.isFollowed && c.rule.NeedsFollowing() {
+			c.isFollowed, c.loop.followed = true, append(c.loop.followed, c)
+		}
 	} else if k.succeeded() {
 		c.step(patience.Event{Kind: patience.Progress})
 	}
+}
+
+func (c *conn) follow() {
+	c.rule.Follow(c.loop.now, c.socket, c.head != nil || c.midInput(), &c.server.config.Plain.marks)
+}
+
+// leaveRule is for a connection that is being closed.
+func (c *conn) leaveRule() {
+	if c.isFollowed {
+		c.follow()
+	}
+	c.rule.Leave(c.loop.now)
+}
+
+// followEvery is also how long the loop of a plain address may sleep.
+func (l *loop) followEvery() time.Duration {
+	if len(l.followed) > 0 && l.server.config.Plain.Tallying != nil {
+		return patience.FollowEvery
+	}
+	return patience.TickEvery
+}
+
+// followReplies does so if it is time.
+func (l *loop) followReplies() {
+	if l.now-l.followedAt < l.followEvery() {
+		return
+	}
+	l.followedAt = l.now
+	l.followed = slices.DeleteFunc(l.followed, func(c *conn) bool {
+		if c.phase != closed {
+			c.follow()
+		}
+		c.isFollowed = c.phase != closed && c.rule.NeedsFollowing()
+		return !c.isFollowed
+	})
 }
 
 // noteLeaving is for when the client has ended its input or reset the connection. After a reset, it has not read its last reply.
@@ -202,6 +250,7 @@ func (l *loop) watchWaiting() {
 		l.lagFrom, l.lagTo = l.lookedAt, l.now
 	}
 	l.lookedAt = l.now
+	l.followReplies()
 	gap := l.now - l.watchedAt
 	if gap < patience.TickEvery || !l.server.isPlain() {
 		return

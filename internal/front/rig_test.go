@@ -92,6 +92,7 @@ func newRigRunBy(t testing.TB, config Config, runLoop func(*rig) (end func())) *
 	config.Pollers, err = poll.NewPollers(loops, 0)
 	must(t, err)
 	r.Server = New(config)
+	endSending := sendFor(t, config.Pollers)
 	endLoop := runLoop(r)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -105,6 +106,7 @@ func newRigRunBy(t testing.TB, config Config, runLoop func(*rig) (end func())) *
 			t.Error(err)
 		}
 		endLoop()
+		endSending()
 		config.Pollers.Close()
 	})
 	t.Cleanup(func() {

@@ -108,6 +108,7 @@ type Server struct {
 	large       largeWindow
 	laggards    laggards
 	latestLogin atomic.Pointer[Credentials]
+	turnsAway   atomic.Pointer[string] // See TurnAway.
 	scripts     scriptCache
 	draining    draining
 	warned      nameSet // These reasons have been logged in this tick.

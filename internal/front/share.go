@@ -12,6 +12,8 @@ const (
 	goTime = 100 * time.Microsecond
 	// A go that seems longer than this was preempted, which is no fault of the connection's.
 	goTimeMax = 4 * goTime
+	// The same is assumed beyond this much for each command, and once more for the go. But only the connection is let off, not its client.
+	commandTimeMax = 20 * time.Microsecond
 	// byteTime stands for what the store and the network do outside its goes.
 	byteTime = 2 * time.Nanosecond
 )
@@ -55,18 +57,25 @@ func (l *loop) serve(part time.Duration) {
 	for end := l.spent() + max(part, goTime); l.now+l.owed < end && l.ready.len() > 0 && !l.awaitsShedding; {
 		c := l.next()
 		c.parent.ready.warmNext()
-		began, owed := l.now, l.owed
+		if c.onlyPushes() {
+			c.joinFanOut()
+			continue
+		}
+		began, owed, commands := l.now, l.owed, c.steps()
 		c.serve(min(began+owed+goTime, end))
 		l.readClock()
-		c.charge(min(l.now-began, goTimeMax) + l.owed - owed)
+		c.chargeGo(l.now-began, c.steps()-commands, l.owed-owed)
 		if c.needsFirstLoop {
 			c.move()
 		}
 	}
-	if l.ready.len() > 0 {
+	if l.fanOut(); l.ready.len() > 0 {
 		l.server.slowed.Add(1)
 	}
 }
+
+// steps rises with each command that is taken or replied to in the connection's go.
+func (c *conn) steps() uint64 { return c.loop.commands.Load() + c.commands }
 
 // spent is a clock that also runs while bytes are charged.
 func (l *loop) spent() time.Duration {
@@ -94,6 +103,9 @@ func (l *loop) enqueue(c *conn) {
 	q := &c.parent.ready
 	if c.shutOut == 0 { // to wait for the window is not to be idle
 		c.charged = max(c.charged, q.floor)
+	}
+	if midCommand := len(c.in) > 0 || c.parser.Partial(); c.head == nil && !c.paused && !c.isNew && !midCommand {
+		q.forgive(&c.share)
 	}
 	q.push(&c.share)
 	l.enqueueClient(c.parent)
@@ -124,10 +136,21 @@ func (c *conn) dequeue() {
 	}
 }
 
-// charge counts a client's time once for each loop that works for it. So it gains nothing on another client by having connections in more of them.
 func (c *conn) charge(spent time.Duration) {
 	c.share.add(spent)
-	c.client.share.add(spent * time.Duration(max(1, c.client.busyLoops.Load())))
+	c.client.charge(spent)
+}
+
+// chargeGo is for a go that seemed to take so long. In a crowd whose requests take 15 µs, to be charged goTimeMax is to miss 25 rounds.
+func (c *conn) chargeGo(took time.Duration, commands uint64, forBytes time.Duration) {
+	took = min(took, goTimeMax)
+	c.share.add(min(took, time.Duration(commands+1)*commandTimeMax) + forBytes)
+	c.client.charge(took + forBytes)
+}
+
+// charge counts a client's time once for each loop that works for it. So it gains nothing on another client by having connections in more of them.
+func (p *clientPart) charge(spent time.Duration) {
+	p.share.add(spent * time.Duration(max(1, p.busyLoops.Load())))
 }
 
 func (s *share) add(spent time.Duration) {

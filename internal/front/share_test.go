@@ -40,7 +40,7 @@ func TestRecycledCallsKeepNoLargeReplies(t *testing.T) {
 
 // The next command to use one may be a PING, which counts as callBytesMin.
 func TestRecycledCallsKeepLittle(t *testing.T) {
-	k, value := &call{}, []byte(bigValue[:1000])
+	k, value := makeCall(), []byte(bigValue[:1000])
 	k.Add(command.Lookup([]byte("echo")), [][]byte{nil, value})
 	k.Reply.Bulk(value)
 	k.empty()
@@ -394,6 +394,37 @@ func TestManyClientsCannotTakeTheLastConnections(t *testing.T) {
 	}
 	await(t, "some are left", func() bool { return r.Stats().Connections < most })
 	r.dial().play("PING -> PONG")
+}
+
+// B2140. All of a saturated crowd ask again as soon as they are served, and now and then a go is preempted.
+func TestACrowdIsServedInRoundsAndLeavesAPipelineItsPart(t *testing.T) {
+	const crowd, rounds, cost = 1000, 100, 15 * time.Microsecond
+	l := loneLoop(Config{})
+	for range crowd {
+		l.regular(1)
+	}
+	pipeline, pipelineTime := l.regular(1), time.Duration(0)
+	pipeline.paused = true
+	servedAt := map[*conn]int{}
+	for i := range crowd * rounds {
+		c := l.next()
+		switch waited := i - servedAt[c]; {
+		case c == pipeline:
+			c.chargeGo(goTime, 50, 0)
+			pipelineTime += goTime
+		case waited > crowd+10:
+			t.Fatalf("a connection waited for %d goes", waited)
+		case i%97 == 0:
+			c.chargeGo(time.Millisecond, 1, 0)
+		default:
+			c.chargeGo(cost+time.Duration(i%7)*time.Microsecond, 1, 0)
+		}
+		servedAt[c] = i
+		l.enqueue(c)
+	}
+	if pipelineTime < rounds*cost || pipelineTime > 2*rounds*cost {
+		t.Errorf("the pipeline had %v, and each of the others about %v", pipelineTime, rounds*cost)
+	}
 }
 
 func TestNobodySavesUpByBeingIdle(t *testing.T) {

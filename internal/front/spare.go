@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/base/prefetch"
-	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/budget"
 )
 
@@ -16,17 +14,26 @@ const (
 	spareAhead    = 2 // The processor is asked for a spare call's buffer so many calls before it is used.
 )
 
-// makeCall gives a call room for a booking and its reply, all in one allocation. The collector
+// A callRoom holds a booking and its reply. It is in one allocation with its call. The collector
 // then has a third as many objects to find, and the store has one page of memory to look up.
+type callRoom struct {
+	args  [192]byte
+	reply [80]byte
+}
+
 func makeCall() *call {
 	roomy := new(struct {
 		call
-		args  [192]byte
-		reply [80]byte
+		callRoom
 	})
-	roomy.Batch = command.NewIn(&roomy.row, roomy.args[:])
-	roomy.Reply.Values = reply.NewIn(roomy.reply[:])
+	roomy.room = &roomy.callRoom
+	roomy.useRoom()
 	return &roomy.call
+}
+
+func (k *call) useRoom() {
+	k.Batch.Reuse(k.row[:0], k.room.args[:0], nil)
+	k.Reply.Reuse(k.room.reply[:0], nil)
 }
 
 // spareCalls are a loop's calls that wait to be used again, the latest first.
@@ -72,15 +79,19 @@ func (k *call) release() {
 	}
 }
 
-// empty leaves a call nothing but its buffers, and those only if they are small.
+// empty leaves a call nothing but its buffers, and goes back to its own room if those have grown large.
 func (k *call) empty() {
 	k.Reply.Reset()
-	k.Reply.Budget = nil
-	batch, reply, text := k.Emptied(), k.Reply, k.text[:0]
+	swollen := k.Batch.HeldBytes()+k.Reply.HeldBytes()+cap(k.text) > keptBytesMax
+	rows, args, scripts := k.Batch.TakeBuffers()
+	data, shared := k.Reply.Buffers()
+	room, text := k.room, k.text[:0]
 	*k = call{}
-	if batch.HeldBytes()+reply.HeldBytes()+cap(text) > keptBytesMax {
-		k.Batch = command.NewIn(&k.row, nil)
+	if k.room = room; swollen {
+		k.useRoom()
 		return
 	}
-	k.Batch, k.Reply, k.text = batch, reply, text
+	k.Batch.Reuse(rows, args, scripts)
+	k.Reply.Reuse(data, shared)
+	k.text = text
 }

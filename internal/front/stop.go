@@ -70,6 +70,8 @@ const (
 	// At first, a connection in a numbered database must have been quiet, or be about to run a script. Sidekiq takes
 	// each scheduled job with a script, and loses it if it is cut off before it has queued that.
 	quietTime, quietTicks = 300 * time.Millisecond, int(750 * time.Millisecond / tickStopping)
+	// A connection that has written gets no reply for up to so long, which is well within any timeout.
+	holdTimeMax = 500 * time.Millisecond
 	// Then any pause will do. go-redis resends all of a pipeline that is cut.
 	pauseTicks = int(time.Second / tickStopping)
 	// Then the end of a transaction will. ioredis calls a part of one aborted.
@@ -82,10 +84,27 @@ func (c *conn) finishAtRest() {
 	if !l.stopping {
 		return
 	}
-	isQuiet := c.database == 0 || l.ticks >= quietTicks || c.head == nil && l.now-c.rule.WaitsSince(c.heardAt) >= quietTime
-	if c.mustStop() || c.waits() || c.parked != nil && c.parked.call.MayWait() || isQuiet && !c.midInput() && !c.inMulti() {
-		c.finish()
+	if c.holdsReplies && c.canReply() {
+		l.enqueue(c)
 	}
+	isQuiet := c.database == 0 || l.ticks >= quietTicks || c.head == nil && l.now-c.rule.WaitsSince(c.heardAt) >= quietTime
+	if !c.mustStop() && !c.waits() && (c.parked == nil || !c.parked.call.MayWait()) && (!isQuiet || c.midInput() || c.inMulti()) {
+		return
+	}
+	// A pause may lie within a pipeline, all of which its client would resend. One that waits for a reply shows that by sending nothing more.
+	if c.phase == serving && c.rule.MayBeBetweenPieces(l.now) {
+		if c.holdsReplies = !c.mustStop() && (c.head == nil || l.now-c.head.arrived < holdTimeMax); c.holdsReplies {
+			return
+		}
+		c.rule.CutShort()
+	}
+	c.holdsReplies = false
+	c.finish()
+}
+
+// isHeld reports whether the connection's replies wait for that.
+func (c *conn) isHeld() bool {
+	return c.holdsReplies && c.phase == serving && c.head != nil && c.loop.now-c.head.arrived < holdTimeMax
 }
 
 // stopsBefore reports whether a stopping loop ends the connection rather than take its next command.

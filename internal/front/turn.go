@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/patience"
 )
 
 const (
@@ -58,7 +57,7 @@ func (l *loop) timeout(mayServe bool) time.Duration {
 	case mayServe && l.ready.len() > 0:
 		return 0
 	case l.server.isPlain():
-		return patience.TickEvery
+		return l.followEvery()
 	}
 	return time.Hour
 }
@@ -88,7 +87,6 @@ func (l *loop) turn(store trade) (hasRoom bool) {
 	}
 	if l.server.isPlain() {
 		noteSenders(l.batch)
-		l.announce(false)
 	}
 	hasRoom = store(l, l.batch)
 	clear(l.batch)

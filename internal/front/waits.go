@@ -38,6 +38,9 @@ func (w *Waits) moveTo(total *Waits) {
 func (l *loop) readClock() { l.now = time.Since(l.server.started) }
 
 func (l *loop) observe(k *call) {
+	if k.timeline != nil {
+		k.timeline.record(l.now)
+	}
 	switch {
 	case k.MayBlock():
 	case k.Writes():

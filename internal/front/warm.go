@@ -46,6 +46,12 @@ func (q *queue) warmNext() {
 
 // peek returns one that is likely to be served after so many others, or nil.
 func (q *queue) peek(behind int) *share {
+	if q.answered.len > 0 && q.level.len > 0 {
+		if q.levelIsNext == (behind%2 == 0) {
+			return q.level.peek(behind / 2)
+		}
+		return q.answered.peek(behind / 2)
+	}
 	if behind < q.answered.len {
 		return q.answered.peek(behind)
 	}

@@ -12,8 +12,7 @@ import (
 
 // loopWarnings is what a loop keeps for that.
 type loopWarnings struct {
-	announcer *patience.Announcer
-	writing   []*conn // Their volleys have writes, and may last longer than patience.Brief.
+	writing []*conn // Their volleys have writes, and may last longer than patience.Brief.
 }
 
 // sharedWarnings make one report of what all the loops have to say.
@@ -46,9 +45,6 @@ func (l *loop) warnOtherNodes() {
 		c.isWatched = !isOver
 		return isOver
 	})
-	if l.announce(true); l.index == 0 {
-		own = append(own, l.warnAsWitness()...)
-	}
 
 	shared := &plain.warnings
 	shared.mu.Lock()

@@ -42,6 +42,8 @@ type Config struct {
 	// MemoryBytes, if set, gives each of so many nodes its limit. Otherwise each takes the machine for its own.
 	MemoryBytes func(nodes int) int64
 	Secure      bool // make credentials in Dir, and use TLS and passwords throughout
+	// Credentials, if set, are another cluster's, which a Secure one then shares.
+	Credentials security.Set
 	Plain       bool // give each node a plain address
 	// MustBeNamed founds it as an operator would. Otherwise it is a dev cluster, which also serves clients that name none.
 	MustBeNamed bool
@@ -201,9 +203,11 @@ func (c *Cluster) settle() (err error) {
 }
 
 func (c *Cluster) secure() (err error) {
-	c.Credentials = security.Set(filepath.Join(c.Dir, "credentials"))
-	if err := c.Credentials.Create(); err != nil {
-		return err
+	if c.Credentials = c.config.Credentials; c.Credentials == "" {
+		c.Credentials = security.Set(filepath.Join(c.Dir, "credentials"))
+		if err := c.Credentials.Create(); err != nil {
+			return err
+		}
 	}
 	c.Login, err = security.OpenClient(c.Credentials.LoginDir("admin"))
 	return err
@@ -313,7 +317,8 @@ func (c *Cluster) run(ctx context.Context, env, args []string) ([]byte, error) {
 	}
 	var complaint strings.Builder
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
-	cmd.Env = append(os.Environ(), env...)
+	// A login that the user has exported is for another cluster.
+	cmd.Env = slices.Concat(os.Environ(), []string{"TAPPET_LOGIN="}, env)
 	cmd.Stderr, cmd.SysProcAttr = &complaint, ChildAttributes() // an init that outlived us would found the next run's nodes
 	out, err := cmd.Output()
 	if err != nil {

@@ -3,6 +3,7 @@ package lab
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/lab/fault"
 )
@@ -25,6 +26,28 @@ func (p *Process) Suffer(c fault.Conditions) error {
 // Felt reports whether the process has had the symptom since its faults were last replaced.
 func (p *Process) Felt(symptom fault.Symptom) bool {
 	return fault.Felt(p.FaultsFile(), symptom, fault.LastSerial(p.FaultsFile()))
+}
+
+// Sites are the zones of nodes that stand in three places, in the order in which nodes are given to them. Five nodes make 2+2+1.
+const Sites = "abc"
+
+// siteTrips are the round trips between those sites.
+var siteTrips = [len(Sites)][len(Sites)]time.Duration{
+	{0, 10 * time.Millisecond, 30 * time.Millisecond},
+	{10 * time.Millisecond, 0, 20 * time.Millisecond},
+	{30 * time.Millisecond, 20 * time.Millisecond, 0},
+}
+
+// Distances returns the fault.Conditions.Distances of one of the nodes, if they are dealt out to the Sites in turn.
+func Distances(from *Node, nodes []*Node) map[string]time.Duration {
+	distances, site := map[string]time.Duration{}, slices.Index(nodes, from)
+	if site < 0 {
+		return nil
+	}
+	for i, to := range nodes {
+		distances[to.Peer] = siteTrips[site%len(Sites)][i%len(Sites)] / 2
+	}
+	return distances
 }
 
 // Cut stops what some nodes send to some of their peers. It replaces any other faults of the senders.

@@ -107,17 +107,26 @@ func (p *Process) ask(signal os.Signal) {
 }
 
 // Pause freezes the process. Its sockets stay open and silent.
-func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+// The kernel gives the signal to one thread, and the others run on until that has its turn, so Pause waits for it.
+func (p *Process) Pause() {
+	pid := p.signal(syscall.SIGSTOP)
+	for end := time.Now().Add(time.Second); pid != 0 && hasYetToStop(pid) && time.Now().Before(end); {
+		time.Sleep(time.Millisecond)
+	}
+}
 
 // Resume undoes Pause.
 func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
 
-func (p *Process) signal(signal os.Signal) {
+// signal returns the id of the process, or 0 if it has none.
+func (p *Process) signal(signal os.Signal) (pid int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life != nil {
 		_ = p.life.process.Signal(signal) // fails only if it has just exited
+		pid = p.life.process.Pid
 	}
+	return pid
 }
 
 func (p *Process) end(signal os.Signal) <-chan struct{} {

@@ -16,6 +16,8 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (
@@ -34,7 +36,15 @@ func (c *Cluster) WaitServing(ctx context.Context) error {
 			return err
 		}
 	}
+	if c.config.founded && c.isInAPair(ctx) { // It may be the site that serves no clients.
+		return nil
+	}
 	return c.readEveryGroup(ctx)
+}
+
+func (c *Cluster) isInAPair(ctx context.Context) bool {
+	o, err := admin.Admin{Dialer: resp.Dialer(c.Login)}.Overview(ctx, c.Nodes[0].Addr)
+	return err == nil && o.Standby != nil
 }
 
 func (c *Cluster) readEveryGroup(ctx context.Context) error {

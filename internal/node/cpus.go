@@ -14,7 +14,7 @@ func (c cpus) clientLoops() int { return front.LoopsFor(c.allowed) }
 // would crowd the loops out.
 func (c cpus) processors(hasPlain bool) int {
 	const engine, logWriter, spareMin, spareMax = 1, 1, 1, 3
-	kept, spare := engine+c.clientLoops()+logWriter, spareMax
+	kept, spare := engine+c.clientLoops()+logWriter+max(0, c.helpers()-2), spareMax
 	if hasPlain { // Its first loop takes a spare one, since many nodes have a plain address that is seldom busy.
 		kept += c.clientLoops() - 1
 	}
@@ -25,9 +25,9 @@ func (c cpus) processors(hasPlain bool) int {
 	return kept + spare
 }
 
-// helpers counts the threads that may help with a full turn. They get only cores that are not
-// needed for the two loops or for applying followers' entries, since a turn waits for its slowest helper.
+// helpers counts the threads that may help with a full turn. They get about the cores that the loops
+// leave, since a turn waits for its slowest helper. Between turns they apply followers' entries.
 func (c cpus) helpers() int {
-	const needed, helpersMax = 3, 2
-	return min(max(c.allowed-needed, 0), helpersMax)
+	const needed, helpersMax = 3, 4
+	return max(0, min(c.allowed-needed, max(2, c.allowed-1-c.clientLoops()), helpersMax))
 }

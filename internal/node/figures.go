@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"github.com/harrowgate/tappet/internal/base/phases"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
@@ -38,6 +39,14 @@ func (n *node) dataBytes() int64 {
 		return l.Status().Bytes
 	}
 	return 0
+}
+
+// phases says where the time has gone, in requests and in the engine's loop.
+func (n *node) phases() []phases.Table {
+	if l := n.loop.Load(); l != nil {
+		return append(n.exchange.Phases(), l.Phases()...)
+	}
+	return nil
 }
 
 // traffic can be given to the member before the server has been made.

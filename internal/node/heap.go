@@ -19,26 +19,32 @@ import (
 // processBound still bounds the whole.
 const (
 	headroomTime     = 12 * time.Second // There is room for so much of the recent garbage,
+	headroomTimeBusy = 48 * time.Second // or for so much at a busy node, where each collection leaves a backlog,
 	headroomBytesMax = 512 << 20        // up to this.
 	headroomBytesMin = 64 << 20         // A smaller heap may double, as by default.
 	headroomParts    = 8                // A large one has this part of its size, so that collecting it stays cheap.
 )
 
+// A node that has had no work for restTime, and has made much garbage since its last rest, gives the system what it does not need.
+const restTime = 15 * time.Second
+
 // A headroom decides the room for garbage.
 type headroom struct {
-	allocated uint64 // These are all the bytes so far.
-	rate      uint64 // This is their moving average for one memoryInterval.
+	allocated [headroomTimeBusy / memoryInterval]uint64 // These were all the bytes so far, at each of the last intervals. The oldest is first.
+	earned    uint64
 }
 
-// percent is called once in each memoryInterval, and returns the room as $GOGC would give it.
-func (h *headroom) percent(live, allocated uint64) int {
-	// It rises within a second, and falls over half a minute. Memory that was given back is slow to get again.
-	recent, weight := allocated-h.allocated, uint64(128)
-	if recent > h.rate {
-		weight = 4
+// percent is called once in each memoryInterval with the garbage of that, and returns the room as $GOGC would give it.
+func (h *headroom) percent(live, garbage uint64) int {
+	// A burst earns no more room than it has filled. That falls over half a minute, since memory that was given back is slow to get again.
+	oldest, total := h.allocated[(headroomTimeBusy-headroomTime)/memoryInterval], h.allocated[len(h.allocated)-1]+garbage
+	if total-oldest >= headroomBytesMin {
+		oldest = h.allocated[0]
 	}
-	h.allocated, h.rate = allocated, (h.rate*(weight-1)+recent)/weight
-	forGarbage := min(h.rate*uint64(headroomTime/memoryInterval), headroomBytesMax)
+	copy(h.allocated[:], h.allocated[1:])
+	h.allocated[len(h.allocated)-1] = total
+	h.earned = min(max(total-oldest, h.earned-h.earned/128), headroomBytesMax)
+	forGarbage := h.earned
 	if forGarbage < headroomBytesMin { // So little is mostly gossip's. A heap that is smaller still is collected in a few milliseconds.
 		forGarbage = 0
 	}
@@ -55,16 +61,20 @@ func paceCollector(ctx context.Context, work func() int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	room, set, done := headroom{}, 100, work()
-	for readAt := time.Now(); pause.Until(ctx, pause.Beat(memoryInterval)); readAt = time.Now() {
+	workedAt, rested, allocatedAtRest := time.Now(), false, samples[1].Value.Uint64()
+	for pause.Until(ctx, pause.Beat(memoryInterval)) {
 		allocatedBefore, doneBefore := samples[1].Value.Uint64(), done
 		metrics.Read(samples)
 		var garbage uint64
 		if done = work(); done > doneBefore {
-			// A process that is short of CPU wakes late, and must not take all the garbage since for one interval's.
-			intervals := max(1, float64(time.Since(readAt))/float64(memoryInterval))
-			garbage = uint64(float64(samples[1].Value.Uint64()-allocatedBefore) / intervals)
+			garbage, workedAt, rested = samples[1].Value.Uint64()-allocatedBefore, time.Now(), false
+		} else if !rested && time.Since(workedAt) >= restTime {
+			if rested = true; samples[1].Value.Uint64()-allocatedAtRest > headroomBytesMin {
+				room, allocatedAtRest = headroom{}, samples[1].Value.Uint64()
+				debug.FreeOSMemory()
+			}
 		}
-		wanted := room.percent(samples[0].Value.Uint64(), room.allocated+garbage)
+		wanted := room.percent(samples[0].Value.Uint64(), garbage)
 		if 8*max(wanted-set, set-wanted) > set { // Each change stops the world for a moment.
 			debug.SetGCPercent(wanted)
 			set = wanted

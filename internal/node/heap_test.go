@@ -21,14 +21,17 @@ func TestTheRoomForGarbageFollowsHowFastItIsMade(t *testing.T) {
 		{"small and idle", 10 * mib, 0, time.Second, 100, 100},
 		{"small, among many nodes", 10 * mib, 3 * mib, 3 * time.Second, 100, 100},
 		{"large and idle", 8000 * mib, 0, time.Second, 12, 12},
-		{"a rush begins", 300 * mib, 25 * mib, 3 * time.Second, 90, 100},
+		{"a burst", 100 * mib, 200 * mib, time.Second, 200, 210},
+		{"a minute later", 100 * mib, 0, time.Minute, 64, 64},
+		{"a rush", 300 * mib, 25 * mib, 12 * time.Second, 90, 100},
 		{"it pauses", 300 * mib, 0, 3 * time.Second, 85, 100},
+		{"it goes on gently", 300 * mib, 10 * mib, 3 * time.Minute, 155, 160},
 		{"a flood", 256 * mib, 4000 * mib, 3 * time.Second, 200, 200},
 		{"long after", 256 * mib, 0, 5 * time.Minute, 25, 25},
 	} {
 		var percent int
 		for range step.lasts / memoryInterval {
-			percent = h.percent(step.live, h.allocated+step.perSecond/uint64(time.Second/memoryInterval))
+			percent = h.percent(step.live, step.perSecond/uint64(time.Second/memoryInterval))
 		}
 		if percent < step.least || percent > step.most {
 			t.Errorf("%s: the room is %d%%, want %d to %d", step.what, percent, step.least, step.most)

@@ -63,7 +63,7 @@ func (n *node) sample() monitor.Sample {
 	}
 	if l := n.loop.Load(); l != nil {
 		s.Self, s.Cluster, s.Node = n.member.View().Self, *n.member.Overview(), *l.Status()
-		s.HotTags, s.Scrub = n.member.HotTags, l.ScrubReport()
+		s.HotTags, s.Scrub, s.Phases = n.member.HotTags, l.ScrubReport(), n.phases()
 	}
 	return s
 }

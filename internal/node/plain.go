@@ -3,9 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
+	"sync"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/forward"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
@@ -16,13 +19,13 @@ import (
 func (n *node) newPlain(config front.Config, ports *ports) (*forward.Server, error) {
 	config.Plain = &front.Plain{
 		Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience,
-		Warn: n.member.Warn, Announce: n.member.Announce, SeesDeath: n.member.SeesDeath,
+		Warn: n.member.Warn, Tallying: &front.Tallying{Book: tally.NewBook(rand.Uint64(), new(sync.Mutex)), Node: n.tallyingID, Ask: n.member.AskRivals},
 	}
 	config.Beside, config.Keys = n.server, nil
 	s, err := forward.New(config, n.cpus.clientLoops(), forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
 	if err == nil {
 		n.member.AcceptWarnings(s.HearWarnings)
-		err = n.member.AcceptAnnouncements(s)
+		n.member.AcceptQuestions(s.Vouch)
 	}
 	return s, err
 }
@@ -35,9 +38,17 @@ func (n *node) clusterID() string {
 	return n.member.View().Map.Cluster
 }
 
+// tallyingID is front.Tallying.Node.
+func (n *node) tallyingID() uint64 {
+	if v := n.member.View(); v != nil && v.Map.Level.HasTallies() {
+		return uint64(v.Self)
+	}
+	return 0
+}
+
 // plainTrouble sends load balancers elsewhere while this node knows of no group that could serve it.
 func (n *node) plainTrouble() string {
-	if n.loop.Load() == nil {
+	if !n.member.HasLooked() {
 		return "CLUSTERDOWN this node is starting, or belongs to no cluster yet; try another node"
 	}
 	if n.member.View().CutOff() {
@@ -55,7 +66,6 @@ func (n *node) forwarding(ports *ports) client.Options {
 	}
 	options := client.Options{
 		Password: clusterid.Password(id, ""),
-		Direct:   true,
 		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr == ports.advertisedPlain {
 				return nil, errors.New("a node's own plain address is no way round a leader")

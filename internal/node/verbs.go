@@ -22,7 +22,7 @@ func useOfVerb(verb string, argument []byte) front.VerbUse {
 		return use
 	}
 	switch verb {
-	case "identify", "overview", "replicas", "scrub", "top":
+	case "identify", "overview", "phases", "replicas", "scrub", "site", "top":
 		return front.VerbUse{Duty: security.Monitor, Routine: true}
 	case "backup":
 		return front.VerbUse{Duty: security.Backup, Routine: true}
@@ -31,7 +31,7 @@ func useOfVerb(verb string, argument []byte) front.VerbUse {
 			return front.VerbUse{Duty: security.Backup, Routine: true, Detail: "count"}
 		}
 		return front.VerbUse{Routine: true}
-	case "config", "remove", "reset-time", "split", "upgrade", "vouch":
+	case "config", "remove", "reset-time", "site-change", "split", "upgrade", "vouch":
 		return front.VerbUse{Detail: string(argument[:min(len(argument), detailBytesMax)])}
 	}
 	return front.VerbUse{}

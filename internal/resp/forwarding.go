@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
@@ -18,17 +19,22 @@ var ErrRecalled = errors.New("the wait was recalled")
 
 // A Batch is commands for one slot, as a forwarder sends them to their leader:
 //
-//	[[FIRST ticket] ONCE key token] BATCH key mode commands [elapsed]
+//	[[FIRST ticket] ONCE key token] BATCH key mode commands [elapsed] [@number]
 //
 // The key is any of the slot. The mode is a number, which a space and the Label may follow. The answer is in the Exact version of the protocol.
 // A command may block only if the batch says for how many microseconds it has waited already.
+//
+// The reply to a batch that has a number may pass those to earlier commands, and is then preceded by a line with @ and that number.
+// A reply with no such line answers the oldest command that has had none. Only a node whose Greeting says so may be sent numbers.
 type Batch struct {
 	Slot     uint16
 	Mode     BatchMode
 	Commands []byte // They are in the encoding of package command.
-	Writes   bool
-	Spans    bool     // It may wait for other groups, and so is to hold up no batch that does not.
-	Token    [16]byte // If this is not zero, the forwarder's client chose it, and every attempt keeps it.
+	// WithSources, if set, says that Commands names scripts only by their SHAs. It returns them for a node that lacks one.
+	WithSources func() []byte
+	Writes      bool
+	Spans       bool     // It may wait for other groups, and so is to hold up no batch that does not.
+	Token       [16]byte // If this is not zero, the forwarder's client chose it, and every attempt keeps it.
 
 	// CameRound says that another node's forwarder sent it, so it may go only to the leader.
 	CameRound bool
@@ -66,6 +72,14 @@ type Batch struct {
 	Doubted [16]byte
 }
 
+// NumberKind begins the number of a Batch, both as its argument and before its reply.
+const NumberKind = '@'
+
+// AppendNumber appends the line that goes before the reply to a Batch with that number.
+func AppendNumber(b []byte, number int64) []byte {
+	return append(strconv.AppendInt(append(b, NumberKind), number, 10), "\r\n"...)
+}
+
 // OpenTicket ends a ticket that may be followed by the 16 bytes of a token. That one must then rise, in place of the write's own.
 const OpenTicket = "+"
 
@@ -77,7 +91,7 @@ const (
 	ForRESP3                            // Commands whose replies differ in shape give that of RESP3.
 	Joined                              // The transaction is made of several requests. See command.Batch.
 	KeepsToken                          // Every try of a command that blocks has the same token.
-	InDatabase                          // The slot is not the key's, but that of the database whose home that is. Package client sets this.
+	InDatabase                          // The slot is not the key's, but that of the database whose home that is. Package dispatch sets this.
 	AsReader                            // The batch runs only for a read-only user, so no attempt can write. Any other gets ErrNoReader.
 
 	BatchModeMax = AsTransaction | ForRESP3 | Joined | KeepsToken | InDatabase | AsReader
@@ -99,14 +113,16 @@ type Greeting struct {
 	Guessed   bool   // The node has heard too few clocks to know that time. It is sent as 0 or 1.
 	Disputed  bool   // The clocks that it has heard disagree, so TIME must not tell that time. It is sent likewise.
 
-	Patience time.Duration // The login's, or 0. It is sent in nanoseconds, and not at all by release 1.1.
+	// Release 1.1 sends neither of these.
+	Patience     time.Duration // The login's, or 0. It is sent in nanoseconds.
+	TakesNumbers bool          // A Batch may have a number.
 }
 
 // Append appends the greeting as a reply.
 func (g Greeting) Append(b []byte) []byte {
-	b = AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 7), g.Cluster), g.Role), g.Plain)
+	b = AppendBulk(AppendBulk(AppendBulk(AppendArray(b, 8), g.Cluster), g.Role), g.Plain)
 	b = AppendInt(AppendInt(AppendInt(b, g.UnixMilli), int64(wire.Bit(g.Guessed))), int64(wire.Bit(g.Disputed)))
-	return AppendInt(b, int64(g.Patience))
+	return AppendInt(AppendInt(b, int64(g.Patience)), int64(wire.Bit(g.TakesNumbers)))
 }
 
 // NodeLibrary is the lib-name that a node's forwarder gives at another node's plain address.

@@ -44,8 +44,7 @@ func (m *vm) command(args []lua.Value) (_ lua.Value, failed bool) {
 		m.Stop(err)
 	}
 	m.mayPause()
-	first := m.next(&items)
-	return m.build(first, &items), first.Kind == reply.Error
+	return m.build(items)
 }
 
 func (m *vm) mayPause() {
@@ -81,46 +80,48 @@ func (m *vm) readArguments(values []lua.Value) (why string) {
 	return ""
 }
 
-// next moves a cursor past an item, and returns that as the script's version of RESP has it.
-func (m *vm) next(items *reply.Cursor) reply.Item {
-	if m.eval.RESP3 {
-		return items.Next()
-	}
-	return items.Next().InRESP2()
-}
-
 // take returns the next value of a reply, which is number i of its collection.
 func (m *vm) take(items *reply.Cursor, i int) lua.Value {
 	if m.Spend(argumentFuel); i%itemsAtOnce == itemsAtOnce-1 {
 		m.mayPause()
 	}
-	return m.build(m.next(items), items)
+	v, _ := m.build(items)
+	return v
 }
 
-// build returns the value that begins with an item. Its parts follow.
-func (m *vm) build(it reply.Item, rest *reply.Cursor) lua.Value {
-	switch it.Kind {
+// build returns the next value of a reply, as the script's version of RESP has it.
+func (m *vm) build(items *reply.Cursor) (_ lua.Value, isError bool) {
+	kind, n, text := items.NextParts()
+	if !m.eval.RESP3 {
+		kind, n, text = reply.InRESP2(kind, n, text)
+	}
+	return m.valueOf(kind, n, text, items), kind == reply.Error
+}
+
+// valueOf returns the value that begins with an item. Its parts follow.
+func (m *vm) valueOf(kind reply.Kind, n int64, text []byte, rest *reply.Cursor) lua.Value {
+	switch kind {
 	case reply.Bulk:
-		return m.NewBytes(it.Bytes)
+		return m.NewBytes(text)
 	case reply.Int:
-		return lua.Number(float64(it.Int))
+		return lua.Number(float64(n))
 	case reply.Bool:
-		return lua.Bool(it.Int != 0)
+		return lua.Bool(n != 0)
 	case reply.Status:
-		return wrap(m.Machine, statusField, m.NewBytes(it.Bytes))
+		return wrap(m.Machine, statusField, m.NewBytes(text))
 	case reply.Error:
-		return wrap(m.Machine, errorField, m.NewBytes(it.Bytes))
+		return wrap(m.Machine, errorField, m.NewBytes(text))
 	case reply.BigNumber:
-		return wrap(m.Machine, bigNumberField, m.NewBytes(it.Bytes))
+		return wrap(m.Machine, bigNumberField, m.NewBytes(text))
 	case reply.Double:
-		n, _ := numeral.Parse(string(it.Bytes))
-		return wrap(m.Machine, doubleField, lua.Number(n))
+		number, _ := numeral.Parse(string(text))
+		return wrap(m.Machine, doubleField, lua.Number(number))
 	case reply.Verbatim:
-		parts := wrap(m.Machine, formatField, m.NewBytes(it.Bytes[:formatBytes]))
-		m.RawSet(parts.Table(), lua.String(stringField), m.NewBytes(it.InRESP2().Bytes))
+		parts := wrap(m.Machine, formatField, m.NewBytes(text[:formatBytes]))
+		m.RawSet(parts.Table(), lua.String(stringField), m.NewBytes(text[min(len("txt:"), len(text)):]))
 		return wrap(m.Machine, verbatimField, parts)
 	case reply.Array, reply.Set, reply.Map:
-		return m.buildCollection(it.Kind, int(it.Int), rest)
+		return m.buildCollection(kind, int(n), rest)
 	}
 	if m.eval.RESP3 {
 		return lua.Nil

@@ -24,7 +24,7 @@ func (st *store) install(t testing.TB, body string) {
 	earlier, _ := command.DecodeCatalog(st.state.Catalog())
 	overlay := kv.NewOverlay(st.state)
 	draft := overlay.Draft(st.state.Now() + 1)
-	draft.OfferCatalog([]byte(command.Catalog{Version: earlier.Version + 1, Libraries: []command.Library{library}}.Encode()))
+	draft.OfferCatalog([]byte(command.Catalog{Version: earlier.Version + 2, Libraries: []command.Library{library}}.Encode()))
 	draft.Admit()
 	st.state.Apply(overlay.Seal())
 }

@@ -49,6 +49,9 @@ type checkedWriter struct {
 func (c *checkedWriter) Write(p []byte) (n int, err error) {
 	for n < len(p) && err == nil {
 		part := p[n:min(len(p), n+chunkHeaderBytes+chunkBytesMax-len(c.chunk))]
+		if len(c.chunk)+len(part) > chunkBytesMax/8 { // To grow step by step would make five times the garbage.
+			c.chunk = slices.Grow(c.chunk, chunkHeaderBytes+chunkBytesMax-len(c.chunk))
+		}
 		c.chunk, n = append(c.chunk, part...), n+len(part)
 		if len(c.chunk) == chunkHeaderBytes+chunkBytesMax {
 			err = c.flush()

@@ -19,9 +19,9 @@ cluster exited 0, as a new cluster answered at three of its addresses.
 the other seeds are retired; in the other, the meant cluster is down. The client is given the same and hears the same. The same goes for one whose first five seeds, drawn at random, are all of one other cluster: to
 know better, every `Dial` would have to call every seed. A stock client checks nothing, and sends a node the same bytes whichever cluster it means.
 
-**Tests.** `client.TestARedirectionToAnotherClusterIsNotFollowed`, `TestAClusterThatIsFoundedAtTheSameAddressIsAnother`,
+**Tests.** `dispatch.TestARedirectionToAnotherClusterIsNotFollowed`, `TestAClusterThatIsFoundedAtTheSameAddressIsAnother`,
 `TestDialChoosesTheClusterOfMostSeeds`; `founding.TestAClientKeepsToItsCluster`, `TestStatusTakesNoOtherClustersWord`.
-`client.TestDialKeepsToItsClusterThoughMostSeedsHaveLeftIt` shows what is left, and is marked as expected to fail.
+`dispatch.TestDialKeepsToItsClusterThoughMostSeedsHaveLeftIt` shows what is left, and is marked as expected to fail.
 
 **Cost.** One round trip for each new connection. `Dial` opens five more, or one for each seed if those do not agree, and waits up to 1 s if half of them or more are silent.
 A client does not follow a restore into a new cluster at the same addresses: the program must dial anew.

@@ -12,8 +12,8 @@ connection lets in once, and no other at all. Resends were not marked, nor was a
 doubt, each attempt has a new token and the mark, so the rule that renewed a token after 5 s is gone. A connection gets its
 ticket before it carries a call. A command that no node would read is not done, and is not sent.
 
-**Tests.** `client.TestOutcomes`, `client.TestATokenIsRenewedOnlyIfNoCopyCanRun`, `client.TestAWriteThatWasNotMarkedIsNeverNotDone`,
-`client.TestOnlyATokensFirstAttemptIsMarked`, and the four reproductions in `e2e/clients/copies_test.go`.
+**Tests.** `dispatch.TestOutcomes`, `dispatch.TestATokenIsRenewedOnlyIfNoCopyCanRun`, `dispatch.TestAWriteThatWasNotMarkedIsNeverNotDone`,
+`dispatch.TestOnlyATokensFirstAttemptIsMarked`, and the four reproductions in `e2e/clients/copies_test.go`.
 
 **Cost.** The ticket comes in the round trip that names the cluster. A write within 2 words or 50 bytes of the largest that a node reads has no room for
 the mark, so an error leaves it unknown.
@@ -21,6 +21,6 @@ the mark, so an error leaves it unknown.
 **Review.** An independent review found two holes, both now mended. A node looked at the user's role, and at `MULTI`, before it looked at the mark. So a copy
 of an attempt that got `NOPERM` ran once the user could write, and an attempt got `NOPERM` though its copy had just run. The mark now comes before any
 refusal (`front.TestAFirstAttemptRunsOnlyOnceThoughItsUsersRoleChanges`). And the client took the error with which a node hangs up for the answer to its next attempt, of
-which a copy may have run just before. That is now a lost connection (`client.TestOutcomes`), so a call whose user is removed meanwhile fails only at its deadline.
+which a copy may have run just before. That is now a lost connection (`dispatch.TestOutcomes`), so a call whose user is removed meanwhile fails only at its deadline.
 Reading found no way past the pipeline's bar, a restart, a replayed connection, a session, or the limits on size.
 A second review read these mends, and found nothing to change.

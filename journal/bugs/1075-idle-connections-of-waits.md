@@ -6,7 +6,7 @@
 
 **Fix.** If a user has over 64 idle connections at all nodes together, one is closed for each new one.
 
-**Test.** `client.TestANewConnectionForAWaitReplacesAnIdleOneElsewhere`.
+**Test.** `dispatch.TestANewConnectionForAWaitReplacesAnIdleOneElsewhere`.
 On real processes, 230 workers that went round five leaders took all of a proxy's 1,024 files, and now take 552.
 
 **Cost.** Many workers that go from leader to leader connect more often.

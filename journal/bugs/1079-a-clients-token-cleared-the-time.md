@@ -6,6 +6,6 @@
 
 **Fix.** Only the refusal of one of its own tokens does that.
 
-**Test.** `client.TestOnlyARefusalOfItsOwnTokenMakesAForwarderForgetTheTime`. The case on real processes was not run again.
+**Test.** `dispatch.TestOnlyARefusalOfItsOwnTokenMakesAForwarderForgetTheTime`. The case on real processes was not run again.
 
 **Cost.** None.

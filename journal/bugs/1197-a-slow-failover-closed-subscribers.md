@@ -8,7 +8,7 @@ A model that read the code found this cause, which fits. Nothing proves that it 
 **Fix.** The script is still answered in time, but its relay goes on for up to 20 s. The client holds its other writes to that slot meanwhile, so none can publish first.
 Leaving the message to [its dispatch](955-messages-of-an-unanswered-request.md) would have put it behind later ones.
 
-**Test.** `client.TestMessagesOutlastTheirCallAndKeepTheirOrder`.
+**Test.** `dispatch.TestMessagesOutlastTheirCallAndKeepTheirOrder`.
 
 **Cost.** After such a failover, writes to the channel's slot can wait for another 160 ms and a commit.
 A cluster address still reports a loss after 1.7 s of its own, because its clients' requests go straight to the store, and cannot be held in this way.

@@ -9,3 +9,5 @@
 **Test.** `forward.TestAFloodOfScriptsLeavesAnIdleRouteForAnotherClient` has the case. The unchanged test on real processes then passed 36 times of 36, again six at a time.
 
 **Cost.** None.
+
+[Numbered batches](../numbered-batches.md) have since replaced the forwarder's connections for scripts, and the test of those. `scripts.TestAFloodOfNewScriptsFailsNoQuickScriptOfItsForwarder` and its neighbours now send such floods to real processes.

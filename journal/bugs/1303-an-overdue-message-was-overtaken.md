@@ -12,7 +12,7 @@
 We had judged that worse, because it throws away the reply of a script that has committed. But a job queue's patience has no end, so its replies are kept, and for others an error is better than a wrong order.
 The other cure is for the channel's group to hear of the message before the script commits, as a lender does. That would cost each Celery result two commits, and no such script could run while that group is down.
 
-**Tests.** `client.TestACallIsDoneOnlyOnceItsMessagesAreSettled`, `front.TestAReplyWaitsForItsMessages` and `publishing.TestSubscriptionsOutlastARelayThatIsOverdue`.
+**Tests.** `dispatch.TestACallIsDoneOnlyOnceItsMessagesAreSettled`, `front.TestAReplyWaitsForItsMessages` and `publishing.TestSubscriptionsOutlastARelayThatIsOverdue`.
 The script that found the bug is gone. It never looked at the reply, which is now `UNCERTAIN`, so it still saw the late message as out of order.
 
 **Cost.** A script or a transaction that publishes on a channel of another slot gets `UNCERTAIN` if that channel has no leader in time, though it has committed. Its message then comes about 3 s late.

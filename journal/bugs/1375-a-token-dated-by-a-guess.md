@@ -10,6 +10,6 @@ That put the write in doubt, and it had to keep its token when that was refused.
 **Fix.** A write whose token was dated by a guess stays on its link until it is answered, or until a known time bears the guess out. If it is refused, it then gets a new token. Two such runs had no `UNCERTAIN`.
 To send no write until the time is known would have stopped a bare majority with one wrong clock, which never knows it.
 
-**Test.** `client.TestAWriteThatWasDatedByAGuessWaitsForItsRefusal`.
+**Test.** `dispatch.TestAWriteThatWasDatedByAGuessWaitsForItsRefusal`.
 
 **Cost.** Until some node knows the time, a forwarder's writes do not leave a connection that is silent but not broken.

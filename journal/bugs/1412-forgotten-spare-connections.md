@@ -6,6 +6,6 @@
 
 **Fix.** A spare is closed after a second, which is as long as a shared connection is trusted.
 
-**Test.** `client.TestAWaitGetsNoConnectionThatHasLongBeenIdle`.
+**Test.** `dispatch.TestAWaitGetsNoConnectionThatHasLongBeenIdle`.
 
 **Cost.** A worker whose jobs take over a second makes the forwarder connect anew for each wait.

@@ -6,6 +6,6 @@
 
 **Fix.** It pauses for a second for each node, up to a minute. To replace a node takes longer than that.
 
-**Test.** `client.TestAnIdleClientSoonLearnsOfANewNode`.
+**Test.** `dispatch.TestAnIdleClientSoonLearnsOfANewNode`.
 
 **Cost.** Each client of a cluster of five asks one question every 5 s.

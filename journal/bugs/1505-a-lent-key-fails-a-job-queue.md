@@ -6,6 +6,6 @@
 
 **Fix.** It now does.
 
-**Test.** `client.TestAContendedWriteOfAJobQueueGoesOnWhileItsClientStays`.
+**Test.** `dispatch.TestAContendedWriteOfAJobQueueGoesOnWhileItsClientStays`.
 
 **Cost.** The write waits for as long as the loan lasts, and meanwhile holds up others as in B1413.

@@ -11,4 +11,4 @@ A node that was cut off in the first half second of a pipeline had the same gap.
 
 **Test.** `resends.TestAWriteWhoseNodeFreezesRunsOnce`, `sim.TestWritesRunOnceWhenTheirNodeFreezes`, `sim.TestAPipelineWhoseNodeIsCutOffEarly` and `sim.TestAFrozenNodeCostsOneErrorForEachWriteInDoubt`.
 
-**Cost.** A node whose plain address takes writes spends 3 to 6% of its CPU time on it. A node that is killed was [B1841](1841-a-copy-outruns-its-warning.md), and what is left of both is [B2010](2010-no-witness-speaks-in-time.md).
+**Cost.** A node whose plain address takes writes spends 3 to 6% of its CPU time on it. A node that is killed was [B1841](1841-a-copy-outruns-its-warning.md), and what was left of both was [B2010](2010-no-witness-speaks-in-time.md), whose fix has replaced this one.

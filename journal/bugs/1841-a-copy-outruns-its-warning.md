@@ -8,6 +8,6 @@ Releases 1.0 and 1.1 have this bug too, as Redis does.
 
 **Fix.** The other nodes see the death before any client can, and hold all writes for 0.2 s. Meanwhile the witnesses tell them what was unanswered. See [the decision](../a-node-that-is-killed.md).
 
-**Cost.** Writes at plain addresses wait for up to 0.3 s when a node dies, and each node refuses one equal write for each that was in doubt. What is left is [B2010](2010-no-witness-speaks-in-time.md).
+**Cost.** Writes at plain addresses wait for up to 0.3 s when a node dies, and each node refuses one equal write for each that was in doubt. What was left was [B2010](2010-no-witness-speaks-in-time.md), whose fix has replaced this one.
 
 **Tests.** `resends.TestAWriteWhoseNodeIsKilledRunsOnce`, `resends.TestWritesThatAreResentTheMomentTheirNodeDiesRunOnce`, `sim.TestWritesRunOnceWhenTheirNodeIsKilled` and `tcp.TestAConnectionThatEndsFirstIsSeenToEndBeforeTheOthers`.

@@ -22,4 +22,4 @@ A plain copy of the files does not serve by itself. But with `cp -a` of one node
 
 **Cost.** A single node whose disk has gone back needs another place. A new history's first manifest comes 3 s later if the place has another, and each new leader of group 0 changes the map once.
 
-**What is left.** Nothing tells a clone from an original that is silent. A clone that starts then continues the archive, and it is the original that stops, with an alert.
+**What is left.** This fix needs the original to have written since the copy was made. [B2041](2041-a-clone-of-a-silent-original.md) is the rest.

@@ -10,4 +10,4 @@ Releases 1.0 and 1.1 have no warnings, so they run such a copy in any case.
 
 **Cost.** If such a node's warnings stop while it runs, an equal write can get one more needless `UNCERTAIN`.
 
-**Test.** `patience.TestAWitnessDoesNotVouchForAVolleyWhoseEndMayBeHidden`.
+The witnesses have since [been removed](2010-no-witness-speaks-in-time.md), and this bug's test with them.

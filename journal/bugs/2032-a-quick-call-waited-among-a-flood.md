@@ -10,3 +10,5 @@ With both, 30 runs of 30 passed, and the longest wait was 0.51 s.
 **Cost.** A forwarder opens its connections for scripts sooner. A caller's first request still has no history to go by. [B924](924-script-flood-starves-callers.md) is unchanged.
 
 **Test.** `forward.TestACallerKeepsToARouteThatNoFloodHasUsed` and `pace.TestACallerForWhomASlowScriptIsQuickGoesBeforeNewcomers`.
+
+[Numbered batches](../numbered-batches.md) have since replaced the forwarder's connections for scripts, and the test of those.

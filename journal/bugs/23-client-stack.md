@@ -15,6 +15,6 @@ a place. `Close` does not wait for calls that begin after it, and closes every c
 **Cost.** A call that ends before it is queued waits its turn for one goroutine. `Finished` is no longer called within `Go`.
 
 **Review.** An independent review found that the fix took a goroutine for each refused call, without bound: with `PendingMax` at 10, a caller who outran a `Finished` of 10 µs
-made 347,000, with 1.3 GB of stacks. They now wait for one goroutine (`client.TestRefusedCallsTakeNoGoroutineEach`). `Go` never blocks, so such a caller's own calls still
+made 347,000, with 1.3 GB of stacks. They now wait for one goroutine (`dispatch.TestRefusedCallsTakeNoGoroutineEach`). `Go` never blocks, so such a caller's own calls still
 pile up until `Finished` has seen them. `Close` was raced 300 times with `Go` and sessions, under the race detector: every call ended once, and no goroutine was left.
 A second review read these mends, and found nothing to change.

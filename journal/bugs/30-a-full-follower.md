@@ -58,3 +58,6 @@ An independent AI model found the undoing exact. With a voter in doubt and two o
 
 **With [the arena](../arena.md) it is smaller, and still open.** Pages now give their memory back after deletes, a snapshot is received to the disk, and those that replace large states are loaded in turn.
 But a replica still holds its old copy while it loads the new one, and a node that is given more than fits must still hold it. Both marked tests fail as before.
+
+**[Checkpoints of changes](../checkpoints.md) do not end it either.** They stop a backup or a peer's snapshot from doubling a full node's pages, and shorten the log that a start holds. Both marked tests still give a node more than its limit, which only eviction could hold.
+To drop the old copy first, a replica would have to stop voting, leading and being read while it loads, and the node would have to exit if that load failed. We did not build that.

@@ -13,7 +13,7 @@ attempts lengthened the queues, as overload would.
 answering is not in doubt. Its patience is twice the silences that have lately ended in an answer, also an answer to an attempt that was taken
 back, between 150 ms and 2.5 s. Errors teach it nothing, as a node that is cut off gives those. One pause only doubles it.
 
-**Tests.** `client.TestAStaleRouteDoesNotKeepAWriteFromASlowLeader`, `client.TestPatienceFollowsANodesAnswers`, and the
+**Tests.** `dispatch.TestAStaleRouteDoesNotKeepAWriteFromASlowLeader`, `dispatch.TestPatienceFollowsANodesAnswers`, and the
 reproductions in `e2e/slow/client_test.go`.
 
 **Cost.** A slow node that falls silent is left after twice its usual wait, and not after 150 ms.

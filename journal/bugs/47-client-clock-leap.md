@@ -9,7 +9,7 @@ Found by an independent review of `8d8a9ea`.
 **Fix.** Tokens need to rise only on one connection, for `FIRST`, so each connection makes its own. One whose last token is over a
 second ahead of the clock is replaced.
 
-**Tests.** `client.TestTokensAfterTheClientsClockLeaps`, `client.TestTokensFollowAClockThatWasSetRight`, `client.TestAConnectionsTokensRiseThroughASmallStepBack`.
+**Tests.** `dispatch.TestTokensAfterTheClientsClockLeaps`, `dispatch.TestTokensFollowAClockThatWasSetRight`, `dispatch.TestAConnectionsTokensRiseThroughASmallStepBack`.
 
 **Cost.** When the clock is set back by over a second, the client reconnects, and resends what was unanswered.
 

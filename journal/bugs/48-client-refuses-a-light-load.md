@@ -13,7 +13,7 @@ And what came during a node's short silences was never counted as excess.
 falls only while calls queue. A silence under 500 ms is part of the node's pace, and a longer one clears the excess. A limit ends for
 distance at a second, not at 500 ms, which the old test from 700 ms away requires.
 
-**Tests.** `client.TestALimitEndsThoughOnlyWritesAreSlow`; the three as they were, `TestOverloadIsSeenThoughMostOfItComesInShortSilences`,
+**Tests.** `dispatch.TestALimitEndsThoughOnlyWritesAreSlow`; the three as they were, `TestOverloadIsSeenThoughMostOfItComesInShortSilences`,
 `TestOverloadIsRefusedFromFarAway` and `TestOverloadIsSeenAsSoonWhateverCameBefore`; and against refusing too much,
 `TestNothingIsRefusedOnANetworkThatDeliversInClumps` and `TestNothingIsRefusedInTwoElectionsRunning`.
 

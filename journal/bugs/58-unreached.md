@@ -24,14 +24,14 @@ A stranger, where there are passwords, is never redirected. It is all an ordinar
 For the same reason a lone Go client in a cluster of many cells may too seldom ask a node of the right one.
 
 **Tests.** `slow.TestANodeThatNoClientReachesKeepsNoGroup`; `sim.TestANodeThatClientsDoNotReachGivesWayToOneThatTheyDo`, `TestALeaderKeepsItsGroupsUnlessItIsUnreached` and `TestAnUnreachedLeaderThatMustStaySaysSo`;
-`client.TestACallThatIsStrandedIsShownToAnotherNode`. `sim.TestACellThatNoClientReachesSaysSo` is marked as expected to fail.
+`dispatch.TestACallThatIsStrandedIsShownToAnotherNode`. `sim.TestACellThatNoClientReachesSaysSo` is marked as expected to fail.
 
 **Cost.** A bit in each frame, within peer protocol 9, and a third connection from a Go client that is stranded. Groups stop for 2 s before they move, or 3 s if only Go clients want them. Only leading shows whether the fault is over,
 so about once a minute some groups return and stop as long again. A client that ignores `MOVED` can move the leaders of an idle cluster.
 
 **Review.** An independent review saw the new tests fail without the fix, and judged it better than none. It found:
 
-- A Go client whose large command was slow to cross a thin network appealed to the peers alone, so a leader that it could reach would give way. Now it asks the leader too (`client.TestALeaderThatCanBeReachedIsShownTheStrandedCallToo`).
+- A Go client whose large command was slow to cross a thin network appealed to the peers alone, so a leader that it could reach would give way. Now it asks the leader too (`dispatch.TestALeaderThatCanBeReachedIsShownTheStrandedCallToo`).
 - go-redis and rueidis ask no other node for a key. With only them, a group was still stopped after 15 s, whether connections were refused or hung. That is open: `slow.TestANodeThatNoStockClientReachesKeepsNoGroup` is marked.
 - In an idle simulated cluster, a reader that ignored `MOVED` twice a second changed its group's leader 7 times in three minutes, with no red signal. One that read every group drew them all to its node, until 30 s after it stopped;
   when that node was killed, all had leaders in 0.5 s, or 1.5 s with leases. One that changed its node every 3 s moved the leaders each time, and some leader said that it was unreached for 2 to 3% of the time.
@@ -65,7 +65,7 @@ Two other ways were not built. To forward requests would not help those two, whi
 
 
 **What was kept.** An independent AI model that tested the undoing found one part that stands alone. Appeals are paced for each node, or a second one that is out of reach waits for the first.
-A lone Go client that missed three of five nodes had waited over 5 s in 6 runs of 6, and now took 3.1 to 3.4 s (`client.TestAnAppealForOneLeaderDelaysNoneForAnother`).
+A lone Go client that missed three of five nodes had waited over 5 s in 6 runs of 6, and now took 3.1 to 3.4 s (`dispatch.TestAnAppealForOneLeaderDelaysNoneForAnother`).
 `slow.TestAClientIsServedThoughOnlyOthersReachTwoNodes` is marked.
 
 ## What is open now

@@ -11,7 +11,7 @@ with errors, so a link was never silent for long, its pace fell to 70 replies a 
 **Fix.** A stalled leader that has lately committed nothing says `CLUSTERDOWN`, on which the client retries until its deadline. One that is still committing says `TRYAGAIN`, as before, so real overload is still passed on.
 And a reply of `MOVED`, `CLUSTERDOWN` or `UNCERTAIN` clears a link's excess, as a long silence does.
 
-**Tests.** `group.TestALeaderIsBusyOnlyWhileItCommits` and `client.TestRepliesThatTellOfAnElectionAreNoOverload`. `sim.TestLeaderThatCommitsNothingTakesNoMoreWrites` expects the other refusal.
+**Tests.** `group.TestALeaderIsBusyOnlyWhileItCommits` and `dispatch.TestRepliesThatTellOfAnElectionAreNoOverload`. `sim.TestLeaderThatCommitsNothingTakesNoMoreWrites` expects the other refusal.
 
 **Cost.** While a group has stopped, each waiting call is retried about eight times a second until its deadline, and only `PendingMax` bounds their number. Each change of leader puts off a new limit by a second.
 

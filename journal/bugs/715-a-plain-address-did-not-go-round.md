@@ -6,6 +6,6 @@
 
 **Fix.** It now does, and names itself there with `CLIENT SETINFO`. The second node sends such a connection's requests only to leaders, which an older node does anyway. To fail `PING` instead would take both ends of the link out of service.
 
-**Test.** `client.TestANodesForwarderGoesRoundOnlyOnce`.
+**Test.** `dispatch.TestANodesForwarderGoesRoundOnlyOnce`.
 
 **Cost.** None.

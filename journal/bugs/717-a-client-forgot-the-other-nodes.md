@@ -6,6 +6,6 @@
 
 **Fix.** It always keeps up to nine.
 
-**Test.** `client.TestAClientAsksForTheOtherNodesThoughItKnowsManyLeaders`.
+**Test.** `dispatch.TestAClientAsksForTheOtherNodesThoughItKnowsManyLeaders`.
 
 **Cost.** Each client sends `CLUSTER NODES` once a minute.

@@ -6,6 +6,6 @@
 
 **Fix.** A slot that has held a link up stays on the shared link for 3 s, and a forwarder's batches for other slots move to the group's lane. A lane for each slot would have opened connections in every election.
 
-**Test.** `client.TestABatchDoesNotWaitForALentKeyInAnotherSlotOfItsGroup`.
+**Test.** `dispatch.TestABatchDoesNotWaitForALentKeyInAnotherSlotOfItsGroup`.
 
 **Cost.** In an election of over 0.3 s, the group's own batches are sent once more.

@@ -6,7 +6,7 @@
 
 **Fix.** A connection that has been idle for a second begins with a `PING`. If that is late, and a new connection is answered first, the old one is closed and its calls are resent (`client/stale.go`). Silence alone proves nothing, since the network may be slow.
 
-**Test.** `client.TestAnIdleConnectionThatAFirewallHasForgottenFailsNoCall`.
+**Test.** `dispatch.TestAnIdleConnectionThatAFirewallHasForgottenFailsNoCall`.
 
 **Cost.** There is one `PING` in the same packet as the first call after a pause.
 

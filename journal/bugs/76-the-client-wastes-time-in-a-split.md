@@ -16,7 +16,7 @@ Once a connection has owed an answer for 300 ms, and for longer than the node's 
 The calls move there, a write with the token that it had, as they would to a new leader. Lanes are used until nothing at that node has been held for 3 s.
 They are opened one at a time, and a call moves only when the node has answered on its lane. So a node that is paused or far away costs one more connection, and no call's place, unless it still has lanes from before.
 
-**Tests.** `client.TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale`, whose 200 calls were redirected 200 times. `TestACallDoesNotWaitForAnotherGroupsElection`,
+**Tests.** `dispatch.TestOneRedirectionDoesForAGroupThoughTheSlotsAreStale`, whose 200 calls were redirected 200 times. `TestACallDoesNotWaitForAnotherGroupsElection`,
 `TestAWriteKeepsItsTokenAndItsTurnAsItChangesLanes` and `TestLanesAreBounded`.
 
 **Cost.** When a node hands over many groups, each costs a redirection of its own.

@@ -8,7 +8,7 @@
 
 **Fix.** At most four connections to a node hold a reply of over 256 KiB at one time (`client/intake.go`), and the proxy's collector aims at 768 MiB. With an aim of 896 MiB, it still held 1,025 MiB.
 
-**Test.** `client.TestAForwarderHoldsOnlyAFewLongRepliesOfANodeAtOnce`, and `open.TestProxyMemory` on real processes.
+**Test.** `dispatch.TestAForwarderHoldsOnlyAFewLongRepliesOfANodeAtOnce`, and `open.TestProxyMemory` on real processes.
 
 **Cost.** Long replies from one node cross four at a time for each user.
 
@@ -57,6 +57,6 @@ We did not use `sync.Pool`, which keeps a buffer for each core.
 | Most that survived a collection | at least 952 MiB | 400 MiB |
 | Most held, if the scripts return one string of 4 MB | 1,268 MiB | 572 MiB |
 
-**Tests.** `client.TestLongRepliesThatFindNoRoomLeaveLittleGarbage`, and `open.TestProxyMemory`.
+**Tests.** `dispatch.TestLongRepliesThatFindNoRoomLeaveLittleGarbage`, and `open.TestProxyMemory`.
 
 **Cost.** A reply of over 64 KiB takes a lock each time that it doubles.

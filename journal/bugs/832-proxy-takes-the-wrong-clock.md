@@ -10,6 +10,6 @@
 In place of a guess, a forwarder carries on from the last time that any node knew. It forgets that time when a token is refused, in case it is the one that is wrong.
 To give no time at all would have made forwarders of release 1.0 date their tokens 1970. They ignore the new fifth item.
 
-**Test.** `client.TestANodesGuessAtTheTimeCountsOnlyWhileNoneIsKnown`.
+**Test.** `dispatch.TestANodesGuessAtTheTimeCountsOnlyWhileNoneIsKnown`.
 
 **Cost.** None. A forwarder that has never been given a known time, as when it starts with the nodes, still has only the guess, which led to [B1375](1375-a-token-dated-by-a-guess.md).

@@ -13,7 +13,7 @@ Large values now count towards the share of a full node's memory that records ma
 
 **What was not chosen.** To drop the oldest replies when memory is short needs no message, but it loses items just when a node is in trouble. At 25 MB/s, the ten seconds for which a forwarder may resend would fill this node anyway.
 
-**Tests.** `group.TestAPoppedItemTakesNoMemoryOnceItIsReceived`, `client.TestALongReplyToAWriteIsAcknowledged` and `open.TestPoppedItemsFillMemory`.
+**Tests.** `group.TestAPoppedItemTakesNoMemoryOnceItIsReceived`, `dispatch.TestALongReplyToAWriteIsAcknowledged` and `open.TestPoppedItemsFillMemory`.
 
 **Cost.** A write whose reply is over 4 KiB is followed by one more small request, for which nobody waits. `Detach` needs format level 11, so until `upgrade finish` the items are kept as before.
 So are those of a client that chooses its own tokens, since it may repeat them.

@@ -42,6 +42,8 @@ Allowing a queue of 1 s in place of 600 ms brought `UNCERTAIN` back even with qu
 Of the two runs above that failed with quick disks, the other had 827, while the machine's load was several times its cores, and was not traced. A forwarder gives up before a node does, so a write that stays in a queue for 1.7 s is still `UNCERTAIN`.
 `/readyz` failed once or twice in some runs. Where that was timed, it was in the first second, when a new cluster hands groups over, and the control did the same. `open.TestCrowdBorrowsOneKey` stays marked.
 
-**Tests.** `group.TestACrowdIsTurnedAwayEarlyWhereLoansAreSlow`, `group.TestOneSlowLoanTurnsNobodyAway`, `group.TestACrowdThatOneKeyCannotServeInTimeIsTurnedAwayEarly`, `group.TestALongWaitForALoanDoesNotMakeAGroupLookStopped`, `client.TestAWriteAcrossSlotsWaitsForItsRefusal` and `client.TestAContendedWriteIsNotSentAgainWithLittleTimeLeft`.
+**Tests.** `group.TestACrowdIsTurnedAwayEarlyWhereLoansAreSlow`, `group.TestOneSlowLoanTurnsNobodyAway`, `group.TestACrowdThatOneKeyCannotServeInTimeIsTurnedAwayEarly`, `group.TestALongWaitForALoanDoesNotMakeAGroupLookStopped`, `dispatch.TestAWriteAcrossSlotsWaitsForItsRefusal` and `dispatch.TestAContendedWriteIsNotSentAgainWithLittleTimeLeft`.
 
 **Cost.** Part of a burst that would have been served in 0.6 to 1.8 s now gets `TRYAGAIN`. With 50 clients and syncs of 5 ms, 502 `OK` and 11 `UNCERTAIN` became 540 `OK` and 244 `TRYAGAIN`. A write across slots leaves a silent connection up to 650 ms later.
+
+Writes of one home now [share a loan](../one-train.md#journeys). The bug remains for those that cannot, such as writes with a condition.

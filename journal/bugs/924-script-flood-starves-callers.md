@@ -6,8 +6,9 @@ This is the remainder of [B149](140-reading-the-request-path.md), which was list
 
 **Fix, in part.** A script's pipelines count as another script than its lone calls, so a flood of pipelines leaves those some connections. All of 1,457 quick calls then succeeded.
 
-**Test.** `forward.TestAFloodOfScriptsLeavesAnIdleRouteForAnotherClient`, and `open.TestScriptFloodStarvesCallers` on real processes.
-
 **Cost.** One script that is sent in both ways can take three quarters of the connections.
 
-**What is left.** A caller still waits behind a flood that calls in the same way as it does. `forward.TestAFloodOfLoneCallsLeavesAnIdleRouteForTheSameScript` shows that, and is marked as expected to fail.
+**Later.** [Numbered batches](../numbered-batches.md) replaced those connections, and their tests. A leader now tells a forwarder's clients apart, as it does its own.
+
+**What is left.** A leader puts a caller first only once it has run a quick call of theirs while the script seemed slow. Until then that caller queues with the flood, of which five calls run in a second, and is refused after a second.
+`scripts.TestACrowdOfSlowCallsFailsNoQuickCallOfTheSameScript` shows that through a proxy, and is marked as expected to fail. At the leader's own address, the same caller got its first call through in three runs of three. We did not trace that difference.

@@ -26,7 +26,7 @@ A second model measured that rule, with the same load on one node for 35 s. It b
 | The window and that rule | 4,352 | 68 done, 7 failed | 10 s, their deadline |
 | The window undone | 4,050 | 298 done | 3.7 s |
 
-So the window was undone: it spread to all of a node's slots a harm that is otherwise kept to the slots being read. `client.TestAWriteIsSentWhileManyLargeRepliesAreOwed` fails with it.
+So the window was undone: it spread to all of a node's slots a harm that is otherwise kept to the slots being read. `dispatch.TestAWriteIsSentWhileManyLargeRepliesAreOwed` fails with it.
 
 **Fix, in part.** Each 512 bytes of a reply now earn as much of the retry budget as a call does. With the model's load, 985 to 2,916 reads ended with `ErrOverloaded` in each of three runs before, and none after.
 That costs a node more refusals. As many attempts are still turned away, and a backlog that is several times as deep should still spend the budget. It was not measured on a thin network.

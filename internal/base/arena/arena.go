@@ -9,6 +9,7 @@ package arena
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 )
@@ -65,8 +66,15 @@ func (a *Arena) Alloc(b *Block, bytes int) {
 		return
 	}
 	c.heapBytes += c.size
-	*b = Block{data: unsafe.Pointer(&make([]byte, c.size)[0]), born: a.epoch, size: uint16(c.size)}
+	data, _ := heapBlocks[classOf(bytes)].Get().(*byte)
+	if data == nil {
+		data = &make([]byte, c.size)[0]
+	}
+	*b = Block{data: unsafe.Pointer(data), born: a.epoch, size: uint16(c.size)}
 }
+
+// heapBlocks has the freed blocks of each size that are in no slab. Without it, small groups that are busy make nearly half of a node's garbage.
+var heapBlocks = make([]sync.Pool, len(classBytes))
 
 // Shared reports whether a Reader may be reading b. It must then not be changed.
 func (a *Arena) Shared(b *Block) bool { return b.born < a.frozen }
@@ -75,7 +83,10 @@ func (a *Arena) Shared(b *Block) bool { return b.born < a.frozen }
 func (a *Arena) Free(b Block) {
 	a.blocks--
 	if b.slab == nil {
-		a.classes[classOf(int(b.size))].heapBytes -= int(b.size)
+		kind := classOf(int(b.size))
+		if a.classes[kind].heapBytes -= int(b.size); !a.Shared(&b) {
+			heapBlocks[kind].Put((*byte)(b.data))
+		}
 		return
 	}
 	if b.slab.owners[b.place] == nil {

@@ -221,3 +221,15 @@ func TestPrepareKeepsWhatIsReadyWithinBounds(t *testing.T) {
 		t.Errorf("%d bytes are still ready", Measure().Ready)
 	}
 }
+
+func TestASmallArenaMakesNoGarbage(t *testing.T) {
+	if Checked {
+		t.Skip("this build keeps its slabs on Go's heap")
+	}
+	a, b := New(), new(Block)
+	defer a.Close()
+	a.Alloc(b, 5000)
+	if allocations := testing.AllocsPerRun(1000, func() { a.Move(b) }); allocations > 0 {
+		t.Errorf("each move makes %v allocations", allocations)
+	}
+}

@@ -3,6 +3,9 @@
 // A slice that is appended to at one end and cut at the other creeps through its array, and append then allocates another.
 package fifo
 
+// An array for so many items never shrinks. A queue that fills and empties all the time would otherwise make a new one for each burst.
+const keptItems = 1024
+
 // A Memory is the array in which one such slice lies. The zero value is ready.
 type Memory[T any] struct{ all []T }
 
@@ -17,7 +20,7 @@ func (m *Memory[T]) Append(items []T, item T) []T {
 // Fit moves the items to the start of an array in which they have room to grow by a half at least.
 func (m *Memory[T]) Fit(items []T) []T {
 	n := len(items)
-	if 3*n >= 2*len(m.all) || 8*(n+8) < len(m.all) {
+	if 3*n >= 2*len(m.all) || max(8*n, keptItems) < len(m.all) {
 		m.all = make([]T, 2*n+1)
 		return m.all[:copy(m.all, items)]
 	}

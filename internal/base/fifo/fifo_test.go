@@ -44,3 +44,19 @@ func TestASteadyQueueMakesNoGarbage(t *testing.T) {
 		t.Errorf("it allocates %v times", allocs)
 	}
 }
+
+func TestAQueueThatFillsAndEmptiesMakesNoGarbage(t *testing.T) {
+	var m Memory[int]
+	var items []int
+	pass := func() {
+		for burst := range 300 {
+			for i := range burst {
+				items = m.Append(items, i)
+			}
+			items = items[len(items):]
+		}
+	}
+	if allocs := testing.AllocsPerRun(3, pass); allocs != 0 {
+		t.Errorf("it allocates %v times", allocs)
+	}
+}

@@ -27,6 +27,13 @@ func Start[T any](s []T) {
 	}
 }
 
+// All fetches a whole slice, ready to be written.
+func All[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
+
 // A Region is a value whose type is not known when the program is compiled. The zero value is empty.
 type Region struct {
 	start unsafe.Pointer

@@ -34,6 +34,8 @@ type Change struct {
 	Leave *placement.HistoryEnd `json:"leave,omitempty"`
 	// Seal notes who writes the archive's manifests.
 	Seal *placement.SealerTurn `json:"seal,omitempty"`
+	// Site changes the cluster's part in a pair of sites.
+	Site *placement.SiteChange `json:"site,omitempty"`
 	// Read changes nothing, but is answered from the meta group and not from gossip.
 	Read bool `json:"read,omitempty"`
 }
@@ -65,6 +67,9 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 	if c.Seal != nil {
 		next.Archive.TakeTurn(*c.Seal)
 		return nil
+	}
+	if c.Site != nil {
+		return next.ChangeSite(*c.Site, v)
 	}
 	if c.Loss != nil {
 		return next.Abandon(*c.Loss, v)

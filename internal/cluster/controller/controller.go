@@ -144,8 +144,13 @@ func (c *Controller) steer(next *placement.Map, known knowledge) {
 	seen = append(seen, make([]placement.Sighting, len(next.Groups)-len(seen))...) // for the groups that it has added
 	next.StartMoves(v)
 	next.LeadFromZone(v)
-
 	c.steerLeaders(next, v, seen, now)
+	next.AppointStandIns(v, func(g placement.GroupID) placement.NodeID {
+		if int(g) >= len(leads) { // This round has added it.
+			return 0
+		}
+		return leads[g].Node
+	})
 }
 
 // steerLeaders evens out a load that has stayed as it is. By the time that it could follow one that shifts, that would be elsewhere,

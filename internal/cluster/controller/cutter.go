@@ -12,7 +12,7 @@ import (
 )
 
 // The cutter issues marks, and keeps splits and merges from tearing a cut. These are C1 and C5 of spec/marks.md.
-// It does nothing unless the map IssuesMarks.
+// A standby needs only C1, since it passes over the cuts that C5 would protect.
 
 // CutEvery is how often the host calls Cut.
 const CutEvery = 250 * time.Millisecond
@@ -44,7 +44,7 @@ type Issue struct {
 // Cut returns the next issue, or nil if there are no marks or another node leads the meta group. The host has the cut's groups log its mark.
 func (c *Controller) Cut(p marks.Progress) *Issue {
 	v := c.host.View()
-	if !v.Map.IssuesMarks() || v.Leaders[placement.Meta] != v.Self {
+	if !v.Map.MayMark() || v.Leaders[placement.Meta] != v.Self {
 		return nil
 	}
 	c.noteProgress(p)
@@ -91,11 +91,11 @@ func (i *Issue) follow(stored reply.Item) (_ *group.Request, err error) {
 		}
 	}
 	m := i.controller.host.News().Map
-	if latest.IsAhead(m) { // It may lack a group that has slots by now.
+	if latest.IsAhead(m) || !m.MayMark() { // It may lack a group that has slots by now, or a switch may have begun.
 		return nil, errMapBehind
 	}
 	i.next = latest.Next(m, i.dates)
-	write := swap([]byte(marks.Key), stored.Bytes, stored.Kind != reply.Null, i.next.Encode())
+	write := Swap([]byte(marks.Key), stored.Bytes, stored.Kind != reply.Null, i.next.Encode())
 	if latest.Mark == 0 || latest.Page == i.next.Page {
 		return write, nil
 	}

@@ -74,7 +74,7 @@ func TestAPausedControllerDoesNotCountItsPause(t *testing.T) {
 
 func TestSettingsTakeGoodValuesAndRefuseBadOnes(t *testing.T) {
 	m := fiveNodes(t)
-	m.Node(1).Zone = "a"
+	m.Node(1).Zone, m.Node(2).Zone, m.Node(3).Zone = "a", "b", "c,d"
 	n := newNode(m, kv.New())
 	for _, c := range []struct{ name, value, refusal, want string }{
 		{"replace-after", "90s", "", "1m30s"},
@@ -87,6 +87,11 @@ func TestSettingsTakeGoodValuesAndRefuseBadOnes(t *testing.T) {
 		{"leader-zone", "a", "", "a"},
 		{"leader-zone", "A", "or a zone", "a"},
 		{"leader-zone", "", "or a zone", "a"},
+		{"leader-zone", "b, a", "", "b,a"},
+		{"leader-zone", "a,c", `not "c"`, "b,a"},
+		{"leader-zone", "a,", `not ""`, "b,a"},
+		{"leader-zone", "a,b,a", "twice", "b,a"},
+		{"leader-zone", "c,d", "", "c,d"},
 		{"leader-zone", "off", "", "off"},
 	} {
 		err := n.set(c.name, c.value)

@@ -7,13 +7,13 @@ import (
 
 // steerSplit founds the groups that a split has added, and starts the handoffs whose turn has come.
 func (c *Controller) steerSplit(next *placement.Map, known knowledge, leads []news.Lead) {
-	if len(next.Handoffs) == 0 {
+	if len(next.Handoffs) == 0 && next.Site.Turn == 0 || next.Site.Role == placement.Yielding { // A mirror is founded with no handoff.
 		return
 	}
 	commits := committing(known.view, leads)
 	next.FoundGroups(volunteers(known.news), commits)
 	next.StartHandoffs(known.view, func(g placement.GroupID) bool {
-		return commits(g) && !leads[g].Restoring && c.cutter.mayHandOver(next, g)
+		return next.Site.Open() && commits(g) && !leads[g].Restoring && c.cutter.mayHandOver(next, g)
 	})
 }
 

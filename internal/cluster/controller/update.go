@@ -90,7 +90,7 @@ func (u *Update) revise(stored []byte, present bool) *group.Request {
 		return nil
 	}
 	u.next, u.encoded = next, next.Encode()
-	return u.ask(swap(mapKey, stored, present, u.encoded))
+	return u.ask(Swap(mapKey, stored, present, u.encoded))
 }
 
 func (u *Update) ask(req *group.Request) *group.Request {
@@ -102,8 +102,8 @@ func metaRequest(name string, args ...[]byte) *group.Request {
 	return &group.Request{Group: placement.Meta, Batch: command.New(name, args...)}
 }
 
-// swap returns a request that sets a key of the meta group, unless that has changed since it was read.
-func swap(key, stored []byte, present bool, value []byte) *group.Request {
+// Swap returns a request that sets a key of the meta group, unless that has changed since it was read.
+func Swap(key, stored []byte, present bool, value []byte) *group.Request {
 	if present {
 		return metaRequest("set", key, value, []byte("ifeq"), stored)
 	}

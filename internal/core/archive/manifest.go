@@ -128,6 +128,8 @@ type Manifest struct {
 	Key     string       `json:"key,omitempty"` // The history's objects are encrypted to this age public key, if there is one.
 	// Sealer tells the next writer whether this is from its own cluster or from a clone. A reader has no use for it.
 	Sealer placement.SealerID `json:"sealer,omitempty"`
+	// Nodes are the addresses that the cluster's nodes had. They serve the same end.
+	Nodes []string `json:"nodes,omitempty"`
 
 	Pieces []Piece `json:"pieces,omitempty"`
 	Bases  []Base  `json:"bases,omitempty"`

@@ -138,11 +138,11 @@ func (s *Shipper) Collect(m *placement.Map, replicas Replicas) (more bool) {
 			delete(s.groups, id)
 		}
 	}
-	room := &consensus.TailRoom{EachBytes: s.bytesMax / 4 / int64(max(1, len(hosted))), SpareBytes: s.bytesMax / 4 * 3}
+	room := consensus.NewTailRoom(s.bytesMax, len(hosted))
 	for _, id := range hosted {
 		g, sh := replicas(id), s.shipment(id)
 		r := g.Replica()
-		if r.KeepTail(sh.need.Resume, room); r.Leads() {
+		if r.KeepTail(consensus.Archive, sh.need.Resume, room); r.Leads() {
 			s.forked = s.forked || r.Contradicts(sh.need.Top) || r.Applied().Index < sh.proven
 		} else {
 			sh.cursor, sh.proven, sh.fromFounding = 0, 0, false
@@ -189,7 +189,7 @@ func (s *Shipper) pieceIsFull() bool { return s.open.bytes >= int(min(pieceBytes
 func Release(m *placement.Map, replicas Replicas) {
 	for id := range placement.GroupID(len(m.Groups)) {
 		if g := replicas(id); g != nil {
-			g.Replica().KeepTail(0, nil)
+			g.Replica().KeepTail(consensus.Archive, 0, nil)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -27,6 +28,8 @@ type Batch struct {
 	// First says that no attempt with this token was sent before, and that this one cannot come twice.
 	// If it changes nothing, it then needs no retry record.
 	First bool
+	// Tallies, if set, count the writes at a plain address that equal its own. It must have a token.
+	Tallies *tally.Report
 	// Policy is its sender's. Whoever makes the batch has checked its commands against that.
 	Policy *Policy
 	// Backup, if it is not zero, makes the batch part of that backup's restore.
@@ -152,9 +155,9 @@ func (b *Batch) afterWatches(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 
 func decodeCommands(rows []*Row, args []byte, scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return func(yield func(*Row, [][]byte) bool) {
-		d := wire.NewDecoder(args)
+		rest := args
 		for _, row := range rows {
-			*scratch = decodeArgs(&d, (*scratch)[:0])
+			*scratch, rest = cutArgs(rest, (*scratch)[:0])
 			if !yield(row, *scratch) {
 				return
 			}
@@ -162,11 +165,32 @@ func decodeCommands(rows []*Row, args []byte, scratch *[][]byte) iter.Seq2[*Row,
 	}
 }
 
-func decodeArgs(d *wire.Decoder, args [][]byte) [][]byte {
-	for range d.Uint() {
-		args = append(args, d.Bytes())
+// cutArgs appends the arguments of the first command that Add has encoded. It is several times as fast as a Decoder, which must expect anything.
+func cutArgs(encoded []byte, args [][]byte) (_ [][]byte, rest []byte) {
+	count, at := numberAt(encoded, 0)
+	for range count {
+		length, start := numberAt(encoded, at)
+		at = start + length
+		args = append(args, encoded[start:at:at])
 	}
-	return args
+	return args, encoded[at:]
+}
+
+// firstArgument is for a batch whose first command has one after its name.
+func (b *Batch) firstArgument() []byte {
+	_, at := numberAt(b.args, 0)
+	nameBytes, at := numberAt(b.args, at)
+	length, at := numberAt(b.args, at+nameBytes)
+	return b.args[at : at+length]
+}
+
+func numberAt(b []byte, at int) (n, next int) {
+	for shift := 0; ; shift += 7 {
+		c := b[at]
+		if n, at = n|int(c&0x7f)<<shift, at+1; c < 0x80 {
+			return n, at
+		}
+	}
 }
 
 // WellFormed reports whether the batch can be run.
@@ -204,9 +228,6 @@ const pointerBytes = 8
 // Warm asks for its arguments, and the place for the next, to be brought into the processor's cache.
 func (b *Batch) Warm() { prefetch.Start(b.args[:0:min(len(b.args)+1, cap(b.args))]) }
 
-// NewIn returns an empty batch that keeps its first row and its arguments in the given room, for as long as they fit.
-func NewIn(row *[1]*Row, args []byte) Batch { return Batch{rows: row[:0], args: args[:0]} }
-
 // CountLoaded adds the source of a SCRIPT LOAD to the batch's Bytes. The batch has only its SHA, but a forwarder sends the source each time.
 func (b *Batch) CountLoaded(source []byte) { b.loadedBytes += len(source) }
 
@@ -224,8 +245,20 @@ func (b *Batch) Copy() Batch {
 	return c
 }
 
-// Emptied returns an empty batch that reuses the buffers of this one.
-func (b *Batch) Emptied() Batch {
+// TakeBuffers is for a batch that will not be used again.
+func (b *Batch) TakeBuffers() (rows []*Row, args []byte, scripts []Script) {
 	b.DropScripts()
-	return Batch{rows: b.rows[:0], args: b.args[:0], scripts: b.scripts}
+	return b.rows[:0], b.args[:0], b.scripts
+}
+
+// Reuse gives an empty batch some empty buffers, which it keeps for as long as its commands fit.
+func (b *Batch) Reuse(rows []*Row, args []byte, scripts []Script) {
+	b.rows, b.args, b.scripts = rows, args, scripts
+}
+
+// Empty leaves the batch nothing but its buffers.
+func (b *Batch) Empty() {
+	rows, args, scripts := b.TakeBuffers()
+	*b = Batch{}
+	b.Reuse(rows, args, scripts)
 }

@@ -80,7 +80,7 @@ func hotPath(line string) func() {
 	var r Reply
 	return func() {
 		_ = p.Parse(Lookup(args[0]), args)
-		b = b.Emptied()
+		b.Empty()
 		b.Token = p.Token
 		b.Slot, _ = p.Slot(0)
 		b.Add(p.Row, p.Args)

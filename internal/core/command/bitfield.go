@@ -77,8 +77,9 @@ const (
 
 var overflowRules = map[string]overflowRule{"wrap": wrapAround, "sat": saturate, "fail": refuse}
 
-// parseFieldSteps also returns the length of string that the steps' writes need.
-func (c *Call) parseFieldSteps(o options) (steps []fieldStep, length int) {
+// parseFieldSteps also returns the bytes in which the steps' writes lie. If there are none, the span ends at 0.
+func (c *Call) parseFieldSteps(o options) (steps []fieldStep, written span) {
+	written.from = ValueBytesMax
 	var step fieldStep
 	for len(o) > 0 && c.spend(lookupSteps, 0) {
 		switch {
@@ -99,25 +100,26 @@ func (c *Call) parseFieldSteps(o options) (steps []fieldStep, length int) {
 		}
 		step.field = c.parseField(o.next(), o.next())
 		if step.verb != getField {
-			step.operand, length = int64(c.integer(o.next())), max(length, (step.offset+step.width+7)/8)
+			step.operand = int64(c.integer(o.next()))
+			written = span{min(written.from, step.offset/8), max(written.to, (step.offset+step.width+7)/8)}
 		}
 		steps = append(steps, step)
 	}
-	return steps, length
+	return steps, written
 }
 
 func bitfield(may Flags) function {
 	return func(c *Call, args [][]byte) error {
-		steps, length := c.parseFieldSteps(args[2:])
-		c.require(length == 0 || may == Write, "ERR BITFIELD_RO only supports the GET subcommand")
+		steps, written := c.parseFieldSteps(args[2:])
+		c.require(written.to == 0 || may == Write, "ERR BITFIELD_RO only supports the GET subcommand")
 		run := func(text []byte) {
 			c.Reply.Array(len(steps))
 			for _, step := range steps {
 				step.run(text, c.Reply)
 			}
 		}
-		if length > 0 {
-			c.edit(args[1], length, run)
+		if written.to > 0 {
+			c.edit(args[1], written, run)
 		} else if !c.failed() {
 			run(c.text(args[1]))
 		}

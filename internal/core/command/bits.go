@@ -57,7 +57,7 @@ func getbit(c *Call, args [][]byte) error {
 func setbit(c *Call, args [][]byte) error {
 	offset, bit := c.bitOffset(args[2], 1), c.atLeast(0, args[3], errNotBit)
 	c.require(bit <= 1, errNotBit)
-	c.edit(args[1], offset/8+1, func(text []byte) {
+	c.edit(args[1], span{offset / 8, offset/8 + 1}, func(text []byte) {
 		c.Reply.Count(bitAt(text, offset))
 		setBitAt(text, offset, bit)
 	})
@@ -108,11 +108,23 @@ func bitcount(c *Call, args [][]byte) error {
 	r := c.parseBitRange(args[2:])
 	text, ones := c.text(args[1]), 0
 	for s := c.bitsOf(text, r); s.len() > 0 && !backwards(r.first, r.last); {
-		word, _ := cutBits(text, &s)
-		ones += bits.OnesCount64(word)
+		if whole := s.len() &^ 255; s.from%8 == 0 && whole > 0 {
+			ones, s.from = ones+onesIn(text[s.from/8:][:whole/8]), s.from+whole
+		} else {
+			word, _ := cutBits(text, &s)
+			ones += bits.OnesCount64(word)
+		}
 	}
 	c.Reply.Count(ones)
 	return nil
+}
+
+// onesIn takes 32 bytes at a time, and passes over any that are left.
+func onesIn(text []byte) (ones int) {
+	for count := func(b []byte) int { return bits.OnesCount64(binary.LittleEndian.Uint64(b)) }; len(text) >= 32; text = text[32:] {
+		ones += count(text) + count(text[8:]) + count(text[16:]) + count(text[24:])
+	}
+	return ones
 }
 
 func bitpos(c *Call, args [][]byte) error {

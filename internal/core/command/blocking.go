@@ -6,7 +6,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // A command that blocks never waits by itself. It finds nothing, says what it wants, and replies with a null. In a
@@ -37,6 +36,8 @@ type Blocking struct {
 	KeepsToken bool
 	// Confirms says that the sender is a forwarder, which will send Confirm once it has the reply.
 	Confirms bool
+	// TellsLife asks a pop to say how long its key had to live, so that its items can be given back. See CutLife.
+	TellsLife bool
 	// Woken says that the batch has been Blocked at this leader.
 	Woken bool
 	// TryUntil is the value of Elapsed at which this try ends.
@@ -77,7 +78,7 @@ func (b *Batch) CheckSlots() error {
 
 // beginsInItsSlot is for a command whose first argument is a key. A forwarded batch may name any slot.
 func (b *Batch) beginsInItsSlot() bool {
-	return placement.Slot(decodeArgs(new(wire.NewDecoder(b.args)), nil)[1]) == b.Slot
+	return placement.Slot(b.firstArgument()) == b.Slot
 }
 
 // CountKeys returns how many keys its commands name.

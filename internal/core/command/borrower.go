@@ -31,6 +31,11 @@ type Borrowing struct {
 
 	completeAt time.Duration // The log time of its first run with all the keys that it has asked for.
 
+	cargo *cargo     // It is set if the batch asks for others too. See sharing.go.
+	front *Borrowing // It is set while the batch runs on that one's copies.
+
+	returnWeight int // That of its latest run's effects on borrowed keys.
+
 	// These are about its latest run. See embargo.go.
 	used      map[string][]byte // The home's own keys that it has come to. It is nil unless a borrowed key has a strict feed.
 	embargoed bool              // It has changed such a key.
@@ -46,6 +51,7 @@ type wantedKey struct {
 	mark uint64
 	coverage
 	expiry borrowedExpiry
+	fields []fieldLife
 }
 
 // A part is the keys that one other group is asked for in one round.
@@ -108,6 +114,7 @@ func (b *Borrowing) want(names [][]byte, whole bool) {
 // Plan begins an attempt, by sharing the keys out among their groups. It reports false if one of the home's slots is between groups.
 func (b *Borrowing) Plan(attempt Attempt, table *placement.SlotTable, home *kv.Overlay) bool {
 	b.attempt, b.rounds, b.parts, b.unanswered, b.asked, b.refusal = attempt, 0, nil, 0, 0, nil
+	b.cargo, b.front = nil, nil
 	return b.shareOut(b.keys, table, home)
 }
 
@@ -184,15 +191,28 @@ func (b *Borrowing) Complete() bool { return b.unanswered == 0 }
 // MayWaitFor reports whether the batch may wait for a lock at its home, and keep what it has borrowed.
 func (b *Borrowing) MayWaitFor(lock *Lock) bool { return b.asked != Lend || lock.Admits(b.age) }
 
+// LingersUntil returns the log time up to which it may do so even if it is the younger. That is for a key which is lent again as
+// soon as it is back, and for twice as long as its loans take. If the loan's home is among the batch's lenders, each may be waiting for the other.
+func (b *Borrowing) LingersUntil(lock *Lock) time.Duration {
+	if b.partIn(lock.borrower) != nil {
+		return 0
+	}
+	return lock.expectedBy
+}
+
 // Ask returns a Peek or a Lend for each group that has yet to answer.
 func (b *Borrowing) Ask(kind LetterKind, logTime time.Duration) (letters []*Letter) {
 	b.asked = kind
+	terms := b.terms
+	if b.cargo != nil {
+		terms.reserved += b.cargo.reserved
+	}
 	for _, p := range b.parts {
 		if p.answer != nil {
 			continue
 		}
 		p.askedAt = cmp.Or(p.askedAt, logTime)
-		body := b.terms.append(nil)
+		body := terms.append(nil)
 		for _, k := range p.keys {
 			body = wire.AppendUints(wire.AppendBytes(body, k.name), wire.Bit(k.whole && p.version == 0))
 		}
@@ -298,15 +318,26 @@ func (x *Runner) runAcross(r *Reply) {
 		c.awaitUnhushed()
 	}
 	borrows := !b.Local() && b.Complete() && !b.Refused()
-	if borrows {
+	if b.Rides() {
+		c.lendersTold = b.front.cargo.lendersTold
+	} else if borrows {
 		b.completeAt = cmp.Or(b.completeAt, c.logTime)
 		c.draft.Borrow(func(tx kv.Tx) { c.copyIn(b, tx) })
+	}
+	shares := borrows && b.sharesCopies()
+	if shares {
+		start = c.Savepoint()
 	}
 	x.runCommands(r)
 	wrote := c.Written() > 0
 	if borrows && wrote && !c.shareOutEffects(b, r) || !wrote {
 		c.Rollback(start) // Nothing may be committed that would take the copies out of the overlay.
-	} else {
+		wrote = false
+	}
+	if shares = shares && c.halt == OK; shares {
+		b.cargo.open, b.cargo.lendersTold, b.cargo.returned = true, c.lendersTold, b.returnWeight
+	}
+	if wrote || shares {
 		c.draft.Cross(kv.LedgerItem{}) // So the draft has a change, and gets its retry record, even if all its writes were to borrowed keys.
 	}
 }
@@ -318,7 +349,7 @@ func (c *Call) copyIn(b *Borrowing, tx kv.Tx) {
 		decodeShowing(&d)
 		c.upkeep += len(p.keys)*readKeySteps + len(p.answer.Body)/bytesPerStep
 		for _, k := range p.keys {
-			k.mark, k.coverage, k.expiry = d.Uint(), decodeCoverage(d.Uint()), borrowedExpiry{}
+			k.mark, k.coverage, k.expiry, k.fields = d.Uint(), decodeCoverage(d.Uint()), borrowedExpiry{}, nil
 			if k.strict && b.used == nil && c.Batch.Writes() {
 				b.used = map[string][]byte{}
 			}
@@ -330,10 +361,14 @@ func (c *Call) copyIn(b *Borrowing, tx kv.Tx) {
 				tx.Put(k.name, d.Bytes(), kv.Never)
 				continue
 			}
-			tx.Create(k.name, kv.Type(kind-1), kv.Never)
-			for range d.Count() {
-				tx.Elements(k.name).Put(d.Bytes(), d.Bytes())
-				c.upkeep += readKeySteps
+			count := d.Count()
+			tx.CopyCollection(k.name, kv.Type(kind-1), func(yield func(name, value []byte) bool) {
+				for left := count; left > 0 && yield(d.Bytes(), d.Bytes()); left-- {
+				}
+			})
+			if c.upkeep += count; kv.Type(kind-1) == kv.TimedHash {
+				k.fields = decodeFieldLives(&d)
+				c.upkeep += len(k.fields) * changeSteps
 			}
 		}
 		c.timeCopies(p, tx, &d)
@@ -353,7 +388,7 @@ func (b *Borrowing) joinReturns() {
 
 // clearReturns forgets what an earlier run of the batch has left.
 func (b *Borrowing) clearReturns() {
-	b.used, b.embargoed = nil, false
+	b.used, b.embargoed, b.returnWeight = nil, false, 0
 	for _, p := range b.parts {
 		p.carrier, p.effects, p.savepoints, p.timed, p.embargoed = p, nil, 0, false, false
 	}
@@ -367,7 +402,7 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 	weight, full, written := 0, false, c.Written()
 	for _, e := range c.draft.TakeBorrowed() {
 		k := b.byName[string(e.Key)]
-		if expiry := c.draft.ExpiryOf(e.Effect); k.expiry.isStill(expiry) {
+		if expiry := c.draft.ExpiryOf(e.Effect); e.Kind != kv.Deadline && k.expiry.isStill(expiry) {
 			e.N = uint64(asItWas)
 		} else {
 			e.N = uint64(c.lifeOf(expiry))
@@ -375,12 +410,12 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 		size := len(e.Key) + len(e.Name) + len(e.Value)
 		weight += lentItemBytes + size + k.feeds*(feedEntryBytes+size)
 		full = full || k.part.full && e.Adds
-		b.embargoed = b.embargoed || k.strict && e.Kind != kv.Renew
+		b.embargoed = b.embargoed || k.strict && !e.Kind.OnlyTimes()
 		p := k.part.carrier
 		if k.feeds > 0 && p.savepoints != e.Savepoints {
 			p.effects, p.savepoints = appendReturned(p.effects, kv.Effect{Kind: nextCommand}), e.Savepoints
 		}
-		if !p.timed && e.Kind.HasLife() && life(e.N) >= shortest {
+		if !p.timed && (e.Kind.HasLife() || e.Kind == kv.Deadline) && life(e.N) >= shortest {
 			p.effects, p.timed = appendReturned(p.effects, kv.Effect{Kind: ranAfter, N: uint64(c.logTime - p.askedAt)}), true
 		}
 		p.effects = appendReturned(p.effects, e.Effect)
@@ -403,6 +438,7 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 	case full:
 		r.refuse(LenderFull)
 	default:
+		b.returnWeight = weight
 		return true
 	}
 	b.clearReturns()

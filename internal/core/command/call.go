@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/format"
 )
 
@@ -26,6 +27,7 @@ type Call struct {
 	draws    uint64   // The number of random numbers so far.
 	eval     *Eval    // Every script reuses this.
 
+	tries     bool // See Runner.Try.
 	onlyReads bool // The running command does, so its lookups count.
 	lookups   Lookups
 
@@ -44,6 +46,8 @@ type Call struct {
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State
 	draft *kv.Draft
+
+	tally tally.Record // See loadTally.
 }
 
 // lending is what a leader keeps as a lender.

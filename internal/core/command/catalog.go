@@ -11,7 +11,7 @@ import (
 
 // A Catalog is all of a cluster's libraries. Every group has a copy. See spec/functions.md.
 type Catalog struct {
-	Version   uint64
+	Version   uint64    // It is odd while the catalog is staged, and the next number once it is released.
 	Libraries []Library // They are in order of name.
 	Deleted   []string  // These are the names of the last few to be deleted.
 }
@@ -45,6 +45,8 @@ const (
 	deletedNamesMax = 64
 
 	versionBytes, catalogHashBytes = 8, 16
+	// doubtedNone is the version that Doubted gives to a group that has had no catalog. Every change has a later one.
+	doubtedNone = 1
 )
 
 const (
@@ -58,6 +60,37 @@ type CatalogID string
 // IDOf takes an encoded catalog.
 func IDOf(catalog string) CatalogID {
 	return CatalogID(catalog[:min(len(catalog), versionBytes+catalogHashBytes)])
+}
+
+// IsStaged reports whether some slots may still have an earlier catalog, so that no call may run this one yet.
+func IsStaged(catalog string) bool { return catalog != "" && catalog[versionBytes-1]%2 == 1 }
+
+// Released returns the form of an encoded catalog that calls may run.
+func Released(catalog string) string {
+	if !IsStaged(catalog) {
+		return catalog
+	}
+	return withVersion(catalog, versionOf(catalog)+1)
+}
+
+// Doubted returns the staged form of an encoded catalog, for a group that may have missed later ones. That is never the newer.
+func Doubted(catalog string) string {
+	if catalog == "" {
+		return Catalog{Version: doubtedNone}.Encode()
+	}
+	return withVersion(catalog, versionOf(Released(catalog))-1)
+}
+
+// Staged encodes the catalog as the successor of the released one that it was decoded from.
+func (c Catalog) Staged() string {
+	c.Version = max(c.Version, doubtedNone+1) + 1
+	return c.Encode()
+}
+
+func versionOf(catalog string) uint64 { return binary.BigEndian.Uint64([]byte(catalog[:versionBytes])) }
+
+func withVersion(catalog string, version uint64) string {
+	return string(binary.BigEndian.AppendUint64(nil, version)) + catalog[versionBytes:]
 }
 
 // Encode returns the version, a hash of the rest, and the rest.

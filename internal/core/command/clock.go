@@ -32,6 +32,8 @@ const errTimeDisputed Failure = "ERR this needs the time, but the clocks of the 
 func (c *Call) needTime() {
 	if c.disputed {
 		c.lackTime(errTimeDisputed)
+	} else if c.tries { // Only the leader's own runner knows of a dispute.
+		c.endTrial()
 	}
 }
 

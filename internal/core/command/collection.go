@@ -13,9 +13,10 @@ import (
 // What an element's name and value mean is up to the type: see dictionary, sortedSet and list.
 // Those encodings are stored in logs, snapshots and backups, so they do not change.
 type collection struct {
-	c    *Call
-	key  []byte
-	kind kv.Type
+	c     *Call
+	key   []byte
+	kind  kv.Type
+	timed bool // It is a hash whose fields may expire. See timed.go.
 }
 
 // pairs yields elements, or what a type makes of them: fields and their values, or members and their scores.
@@ -25,7 +26,7 @@ type pairs = iter.Seq2[[]byte, []byte]
 func (c *Call) collection(key []byte, kind kv.Type) collection {
 	v, _, present := c.Get(key)
 	c.require(!present || v.Type == kind, ErrWrongType)
-	return collection{c, key, kind}
+	return collection{c, key, kind, v.Timed}
 }
 
 func (x collection) elements() int {
@@ -85,18 +86,27 @@ func (x collection) put(name, value []byte) {
 
 // drop removes an element that is known to be present.
 func (x collection) drop(name []byte) {
-	switch {
-	case !x.c.spend(changeSteps, len(x.key)+len(name)):
-	case !x.c.Elements(x.key).Exceeds(1):
+	if x.c.failed() || x.c.Elements(x.key).Exceeds(1) {
+		x.dropOneOfSeveral(name)
+	} else if x.c.spend(changeSteps, len(x.key)+len(name)) {
 		x.c.Delete(x.key)
-	default:
+	}
+}
+
+// dropOneOfSeveral saves counting the elements, for which the uncommitted ones may have to be put in order.
+func (x collection) dropOneOfSeveral(name []byte) {
+	if x.c.spend(changeSteps, len(x.key)+len(name)) {
 		x.c.Elements(x.key).Remove(name)
 		x.c.noteRemoval()
 	}
 }
 
-// fewElementsMax is how many elements are simply removed one by one.
-const fewElementsMax = 4096
+const (
+	// fewElementsMax is how many elements are simply removed one by one.
+	fewElementsMax = 4096
+	// fewItemsMax takes its place for a list. A queue's changes are always in order, which makes each of them cost far more.
+	fewItemsMax = 48
+)
 
 // removesRanges reports whether one effect may remove many elements. A borrowed key's effects are replayed one by one.
 func (x collection) removesRanges() bool {
@@ -121,12 +131,13 @@ func (x collection) dropSpans(spans ...span) {
 }
 
 func (x collection) dropSpan(s span) {
-	if s.len() <= fewElementsMax || !x.removesRanges() {
+	if s.len() <= fewItemsMax || s.len() <= fewElementsMax && x.kind != kv.List || !x.removesRanges() {
 		for name := range x.walk(s, kv.Ascending) {
 			x.drop(name)
 		}
 	} else if x.spendOnRange(0) {
 		x.c.Elements(x.key).RemoveRange(s.from, s.to)
+		x.c.shrunk += s.len() - 1 // The first has been counted.
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // A hash's members are its fields, a set's values are empty, and a sorted set's are its scores.
 //
 // Each member is an element whose name is four bytes of its hash, and then the member. Those bytes are the cursor of a
-// scan, which must be a number. Their first bit is always set, which leaves the lower names to a sorted set's order.
+// scan, which must be a number. Their first bit is always set, which leaves the lower names to a sorted set's order, and to a hash's deadlines.
 type dictionary struct{ collection }
 
 const (
@@ -32,19 +32,39 @@ func (d dictionary) nameOf(member []byte) []byte {
 // To forge one member with a given cursor takes some 2³¹ tries.
 func cursorOf(member []byte) uint32 { return uint32(siphash.Hash(0, 0, member)) | firstCursor }
 
-// members returns the ranks of the members' elements.
+// MemberIn returns the field or member for which an element is named, unless the name is of another kind.
+func MemberIn(name []byte) (member []byte, ok bool) {
+	if len(name) < cursorBytes || binary.BigEndian.Uint32(name) != cursorOf(name[cursorBytes:]) {
+		return nil, false
+	}
+	return name[cursorBytes:], true
+}
+
+// members returns the ranks of the members' elements. Some of them may have lapsed.
 func (d dictionary) members() span {
 	n := d.elements()
 	if d.kind == kv.SortedSet {
 		return span{n / 2, n}
 	}
+	if d.timed && n > 0 {
+		return span{d.fields().First(), n}
+	}
 	return span{0, n}
 }
 
-func (d dictionary) len() int { return d.members().len() }
+func (d dictionary) len() int {
+	if d.timed && !d.c.failed() {
+		return d.fields().Len()
+	}
+	return d.members().len()
+}
 
 func (d dictionary) lookup(member []byte) (value []byte, present bool) {
-	return d.get(d.nameOf(member))
+	name := d.nameOf(member)
+	if value, present = d.get(name); present && d.timed && d.hasLapsed(name) {
+		return nil, false
+	}
+	return value, present
 }
 
 func (d dictionary) has(member []byte) bool {
@@ -52,17 +72,19 @@ func (d dictionary) has(member []byte) bool {
 	return present
 }
 
-// store gives a member a value.
+// store gives a member a value, and takes away its expiry.
 func (d dictionary) store(member, value []byte) (added bool) {
 	old, present := d.lookup(member)
-	d.replace(member, old, present, value)
+	if d.replace(member, old, present, value); present && d.timed {
+		d.setExpiry(d.nameOf(member), kv.Never)
+	}
 	return !present
 }
 
 // insert is store for a member that is known to be absent.
 func (d dictionary) insert(member, value []byte) { d.replace(member, nil, false, value) }
 
-// replace is store for a caller that has just looked the member up.
+// replace is store for a caller that has just looked the member up. One that is present keeps its expiry.
 func (d dictionary) replace(member, old []byte, present bool, value []byte) {
 	if present && string(old) == string(value) {
 		if d.kind == kv.Hash { // As in Redis, this is a write to a hash, which breaks a watch, and is none to a set.
@@ -70,10 +92,12 @@ func (d dictionary) replace(member, old []byte, present bool, value []byte) {
 		}
 		return
 	}
-	d.put(d.nameOf(member), value)
+	if d.put(d.nameOf(member), value); !present && d.timed { // It may have lapsed, and still be stored.
+		d.setExpiry(d.nameOf(member), kv.Never)
+	}
 	if d.kind == kv.SortedSet {
 		if present {
-			d.drop(d.c.placeOf(old, member))
+			d.dropOneOfSeveral(d.c.placeOf(old, member))
 		}
 		d.put(d.c.placeOf(value, member), nil)
 	}
@@ -90,7 +114,13 @@ func (d dictionary) remove(member []byte) bool {
 // discard is remove for a member that is known to have the given value.
 func (d dictionary) discard(member, value []byte) {
 	if d.kind == kv.SortedSet {
-		d.drop(d.c.placeOf(value, member))
+		d.dropOneOfSeveral(d.c.placeOf(value, member))
+	} else if d.timed && !d.c.failed() {
+		if !d.fields().Exceeds(1) {
+			d.c.Delete(d.key)
+			return
+		}
+		d.setExpiry(d.nameOf(member), kv.Never)
 	}
 	d.drop(d.nameOf(member))
 }
@@ -98,10 +128,15 @@ func (d dictionary) discard(member, value []byte) {
 // all yields every member and its value, in the order of their hashes.
 func (d dictionary) all() pairs {
 	return func(yield func(member, value []byte) bool) {
-		for name, value := range d.walk(d.members(), kv.Ascending) {
-			if !yield(name[cursorBytes:], value) {
+		members, lapsed := d.members(), d.lapsedRanks()
+		rank := members.from
+		for name, value := range d.walk(members, kv.Ascending) {
+			if len(lapsed) > 0 && lapsed[0] == rank {
+				lapsed = lapsed[1:]
+			} else if !yield(name[cursorBytes:], value) {
 				return
 			}
+			rank++
 		}
 	}
 }

@@ -26,6 +26,7 @@ type Eval struct {
 	call   *Call
 	parsed Parsed
 	reply  Reply
+	items  reply.Cursor
 }
 
 const (
@@ -39,7 +40,7 @@ const (
 
 // Call runs a command for the script. It may change args. The reply, which may be an error, is valid until the next call.
 // If Call returns an error, the script must end with it, and may not catch it.
-func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
+func (e *Eval) Call(args [][]byte) (*reply.Cursor, error) {
 	c, p := e.call, &e.parsed
 	defer p.Clear()
 	e.reply.Reset()
@@ -54,7 +55,7 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 			slot = placement.Slot(p.Args[1])
 		}
 		c.Batch.Slot, c.Reply.Err = slot, NeedsSlot
-		return reply.Cursor{}, Failure(NeedsSlot.String())
+		return nil, Failure(NeedsSlot.String())
 	case (spans || slot != c.Slot()) && e.Confined && !c.declaresSlotsOf(p.Keys):
 		e.reply.Fail(string(errScriptSlot))
 	default:
@@ -64,9 +65,10 @@ func (e *Eval) Call(args [][]byte) (reply.Cursor, error) {
 		c.Run(p.Row, p.Args, &e.reply)
 	}
 	if e.reply.TooLarge() {
-		return reply.Cursor{}, errReplyTooLarge
+		return nil, errReplyTooLarge
 	}
-	return e.reply.Cursor(), c.PassedLimit()
+	e.items.Start(&e.reply.Values)
+	return &e.items, c.PassedLimit()
 }
 
 // check parses a script's command.
@@ -89,6 +91,9 @@ func (e *Eval) check(args [][]byte) error {
 		return Failure("ERR ACL failure in script: " + denial.Text())
 	case e.ReadOnly && row.Flags&Write != 0:
 		return errScriptReadOnly
+	case e.call.tries && !row.mayBeTried():
+		e.call.endTrial()
+		return e.call.PassedLimit()
 	case row.Flags&Admin != 0 && e.call.draft != nil:
 		policy.report(row, nil)
 	}

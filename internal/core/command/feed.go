@@ -182,20 +182,27 @@ func renewFeeds(c *Call, args [][]byte) error {
 }
 
 // BeginEras does the same for a state that may have lost entries, before a group is founded on it again.
-func BeginEras(s *kv.State, unixMilli int64) {
+func BeginEras(s *kv.State, unixMilli int64) { s.Apply(newEras(s, unixMilli, false)) }
+
+// NewEras returns the effects that would do that for a site that is promoted. They cover its staged copies too, since one may be whole
+// and only await its Take. One that is not is discarded, since no mover outlasts a promotion.
+func NewEras(s *kv.State, unixMilli int64) []byte { return newEras(s, unixMilli, true) }
+
+func newEras(s *kv.State, unixMilli int64, stagedToo bool) (effects []byte) {
 	if s.Restoration().Closed { // Its restore will.
-		return
+		return nil
 	}
 	for tx := range s.Used() {
-		if len(tx.Declarations().Feeds) > 0 && tx.Tenure().Stage != kv.Staged {
+		if len(tx.Declarations().Feeds) > 0 && (stagedToo || tx.Tenure().Stage != kv.Staged) {
 			overlay := kv.NewOverlay(s)
 			draft := overlay.Draft(s.Now())
 			c := Call{Tx: draft.Tx(tx.Slot()), clock: clock{wall: unixMilli}}
 			c.beginEra()
 			draft.Admit()
-			s.Apply(overlay.Seal())
+			effects = append(effects, overlay.Seal()...)
 		}
 	}
+	return effects
 }
 
 func (c *Call) beginEra() {

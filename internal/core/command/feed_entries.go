@@ -17,13 +17,14 @@ var (
 	setOp, delOp, expiredOp                 = []byte("set"), []byte("del"), []byte("expired")
 )
 
-// Reap removes about so many keys whose expiry is owed, and reports them to their feeds. Unless the batch is full, none are left.
+// Reap removes about so many keys whose expiry is owed, and some lapsed fields, and reports them to their feeds. Unless the batch is full, none are left.
 func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c := &x.call
 	c.Tx, c.draft, c.Batch, c.work, c.clearing, c.halt, c.lackedTime = d.Tx(0), d, nil, work{}, clearing{}, OK, false
 	start := c.Savepoint()
 	c.TakeEffort(1)
 	full = d.Reap(keysMax)
+	full = d.ReapFields(fieldsPerKeyReaped*keysMax, func(key []byte) bool { return c.binds(c.loans.byKey[string(key)]) }) || full
 	c.upkeep += c.TakeEffort(stepTime) + c.Written()/bytesPerRemoval*writeKeySteps
 	if c.reportEdits(); c.PassedLimit() != nil { // The bounds on a batch should prevent this. No key may go without its report.
 		c.Rollback(start)
@@ -31,6 +32,9 @@ func (x *Runner) Reap(d *kv.Draft, keysMax int) (full bool) {
 	c.forgetWritten()
 	return full
 }
+
+// fieldsPerKeyReaped is so many since a field seldom needs an entry of its own in a feed.
+const fieldsPerKeyReaped = 2
 
 // bytesPerRemoval is about the size of the effect that removes a key.
 const bytesPerRemoval = 32
@@ -138,7 +142,7 @@ type feedWriter struct {
 }
 
 func (c *Call) openFeed(f kv.Feed) feedWriter {
-	w := feedWriter{stream: stream{collection{c, f.Stream, kv.Stream}}, bytesMax: f.BytesMax}
+	w := feedWriter{stream: stream{collection{c: c, key: f.Stream, kind: kv.Stream}}, bytesMax: f.BytesMax}
 	if name, value := w.at(w.elements() - 1); bytes.HasPrefix(name, allEntries) {
 		w.next, w.bytes = idAtEnd(name).next(), bytesThrough(value)
 	} else {

@@ -64,6 +64,10 @@ func (b *Batch) Watches() bool { return b.watches > 0 }
 // Each goes through add, which is Add or a function that also attaches scripts.
 func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Batch, *Row, [][]byte) error) error {
 	defer p.Clear()
+	encoded, ok := b.cutTallies(encoded)
+	if !ok {
+		return errNotABatch
+	}
 	for d := wire.NewDecoder(encoded); d.More(); {
 		n := d.Count()
 		argumentsMax -= n
@@ -93,7 +97,7 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Ba
 
 func mayBeForwardedAlone(name []byte) bool {
 	switch string(name) {
-	case FlushSlots, EndOfSlots, ShowCatalog, OfferCatalog, Received, Confirm, Void:
+	case FlushSlots, EndOfSlots, ShowCatalog, OfferCatalog, Received, Confirm, Void, PushBack, SettleTallies, SpendTallies:
 		return true
 	}
 	return false

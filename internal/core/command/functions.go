@@ -10,8 +10,8 @@ import (
 // This file has FCALL, and a group's part in changing the catalog. Each of those steps may come late or twice.
 
 const (
-	// ShowCatalog takes a run of slots, and "id" or "whole". It replies with an array: the last slot for which
-	// the answer holds, which may be short of the run's, and the group's CatalogID or all of its catalog.
+	// ShowCatalog takes a run of slots, and "id", "whole" or "released". It replies with an array: the last slot for which
+	// the answer holds, which may be short of the run's, and the group's CatalogID or all of its catalog. With "released" it waits as FCALL does.
 	ShowCatalog = "slots-catalog"
 	// OfferCatalog takes a run of slots, a catalog, and perhaps a CatalogID. The group takes the catalog if it is newer than
 	// its own, unless its own is newer than that id. It replies as ShowCatalog would then do with "id".
@@ -53,6 +53,9 @@ func (r *Row) CallsFunction() bool {
 func (b *Batch) CallsFunctions() bool { return slices.ContainsFunc(b.rows, (*Row).CallsFunction) }
 
 func fcall(c *Call, args [][]byte) error {
+	if c.awaitsRelease() {
+		return nil
+	}
 	at := slices.IndexFunc(c.Batch.scripts, func(s Script) bool {
 		name, isFunction := strings.CutPrefix(s.SHA(), FunctionPrefix)
 		return isFunction && name == string(args[1])
@@ -65,6 +68,21 @@ func fcall(c *Call, args [][]byte) error {
 	}
 	return c.runScript(c.Batch.scripts[at], args)
 }
+
+// awaitsRelease stops the batch if the group's catalog is staged (L4 of spec/functions.md).
+func (c *Call) awaitsRelease() bool {
+	if !IsStaged(c.Catalog()) {
+		return false
+	}
+	if c.loans.release == nil {
+		c.loans.release = new(Lock)
+	}
+	c.meet(c.loans.release)
+	return true
+}
+
+// IsRelease reports whether the lock is that of a staged catalog.
+func (x *Runner) IsRelease(l *Lock) bool { return l != nil && l == x.call.loans.release }
 
 // Catalog returns that of the group in which the script runs.
 func (e *Eval) Catalog() string { return e.call.Catalog() }
@@ -85,8 +103,10 @@ func (c *Call) beginCatalogReply(lastSlot []byte) error {
 
 func showCatalog(c *Call, args [][]byte) error {
 	shown := c.Catalog()
-	if !is(args[2], "whole") {
+	if is(args[2], "id") {
 		shown = string(IDOf(shown))
+	} else if is(args[2], "released") && c.awaitsRelease() {
+		return nil
 	}
 	err := c.beginCatalogReply(args[1])
 	c.Reply.Bulk([]byte(shown))

@@ -2,8 +2,10 @@ package command
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
@@ -12,16 +14,58 @@ import (
 // pushItemsMax and pushBytesMax keep each push far within what a request may have, however much one pop took.
 const pushItemsMax, pushBytesMax = 1000, 1 << 20
 
-// GivesBack reports whether the batch is such a pop. A move keeps its item, and a client that sent a token can fetch the reply again.
-func (b *Batch) GivesBack() bool {
-	return b.MayBlock() && !b.HasToken() && b.Writes() && b.rows[0].Keys != twoKeys && b.rows[0].Name != "xreadgroup"
+// PushBack takes a key, its life in milliseconds, and the name and the other arguments of a push. If the push creates the key, it gets that life.
+const PushBack = "push-back"
+
+func init() {
+	register(Row{Name: PushBack, Arity: -5, Flags: Write | Internal, Keys: oneKey, Run: pushBack})
 }
+
+func pushBack(c *Call, args [][]byte) error {
+	key, name := args[1], string(args[3])
+	expiry, err := c.parseLife(args[0], milliseconds, args[2])
+	if err != nil || name != "lpush" && name != "rpush" && name != "zadd" {
+		return ErrSyntax
+	}
+	_, _, present := c.Get(key)
+	if err = table[name].Run(c, slices.Concat([][]byte{args[3], key}, args[4:])); err == nil && !present {
+		c.Expire(key, expiry)
+	}
+	return err
+}
+
+// tellLife comes before the reply of a pop from a key that expires. It makes that the second of two values, of which the first is the key's life.
+func (c *Call) tellLife(key []byte) {
+	if _, expiry, _ := c.Get(key); expiry != kv.Never && c.Batch.Blocking.TellsLife && c.Batch.MayBlock() && c.level.TellsLives() {
+		c.Reply.Array(2)
+		c.Reply.Int(max(1, c.showExpiry(expiry, milliseconds)))
+	}
+}
+
+// CutLife returns the reply that the batch's client is to get, and the life that came before that, or 0.
+func (b *Batch) CutLife(values *reply.Values) (rest reply.Cursor, millis int64) {
+	if b.isPop() && values.Len() > 2 {
+		rest = values.Cursor()
+		if _, second := rest.Next(), rest.Next(); second.Kind == reply.Int {
+			return rest, second.Int
+		}
+	}
+	return values.Cursor(), 0
+}
+
+func (b *Batch) isPop() bool {
+	return b.MayBlock() && b.Writes() && b.rows[0].Keys != twoKeys && b.rows[0].Name != "xreadgroup"
+}
+
+// GivesBack reports whether the batch is such a pop. A move keeps its item, and a client that sent a token can fetch the reply again.
+func (b *Batch) GivesBack() bool { return b.isPop() && !b.HasToken() }
 
 // GiveBack returns the writes that put the items of the batch's reply back where they were, in the order in which to run them.
 // There are none if it took nothing. They share no memory with the batch or the reply.
 func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 	var words [][]byte // The key comes first. An item of a sorted set is its member and then its score.
-	for items := popped.Cursor(); items.More(); {
+	items, life := b.CutLife(popped)
+	for items.More() {
 		if item := items.Next(); item.Kind == reply.Bulk || item.Kind == reply.Double {
 			words = append(words, item.Bytes)
 		}
@@ -34,6 +78,9 @@ func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 	step := 1
 	if name == "zadd" {
 		head, step = append(head, []byte("nx")), 2 // A member that has been added again keeps its newer score.
+	}
+	if life > 0 {
+		name, head = PushBack, slices.Insert(head, 1, strconv.AppendInt(nil, life, 10), []byte(name))
 	}
 	for len(left) > 0 {
 		n := step

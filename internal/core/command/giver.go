@@ -122,6 +122,8 @@ func pause(c *Call, s Step) Verdict {
 	case c.Restoration().Closed: // The taker may be open, and would serve part of a backup.
 		c.Reply.Err = Restoring
 		return CopyLost
+	case c.tenureIn(s).Stage != kv.Paused && c.awaitsRelease(): // L5 of spec/functions.md
+		return CopyLost
 	case !c.drained(s.SlotRange): // A loan names its group, so it cannot move.
 		return CopyLost
 	}

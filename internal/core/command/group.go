@@ -92,12 +92,9 @@ func (c *Call) tallySlots(run placement.SlotRange, visit func(kv.Tx)) {
 // No table has unmoved slots in one range with slots that were taken, so such slots are another group's.
 func (c *Call) requireRun(run placement.SlotRange) bool {
 	c.awaitEarlierLoans(run)
-	stage := c.Tenure().Stage
-	for slot := run.First; slot <= run.Last; slot++ {
-		if tx := c.In(slot); !tx.Serves() || tx.Tenure().Stage != stage {
-			c.Reply.Err = RunDivided
-			return false
-		}
+	if !c.ServesAlike(run) {
+		c.Reply.Err = RunDivided
+		return false
 	}
 	return true
 }
@@ -112,11 +109,19 @@ func scanSlots(c *Call, args [][]byte) error {
 	if !positionOK || !countOK {
 		return ErrNotInteger
 	}
-	var found []kv.Found
+	found := make([]kv.Found, 0, min(max(count, 0), scanMembersMax)+1)
 	slot, next := c.ScanOnward(run.Last, uint32(position), int(count), func(f kv.Found) { found = append(found, f) })
 	// A run may have thousands of slots, and the reply says nothing of those after the one at which the next call begins.
 	if run.Last = min(run.Last, slot); !c.requireRun(run) {
 		return nil
+	}
+	const numbersBytes = 12 // A key's length, its type and its place take about so many.
+	bytes := 0
+	for i := range found {
+		bytes += len(found[i].Key) + numbersBytes
+	}
+	if need := c.Reply.Outgrows(bytes); need > 0 {
+		c.Reply.MoveTo(make([]byte, 0, need))
 	}
 	c.Reply.Array(2 + 3*len(found))
 	c.Reply.Int(int64(slot))

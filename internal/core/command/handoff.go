@@ -45,6 +45,7 @@ type Step struct {
 	N    uint64
 	Data []byte
 	Mark placement.Mark `json:",omitempty"` // The highest that either group has answered with.
+	Era  uint64         `json:",omitempty"` // This is that of the site, in the map that has the handoff.
 }
 
 // A ranked copy's name has its leader's term above so many bits, which tell apart the copies of one term.
@@ -88,16 +89,17 @@ func init() {
 		register(Row{Name: name, Arity: 3, Flags: Read | handsOff, Run: runStep(run)})
 	}
 	for name, run := range map[string]func(*Call, Step) Verdict{
-		Begin: beginStaging, Part: stagePart, Equip: equip, Take: take,
+		Begin: beginStaging, Part: stagePart, Take: take,
 		Resume: resume, Pause: pause, Give: give, Drop: drop,
 	} {
 		register(Row{Name: name, Arity: 3, Flags: Write | handsOff, Run: runStep(run)})
 	}
+	register(Row{Name: Equip, Arity: 3, Flags: Write | handsOff | WholeGroup, Run: runStep(equip)}) // No call behind it may run the old catalog.
 }
 
 // Batch returns the step as a command.
 func (s Step) Batch() Batch {
-	b := New(s.Name, wire.AppendUints(nil, uint64(s.First), uint64(s.Last), uint64(s.Group), uint64(s.To), s.Version, s.Copy, s.N), s.Data)
+	b := New(s.Name, wire.AppendUints(nil, uint64(s.First), uint64(s.Last), uint64(s.Group), uint64(s.To), s.Version, s.Copy, s.N, s.Era), s.Data)
 	if b.flags&HandsOff == 0 {
 		return Batch{}
 	}
@@ -105,14 +107,19 @@ func (s Step) Batch() Batch {
 	return b
 }
 
+const errEarlierEra Failure = "ERR the step is from before this site last opened"
+
 func runStep(run func(*Call, Step) Verdict) function {
 	return func(c *Call, args [][]byte) error {
 		s, d := Step{Data: args[2]}, wire.NewDecoder(args[1])
 		s.First, s.Last = uint16(d.Uint()), uint16(d.Uint())
 		s.Group, s.To = placement.GroupID(d.Uint()), placement.GroupID(d.Uint())
-		s.Version, s.Copy, s.N = d.Uint(), d.Uint(), d.Uint()
+		s.Version, s.Copy, s.N, s.Era = d.Uint(), d.Uint(), d.Uint(), d.Uint()
 		if d.Err() != nil || s.First > s.Last || s.Last >= placement.Slots || s.Version == 0 {
 			return ErrSyntax
+		}
+		if s.Era < c.Era() { // It may be from logs that a promotion has given up, where its version meant something else (S11 of spec/standby.md).
+			return errEarlierEra
 		}
 		c.Reply.Int(int64(run(c, s)))
 		return nil

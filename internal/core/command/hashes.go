@@ -122,7 +122,7 @@ func hincrbyfloat(c *Call, args [][]byte) error {
 
 func hgetdel(c *Call, args [][]byte) error {
 	fields := args[4:]
-	c.require(c.integer(args[3]) == len(fields), "ERR numfields should be greater than 0 and match the provided number of fields")
+	c.require(c.integer(args[3]) == len(fields), errFieldCount)
 	c.require(is(args[2], "fields"), ErrSyntax)
 	h := c.hash(args[1])
 	c.Reply.Array(len(fields))

@@ -83,6 +83,16 @@ func (c *Call) contentsOf(from []byte) (store func(to []byte), present bool) {
 		return func(to []byte) { c.Put(to, v.Bytes(), c.passesOn(from, expiry)) }, present
 	}
 	source := c.collection(from, v.Type)
+	if source.timed {
+		fields := source.liveFields()
+		return func(to []byte) {
+			c.Create(to, kv.Hash, c.passesOn(from, expiry))
+			target := c.collection(to, kv.Hash)
+			for _, f := range fields {
+				target.putField(f)
+			}
+		}, present
+	}
 	elements := source.collect(span{0, source.elements()})
 	return func(to []byte) {
 		c.Create(to, v.Type, c.passesOn(from, expiry))

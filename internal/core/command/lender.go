@@ -59,7 +59,14 @@ func lend(c *Call, _ [][]byte) error {
 	} else if c.Reply.Letter = c.objection(letter, l, t); c.Reply.Letter != nil || c.halt != OK {
 		return nil
 	}
-	body, fits := c.show(l.keys, whole, t)
+	var body []byte
+	var fits bool
+	show := func() { body, fits = c.show(l.keys, whole, t) }
+	if made != nil && c.Writable() {
+		c.HoldingFields(show)
+	} else {
+		show()
+	}
 	switch {
 	case !fits:
 		c.Reply.Letter = letter.Answer(Refused, []byte(errLendsTooMuch))
@@ -158,6 +165,7 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 
 // A showing begins the body of a Shown or a Granted. For each key there follow its mark, its
 // coverage, and 0 if it is absent. Otherwise there follow its type + 1, its life, and its string or its counted elements.
+// For a kv.TimedHash, see appendFields.
 // The body ends with the Unix millisecond from which the lives count, and the latest TIME that the keys' slots keep.
 // See Letter.NoteHeld for what may follow.
 type showing struct {
@@ -180,9 +188,18 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 			c.peeked.note(k.slot, k.key)
 			c.peekedAt, s.version = c.logTime, siphash.Hash(s.version, c.peeked.mark(tx, k.key), nil)
 		}
-		body = wire.AppendUints(body, c.watched.mark(tx, k.key), covered.encode(), wire.Bit(present)+uint64(v.Type))
+		kind := v.Type
+		if v.Timed && whole[i] {
+			kind = kv.TimedHash
+		}
+		body = wire.AppendUints(body, c.watched.mark(tx, k.key), covered.encode(), wire.Bit(present)+uint64(kind))
 		if present {
-			body = s.appendContent(binary.AppendUvarint(body, uint64(c.lifeOf(k.expiry))), tx, k.key, whole[i])
+			body = binary.AppendUvarint(body, uint64(c.lifeOf(k.expiry)))
+		}
+		if kind == kv.TimedHash {
+			body = c.appendFields(body, &s, tx.Fields(k.key))
+		} else if present {
+			body = s.appendContent(body, tx, k.key, whole[i])
 		}
 		if s.weight > lentBytesMax {
 			break
@@ -224,7 +241,9 @@ func (c *Call) reapOwed(keys []lentKey) (all bool) {
 			return false
 		}
 		tx, before := c.In(k.slot), c.Savepoint()
-		tx.ReapOwed(k.key)
+		if tx.ReapOwed(k.key); !c.reapFields(tx, k.key) {
+			return false
+		}
 		for _, e := range c.EditsSince(before) {
 			weight += tx.Declarations().Covering(e.Key) * (feedEntryBytes + len(e.Key) + len(e.Old.Bytes))
 		}

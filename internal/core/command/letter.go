@@ -11,6 +11,7 @@ import (
 //
 //	letter.go    what the groups' leaders say to each other
 //	borrower.go  the home's side: what to ask for, and what to give back
+//	sharing.go   how several batches of one home use one loan
 //	lender.go    the other side
 //	returns.go   how the lender takes its keys back
 //	lives.go     how expiries travel

@@ -43,7 +43,8 @@ func (c *Call) expiryOf(l life, from int64) int64 {
 type borrowedExpiry struct {
 	life           life
 	likely, latest int64
-	given          bool // A command has set the likely expiry anew, so that does not pass for unchanged.
+	fieldDoubt     int64 // Its fields' expiries may be so much later than the copy has them.
+	given          bool  // A command has set the likely expiry anew, so that does not pass for unchanged.
 }
 
 // timeCopies gives a part's copies their expiries. The decoder has what follows the keys in the answer.
@@ -58,6 +59,10 @@ func (c *Call) timeCopies(p *part, tx kv.Tx, rest *wire.Decoder) {
 		e := &k.expiry
 		if e.likely, e.latest = c.expiryOf(e.life, likely), c.expiryOf(e.life, latest); e.life != endless {
 			tx.Expire(k.name, e.likely)
+		}
+		e.fieldDoubt = latest - likely
+		for _, f := range k.fields {
+			tx.Fields(k.name).Expire(f.name, c.expiryOf(f.life, likely))
 		}
 	}
 }

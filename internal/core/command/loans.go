@@ -10,10 +10,14 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A Lock is what a batch may have to wait for: a loan, or a gate.
+// A Lock is what a batch may have to wait for: a loan, a gate, or the release of a catalog.
 type Lock struct {
 	age     Age
 	endedAt time.Duration // The log time at which the leader decided to end it, or 0.
+
+	// These are 0 unless the lock is a loan. See Borrowing.LingersUntil.
+	borrower   placement.GroupID
+	expectedBy time.Duration
 
 	lends int // So many wait for it.
 	pace  pace
@@ -126,6 +130,7 @@ type loans struct {
 	reserved     int64
 	returning    int // So many have Ended.
 	gates        []*gate
+	release      *Lock // Calls of functions wait for this while the catalog is staged.
 	reservations reservations
 	unlocked     bool   // See Runner.Unlocked.
 	runs         uint64 // So many batches have begun.
@@ -144,6 +149,7 @@ func (ls *loans) add(l *loan) {
 		}
 		ls.byKey[string(k.key)] = l
 	}
+	l.borrower, l.expectedBy = l.attempt.Home, l.stamp+2*l.pace.each
 }
 
 func (ls *loans) end(l *loan, now time.Duration) {
@@ -181,8 +187,15 @@ func (x *Runner) Inherit(s *kv.State) []*Outcome {
 	return OutcomesIn(s)
 }
 
-// Committed must be told the state's time whenever the leader has applied an entry.
-func (x *Runner) Committed(stamp time.Duration) { x.call.loans.trim(stamp) }
+// Committed must be given the state whenever the leader has applied an entry. It reports whether calls of functions may go on.
+func (x *Runner) Committed(s *kv.State) (released bool) {
+	x.call.loans.trim(s.Now())
+	lock := x.call.loans.release
+	if released = lock != nil && !IsStaged(s.Catalog()); released {
+		lock.endedAt, x.call.loans.release = s.Now(), nil
+	}
+	return released
+}
 
 // overdueAfter is how long a lender waits for word of a loan before it asks, and then asks again.
 const overdueAfter = 100 * time.Millisecond

@@ -44,5 +44,5 @@ func (b *Batch) ChangesUnnamedKeys() bool {
 
 func (b *Batch) isAboutTokens() bool {
 	name := b.rows[0].Name
-	return name == Received || name == Confirm || name == Void
+	return name == Received || name == Confirm || name == Void || name == SettleTallies || name == SpendTallies
 }

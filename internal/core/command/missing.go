@@ -7,8 +7,6 @@ import (
 
 // missing has the families of Redis's commands that Tappet lacks, with what to tell someone who sends one.
 var missing = []struct{ names, advice string }{
-	{"hexpire hpexpire hexpireat hpexpireat hexpiretime hpexpiretime httl hpttl hpersist hgetex hsetex",
-		"single fields cannot expire; give each its own key, or keep the deadlines in a sorted set"},
 	{"module", "Tappet has no modules"},
 	{"pfadd pfcount pfmerge", "Tappet has no HyperLogLog; a set counts exactly"},
 	{"geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore",

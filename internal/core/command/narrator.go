@@ -1,7 +1,6 @@
 package command
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -20,6 +19,11 @@ type Narrator struct {
 // Tell takes every effect in turn. It returns no text for one that is not on an element, or only keeps a type's own records.
 // If the text corrects the last one that it gave, the caller drops that.
 func (n *Narrator) Tell(e kv.Effect) (text string, corrects bool) {
+	if e.Kind == kv.Deadline && len(e.Name) >= cursorBytes && e.N == 0 {
+		return n.Quote(e.Name[cursorBytes:]) + " lost its expiry", false
+	} else if e.Kind == kv.Deadline && len(e.Name) >= cursorBytes {
+		return n.Quote(e.Name[cursorBytes:]) + " given an expiry", false
+	}
 	put, onElement := e.Kind == kv.PutElement, e.Kind == kv.PutElement || e.Kind == kv.RemoveElement
 	if !onElement || string(e.Key) != n.key {
 		n.key, n.sorted, n.member = string(e.Key), false, false
@@ -27,7 +31,8 @@ func (n *Narrator) Tell(e kv.Effect) (text string, corrects bool) {
 	if !onElement || len(e.Name) == 0 {
 		return "", false
 	}
-	switch name := e.Name; {
+	name := e.Name
+	switch member, isMember := MemberIn(name); {
 	case name[0] == 0 && len(name) > scoreBytes: // A place follows its member, except in a copy of a whole set.
 		if n.sorted = true; !put {
 			return "", false
@@ -35,8 +40,8 @@ func (n *Narrator) Tell(e kv.Effect) (text string, corrects bool) {
 		member, score := splitPlace(name)
 		corrects, n.member = n.member, false
 		return fmt.Sprintf("%s given the score %v", n.Quote(member), decodeScore(score)), corrects
-	case len(name) >= cursorBytes && binary.BigEndian.Uint32(name) == cursorOf(name[cursorBytes:]):
-		member := n.Quote(name[cursorBytes:])
+	case isMember:
+		member := n.Quote(member)
 		switch n.member = put && !n.sorted; {
 		case !put:
 			return member + " removed", false

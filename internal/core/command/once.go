@@ -30,11 +30,19 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 	default:
 		whole := &x.whole // The record does not depend on what the Budget of r allows.
 		whole.RESP3 = r.RESP3
-		x.run(whole)
-		if whole.Err == OK && (d.Changes() || len(whole.Messages) > 0 || b.needsRecord(whole)) {
+		hasTallies := x.call.hasTallies(d)
+		isPutOff := hasTallies && x.call.putsOff(d, agreed, whole)
+		if !isPutOff {
+			x.run(whole)
+		}
+		if whole.Err == OK && (hasTallies || d.Changes() || len(whole.Messages) > 0 || b.needsRecord(whole)) {
 			x.remember(d, agreed, fingerprint, whole, d.Removes)
 		}
-		r.Err, r.Messages = whole.Err, whole.Messages
+		if whole.Err == OK && hasTallies {
+			x.call.enterTallies(d)
+		}
+		// Another attempt could still run if the entry were lost, so only a first may be answered at once.
+		r.Err, r.Messages, r.NeedsNoCommit = whole.Err, whole.Messages, isPutOff && b.First
 		r.Append(&whole.Values)
 		whole.Reset()
 	}

@@ -14,7 +14,7 @@ func SurvivePanics(report func(fault any)) { reportPanic = report }
 
 // survivePanic must be deferred. It leaves out letters and the steps of handoffs, which nodes send to each other.
 // Those also change the leader's own memory, such as its locks, and no rollback would mend that.
-func (c *Call) survivePanic(start *kv.Savepoint, r *Reply) {
+func (c *Call) survivePanic(start kv.Savepoint, r *Reply) {
 	if reportPanic == nil || c.Batch.flags&(Lends|HandsOff) != 0 {
 		return
 	}
@@ -23,7 +23,7 @@ func (c *Call) survivePanic(start *kv.Savepoint, r *Reply) {
 		return
 	}
 	reportPanic(fault)
-	c.Rollback(*start)
+	c.Rollback(start)
 	if c.Batch.Borrowing != nil {
 		c.Batch.Borrowing.clearReturns()
 	}

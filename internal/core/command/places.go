@@ -17,6 +17,9 @@ func (c *Call) Get(key []byte) (v kv.Value, expiry int64, present bool) {
 	} else if c.onlyReads {
 		c.lookups.Misses++
 	}
+	if c.tries && present && expiry <= c.logTime.Milliseconds() { // A draft would not have the key.
+		c.endTrial()
+	}
 	return v, expiry, present
 }
 
@@ -38,6 +41,7 @@ func (c *Call) SizeOf(key []byte) (size int, present bool) {
 	const lengthsBytes = 2
 	tx := c.at(key)
 	if size, present = tx.SizeOf(key); tx.Slot() == kv.Borrowed {
+		size -= tx.Elements(key).Size() // That is of the copy as it came.
 		for name, value := range tx.Elements(key).All() {
 			if size += lengthsBytes + len(name) + len(value); !c.spend(1, 0) {
 				break
@@ -118,6 +122,15 @@ func (c *Call) find(key []byte) kv.Tx {
 		c.awaitEarlierLoans(placement.SlotRange{First: tx.Slot(), Last: tx.Slot()})
 	}
 	return tx
+}
+
+// meetsLoanOf stops the batch if one of the keys is lent. That costs far less than to run a script until it comes to the key.
+func (c *Call) meetsLoanOf(keys [][]byte) bool {
+	i := slices.IndexFunc(keys, func(key []byte) bool { return c.binds(c.loans.byKey[string(key)]) })
+	if i >= 0 {
+		c.find(keys[i])
+	}
+	return c.halt != OK
 }
 
 // straysMax bounds the keys that one run of a script finds.

@@ -48,6 +48,7 @@ func (c *Call) timeout(millis float64) time.Duration {
 func (c *Call) popFirst(kind kv.Type, keys [][]byte, timeout time.Duration, pop func(key []byte)) {
 	for _, key := range keys {
 		if c.offers(key, kind) {
+			c.tellLife(key)
 			pop(key)
 			return
 		}

@@ -2,6 +2,7 @@ package command
 
 import (
 	"math"
+	"sort"
 
 	"github.com/dchest/siphash"
 
@@ -70,9 +71,11 @@ func (d dictionary) sample(count int) pairs {
 // pick yields so many members. For the i'th, choose returns an index below n, the number of members.
 func (d dictionary) pick(count int, choose func(i, n int) int) pairs {
 	return func(yield func(member, value []byte) bool) {
-		members := d.members()
-		for i := 0; i < count && members.len() > 0; i++ {
-			name, value := d.at(members.from + choose(i, members.len()))
+		members, lapsed := d.members(), d.lapsedRanks()
+		for i, n := 0, members.len()-len(lapsed); i < count && n > 0; i++ {
+			rank := members.from + choose(i, n)
+			passed := sort.Search(len(lapsed), func(j int) bool { return lapsed[j]-j > rank })
+			name, value := d.at(rank + passed)
 			if name == nil || !yield(name[cursorBytes:], value) {
 				return
 			}

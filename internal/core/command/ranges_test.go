@@ -102,3 +102,14 @@ func BenchmarkSifting(b *testing.B) {
 		}
 	}
 }
+
+func TestPopsOfManyItemsCountAsClearingABacklog(t *testing.T) {
+	l, pops := newLeader(), []Batch{}
+	for range backlogMin / 100 {
+		l.Apply(New("rpush", append([]string{"l"}, make([]string, 101)...)...), nil)
+		pops = append(pops, cmd("lpop", "l", 100))
+	}
+	if l.Apply(NewTransaction(pops...), new(Reply)); !l.runner.ClearsBacklog() {
+		t.Errorf("they count as %d items", l.runner.call.shrunk)
+	}
+}

@@ -16,6 +16,8 @@ type Reply struct {
 	Messages []Message  // The caller is to send these, if the batch turns out to be done.
 	Origin   kv.Token   // The ids of their relays are derived from this. The leader sets it.
 	Lookups  Lookups
+	// NeedsNoCommit is for a batch that has been put off. Its address then asks its rivals while the entry commits.
+	NeedsNoCommit bool
 	// RESP3 is set by the caller. A few commands then nest pairs that they otherwise list one after another.
 	RESP3 bool
 }
@@ -27,7 +29,7 @@ type Lookups struct{ Hits, Misses uint32 }
 func (r *Reply) Reset() {
 	r.Values.Reset()
 	r.EndFrozen()
-	r.Err, r.Shipment, r.Letter, r.Messages, r.Lookups = OK, nil, nil, nil, Lookups{}
+	r.Err, r.Shipment, r.Letter, r.Messages, r.Lookups, r.NeedsNoCommit = OK, nil, nil, nil, Lookups{}, false
 }
 
 // EndFrozen is for a reply whose frozen state, if it has one, will not be read.

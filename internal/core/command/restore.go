@@ -24,6 +24,8 @@ const (
 	Fill = "restore-fill"
 	// FillCollection takes a key, its kv.Type and its life, and then the names and values of some of its elements.
 	FillCollection = "restore-collection"
+	// FillFields takes the key of a hash and its life, and then the name, the value and the life of some of its fields.
+	FillFields = "restore-fields"
 	// Mark takes a number, and records that the restore has got that far.
 	Mark = "restore-mark"
 	// Spend takes two Unix milliseconds. From now on, no token runs that was made between them.
@@ -42,6 +44,7 @@ func init() {
 		Row{Name: Close, Arity: 1, Flags: restores | WholeGroup | AnySlot, Run: closeGroup},
 		Row{Name: Fill, Arity: -4, Flags: restores, Keys: KeyRange{1, -1, 3}, Run: fill},
 		Row{Name: FillCollection, Arity: -4, Flags: restores, Keys: oneKey, Run: fillCollection},
+		Row{Name: FillFields, Arity: -3, Flags: restores, Keys: oneKey, Run: fillFields},
 		Row{Name: Mark, Arity: 2, Flags: restores | WholeGroup | AnySlot, Run: mark},
 		Row{Name: Spend, Arity: 3, Flags: restores | AnySlot, Run: spend},
 		Row{Name: WasFilled, Arity: 1, Flags: Read | Internal | WholeGroup | AnySlot, Run: wasFilled},
@@ -106,7 +109,7 @@ func fill(c *Call, args [][]byte) error {
 // fillCollection only ever adds to a collection, so its parts may come in any order, and more than once.
 func fillCollection(c *Call, args [][]byte) error {
 	key, kind, expiry := args[1], kv.Type(c.integer(args[2])), c.restoredExpiry(args[3])
-	if len(args)%2 != 0 || !kind.IsCollection() {
+	if len(args)%2 != 0 || !kind.IsCollection() || kind == kv.TimedHash {
 		return ErrSyntax
 	}
 	if !c.has(key) {

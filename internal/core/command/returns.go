@@ -42,7 +42,7 @@ func takeBack(c *Call, _ [][]byte) error {
 		return nil
 	}
 	retimed, ranBy, embargoed := map[string]int64{}, c.logTime, false
-	c.WithoutGrowth(func() {
+	replayAll := func() {
 		for d := wire.NewDecoder(letter.Body); d.More(); {
 			if e := decodeReturned(&d); e.Kind == nextCommand {
 				c.Savepoint()
@@ -57,7 +57,8 @@ func takeBack(c *Call, _ [][]byte) error {
 				c.upkeep += changeSteps
 			}
 		}
-	})
+	}
+	c.WithoutGrowth(func() { c.HoldingFields(replayAll) })
 	c.forgetWritten()
 	var keys [][]byte
 	for _, l := range ended {
@@ -123,7 +124,16 @@ func (c *Call) replay(e kv.Effect, ranBy time.Duration, retimed map[string]int64
 		tx.Elements(e.Key).Put(e.Name, e.Value)
 	case kv.RemoveElement:
 		tx.Elements(e.Key).Remove(e.Name)
+	case kv.Deadline:
+		if v, _, _ := tx.Get(e.Key); v.Type == kv.Hash && hasElement(tx, e.Key, e.Name) {
+			tx.Fields(e.Key).Expire(e.Name, expiry)
+		}
 	}
+}
+
+func hasElement(tx kv.Tx, key, name []byte) bool {
+	_, present := tx.Elements(key).Get(name)
+	return present
 }
 
 func isCollection(tx kv.Tx, key []byte) bool {
@@ -162,4 +172,19 @@ func Settle(s *kv.State, group placement.GroupID, outcomes []*Outcome) {
 		draft.Admit()
 		s.Apply(overlay.Seal())
 	}
+}
+
+// Effects returns the changes that the outcome is to make to the lenders' keys. Their lives are left out.
+func (o *Outcome) Effects() (all []kv.Effect) {
+	for _, l := range o.Returns {
+		for d := wire.NewDecoder(l.Body); d.More(); {
+			if e := decodeReturned(&d); e.Kind < alsoEnds {
+				if e.Slot = placement.Slot(e.Key); e.Kind.HasLife() {
+					e.N = 0
+				}
+				all = append(all, e)
+			}
+		}
+	}
+	return all
 }

@@ -19,6 +19,7 @@ type Runner struct {
 
 	// Every batch reuses these.
 	args, keys [][]byte
+	reader     kv.Reader
 	whole      Reply
 	record     []byte
 }
@@ -45,7 +46,7 @@ func (x *Runner) Read(s *kv.State, b *Batch, now time.Duration, wall int64, r *R
 	switch {
 	case b.Writes():
 		r.refuse(Malformed)
-	case !x.begin(s.Tx(b.Slot), b, r):
+	case !x.begin(x.reader.Tx(s, b.Slot), b, r):
 	default:
 		x.run(r)
 	}
@@ -56,7 +57,7 @@ func (x *Runner) Read(s *kv.State, b *Batch, now time.Duration, wall int64, r *R
 func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 	x.call.state, x.call.draft = nil, d
 	x.call.advance(d.Now(), clocks.Wall)
-	x.call.agreed = clocks.Agreed
+	x.call.agreed, r.NeedsNoCommit = clocks.Agreed, false
 	if x.call.level.KeepsAwaited() {
 		d.MayVouch()
 	}
@@ -81,9 +82,10 @@ func (x *Runner) RunStateless(b *Batch, now time.Time, r *Reply) {
 
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
-	x.call.Tx, x.call.Batch, x.call.original.large, x.call.work = tx, b, nil, work{unbounded: b.flags&Lends != 0}
+	x.call.work, x.call.clearing = work{}, clearing{}
+	x.call.Tx, x.call.Batch, x.call.original.large, x.call.unbounded, x.call.clearing.pause = tx, b, nil, b.flags&Lends != 0, x.pause
 	tx.TakeEffort(1) // What has been done since the last batch is not this one's.
-	x.call.halt, x.call.lackedTime, x.call.strays, x.call.clearing = OK, false, nil, clearing{pause: x.pause}
+	x.call.halt, x.call.lackedTime, x.call.strays = OK, false, nil
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
 	x.call.onlyReads, x.call.lookups = false, Lookups{}
@@ -116,8 +118,8 @@ func (x *Runner) run(r *Reply) {
 }
 
 func (x *Runner) runGuarded(r *Reply) {
-	c, start := &x.call, x.call.Savepoint()
-	defer c.survivePanic(&start, r)
+	c := &x.call
+	defer c.survivePanic(c.Savepoint(), r)
 	if c.Batch.Spans() && c.Batch.Borrowing != nil {
 		x.runAcross(r)
 	} else {
@@ -184,6 +186,10 @@ func (x *Runner) Took() time.Duration { return x.call.took() }
 
 // Prefetch names the keys of a batch that is about to run.
 func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
+	if len(b.rows) == 1 && b.rows[0].Keys == oneKey && b.rows[0].FindKeys == nil {
+		p.Fetch(s.Tx(b.Slot), b.firstArgument())
+		return
+	}
 	for row, args := range b.Commands(&x.args) {
 		x.keys = row.AppendKeys(x.keys[:0], args)
 		for _, key := range x.keys {

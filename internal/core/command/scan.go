@@ -90,7 +90,7 @@ func (c *Call) matches(pattern, name []byte) bool {
 func (d dictionary) scan(cursor uint32, o scanOptions) (found [][]byte, next uint32) {
 	rest := span{d.rank(binary.BigEndian.AppendUint32(d.c.name[:0], cursor)), d.elements()}
 	membersLeft, bytesLeft := o.count, scanBytesMax
-	if d.len() <= scanWholeMax {
+	if d.members().len() <= scanWholeMax {
 		membersLeft = scanWholeMax
 	}
 	for name, value := range d.walk(rest, kv.Ascending) {
@@ -100,7 +100,7 @@ func (d dictionary) scan(cursor uint32, o scanOptions) (found [][]byte, next uin
 		}
 		cursor, membersLeft, bytesLeft = hash, membersLeft-1, bytesLeft-len(member)-len(value)
 		switch {
-		case !d.c.spend(lookupSteps, 0) || !d.c.matches(o.pattern, member):
+		case !d.c.spend(lookupSteps, 0) || d.hasLapsed(name) || !d.c.matches(o.pattern, member):
 		case !o.withValues:
 			found = append(found, member)
 		case d.kind == kv.SortedSet:

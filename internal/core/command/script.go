@@ -101,6 +101,8 @@ func (c *Call) runScript(script Script, args [][]byte) error {
 		return errKeysNegative
 	case script == nil:
 		return c.lackScript()
+	case c.wary && c.meetsLoanOf(rest[:keys]):
+		return c.PassedLimit()
 	}
 	if c.eval == nil {
 		c.eval = new(Eval)

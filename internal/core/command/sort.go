@@ -179,7 +179,7 @@ func (c *Call) sorted(key []byte, o sortOptions) (items []sortItem) {
 	if o.unsorted && v.Type == kv.Set && o.stores { // Redis stores these in an order that can be relied on.
 		o.unsorted, o.alpha, o.by = false, true, itself
 	}
-	x := collection{c, key, v.Type}
+	x := collection{c: c, key: key, kind: v.Type}
 	if o.unsorted {
 		return x.sortItems(o.skip, o.count, o.direction)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// These commands read and change part of a string. A stored string never changes, so a change logs the whole new one.
+// These commands read and change part of a string. A stored string never changes, so a change makes a new one.
 func init() {
 	register(
 		Row{Name: "getrange", Arity: 4, Flags: Read, Keys: oneKey, Run: getrange},
@@ -28,17 +28,21 @@ func (c *Call) text(key []byte) []byte {
 	return v.Bytes()
 }
 
-// edit has change work on a copy of a string, padded with zeros to at least the given length. It stores that, and returns its length.
-func (c *Call) edit(key []byte, length int, change func(text []byte)) int {
+// edit has change work on a copy of a string, padded with zeros to the end of the span in which it may write. It stores that, and returns its length.
+func (c *Call) edit(key []byte, part span, change func(text []byte)) int {
 	v, expiry, _, err := c.GetString(key)
 	c.fail(err)
-	c.require(length <= ValueBytesMax, errStringSize)
-	length = max(length, len(v.Bytes()))
-	if c.spend(0, length) {
-		text := make([]byte, length)
-		copy(text, v.Bytes())
-		change(text)
-		c.Put(key, text, expiry)
+	c.require(part.to <= ValueBytesMax, errStringSize)
+	length := max(part.to, len(v.Bytes()))
+	if !c.spend(0, length) {
+		return length
+	}
+	c.buffer = append(append(c.buffer[:0], v.Bytes()...), make([]byte, length-len(v.Bytes()))...)
+	if change(c.buffer); v.Large == nil || !c.level.SplicesStrings() {
+		c.Put(key, c.buffer, expiry)
+	} else if c.mayWriteKey() {
+		c.at(key).Splice(key, c.buffer, part.from, part.to)
+		c.shrunk--
 	}
 	return length
 }
@@ -71,7 +75,7 @@ func setrange(c *Call, args [][]byte) error {
 
 // overwrite puts a part into a string, and replies with the string's length.
 func (c *Call) overwrite(key []byte, offset int, part []byte) {
-	c.Reply.Count(c.edit(key, offset+len(part), func(text []byte) { copy(text[offset:], part) }))
+	c.Reply.Count(c.edit(key, span{offset, offset + len(part)}, func(text []byte) { copy(text[offset:], part) }))
 }
 
 type lcsOptions struct {

@@ -19,7 +19,7 @@ func LoanIn(item kv.LedgerItem) (_ Attempt, keys [][]byte, ok bool) {
 // Writes returns what a Return does to the values of the lender's keys. The effects have neither slots nor lives.
 func (l *Letter) Writes() (all []kv.Effect) {
 	for d := wire.NewDecoder(l.Body); d.More(); {
-		if e := decodeReturned(&d); e.Kind < alsoEnds && e.Kind != kv.Renew {
+		if e := decodeReturned(&d); e.Kind < alsoEnds && !e.Kind.OnlyTimes() {
 			all = append(all, kv.Effect{Kind: e.Kind, Key: e.Key, Name: e.Name, Value: e.Value})
 		}
 	}

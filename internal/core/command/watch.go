@@ -58,8 +58,8 @@ func watchTicket(c *Call, args [][]byte) error {
 // watchesHold reports whether all the tickets at the start of the batch are still good.
 func (x *Runner) watchesHold() bool {
 	b := x.call.Batch
-	for d := wire.NewDecoder(b.args[:b.watchBytes]); d.More(); {
-		x.args = decodeArgs(&d, x.args[:0])
+	for rest := b.args[:b.watchBytes]; len(rest) > 0; {
+		x.args, rest = cutArgs(rest, x.args[:0])
 		if !bytes.Equal(x.args[1], x.call.ticket(x.args[2:])) {
 			return false
 		}
@@ -111,14 +111,18 @@ func (w *watchedKeys) note(slot uint16, key []byte) {
 func (w *watchedKeys) since(hash uint64) int64 { return max(w.recent[hash], w.older[hash]) }
 
 // mark is 0 for a key that has no note. Otherwise it is a hash of the note, and of all that can change
-// with no write by this leader: the leadership, the slot's version, and whether the key has expired.
+// with no write by this leader: the leadership, the slot's version, and whether the key or more of its fields have expired.
 func (w *watchedKeys) mark(tx kv.Tx, key []byte) uint64 {
 	since := w.since(watchHash(tx.Slot(), key))
 	if since == 0 {
 		return 0
 	}
-	_, _, present := tx.Get(key)
-	return siphash.Hash(w.leadership, uint64(since)<<1|wire.Bit(present), tx.Attribute(kv.Ownership))
+	v, _, present := tx.Get(key)
+	mark := siphash.Hash(w.leadership, uint64(since)<<1|wire.Bit(present), tx.Attribute(kv.Ownership))
+	if v.Timed {
+		mark += uint64(tx.Fields(key).Lapsed())
+	}
+	return mark
 }
 
 func (c *Call) forgetWritten() {

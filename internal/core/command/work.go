@@ -33,7 +33,7 @@ type work struct {
 }
 
 // took estimates how long the work has taken.
-func (w work) took() time.Duration { return time.Duration(w.steps+w.upkeep)*stepTime + w.scriptTime }
+func (w *work) took() time.Duration { return time.Duration(w.steps+w.upkeep)*stepTime + w.scriptTime }
 
 // fail makes err the running command's reply, unless that has failed already. The command may then carry on as if
 // nothing were wrong: its collections look empty and ignore writes, and Run undoes the rest.

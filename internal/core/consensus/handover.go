@@ -13,7 +13,7 @@ import (
 const lagEntriesMax = 64 // a successor could have the whole log within moments
 
 // Preferred returns the node that the map would have lead.
-func (r *Replica) Preferred() placement.NodeID { return r.wanted.Leader }
+func (r *Replica) Preferred() placement.NodeID { return r.wanted.Preferred() }
 
 // Going reports whether the group is moving off this node.
 func (r *Replica) Going() bool { return !r.target.Has(r.host.Self()) }

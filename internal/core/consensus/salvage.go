@@ -21,15 +21,22 @@ type Remains struct {
 	End        Position               // of its log
 	Config     membership.Config      // the voters, as of the last change that it knows to be committed
 	Recorded   membership.Generations // by the last change in its log, committed or not
+	Stages     []Position             // where its snapshot ends, and then where each term of its log does
 }
 
 // Remains sums the replica up.
 func (s *Stored) Remains() Remains {
-	r := Remains{s.id, s.standing, s.generation, 0, s.log.last(), s.config, s.config.Generations}
+	r := Remains{s.id, s.standing, s.generation, 0, s.log.last(), s.config, s.config.Generations, []Position{s.log.base}}
 	if s.lineage.After(0) { // format 5 has a flag there
 		r.Lineage = s.lineage
 	}
 	for _, e := range s.log.slice(s.log.base.Index+1, s.log.last().Index+1, noLimit) {
+		at := Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		if last := len(r.Stages) - 1; last > 0 && r.Stages[last].Term == at.Term {
+			r.Stages[last] = at
+		} else {
+			r.Stages = append(r.Stages, at)
+		}
 		if !changesMembers(e) {
 			continue
 		}
@@ -71,6 +78,12 @@ func (s *Stored) CommitTo(at Position) bool {
 	}
 	s.commit = at.Index
 	return true
+}
+
+// Passes reports whether CommitTo would succeed.
+func (r Remains) Passes(at Position) bool {
+	i := slices.IndexFunc(r.Stages, func(end Position) bool { return end.Index >= at.Index })
+	return i >= 0 && r.Stages[i].Term == at.Term && at.Index >= r.Stages[0].Index
 }
 
 // Behind reports whether the other has the newer log, as in an election (S1).

@@ -1,5 +1,11 @@
 package consensus
 
+import (
+	"slices"
+
+	"github.com/harrowgate/tappet/internal/core/membership"
+)
+
 // A tail is what a reader outside the group has yet to take from the log. It is kept only while there is room, so no reader can hold a replica up.
 type tail struct {
 	after    uint64
@@ -7,34 +13,64 @@ type tail struct {
 	borrowed int64
 }
 
-// A TailRoom is the memory in which a node's replicas keep their tails.
+// A Reader is one of those that may each have a tail.
+type Reader uint8
+
+const (
+	Archive Reader = iota
+	Standby
+
+	readers
+)
+
+// A TailRoom is the memory in which a node's replicas keep their tails for one reader.
 type TailRoom struct {
 	EachBytes  int64 // Any log may be this large.
 	SpareBytes int64 // Beyond that they borrow from this, so that one busy group or one large write can have much of the room.
 }
 
-// KeepTail has the log keep the entries after an index, as far as there is room. With no room, it keeps none for that reason.
-// All of a node's replicas must be given the same new room in one turn.
-func (r *Replica) KeepTail(after uint64, room *TailRoom) {
-	if room == nil {
-		r.tail = tail{}
-		return
-	}
-	r.tail.after, r.tail.room = after, room
-	room.SpareBytes -= r.tail.borrowed
+// NewTailRoom divides so many bytes among so many replicas.
+func NewTailRoom(bytes int64, replicas int) *TailRoom {
+	return &TailRoom{EachBytes: bytes / 4 / int64(max(1, replicas)), SpareBytes: bytes / 4 * 3}
 }
 
-// makeRoomForTail trims what the tail's reader does not need, and returns how large the log may then be.
+// KeepTail has the log keep the entries after an index, as far as there is room. With no room, it keeps none for that reason.
+// All of a node's replicas must be given the same new room in one turn.
+func (r *Replica) KeepTail(reader Reader, after uint64, room *TailRoom) {
+	t := &r.tails[reader]
+	if room == nil {
+		*t = tail{}
+		return
+	}
+	t.after, t.room = after, room
+	room.SpareBytes -= t.borrowed
+}
+
+// Lacks reports whether there is such a reader, and it has yet to take the entry of that index.
+func (r *Replica) Lacks(reader Reader, index uint64) bool {
+	return r.tails[reader].room != nil && r.tails[reader].after < index
+}
+
+// makeRoomForTail trims what no reader needs, and returns how large the log may then be.
 func (r *Replica) makeRoomForTail(needed uint64, bytesMax int64) int64 {
-	t := &r.tail
-	if t.room == nil {
+	if r.tails == [readers]tail{} {
 		return bytesMax
 	}
-	r.log.trim(min(needed, t.after), bytesMax)
-	own, spare := max(bytesMax, t.room.EachBytes), t.room.SpareBytes+t.borrowed
-	t.borrowed = max(0, min(r.log.bytes-own, spare))
-	t.room.SpareBytes = spare - t.borrowed
-	return max(bytesMax, min(r.log.bytes, own+t.borrowed))
+	for _, t := range r.tails {
+		if t.room != nil {
+			needed = min(needed, t.after)
+		}
+	}
+	r.log.trim(needed, bytesMax)
+	for i := range r.tails {
+		if t := &r.tails[i]; t.room != nil {
+			own, spare := max(bytesMax, t.room.EachBytes), t.room.SpareBytes+t.borrowed
+			t.borrowed = max(0, min(r.log.bytes-own, spare))
+			t.room.SpareBytes = spare - t.borrowed
+			bytesMax = max(bytesMax, min(r.log.bytes, own+t.borrowed))
+		}
+	}
+	return bytesMax
 }
 
 // Tail yields the applied entries after an index, or all that the log has if it begins later. Their data is valid only during the turn.
@@ -56,4 +92,20 @@ func (r *Replica) HasTail(after uint64) bool {
 func (r *Replica) Contradicts(p Position) bool {
 	term := r.log.termAt(p.Index)
 	return p.Index <= r.applied.Index && term != 0 && term != p.Term
+}
+
+// Alone reports whether the group has no other member, and its log no reader.
+func (r *Replica) Alone() bool {
+	return len(r.config.Voters) == 1 && r.config.Voters[0] == r.id && len(r.config.Learners) == 0 && !r.config.Changing() && r.tails == [readers]tail{}
+}
+
+// NobodyLags reports whether every member seems to have the whole log. Only a leader knows, and any other replica goes by who is in reach.
+func (r *Replica) NobodyLags() bool {
+	if slices.ContainsFunc(r.tails[:], func(t tail) bool { return t.room != nil && t.after < r.applied.Index }) {
+		return false
+	}
+	return !slices.ContainsFunc(r.config.Members(), func(id membership.ID) bool {
+		health := r.host.Health(id.Node())
+		return id != r.id && (!health.Linked || !health.Stores || r.lead != nil && r.tracked(id).Match < r.commit)
+	})
 }

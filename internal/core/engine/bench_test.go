@@ -45,14 +45,14 @@ func (m *cellMember) Append(batch uint64, records []byte) {
 	m.appended, m.loggedBytes = batch, m.loggedBytes+len(records)
 }
 
-func (m *cellMember) Aside(jobs []func()) {
+func (m *cellMember) Aside(jobs []Job) {
 	for _, job := range jobs {
-		job()
+		job.Run()
 	}
 }
 
 func (*cellMember) Answer(ended []*group.Request)     { group.DeliverAll(ended) }
-func (*cellMember) AwaitAside()                       {}
+func (*cellMember) AwaitAside(placement.GroupID)      {}
 func (*cellMember) BusyAside() bool                   { return false }
 func (*cellMember) Hash(*group.Hashing)               {}
 func (*cellMember) Probe()                            {}
@@ -113,7 +113,8 @@ func (c *cell) turn(requests int, next func() [][]byte) {
 		}
 		r, args := c.requests[len(c.requests)-1], next()
 		c.requests = c.requests[:len(c.requests)-1]
-		r.Batch, r.Session = r.Emptied(), c.dice.Uint64()
+		r.Batch.Empty()
+		r.Session = c.dice.Uint64()
 		r.Slot = placement.Slot(args[1])
 		r.Add(command.Lookup(args[0]), args)
 		r.Group = c.plan.GroupOf(r.Slot)

@@ -41,10 +41,10 @@ type World interface {
 	// Answer has requests that have ended delivered to their callers, in order. The slice is valid only during the call.
 	Answer(ended []*group.Request)
 
-	// Aside runs jobs in order, at any time before AwaitAside next returns.
-	Aside(jobs []func())
-	AwaitAside()
-	// BusyAside reports whether AwaitAside would have to wait for another thread.
+	// Aside runs each group's jobs in order, at any time before AwaitAside next returns for it. The slice is valid only during the call.
+	Aside([]Job)
+	AwaitAside(placement.GroupID)
+	// BusyAside reports whether any job has yet to end.
 	BusyAside() bool
 	// NewTask returns one that has yet to begin. It needs no Lock.
 	NewTask(group.Pausing) group.Task
@@ -63,12 +63,18 @@ type World interface {
 	Release(batch uint64)
 	// Hollow does too, but keeps all that the start found.
 	Hollow(batch uint64)
-	// Save writes a snapshot file and leads to Saved.
+	// Save writes a snapshot or its patch to a file, and leads to Saved.
 	Save(*Snapshot)
-	// Discard deletes a group's snapshot files from before the index, and leads to Discarded.
+	// Discard deletes a group's snapshot files from before the index, but for those that its own rests on, and leads to Discarded.
 	Discard(group placement.GroupID, index uint64)
 	// Hash hashes what replicas compare of a state, and leads to Hashed.
 	Hash(*group.Hashing)
+}
+
+// A Job is some work on one group's state that nobody waits for.
+type Job struct {
+	Group placement.GroupID
+	Run   func()
 }
 
 // Time is a reading of a node's two clocks.
@@ -97,6 +103,7 @@ type Config struct {
 	// LogBytesMin is the least that the write-ahead log grows by between two
 	// snapshots of a group.
 	LogBytesMin    int64
+	RushLogBytes   int64 // while the log grows quickly, up to so much is allowed instead
 	BlockBytes     int   // each sync is padded to whole ones; 0 to leave that out of account
 	MemoryBytesMax int64 // of keys and values; 0 for no limit
 	RoomBytes      int64 // for those and all that grows with them; 0 for no bound
@@ -125,6 +132,7 @@ type Engine struct {
 	groupsDue time.Duration // no group is Due before this
 	ticks     int
 	worked    time.Duration // see Worked
+	queued    time.Duration // see Queued
 	greeted   time.Duration // in about the last 16 ticks; see Greeted
 	lateness  time.Duration // of those ticks
 	heldUp    time.Duration // by the last turn's requests; see pace.Pacer.Begin
@@ -134,11 +142,12 @@ type Engine struct {
 	touched  []*hosted // this turn
 	message  consensus.Message
 	ended    []*group.Request // for World.Answer
-	jobs     []func()         // for World.Aside
+	jobs     []Job            // for World.Aside
 
 	pacer      *pace.Pacer
 	slicer     group.Slicer
 	prefetcher kv.Prefetcher
+	trials     trials
 	newLeaders int
 	busy       []*hosted // those that have a task
 	sideBySide bool      // its groups' tasks are running
@@ -153,6 +162,7 @@ type Engine struct {
 	busyness busyClocks
 	leaving  bool
 	space    Space
+	permit   Permit
 
 	overfull []placement.NodeID // see weighNeighbours
 }
@@ -182,6 +192,7 @@ func New(c Config, now Time) *Engine {
 		e.makeRoomFor(int(s.Group) + 1)
 		e.start(s)
 		e.Group(s.Group).Restarted()
+		e.keepLoaded(s.Group)
 	}
 	e.logged = c.LogBytes
 	for id, g := range c.Map.Groups {
@@ -202,8 +213,9 @@ func New(c Config, now Time) *Engine {
 
 func (e *Engine) start(s *group.Stored) {
 	h := &hosted{id: s.Group, baseAt: e.logged}
-	h.Group = group.New(&sharedHost{host{e}, &h.task}, s, *e.planned(s.Group))
+	h.Group = group.New(&sharedHost{host{e}, h.id, &h.task}, s, *e.planned(s.Group))
 	e.byGroup[s.Group] = h
+	e.givePermit(h)
 	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)
 }
@@ -241,7 +253,7 @@ func (e *Engine) NextTurn() time.Duration { return min(e.nextTick, e.pacer.Due()
 // Submit takes in clients' requests, in order.
 func (e *Engine) Submit(requests ...*group.Request) {
 	estimate := pace.Weigh(requests)
-	if e.pacer.Arrived(estimate); e.pacer.Idle() && e.sharesOut(estimate) {
+	if e.pacer.Arrived(estimate); e.pacer.Idle() && e.sharesOut(e.tryScripts(requests, estimate)) {
 		e.submitSideBySide(requests)
 		return
 	}
@@ -253,6 +265,16 @@ func (e *Engine) Submit(requests ...*group.Request) {
 		e.pacer.Submit(req)
 	}
 }
+
+// DeservesOwnTurn reports whether the turn should end before such requests are submitted. Its answers, acknowledgements and records
+// then need not wait while those run. A second turn costs some frames, which is too much for a few requests, and for a node that has fallen behind.
+func (e *Engine) DeservesOwnTurn(requests pace.Estimate) bool {
+	const workMin, workMax = 60 * time.Microsecond, 500 * time.Microsecond
+	return e.pacer.Idle() && workMin <= requests.Work() && requests.Work() <= workMax
+}
+
+// HasBacklog reports whether requests that are submitted now would have to wait for others.
+func (e *Engine) HasBacklog() bool { return !e.pacer.Idle() }
 
 // Intake returns how many requests the next turn should be given at most.
 func (e *Engine) Intake() int { return e.pacer.Intake() }
@@ -308,6 +330,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 			e.start(group.Load(consensus.Empty(placement.GroupID(id), e.Self, e.Random()), kv.New()))
 		}
 	}
+	e.spreadPermit()
 	e.findNeighbours()
 }
 
@@ -347,6 +370,7 @@ func (e *Engine) flush() {
 		e.tendStates()
 	}
 	e.touchDue()
+	e.applySideBySide()
 	for e.flushGroups(); e.flushPost(); {
 		e.flushGroups()
 	}
@@ -376,7 +400,7 @@ func (e *Engine) touchDue() {
 func (e *Engine) flushGroups() {
 	for _, h := range e.touched {
 		h.Flush()
-		h.touched, e.groupsDue = false, min(e.groupsDue, h.Due())
+		h.touched, h.task.heard, e.groupsDue = false, false, min(e.groupsDue, h.Due())
 		if leader := h.Replica().Leader(); leader != h.leader {
 			if h.leader == e.Self {
 				for _, l := range e.links {
@@ -527,16 +551,10 @@ func (h host) Full(id placement.GroupID) (full bool, recordBytesMax int64) {
 // jobsMin is how many jobs are worth waking another thread for before the next tick.
 const jobsMin = 8
 
-func (h host) Aside(job func()) { h.jobs = append(h.jobs, job) }
-
-func (h host) AwaitAside() {
-	h.flushJobs()
-	h.World.AwaitAside()
-}
-
 func (e *Engine) flushJobs() {
 	if len(e.jobs) > 0 {
 		e.World.Aside(e.jobs)
-		e.jobs = nil
+		clear(e.jobs)
+		e.jobs = e.jobs[:0]
 	}
 }

@@ -35,6 +35,9 @@ func (e *Engine) Probed(took time.Duration) { e.policy.Probed(took) }
 // that was held up by the node's load, which would hold up any other leader as much. So only the rest counts against the node.
 func (e *Engine) Worked(cpu time.Duration) { e.worked, e.busyness.loop = cpu, e.busyness.loop+cpu }
 
+// Queued says how long requests have lately waited to be given to the engine.
+func (e *Engine) Queued(wait time.Duration) { e.queued = wait }
+
 // busyClocks count the CPU time that has been used since the last tick.
 type busyClocks struct {
 	loop           time.Duration // This is the engine's own thread's.
@@ -42,8 +45,9 @@ type busyClocks struct {
 }
 
 // lap goes by the engine's thread or by all cores, since either may be the first to be full.
+// But a thread that never rests may have time to spare, as longer turns cost less for each request. So that alone never counts as full.
 func (b *busyClocks) lap(coreTime time.Duration) time.Duration {
-	busy := max(b.loop, coreTime-b.coreTimeBefore)
+	busy := max(min(b.loop, consensus.TickInterval*7/8), coreTime-b.coreTimeBefore)
 	*b = busyClocks{coreTimeBefore: coreTime}
 	return busy
 }
@@ -79,7 +83,7 @@ func (e *Engine) tickPolicy() {
 	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.diskFull(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
 	c.Occupied = e.pacer.Tick() + e.excuseStrangers(late)
 	if c.Balances = e.CoreTime != nil && e.Map.Level.HasBurdens(); c.Balances {
-		c.Busy = e.busyness.lap(e.CoreTime())
+		c.Busy, c.Queued = e.busyness.lap(e.CoreTime()), e.queued
 	}
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
@@ -126,7 +130,7 @@ func (h host) TooLarge(bytes int) bool { return h.policy.TooLarge(bytes) }
 
 func (h host) Zone(node placement.NodeID) string { return h.Map.Zone(node) }
 
-func (h host) InLeaderZone(node placement.NodeID) bool { return h.Map.InLeaderZone(node) }
+func (h host) LeaderRank(node placement.NodeID) int { return h.Map.LeaderRank(node) }
 
 func (h host) Health(node placement.NodeID) consensus.Health {
 	its := h.policy.Health(node)

@@ -19,7 +19,8 @@ type task struct {
 	begun      int // The rest are left to the pacer.
 	ended      []*group.Request
 	prefetcher kv.Prefetcher
-	load       int // This is a moving sum of how many requests it has had.
+	heard      bool // An acknowledgement has come since the group was last flushed, so it may have entries to apply.
+	load       int  // This is a moving sum of how many requests it has had.
 }
 
 // WorthSharing reports whether such requests are worth waking other threads for.
@@ -39,15 +40,38 @@ func (e *Engine) submitSideBySide(requests []*group.Request) {
 	for _, h := range e.busy {
 		h.task.load += len(h.task.requests)*loadTurns - h.task.load/loadTurns
 	}
-	slices.SortStableFunc(e.busy, func(a, b *hosted) int { return b.task.load - a.task.load })
+	e.sortBusy()
 	for _, req := range e.runTasks(requests) {
 		e.pacer.Submit(req)
 	}
 }
 
+func (e *Engine) sortBusy() {
+	slices.SortStableFunc(e.busy, func(a, b *hosted) int { return b.task.load - a.task.load })
+}
+
+// applyTimePerByte is about what an effect takes to apply, for each byte that it has in an overlay.
+const applyTimePerByte = 16 * time.Nanosecond
+
+// applySideBySide has the groups that may have committed something flushed as tasks, if that is worth it.
+func (e *Engine) applySideBySide() {
+	var work time.Duration
+	for _, h := range e.touched {
+		if bytes := h.UncommittedBytes(); h.task.heard && bytes > 0 {
+			e.busy, work = append(e.busy, h), work+time.Duration(bytes)*applyTimePerByte
+		}
+	}
+	if e.ParallelWorkMin > 0 && work >= e.ParallelWorkMin && len(e.busy) > 1 {
+		e.sortBusy()
+		e.runTasks(nil)
+	}
+	clear(e.busy)
+	e.busy = e.busy[:0]
+}
+
 // RunSideBySide begins with the group of the first request, so that the most deserving runs even if the turn fills.
 func (h host) RunSideBySide(requests []*group.Request) (left []*group.Request) {
-	if !h.sharesOut(pace.Weigh(requests)) {
+	if !h.sharesOut(h.tryScripts(requests, pace.Weigh(requests))) {
 		return requests
 	}
 	h.shareOut(requests)
@@ -122,6 +146,7 @@ func (e *Engine) runTask(h *hosted) {
 	}
 	e.tellPacer(untold, nil)
 	h.Flush()
+	t.heard = false
 }
 
 // tellPacer counts a task's latest request, if there is one, and the time of those before it.

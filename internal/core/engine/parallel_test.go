@@ -115,6 +115,22 @@ func TestGroupsThatRunSideBySideKeepEachSlotInOrder(t *testing.T) {
 	}
 }
 
+func TestWhatSeveralGroupsCommitIsAppliedSideBySide(t *testing.T) {
+	for workMin, shared := range map[time.Duration]bool{1: true, time.Millisecond: false} {
+		s, sent := newSender(), 0
+		for _, r := range s.plan.Slots.Ranges() {
+			if s.leads(r.First) {
+				s.engine.Submit(s.request(r.First, "incr", "k")) // One request by itself is no task.
+				sent++
+			}
+		}
+		s.engine.ParallelWorkMin = workMin
+		if s.turns(10); len(s.answered) != sent || s.world.tasks >= sent != shared {
+			t.Errorf("if tasks must take %v, %d requests of %d were answered, with %d tasks", workMin, len(s.answered), sent, s.world.tasks)
+		}
+	}
+}
+
 // B531. Now and then a frame's header tells the sizes of groups, which other tasks may be changing.
 func TestATaskThatFillsAFrameLeavesOtherGroupsAlone(t *testing.T) {
 	s := newSender()

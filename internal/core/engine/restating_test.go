@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A scales is a shelf that weighs its batches.
@@ -154,6 +156,35 @@ func TestAnIdleNodeGivesUpNoLogForABaseThatIsNotSynced(t *testing.T) {
 		e.ticks = nudgeTicks
 		if e.tickCheckpoints(); s.hollowed != first {
 			t.Errorf("it gave up the log before %d, not %d", s.hollowed, first)
+		}
+	}
+}
+
+// B2361. A start forgets the log before the checkpoint on which its replica rests.
+func TestACheckpointIsHeldBackForTheStandbyButNotForLong(t *testing.T) {
+	for name, end := range map[string]func(*shelf){
+		"the standby has its entries": func(s *shelf) {
+			s.engine.Group(1).Replica().KeepTail(consensus.Standby, 100, consensus.NewTailRoom(1<<20, 1))
+		},
+		"half a round is logged": func(s *shelf) { s.set(0, 600<<10) },
+		"time is up":             func(s *shelf) { s.engine.Begin(Time{Monotonic: s.engine.now.Monotonic + heldMax}); s.engine.Flush() },
+	} {
+		s := newShelf(t)
+		e := s.engine
+		replica := e.Group(1).Replica()
+		replica.KeepTail(consensus.Standby, 0, consensus.NewTailRoom(1<<20, 1))
+		e.Map.Level = format.Spoken.Newest
+		s.set(1, 100)
+		e.checkpoint(e.byGroup[1])
+		saved := s.saved[0]
+		e.Saved(saved, true)
+		tick := func() { e.Begin(Time{Monotonic: e.NextTick()}); e.Flush() }
+		if tick(); replica.RestsOn(saved.Index) || !e.saves(e.byGroup[1]) || e.savesEnough() {
+			t.Fatal("the checkpoint is not held back, or keeps those of other groups waiting")
+		}
+		end(s)
+		if tick(); !replica.RestsOn(saved.Index) {
+			t.Errorf("the checkpoint is held back though %s", name)
 		}
 	}
 }

@@ -16,8 +16,9 @@ import (
 // A sharedHost is the host of one group, which may be running side by side with others.
 // It does not embed the engine's host, so that nobody can add a method without deciding whether it needs the lock.
 type sharedHost struct {
-	node host
-	task *task
+	node  host
+	group placement.GroupID
+	task  *task
 }
 
 func (s *sharedHost) lock() {
@@ -135,13 +136,14 @@ func (s *sharedHost) Overran(took time.Duration) bool {
 func (s *sharedHost) Aside(job func()) {
 	s.lock()
 	defer s.unlock()
-	s.node.Aside(job)
+	s.node.jobs = append(s.node.jobs, Job{s.group, job})
 }
 
 func (s *sharedHost) AwaitAside() {
 	s.lock()
 	defer s.unlock()
-	s.node.AwaitAside()
+	s.node.flushJobs()
+	s.node.World.AwaitAside(s.group)
 }
 
 func (s *sharedHost) ReserveLog(bytes int64) bool {

@@ -1,6 +1,10 @@
 package engine
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
 
 // A busyAside world never seems to end its work aside, and counts the waits for it.
 type busyAside struct {
@@ -10,9 +14,9 @@ type busyAside struct {
 
 func (w *busyAside) BusyAside() bool { return true }
 
-func (w *busyAside) AwaitAside() {
+func (w *busyAside) AwaitAside(id placement.GroupID) {
 	w.waits++
-	w.World.AwaitAside()
+	w.World.AwaitAside(id)
 }
 
 // B1920. The loop asks for a status twenty times a second, and each wait took milliseconds on a busy node.

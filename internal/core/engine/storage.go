@@ -147,7 +147,7 @@ func (e *Engine) Synced(batch uint64, took time.Duration) {
 	}
 	for _, h := range e.replicas {
 		if h.Replica().AwaitsDisk() {
-			e.touch(h.id)
+			e.touch(h.id).task.heard = true
 		}
 	}
 	for len(e.discards) > 0 && e.discards[0].batch <= batch {
@@ -238,7 +238,7 @@ func (e *Engine) full() bool { return e.ShortOfMemory || e.atLimit(e.stateBytes)
 func (e *Engine) atLimit(bytes int64) bool { return e.MemoryBytesMax > 0 && bytes >= e.MemoryBytesMax }
 
 func (e *Engine) tickStorage() {
-	e.reserved = 0
+	e.reserved, e.recent = 0, e.recent-e.recent/rushRoundTicks
 	e.measureDue = e.measureDue || e.ticks%measureTicks == 1
 	e.untendedTicks++
 	e.tendStates()
@@ -335,7 +335,7 @@ func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
 		h.Install(install, nil) // to acknowledge it
 		return false, nil
 	case slices.ContainsFunc(e.receiving, func(other offer) bool { return other.file == o.file && other != o }),
-		slices.ContainsFunc(e.saving, func(s *Snapshot) bool { return o.file == file{s.Group, s.Index} }):
+		e.anyUnderWay(func(s *Snapshot) bool { return o.file == file{s.Group, s.Index} }):
 		return false, errBeingSaved
 	case e.doomed(o.file):
 		return false, errDoomed

@@ -31,7 +31,7 @@ func (*shelf) Hollow(uint64)                           {}
 func (s *shelf) Discard(_ placement.GroupID, i uint64) { s.discarded = append(s.discarded, i) }
 func (s *shelf) Save(snapshot *Snapshot)               { s.saved = append(s.saved, snapshot) }
 func (s *shelf) Answer(ended []*group.Request)         { group.DeliverAll(ended) }
-func (s *shelf) AwaitAside()                           {}
+func (s *shelf) AwaitAside(placement.GroupID)          {}
 func (s *shelf) BusyAside() bool                       { return s.busyAside }
 func (s *shelf) Probe()                                {}
 

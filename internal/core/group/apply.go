@@ -26,6 +26,8 @@ type Contents struct {
 	Bytes    int64 `json:"bytes"`
 	// Restoring means that the group is closed to clients until a restore has finished.
 	Restoring bool `json:"restoring,omitempty"`
+	// Closed means that it is fenced, or is a mirror.
+	Closed bool `json:"closed,omitempty"`
 	// Handed is the version of the latest handoff in which the group has taken or dropped slots.
 	Handed uint64 `json:"handed,omitempty"`
 	// Undecided means that a handoff holds up the requests of some slots.
@@ -51,7 +53,7 @@ func (g *Group) Measure() {
 			"'tappet status' names a replica that differs once they have been compared", "group", g.replica.Group(), "changes", state.Misfits())
 	}
 	g.spent.CopyFrom(state)
-	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Handed(), state.Undecided(), state.LedgerLen(), state.Databases(), state.Expired()}
+	g.contents = Contents{state.Keys(), state.Expiring(), state.Size(), state.Restoration().Closed, state.Mode() != kv.Open, state.Handed(), state.Undecided(), state.LedgerLen(), state.Databases(), state.Expired()}
 }
 
 // Spent reports whether the state refused unseen tokens of this Unix millisecond when it was last measured. It waits for nothing that is applied aside.
@@ -78,11 +80,14 @@ func (g *Group) Tidy() bool {
 }
 
 // Bytes is about the size of the state, with the effects that are on their way to it.
-func (g *Group) Bytes() int64 {
-	if g.reign != nil {
-		return g.contents.Bytes + g.reign.overlay.Bytes()
+func (g *Group) Bytes() int64 { return g.contents.Bytes + g.UncommittedBytes() }
+
+// UncommittedBytes is about the size of the effects that a leader has decided, and has yet to apply.
+func (g *Group) UncommittedBytes() int64 {
+	if g.reign == nil {
+		return 0
 	}
-	return g.contents.Bytes
+	return g.reign.overlay.Bytes()
 }
 
 // Install takes in a leader's snapshot. If the replica needs it, the host has saved its file. Otherwise the state, if there is one, is closed.
@@ -97,7 +102,11 @@ func (g *Group) Install(install *consensus.Message, state *kv.State) {
 // machine shows a group to its replica.
 type machine struct{ *Group }
 
-func (m machine) Deposed()        { m.endReign() }
+func (m machine) Deposed() {
+	m.endReign()
+	m.directed = 0
+}
+
 func (m machine) Impatient() bool { return m.decided.head != nil || len(m.orphans) > 0 }
 
 func (m machine) Restore() {
@@ -112,7 +121,9 @@ func (m machine) Restore() {
 
 func (m machine) Apply(entries consensus.Entries) {
 	if !m.replica.Leads() && !m.Impatient() && !m.anyIsForScrubbing(entries) {
-		m.applyAside(entries)
+		for part := range entries.Parts(jobBytes) {
+			m.applyAside(part)
+		}
 		return
 	}
 	m.State()
@@ -126,10 +137,13 @@ func (m machine) Apply(entries consensus.Entries) {
 		}
 	}
 	m.Measure()
-	if m.reign == nil && m.replica.Current() {
+	if m.reign == nil && m.replica.Current() && m.mayReign() {
 		m.beginReign(m.replica.Applied().Term, kv.NewOverlay(m.state))
 	}
 }
+
+// jobBytes of entries take some tens of microseconds to apply. A thread that does so can then soon turn to what is more urgent.
+const jobBytes = 3 << 10
 
 func (g *Group) applyAside(entries consensus.Entries) {
 	host, id, state, replayed := g.host, g.replica.Group(), g.state, g.replayed
@@ -139,8 +153,7 @@ func (g *Group) applyAside(entries consensus.Entries) {
 		var term uint64
 		applyFresh := func() {
 			if len(fresh) > 0 {
-				state.Apply(fresh...)
-				announce(host, id, state, term)
+				applyAndAnnounce(host, id, state, term, fresh...)
 			}
 		}
 		for at, entry := range entries.All() {
@@ -162,12 +175,11 @@ func (g *Group) apply(term uint64, entry []byte) {
 	for g.decided.head != nil && g.decided.head.term < term {
 		g.endDecided(g.decided.pop(), Moved)
 	}
-	g.state.Apply(entry)
-	announce(g.host, g.replica.Group(), g.state, term)
+	applyAndAnnounce(g.host, g.replica.Group(), g.state, term, entry)
 	if g.reign != nil {
 		g.reign.overlay.Trim()
 		g.reign.runner.Applied(entry)
-		g.reign.runner.Committed(g.state.Now())
+		g.mayRelease = g.reign.runner.Committed(g.state) || g.mayRelease
 		g.sendReturns()
 		g.reign.appliedAt = g.host.Now()
 	}

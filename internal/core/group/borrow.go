@@ -29,6 +29,7 @@ type stage uint8
 const (
 	idle       stage = iota // It has asked for nothing.
 	resting                 // It starts again by the next tick.
+	following               // It waits for another to ask for its keys. See convoy.go.
 	asking                  // It waits for its keys.
 	ready                   // It has them.
 	ran                     // Its reply waits to be confirmed.
@@ -42,7 +43,9 @@ type attempt struct {
 	reign           *reign
 	number          uint64
 	peeks           int
-	declined        bool   // It rests because a lender has declined. See declined.go.
+	declined        bool // It rests because a lender has declined. See declined.go.
+	convoy          *convoy
+	alone           bool   // It joins none.
 	hurriedIn       *reign // It is set if the read borrows with peeks to spare.
 	began           time.Duration
 	bytes           int // This is its part of the reign's borrowedBytes.
@@ -51,7 +54,7 @@ type attempt struct {
 
 // inNoQueue reports whether only its reign's attempts have the request.
 func (a *attempt) inNoQueue() bool {
-	return a.stage == resting || a.stage == asking || a.stage == rechecking
+	return a.stage == resting || a.stage == following || a.stage == asking || a.stage == rechecking
 }
 
 // borrower is what a reign keeps as a home.
@@ -59,12 +62,14 @@ type borrower struct {
 	haste
 	leadership    uint64
 	attempts      map[uint64]*attempt
+	convoys       map[uint64]*convoy // See convoyKeys.
 	numbered      uint64
 	borrowedBytes int
 	outcomes      []*delivery   // They are in order of stamp.
 	unsent        int           // So many of the last have yet to be committed.
 	claims        []*claim      // They are in the order in which they lapse.
 	retryAt       time.Duration // A declined attempt starts again then, unless this is 0.
+	judgeAt       time.Duration // A request that lingers must give up then, unless this is 0.
 	inTouchAt     int           // The latest tick in which the leader was seen to reach a majority.
 }
 
@@ -122,6 +127,7 @@ func (g *Group) endAttempt(req *Request) {
 		a.hurriedIn.noteHurried(a, g.host.Now())
 	}
 	g.abandon(a)
+	g.passLead(a)
 	req.attempt, req.Borrowing = nil, nil
 	if req.store != nil && req.store.strayed == req {
 		req.store.strayed, g.mayRelease = nil, true
@@ -145,6 +151,8 @@ func (g *Group) borrow(req *Request) {
 	switch strays := g.reign.runner.Strays(); {
 	case len(g.reign.attempts)+len(g.reign.outcomes) >= attemptsMax:
 		g.answer(req, Busy)
+	case req.attempt != nil && req.Borrowing.Rides(): // It needs a key that it has not named.
+		g.startAlone(req.attempt)
 	case len(strays) > 0 && !g.widen(req, strays):
 		g.rest(req.attempt)
 	case req.Borrowing.Complete():
@@ -157,7 +165,7 @@ func (g *Group) borrow(req *Request) {
 	case !g.inTouch(): // It could not commit, and its loans would last until another leader had.
 		g.rest(req.attempt)
 	default:
-		g.beginAsking(req.attempt, asking)
+		g.setOut(req.attempt)
 	}
 }
 
@@ -208,6 +216,8 @@ func (g *Group) hear(a *attempt, answer *command.Letter) {
 		g.resume(req)
 	case !agreed:
 		g.restDeclined(a)
+	case b.Overloaded():
+		g.unload(a)
 	case g.reign.borrowedBytes > borrowedBytesMax:
 		g.rest(a)
 	case !b.Complete():
@@ -258,6 +268,10 @@ func (g *Group) tickAttempts() {
 			g.answer(a.Request, Contended)
 		case a.stage == resting:
 			g.restart(a)
+		case a.stage == following:
+			if a.convoy.since+tripTimeMax <= now {
+				g.disband(a.convoy)
+			}
 		case a.resendAt <= now:
 			g.repost(g.ask(a)...)
 		}

@@ -18,14 +18,24 @@ type Bulletin struct {
 	Skipped bool
 }
 
-// announce is for a state that has just applied entries of the given term. It may run aside.
-func announce(host Host, id placement.GroupID, state *kv.State, term uint64) {
-	host.Announce(Bulletin{Group: id, Term: term, Stamp: state.Now(), Notices: state.TakeNotices()})
+// applyAndAnnounce is for entries of the given term. It may run aside.
+// A new era of a pair of sites counts as a skip, since the earlier messages had other terms at the site that published them.
+func applyAndAnnounce(host Host, id placement.GroupID, state *kv.State, term uint64, entries ...[]byte) {
+	era := state.Duty().Era
+	state.Apply(entries...)
+	b := Bulletin{Group: id, Term: termInEra(state, term), Stamp: state.Now(), Notices: state.TakeNotices()}
+	if state.Duty().Era != era {
+		b.Notices, b.Skipped = state.Arrivals(), true
+	}
+	host.Announce(b)
 }
 
 // announceSkip is for a state that has come from a file.
 func (g *Group) announceSkip() {
 	state := g.State()
 	state.TakeNotices()
-	g.host.Announce(Bulletin{Group: g.replica.Group(), Term: g.replica.Applied().Term, Stamp: state.Now(), Notices: state.Arrivals(), Skipped: true})
+	g.host.Announce(Bulletin{Group: g.replica.Group(), Term: termInEra(state, g.replica.Applied().Term), Stamp: state.Now(), Notices: state.Arrivals(), Skipped: true})
 }
+
+// termInEra is the term that subscribers are told. Each site of a pair has its own terms, so those of a later era must come after all others.
+func termInEra(state *kv.State, term uint64) uint64 { return state.Duty().Era<<40 | term }

@@ -26,12 +26,13 @@ const waverMillis = 5
 func (g *Group) clocksFor(req *Request) command.Clocks {
 	c, now := &g.reign.clocks, g.host.Now()
 	if c.readAt != now || c.Wall == 0 {
-		own := g.ownWall()
-		if offset := cmp.Or(g.AgreedWall(), own) - own; max(offset-c.offset, c.offset-offset) > waverMillis || c.Wall == 0 {
+		var room [placement.Replicas]int64
+		own, heard := g.ownWall(), g.heardClocks(room[:0])
+		if offset := cmp.Or(agreedAmong(heard, own), own) - own; max(offset-c.offset, c.offset-offset) > waverMillis || c.Wall == 0 {
 			c.offset = offset
 		}
 		c.Clocks, c.readAt = command.Clocks{Wall: own + c.offset}, now
-		g.reign.runner.DisputeTime(g.TimeDisputed())
+		g.reign.runner.DisputeTime(g.disputedAmong(heard))
 	}
 	if req.HasToken() && (c.Agreed == 0 || !req.Timely(c.Agreed)) {
 		clocks := g.credibleClocks()
@@ -57,7 +58,10 @@ func (g *Group) AgreedWall() int64 { return g.agreedWallBy(g.ownWall()) }
 // agreedWallBy is AgreedWall for the node that has the given clock.
 func (g *Group) agreedWallBy(clock int64) int64 {
 	var room [placement.Replicas]int64
-	clocks := g.heardClocks(room[:0])
+	return agreedAmong(g.heardClocks(room[:0]), clock)
+}
+
+func agreedAmong(clocks []int64, clock int64) int64 {
 	if len(clocks) == 0 {
 		return 0
 	}
@@ -85,7 +89,11 @@ const disputeMillis = 2000
 // TimeDisputed reports whether the clocks that may be right disagree. That takes a voter that has not been heard since this node started.
 func (g *Group) TimeDisputed() bool {
 	var room [placement.Replicas]int64
-	clocks, unheard := g.heardClocks(room[:0]), func(id membership.ID) bool { return g.host.Health(id.Node()).Wall <= 0 }
+	return g.disputedAmong(g.heardClocks(room[:0]))
+}
+
+func (g *Group) disputedAmong(clocks []int64) bool {
+	unheard := func(id membership.ID) bool { return g.host.Health(id.Node()).Wall <= 0 }
 	return len(clocks) > 1 && clocks[len(clocks)-1]-clocks[0] > disputeMillis && slices.ContainsFunc(g.replica.Config().Voters, unheard)
 }
 

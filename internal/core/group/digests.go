@@ -49,7 +49,7 @@ type digests struct {
 // TickDigests has a leader ask for a digest once in each period, unless that is 0, and when an odd replica has restarted.
 // If it returns a state, the host must end that Hashing.
 func (g *Group) TickDigests(period time.Duration) (toHash *Hashing) {
-	if g.replica.Serving() && !g.slicing() {
+	if g.serving() && !g.slicing() {
 		g.logFindings()
 		if g.replica.RechecksOdd() || period > 0 && g.round(g.logTime(), period) > g.round(g.reign.askedAt, period) {
 			g.askForDigest()

@@ -63,8 +63,9 @@ type Group struct {
 	reign      *reign // nil unless the replica leads
 	triedEarly bool   // to begin one, in this leadership
 
-	tickedAt  consensus.Position // where the log ended at the last tick
-	busyTicks int                // in a row, in each of which it grew
+	tickedAt     consensus.Position // where the log ended at the last tick
+	busyTicks    int                // in a row, in each of which it grew
+	restingTicks int                // in a row, in which it did not, and nobody lagged
 
 	waiting   queue // for a leader that can serve them
 	decided   queue // in order; they outlast the reign that decided them
@@ -80,6 +81,9 @@ type Group struct {
 
 	mark placement.Mark // See marks.go.
 
+	directed    uint64        // This is the index of this leadership's latest directive, or 0.
+	servesUntil time.Duration // See ServeUntil.
+
 	unanswered int
 	toName     []placement.NodeID // voters beyond reach that have yet to have their turn
 	counts     Counts
@@ -90,7 +94,7 @@ type Group struct {
 
 // A reign is what lasts from a leader's first decision or commit until it is deposed.
 type reign struct {
-	keepsEntryOpen bool // See runApart.
+	keepsEntryOpen bool // See runApart and runRiders.
 
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
@@ -106,6 +110,7 @@ type reign struct {
 	clocks  wallClocks
 	alone   bool // the last request to be served wrote to the group as a whole
 
+	credit int // See trial.go.
 	reaped reaping
 	stuck  stuckKeys
 
@@ -125,7 +130,7 @@ type reign struct {
 
 // New starts a group from what the disk holds.
 func New(host Host, s *Stored, wanted placement.Group) *Group {
-	g := &Group{host: host, store: store{state: s.State, replayed: s.replayed}, letters: map[subject]*Request{}}
+	g := &Group{host: host, store: store{state: s.State, replayed: s.replayed}, letters: map[subject]*Request{}, servesUntil: never}
 	g.replica = consensus.New(host, machine{g}, s.Stored, wanted)
 	g.replica.Flush()
 	g.replica.Note(s.Findings...)
@@ -146,21 +151,25 @@ func (g *Group) Submit(req *Request) {
 	}
 	g.unanswered++
 	g.hearMark(req.Mark)
-	req.deadline = g.host.Now() + Deadline - req.Waited
+	now := g.host.Now()
+	if req.deadline = now + Deadline - req.Waited; now >= g.servesUntil && req.Flags()&command.HandsOff == 0 {
+		g.answer(req, Unavailable)
+		return
+	}
 	g.admit(req)
 }
 
 func (g *Group) admit(req *Request) {
-	if g.waiting.head == nil && g.bounced.head == nil && g.replica.Serving() && g.mayServe(req) {
+	if g.waiting.head == nil && g.bounced.head == nil && g.serving() && g.mayServe(req) {
 		g.serve(req)
 	} else {
 		g.waiting.push(req)
 	}
 }
 
-// Prefetch names the keys of a request that is about to be submitted.
+// Prefetch names the keys of a request that is about to be submitted. Scripts that crowd on one slot find most of theirs in the cache.
 func (g *Group) Prefetch(req *Request, p *kv.Prefetcher) {
-	if g.reign != nil && !g.slicing() {
+	if g.reign != nil && !g.slicing() && !req.Tried() && !(len(req.Scripts()) > 0 && g.demand.crowdsOn(req.Slot)) {
 		g.reign.runner.Prefetch(g.state, &req.Batch, p)
 	}
 }
@@ -227,9 +236,11 @@ func (g *Group) run(req *Request) {
 	}
 	g.reign.alone = false
 	g.reign.runner.WriteAt(g.host.Level())
-	if req.Writes() || g.ahead(req) && !req.WholeGroup() {
+	switch {
+	case g.acceptsTrial(req):
+	case req.Writes() || g.ahead(req) && !req.WholeGroup():
 		g.decide(req)
-	} else {
+	default:
 		g.read(req)
 	}
 }
@@ -247,7 +258,7 @@ func (g *Group) Tick() {
 		g.noteStuckKeys()
 		g.tickMail()
 	}
-	if g.replica.Serving() && !g.slicing() {
+	if g.serving() && !g.slicing() {
 		g.proposeTime()
 		g.reap()
 	}
@@ -255,7 +266,7 @@ func (g *Group) Tick() {
 	g.replica.Tick()
 	g.turnAway()
 	g.expireRequests()
-	g.replica.TrimLog(max(g.host.LogBytesMin(), min(logTailBytes(g.Bytes()), g.host.TailBytesMax(g.Bytes()))))
+	g.trimLog()
 	g.shed()
 }
 
@@ -288,8 +299,8 @@ func (g *Group) HandOver(to placement.NodeID) {
 // Flush ends a turn: the writes submitted since the last one become one
 // entry, and the reads join one round of confirmation.
 func (g *Group) Flush() {
-	if g.Due() <= g.host.Now() {
-		g.retryDeclined()
+	for g.Due() <= g.host.Now() {
+		g.doWhatIsDue()
 	}
 	if g.wake(); g.mayRelease && g.reign != nil {
 		g.releaseHeld()
@@ -325,11 +336,12 @@ func (g *Group) Close() {
 func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	overlay.SetSecret(g.replica.Incarnation())
 	var unstamped time.Duration // Each change of leader would add this much to every hold.
-	if g.state.Expiring() > 0 {
+	if g.state.Expiring() > 0 && g.directed == 0 {
 		unstamped = min(g.replica.Lull(), kv.TickGapExpiring)
 	}
 	g.reign = &reign{term: term, clockOffset: overlay.Sealed() + unstamped - g.host.Now(), askedAt: overlay.Sealed(), beganAt: overlay.Sealed(), overlay: overlay, overranAt: never}
-	leadership := siphash.Hash(g.replica.Incarnation(), term, binary.AppendUvarint(nil, uint64(g.replica.Group())))
+	// A directive ends a reign, so one term may have several.
+	leadership := siphash.Hash(g.replica.Incarnation()+g.directed, term, binary.AppendUvarint(nil, uint64(g.replica.Group())))
 	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
 	g.reign.runner.Lead(leadership)
 	g.raiseMark(g.mark)
@@ -341,7 +353,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	g.reign.findings = consensus.DecodeFindings(g.state.Findings())
 	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
 	g.reign.runner.TellStandingWith(func() command.Standing {
-		return command.Standing{Term: term, Stamp: g.state.Now(), Slots: g.host.Slots()}
+		return command.Standing{Term: termInEra(g.state, term), Stamp: g.state.Now(), Slots: g.host.Slots()}
 	})
 	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
 }
@@ -353,7 +365,7 @@ func (g *Group) reignsEarly() bool {
 	if !g.replica.Early() {
 		return false
 	}
-	if g.reign == nil && !g.triedEarly && g.decided.head == nil {
+	if g.reign == nil && !g.triedEarly && g.decided.head == nil && g.mayReign() {
 		g.triedEarly = true
 		overlay, term := kv.NewOverlay(g.State()), uint64(0)
 		for at, entry := range g.replica.Unapplied().All() {
@@ -427,6 +439,8 @@ type Status struct {
 	// See Condition for these two. Package cluster fills in the second.
 	KeysStuck       bool `json:"keys_stuck,omitempty"`
 	ControllerStuck bool `json:"controller_stuck,omitempty"`
+	// AwaitsCatalog means that calls of functions wait here for a change to be finished.
+	AwaitsCatalog bool `json:"-"`
 }
 
 // Counts only rise, for as long as the process lives.
@@ -448,6 +462,7 @@ func (g *Group) Counts() Counts { return g.counts }
 func (g *Group) Status() Status {
 	s := Status{Status: g.replica.Status(), Contents: g.contents, Counts: g.counts, RefusesTokens: g.refusesTokens(), DisputesTime: g.reign != nil && g.TimeDisputed()}
 	s.Demand, s.Compared, s.KeysStuck = g.demand, g.comparison(), g.reign != nil && g.reign.stuck.found
+	s.AwaitsCatalog = g.reign != nil && g.reign.awaitsCatalog()
 	if g.keepsWaiting() {
 		s.Margin.Commits, s.Margin.Spare = false, 0
 	}

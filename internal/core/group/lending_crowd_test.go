@@ -10,13 +10,15 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 )
 
+// A request that has a condition joins no convoy. So each in these crowds needs a loan of its own, as if it had its own home.
+
 // Each loan takes a tick, so there is time for fewer than 90.
 func TestACrowdThatOneKeyCannotServeInTimeIsTurnedAwayEarly(t *testing.T) {
 	w := newTrio(t)
 	w.keep(command.Return)
 	var crowd []*Request
 	for i := range 300 {
-		crowd = append(crowd, w.send(fmt.Sprintf("mset {b}%d 1 c 1", i)))
+		crowd = append(crowd, w.send(fmt.Sprintf("msetex 2 {b}%d 1 c 1 ifne x", i)))
 	}
 	for tick := range 80 {
 		w.pass(consensus.TickInterval)
@@ -37,7 +39,7 @@ func TestACrowdIsTurnedAwayEarlyWhereLoansAreSlow(t *testing.T) {
 	w.keep(command.Return)
 	var crowd []*Request
 	for i := range 60 {
-		crowd = append(crowd, w.send(fmt.Sprintf("mset {b}%d 1 c 1", i)))
+		crowd = append(crowd, w.send(fmt.Sprintf("msetex 2 {b}%d 1 c 1 ifne x", i)))
 	}
 	for loan := range 10 {
 		w.pass(100 * time.Millisecond)
@@ -58,7 +60,7 @@ func TestOneSlowLoanTurnsNobodyAway(t *testing.T) {
 		w.keep(command.Return)
 		var crowd []*Request
 		for i := range 20 {
-			crowd = append(crowd, w.send(fmt.Sprintf("mset {b}%d 1 c 1", i)))
+			crowd = append(crowd, w.send(fmt.Sprintf("msetex 2 {b}%d 1 c 1 ifne x", i)))
 		}
 		for loan := range crowd {
 			if w.pass(consensus.TickInterval); loan == slow {
@@ -89,6 +91,11 @@ func TestALongWaitForALoanDoesNotMakeAGroupLookStopped(t *testing.T) {
 
 // Each of two keys is lent again as soon as it is back, so there is no moment at which both are free.
 func TestARequestForSeveralKeysIsNotStarvedByLoansOfSingleOnes(t *testing.T) {
+	t.Run("each alone", func(t *testing.T) { testSeveralAmongSingles(t, "msetex 2 {b}%d 1 {c}%d %d ifne x") })
+	t.Run("in convoys", func(t *testing.T) { testSeveralAmongSingles(t, "mset {b}%d 1 {c}%d %d") })
+}
+
+func testSeveralAmongSingles(t *testing.T, single string) {
 	for _, text := range []string{"mset d 1 {c}0 1 {c}1 1", "mget d {c}0 {c}1", "mset {c}0 1 {c}1 1", "mget {c}0 {c}1", "mset {c}0 1 {c}1 1 d 1"} {
 		w := newTrio(t)
 		w.keeps = func(l *command.Letter) bool { return l.Kind == command.Return && l.From == 1 }
@@ -98,7 +105,7 @@ func TestARequestForSeveralKeysIsNotStarvedByLoansOfSingleOnes(t *testing.T) {
 				several = w.send(text)
 				w.pass(consensus.TickInterval)
 			}
-			w.send(fmt.Sprintf("mset {b}%d 1 {c}%d %d", i, i%2, i))
+			w.send(fmt.Sprintf(single, i, i%2, i))
 		}
 		for range 30 {
 			if w.pass(consensus.TickInterval); len(w.kept) > 0 {

@@ -41,6 +41,29 @@ func TestAWrongWallClockDoesNotShortenAHoldThatChangesGroups(t *testing.T) {
 	}
 }
 
+// B2260. A rider knew only when the fields of a borrowed hash were likely to go, and passed that on.
+func TestAWrongWallClockDoesNotShortenAFieldThatARiderMoves(t *testing.T) {
+	for _, skew := range []int64{-900, -200, 200, 100_000} {
+		w := newTrio(t)
+		for node := range w.C.walls {
+			w.C.walls[node] += skew
+		}
+		w.play("hsetex {c}train px 1000 fields 1 seat held", "1")
+		crowd := w.gather(batchOf("incr b; incr c"), batchOf("incr b; incr c; rename {c}train {b}train"))
+		first := w.kept[0]
+		w.kept = nil
+		w.keep(command.Lend)
+		w.deliver(first)
+		w.pass(300 * time.Millisecond)
+		w.release()
+		w.replied(crowd[1], "[2 2 OK]")
+		items := w.send("hpttl {b}train fields 1 seat").Reply.Cursor()
+		items.Next()
+		left := items.Next().Int
+		w.B.expect(699 <= left && left <= 700, "with a skew of %d ms, the field has %d ms left", skew, left)
+	}
+}
+
 func TestCopyingABorrowedKeyDoesNotLengthenItsLife(t *testing.T) {
 	for _, text := range []string{"exists b; incr c; copy c b", "exists b; copy c b; incr c", "exists b; copy c {c}2; incr c"} {
 		w := newTrio(t)

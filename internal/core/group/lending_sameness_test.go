@@ -145,7 +145,7 @@ func leavesRoomForChance(words []string) bool {
 
 // outlivesLogTime picks out an expiry in 292 million years. Each group cuts that short by its own age, even with no loan.
 func outlivesLogTime(words []string) bool {
-	return (words[0] == "PEXPIREAT" || slices.Contains(words, "PXAT")) && slices.Contains(words, "9223372036854775807")
+	return (strings.HasSuffix(words[0], "PEXPIREAT") || slices.Contains(words, "PXAT")) && slices.Contains(words, "9223372036854775807")
 }
 
 func argsOf(words []string) (args [][]byte) {
@@ -287,7 +287,7 @@ func (s recital) Run(e *command.Eval, _ time.Duration) (time.Duration, error) {
 		if items, err := e.Call(argsOf(words)); err != nil {
 			all = fmt.Appendln(all, err)
 		} else {
-			all = fmt.Appendln(all, replytest.Show(&items))
+			all = fmt.Appendln(all, replytest.Show(items))
 		}
 	}
 	return 0, e.Return(reply.Item{Kind: reply.Bulk, Bytes: all})

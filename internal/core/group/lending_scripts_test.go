@@ -28,7 +28,7 @@ func (s chain) Run(e *command.Eval, _ time.Duration) (time.Duration, error) {
 		if err != nil {
 			return 0, err
 		}
-		last = strings.Trim(replytest.Show(&items), "'")
+		last = strings.Trim(replytest.Show(items), "'")
 	}
 	return 0, e.Return(reply.Item{Kind: reply.Bulk, Bytes: []byte(last)})
 }

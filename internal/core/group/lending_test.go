@@ -78,12 +78,12 @@ func TestTheYoungerOfTwoCommandsGivesUpWhatTheOlderNeeds(t *testing.T) {
 	w.keep(command.Lend)
 	older := w.send("mset b 1 c 1 d 1")
 	w.pass(consensus.TickInterval)
-	younger := w.send("mset f 2 c 2 d 2")
-	w.kept[1], w.kept[3] = w.kept[3], w.kept[1] // Each gets one of the two keys.
+	younger := w.send("msetex 3 f 2 c 2 d 2 ifne x") // Its condition keeps it out of the other's convoy.
+	w.kept[1], w.kept[3] = w.kept[3], w.kept[1]      // Each gets one of the two keys.
 	w.release()
 	w.replied(older, "OK")
 	w.pass(consensus.TickInterval)
-	w.replied(younger, "OK")
+	w.replied(younger, "1")
 	w.play("mget c d", "['2' '2']")
 	w.endsClean()
 }
@@ -93,7 +93,7 @@ func TestADeclinedCommandTriesAgainLongBeforeTheNextTick(t *testing.T) {
 	w.keep(command.Return)
 	older := w.send("mset b 1 c 1 d 1")
 	w.pass(consensus.TickInterval)
-	younger := []*Request{w.send("mset f 2 c 2 d 2"), w.send("mset f 3 c 3 d 3")}
+	younger := []*Request{w.send("msetex 3 f 2 c 2 d 2 ifne x"), w.send("msetex 3 f 3 c 3 d 3 ifne x")} // These join no convoy.
 	w.release()
 	w.replied(older, "OK")
 	for i, next := range younger {
@@ -101,7 +101,7 @@ func TestADeclinedCommandTriesAgainLongBeforeTheNextTick(t *testing.T) {
 		w.B.expect(w.B.Due() == w.B.now+retryEvery, "the home is due at %v", w.B.Due())
 		w.B.now += retryEvery
 		w.settle()
-		w.replied(next, "OK")
+		w.replied(next, "1")
 	}
 	w.play("mget c d", "['3' '3']")
 	w.endsClean()

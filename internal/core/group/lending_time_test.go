@@ -19,7 +19,7 @@ func (addsTime) Run(e *command.Eval, _ time.Duration) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	added, err := e.Call(argsOf([]string{"sadd", "c", replytest.Show(&now)}))
+	added, err := e.Call(argsOf([]string{"sadd", "c", replytest.Show(now)}))
 	if err != nil {
 		return 0, err
 	}

@@ -159,14 +159,20 @@ func (r *reign) deliveryOf(attempt command.Attempt) *delivery {
 }
 
 // conclude is for a request that spans slots, and whose draft is about to be admitted.
-func (g *Group) conclude(req *Request, draft *kv.Draft) {
-	if o := g.reign.runner.Conclude(&req.Batch, draft); o != nil {
+func (g *Group) conclude(req *Request, draft *kv.Draft) *command.Outcome {
+	o := g.reign.runner.Conclude(&req.Batch, draft)
+	switch {
+	case o != nil:
 		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o, stamp: draft.Now()})
 		g.reign.unsent++
 		g.advance(req.attempt, idle)
-	} else if req.attempt.stage == ready {
+	case req.Borrowing.Rides():
+		req.Borrowing.Alight()
+		g.advance(req.attempt, idle)
+	case req.attempt.stage == ready:
 		g.advance(req.attempt, ran)
 	}
+	return o
 }
 
 // sendReturns is for an entry that has just been applied.

@@ -21,7 +21,8 @@ func (p *Pipeline) Add(req *Request) {
 	p.added++
 	req.Mark = max(req.Mark, p.mark)
 	stream := p.Streams.of(req)
-	req.order = order{pipeline: p, stream: stream, store: stream.store, place: p.added, seen: p.seen}
+	req.order = order{}
+	req.pipeline, req.stream, req.store, req.place, req.seen = p, stream, stream.store, p.added, p.seen
 	s := &req.stream.sender
 	if s.unanswered == 0 {
 		s.group = req.Group

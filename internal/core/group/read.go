@@ -21,10 +21,20 @@ func (g *Group) read(req *Request) {
 	}
 	req.barIfInVain()
 	if g.replica.Leased() {
-		g.answerAll(&g.reign.unconfirmed, Done) // the lease speaks for them too, and this one must not pass them
-		g.answer(req, Done)
-		return
+		// The lease speaks for earlier reads too, but a minority answers no write. This one must pass neither.
+		earlier := &g.reign.unconfirmed
+		for earlier.head != nil && !earlier.head.Writes() {
+			g.answer(earlier.pop(), Done)
+		}
+		if earlier.head == nil {
+			g.answer(req, Done)
+			return
+		}
 	}
+	g.awaitRound(req)
+}
+
+func (g *Group) awaitRound(req *Request) {
 	req.round = g.replica.NextRound()
 	req.term, req.after, req.logged = g.reign.term, g.reign.overlay.Sealed(), false
 	g.reign.unconfirmed.push(req)

@@ -52,6 +52,7 @@ type Request struct {
 
 	resumedAt time.Duration // It last stopped waiting for a lock or a lender then, or never if this is 0.
 
+	trial   trial
 	wasHeld bool     // See held.go.
 	attempt *attempt // It is set if the request spans slots.
 	errand  *errand  // It is set if the request is a letter, which has no Caller.

@@ -48,6 +48,7 @@ type rig struct {
 	slots   *placement.SlotTable
 	posted  []*command.Letter
 	notices []kv.Notice
+	skips   []uint64 // These are their terms.
 
 	replay consensus.Replay
 	sent   []consensus.Message
@@ -94,7 +95,12 @@ func (r *rig) Overdue(placement.NodeID, *membership.Config) bool { return false 
 func (*rig) NewTask(run Pausing) Task { return inturn.New(run) }
 func (r *rig) Slicer() *Slicer        { return r.slicer }
 
-func (r *rig) Announce(b Bulletin)            { r.notices = append(r.notices, b.Notices...) }
+func (r *rig) Announce(b Bulletin) {
+	if r.notices = append(r.notices, b.Notices...); b.Skipped {
+		r.skips = append(r.skips, b.Term)
+	}
+}
+
 func (r *rig) Level() format.Level            { return format.Spoken.Newest }
 func (r *rig) Slots() *placement.SlotTable    { return r.slots }
 func (r *rig) Post(l *command.Letter, _ bool) { r.posted = append(r.posted, l) }

@@ -19,7 +19,8 @@ import (
 // must know of the other travels in the requests. A request that has no stream, a nil one, is kept in no order.
 type stream struct {
 	id   streamID
-	next *stream // It is in the same chain of Streams.
+	next *stream  // It is in the same chain of Streams,
+	link **stream // and this leads here.
 
 	sender senderHalf
 	store  *storeHalf // It lies apart, so that it stays in the cache of the store's core.

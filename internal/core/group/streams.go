@@ -42,6 +42,17 @@ func (all *Streams) linkTo(id streamID) **stream {
 	return link
 }
 
+// join is for the link at the end of a chain.
+func (s *stream) join(link **stream) { *link, s.link = s, link }
+
+// unlink reads nothing of the chain, which has usually left the cache by the time of the reply.
+func (s *stream) unlink() {
+	if *s.link = s.next; s.next != nil {
+		s.next.link = s.link
+	}
+	s.link, s.next = nil, nil
+}
+
 func (all *Streams) of(req *Request) *stream {
 	if 2*all.open >= len(all.chains) {
 		all.rehash()
@@ -49,8 +60,9 @@ func (all *Streams) of(req *Request) *stream {
 	id := streamID(req.Session<<16 | uint64(req.Slot))
 	link := all.linkTo(id)
 	if *link == nil {
-		*link = all.takeSpare()
-		(*link).id = id
+		s := all.takeSpare()
+		s.id = id
+		s.join(link)
 		all.open++
 	}
 	return *link
@@ -68,11 +80,11 @@ func (all *Streams) takeSpare() *stream {
 }
 
 func (all *Streams) close(s *stream) {
-	*all.linkTo(s.id) = s.next
+	s.unlink()
 	if s.sender.barredAt != 0 { // Otherwise the store has left nothing in its half.
 		*s.store = storeHalf{}
 	}
-	*s = stream{store: s.store}
+	s.sender = senderHalf{}
 	if len(all.spare) < spareStreamsMax {
 		all.spare = append(all.spare, s)
 	}
@@ -85,7 +97,7 @@ func (all *Streams) close(s *stream) {
 // Leave takes the streams of a pipeline that has no requests out of its Streams, so that it can go to another thread.
 func (p *Pipeline) Leave() {
 	for _, s := range p.told {
-		*p.Streams.linkTo(s.id), s.next = s.next, nil
+		s.unlink()
 		p.Streams.open--
 	}
 	p.Streams = nil
@@ -98,7 +110,7 @@ func (p *Pipeline) Enter(all *Streams) {
 		if 2*all.open >= len(all.chains) {
 			all.rehash()
 		}
-		*all.linkTo(s.id) = s
+		s.join(all.linkTo(s.id))
 		all.open++
 	}
 }
@@ -111,7 +123,7 @@ func (all *Streams) rehash() {
 		for rest != nil {
 			s := rest
 			rest, s.next = s.next, nil
-			*all.linkTo(s.id) = s
+			s.join(all.linkTo(s.id))
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // a majority, each sends clients to another, and some follow for ever.
 const turnAwayTicks = 10
 
-func (g *Group) runsRequests() bool { return g.replica.Serving() || g.reignsEarly() }
+func (g *Group) runsRequests() bool { return g.serving() || g.reignsEarly() }
 
 // dispatchWaiting serves or redirects the requests that had nowhere to go.
 func (g *Group) dispatchWaiting() {
@@ -26,6 +26,9 @@ func (g *Group) dispatchWaiting() {
 				g.answerAll(&g.waiting, Busy)
 			}
 		}
+	case g.replica.Serving(): // The group is closed.
+		g.answerAll(&g.bounced, Unavailable)
+		g.answerAll(&g.waiting, Unavailable)
 	case leader != 0 && leader != g.host.Self():
 		g.answerAll(&g.bounced, Moved)
 		g.answerAll(&g.waiting, Moved)

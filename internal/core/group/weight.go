@@ -32,6 +32,11 @@ func (d *Demand) count(slot uint16) {
 	}
 }
 
+// crowdsOn reports whether the slot has had most of the requests for some time.
+func (d *Demand) crowdsOn(slot uint16) bool {
+	return slot == d.Favourite && d.lead > favouriteLeadMax/2
+}
+
 // cutDriftBytes keeps a small group from looking for its cut again and again.
 const cutDriftBytes = 1 << 20
 

@@ -74,8 +74,9 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 	if len(req.Reply.Messages) > 0 {
 		g.keepMessages(req, draft)
 	}
+	var outcome *command.Outcome
 	if req.attempt != nil {
-		g.conclude(req, draft)
+		outcome = g.conclude(req, draft)
 	} else if req.errand != nil {
 		g.charge(req.errand, req.Reply.Letter)
 		req.errand.ranAt = g.host.Now()
@@ -88,10 +89,15 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 	g.unclaim(req)
 	g.noteChanges(req, draft)
 	req.barIfInVain()
+	reign.creditFor(req, !draft.Changes())
 	req.term, req.stamp, req.logged, req.after = reign.term, draft.Now(), draft.Changes(), reign.overlay.Sealed()
 	if !req.logged && req.Reply.Err == command.OK && len(req.Reply.Messages) == 0 && g.repeatsCommitted(req) {
 		req.round = g.replica.NextRound()
 		reign.unconfirmed.push(req)
+		return
+	}
+	if req.Reply.NeedsNoCommit && req.attempt == nil && reign.overlay.Open() < entryBytesMax {
+		g.answer(req, Done)
 		return
 	}
 	switch {
@@ -104,6 +110,9 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 	}
 	g.decided.push(req)
 	req.noteDecided()
+	if req.attempt != nil {
+		g.runRiders(req.attempt, outcome)
+	}
 	reign.alone = req.WholeGroup()
 	if reign.overlay.Open() >= entryBytesMax {
 		g.propose()

@@ -111,6 +111,9 @@ type Mover struct {
 	outruns     int
 	outranked   bool // the last run's Begin was refused
 
+	// Era is that of the map in which the host has last seen the handoff.
+	Era uint64
+
 	mark placement.Mark // the highest that either group has answered with
 
 	equipped string // the catalog that the taker has been given
@@ -118,7 +121,7 @@ type Mover struct {
 
 // ask takes a step to one of the groups with the other's mark, which that logs before the step's effects (C2 of spec/marks.md).
 func (m *Mover) ask(group func(command.Step) Answer, step command.Step) Answer {
-	step.Handoff, step.Mark = m.Handoff, m.mark
+	step.Handoff, step.Mark, step.Era = m.Handoff, m.mark, m.Era
 	answer := group(step)
 	m.mark = max(m.mark, answer.Mark)
 	return answer

@@ -28,12 +28,13 @@ func (s *State) Apply(entries ...[]byte) {
 			if e.Kind == 0 {
 				panic(errNewerEffect)
 			}
-			if len(s.window) == windowMax || e.Kind == Seed { // The ranks of later keys depend on a seed.
+			if len(s.window) == windowMax || e.Kind == Seed || e.Kind >= Advance && e.Kind <= Install { // The ranks of later keys depend on the seeds, which these can change.
 				s.applyWindow()
 			}
 		}
 	}
 	s.applyWindow()
+	s.unseen = nil
 	s.reckon()
 	s.keys.shed()
 	s.tidy(applyTidiesMax)
@@ -114,9 +115,11 @@ func (s *State) remove(e *Effect) {
 func (s *State) renew(e *Effect) {
 	slot := s.openSlot(e.Slot)
 	rank := e.rankIn(slot)
-	v, _, found := slot.keys.get(rank, e.Key)
+	v, expiry, found := slot.keys.get(rank, e.Key)
 	s.assume(found, e)
-	slot.keys.put(rank, e.Key, s.borrow(v), s.expiryAfter(e.N))
+	if slot.keys.update(rank, e.Key, s.borrow(v), s.expiryAfter(e.N)); v.Large != nil && s.expired(expiry) {
+		slot.keys.changed.markLarge(e.Key, nil) // The last checkpoint may have left it out.
+	}
 }
 
 func (s *State) rename(e *Effect) {
@@ -156,17 +159,28 @@ func (s *State) editRun(effects []Effect) (left []Effect) {
 	}
 	// A tree becomes small again only well below the bound, so that one which hovers there does not go back and forth.
 	staysInPlace := func() bool { return inPlace && elements.Size() > smallBytesMax/2 }
-	staysSmall := func() bool { return found && v.Type != String && v.Large == nil && s.packs(&elements) }
+	staysSmall := func() bool { return found && v.Type != String && v.Large == nil && elements.Packs(smallBytesMax) }
 	e.editIn(&elements)
 	for left = effects[1:]; len(left) > 0 && left[0].continues(e) && (staysInPlace() || staysSmall()); left = left[1:] {
 		left[0].editIn(&elements)
 	}
 	if staysInPlace() {
+		slot.keys.mark(rank)
 		slot.keys.add(tally{bytes: int64(elements.Size() - v.Large.tree.Size())})
 		*v.Large.tree = elements
-		slot.keys.list(e.Key, v.Large)
+		if slot.keys.list(e.Key, v.Large); v.Type == TimedHash {
+			slot.keys.listTimed(e.Key, v)
+		}
 	} else {
-		slot.keys.put(rank, e.Key, s.collection(v.Type, elements), expiry)
+		edited := s.collection(v.Type, elements)
+		if slot.keys.update(rank, e.Key, edited, expiry); edited.Large == nil {
+			return left
+		}
+	}
+	if v.Large != nil && v.Type != String && !s.expired(expiry) {
+		slot.keys.changed.markEdits(e.Key, effects[:len(effects)-len(left)], elements.Size())
+	} else {
+		slot.keys.changed.markLarge(e.Key, nil)
 	}
 	return left
 }
@@ -179,22 +193,19 @@ func (e *Effect) editIn(elements *tree.Tree) {
 		elements.Remove(e.Name)
 	case RemoveRange:
 		e.cut(elements)
+	case Deadline:
+		e.setDeadline(elements)
 	}
 }
 
 // collection returns the value that holds the elements, which is valid until the next call.
 func (s *State) collection(t Type, elements tree.Tree) Value {
-	if s.packs(&elements) {
+	var small bool
+	if s.packed, small = elements.Pack(s.packed[:0], smallBytesMax); small {
 		return Value{Type: t, Small: s.packed}
 	}
 	s.borrowed = nil // The tree may have grown in that buffer, and then keeps it.
 	return Value{Type: t, Large: &Large{tree: new(elements), epoch: s.epoch}}
-}
-
-// packs reports whether the elements are few enough to lie in a page, and if so leaves them in s.packed.
-func (s *State) packs(elements *tree.Tree) (small bool) {
-	s.packed, small = elements.Pack(s.packed[:0], smallBytesMax)
-	return small
 }
 
 func (s *State) flush(e *Effect) { s.openSlot(e.Slot).keys.clear() }
@@ -218,7 +229,9 @@ func (s *State) seed(e *Effect) {
 func (s *State) describe(e *Effect) {
 	slot := s.openSlot(e.Slot)
 	slot.attributes[e.N] = bytes.Clone(e.Value)
-	if Attribute(e.N) == Feeds {
+	slot.followFieldClock()
+	if slot.keys.markDescribed(); Attribute(e.N) == Feeds {
+		slot.keys.markWhole() // Checkpoints have a slot's expired keys only while it has a feed.
 		s.declare(slot)
 	} else if Attribute(e.N) == Ownership {
 		s.handoffs = nil
@@ -229,7 +242,9 @@ func (s *State) describe(e *Effect) {
 func (s *State) remember(e *Effect) {
 	token, expiry := Token(e.Key), s.expiryAfter(e.N)
 	s.retries.add(token, e.Value, expiry, s.clock)
-	s.ran.note(token.UnixMilli(), expiry)
+	if !token.IsOfTally() {
+		s.ran.note(token.UnixMilli(), expiry)
+	}
 }
 
 func (s *State) attach(e *Effect) {
@@ -238,6 +253,7 @@ func (s *State) attach(e *Effect) {
 	if v.Large == nil { // The leader's version may call large what this one calls small.
 		v.Large = &Large{bytes: bytes.Clone(v.Small)}
 	}
+	s.unseen = nil
 	s.retries.attach(Token(e.Value), v.Large, s.clock)
 }
 
@@ -262,6 +278,9 @@ func (s *State) exhaust(e *Effect) {
 
 // borrow copies a value out of its table, so that it can be put back. The copy is valid until the next call.
 func (s *State) borrow(v Value) Value {
+	if s.borrowed == nil { // A tree would leave a smaller buffer as it grew, and a larger one as too wasteful.
+		s.borrowed = make([]byte, 0, smallBytesMax)
+	}
 	s.borrowed = append(s.borrowed[:0], v.Small...)
 	v.Small = s.borrowed
 	return v

@@ -132,10 +132,13 @@ func (w *snapshotWriter) awaited(v *awaitedView) {
 func (r *snapshotReader) awaited(s *State) {
 	a := &s.retries.awaited
 	*a = awaitedRecords{forgotten: int64(r.number())}
-	for _, records := range []*unconfirmedRecords{&a.fresh, &a.late} {
-		for rec, ok := r.record(s); ok && r.require(len(rec.key) == len(Token{}) && isReply(rec.value)); rec, ok = r.record(s) {
-			records.put(Token(rec.key), rec.value, rec.expiry)
-		}
+	r.awaitedInto(s, &a.fresh)
+	r.awaitedInto(s, &a.late)
+}
+
+func (r *snapshotReader) awaitedInto(s *State, records *unconfirmedRecords) {
+	for rec, ok := r.record(s); ok && r.require(len(rec.key) == len(Token{}) && isReply(rec.value)); rec, ok = r.record(s) {
+		records.put(Token(rec.key), rec.value, rec.expiry)
 	}
 }
 

@@ -1,6 +1,11 @@
 package kv
 
-import "bytes"
+import (
+	"bytes"
+	"iter"
+
+	"github.com/harrowgate/tappet/internal/core/kv/tree"
+)
 
 // Borrowed is the slot in which a draft keeps its copies of other groups' keys. No state has it, and it is never logged.
 const Borrowed = uint16(len(slotIndex{})*slotsPerBlock - 1)
@@ -11,6 +16,12 @@ func (d *Draft) Borrow(fill func(Tx)) {
 	tx.Flush()
 	tx.WithoutGrowth(func() { fill(tx) })
 	d.effects, d.borrowed = d.effects[:before], nil
+}
+
+// CopyCollection is for the fill of Borrow. It stores a whole collection, from elements that are in order, far faster than by one Put each.
+func (tx Tx) CopyCollection(key []byte, t Type, elements iter.Seq2[[]byte, []byte]) {
+	tx.Create(key, t, Never)
+	tx.draft.over.find(tx.slot, key).delta.start = new(tree.Build(elements))
 }
 
 // An Origin says how an effect on a borrowed key came about, which the effect itself does not show.
@@ -47,8 +58,13 @@ func (d *Draft) TakeBorrowed() (taken []BorrowedWrite) {
 	return taken
 }
 
-// ExpiryOf returns the expiry that one of the draft's effects gives its key.
-func (d *Draft) ExpiryOf(e Effect) int64 { return d.expiryAfter(e.N) }
+// ExpiryOf returns the expiry that one of the draft's effects gives its key or its field.
+func (d *Draft) ExpiryOf(e Effect) int64 {
+	if e.Kind == Deadline {
+		return d.Tx(e.Slot).fieldClock().expiryOf(e.N)
+	}
+	return d.expiryAfter(e.N)
+}
 
 // Reinstate gives a key back an expiry that was taken from it. If that has passed meanwhile, a feed reports the key as expired.
 func (tx Tx) Reinstate(key []byte, expiry int64) {

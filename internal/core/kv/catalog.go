@@ -17,7 +17,7 @@ func (d *Draft) OfferCatalog(catalog []byte) {
 }
 
 func (s *State) offer(e *Effect) {
-	if string(e.Value) > s.Catalog() {
+	if e.N != 0 || string(e.Value) > s.Catalog() {
 		s.notes.set(catalogNote, e.Value)
 	}
 }

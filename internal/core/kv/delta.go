@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv/tree"
@@ -19,7 +21,7 @@ type delta struct {
 	// The committed elements are at the key home, if the collection's making is committed.
 	home      []byte
 	committed bool
-	start     *tree.Tree // Until then, these stand in for them, if a RemoveRange has made the delta.
+	start     *tree.Tree // Until then, these stand in for them, if a RemoveRange or a CopyCollection has made the delta.
 
 	changes  int // The number that are uncommitted.
 	removals int // So many of those remove an element.
@@ -64,8 +66,8 @@ func (d *delta) base() tree.Tree {
 }
 
 func (d *delta) stored() Value {
-	v, _, _ := d.over.committed(d.slot, d.home)
-	return v
+	h, _ := d.over.committed(d.slot, d.home)
+	return h.value
 }
 
 // latest returns the last uncommitted change to an element, or nil.
@@ -80,17 +82,31 @@ func (d *delta) count(c *change, sign int) {
 
 // unorderedMax bounds the work that earlier commands can leave to the one that first needs the order, to a few milliseconds.
 // It is more than a stream of large writes to one key has uncommitted, since a write to an ordered delta costs twice as much.
-const unorderedMax = 1 << 13
+const unorderedMax = 1 << 14
 
 // order must come before the trees are read.
 func (d *delta) order() {
 	if d.ordered() || d.changes == 0 {
 		return
 	}
+	latest, base := slices.AppendSeq(make([]*change, 0, d.changes), d.over.elements.all(d.space, 0)), d.base()
+	slices.SortFunc(latest, func(a, b *change) int { return bytes.Compare(a.key, b.key) })
 	d.ordering = new(ordering)
-	for latest := range d.over.elements.all(d.space, 0) {
-		d.index(latest.key, latest)
-	}
+	d.added = tree.Build(func(yield func(name, value []byte) bool) {
+		var number [binary.MaxVarintLen64]byte
+		for _, c := range latest {
+			if c.expiry != deleted && !yield(c.key, binary.AppendUvarint(number[:0], uint64(c.number))) {
+				return
+			}
+		}
+	})
+	d.hidden = tree.Build(func(yield func(name, value []byte) bool) {
+		for _, c := range latest {
+			if _, committed := base.Get(c.key); committed && !yield(c.key, nil) {
+				return
+			}
+		}
+	})
 }
 
 // index brings the trees up to date for one name, given its last uncommitted change or nil.
@@ -109,15 +125,35 @@ func (d *delta) index(name []byte, latest *change) {
 	}
 	if latest != nil && d.isCommitted(name) {
 		d.hidden.Put(name, nil)
-	} else {
+	} else if d.hidden.Len() > 0 {
 		d.hidden.Remove(name)
 	}
 }
 
 func (d *delta) isCommitted(name []byte) bool {
-	base := d.base()
-	_, found := base.Get(name)
+	_, found := d.inBase(name)
 	return found
+}
+
+// inBase is base and then Get, without the copy of the tree's root.
+func (d *delta) inBase(name []byte) (value []byte, found bool) {
+	switch {
+	case d.committed:
+		return d.stored().element(name)
+	case d.start != nil:
+		return d.start.Get(name)
+	}
+	return nil, false
+}
+
+// get returns an element as the leader sees it.
+func (d *delta) get(name []byte) (value []byte, present bool) {
+	if d.changes > 0 {
+		if latest := d.latest(name); latest != nil {
+			return latest.value.Small, latest.expiry != deleted
+		}
+	}
+	return d.inBase(name)
 }
 
 // A collection is the elements that one view has at a key.
@@ -140,9 +176,7 @@ func (c *collection) rank(name []byte) int {
 
 func (c *collection) get(name []byte) (value []byte, present bool) {
 	if c.changes > 0 {
-		if latest := c.latest(name); latest != nil {
-			return latest.value.Small, latest.expiry != deleted
-		}
+		return c.delta.get(name)
 	}
 	return c.base.Get(name)
 }

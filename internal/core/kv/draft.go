@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"time"
@@ -12,8 +13,8 @@ import (
 // Any number of commands may run against one. It ends with Admit or Discard, before anything else is done to the overlay.
 type Draft struct {
 	clock
-	over  *Overlay
-	start Savepoint
+	over   *Overlay
+	points []point // There is one for each Savepoint, and the first is the draft's start.
 
 	effects    []byte
 	record     []byte // The effects that make a retry record, which are logged first.
@@ -25,6 +26,7 @@ type Draft struct {
 	editList
 	reporting bool
 
+	holdsFields   bool
 	withoutGrowth bool
 	savepoints    int
 	borrowed      []Origin // There is one for each effect that TakeBorrowed would return.
@@ -35,8 +37,10 @@ type Draft struct {
 func (o *Overlay) Draft(now time.Duration) *Draft {
 	o.recent.forget()
 	d := &o.draft
-	*d = Draft{clock: clock{now}, over: o, effects: wire.Reusable(d.effects), record: d.record[:0], editList: editList{edits: d.edits[:0]}}
-	d.start = d.savepoint()
+	effects, record, edits, points := wire.Reusable(d.effects), d.record[:0], d.edits[:0], d.points[:0]
+	*d = Draft{}
+	d.now, d.over, d.effects, d.record, d.edits, d.points = now, o, effects, record, edits, points
+	d.savepoint()
 	return d
 }
 
@@ -53,10 +57,12 @@ func (d *Draft) Admit() {
 }
 
 // Discard leaves the overlay as if the draft had never been.
-func (d *Draft) Discard() { d.rollback(d.start) }
+func (d *Draft) Discard() { d.rollback(0) }
 
-// A Savepoint is a point in a draft to which it can go back.
-type Savepoint struct {
+// A Savepoint is a point in a draft to which it can go back. Each command takes several, so it is only a number.
+type Savepoint int
+
+type point struct {
 	effects, record int    // The lengths of the draft's lists.
 	changes         [4]int // The number of the last change in each of the overlay's layers.
 	edits, taken    int
@@ -64,18 +70,29 @@ type Savepoint struct {
 	adds            bool
 }
 
+// savepoint returns the last one again if nothing has changed since, so there are no more of them than of writes.
 func (d *Draft) savepoint() Savepoint {
-	p := Savepoint{effects: len(d.effects), record: len(d.record), edits: len(d.edits), taken: d.taken, borrowed: len(d.borrowed), adds: d.adds}
 	d.fixed = len(d.edits)
 	d.savepoints++
-	for i, l := range d.over.layers() {
-		p.changes[i] = l.last()
+	if last := len(d.points) - 1; last >= 0 && d.isAt(&d.points[last]) {
+		return Savepoint(last)
 	}
-	return p
+	d.points = append(d.points, point{})
+	o, p := d.over, &d.points[len(d.points)-1]
+	p.effects, p.record, p.edits, p.taken, p.borrowed, p.adds = len(d.effects), len(d.record), len(d.edits), d.taken, len(d.borrowed), d.adds
+	p.changes[0], p.changes[1], p.changes[2], p.changes[3] = o.keys.last(), o.elements.last(), o.slots.last(), o.retries.last() // They are in the order of layers.
+	return Savepoint(len(d.points) - 1)
+}
+
+func (d *Draft) isAt(p *point) bool {
+	o := d.over
+	return p.effects == len(d.effects) && p.record == len(d.record) && p.edits == len(d.edits) && p.taken == d.taken && p.borrowed == len(d.borrowed) && p.adds == d.adds &&
+		p.changes[0] == o.keys.last() && p.changes[1] == o.elements.last() && p.changes[2] == o.slots.last() && p.changes[3] == o.retries.last()
 }
 
 // rollback leaves needsStamp as it is, since even the error of a failed script may rest on an expiry.
-func (d *Draft) rollback(to Savepoint) {
+func (d *Draft) rollback(back Savepoint) {
+	to := &d.points[back]
 	d.effects, d.record, d.adds = d.effects[:to.effects], d.record[:to.record], to.adds
 	d.editList = editList{d.edits[:to.edits], to.taken, to.edits}
 	d.borrowed = d.borrowed[:to.borrowed]
@@ -178,13 +195,20 @@ func (d *Draft) Remember(r Record) {
 	case !r.Own:
 		d.record = Effect{Kind: Attach, Slot: r.Slot, Key: r.Key, Value: token}.append(d.record)
 	default: // A record can only get a large value from a key, so one holds it for no time at all.
-		key := append([]byte("\x00the reply to "), token...)
+		key := append([]byte(replyKeyPrefix), token...)
 		own = r.Reply.Bytes()
 		d.record = Effect{Kind: Put, Slot: r.Slot, Key: key, Value: own}.append(d.record)
 		d.record = Effect{Kind: Attach, Slot: r.Slot, Key: key, Value: token}.append(d.record)
 		d.record = Effect{Kind: Remove, Slot: r.Slot, Key: key}.append(d.record)
 	}
 	o.addRetry(token, Value{Small: stored, Large: r.Reply.Large}, r.Expiry, len(own), d.clock)
+}
+
+const replyKeyPrefix = "\x00the reply to "
+
+// ChangesUsersKey reports whether the effect changes some key that a client could read.
+func (e Effect) ChangesUsersKey() bool {
+	return kinds[e.Kind].changes != noKeys && e.Kind != Retime && !bytes.HasPrefix(e.Key, []byte(replyKeyPrefix))
 }
 
 // Detach has a token's record let go of its large value.

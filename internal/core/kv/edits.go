@@ -37,7 +37,7 @@ func (tx Tx) EditsSince(p Savepoint) []Edit {
 	if tx.draft == nil {
 		return nil
 	}
-	return tx.draft.edits[p.edits:]
+	return tx.draft.edits[tx.draft.points[p].edits:]
 }
 
 // TakeEdits returns the edits that it has not returned before.
@@ -73,7 +73,7 @@ func (tx Tx) writeNoting(e Effect) {
 	n := 0
 	note := func(key []byte) {
 		// An entry has no expiry, so a new one is no change. But a feed's stream must not get one.
-		if declared.Find(key) >= 0 || e.Kind != Renew && declared.cover(key) {
+		if declared.Find(key) >= 0 || !e.Kind.OnlyTimes() && declared.cover(key) {
 			keys[n], olds[n] = key, tx.contentBeforeWrite(key)
 			n++
 		}
@@ -87,16 +87,21 @@ func (tx Tx) writeNoting(e Effect) {
 	}
 	tx.writeUnnoted(e)
 	for i, key := range keys[:n] {
-		h, present := tx.find(key)
-		tx.draft.note(Edit{Slot: tx.slot, Key: key, Old: olds[i], New: contentOf(h.value, present)})
+		v, _, _, present := tx.find(key)
+		tx.draft.note(Edit{Slot: tx.slot, Key: key, Old: olds[i], New: contentOf(v, present)})
 	}
 }
 
 // contentBeforeWrite first reports the key's expiry, if that is owed.
 func (tx Tx) contentBeforeWrite(key []byte) Content {
-	h, stored := tx.draft.over.lookUp(tx.slot, key)
+	found, stored := tx.draft.over.lookUp(tx.slot, key)
+	h := *found
 	if stored && tx.draft.expired(h.expiry) {
 		tx.reapWithParty(key, h.expiry)
+		return Content{}
+	}
+	if tx.allLapsed(h.value, h.delta) {
+		tx.reap(key)
 		return Content{}
 	}
 	return contentOf(h.value, stored)
@@ -112,3 +117,6 @@ func (d *Draft) note(e Edit) {
 	e.Key = d.over.keys.keep(e.Key)
 	d.edits = append(d.edits, e)
 }
+
+// OnlyTimes reports whether an effect changes nothing but when a key or a field expires.
+func (k Kind) OnlyTimes() bool { return k == Renew || k == TimeFields || k == Deadline }

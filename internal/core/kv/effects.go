@@ -56,7 +56,15 @@ const (
 	Verdict // The findings about replicas that differ become Value.
 	Vouch   // Snapshots and exports have the awaited records from now on. Some may be missing up to Unix millisecond N.
 	Await   // The record of the token Key is kept until it is confirmed, if N is 1. If N is 0, it is confirmed.
-	Offer   // The catalog of functions becomes Value, if that is newer.
+	Offer   // The catalog of functions becomes Value, if that is newer or N is 1.
+	Splice  // Key's string has the bytes Value from the offset N on, and keeps its life. It grows if it must, with zeros in any gap.
+	Appoint // The Duty becomes Value.
+	Receive // The inbox loses its last N items, and gains the item Value.
+	Advance // The inbox's first item is applied, up to the first mark of N or more.
+	Install // The state gains the part N of a base, which is in Value.
+
+	TimeFields // Key's Hash becomes a TimedHash.
+	Deadline   // Key's field Name expires when the slot's FieldClock reads N, or never if that is 0.
 
 	kindsEnd
 )
@@ -81,6 +89,7 @@ var kinds = [kindsEnd]struct {
 }{
 	Stamp:         {false, noKeys, (*State).stamp, (*Overlay).stamp},
 	Put:           {true, oneKey, (*State).put, (*Overlay).put},
+	Splice:        {true, oneKey, (*State).splice, (*Overlay).splice},
 	Remove:        {true, oneKey, (*State).remove, (*Overlay).remove},
 	Renew:         {true, oneKey, (*State).renew, (*Overlay).renew},
 	Remember:      {false, noKeys, (*State).remember, (*Overlay).remember},
@@ -92,6 +101,8 @@ var kinds = [kindsEnd]struct {
 	PutElement:    {true, oneElement, nil, (*Overlay).edit},
 	RemoveElement: {true, oneElement, nil, (*Overlay).edit},
 	RemoveRange:   {true, oneElement, nil, (*Overlay).removeRange},
+	TimeFields:    {true, oneKey, (*State).timeFields, (*Overlay).timeFields},
+	Deadline:      {true, oneElement, nil, (*Overlay).deadline},
 	Flush:         {true, allKeys, (*State).flush, (*Overlay).flush},
 	Seed:          {true, noKeys, (*State).seed, (*Overlay).seed},
 	Describe:      {true, noKeys, (*State).describe, (*Overlay).describe},
@@ -101,6 +112,10 @@ var kinds = [kindsEnd]struct {
 	Announce:      {false, noKeys, (*State).announce, func(*Overlay, Effect, clock) {}},
 	Verdict:       {false, noKeys, (*State).verdict, nil},
 	Offer:         {false, noKeys, (*State).offer, nil},
+	Appoint:       {false, noKeys, (*State).appoint, nil},
+	Receive:       {false, noKeys, (*State).receive, nil},
+	Advance:       {false, noKeys, nil, nil}, // See mirror.go.
+	Install:       {false, noKeys, (*State).install, nil},
 	Mark:          {false, noKeys, (*State).mark, (*Overlay).mark},
 	Vouch:         {false, noKeys, (*State).vouch, func(*Overlay, Effect, clock) {}}, // Its N is for slots that are not served yet.
 	Await:         {true, noKeys, (*State).await, func(*Overlay, Effect, clock) {}},
@@ -154,8 +169,14 @@ func (e *Effect) known() bool {
 		return false
 	case e.Kind == Create:
 		return len(e.Value) == 1 && Type(e.Value[0]) < typesEnd
+	case e.Kind == Splice:
+		return e.N <= spliceOffsetMax
+	case e.Kind == Deadline:
+		return e.N < Never
 	case e.Kind == Await:
 		return len(e.Key) == len(Token{})
+	case e.Kind == Install:
+		return e.N < basePartsEnd
 	case e.Kind == Describe:
 		return e.N < uint64(attributesEnd)
 	}

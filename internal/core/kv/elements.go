@@ -19,11 +19,15 @@ func (tx Tx) Elements(key []byte) Elements { return Elements{tx, key} }
 
 // open looks up the key.
 func (e Elements) open() collection {
-	h, _ := e.tx.find(e.key)
-	if h.delta != nil {
-		return collection{h.delta.base(), h.delta}
+	v, _, changes, _ := e.tx.find(e.key)
+	return collectionOf(v, changes)
+}
+
+func collectionOf(v Value, changes *delta) collection {
+	if changes != nil {
+		return collection{changes.base(), changes}
 	}
-	return collection{h.value.elements(), &unchanged}
+	return collection{v.elements(), &unchanged}
 }
 
 // Len returns the number of elements.
@@ -46,8 +50,11 @@ func (e Elements) Size() int {
 
 // Get returns an element's value.
 func (e Elements) Get(name []byte) (value []byte, present bool) {
-	c := e.open()
-	return c.get(name)
+	v, _, changes, _ := e.tx.find(e.key)
+	if changes != nil {
+		return changes.get(name)
+	}
+	return v.element(name)
 }
 
 // Rank returns the number of elements whose names sort before the given one, which need not be present.
@@ -104,7 +111,7 @@ func (tx Tx) WithoutGrowth(write func()) {
 }
 
 func (e Elements) write(edit Effect) {
-	if h, _ := e.tx.find(e.key); h.value.Type == String {
+	if e.tx.typeOf(e.key) == String {
 		panic("kv: an element was changed where there is no collection")
 	}
 	e.tx.write(edit)

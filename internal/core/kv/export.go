@@ -113,18 +113,19 @@ func (f *Frozen) exportSlot(s *frozenSlot, yield func(Effect) bool) bool {
 		}
 	}
 	for r := range s.keys.all() {
-		if (!f.expired(r.expiry) || len(s.declared.Feeds) > 0) && !exportKey(s.number, r, yield) {
+		if (!f.expired(r.expiry) || s.keepsExpired) && !keyEffects(s.number, r, uint64(r.expiry), yield) {
 			return false
 		}
 	}
 	return true
 }
 
-func exportKey(slot uint16, r record, yield func(Effect) bool) bool {
+// keyEffects yields those that make a key. The expiry is in the form that their reader expects.
+func keyEffects(slot uint16, r record, expiry uint64, yield func(Effect) bool) bool {
 	if r.value.Type == String {
-		return yield(Effect{Kind: Put, Slot: slot, Key: r.key, Value: r.value.Bytes(), N: uint64(r.expiry)})
+		return yield(Effect{Kind: Put, Slot: slot, Key: r.key, Value: r.value.Bytes(), N: expiry})
 	}
-	more := yield(Effect{Kind: Create, Slot: slot, Key: r.key, Value: []byte{byte(r.value.Type)}, N: uint64(r.expiry)})
+	more := yield(Effect{Kind: Create, Slot: slot, Key: r.key, Value: []byte{byte(r.value.Type)}, N: expiry})
 	elements := r.value.elements()
 	cursor := elements.Cursor()
 	for rank := 0; more && rank < elements.Len(); rank++ {

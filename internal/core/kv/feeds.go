@@ -125,10 +125,11 @@ func (tx Tx) endFeeds() {
 	}
 }
 
-// declare follows a change to a slot's attribute Feeds.
+// declare follows a change to a slot's attribute Feeds, or the loading of a slot.
 func (s *State) declare(slot *slot) {
 	slot.declared = DecodeDeclarations(slot.attributes[Feeds])
 	slot.keys.keepExpired(len(slot.declared.Feeds) > 0)
+	slot.followFieldClock()
 	s.reckonLater(slot)
 }
 

@@ -37,23 +37,25 @@ func (o *Overlay) base(slot uint16) *slot {
 	return o.state.slots.at(slot)
 }
 
-// find returns what a key will hold, even if that has expired.
-func (o *Overlay) find(slot uint16, key []byte) holding {
+// find returns what a key will hold, even if that has expired. The caller must not change it, and it is valid until the overlay is next used.
+func (o *Overlay) find(slot uint16, key []byte) *holding {
 	h, _ := o.lookUp(slot, key)
 	return h
 }
 
 // lookUp also tells a key that has expired from one that is not stored.
-func (o *Overlay) lookUp(slot uint16, key []byte) (h holding, stored bool) {
+func (o *Overlay) lookUp(slot uint16, key []byte) (h *holding, stored bool) {
 	c, flushed := o.latest(slot, key)
 	if c != nil {
-		return c.holding, c.expiry != deleted
+		return &c.holding, c.expiry != deleted
 	}
-	if !flushed {
-		h.value, h.expiry, stored = o.committed(slot, key)
+	if flushed {
+		return &nothing, false
 	}
-	return h, stored
+	return o.committed(slot, key)
 }
+
+var nothing holding
 
 // changedIn yields the latest change to each of a slot's keys since its last flush.
 func (o *Overlay) changedIn(slot uint16) iter.Seq[*change] {
@@ -63,7 +65,7 @@ func (o *Overlay) changedIn(slot uint16) iter.Seq[*change] {
 
 // carry returns what a key holds, for a change that keeps its value. A collection's elements stay where they are.
 func (o *Overlay) carry(slot uint16, key []byte) holding {
-	h := o.find(slot, key)
+	h := *o.find(slot, key)
 	if h.value.Type != String && h.delta == nil {
 		h.value, h.delta = Value{Type: h.value.Type}, o.newDelta(slot)
 		h.delta.commitAt(key)
@@ -105,12 +107,13 @@ func (o *Overlay) rename(e Effect, at clock) {
 
 // edit puts or removes an element.
 func (o *Overlay) edit(e Effect, at clock) {
-	h := o.carry(e.Slot, e.Key)
 	// The key leads to the delta, so it must stay in the overlay for as long as the element does.
-	if c, _ := o.latest(e.Slot, e.Key); c == nil || c.stamp < at.now {
-		o.set(e.Slot, e.Key, h, at)
+	c, _ := o.latest(e.Slot, e.Key)
+	if c == nil || c.stamp < at.now {
+		o.set(e.Slot, e.Key, o.carry(e.Slot, e.Key), at)
+		c = o.keys.at(o.keys.last())
 	}
-	d := h.delta
+	d := c.delta
 	element := holding{expiry: deleted, delta: d}
 	if e.Kind == PutElement {
 		element.value.Small, element.expiry = e.Value, Never

@@ -22,8 +22,10 @@ func (d *Draft) Vacate(slot uint16, t Tenure) {
 	d.Tx(slot).SetTenure(t)
 	d.log(Effect{Kind: Flush, Slot: slot})
 	d.log(Effect{Kind: Describe, Slot: slot, N: uint64(Feeds)})
-	if len(d.Tx(slot).Attribute(TimeTold)) > 0 {
-		d.log(Effect{Kind: Describe, Slot: slot, N: uint64(TimeTold)})
+	for _, a := range []Attribute{TimeTold, FieldClock} {
+		if len(d.Tx(slot).Attribute(a)) > 0 {
+			d.log(Effect{Kind: Describe, Slot: slot, N: uint64(a)})
+		}
 	}
 }
 
@@ -81,9 +83,14 @@ func (d *Draft) Adopt(slots placement.SlotRange, closing []byte) {
 	}
 }
 
-// retime gives each staged key the time that it had left at the giver. Rounding neither shortens a hold nor revives one.
+// retime gives each staged key and field the time that it had left at the giver. Rounding neither shortens a hold nor revives one.
 func (s *State) retime(e *Effect) {
-	s.openSlot(e.Slot).keys.retime(func(staged int64) int64 {
+	slot := s.openSlot(e.Slot)
+	if givers := slot.attributes[FieldClock]; len(givers) > 0 {
+		slot.attributes[FieldClock] = fieldClockOf(givers).movedTo(int64(e.N), MillisUp(s.now)).encode()
+		slot.followFieldClock()
+	}
+	slot.keys.retime(func(staged int64) int64 {
 		left := staged - stagedOffset - int64(e.N)
 		if left <= 0 {
 			return deleted

@@ -73,8 +73,8 @@ func (s *State) Largest(count int) (keys []LargeKey) {
 		for _, l := range class[:min(len(class), listedSeenMax-seen)] {
 			seen++
 			tx := s.Tx(l.listing.slot)
-			if h, present := tx.find([]byte(l.listing.key)); present && tx.Serves() {
-				keys = append(keys, LargeKey{tx.slot, l.listing.key, h.value.Type, l.size()})
+			if v, _, _, present := tx.find([]byte(l.listing.key)); present && tx.Serves() {
+				keys = append(keys, LargeKey{tx.slot, l.listing.key, v.Type, l.size()})
 			}
 		}
 		if len(keys) >= count {

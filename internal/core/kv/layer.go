@@ -111,8 +111,9 @@ func (l *layer) all(in space, after int) iter.Seq[*change] {
 func (l *layer) add(in space, key []byte, h holding, at clock, bytes int) {
 	l.changes = l.memory.Append(l.changes, change{})
 	c := l.at(l.last())
-	h.value.Small = l.keep(h.value.Small)
-	c.space, c.key, c.holding, c.stamp = in, l.keep(key), h, at.now
+	c.holding = h
+	c.value.Small = l.keep(h.value.Small)
+	c.space, c.key, c.stamp = in, l.keep(key), at.now
 	c.number, c.hash, c.bytes = l.last(), layerHash(in, key), int64(bytes)
 	l.bytes += c.bytes
 	if len(l.changes) > len(l.chains) {

@@ -34,31 +34,45 @@ func Load(r io.Reader) (_ *State, err error) {
 		return nil, fmt.Errorf("snapshot has format %d, and this program reads formats up to %d", in.version, snapshotVersionWithNotes)
 	}
 	in.require(in.version > 0)
-	in.header(s)
-	if in.version < 6 {
+	if in.head(s); in.version < 6 {
 		in.keys(s, func(r record) { s.openSlot(placement.Slot(r.key)).put(r.key, r.value, r.expiry) })
 	} else {
-		in.ledger(&s.ledger)
-		in.notes(&s.notes)
 		in.slots(s)
 	}
-	in.retries(s)
+	if err := in.finish(s); err != nil {
+		return nil, fmt.Errorf("reading snapshot: %w", err)
+	}
+	return s, nil
+}
+
+// head reads all that comes between the version and the keys.
+func (r *snapshotReader) head(s *State) {
+	if r.header(s); r.version >= 6 {
+		r.ledger(&s.ledger)
+		r.notes(&s.notes)
+		r.inbox(s)
+	}
+}
+
+// finish reads all that comes after the keys.
+func (r *snapshotReader) finish(s *State) error {
+	r.retries(s)
 	s.ran.closeDue(s.now.Milliseconds())
 	if s.notes.vouches() {
-		in.awaited(s)
+		r.awaited(s)
 	} else {
 		s.retries.awaited.forgetUntil(s.ran.closedUntil())
 	}
-	if in.err != nil {
-		return nil, fmt.Errorf("reading snapshot: %w", in.err)
+	if r.err != nil {
+		return r.err
 	}
 	// The caller's reader may only report a bad checksum at its end.
-	if _, err := in.in.ReadByte(); err != io.EOF {
-		return nil, fmt.Errorf("reading the end of snapshot: %w", errors.Join(errDamaged, err))
+	if _, err := r.in.ReadByte(); err != io.EOF {
+		return fmt.Errorf("at its end: %w", errors.Join(errDamaged, err))
 	}
 	s.reckon()
 	s.keys.written = 0
-	return s, nil
+	return nil
 }
 
 func (r *snapshotReader) header(s *State) {
@@ -79,32 +93,46 @@ func (r *snapshotReader) header(s *State) {
 }
 
 func (r *snapshotReader) slots(s *State) {
-	var b builder
-	for tag, last := r.number(), uint64(0); tag > 0 && r.require(last < tag && tag <= Slots); tag, last = r.number(), tag {
+	for tag := r.slotAfter(0); tag > 0; tag = r.slotAfter(tag) {
 		slot := s.openSlot(uint16(tag - 1))
-		slot.seed = r.number()
-		for tag := r.number(); tag > 0 && r.require(tag <= uint64(attributesEnd)); tag = r.number() {
-			slot.attributes[tag-1] = bytes.Clone(r.bytes())
-		}
-		b.table = &slot.keys
+		slot.description, r.builder.table = r.description(), &slot.keys
 		r.keys(s, func(rec record) {
 			rec.rank = rankOf(slot.seed, rec.key)
-			b.add(rec)
+			r.builder.add(rec)
 		})
-		b.finish()
+		r.builder.finish()
 		s.declare(slot)
 	}
 }
 
-func (r *snapshotReader) keys(s *State, add func(record)) {
-	for rec, ok := r.record(s); ok; rec, ok = r.record(s) {
-		if rec.value.Type == String && rec.value.Large == nil {
-			rec.value = ValueOf(rec.value.Small)
-		}
-		if r.require(rec.value.Large == nil || len(rec.value.Small) == 0) {
-			add(rec)
-		}
+// slotAfter returns the number of the next slot plus one, or 0 at the end.
+func (r *snapshotReader) slotAfter(last uint64) uint64 {
+	if tag := r.number(); tag > 0 && r.require(last < tag && tag <= Slots) {
+		return tag
 	}
+	return 0
+}
+
+func (r *snapshotReader) description() (d description) {
+	d.seed = r.number()
+	for tag := r.number(); tag > 0 && r.require(tag <= uint64(attributesEnd)); tag = r.number() {
+		d.attributes[tag-1] = bytes.Clone(r.bytes())
+	}
+	return d
+}
+
+func (r *snapshotReader) keys(s *State, add func(record)) {
+	for rec, ok := r.keyRecord(s); ok; rec, ok = r.keyRecord(s) {
+		add(rec)
+	}
+}
+
+// keyRecord is record for a series of keys.
+func (r *snapshotReader) keyRecord(s *State) (rec record, ok bool) {
+	if rec, ok = r.record(s); ok && rec.value.Type == String && rec.value.Large == nil {
+		rec.value = ValueOf(rec.value.Small)
+	}
+	return rec, ok && r.require(rec.value.Large == nil || len(rec.value.Small) == 0)
 }
 
 func (r *snapshotReader) retries(s *State) {

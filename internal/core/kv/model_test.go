@@ -51,6 +51,8 @@ type trial struct {
 
 	frozen      *Frozen
 	frozenBytes []byte
+
+	saved savedFiles // These are the leader's checkpoints.
 }
 
 type proposal struct {
@@ -123,6 +125,13 @@ func (t *trial) write(tx Tx, m model) (changed []modelKey) {
 			tx.Put([]byte(k.key), []byte(v.text), v.expiry)
 			set(k, v)
 		}
+	case present && v.Type == String && action < 30:
+		from, part := t.IntN(len(v.text)+40), t.text()
+		text := append([]byte(v.text), make([]byte, max(0, from+len(part)-len(v.text)))...)
+		copy(text[from:], part)
+		tx.Splice(key, text, from, from+len(part))
+		v.text = string(text)
+		set(k, v)
 	case action == 10 || v.Type == String:
 		v = modelValue{Type: pick(t.Rand, Hash, Stream), elements: map[string]string{}, expiry: t.expiry()}
 		tx.Create(key, v.Type, v.expiry)
@@ -224,6 +233,9 @@ func (t *trial) commit(entries int) {
 	}
 	t.overlay.Trim()
 	t.proposed = t.proposed[entries:]
+	if t.IntN(2) == 0 {
+		t.saved.add(t.T, t.leader)
+	}
 	t.check(pick(t.Rand, t.leader, t.follower).Tx(0), t.committed)
 	t.expect("the group's count", t.leader.Count(), len(t.committed))
 	t.expect("the follower's digest", t.follower.Digest(), t.leader.Digest())
@@ -231,7 +243,7 @@ func (t *trial) commit(entries int) {
 
 func (t *trial) changeLeader() {
 	t.propose()
-	t.leader, t.follower = t.follower, t.leader
+	t.leader, t.follower, t.saved = t.follower, t.leader, nil
 	t.overlay = NewOverlay(t.leader)
 	t.overlay.SetSecret(t.Uint64())
 	for _, p := range t.proposed {
@@ -240,6 +252,7 @@ func (t *trial) changeLeader() {
 }
 
 func (t *trial) freeze() {
+	t.checkBase()
 	if t.frozen != nil && !bytes.Equal(snapshot(t.frozen), t.frozenBytes) {
 		t.Fatal("what was frozen has changed")
 	}

@@ -8,6 +8,7 @@ const (
 	markNote
 	vouchNote // The state has applied a Vouch.
 	catalogNote
+	dutyNote
 
 	noteTagsEnd
 )

@@ -20,6 +20,8 @@ type Overlay struct {
 	slots    layer // It has the changes to a slot as a whole: a flush, its seed and its attributes.
 	retries  layer
 
+	deadlines int // The number that fields have been given.
+
 	deltas space  // The number of deltas made so far.
 	secret uint64 // The seeds of new slots come from this.
 
@@ -68,8 +70,8 @@ func (o *Overlay) Sealed() time.Duration { return o.sealed }
 // Open returns the size of the open entry.
 func (o *Overlay) Open() int { return len(o.entry) }
 
-// KeysWritten counts the changes to keys since the overlay was made.
-func (o *Overlay) KeysWritten() int { return o.keys.last() }
+// KeysWritten counts the changes to keys since the overlay was made, and the deadlines that fields have been given.
+func (o *Overlay) KeysWritten() int { return o.keys.last() + o.deadlines }
 
 // Empty reports whether all that was admitted has been applied.
 func (o *Overlay) Empty() bool { return o.stamped <= o.state.now }

@@ -20,8 +20,10 @@ const (
 	reapBytesMax  = 256 << 10 // It stops at about so many bytes of keys and values.
 )
 
-// Owes reports whether a slot with a feed has a committed key that expires by the given log time.
-func (s *State) Owes(at time.Duration) bool { return clock{at}.expired(s.keys.keeping.soonest()) }
+// Owes reports whether a slot with a feed has a committed key that expires by the given log time, or any hash has such a field.
+func (s *State) Owes(at time.Duration) bool {
+	return clock{at}.expired(min(s.keys.keeping.soonest(), s.keys.timed.soonest()))
+}
 
 // Reap removes about so many owed keys, and notes those that have a feed as edits. It reports whether it has stopped at its limit.
 func (d *Draft) Reap(keysMax int) (full bool) {
@@ -149,9 +151,10 @@ func (tx Tx) partyOf(v Value, expiry int64) []record {
 // owed returns what a key holds, and reports whether its expiry is owed.
 func (tx Tx) owed(key []byte) (Value, bool) {
 	d := tx.draft
-	h, stored := d.over.lookUp(tx.slot, key)
+	found, stored := d.over.lookUp(tx.slot, key)
+	h := *found
 	purged, _ := d.over.number(tx.slot, purgeKey)
-	return h.value, stored && d.expired(h.expiry) && h.expiry >= int64(purged)
+	return h.value, stored && (d.expired(h.expiry) || tx.allLapsed(h.value, h.delta)) && h.expiry >= int64(purged)
 }
 
 // reap removes a key if its expiry is owed, and reports whether it was.

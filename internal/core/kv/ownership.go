@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -91,6 +93,32 @@ func (tx Tx) Serves() bool {
 	return serves(tx.committed().attributes[Ownership]) && serves(tx.Attribute(Ownership))
 }
 
+// ServesAlike reports whether the view Serves all the slots, and they are all at the stage of its own.
+// Unless a tenure is about to change, it passes over the slots that were never used.
+func (tx Tx) ServesAlike(slots placement.SlotRange) bool {
+	stage := tx.Tenure().Stage
+	if tx.draft != nil && slices.ContainsFunc(tx.draft.over.slots.changes, func(c change) bool { return bytes.Equal(c.key, attributeKey(Ownership)) }) {
+		for slot := slots.First; slot <= slots.Last; slot++ {
+			if !tx.In(slot).Serves() || tx.In(slot).Tenure().Stage != stage {
+				return false
+			}
+		}
+		return true
+	}
+	taken := 0
+	for number, slot := range tx.state.slots.from(slots.First) {
+		if number > slots.Last {
+			break
+		}
+		if attribute := slot.attributes[Ownership]; len(attribute) > 0 {
+			if taken++; Stage(attribute[0]) != Taken {
+				return false
+			}
+		}
+	}
+	return taken == 0 || taken == slots.Len()
+}
+
 // Undecided reports whether the slot's requests must wait to learn which group is to serve them.
 func (tx Tx) Undecided() bool {
 	stage := tx.Tenure().Stage
@@ -135,4 +163,12 @@ func (s *State) sumUpHandoffs() *handoffs {
 		s.handoffs = &sum
 	}
 	return s.handoffs
+}
+
+// Stage returns the one that the effect gives its slot, if it sets a tenure.
+func (e Effect) Stage() (_ Stage, ok bool) {
+	if e.Kind != Describe || Attribute(e.N) != Ownership {
+		return 0, false
+	}
+	return tenureOf(e.Value).Stage, true
 }

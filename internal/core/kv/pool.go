@@ -26,6 +26,9 @@ type pool struct {
 	schedule schedule[*table]
 	keeping  schedule[*table] // These tables are never swept.
 
+	timed      schedule[*timedHashes]
+	timedBytes int64
+
 	effort time.Duration // See effort.go.
 
 	sweptAt int64  // This is the millisecond of the last sweep.

@@ -18,6 +18,7 @@ type snapshotReader struct {
 	larges           []*Large // They are in order of appearance.
 	key, name, small []byte   // These hold one field while the next is read.
 	long             bytes.Buffer
+	builder          builder
 	err              error
 }
 

@@ -2,7 +2,7 @@ package kv
 
 import "bytes"
 
-// A recentKey is the last key that an overlay has looked up. A command on a collection asks for its key
+// A recentKey is the last key that an overlay or a Reader has looked up. A command on a collection asks for its key
 // several times for each element, and each search of the overlay or the state would hash the key again.
 //
 // It is right only while the state stays the same. So Draft, Trim and Inherit, with which all lookups begin, first forget it.
@@ -12,9 +12,10 @@ type recentKey struct {
 	key  []byte
 
 	knowsCommitted bool
-	value          Value
-	expiry         int64
+	committed      holding
 	found          bool
+
+	hasFields bool // It holds a TimedHash that is known to have a field left. No write takes that away and leaves the key.
 
 	knowsLatest bool
 	asOf        int // The layers of keys and slots had had so many changes.
@@ -23,23 +24,36 @@ type recentKey struct {
 }
 
 func (r *recentKey) forget() {
-	r.knowsCommitted, r.knowsLatest, r.value, r.latest = false, false, Value{}, nil
+	r.knowsCommitted, r.knowsLatest, r.hasFields, r.committed.value, r.latest = false, false, false, Value{}, nil
+}
+
+// A Reader makes committed views in which a command finds its collection only once. The zero value is ready.
+type Reader struct{ recent recentKey }
+
+// Tx returns one that is valid until the next, or until the state changes.
+func (r *Reader) Tx(s *State, slot uint16) Tx {
+	r.recent.forget()
+	return Tx{state: s, recent: &r.recent, slot: slot}
+}
+
+func (r *recentKey) is(slot uint16, key []byte) bool {
+	return r.slot == slot && bytes.Equal(r.key, key)
 }
 
 func (r *recentKey) turnTo(slot uint16, key []byte) {
-	if r.slot != slot || !bytes.Equal(r.key, key) {
-		r.knowsCommitted, r.knowsLatest, r.slot, r.key = false, false, slot, append(r.key[:0], key...)
+	if !r.is(slot, key) {
+		r.knowsCommitted, r.knowsLatest, r.hasFields, r.slot, r.key = false, false, false, slot, append(r.key[:0], key...)
 	}
 }
 
-// committed returns a key's value in the state, even if that has expired.
-func (o *Overlay) committed(slot uint16, key []byte) (v Value, expiry int64, found bool) {
+// committed returns a key's value in the state, even if that has expired. The pointer is valid until the next lookup.
+func (o *Overlay) committed(slot uint16, key []byte) (_ *holding, found bool) {
 	r := &o.recent
 	if r.turnTo(slot, key); !r.knowsCommitted {
-		r.value, r.expiry, r.found = o.state.slots.at(slot).get(key)
+		r.committed.value, r.committed.expiry, r.found = o.state.slots.at(slot).get(key)
 		r.knowsCommitted = true
 	}
-	return r.value, r.expiry, r.found
+	return &r.committed, r.found
 }
 
 // latest returns a key's last change since any flush of its slot, or nil. The pointer is valid until the overlay changes.

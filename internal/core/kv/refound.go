@@ -76,6 +76,7 @@ func (s *State) take(slot uint16, group placement.GroupID, f Fitting, version ui
 func (s *State) vacate(slot uint16) {
 	s.force(Effect{Kind: Flush, Slot: slot})
 	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(Feeds)})
+	s.force(Effect{Kind: Describe, Slot: slot, N: uint64(FieldClock)})
 }
 
 func (s *State) drop(slot uint16, owner placement.GroupID, version uint64) {
@@ -99,7 +100,7 @@ func HandedIn(entries [][]byte) (version uint64) {
 func WritesKeys(entries [][]byte) bool {
 	for _, entry := range entries {
 		for e := range Effects(entry) {
-			if e.Kind == Put || e.Kind == Create {
+			if e.Kind == Put || e.Kind == Splice || e.Kind == Create {
 				return true
 			}
 		}
@@ -121,6 +122,9 @@ func (s *State) ForgetProgress() {
 }
 
 // SpendUntil refuses the unseen tokens that were made until a Unix millisecond, since lost entries may have run them (F8).
-func (s *State) SpendUntil(now int64) { s.spend(max(0, now-2*RetryWindowMillis), now) }
+func (s *State) SpendUntil(now int64) { s.Apply(Directive{}.SpendUntil(now)) }
+
+// ReplaceCatalog sets the catalog of functions even to an older one.
+func (s *State) ReplaceCatalog(catalog string) { s.Apply(Directive{}.ReplaceCatalog(catalog)) }
 
 func (s *State) force(e Effect) { s.Apply(e.append(nil)) }

@@ -21,10 +21,13 @@ type retryLog struct {
 	bytes   int64
 	// Any number of records may refer to one large value, which then counts once, and only here.
 	largeBytes int64
+	// savedLarges means that some had one at the last checkpoint. Only such a record can have changed since.
+	savedLarges bool
 
 	// None of the above counts these.
 	unconfirmed unconfirmedRecords
 	awaited     awaitedRecords
+	tallies     tallyRecords
 }
 
 // A segment takes a share of the log's size, so there are few segments and little is unused, whatever the rate of writes.
@@ -48,6 +51,7 @@ type segment struct {
 	retryRecords
 	index   []uint32 // This is a hash table with linear probing.
 	records int
+	saved   int // The last checkpoint has so many bytes of its data.
 
 	from, to int64 // Its tokens were made between these times,
 	before   int64 // and none in an older segment was made after this.
@@ -121,6 +125,10 @@ func (l *retryLog) prefetch(token []byte) {
 }
 
 func (l *retryLog) add(token Token, small []byte, expiry int64, now clock) {
+	if token.IsOfTally() {
+		l.tallies.put(token, small, expiry)
+		return
+	}
 	if token.isUnconfirmed() {
 		l.unconfirmed.put(token, Value{Small: small}, expiry)
 		return
@@ -172,6 +180,9 @@ func (s *segment) find(token Token, hash uint64, now clock) (offset uint32, foun
 }
 
 func (l *retryLog) get(token Token, now clock) (_ Value, found bool) {
+	if token.IsOfTally() {
+		return l.tallies.get(token, now)
+	}
 	if r := l.unconfirmed.find(token, now); r != nil {
 		return r.value, true
 	}
@@ -223,6 +234,7 @@ func (l *retryLog) letGo(large *Large) {
 func (l *retryLog) sweep(now clock) {
 	l.unconfirmed.sweep(now)
 	l.awaited.sweep(now)
+	l.tallies.sweep(now)
 	if !now.expired(l.soonest) {
 		return
 	}
@@ -245,8 +257,10 @@ func (l *retryLog) discount(s *segment) {
 	}
 }
 
-// keptBytes returns what the records take that wait to be confirmed.
-func (l *retryLog) keptBytes() int64 { return l.unconfirmed.bytes + l.awaited.bytes() }
+// keptBytes returns what the records take that are in no segment.
+func (l *retryLog) keptBytes() int64 {
+	return l.unconfirmed.bytes + l.awaited.bytes() + l.tallies.bytes
+}
 
 // A retryView is a log's records at one instant. It never changes.
 type retryView []retryRecords
@@ -256,7 +270,35 @@ func (l *retryLog) view() retryView {
 	for i, s := range l.segments {
 		v[i] = retryRecords{s.data, maps.Clone(s.larges)}
 	}
-	return append(v, l.unconfirmed.view())
+	return l.appendReplaceable(v)
+}
+
+// unsaved is view for the records that the last checkpoint lacks, and all that are in no segment. It is nil if large values are involved.
+func (l *retryLog) unsaved() (v retryView) {
+	if l.savedLarges || l.largeBytes > 0 {
+		return nil
+	}
+	for _, s := range l.segments {
+		v = append(v, retryRecords{data: s.data[s.saved:]})
+	}
+	return l.appendReplaceable(v)
+}
+
+// appendReplaceable appends the records that are in no segment.
+func (l *retryLog) appendReplaceable(v retryView) retryView {
+	return append(v, l.unconfirmed.view(), l.tallies.view())
+}
+
+// dropReplaceable is for a patch, which has all of those.
+func (l *retryLog) dropReplaceable() {
+	l.unconfirmed, l.tallies = unconfirmedRecords{}, tallyRecords{}
+}
+
+func (l *retryLog) markSaved() {
+	l.savedLarges = l.largeBytes > 0
+	for i := range l.segments {
+		l.segments[i].saved = len(l.segments[i].data)
+	}
 }
 
 // all yields the records in the order in which they were made, which is the same on every replica.

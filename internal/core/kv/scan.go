@@ -78,7 +78,7 @@ func (tx Tx) scan(position uint32, budget *scanBudget, found func(Found)) (next 
 			tx.exert(recordTime, 1)
 			continue
 		}
-		found(Found{r.key, r.value.Type, tx.slot, position})
+		found(Found{r.key, r.value.Type.shown(), tx.slot, position})
 		budget.keys--
 		budget.bytes -= len(r.key)
 	}
@@ -187,7 +187,7 @@ func (tx Tx) Through(last uint16) iter.Seq[Tx] {
 }
 
 // In returns the same view of another slot.
-func (tx Tx) In(slot uint16) Tx { return Tx{tx.state, tx.draft, slot} }
+func (tx Tx) In(slot uint16) Tx { return Tx{tx.state, tx.draft, tx.recent, slot} }
 
 // freshSlots returns the slots that have changes and no committed keys, in order, from the given one on.
 func (o *Overlay) freshSlots(from uint16) (all []uint16) {

@@ -16,9 +16,10 @@ const Slots = placement.AllSlots
 type Attribute uint8
 
 const (
-	Ownership Attribute = iota // The slot's version, and how far it is in a move between groups.
-	Feeds                      // The slot's Declarations.
-	TimeTold                   // The latest TIME that a writer of the slot was told.
+	Ownership  Attribute = iota // The slot's version, and how far it is in a move between groups.
+	Feeds                       // The slot's Declarations.
+	TimeTold                    // The latest TIME that a writer of the slot was told.
+	FieldClock                  // The time by which its hashes' fields expire. It is empty until one has had a deadline.
 
 	attributesEnd
 )
@@ -26,7 +27,8 @@ const (
 // A slot is one slot's part of a state.
 type slot struct {
 	description
-	keys table
+	declared Declarations // This is the attribute Feeds.
+	keys     table
 
 	reserved   int64 // This is its part of the state's.
 	unreckoned bool
@@ -35,7 +37,6 @@ type slot struct {
 // A description is what a slot has apart from its keys.
 type description struct {
 	attributes [attributesEnd][]byte
-	declared   Declarations // This is the attribute Feeds.
 	// The seed decides the order of the keys. It is secret, so that no client can pick keys that crowd together, and
 	// replicated, so that a position of Scan means the same everywhere. It changes only once, from 0, while the slot is empty.
 	seed uint64
@@ -65,11 +66,21 @@ type slotIndex [(Slots + slotsPerBlock - 1) / slotsPerBlock]*[slotsPerBlock]*slo
 var unusedSlot slot
 
 // at returns a slot for reading.
-func (index *slotIndex) at(number uint16) *slot {
-	if block := index[number/slotsPerBlock]; block != nil && block[number%slotsPerBlock] != nil {
-		return block[number%slotsPerBlock]
+func (index *slotIndex) at(number uint16) *slot { return orUnused(index.placeOf(number)) }
+
+// placeOf returns where the index has a slot, or nil.
+func (index *slotIndex) placeOf(number uint16) **slot {
+	if block := index[number/slotsPerBlock]; block != nil {
+		return &block[number%slotsPerBlock]
 	}
-	return &unusedSlot
+	return nil
+}
+
+func orUnused(place **slot) *slot {
+	if place == nil || *place == nil {
+		return &unusedSlot
+	}
+	return *place
 }
 
 // from yields the slots from a number on, in order.

@@ -14,9 +14,10 @@ import (
 // This program writes version 7 of the format for a state that has notes, and otherwise version 6, which has no place for them.
 // Numbers are varints, and bytes follow their length:
 //
-//	snapshot   = version, log time, restoration, open spans, closed spans, ledger, notes, slot..., 0, record..., 0, awaited
+//	snapshot   = version, log time, restoration, open spans, closed spans, ledger, notes, inbox, slot..., 0, record..., 0, awaited
 //	ledger     = the time of the last crossing, count, (name, value)...
 //	notes      = (tag + 1, bytes)..., 0
+//	inbox      = nothing but for a mirror, and then: bytes..., 0
 //	awaited    = nothing before a Vouch, and then: the time until which some are forgotten, record..., 0, record..., 0
 //	slot       = its number + 1, seed, (attribute + 1, bytes)..., 0, record..., 0
 //	record     = type + 1, expiry + 1 or 0 for never, key, (string | collection)
@@ -36,34 +37,49 @@ type Frozen struct {
 	ran         tokenTimes
 	ledger      ledgerItems
 	notes       notes
+	inbox       inbox
 	slots       []frozenSlot
 	retries     retryView
 	awaited     awaitedView // It is empty before a Vouch.
+
+	// These are for its Patch.
+	parent origin
+	size   int64
+	added  retryView // The retry records that the parent lacks, and all that are in no segment. It is nil if all records are to be written.
 }
 
 type frozenSlot struct {
-	number uint16
+	number       uint16
+	keepsExpired bool // It has a feed.
 	description
-	keys view
+	keys    view
+	changed *tableChanges // It is nil if nothing has.
+}
+
+func (s *slot) view() frozenSlot {
+	return frozenSlot{number: s.keys.slot, keepsExpired: s.keys.keeps, description: s.description, keys: s.keys.view()}
 }
 
 // Freeze returns the state as it is now. It copies no data: a page, or a node of a tree, is copied when it next changes.
 func (s *State) Freeze() *Frozen {
 	s.epoch++
 	f := s.view()
-	f.reader = s.keys.arena.Freeze()
+	f.reader, f.parent, f.size, f.added = s.keys.arena.Freeze(), s.noted, s.Size(), s.retries.unsaved()
+	for i := range f.slots {
+		f.slots[i].changed = s.slots.at(f.slots[i].number).keys.changed.lend()
+	}
 	return f
 }
 
 // view returns the state's contents. They are valid only until it changes.
 func (s *State) view() *Frozen {
-	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), ledger: s.ledger.clone(), notes: s.notes, retries: s.retries.view()}
+	f := &Frozen{clock: s.clock, restoration: s.restoration, ran: s.ran.clone(), ledger: s.ledger.clone(), notes: s.notes, inbox: s.inbox.clone(), retries: s.retries.view()}
 	if s.notes.vouches() {
 		f.awaited = s.retries.awaited.view()
 	}
 	f.slots = make([]frozenSlot, 0, len(s.keys.schedule)+len(s.keys.keeping))
-	for number, slot := range s.slots.from(0) {
-		f.slots = append(f.slots, frozenSlot{number, slot.description, slot.keys.view()})
+	for _, slot := range s.slots.from(0) {
+		f.slots = append(f.slots, slot.view())
 	}
 	return f
 }
@@ -75,16 +91,32 @@ func (s *State) Digest() uint64 { return digestOf(s.view()) }
 // WriteTo writes a snapshot, with no checksum.
 func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 	defer f.hold()()
-	w := snapshotWriter{out: out, clock: f.clock, larges: map[*Large]uint64{}}
+	w := f.newWriter(out)
+	w.head(f)
+	for i := 0; i < len(f.slots) && w.err == nil; i++ {
+		w.slot(&f.slots[i])
+	}
+	w.numbers(0)
+	return w.finish(f, f.retries)
+}
+
+func (f *Frozen) newWriter(out io.Writer) *snapshotWriter {
+	const lastRecordBytes = 8 << 10 // A piece ends after the record that fills it.
+	return &snapshotWriter{out: out, clock: f.clock, buffer: make([]byte, 0, snapshotPieceBytes+lastRecordBytes), larges: map[*Large]uint64{}}
+}
+
+// head writes all that comes before the slots.
+func (w *snapshotWriter) head(f *Frozen) {
 	w.numbers(f.notes.snapshotVersion(), uint64(f.now))
 	w.buffer = f.ran.closed.append(f.ran.open.append(f.restoration.append(w.buffer)))
 	w.ledger(&f.ledger)
 	w.notes(&f.notes)
-	for i := range f.slots {
-		w.slot(&f.slots[i])
-	}
-	w.numbers(0)
-	w.records(f.retries.all(), false)
+	w.inbox(f)
+}
+
+// finish writes all that comes after them.
+func (w *snapshotWriter) finish(f *Frozen, retries retryView) (written int64, err error) {
+	w.records(retries.all(), false)
 	w.numbers(0)
 	if f.notes.vouches() {
 		w.awaited(&f.awaited)
@@ -111,7 +143,8 @@ type snapshotWriter struct {
 	err     error
 }
 
-const snapshotPieceBytes = 64 << 10
+// snapshotPieceBytes takes about 0.2 ms to make. Between pieces, the writer may let more urgent work have its core.
+const snapshotPieceBytes = 16 << 10
 
 func (w *snapshotWriter) numbers(all ...uint64) { w.buffer = wire.AppendUints(w.buffer, all...) }
 
@@ -132,9 +165,14 @@ func (w *snapshotWriter) flush() {
 }
 
 func (w *snapshotWriter) slot(s *frozenSlot) {
-	if w.blank(s) {
-		return
+	if !w.blank(s) {
+		w.description(s)
+		w.records(s.keys.all(), s.keepsExpired)
+		w.numbers(0)
 	}
+}
+
+func (w *snapshotWriter) description(s *frozenSlot) {
 	w.numbers(uint64(s.number)+1, s.seed)
 	for attribute, value := range s.attributes {
 		if len(value) > 0 {
@@ -142,8 +180,6 @@ func (w *snapshotWriter) slot(s *frozenSlot) {
 			w.bytes(value)
 		}
 	}
-	w.numbers(0)
-	w.records(s.keys.all(), len(s.declared.Feeds) > 0)
 	w.numbers(0)
 }
 
@@ -165,7 +201,7 @@ func (w *snapshotWriter) records(all iter.Seq[record], withExpired bool) {
 		if w.expired(r.expiry) && !withExpired {
 			continue
 		}
-		w.numbers(uint64(r.value.Type)+1, uint64(r.expiry+1)&math.MaxInt64)
+		w.numbers(uint64(r.value.Type)+1, storedExpiry(r.expiry))
 		w.bytes(r.key)
 		if r.value.Type == String {
 			w.bytes(r.value.Small)
@@ -175,6 +211,8 @@ func (w *snapshotWriter) records(all iter.Seq[record], withExpired bool) {
 		}
 	}
 }
+
+func storedExpiry(expiry int64) uint64 { return uint64(expiry+1) & math.MaxInt64 }
 
 func (w *snapshotWriter) large(l *Large) {
 	if l == nil {

@@ -33,7 +33,7 @@ func (w *fickleWriter) Write(p []byte) (int, error) {
 func TestASnapshotIsWrittenInPiecesAndEndsAtItsFirstError(t *testing.T) {
 	w := &fickleWriter{failing: 2}
 	written, err := holdSeats(5000).Freeze().WriteTo(w)
-	if err != io.ErrShortWrite || written != int64(w.bytes) || w.calls != 2 || w.longest>>10 != 64 {
+	if err != io.ErrShortWrite || written != int64(w.bytes) || w.calls != 2 || w.longest>>10 != 16 {
 		t.Errorf("it wrote %d bytes, as %+v: %v", written, w, err)
 	}
 }

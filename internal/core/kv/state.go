@@ -32,20 +32,27 @@ type State struct {
 	notices     notices
 	ledger      ledgerItems
 	notes       notes
+	inbox       inbox
 	restoration Restoration
 	handoffs    *handoffs // It is kept until an attribute changes.
 	epoch       uint64    // The number of times that the state has been frozen.
 
+	noted   origin // The tables have the changes since this checkpoint. Its index is 0 if there is none.
 	misfits int
 
 	// Apply reuses these.
 	borrowed, packed []byte
 	window           []Effect
+	innerWindow      []Effect // This is for an item of the inbox.
 	prefetcher       Prefetcher
+
+	unseen *Large // A Splice has made this during the present call of Apply, and only its key refers to it. So it may still change.
 }
 
 // New returns an empty state, which must be closed.
-func New() *State { return &State{keys: pool{arena: arena.New()}} }
+func New() *State {
+	return &State{keys: pool{arena: arena.New()}, prefetcher: Prefetcher{writes: true}}
+}
 
 // Keys returns the number of keys in memory, which for a moment can include expired ones.
 func (s *State) Keys() int { return s.keys.records }
@@ -64,7 +71,7 @@ func (s *State) countAt(c clock) int { return s.keys.records - s.keys.expired(c.
 // Size returns the bytes of keys, values and retry records in memory, with their index. Room for growth adds
 // about a sixteenth. A large value counts twice while both its key and retry records refer to it. A feed counts as full.
 func (s *State) Size() int64 {
-	return s.keys.bytes + s.retries.bytes + s.retries.largeBytes + s.retries.keptBytes() + s.reserved + s.ledger.bytes
+	return s.keys.bytes + s.keys.timedBytes + s.retries.bytes + s.retries.largeBytes + s.retries.keptBytes() + s.reserved + s.ledger.bytes + s.inbox.bytes
 }
 
 func (s *State) advance(to time.Duration) {
@@ -85,9 +92,9 @@ const (
 // Due returns the log time at which the leader should propose an entry, if it has not by then.
 func (s *State) Due() (at time.Duration, ok bool) {
 	switch {
-	case s.keys.expiring > 0:
+	case s.keys.expiring > 0 || len(s.keys.timed) > 0:
 		latest := s.now + TickGapExpiring
-		if soonest := min(s.keys.schedule.soonest(), s.keys.keeping.soonest()); soonest <= latest.Milliseconds() {
+		if soonest := min(s.keys.schedule.soonest(), s.keys.keeping.soonest(), s.keys.timed.soonest()); soonest <= latest.Milliseconds() {
 			return max(time.Duration(soonest)*time.Millisecond, s.now+tickGapMin), true
 		}
 		return latest, true
@@ -101,7 +108,7 @@ func (s *State) Due() (at time.Duration, ok bool) {
 type Item struct {
 	Slot       uint16
 	Type       Type
-	Key, Value []byte // Only a string has a Value. Tx.Elements reads a collection.
+	Key, Value []byte // Only a string has a Value. Tx.Elements reads a collection, and Tx.Fields a TimedHash.
 	MillisLeft int64  // It is 0 for a key that has no expiry, and negative for one whose expiry is owed to a feed.
 }
 
@@ -110,11 +117,12 @@ func (s *State) All() iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		for number, slot := range s.slots.from(0) {
 			for r := range slot.keys.from(0) {
-				if s.expired(r.expiry) && !slot.keys.keeps {
+				expired := s.expired(r.expiry) || s.Tx(number).allLapsed(r.value, nil)
+				if expired && !slot.keys.keeps {
 					continue
 				}
 				item := Item{Slot: number, Type: r.value.Type, Key: r.key, MillisLeft: int64(s.lifeUntil(r.expiry))}
-				if s.expired(r.expiry) {
+				if expired {
 					item.MillisLeft = -1
 				}
 				if item.Type == String {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -21,8 +22,12 @@ type table struct {
 	timer
 	schedule schedule[*page]
 	shelf    shelf
+	changed  tableChanges
 	slot     uint16
 	keeps    bool // Its expired records stay until they are removed. See owed.go.
+
+	timed      *timedHashes // It is nil if there are none.
+	fieldClock fieldClock
 }
 
 // lastPageOf returns the index of the last page that may hold a rank. The table is not empty.
@@ -58,6 +63,14 @@ func (t *table) get(rank uint32, key []byte) (_ Value, expiry int64, found bool)
 
 // put adds or replaces a record. Neither key nor v.Small may point into the state.
 func (t *table) put(rank uint32, key []byte, v Value, expiry int64) {
+	if t.update(rank, key, v, expiry); v.Large != nil {
+		t.changed.markLarge(key, nil)
+	}
+}
+
+// update is put for a key whose large value, if it has one, is the one that it had, but for the edits that the caller marks.
+func (t *table) update(rank uint32, key []byte, v Value, expiry int64) {
+	t.mark(rank)
 	r := record{rank, key, v, expiry}
 	size := r.storedSize()
 	need := max(size, roomMin)
@@ -85,6 +98,9 @@ func (t *table) tryPut(p *page, r *record, size int) bool {
 	i, old, found := p.search(r.rank, r.key)
 	vacant, oldExpiry := i, int64(Never)
 	if found {
+		if r.value.Type != TimedHash {
+			t.unlistIfTimed(p, old)
+		}
 		oldExpiry = t.drop(p, p.cells()[i], old)
 	} else if v, ok := p.vacancyFor(i); ok {
 		vacant = v
@@ -123,7 +139,9 @@ func (t *table) remove(rank uint32, key []byte) {
 	if !found {
 		return
 	}
+	t.mark(rank)
 	t.thaw(p)
+	t.unlistIfTimed(p, l)
 	expiry := t.drop(p, p.cells()[i], l)
 	if p.remove(i); t.keeps {
 		t.settle(p, expiry)
@@ -146,7 +164,10 @@ func (t *table) sweep(by int64) {
 			t.thaw(p)
 			in, thawed = p.contents(), true
 		}
-		t.drop(p, c, layoutOf(in.data, c))
+		t.mark(c.rank())
+		l := layoutOf(in.data, c)
+		t.unlistIfTimed(p, l)
+		t.drop(p, c, l)
 		p.remove(i)
 	}
 	p.soonest = soonest
@@ -172,23 +193,30 @@ func (t *table) from(rank uint32) iter.Seq[record] {
 // A view is a table's records at one instant.
 type view struct {
 	pages []contents
-	shelf shelf
+	shelf *shelf // It is nil if there are no large values.
 }
+
+// headersAhead is how far ahead a view fetches the pages' headers into the cache. Its group waits for it.
+const headersAhead = 16
 
 // view returns the records. They are valid until the state changes, or for as long as a reader that its arena has now.
 func (t *table) view() view {
 	all := make([]contents, len(t.pages))
 	for i, p := range t.pages {
+		prefetch.Value(t.pages[min(i+headersAhead, len(all)-1)])
 		all[i] = p.contents()
 	}
-	return view{all, shelf{values: slices.Clone(t.shelf.values)}}
+	if t.shelf.empty() {
+		return view{pages: all}
+	}
+	return view{all, &shelf{values: slices.Clone(t.shelf.values)}}
 }
 
 func (v *view) all() iter.Seq[record] {
 	return func(yield func(record) bool) {
 		for i := range v.pages {
 			v.pages[i].prefetch()
-			if !v.pages[i].each(0, &v.shelf, yield) {
+			if !v.pages[i].each(0, v.shelf, yield) {
 				return
 			}
 		}
@@ -197,6 +225,8 @@ func (v *view) all() iter.Seq[record] {
 
 // clear drops all records at once.
 func (t *table) clear() {
+	t.markWhole()
+	t.unlistAllTimed()
 	t.add(tally{-t.records, -t.expiring, -t.bytes})
 	for _, p := range t.pages {
 		t.pool.arena.Free(p.block)
@@ -225,6 +255,7 @@ func (t *table) expired(by int64) int {
 
 // retime replaces every expiry but Never. The function must keep their order.
 func (t *table) retime(replace func(expiry int64) int64) {
+	t.markWhole()
 	for _, p := range t.pages {
 		if p.soonest == Never {
 			continue
@@ -262,6 +293,9 @@ func (t *table) store(room []byte, r *record, size int) {
 	if r.value.Large != nil {
 		bytes += r.value.Large.size()
 		t.list(r.key, r.value.Large)
+	}
+	if r.value.Type == TimedHash {
+		t.listTimed(r.key, r.value)
 	}
 	t.add(tally{1, int(wire.Bit(r.expiry != Never)), bytes})
 	t.pool.written += bytes

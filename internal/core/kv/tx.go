@@ -11,16 +11,17 @@ import (
 // A Tx copies the bytes that it is given. Those that it returns must not be changed, and are valid
 // until the draft ends or the state changes, whatever is written meanwhile.
 type Tx struct {
-	state *State
-	draft *Draft // It is nil in the committed view.
-	slot  uint16
+	state  *State
+	draft  *Draft     // It is nil in the committed view.
+	recent *recentKey // It is nil in a committed view that is not a Reader's.
+	slot   uint16
 }
 
 // Tx returns the committed view of a slot, which is only for reading.
 func (s *State) Tx(slot uint16) Tx { return Tx{state: s, slot: slot} }
 
 // Tx returns the draft's view of a slot.
-func (d *Draft) Tx(slot uint16) Tx { return Tx{d.over.state, d, slot} }
+func (d *Draft) Tx(slot uint16) Tx { return Tx{d.over.state, d, &d.over.recent, slot} }
 
 // Slot returns the slot's number.
 func (tx Tx) Slot() uint16 { return tx.slot }
@@ -54,25 +55,39 @@ func (tx Tx) expired(expiry int64) bool {
 }
 
 // find returns what a key holds in this view, or nothing if it has expired.
-func (tx Tx) find(key []byte) (h holding, present bool) {
+func (tx Tx) find(key []byte) (v Value, expiry int64, changes *delta, present bool) {
 	if tx.draft != nil {
-		h = tx.draft.over.find(tx.slot, key)
-	} else {
-		h.value, h.expiry, _ = tx.committed().get(key)
+		h := tx.draft.over.find(tx.slot, key)
+		v, expiry, changes = h.value, h.expiry, h.delta
+	} else if r := tx.recent; r != nil && r.knowsCommitted && r.is(tx.slot, key) {
+		v, expiry = r.committed.value, r.committed.expiry
+	} else if v, expiry, _ = tx.committed().get(key); r != nil && v.Type != String { // Few commands ask for a string twice.
+		r.turnTo(tx.slot, key)
+		r.committed.value, r.committed.expiry, r.knowsCommitted = v, expiry, true
 	}
-	if tx.expired(h.expiry) {
-		return holding{expiry: Never}, false
+	if tx.expired(expiry) || v.Type == TimedHash && !tx.hasFields(v, changes) {
+		return Value{}, Never, nil, false
 	}
-	return h, true
+	return v, expiry, changes, true
+}
+
+func (tx Tx) has(key []byte) bool {
+	_, _, _, present := tx.find(key)
+	return present
+}
+
+// typeOf returns String for a key that is absent.
+func (tx Tx) typeOf(key []byte) Type {
+	v, _, _, _ := tx.find(key)
+	return v.Type
 }
 
 // Get returns a key's value and its expiry.
 func (tx Tx) Get(key []byte) (v Value, expiry int64, present bool) {
-	h, present := tx.find(key)
-	if h.value.Type != String {
-		h.value = Value{Type: h.value.Type}
+	if v, expiry, _, present = tx.find(key); v.Type != String {
+		v = Value{Type: v.Type.shown(), Timed: v.Type == TimedHash}
 	}
-	return h.value, h.expiry, present
+	return v, expiry, present
 }
 
 // SizeOf returns about how many bytes a key takes, with its string or its committed elements.
@@ -128,7 +143,7 @@ func (tx Tx) writeUnnoted(e Effect) {
 
 // Delete reports whether the key was there. It takes constant time, however many elements the key has.
 func (tx Tx) Delete(key []byte) bool {
-	_, present := tx.find(key)
+	present := tx.has(key)
 	if present {
 		tx.write(Effect{Kind: Remove, Key: key})
 	}
@@ -139,7 +154,7 @@ func (tx Tx) Delete(key []byte) bool {
 func (tx Tx) Expire(key []byte, expiry int64) {
 	if tx.draft.expired(expiry) {
 		tx.Delete(key)
-	} else if _, present := tx.find(key); present {
+	} else if tx.has(key) {
 		tx.write(Effect{Kind: Renew, Key: key, N: tx.draft.lifeUntil(expiry)})
 	}
 }
@@ -147,7 +162,7 @@ func (tx Tx) Expire(key []byte, expiry int64) {
 // Rename passes a key's value and expiry to another key, in place of whatever that held, and reports whether
 // the first was there. The log gets no copy of the value.
 func (tx Tx) Rename(from, to []byte) bool {
-	_, present := tx.find(from)
+	present := tx.has(from)
 	if present && !bytes.Equal(from, to) {
 		tx.draft.adds = tx.draft.adds || len(to) > len(from)
 		tx.write(Effect{Kind: Rename, Key: from, Value: to})
@@ -187,7 +202,7 @@ func (tx Tx) Written() int {
 // Savepoint marks how far the draft has got, in all slots.
 func (tx Tx) Savepoint() Savepoint {
 	if tx.draft == nil {
-		return Savepoint{}
+		return 0
 	}
 	return tx.draft.savepoint()
 }

@@ -17,6 +17,7 @@ const (
 	SortedSet
 	List
 	Stream
+	TimedHash // A hash some of whose fields may expire. Tx.Get and scans show it as a Hash. It needs format.Third.
 
 	typesEnd
 )
@@ -26,7 +27,15 @@ func (t Type) IsCollection() bool { return String < t && t < typesEnd }
 
 // String returns the name that Redis gives the type.
 func (t Type) String() string {
-	return [typesEnd]string{"string", "hash", "set", "zset", "list", "stream"}[t]
+	return [typesEnd]string{"string", "hash", "set", "zset", "list", "stream", "hash"}[t]
+}
+
+// shown returns the type that commands go by.
+func (t Type) shown() Type {
+	if t == TimedHash {
+		return Hash
+	}
+	return t
 }
 
 // smallBytesMax is the longest value that is ever copied once it has been stored.
@@ -38,6 +47,7 @@ type Value struct {
 	Small []byte
 	Large *Large
 	Type  Type
+	Timed bool // Tx.Get sets this for a TimedHash.
 }
 
 // ValueOf returns a string value. It copies b only if that is large.
@@ -67,8 +77,19 @@ func (v Value) elements() tree.Tree {
 	return tree.Unpack(v.Small)
 }
 
+// element returns one of them.
+func (v Value) element(name []byte) (value []byte, found bool) {
+	switch {
+	case v.Type == String:
+		return nil, false
+	case v.Large != nil:
+		return v.Large.tree.Get(name)
+	}
+	return tree.GetPacked(v.Small, name)
+}
+
 // A Large value is stored apart from its key. A large string is stored once, by the write that brought it, and never
-// changes. Tables, retry records, replies and Frozens all refer to it, so no short request costs a copy of it.
+// changes once anything but its key has it. Tables, retry records, replies and Frozens all refer to it, so no short request costs a copy of it.
 type Large struct {
 	bytes []byte
 

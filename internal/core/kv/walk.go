@@ -61,6 +61,12 @@ type merger struct {
 
 // seek finds how many elements of each of the three trees come before a rank of the view.
 func (m *merger) seek(c *collection, rank int) {
+	if rank == 0 { // Most commands work at an end, and that needs no search.
+		return
+	} else if rank == c.len() {
+		m.b, m.h, m.a = c.base.Len(), c.hidden.Len(), c.added.Len()
+		return
+	}
 	m.a = m.search(c.added.Len(), func(i int) bool {
 		name, _, _ := m.added.At(i)
 		m.pool.exert(4*time.Nanosecond, len(name)/comparedBytesPerNanosecond)

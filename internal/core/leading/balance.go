@@ -18,6 +18,11 @@ const (
 	// These are shares of a node's CPU. It gives groups away from busyMin, and takes none from fullMin. Below lightMax, the map decides.
 	lightMax, busyMin, fullMin = 0.4, 0.5, 0.9
 
+	// A full node cannot count the requests that it has no time for. So once they queue for queuedMin, each that it serves counts for more,
+	// by up to unseenMax at queuedMax. It then also counts as wholly busy.
+	queuedMin, queuedMax = 2 * time.Millisecond, 10 * time.Millisecond
+	unseenMax            = 0.5
+
 	// These are multiples of the mean cost of the cell's nodes. A node acts above uneven, and stops below even.
 	uneven, even = 1.2, 1.1
 	// A move must leave the taker so much of the mean below where the giver was.
@@ -49,6 +54,7 @@ type burden struct {
 	weighed bool    // It is false for a node that takes no part.
 	cost    float64 // This is the seconds of work that its groups bring in a second.
 	busy    float64 // This is the share of its CPU that is in use, for whatever reason.
+	gives   bool    // It has just given a group away, so the reports do not add up yet.
 }
 
 // A meter finds a rate, in which older amounts count for less and less.
@@ -86,9 +92,11 @@ func (p *Policy) tickBalance(replicas []Replica) {
 	if p.own.busy >= lightMax || p.count(func(peer *peer) bool { return peer.heard() && peer.busy >= lightMax }) > 0 {
 		p.greetAll() // The usual pause between reports would be most of the time that it takes to act.
 	}
+	// Otherwise several nodes would each fill the same empty one.
+	peerGives := p.count(func(peer *peer) bool { return peer.heard() && peer.gives }) > 0
 	fair := p.fairCost()
 	proven := p.gatherEvidence(spent, fair, elapsed)
-	if proven && p.own.busy >= busyMin && p.own.cost > uneven*fair && p.reason == "" && p.Now >= p.settledAt {
+	if proven && p.own.busy >= busyMin && p.own.cost > uneven*fair && p.reason == "" && p.Now >= p.settledAt && !peerGives {
 		p.giveAway(replicas, fair)
 	}
 }
@@ -100,7 +108,8 @@ func (p *Policy) weigh(replicas []Replica, elapsed time.Duration) (spent float64
 		p.memory = max(memoryMin, time.Duration(evidenceRequests/rate*float64(time.Second)))
 	}
 	p.busy.add(min(p.Busy, elapsed).Seconds(), elapsed, p.memory)
-	p.weighedAt, p.own.burden = p.Now, burden{weighed: true, busy: p.busy.rate()}
+	behind := p.behind()
+	p.weighedAt, p.own.burden = p.Now, burden{weighed: true, busy: p.busy.rate() + behind*(1-p.busy.rate()), gives: p.Now < p.settledAt}
 	var requests uint64
 	for _, r := range replicas {
 		if !r.Leads() {
@@ -109,7 +118,7 @@ func (p *Policy) weigh(replicas []Replica, elapsed time.Duration) (spent float64
 		s, served := &p.seats[r.Group()], r.Served()
 		if s.weighed && served.Requests >= s.served.Requests {
 			count := served.Requests - s.served.Requests
-			work := (time.Duration(count)*requestTime + served.Took - s.served.Took).Seconds()
+			work := (time.Duration(count)*requestTime + served.Took - s.served.Took).Seconds() * (1 + behind*unseenMax)
 			s.cost.add(work, elapsed, p.memory)
 			requests, spent, p.own.cost = requests+count, spent+work, p.own.cost+s.cost.rate()
 		}
@@ -120,9 +129,17 @@ func (p *Policy) weigh(replicas []Replica, elapsed time.Duration) (spent float64
 	return spent
 }
 
+// behind is 0 for a node that keeps up, and rises to 1. One that has CPU to spare makes requests wait only for their own limits.
+func (p *Policy) behind() float64 {
+	if p.busy.rate() < busyMin {
+		return 0
+	}
+	return min(1, max(0, float64(p.Queued-queuedMin)/float64(queuedMax-queuedMin)))
+}
+
 // sharesWith reports whether a peer is one of those over which the load should be spread.
 func (p *Policy) sharesWith(peer *peer) bool {
-	return peer.weighed && peer.willing() && peer.rest == 0 && p.host.InLeaderZone(peer.id) == p.host.InLeaderZone(p.self)
+	return peer.weighed && peer.willing() && peer.rest == 0 && p.host.LeaderRank(peer.id) == p.host.LeaderRank(p.self)
 }
 
 func (p *Policy) fairCost() float64 {
@@ -193,6 +210,7 @@ func (p *Policy) pass(r Replica, taker *peer) {
 	s := &p.seats[r.Group()]
 	if cost := s.cost.rate(); cost >= costMin {
 		p.own.cost, taker.cost, p.settledAt = p.own.cost-cost, taker.cost+cost, p.Now+2*p.memory
+		p.own.gives = true
 	}
 	s.triedAt = p.Now
 	r.HandOver(taker.id)
@@ -203,7 +221,7 @@ func (p *Policy) pass(r Replica, taker *peer) {
 func (p *Policy) staysAway(preferred *peer, group placement.GroupID) bool {
 	s := &p.seats[group]
 	cost := s.cost.rate()
-	if cost < costMin || !preferred.weighed || p.host.InLeaderZone(preferred.id) != p.host.InLeaderZone(p.self) {
+	if cost < costMin || !preferred.weighed || p.host.LeaderRank(preferred.id) != p.host.LeaderRank(p.self) {
 		return false
 	}
 	staysLight := preferred.busy+p.own.busy*cost/p.own.cost < lightMax

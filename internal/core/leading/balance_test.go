@@ -24,12 +24,14 @@ type market struct {
 		queued uint64
 		served [6]Served
 	}
-	took       time.Duration // by each request
-	cores      [6]float64
-	stalled    placement.NodeID // It answers nothing, and then all that has come meanwhile.
-	zone       nodes
-	moves      int
-	departures int // These moves were not to the node that the map prefers.
+	took          time.Duration // by each request
+	cores         [6]float64
+	capacity      float64          // If it is set, a node serves only so many requests a second.
+	arrived, late float64          // These count requests. The late ones have met a queue of over 10 ms.
+	stalled       placement.NodeID // It answers nothing, and then all that has come meanwhile.
+	zone          nodes
+	moves         int
+	departures    int // These moves were not to the node that the map prefers.
 }
 
 // A stall is one node's replica of a market's group.
@@ -56,7 +58,12 @@ func (s stall) HandOver(to placement.NodeID) {
 	s.departures += int(wire.Bit(to != home(s.group)))
 }
 
-func (m *market) InLeaderZone(node placement.NodeID) bool { return slices.Contains(m.zone, node) }
+func (m *market) LeaderRank(node placement.NodeID) int {
+	if slices.Contains(m.zone, node) {
+		return 0
+	}
+	return 1
+}
 
 // newMarket has had an even load for some seconds. A node of four cores is full at 80,000 small requests a second.
 func newMarket(rate float64) *market {
@@ -86,13 +93,14 @@ func (m *market) run(length time.Duration) {
 	for end := m.now + length; m.now < end; {
 		m.now += tick
 		var work [6]time.Duration
+		queued := m.queue(tick)
 		for i := range m.groups {
-			g := &m.groups[i]
-			if g.queued += m.arrivals(g.rate * tick.Seconds()); g.leader != m.stalled {
-				g.served[g.leader].Requests += g.queued
-				g.served[g.leader].Took += time.Duration(g.queued) * m.took
-				work[g.leader] += time.Duration(g.queued) * (overhead + m.took)
-				g.queued = 0
+			if g := &m.groups[i]; g.leader != m.stalled {
+				count := uint64(float64(g.queued) * float64(tick) / float64(tick+queued[g.leader]))
+				g.served[g.leader].Requests += count
+				g.served[g.leader].Took += time.Duration(count) * m.took
+				work[g.leader] += time.Duration(count) * (overhead + m.took)
+				g.queued -= count
 			}
 		}
 		for _, n := range all {
@@ -101,7 +109,7 @@ func (m *market) run(length time.Duration) {
 				replicas = append(replicas, stall{m, n, g})
 			}
 			p := m.policies[n]
-			p.Tick(Circumstances{Now: m.now, Balances: true, Busy: time.Duration(float64(work[n]) / m.cores[n]), Unsynced: m.states[n].Unsynced}, replicas)
+			p.Tick(Circumstances{Now: m.now, Balances: true, Busy: time.Duration(float64(work[n]) / m.cores[n]), Unsynced: m.states[n].Unsynced, Queued: queued[n]}, replicas)
 			p.Probed(time.Millisecond)
 			for _, to := range (stall{m, n, 0}).Successors() {
 				d := wire.NewDecoder(p.HeaderFor(to, m.now).Append(nil))
@@ -109,6 +117,27 @@ func (m *market) run(length time.Duration) {
 			}
 		}
 	}
+}
+
+// queue adds a tick's requests, and returns how long each node's queue will be at its end.
+func (m *market) queue(tick time.Duration) (queued [6]time.Duration) {
+	var waiting, arrived [6]float64
+	for i := range m.groups {
+		g := &m.groups[i]
+		count := m.arrivals(g.rate * tick.Seconds())
+		g.queued += count
+		waiting[g.leader] += float64(g.queued)
+		arrived[g.leader] += float64(count)
+	}
+	for _, n := range all {
+		if m.capacity > 0 {
+			queued[n] = max(0, time.Duration(waiting[n]/m.capacity*float64(time.Second))-tick)
+		}
+		if m.arrived += arrived[n]; queued[n] > 10*time.Millisecond {
+			m.late += arrived[n]
+		}
+	}
+	return queued
 }
 
 // arrivals draws from a Poisson distribution.
@@ -152,6 +181,36 @@ func TestARushIsSpreadAtOnceAndStaysSo(t *testing.T) {
 		if leader := m.groups[g].leader; leader != home(g) {
 			t.Errorf("with the rush over, node %d still leads group %d", leader, g)
 		}
+	}
+}
+
+// A node of this cell is full at 1.3 times its share, and a new rush brings it 1.6 times that share.
+func TestAFullNodeGivesGroupsAwayBeforeManyRequestsAreLate(t *testing.T) {
+	m := newMarket(2_500)
+	m.capacity, m.cores = 130_000, [6]float64{0, 8, 8, 8, 8, 8}
+	for range 30 {
+		m.rush(420_000, placement.GroupID(m.random.IntN(marketGroups)), 80_000)
+		m.run(10 * time.Second)
+	}
+	if share := m.late / m.arrived; share > 0.005 {
+		t.Errorf("%.2f%% of the requests were late", 100*share)
+	}
+}
+
+// B2121.
+func TestOnlyOneNodeAtATimeFillsAnEmptyOne(t *testing.T) {
+	m := newMarket(250_000)
+	for g := range 4 {
+		m.groups[g].rate = 0
+	}
+	m.groups[4].rate, m.groups[8].rate, m.groups[12].rate = 30_000, 30_000, 30_000
+	for range 100 {
+		if m.run(consensus.TickInterval); m.shares()[1] > 0.3 {
+			t.Fatalf("the shares are %.2f", m.shares())
+		}
+	}
+	if m.moves == 0 {
+		t.Error("nothing has moved")
 	}
 }
 

@@ -72,8 +72,8 @@ type Host interface {
 	Saturated(placement.NodeID) bool
 	// Pad has the link to a node carry so many bytes of nothing.
 	Pad(to placement.NodeID, bytes int)
-	// InLeaderZone reports whether the cluster prefers the leaders to be in one zone, and the node is in that.
-	InLeaderZone(placement.NodeID) bool
+	// LeaderRank is the place of a node's zone among those in which the cluster prefers its leaders to be.
+	LeaderRank(placement.NodeID) int
 }
 
 // A Replica is all that the policy sees of a group, and all that it can ask of it.
@@ -110,6 +110,7 @@ type Circumstances struct {
 
 	Balances bool          // The node takes part in rule 6. It knows how busy it is, and its peers can read that.
 	Busy     time.Duration // This is for how long its CPU has been in use since the last tick.
+	Queued   time.Duration // Requests have lately waited so long for the node to have time for them.
 }
 
 // A Policy is one node's.

@@ -37,7 +37,7 @@ func (*cell) Rate(placement.NodeID) int                       { return 0 }
 func (*cell) Unanswered(placement.NodeID) time.Duration       { return 0 }
 func (*cell) Reconnect(placement.NodeID)                      {}
 func (*cell) Applied() consensus.Position                     { return consensus.Position{} }
-func (*cell) InLeaderZone(placement.NodeID) bool              { return false }
+func (*cell) LeaderRank(placement.NodeID) int                 { return 0 }
 func (*cell) Served() Served                                  { return Served{} }
 func (*cell) Probe()                                          {}
 func (*cell) Hangup(placement.NodeID)                         {}

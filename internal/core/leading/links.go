@@ -58,7 +58,7 @@ func (h Header) Append(b []byte) []byte {
 			b = wire.AppendUints(b, uint64(l.to), micros(l.wait), uint64(l.rate>>10))
 		}
 		if r.weighed {
-			b = wire.AppendUints(b, uint64(max(0, r.cost)*burdenParts), uint64(r.busy*burdenParts))
+			b = wire.AppendUints(b, uint64(max(0, r.cost)*burdenParts), uint64(r.busy*burdenParts), wire.Bit(r.gives))
 		}
 	}
 	return b
@@ -80,7 +80,7 @@ func DecodeHeader(d *wire.Decoder) Header {
 			h.report.links[i] = link{placement.NodeID(d.Uint()), duration(), int(d.Uint() << 10)}
 		}
 		if follows == weighedReport {
-			h.report.burden = burden{true, float64(d.Uint()) / burdenParts, float64(d.Uint()) / burdenParts}
+			h.report.burden = burden{true, float64(d.Uint()) / burdenParts, float64(d.Uint()) / burdenParts, d.Bool()}
 		}
 	}
 	return h

@@ -52,14 +52,21 @@ func (p *Pacer) Arrived(e Estimate) {
 // In the lanes, reads would go before scripts for as long as the overload lasted.
 func (p *Pacer) Intake() int {
 	const least = requestTime / 4 // Most of a small request's time does not count towards TurnTime.
-	return int(intakeTime / (least + p.arrivals.Scripts/time.Duration(max(p.arrivals.Requests, 1))))
+	intake := int(intakeTime / (least + p.arrivals.Scripts/time.Duration(max(p.arrivals.Requests, 1))))
+	return max(intake-p.queued, intake/3) // The estimate is hopeful, and a backlog shows that it has been too much so.
 }
 
 // SeemsSlow reports whether a request's scripts have lately taken a whole turn. Such a request runs by itself.
 func SeemsSlow(req *group.Request) bool { return usualTime(req) >= TurnTime }
 
-// usualTime is how long a request's scripts have lately taken, for any connection.
+// SeemsQuick reports whether they have taken so little that it does no harm to run them twice.
+func SeemsQuick(req *group.Request) bool { return usualTime(req) < costlyTime }
+
+// usualTime is how long a request's scripts have lately taken, for any connection. It is 0 once they have been tried.
 func usualTime(req *group.Request) (sum time.Duration) {
+	if req.Tried() {
+		return 0
+	}
 	for _, s := range req.Scripts() {
 		sum += s.UsualTime()
 	}

@@ -56,6 +56,7 @@ type Pacer struct {
 
 	gathered  gathering
 	backlog   bool // Requests wait for Flush.
+	queued    int  // So many lanes were left waiting by the last, for no other reason than that the turn was full.
 	lanes     []*lane
 	bySession map[uint64]*lane
 }
@@ -64,6 +65,7 @@ type Pacer struct {
 type lane struct {
 	session   uint64
 	waiting   []waiter
+	order     time.Duration // This is its demand as of the last Flush. The lowest goes first.
 	gathered  int           // So many of those are in the pacer's gathering.
 	spent     time.Duration // By its requests, since the lane was made.
 	latest    time.Duration // By one of the last to run.
@@ -130,13 +132,19 @@ func (p *Pacer) Ran(req *group.Request) {
 
 // Flush spends the rest of the turn on requests that wait.
 func (p *Pacer) Flush() {
-	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.demand(p.now), b.demand(p.now)) })
+	for _, l := range p.lanes {
+		l.order = l.demand(p.now)
+	}
+	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return cmp.Compare(a.order, b.order) })
 	for _, l := range p.lanes {
 		p.serve(l)
 	}
 	p.runGathered()
-	p.backlog = slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.waiting) > 0 })
+	p.backlog, p.queued = false, 0
 	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
+		if p.backlog = p.backlog || len(l.waiting) > 0; len(l.waiting) > 0 && p.now >= l.slowUntil {
+			p.queued++
+		}
 		idle := len(l.waiting) == 0 && p.now >= max(l.slowUntil, l.trustedUntil)
 		if idle {
 			delete(p.bySession, l.session)
@@ -164,7 +172,7 @@ func (p *Pacer) Close() {
 func (p *Pacer) Due() time.Duration {
 	due := time.Duration(math.MaxInt64)
 	for _, l := range p.lanes {
-		if len(l.waiting) > 0 {
+		if len(l.waiting) > 0 && due > p.now {
 			due = min(due, p.dueOf(l))
 		}
 	}

@@ -3,10 +3,10 @@ package patience
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/fifo"
+	"github.com/harrowgate/tappet/internal/core/tally"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	// resendAgainWithin covers the later pauses, which grow. Those of redis-py reach 10 s.
 	resendAgainWithin = 12 * time.Second
 	// RestWithin is how long a client may take between two commands of a pipeline. redis-rb 4 writes each by itself, and its thread may lose its turn.
-	RestWithin = 250 * time.Millisecond
+	RestWithin = tally.AloneAfter
 	// crossingTime is for how long a reply and the end of its connection may be on their way past each other.
 	crossingTime = 100 * time.Millisecond
 
@@ -58,6 +58,7 @@ type Event struct {
 	Reset      bool // End: the client has thrown replies away.
 	Blocks     bool // Reply, Tick: the request is one that may wait for data, so silence is no stall.
 	Succeeded  bool // Reply
+	WasCopy    bool // Reply: it refuses the request as a possible copy.
 	Backlogged bool // Take, Tick: there is input that cannot be read yet, behind which the client may have closed.
 
 	// Write is for Take and Reply. It is a hash of the client's host and login and of the request, if that
@@ -101,15 +102,14 @@ type Conn struct {
 	inputAt   time.Duration
 	host      uint64
 
-	announcer *Announcer
-	isGrown   bool // It is among that one's grown.
-
 	volley   volley
 	pieces   pieces
 	writes   []write // The client may not have read the replies to these.
-	answered int     // So many of them have had replies, which were late enough to cross a timeout.
+	answered int     // So many of them have had replies, which may be lost, or were late enough to cross a timeout.
 	memory   fifo.Memory[write]
 	copying  copying
+	open     openWrites
+	delivery delivery
 	heldAt   time.Duration // When the request that is being taken was first put off, or 0.
 	isQuiet  bool          // A request has waited in vain for more input, so those behind it need not.
 	replays  *lease        // Its last write was the copy of a piece with this lease, so the next piece needs no proof.
@@ -138,7 +138,6 @@ type volley struct {
 	hasCopy     bool
 	taken       int           // These are all its requests.
 	replied     int           // So many of them have had replies.
-	number      uint64        // It has one once it is announced.
 	streamsFrom time.Duration // See Warning.Streams.
 	hidden      *hiddenEnd
 }
@@ -148,7 +147,7 @@ type write struct {
 	since   time.Duration // It arrived then, or was answered then if it has been.
 	offset  int           // So many of the volley's bytes lie before its end.
 	isFirst bool
-	line    uint32 // in its announcer's ledger, or 0
+	isOpen  bool // See Conn.Open.
 }
 
 // copying is the state of a connection that seems to be resending a marked volley.
@@ -222,7 +221,9 @@ func (c *Conn) HeldBytes() int {
 
 // Shrink frees that memory, if the connection has been owed nothing for so long that its last volley can no longer be resent.
 func (c *Conn) Shrink(now time.Duration) {
-	if len(c.writes) == c.answered && now-max(c.repliedAt, c.inputAt) > ResendWithin {
+	if len(c.writes) == c.answered && !c.delivery.isCut && now-max(c.repliedAt, c.inputAt) > ResendWithin {
+		c.open.endVolley(now, 0)
+		c.open.settleEarlier(now)
 		c.forgetAnswered(c.answered)
 		c.volley, c.pieces, c.writes, c.memory = volley{}, pieces{}, nil, fifo.Memory[write]{}
 	}
@@ -230,6 +231,23 @@ func (c *Conn) Shrink(now time.Duration) {
 
 func (c *Conn) forgetAnswered(n int) {
 	c.writes, c.answered, c.marked = c.writes[n:], c.answered-n, max(0, c.marked-n)
+}
+
+func (c *Conn) forgetAnsweredBefore(at time.Duration) {
+	n := 0
+	for n < c.answered && c.writes[n].since < at {
+		n++
+	}
+	c.forgetAnswered(n)
+}
+
+// forgetRead is for a connection whose replies get through. Only those of a slow volley's last crossingTime may have gone unread.
+func (c *Conn) forgetRead() {
+	if c.repliedAt-c.volley.began >= GiveUpAfter {
+		c.forgetAnsweredBefore(c.repliedAt - crossingTime + 1)
+	} else {
+		c.forgetAnswered(c.answered)
+	}
 }
 
 func (c *Conn) silence(now time.Duration) time.Duration {
@@ -245,6 +263,9 @@ func (c *Conn) input(now time.Duration, e *Event) {
 		if k.expected = k.expected[min(len(k.expected), len(e.Bytes)):]; differs || e.Paused && !continues {
 			*k = copying{}
 		}
+	}
+	if o := &c.open; e.Paused && !e.Owed && (now-max(c.inputAt, c.repliedAt) >= RestWithin || now-o.refusedAt >= resendAgainWithin) {
+		o.refused = 0
 	}
 	if e.Paused && !e.Owed && k.of == nil {
 		c.beginVolley(now, e.Bytes)
@@ -282,22 +303,22 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 		}
 		v.hasCopy = v.hasCopy || verdict == Copy
 	}
+	if c.copiesLongVolley() {
+		verdict = Copy
+	}
 	if c.heldAt, c.hasUntaken = 0, len(e.Bytes) > 0; e.Write != 0 {
 		isFirst := v.first == 0
 		if isFirst {
 			v.first, c.host = e.Write, e.Host
 			v.follow(e.Bytes)
 		}
-		c.writes = c.memory.Append(c.writes, write{e.Write, e.Since, v.bytes - len(e.Bytes), isFirst, 0})
+		c.writes = c.memory.Append(c.writes, write{e.Write, e.Since, v.bytes - len(e.Bytes), isFirst, false})
 		if v.hidden != nil {
 			v.hidden.take(now, e.Write, shared)
 		}
 	}
 	if v.taken++; v.first != 0 {
 		v.requests++
-	}
-	if e.Write != 0 && verdict == Run {
-		c.announceWrite(now)
 	}
 	if !isPiece { // Otherwise the copy of the next piece is yet to come.
 		c.mayRepeat, c.movedOn = c.mayRepeat && e.Write == 0, true
@@ -316,9 +337,6 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 	marks, k := shared.Lock(), &c.copying
 	defer shared.Unlock()
 	if k.of == nil {
-		if e.CanHold && now < marks.holdsUntil {
-			return Hold, false
-		}
 		admits := func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen }
 		m := marks.find(e, admits)
 		piece, fit := marks.findPiece(e, c.replays, admits)
@@ -376,24 +394,32 @@ func (c *Conn) reply(now time.Duration, e *Event, shared Shared) {
 		c.volley.unsureUntil = now + crossingTime
 		c.tick(now, e, shared)
 	}
-	if c.lease != nil && !c.ended {
-		c.lease, c.marked, c.movedOn = nil, 0, false
+	if !c.delivery.isCut {
+		c.endStall()
+	}
+	if d := &c.delivery; !d.isAwaited && c.volley.first != 0 {
+		d.isAwaited, d.since = true, now
 	}
 	if e.Write != 0 && !c.ended { // A client that has closed may never read it, and a reset then marks the write again.
 		c.writes[c.answered].since = now
-		c.strike(now, &c.writes[c.answered])
-		c.answered++
-		read := c.answered
-		if now-c.volley.began >= GiveUpAfter {
-			read = slices.IndexFunc(c.writes, func(w write) bool { return now-w.since < crossingTime })
+		if c.writes[c.answered].isOpen {
+			c.open.answer(now, e)
 		}
-		c.forgetAnswered(read)
+		if c.answered++; c.answered > unheardMax && (now-c.volley.began < GiveUpAfter || now-c.writes[0].since >= crossingTime) {
+			c.forgetAnswered(1)
+		}
 	}
 	if c.repliedAt = now; e.Succeeded {
 		c.servedAt = now
 	}
 	c.volley.replied++
-	c.announceReply(now)
+	c.letGoOfAnswered(now)
+}
+
+func (c *Conn) endStall() {
+	if c.lease != nil && !c.ended {
+		c.lease, c.marked, c.movedOn = nil, 0, false
+	}
 }
 
 func (c *Conn) end(now time.Duration, e *Event, shared Shared) {
@@ -412,13 +438,18 @@ func (c *Conn) end(now time.Duration, e *Event, shared Shared) {
 	if c.lease != nil { // Some of its marks may have been used up by other writes.
 		c.lease.until, c.lease, c.marked = replaced, nil, 0
 	}
+	if !c.delivery.isCut {
+		c.forgetRead()
+	}
 	c.markIn(marks, now, now)
 }
 
 // mark marks the volley, the pieces before it and the unanswered writes that had arrived by the given time, or renews their marks.
 func (c *Conn) mark(now, arrivedBy time.Duration, shared Shared) {
 	if c.volley.first != 0 || len(c.pieces.all) > 0 {
-		if !c.ended { // A client that stays connected reads what it is sent.
+		if c.ended {
+			c.forgetRead()
+		} else if !c.delivery.isCut { // A client that stays connected reads what it is sent.
 			c.forgetAnswered(c.answered)
 		}
 		defer shared.Unlock()
@@ -428,6 +459,9 @@ func (c *Conn) mark(now, arrivedBy time.Duration, shared Shared) {
 
 func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 	v, hasUnread := &c.volley, c.isBacklogged && !c.ended
+	if v.first != 0 && (c.ended || c.delivery.isCut || c.silence(now) > c.open.patience) { // Otherwise it will have an answer before it resends.
+		c.open.doubt()
+	}
 	if c.lease == nil {
 		c.lease = &lease{owner: c}
 		marks.addPieces(c.pieces.all, c.lease)
@@ -450,7 +484,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 			})
 		}
 	}
-	if c.lease.until = now + ResendWithin; v.hasCopy || c.announcer != nil { // A load balancer may give a frozen node the next attempt.
+	if c.lease.until = now + ResendWithin; v.hasCopy || c.open.book != nil { // A load balancer may give a frozen node the next attempt.
 		c.lease.until = now + resendAgainWithin
 	}
 }

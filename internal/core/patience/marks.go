@@ -51,7 +51,7 @@ func (m *mark) appliesTo(e *Event) bool { return m.count > 0 && e.Since <= m.lea
 // They need no limit of their own. A connection makes at most one for each unanswered write and one for each volley that it remembers, in each
 // stall. The forwarder bounds those writes, a stall lasts at least GiveUpAfter, and its marks are forgotten seconds after its end.
 type Marks struct {
-	byWrite  table // Those of a dead node lack Event.Host.
+	byWrite  table
 	ofPieces table // These are apart, since a write that has nothing behind it fits none of them.
 
 	hiddenEnds []*hiddenEnd
@@ -60,10 +60,6 @@ type Marks struct {
 	shared []sharedMark
 	made   uint64 // So many have been shared.
 	heard  map[uint64][]*heard
-
-	// See deaths.go.
-	holdsUntil time.Duration
-	testified  map[uint64]time.Duration // The records with these numbers have marks until then.
 }
 
 // A table has the marks for each write.
@@ -79,7 +75,7 @@ type Shared interface {
 
 // IsEmpty is part of Shared.
 func (ms *Marks) IsEmpty() bool {
-	return len(ms.byWrite)+len(ms.ofPieces)+len(ms.hiddenEnds)+len(ms.heard)+len(ms.testified) == 0 && ms.holdsUntil == 0
+	return len(ms.byWrite)+len(ms.ofPieces)+len(ms.hiddenEnds)+len(ms.heard) == 0
 }
 
 // Lock is part of Shared.
@@ -95,7 +91,7 @@ func (ms *Marks) Forget(before time.Duration) {
 	ms.hiddenEnds = slices.DeleteFunc(ms.hiddenEnds, func(h *hiddenEnd) bool { return h.forget(before) })
 	ms.shared = slices.DeleteFunc(ms.shared, func(m sharedMark) bool { return m.of.count <= 0 || m.of.lease.until < before })
 	ms.forgetHeard(func(h *heard) bool { return h.mark.lease.until < before })
-	if ms.forgetDeaths(before); ms.IsEmpty() {
+	if ms.IsEmpty() {
 		*ms = Marks{made: ms.made}
 	}
 }
@@ -165,11 +161,9 @@ func (ms *Marks) findPiece(e *Event, replayed *lease, admits func(*mark) bool) (
 
 // find returns the mark that fits a write and stands for the most requests, or nil.
 func (ms *Marks) find(e *Event, admits func(*mark) bool) (found *mark) {
-	for _, write := range [...]uint64{e.Write, e.Write ^ e.Host} {
-		for _, m := range ms.byWrite[write] {
-			if m.appliesTo(e) && agree(m.following, e.Bytes) && admits(m) && (found == nil || m.requests > found.requests) {
-				found = m
-			}
+	for _, m := range ms.byWrite[e.Write] {
+		if m.appliesTo(e) && agree(m.following, e.Bytes) && admits(m) && (found == nil || m.requests > found.requests) {
+			found = m
 		}
 	}
 	return found

@@ -6,7 +6,7 @@
 //  1. Patience is a setting, whose default depends only on the address and the request. It counts from the last progress.
 //  2. Nothing is begun for a client that has given up.
 //  3. A write that may be a copy of a stalled one does not run.
-//  4. A node answers before its client can resend a write elsewhere, or else warns the other nodes. If it freezes or dies, its witnesses do.
+//  4. A node answers before its client can resend a write elsewhere, or else warns the other nodes. If it freezes or dies, package tally stands in.
 //
 // spec/patience.md states the rule in full. The package has no I/O and no clock: a time is a reading of any one monotonic clock.
 package patience

@@ -93,6 +93,9 @@ func (c *Conn) beginVolley(now time.Duration, input []byte) {
 	} else if v.first != 0 {
 		c.pieces.add(pieceOf(v, input))
 	}
+	c.open.endVolley(now, crossingTime) // Its last request may have been one that the rule is not told of.
+	c.delivery.isAwaited = c.delivery.isAwaited && c.open.book != nil
+	c.delivery.isCut = false
 	c.volley = volley{following: c.volley.following[:0]}
 	c.forgetAnswered(c.answered)
 }

@@ -38,9 +38,7 @@ type Warning struct {
 	// Lasts is for a mark.
 	Lasts time.Duration `json:"lasts,omitempty"`
 
-	// Volley is for one that is under way, and is the same whether its node or a Witness warns of it.
-	Volley uint64 `json:"volley,omitempty"`
-	// Unsure is for such a volley too. Its client may have been gone for so long, behind input that is unread or a node that is silent.
+	// Unsure is for a volley that is under way. Its client may have been gone for so long, behind input that is unread, or a cut.
 	Unsure time.Duration `json:"unsure,omitempty"`
 	// Streams is for such a volley too. Its requests are answered as they come, as on a connection that many callers share.
 	Streams bool `json:"streams,omitempty"`
@@ -68,10 +66,11 @@ func (c *Conn) Warn(to []Warning, now time.Duration, owed, backlogged bool) (_ [
 	if now-v.began < warnAfter {
 		return to, false
 	}
-	state := Warning{Volley: v.number, Streams: now >= v.streamsFrom, HasUnread: backlogged}
+	state := Warning{Streams: now >= v.streamsFrom, HasUnread: backlogged}
 	if backlogged {
 		state.Unsure = c.silence(now)
 	}
+	state.Unsure = max(state.Unsure, c.unheardFor(now))
 	return c.describe(to, state), false
 }
 
@@ -133,13 +132,10 @@ func (h *heard) hasStayed(e *Event) bool { return h.sureAt >= e.Since+crossingTi
 
 // Hear takes another node's Report in place of its last. If no more come, a volley that was under way counts as marked.
 func (ms *Marks) Hear(now time.Duration, from int, report []Warning) {
-	earlier, spent := map[uint64]*heard{}, map[uint64]bool{}
+	earlier := map[uint64]*heard{}
 	ms.forgetHeard(func(h *heard) bool {
 		if h.from == from && h.Mark != 0 {
 			earlier[h.Mark] = h
-		}
-		if h.Volley != 0 && h.mark.count <= 0 {
-			spent[h.Volley] = true
 		}
 		return h.from == from
 	})
@@ -150,9 +146,6 @@ func (ms *Marks) Hear(now time.Duration, from int, report []Warning) {
 		h := earlier[w.Mark] // One that is used up stays so.
 		if h == nil || h.Write != w.Write {
 			h = &heard{Warning: w, mark: w.mark(), from: from, sureAt: now - w.Unsure}
-		}
-		if spent[w.Volley] {
-			h.mark.count = 0
 		}
 		if h.mark.lease.until = now + w.Lasts; w.Mark == 0 {
 			h.mark.lease.until = now + resendAgainWithin
@@ -192,19 +185,9 @@ func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks, known *mark) 
 	if found = known; c.volley.first != 0 {
 		return found, false
 	}
-	all := ms.heard[e.Write^e.Host]
-	var settled map[uint64]bool // Several nodes may warn of one volley, and the word of any is enough. But only its own node knows if its end may be hidden.
-	for _, h := range all {
-		if h.Volley != 0 && (h.mark.count <= 0 || h.hasStayed(e)) {
-			if settled == nil {
-				settled = map[uint64]bool{}
-			}
-			settled[h.Volley] = true
-		}
-	}
-	for _, h := range all {
+	for _, h := range ms.heard[e.Write^e.Host] {
 		switch underWay := h.Mark == 0; {
-		case settled[h.Volley] && !h.HasUnread || !h.mark.appliesTo(e) || !h.fits(e.Bytes) || known != nil && h.Requests <= known.requests:
+		case !h.mark.appliesTo(e) || !h.fits(e.Bytes) || known != nil && h.Requests <= known.requests:
 		case underWay && h.hasStayed(e):
 		case underWay && h.Streams && len(e.Bytes) == 0: // Such a volley may last for hours, and must not hold up every write that equals its first.
 		case underWay && e.CanHold && (c.heldAt == 0 || now-c.heldAt < wordWithin):

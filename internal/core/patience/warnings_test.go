@@ -27,17 +27,6 @@ func TestAMarkOfAnotherNodeRefusesOneCopy(t *testing.T) {
 	}
 }
 
-// B2012.
-func TestAWitnessDoesNotVouchForAVolleyWhoseEndMayBeHidden(t *testing.T) {
-	f := &forwarder{t: t, now: 2 * GiveUpAfter}
-	witnessed := Warning{Volley: 1, Write: hashOf("a"), Requests: 2}
-	own := witnessed
-	own.HasUnread, own.Unsure = true, GiveUpAfter
-	f.marks.Hear(f.now, 1, []Warning{own})
-	f.marks.Hear(f.now, 2, []Warning{witnessed})
-	f.connect().sendUnread(wordWithin, "a b", "CC")
-}
-
 // B2011.
 func TestAShortMarkDoesNotHideTheWarningOfALongerVolley(t *testing.T) {
 	here, there := &forwarder{t: t}, &forwarder{t: t}

@@ -90,7 +90,7 @@ func (m *Map) decode(b []byte) error {
 
 // SamePlaces reports whether the maps differ in nothing but their versions.
 func (m *Map) SamePlaces(other *Map) bool {
-	if m.Level != other.Level || m.Settings != other.Settings || m.Archive != other.Archive || m.SizedFor != other.SizedFor || len(m.Lost) != len(other.Lost) {
+	if m.Level != other.Level || m.Settings != other.Settings || m.Archive != other.Archive || m.Site != other.Site || m.SizedFor != other.SizedFor || len(m.Lost) != len(other.Lost) {
 		return false
 	}
 	if !slices.Equal(m.Slots.ranges, other.Slots.ranges) || !slices.Equal(m.Handoffs, other.Handoffs) {
@@ -99,6 +99,6 @@ func (m *Map) SamePlaces(other *Map) bool {
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Groups, other.Groups, func(a, b Group) bool {
 		sameFounding := (a.Founding == nil) == (b.Founding == nil) && a.SeeksVoters() == b.SeeksVoters()
 		sameLife := sameFounding && a.State == b.State && a.Gave == b.Gave && a.Took == b.Took
-		return sameLife && a.Leader == b.Leader && a.Epoch == b.Epoch && a.Cell == b.Cell && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
+		return sameLife && a.Leader == b.Leader && a.StandIn == b.StandIn && a.Epoch == b.Epoch && a.Cell == b.Cell && slices.Equal(a.Members, b.Members) && slices.Equal(a.Former, b.Former)
 	})
 }

@@ -22,7 +22,7 @@ func (m *Map) appointLeaders() {
 	for i := range m.Groups {
 		g := &m.Groups[(i+1)%len(m.Groups)] // Meta last: it must not skew the rest
 		if !g.Has(g.Leader) && g.State != Retired {
-			g.Leader = slices.MinFunc(g.Members, func(a, b NodeID) int { return led[a] - led[b] })
+			g.Leader = leastOf(g.Members, led)
 			led[g.Leader]++
 		}
 	}

@@ -52,7 +52,9 @@ func (m *Map) Abandon(loss Loss, v *View) error {
 	if len(given) > 0 {
 		m.Recovered = max(m.Recovered+1, loss.At)
 	}
-	m.leaveLostHistory()
+	if m.leaveLostHistory(); m.Site.Role != Alone {
+		m.Site.Lineage++
+	}
 	for _, id := range given {
 		if m.Lost = append(slices.Clone(m.Lost), id); m.Node(id).State == Active {
 			m.dismiss(id)

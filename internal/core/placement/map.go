@@ -55,6 +55,8 @@ type Map struct {
 	Recovered int64 `json:"recovered,omitempty"`
 	// Archive is what the nodes need to write the archive that the settings name.
 	Archive Archive `json:"archive,omitzero"`
+	// Site is where the cluster stands with its standby, or its primary.
+	Site Site `json:"site,omitzero"`
 	// Level is the format that every node writes. A node saves a map before it acts on it,
 	// so a build that does not speak the level finds that out before it reads anything else.
 	Level format.Level `json:"level,omitempty"`
@@ -103,6 +105,8 @@ const (
 type Group struct {
 	Members []NodeID `json:"members"` // where its replicas should be, ascending
 	Leader  NodeID   `json:"leader"`  // the member that should lead while it is fit
+	// StandIn is the member that should lead while Leader is down, or 0 if any will do.
+	StandIn NodeID `json:"stand_in,omitempty"`
 	// Cell is the cell to which the group is pinned, or 0. Only a pinned group stays on nodes of several cells.
 	Cell int `json:"cell,omitempty"`
 	// Epoch is the version of the map in which Members last changed. It names the move.
@@ -120,6 +124,14 @@ type Group struct {
 
 // Has reports whether the group should have a replica on the node.
 func (g *Group) Has(id NodeID) bool { return slices.Contains(g.Members, id) }
+
+// Preferred returns the member that should lead for now.
+func (g *Group) Preferred() NodeID {
+	if g.StandIn != 0 && g.Has(g.StandIn) {
+		return g.StandIn
+	}
+	return g.Leader
+}
 
 // Moving reports whether the group may not have reached its members yet.
 func (g *Group) Moving() bool { return len(g.Former) > 0 }

@@ -4,8 +4,13 @@ package placement
 // What the logs have before a mark is a state of the whole cluster. See spec/marks.md.
 type Mark uint64
 
-// IssuesMarks reports whether the cluster's logs are being marked.
-func (m *Map) IssuesMarks() bool { return m.Settings.Archive != "" && m.Level.HasMarks() }
+// IssuesMarks reports whether the cluster's logs are being marked for an archive.
+func (m *Map) IssuesMarks() bool {
+	return m.Settings.Archive != "" && m.Level.HasMarks() && m.Site.Open()
+}
+
+// MayMark reports whether they are, or else may be marked whenever a standby asks.
+func (m *Map) MayMark() bool { return m.IssuesMarks() || m.Site.Role == Primary }
 
 // Each of the archive's histories has its own range of marks. So one that begins after group 0 has lost its latest mark is still above them all.
 const historyShift = 32

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,12 +26,12 @@ const (
 // Settings are what an operator can change in a running cluster. The zero value has every default.
 type Settings struct {
 	ReplaceAfter time.Duration `json:"replace_after,omitempty"` // Read it through Patience.
-	LeaderZone   string        `json:"leader_zone,omitempty"`
-	FixedGroups  bool          `json:"fixed_groups,omitempty"` // Only an operator splits groups.
-	ScrubEvery   time.Duration `json:"scrub_every,omitempty"`  // Read it through ScrubPeriod.
-	ScriptTime   time.Duration `json:"script_time,omitempty"`  // Read it through ScriptTimeMax.
-	MergeAfter   time.Duration `json:"merge_after,omitempty"`  // Read it through MergePatience.
-	GroupsMin    int           `json:"groups_min,omitempty"`   // This is the number of groups that an operator last gave, or 0.
+	LeaderZone   string        `json:"leader_zone,omitempty"`   // Read it through Map.LeaderRank.
+	FixedGroups  bool          `json:"fixed_groups,omitempty"`  // Only an operator splits groups.
+	ScrubEvery   time.Duration `json:"scrub_every,omitempty"`   // Read it through ScrubPeriod.
+	ScriptTime   time.Duration `json:"script_time,omitempty"`   // Read it through ScriptTimeMax.
+	MergeAfter   time.Duration `json:"merge_after,omitempty"`   // Read it through MergePatience.
+	GroupsMin    int           `json:"groups_min,omitempty"`    // This is the number of groups that an operator last gave, or 0.
 
 	// Archive is the place of the continuous archive, or "" for none. With one, the cluster can be restored to any second.
 	// It is off by default, since it needs a place that all nodes share, and makes an idle node sync about four times a second.
@@ -40,6 +39,10 @@ type Settings struct {
 	Archive     string        `json:"archive,omitempty"`
 	ArchiveKey  string        `json:"archive_key,omitempty"`  // These are age public keys, or "none", or "" if the operator has not said.
 	ArchiveKeep time.Duration `json:"archive_keep,omitempty"` // Read it through ArchivePeriod.
+
+	// StandbyLag bounds what a promotion can lose: a primary whose standby is further behind stops serving. It is 0, which is off, by default,
+	// since a cut link would then stop all sales. Turn it on where a lost write costs more than a stop. See journal/standby.md.
+	StandbyLag time.Duration `json:"standby_lag,omitempty"`
 
 	// FormerID is that of a cluster which this one has taken over, or "". Clients that name it are served, so no program needs a new URL.
 	// It is off by default, since nothing then tells a client which of the two it has reached. Turn it on only once the other is gone for good.
@@ -78,7 +81,7 @@ var AllSettings = []Setting{
 		Get: func(s Settings) string { return cmp.Or(s.FormerID, valueOff) }, Set: setFormerID,
 	},
 	{
-		Name: "leader-zone", Help: "the zone in which groups are led while it is well, or off (the default)",
+		Name: "leader-zone", Help: "the zone in which groups are led while it is well, or a list such as a,b in order of preference, or off (the default)",
 		Get: func(s Settings) string { return cmp.Or(s.LeaderZone, valueOff) }, Set: setLeaderZone,
 	},
 	timeSetting("merge-after", "how long a group is idle before it is merged into others",
@@ -95,6 +98,7 @@ var AllSettings = []Setting{
 		Name: "split-groups", Help: "whether groups split by themselves as nodes join or they grow large or hot: on (the default) or off",
 		Get: getSplitGroups, Set: setSplitGroups,
 	},
+	standbyLag,
 }
 
 // FindSetting returns the setting that has the name.
@@ -115,7 +119,7 @@ func timeSetting(name, help string, byDefault time.Duration, field func(*Setting
 		if *field(&s) == timeOff {
 			return valueOff
 		}
-		return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(cmp.Or(*field(&s), byDefault).String())
+		return spellTime(cmp.Or(*field(&s), byDefault))
 	}
 	set := func(m *Map, value string) error {
 		length, err := parseTime(value)
@@ -133,6 +137,10 @@ func timeSetting(name, help string, byDefault time.Duration, field func(*Setting
 	return Setting{name, fmt.Sprintf("%s, or off (default %s)", help, get(Settings{})), get, set}
 }
 
+func spellTime(d time.Duration) string {
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(d.String())
+}
+
 // parseTime also takes a whole number of days, such as 7d.
 func parseTime(value string) (time.Duration, error) {
 	if number, inDays := strings.CutSuffix(value, "d"); inDays {
@@ -140,18 +148,6 @@ func parseTime(value string) (time.Duration, error) {
 		return time.Duration(days) * 24 * time.Hour, err
 	}
 	return time.ParseDuration(value)
-}
-
-func setLeaderZone(m *Map, zone string) error {
-	switch {
-	case zone != "" && zone != valueOff && slices.ContainsFunc(m.Present(), func(n Node) bool { return n.Zone == zone }):
-		m.Settings.LeaderZone = zone
-	case zone == valueOff, zone == valueDefault:
-		m.Settings.LeaderZone = ""
-	default:
-		return fmt.Errorf("leader-zone must be off, or a zone that 'tappet status' shows, and not %q", zone)
-	}
-	return nil
 }
 
 // FormerIDSetting is the name of that setting.

@@ -12,8 +12,12 @@ const Slots = 16384
 // is hashed, which is how a party's seats come to share a group.
 func Slot(key []byte) uint16 {
 	var crc uint16
-	for _, b := range Tag(key) {
-		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+	tag := Tag(key)
+	for ; len(tag) >= 4; tag = tag[4:] { // These four look-ups do not wait for each other.
+		crc = crcTables[3][byte(crc>>8)^tag[0]] ^ crcTables[2][byte(crc)^tag[1]] ^ crcTables[1][tag[2]] ^ crcTables[0][tag[3]]
+	}
+	for _, b := range tag {
+		crc = crc<<8 ^ crcTables[0][byte(crc>>8)^b]
 	}
 	return crc % Slots
 }
@@ -56,15 +60,17 @@ func PatternSlots(pattern []byte) (first, last uint16) {
 	return Slot(prefix), Slot(prefix)
 }
 
-// crcTable is for CRC-16/XMODEM.
-var crcTable = func() (table [256]uint16) {
+// crcTables is for CRC-16/XMODEM. It has the sum of each byte when none to three zeros follow it.
+var crcTables = func() (tables [4][256]uint16) {
 	const polynomial = 0x1021
-	for i := range table {
+	for i := range 256 {
 		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ polynomial*(crc>>15)
+		for zeros := range tables {
+			for range 8 {
+				crc = crc<<1 ^ polynomial*(crc>>15)
+			}
+			tables[zeros][i] = crc
 		}
-		table[i] = crc
 	}
-	return table
+	return tables
 }()

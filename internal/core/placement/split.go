@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -43,6 +44,8 @@ func (g *Group) SeeksVoters() bool { return g.Founding != nil && len(g.Founding.
 func (m *Map) Split(groups int, v *View) error {
 	switch had := m.DataGroups(); {
 	case groups == had:
+	case !m.Site.Open():
+		return errors.New("this site does not serve, and its groups follow those of the primary; split that")
 	case groups < had:
 		return fmt.Errorf("the cluster already has %d groups, and their number cannot be lowered by a split; idle ones merge, down to the setting min-groups", had)
 	case groups > GroupsMax:
@@ -126,7 +129,7 @@ const foundingMax = 20 * time.Second
 func (m *Map) ReplaceUnfounded(v *View, commits func(GroupID) bool, lasted func(Strain) bool) {
 	for id := range GroupID(len(m.Groups)) {
 		g := m.Groups[id]
-		if g.Founding == nil || g.SeeksVoters() || !v.MajorityUp(g.Members) || len(m.Groups)-1-m.DataGroups() >= retiredMax {
+		if g.Founding == nil || !m.Site.Open() || g.SeeksVoters() || !v.MajorityUp(g.Members) || len(m.Groups)-1-m.DataGroups() >= retiredMax {
 			continue
 		}
 		// After the loss of a map, a giver that has yet to be recovered may know of a handoff that this map does not.
@@ -147,7 +150,7 @@ func (m *Map) ReplaceUnfounded(v *View, commits func(GroupID) bool, lasted func(
 // FinishHandoffs enters in the table the slots that their givers have dropped.
 func (m *Map) FinishHandoffs(seen []Sighting) {
 	m.Handoffs = slices.DeleteFunc(m.Handoffs, func(h Handoff) bool {
-		over := h.Started() && seen[h.Group].Handed >= h.Version
+		over := h.Started() && m.Site.Open() && seen[h.Group].Handed >= h.Version
 		if over {
 			m.Slots, m.Groups[h.To].Took = m.Slots.After(h), h.Version
 		}

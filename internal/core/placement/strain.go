@@ -56,12 +56,14 @@ func (m *Map) Rebalance(v *View, seen []Sighting, maySplit bool, lasted func(Str
 	}
 	w.fairLoad /= len(m.active())
 
-	if maySplit && !m.Settings.FixedGroups && len(m.Handoffs) == 0 && !w.growWithCells() {
+	if maySplit && m.Site.Open() && !m.Settings.FixedGroups && len(m.Handoffs) == 0 && !w.growWithCells() {
 		if w.divideGroups(); len(m.Handoffs) == 0 {
 			w.mergeGroups()
 		}
 	}
-	w.retireGroups()
+	if m.Site.Open() {
+		w.retireGroups()
+	}
 	// While slots move, the groups' sizes and loads say little. But a handoff that waits for room may need a group to leave.
 	if len(m.Handoffs) == 0 || slices.ContainsFunc(m.Handoffs, func(h Handoff) bool { return seen[h.Group].TakerFull }) {
 		w.shareGroups()

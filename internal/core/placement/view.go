@@ -79,5 +79,5 @@ func (v *View) HasHeardOf(h Handoff) bool { return v.Map.Version >= h.Version }
 
 // HasDuty reports whether this node should be working on a handoff, because that is under way and the node leads its giver.
 func (v *View) HasDuty(h Handoff) bool {
-	return h.Started() && v.Leaders[h.Group] == v.Self && slices.Contains(v.Map.Handoffs, h)
+	return h.Started() && v.Map.Site.Open() && v.Leaders[h.Group] == v.Self && slices.Contains(v.Map.Handoffs, h)
 }

@@ -7,13 +7,13 @@ import (
 )
 
 // An item is stored as its kind, and then its number or its string if it has one.
-func (it Item) append(b []byte) []byte {
-	b = append(b, byte(it.Kind))
+func appendItem(b []byte, kind Kind, n int64, text []byte) []byte {
+	b = append(b, byte(kind))
 	switch {
-	case it.Kind.hasBytes():
-		return wire.AppendBytes(b, it.Bytes)
-	case it.Kind.hasInt():
-		return binary.AppendVarint(b, it.Int)
+	case kind.hasBytes():
+		return wire.AppendBytes(b, text)
+	case kind.hasInt():
+		return binary.AppendVarint(b, n)
 	}
 	return b
 }
@@ -31,6 +31,9 @@ type Cursor struct {
 // Cursor returns one that is at the first item.
 func (v *Values) Cursor() Cursor { return Cursor{wire.NewDecoder(v.data), v.shared} }
 
+// Start puts the cursor at the first item of a reply.
+func (c *Cursor) Start(v *Values) { c.data, c.shared = wire.NewDecoder(v.data), v.shared }
+
 // First returns the first item, which for most replies is all.
 func (v *Values) First() Item {
 	c := v.Cursor()
@@ -42,30 +45,35 @@ func (c *Cursor) More() bool { return c.data.More() }
 
 // Next returns the next item. It has no Kind if there is none, or if it cannot be read.
 func (c *Cursor) Next() Item {
+	kind, n, text := c.NextParts()
+	return Item{kind, n, text}
+}
+
+// NextParts is Next for the paths that every request takes. The parts stay in registers, and an Item does not.
+func (c *Cursor) NextParts() (kind Kind, n int64, text []byte) {
 	if rest := c.data.Rest(); len(rest) >= headBytesMin && Kind(rest[0]) == Bulk && rest[1] < 0x80 { // Long replies are mostly short strings.
 		if end := headBytesMin + int(rest[1]); end <= len(rest) {
-			return Item{Kind: Bulk, Bytes: c.data.Take(uint64(end))[headBytesMin:]}
+			return Bulk, 0, c.data.Take(uint64(end))[headBytesMin:]
 		}
 	}
-	it := Item{Kind: Kind(c.data.Uint())}
-	switch {
-	case it.Kind.hasBytes():
-		it.Bytes = c.data.Bytes()
-	case it.Kind.hasInt():
-		it.Int = c.data.Int()
-	case it.Kind == shared:
+	switch kind = Kind(c.data.Uint()); {
+	case kind.hasBytes():
+		text = c.data.Bytes()
+	case kind.hasInt():
+		n = c.data.Int()
+	case kind == shared:
 		index := c.data.Uint()
 		if index >= uint64(len(c.shared)) {
-			return Item{}
+			return 0, 0, nil
 		}
-		it = Item{Kind: Bulk, Bytes: c.shared[index]}
-	case it.Kind > Pending:
-		return Item{}
+		kind, text = Bulk, c.shared[index]
+	case kind > Pending:
+		return 0, 0, nil
 	}
 	if c.data.Err() != nil {
-		return Item{}
+		return 0, 0, nil
 	}
-	return it
+	return kind, n, text
 }
 
 // Store appends the reply to b in a form that outlasts the process, and reports whether all of it fits in bytesMax.
@@ -78,7 +86,7 @@ func (v *Values) Store(b, apart []byte, bytesMax int) (_ []byte, uses, fits bool
 		case len(it.Bytes) > bytesMax:
 			return b, false, false
 		default:
-			b = it.append(b)
+			b = appendItem(b, it.Kind, it.Int, it.Bytes)
 		}
 	}
 	return b, uses, len(b) <= bytesMax

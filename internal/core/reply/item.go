@@ -51,15 +51,23 @@ func (it Item) Children() int64 {
 
 // InRESP2 returns the item that stands for this one where the kinds of RESP3 are unknown.
 func (it Item) InRESP2() Item {
-	switch it.Kind {
+	kind, n, text := InRESP2(it.Kind, it.Int, it.Bytes)
+	return Item{kind, n, text}
+}
+
+// InRESP2 is the same for an item in parts.
+func InRESP2(kind Kind, n int64, text []byte) (Kind, int64, []byte) {
+	switch kind {
 	case Bool:
-		it.Kind = Int
-	case Set, Map:
-		it.Kind, it.Int = Array, it.Children()
+		kind = Int
+	case Set:
+		kind = Array
+	case Map:
+		kind, n = Array, 2*n
 	case Double, BigNumber:
-		it.Kind = Bulk
+		kind = Bulk
 	case Verbatim:
-		it.Kind, it.Bytes = Bulk, it.Bytes[min(len("txt:"), len(it.Bytes)):]
+		kind, text = Bulk, text[min(len("txt:"), len(text)):]
 	}
-	return it
+	return kind, n, text
 }

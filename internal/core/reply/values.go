@@ -40,16 +40,22 @@ type Values struct {
 	strings int // The bytes of all strings, even of those that were left out.
 }
 
-// NewIn returns an empty reply that is built in the given room, for as long as it fits.
-func NewIn(room []byte) Values { return Values{data: room[:0]} }
+// Buffers are for a reply that has been Reset, and will not be used again.
+func (v *Values) Buffers() (data []byte, shared [][]byte) { return v.data, v.shared }
+
+// Reuse gives an empty reply some empty buffers, in which it is built for as long as it fits.
+func (v *Values) Reuse(data []byte, shared [][]byte) { v.data, v.shared = data, shared }
 
 // Add appends an item, and copies its bytes.
-func (v *Values) Add(it Item) {
-	if v.admit(len(it.Bytes)) {
-		if len(it.Bytes)+headBytesMin > cap(v.data)-len(v.data) {
-			v.data = slices.Grow(v.data, len(v.data)+len(it.Bytes)+itemBytes) // Appending would grow it by too little.
+func (v *Values) Add(it Item) { v.add(it.Kind, it.Int, it.Bytes) }
+
+// add takes the item in parts, since Go copies a struct of over four words through memory at each call.
+func (v *Values) add(kind Kind, n int64, text []byte) {
+	if v.admit(len(text)) {
+		if len(text)+headBytesMin > cap(v.data)-len(v.data) {
+			v.data = slices.Grow(v.data, len(v.data)+len(text)+itemBytes) // Appending would grow it by too little.
 		}
-		v.data = it.append(v.data)
+		v.data = appendItem(v.data, kind, n, text)
 	}
 }
 
@@ -131,16 +137,16 @@ var ok = []byte("OK")
 
 // These append the commonest items. An Array must be followed by its n values.
 
-func (v *Values) OK()                { v.Add(Item{Kind: Status, Bytes: ok}) }
-func (v *Values) Status(text string) { v.Add(Item{Kind: Status, Bytes: []byte(text)}) }
-func (v *Values) Fail(text string)   { v.Add(Item{Kind: Error, Bytes: []byte(text)}) }
-func (v *Values) Int(n int64)        { v.Add(Item{Kind: Int, Int: n}) }
-func (v *Values) Bulk(b []byte)      { v.Add(Item{Kind: Bulk, Bytes: b}) }
-func (v *Values) Null()              { v.Add(Item{Kind: Null}) }
-func (v *Values) Array(n int)        { v.Add(Item{Kind: Array, Int: int64(n)}) }
-func (v *Values) NullArray()         { v.Add(Item{Kind: NullArray}) }
-func (v *Values) Set(n int)          { v.Add(Item{Kind: Set, Int: int64(n)}) }
-func (v *Values) Map(pairs int)      { v.Add(Item{Kind: Map, Int: int64(pairs)}) }
+func (v *Values) OK()                { v.add(Status, 0, ok) }
+func (v *Values) Status(text string) { v.add(Status, 0, []byte(text)) }
+func (v *Values) Fail(text string)   { v.add(Error, 0, []byte(text)) }
+func (v *Values) Int(n int64)        { v.add(Int, n, nil) }
+func (v *Values) Bulk(b []byte)      { v.add(Bulk, 0, b) }
+func (v *Values) Null()              { v.add(Null, 0, nil) }
+func (v *Values) Array(n int)        { v.add(Array, int64(n), nil) }
+func (v *Values) NullArray()         { v.add(NullArray, 0, nil) }
+func (v *Values) Set(n int)          { v.add(Set, int64(n), nil) }
+func (v *Values) Map(pairs int)      { v.add(Map, int64(pairs), nil) }
 
 // TooLarge reports whether items were left out because the strings exceed BytesMax.
 func (v *Values) TooLarge() bool { return v.strings > BytesMax }
@@ -167,19 +173,24 @@ func (v *Values) Trim() {
 // Warm asks for the reply's buffer to be brought into the processor's cache.
 func (v *Values) Warm() { prefetch.Start(v.data) }
 
-// A Mark is a point to which a reply can be cut back.
+// A Mark is a point to which a reply can be cut back. With four fields in four words, it stays in registers.
 type Mark struct {
-	data, shared, items, strings int
-	withheld                     bool
+	lengths        struct{ data, shared uint32 }
+	items, strings int
+	withheld       bool
 }
 
 // Mark returns the present end of the reply.
-func (v *Values) Mark() Mark { return Mark{len(v.data), len(v.shared), v.items, v.strings, v.Withheld} }
+func (v *Values) Mark() Mark {
+	m := Mark{items: v.items, strings: v.strings, withheld: v.Withheld}
+	m.lengths.data, m.lengths.shared = uint32(len(v.data)), uint32(len(v.shared))
+	return m
+}
 
 // Cut removes what was added after a mark. The Budget gets nothing back.
 func (v *Values) Cut(to Mark) {
-	clear(v.shared[to.shared:])
-	v.data, v.shared, v.items, v.strings, v.Withheld = v.data[:to.data], v.shared[:to.shared], to.items, to.strings, to.withheld
+	clear(v.shared[to.lengths.shared:])
+	v.data, v.shared, v.items, v.strings, v.Withheld = v.data[:to.lengths.data], v.shared[:to.lengths.shared], to.items, to.strings, to.withheld
 }
 
 // Reset empties the reply. It keeps its Budget, and only as much memory as a reply may take without asking that.

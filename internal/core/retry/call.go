@@ -1,7 +1,7 @@
 // Package retry decides what the Go client and the forwarder do about a request that has no answer yet: when to send it
 // again and under which token, whether it may have run, when to give it up, and what may be sent behind it.
 //
-// It has no I/O and no clock. Package client drives a [Call] with sockets and timers, package forward drives a [Stream],
+// It has no I/O and no clock. Package dispatch drives a [Call] with sockets and timers, package forward drives a [Stream],
 // and the simulator drives both from a seed. The rules are those of effects.murphi, blocking.murphi and void.murphi in spec/.
 //
 // A call has one attempt under way at a time. It makes another only after a reply, or once it has left the last to be ignored.

@@ -148,11 +148,17 @@ func ReadFile(fs FS, name string, read func(*io.SectionReader) error) error {
 		return err
 	}
 	defer f.Close()
-	size, err := f.Size()
+	contents, err := Contents(f)
 	if err != nil {
 		return err
 	}
-	return read(io.NewSectionReader(medium{f}, 0, size))
+	return read(contents)
+}
+
+// Contents is the same for a file that is open.
+func Contents(f File) (*io.SectionReader, error) {
+	size, err := f.Size()
+	return io.NewSectionReader(medium{f}, 0, size), err
 }
 
 // A medium tells a bad sector from a passing error, as well as one more try can.

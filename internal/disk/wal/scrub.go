@@ -11,8 +11,31 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A Pace is called before so many bytes are reread. It may wait, and its error ends the reading.
+// A Pace is called before so many bytes are reread or written. It may wait, and its error ends that.
 type Pace func(bytes int) error
+
+// AtOnce is the Pace that never waits.
+func AtOnce(int) error { return nil }
+
+// Writer returns one that keeps to the pace.
+func (pace Pace) Writer(w io.Writer) io.Writer { return pacedWriter{w, pace} }
+
+type pacedWriter struct {
+	w    io.Writer
+	pace Pace
+}
+
+func (p pacedWriter) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		piece := b[written:min(len(b), written+pieceBytes)]
+		if err = p.pace(len(piece)); err == nil {
+			var n int
+			n, err = p.w.Write(piece)
+			written += n
+		}
+	}
+	return written, err
+}
 
 // Reread is ReadFile for a file that should be there, as the drive has it and not the cache. If it is missing, that is a wire.ErrDamaged.
 func Reread(files FS, name string, pace Pace, read func(io.Reader) error) error {

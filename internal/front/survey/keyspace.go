@@ -71,11 +71,12 @@ func (l localKeys) slots() (led []placement.SlotRange) {
 func (l localKeys) isMaster(g placement.GroupID) bool { return l.MasterOf(l.view, g) == l.view.Self }
 
 func (l localKeys) scan(from cursor, q *scanQuery) (page scanPage, err error) {
+	page.keys = make([][]byte, 0, q.count+1)
 	take := func(key []byte, t kv.Type, _ cursor) {
 		page.seen++
 		page.seenBytes += len(key)
 		if (q.typeName == "" || q.typeName == t.String()) && glob.Match(q.pattern, key) {
-			page.keys = append(page.keys, string(key))
+			page.keys = append(page.keys, key)
 		}
 	}
 	if l.Limits().AllowsAllKeys() {
@@ -110,7 +111,10 @@ func (l localKeys) scanStep(from cursor, limit uint16, count int, visit func([]b
 	l.Shared().Matching.Lock()
 	defer l.Shared().Matching.Unlock()
 	for items.More() {
-		visit(items.Next().Bytes, kv.Type(items.Next().Int), cursor(items.Next().Int))
+		_, _, key := items.NextParts()
+		_, kind, _ := items.NextParts()
+		_, place, _ := items.NextParts()
+		visit(key, kv.Type(kind), cursor(place))
 	}
 	return next, next != end, nil
 }

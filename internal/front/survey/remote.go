@@ -40,7 +40,7 @@ func (c clusterKeys) scan(from cursor, q *scanQuery) (scanPage, error) {
 	}
 	for range items.Next().Int {
 		key := items.Next().Bytes
-		page.keys, page.seenBytes = append(page.keys, string(key)), page.seenBytes+len(key)
+		page.keys, page.seenBytes = append(page.keys, key), page.seenBytes+len(key)
 	}
 	// The leader does not say how many keys it passed over. Each step counts for one at least, which bounds their number.
 	page.seen, page.full = max(1, len(page.keys)), page.next.position() != 0

@@ -47,7 +47,7 @@ type scanQuery struct {
 
 // A scanPage is what one step of a scan has found.
 type scanPage struct {
-	keys []string
+	keys [][]byte // They point into a reply that nobody else has.
 	next cursor
 	full bool // The step stopped because it had done enough, and not at the end of its range.
 	// These count the keys that were looked at, whether they matched or not.
@@ -122,14 +122,20 @@ func scanReply(space keyspace, given, stamp uint64, q scanQuery) ([]byte, error)
 	case given != 0 && given/cursorsEnd != stamp:
 		return nil, errSlotsChanged
 	}
-	var keys []string
+	var keys []byte
+	found := 0
 	at := max(cursor(given%cursorsEnd), cursorAt(q.first, 0))
 	for bytes, full := 0, false; !full && at.slot() <= q.last; {
 		page, err := space.scan(at, &q)
 		if err != nil {
 			return nil, err
 		}
-		keys, at = append(keys, page.keys...), page.next
+		const framingBytes = len("$100\r\n\r\n")
+		keys = slices.Grow(keys, page.seenBytes+framingBytes*len(page.keys))
+		for _, key := range page.keys {
+			keys = resp.AppendBulk(keys, key)
+		}
+		found, at = found+len(page.keys), page.next
 		q.count -= page.seen
 		bytes += page.seenBytes
 		full = page.full || q.count <= 0 || bytes >= scanBytesMax
@@ -138,7 +144,7 @@ func scanReply(space keyspace, given, stamp uint64, q scanQuery) ([]byte, error)
 	if at.slot() > q.last {
 		next = 0
 	}
-	return resp.AppendCommand(resp.AppendBulk(resp.AppendArray(nil, 2), fmt.Sprint(next)), keys...), nil
+	return append(resp.AppendArray(resp.AppendBulk(resp.AppendArray(nil, 2), strconv.FormatUint(next, 10)), found), keys...), nil
 }
 
 var wholeTag = regexp.MustCompile(`^\{[^}]+\}\*$`)

@@ -85,8 +85,8 @@ func dbsize(space keyspace, _ [][]byte) ([]byte, error) {
 }
 
 // pages yields the matching keys from a cursor on, until it meets an error.
-func pages(space keyspace, from cursor, q scanQuery) iter.Seq2[[]string, error] {
-	return func(yield func([]string, error) bool) {
+func pages(space keyspace, from cursor, q scanQuery) iter.Seq2[[][]byte, error] {
+	return func(yield func([][]byte, error) bool) {
 		for at := max(from, cursorAt(q.first, 0)); at.slot() <= q.last; {
 			page, err := space.scan(at, &q)
 			if !yield(page.keys, err) || err != nil {

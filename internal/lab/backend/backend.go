@@ -29,6 +29,9 @@ type Backend struct {
 	trains  []trainKeys
 	models  []model
 	threads []*thread
+	// ordinary is how many of the threads have the ordinary load. The rest have the rush.
+	ordinary int
+	reading  Reading
 
 	life context.Context
 	end  context.CancelFunc
@@ -36,13 +39,17 @@ type Backend struct {
 
 // Open connects to the store at any of the addresses, and makes the bookings with which the trains begin.
 func Open(ctx context.Context, plan Plan, addrs []string, access resp.Dialer) (*Backend, error) {
-	b := &Backend{plan: plan, access: access, models: make([]model, plan.Trains)}
+	b := &Backend{plan: plan, access: access, models: make([]model, plan.Trains+1)}
 	b.life, b.end = context.WithCancel(ctx)
 	name := strings.ToLower(rand.Text()[:6])
-	for train := range plan.Trains {
+	for train := range plan.Trains + 1 { // The last is for a rush.
 		b.trains = append(b.trains, newTrainKeys(train, name))
 	}
 	err := b.connect(ctx, addrs)
+	if err == nil && plan.Readers > 0 {
+		b.addReaders()
+		err = b.declareFeeds(ctx)
+	}
 	if err == nil {
 		err = b.book(ctx)
 	}
@@ -65,14 +72,21 @@ func (b *Backend) connect(ctx context.Context, addrs []string) error {
 	}
 	const threadsMax = 16
 	perNode := max(1, b.plan.Connections/len(nodes))
-	threads := max(1, min(runtime.GOMAXPROCS(0)*5/6, threadsMax, perNode))
+	threads := min(runtime.GOMAXPROCS(0)*5/6, cmp.Or(b.plan.Threads, threadsMax))
+	rushing := min(max(1, threads*2/3), b.plan.RushConnections)
+	b.ordinary = max(1, min(threads-rushing, perNode))
+	threads = b.ordinary + rushing
 	for i := range threads {
+		poolSize := (perNode + i) / b.ordinary
+		if i >= b.ordinary {
+			poolSize = (b.plan.RushConnections + i - b.ordinary) / rushing
+		}
 		poller, err := poll.New(0)
 		if err != nil {
 			return err
 		}
 		t := &thread{
-			backend: b, customers: newCustomers(&b.plan, i, threads), poller: poller, poolSize: (perNode + i) / threads,
+			backend: b, customers: newCustomers(&b.plan, i, b.ordinary, threads), poller: poller, poolSize: poolSize,
 			conns: map[*conn]bool{}, openings: make(chan opening, nodesMax*dialsMax), in: make([]byte, 4<<10),
 		}
 		for _, addr := range slices.Sorted(maps.Keys(nodes)) {
@@ -98,8 +112,8 @@ func (b *Backend) book(ctx context.Context) error {
 	start := time.Now()
 	b.eachThread(func(t *thread) {
 		t.drive(ctx, start, func(yield func(request) bool) {
-			for i := range t.customers.quota * len(b.trains) {
-				r := request{due: t.now(), action: hold, train: uint16(i % len(b.trains)), booking: t.customers.seats()}
+			for i := 0; i < t.customers.quota*b.plan.Trains && !t.customers.rushes; i++ {
+				r := request{due: t.now(), action: hold, train: uint16(i % b.plan.Trains), booking: t.customers.seats()}
 				if r.number = t.customers.newNumber(); !yield(r) {
 					return
 				}
@@ -123,12 +137,28 @@ func (b *Backend) eachThread(do func(*thread)) {
 	running.Wait()
 }
 
+// rateOf returns a thread's part of the stretch's requests a second.
+func (b *Backend) rateOf(t *thread, s Stretch) float64 {
+	if t.customers.rushes {
+		return s.Rush / float64(len(b.threads)-b.ordinary)
+	}
+	return s.Rate / float64(b.ordinary)
+}
+
+// Prepare gets the memory for the record of the next run, and collects garbage. A run makes less garbage than that record is large,
+// so it then meets no collection. Either would hold the threads up for milliseconds, and that would count as the store's wait.
+func (b *Backend) Prepare(s Stretch) {
+	b.eachThread(func(t *thread) { t.pages.reserve(int(b.rateOf(t, s) * (s.Warmup + s.Duration).Seconds())) })
+	runtime.GC()
+}
+
 // Run sends requests at random times, whether or not earlier ones have been answered. The measured time begins at start.
 func (b *Backend) Run(ctx context.Context, s Stretch, start time.Time) {
-	meanGap := float64(time.Second) * float64(len(b.threads)) / s.Rate
 	b.eachThread(func(t *thread) {
+		rate := b.rateOf(t, s)
+		meanGap := float64(time.Second) / rate
 		t.drive(ctx, start, func(yield func(request) bool) {
-			for due := -s.Warmup; due < s.Duration && yield(t.customers.next(due)); {
+			for due := -s.Warmup; rate > 0 && due < s.Duration && yield(t.customers.next(due)); {
 				due += time.Duration(math.Round(t.customers.random.ExpFloat64() * meanGap))
 			}
 		}, math.MaxInt)
@@ -144,6 +174,7 @@ func (b *Backend) Report(elapsed time.Duration) (all load.Report) {
 			wait := r.returned - r.due
 			report.Add(elapsed, load.Ended{
 				Due: r.due, Sent: r.sent, Returned: r.returned, Wait: wait, FailedAfter: wait, Writes: r.action.writes(),
+				ForHotSeat: t.customers.rushes, Journey: r.action == journey,
 				Answered: r.isAnswered(), Changed: r.outcome == changed, Unknown: r.outcome == unknown,
 			})
 		}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -121,11 +120,8 @@ func (m *model) appendReply(out []byte, r *request, version uint64) []byte {
 		if last.value == absent {
 			return append(out, null...)
 		}
-		record := states[last.value] + strconv.FormatUint(last.since, 10) + ":"
-		if last.value != int64(release) {
-			record += details
-		}
-		out = resp.AppendBulk(out, record)
+		var room [recordBytesMax]byte
+		out = resp.AppendBulk(out, appendRecord(room[:0], action(last.value), last.since))
 	}
 	return out
 }
@@ -145,14 +141,19 @@ func (m *model) check(requests []*request) error {
 	return nil
 }
 
+// changesAmong returns them in the order of their versions.
+func changesAmong(requests []*request) []*request {
+	changes := slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return r.outcome < changed })
+	slices.SortFunc(changes, func(a, b *request) int { return cmp.Compare(a.answer, b.answer) })
+	return changes
+}
+
 // replay applies the changes in the order of their versions.
 func (m *model) replay(requests []*request) error {
 	if m.cells == nil {
 		m.cells = map[cell][]content{}
 	}
-	changes := slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return r.outcome < changed })
-	slices.SortFunc(changes, func(a, b *request) int { return cmp.Compare(a.answer, b.answer) })
-	for _, r := range changes {
+	for _, r := range changesAmong(requests) {
 		switch {
 		case r.answer <= m.version:
 			return fmt.Errorf("a write was lost: %v made version %d, which another had made", r, r.answer)
@@ -200,7 +201,7 @@ func (m *model) checkOrder(requests []*request, floor uint64) error {
 		case p.outcome >= changed:
 			fits = p.version > floor
 		case p.action.writes():
-			fits = floor <= p.version && p.version <= m.version && !m.allows(p.request, p.version)
+			fits = floor <= p.version && p.version <= m.version && (p.blameless || !m.allows(p.request, p.version))
 		default:
 			for version := floor; version <= m.version && !fits; version++ {
 				reply = m.appendReply(reply[:0], p.request, version)

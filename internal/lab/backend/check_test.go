@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -74,5 +75,28 @@ func TestAReplyEndsOnlyWithItsLastByte(t *testing.T) {
 		if size := replyLength([]byte(reply + ":1\r\n")); size != len(reply) {
 			t.Errorf("%q counts as %d bytes", reply, size)
 		}
+	}
+}
+
+func TestAJourneyIsJudgedOnBothTrains(t *testing.T) {
+	annHolds := wrote(hold, ann, changed, 1, 10, 20) // This is on the second train.
+	for reply, wrong := range map[string]string{
+		"*3\r\n:2\r\n:0\r\n:1\r\n": "",
+		"*3\r\n:1\r\n:0\r\n:1\r\n": "no version", // It blames the train whose seat is free.
+		"*3\r\n:2\r\n:0\r\n:0\r\n": "no version",
+		"*3\r\n:0\r\n:1\r\n:2\r\n": "a seat was taken",
+	} {
+		r := wrote(journey, bob, unknown, 0, 30, 40)
+		if !r.take([]byte(reply)) {
+			t.Fatalf("%q was not taken", reply)
+		}
+		h := r.halves()
+		err := errors.Join(h.check(), new(model).check([]*request{&h[0]}), new(model).check([]*request{annHolds, &h[1]}))
+		if (err == nil) != (wrong == "") || err != nil && !strings.Contains(err.Error(), wrong) {
+			t.Errorf("%q: got %v, want %q", reply, err, wrong)
+		}
+	}
+	if h := (halves{{outcome: changedUnanswered}, {outcome: notDone}}); h.check() == nil {
+		t.Error("half of a journey passed")
 	}
 }

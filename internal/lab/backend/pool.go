@@ -74,21 +74,27 @@ func (p *pool) fill() {
 	}
 }
 
-func (c *conn) dial() error {
-	b := c.pool.thread.backend
+func (c *conn) dial() (err error) {
+	if c.socket, c.stream, err = c.pool.thread.backend.dial(c.pool.addr); err == nil {
+		c.socket.Ready = c.receive
+	}
+	return err
+}
+
+// dial returns a socket for a thread's poller, and what to read and write it through.
+func (b *Backend) dial(addr string) (*poll.Socket, io.ReadWriter, error) {
 	ctx, cancel := context.WithTimeout(b.life, dialTimeout)
 	defer cancel()
-	plain, err := tcp.Dial(ctx, c.pool.addr)
+	plain, err := tcp.Dial(ctx, addr)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	c.socket = poll.Wrap(plain)
-	opened, err := b.access.Open(ctx, c.socket, c.pool.addr)
+	socket := poll.Wrap(plain)
+	opened, err := b.access.Open(ctx, socket, addr)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	c.stream, c.socket.Ready = opened.Conn, c.receive
-	return c.socket.Detach()
+	return socket, opened.Conn, socket.Detach()
 }
 
 // adopt takes the result of a dial.
@@ -147,7 +153,7 @@ var errNoRoom = errors.New("the kernel had no room for a request")
 func (c *conn) send(r *request, withSource bool) {
 	t := c.pool.thread
 	c.request, r.sent = r, t.now()
-	t.out = r.appendCommand(t.out[:0], &t.backend.trains[r.train], withSource)
+	t.out = r.appendCommand(t.out[:0], t.backend.trains, withSource)
 	if _, err := c.stream.Write(t.out); err != nil {
 		c.drop(err)
 	} else if len(c.socket.Unsent()) > 0 {

@@ -19,16 +19,17 @@ const (
 	hold action = iota
 	confirm
 	release
+	journey     // A hold of the same seats on two trains.
 	readSeat    // HGET of one seat on one leg.
 	readSeats   // HMGET of a party's seats on one leg.
 	readTrain   // HMGET of the train's counts.
 	readBooking // GET of a booking's record.
 )
 
-func (a action) writes() bool { return a <= release }
+func (a action) writes() bool { return a <= journey }
 
 func (a action) String() string {
-	return [...]string{"hold", "confirmation", "release", "read of a seat", "read of seats", "read of the counts", "read of a booking"}[a]
+	return [...]string{"hold", "confirmation", "release", "journey", "read of a seat", "read of seats", "read of the counts", "read of a booking"}[a]
 }
 
 // An outcome is how a request has ended.
@@ -57,6 +58,11 @@ type request struct {
 	action  action
 	outcome outcome
 	train   uint16
+
+	// These are for a journey.
+	onward        uint16 // This is its second train.
+	blameless     bool   // It was refused for a seat of the onward train, so the seats of this one may have been free.
+	onwardVersion uint32
 }
 
 func (r *request) isAnswered() bool { return r.outcome == unchanged || r.outcome == changed }
@@ -71,6 +77,9 @@ func (r *request) take(reply []byte) (fits bool) {
 	if !r.action.writes() {
 		r.answer, r.outcome = xxhash.Sum64(reply), unchanged
 		return true
+	}
+	if r.action == journey {
+		return r.takeJourney(reply)
 	}
 	for prefix, is := range [...]outcome{unchanged, changed} {
 		if rest, found := bytes.CutPrefix(reply, scriptReplies[prefix]); found {
@@ -90,21 +99,24 @@ var scriptReplies = [...][]byte{[]byte("*2\r\n:0\r\n:"), []byte("*2\r\n:1\r\n:")
 type trainKeys struct {
 	slot   uint16
 	counts string
+	feed   string
 	legs   [legsPerTrain]string
 }
 
 func newTrainKeys(train int, backend string) trainKeys {
 	k := trainKeys{counts: fmt.Sprintf("{train:%d}:%s", train, backend)}
-	k.slot = placement.Slot([]byte(k.counts))
+	k.slot, k.feed = placement.Slot([]byte(k.counts)), k.counts+":feed"
 	for leg := range k.legs {
 		k.legs[leg] = fmt.Sprint(k.counts, ":leg:", leg)
 	}
 	return k
 }
 
+const bookingInfix = ":booking:"
+
 // booking writes the key of a booking's record into room.
 func (k *trainKeys) booking(room []byte, number uint32) []byte {
-	return strconv.AppendUint(append(append(room[:0], k.counts...), ":booking:"...), uint64(number), 10)
+	return strconv.AppendUint(append(append(room[:0], k.counts...), bookingInfix...), uint64(number), 10)
 }
 
 func (k *trainKeys) appendBooking(out []byte, number uint32) []byte {
@@ -132,7 +144,8 @@ func (b *booking) appendSeats(out []byte) []byte {
 }
 
 // appendCommand words the request. A script goes by its hash, unless the node has said that it lacks it.
-func (r *request) appendCommand(out []byte, keys *trainKeys, withSource bool) []byte {
+func (r *request) appendCommand(out []byte, trains []trainKeys, withSource bool) []byte {
+	keys := &trains[r.train]
 	switch r.action {
 	case readSeat:
 		return appendNumber(appendWords(resp.AppendArray(out, 3), "HGET", keys.legs[r.leg]), int64(r.seat))
@@ -143,20 +156,29 @@ func (r *request) appendCommand(out []byte, keys *trainKeys, withSource bool) []
 	case readBooking:
 		return keys.appendBooking(appendWords(resp.AppendArray(out, 2), "GET"), r.number)
 	}
-	legs, arguments := keys.legs[r.leg:][:r.legs], int(r.party)
+	legs, arguments, named := r.legs, int(r.party), []uint16{r.train, r.onward}
+	if r.action != journey {
+		named = named[:1]
+	}
+	holds := r.action == hold || r.action == journey
 	if r.action == confirm {
-		legs, arguments = nil, 0
-	} else if r.action == hold {
+		legs, arguments = 0, 0
+	} else if holds {
 		arguments += 2
 	}
-	out = resp.AppendArray(out, 5+len(legs)+arguments)
+	keyCount := len(named) * (2 + int(legs))
+	out = resp.AppendArray(out, 3+keyCount+arguments)
 	if withSource {
 		out = appendWords(out, "EVAL", scripts[r.action].source)
 	} else {
 		out = appendWords(out, "EVALSHA", scripts[r.action].sha)
 	}
-	out = keys.appendBooking(appendWords(appendNumber(out, int64(2+len(legs))), keys.counts), r.number)
-	if out = appendWords(out, legs...); r.action == hold {
+	out = appendNumber(out, int64(keyCount))
+	for _, train := range named {
+		keys = &trains[train]
+		out = appendWords(keys.appendBooking(appendWords(out, keys.counts), r.number), keys.legs[r.leg:][:legs]...)
+	}
+	if holds {
 		out = appendWords(appendNumber(out, int64(r.number)), details)
 	}
 	if r.action != confirm {

@@ -22,24 +22,44 @@ const settleTimeMax = 30 * time.Second
 func (b *Backend) Check(ctx context.Context) (answers int64, wrong, err error) {
 	byTrain := make([][]*request, len(b.trains))
 	var unknowns []*request
+	var journeys []*halves
+	add := func(r *request) {
+		if byTrain[r.train] = append(byTrain[r.train], r); r.outcome == unknown {
+			unknowns = append(unknowns, r)
+		}
+	}
 	for _, t := range b.threads {
 		for r := range t.requests {
-			if byTrain[r.train] = append(byTrain[r.train], r); r.isAnswered() {
+			if r.isAnswered() {
 				answers++
-			} else if r.outcome == unknown {
-				unknowns = append(unknowns, r)
 			}
+			if r.action != journey {
+				add(r)
+				continue
+			}
+			h := r.halves()
+			journeys = append(journeys, h)
+			add(&h[0])
+			add(&h[1])
 		}
 	}
 	if err := b.settle(ctx, unknowns); err != nil {
 		return 0, nil, fmt.Errorf("finding out which unanswered scripts ran: %w", err)
+	}
+	for _, h := range journeys {
+		if wrong := h.check(); wrong != nil {
+			return answers, wrong, nil
+		}
 	}
 	var checking errgroup.Group
 	checking.SetLimit(runtime.GOMAXPROCS(0))
 	for train, requests := range byTrain {
 		checking.Go(func() error { return b.models[train].check(requests) })
 	}
-	return answers, checking.Wait(), nil
+	if wrong = checking.Wait(); wrong == nil && b.plan.Readers > 0 {
+		wrong = b.checkFeeds(ctx, byTrain)
+	}
+	return answers, wrong, nil
 }
 
 // settle learns from the bookings' records which scripts of unknown outcome ran, and at which versions.
@@ -50,10 +70,11 @@ func (b *Backend) settle(ctx context.Context, unknowns []*request) error {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeMax)
 	defer cancel()
 	pause.For(ctx, b.plan.Timeout) // The last of them may still be on their way.
-	reader := recordReader{backend: b, conns: map[string]*resp.Conn{}}
-	defer reader.close()
+	asker := b.newAsker()
+	defer asker.close()
 	for _, r := range unknowns {
-		record, err := reader.read(ctx, r)
+		keys := &b.trains[r.train]
+		record, err := asker.askLeader(ctx, keys.slot, "GET", string(keys.booking(nil, r.number)))
 		if err != nil {
 			return err
 		}
@@ -67,23 +88,27 @@ func (b *Backend) settle(ctx context.Context, unknowns []*request) error {
 	return nil
 }
 
-// A recordReader reads one booking's record after another, from whichever node leads.
-type recordReader struct {
+// An asker sends one command after another, outside the load.
+type asker struct {
 	backend *Backend
 	conns   map[string]*resp.Conn
 }
 
-func (rr *recordReader) read(ctx context.Context, r *request) (string, error) {
-	t := rr.backend.threads[0]
-	for leader := t.leaderOf(r); ; {
-		record, err := rr.ask(ctx, t.pools[*leader].addr, "GET", string(rr.backend.trains[r.train].booking(nil, r.number)))
-		if err == nil {
-			return record.Text, nil
-		}
-		if words := strings.Fields(record.Text); len(words) == 3 && words[0] == "MOVED" {
-			*leader = t.placeOf(words[2])
-		} else {
-			*leader = (*leader + 1) % uint16(len(t.pools))
+func (b *Backend) newAsker() *asker { return &asker{b, map[string]*resp.Conn{}} }
+
+// askLeader tries until a slot's leader has answered, or has refused for good. No thread may be running.
+func (a *asker) askLeader(ctx context.Context, slot uint16, words ...string) (string, error) {
+	t := a.backend.threads[0]
+	for place, addr := int(t.leaders[slot]), t.pools[t.leaders[slot]].addr; ; {
+		reply, err := a.ask(ctx, addr, words...)
+		switch said := strings.Fields(reply.Text + " . . ."); {
+		case err == nil || said[0] == "ERR" || said[0] == "OOM" || said[0] == "NOPERM":
+			return reply.Text, err
+		case said[0] == "MOVED":
+			addr = said[2]
+		default:
+			place = (place + 1) % len(t.pools)
+			addr = t.pools[place].addr
 		}
 		if !pause.For(ctx, time.Millisecond) {
 			return "", err
@@ -91,25 +116,25 @@ func (rr *recordReader) read(ctx context.Context, r *request) (string, error) {
 	}
 }
 
-func (rr *recordReader) ask(ctx context.Context, addr string, words ...string) (reply resp.Value, err error) {
-	ctx, cancel := context.WithTimeout(ctx, rr.backend.plan.Timeout)
+func (a *asker) ask(ctx context.Context, addr string, words ...string) (reply resp.Value, err error) {
+	ctx, cancel := context.WithTimeout(ctx, a.backend.plan.Timeout)
 	defer cancel()
-	conn := rr.conns[addr]
+	conn := a.conns[addr]
 	if conn == nil {
-		if conn, err = rr.backend.access.Dial(ctx, addr); err != nil {
+		if conn, err = a.backend.access.Dial(ctx, addr); err != nil {
 			return reply, err
 		}
 	}
-	rr.conns[addr] = conn
+	a.conns[addr] = conn
 	if reply, err = conn.Do(ctx, words...); err != nil && reply.Kind != resp.Error {
 		conn.Close()
-		delete(rr.conns, addr)
+		delete(a.conns, addr)
 	}
 	return reply, err
 }
 
-func (rr *recordReader) close() {
-	for _, conn := range rr.conns {
+func (a *asker) close() {
+	for _, conn := range a.conns {
 		conn.Close()
 	}
 }

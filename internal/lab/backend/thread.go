@@ -21,10 +21,9 @@ const (
 	// A thread that is behind still takes its replies after sending so many requests.
 	burstMax = 64
 	// Requests that were turned away are sent again this often, and silent connections are looked for.
-	retryEvery, patrolEvery = 10 * time.Millisecond, 250 * time.Millisecond
+	retryEvery, patrolEvery = 10 * time.Millisecond, 20 * time.Millisecond
 
-	nodesMax     = 1024
-	pageRequests = 4096
+	nodesMax = 1024
 )
 
 // A thread sends its share of the requests when they are due, over connections of its own.
@@ -38,10 +37,11 @@ type thread struct {
 	conns     map[*conn]bool
 	openings  chan opening
 	in, out   []byte
+	readers   readers
 
 	// These are of the present run.
 	start             time.Time
-	pages             [][]request
+	pages             pages[request]
 	underWay          int
 	turnedAway        []*request
 	retryAt, patrolAt time.Duration
@@ -79,7 +79,7 @@ func (t *thread) connect() error {
 
 // drive sends each request when it is due, but keeps at most so many under way. It returns when all have ended.
 func (t *thread) drive(ctx context.Context, start time.Time, requests iter.Seq[request], underWayMax int) {
-	t.start, t.pages, t.firstError, t.misfit = start, nil, nil, nil
+	t.start, t.pages.filled, t.firstError, t.misfit = start, nil, nil, nil
 	t.retryAt, t.patrolAt = t.now(), t.now()
 	for _, p := range t.pools {
 		p.shares = nil
@@ -104,28 +104,14 @@ func (t *thread) drive(ctx context.Context, start time.Time, requests iter.Seq[r
 		poll.Nap(nap)
 		t.turn()
 	}
+	t.readUntil(ctx, readOnFor, func() bool { return false })
 }
 
 // keep gives a request its place in the record of the run.
-func (t *thread) keep(r request) *request {
-	if len(t.pages) == 0 || len(t.pages[len(t.pages)-1]) == pageRequests {
-		t.pages = append(t.pages, make([]request, 0, pageRequests))
-	}
-	page := &t.pages[len(t.pages)-1]
-	*page = append(*page, r)
-	return &(*page)[len(*page)-1]
-}
+func (t *thread) keep(r request) *request { return t.pages.add(r) }
 
 // requests yields the record of the run.
-func (t *thread) requests(yield func(*request) bool) {
-	for _, page := range t.pages {
-		for i := range page {
-			if !yield(&page[i]) {
-				return
-			}
-		}
-	}
-}
+func (t *thread) requests(yield func(*request) bool) { t.pages.all(yield) }
 
 func (t *thread) leaderOf(r *request) *uint16 { return &t.leaders[t.backend.trains[r.train].slot] }
 
@@ -134,19 +120,21 @@ func (t *thread) submit(r *request) { t.pools[*t.leaderOf(r)].submit(r) }
 // turn takes the replies that have come, and does whatever else is due.
 func (t *thread) turn() {
 	t.poller.Wait(0)
+	for len(t.openings) > 0 {
+		o := <-t.openings
+		_ = o.pool.adopt(o) // The pool tries again.
+		o.pool.fill()
+	}
 	now := t.now()
 	if now < t.retryAt {
 		return
 	}
 	t.retryAt = now + retryEvery
-	for len(t.openings) > 0 {
-		o := <-t.openings
-		_ = o.pool.adopt(o) // The pool tries again.
-	}
 	for _, p := range t.pools {
 		p.fill()
 		p.dropOverdue()
 	}
+	t.readers.connect()
 	again := t.turnedAway
 	t.turnedAway = nil
 	for _, r := range again {
@@ -158,8 +146,9 @@ func (t *thread) turn() {
 	}
 	if now >= t.patrolAt {
 		t.patrolAt = now + patrolEvery
+		patience := min(cmp.Or(t.backend.plan.ReadTimeout, t.backend.plan.Timeout), t.backend.plan.Timeout)
 		for c := range t.conns {
-			if c.request != nil && now-c.request.sent > t.backend.plan.Timeout {
+			if c.request != nil && now-c.request.sent > patience {
 				c.drop(context.DeadlineExceeded)
 			}
 		}
@@ -235,5 +224,6 @@ func (t *thread) close() {
 	for c := range t.conns {
 		c.close()
 	}
+	t.readers.close()
 	t.poller.Close()
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,8 +15,8 @@ import (
 	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
-func stretchOf(plan *load.Plan) backend.Stretch {
-	return backend.Stretch{Rate: plan.Rate, Warmup: plan.Warmup, Duration: plan.Duration}
+func (j *Job) stretchOf(plan *load.Plan) backend.Stretch {
+	return backend.Stretch{Rate: plan.Rate, Rush: j.Rush, Warmup: plan.Warmup, Duration: plan.Duration}
 }
 
 // ValidateBackend returns what keeps the backend load from running with these options, or at any of the further rates.
@@ -25,7 +24,7 @@ func (o *Options) ValidateBackend(rates ...float64) error {
 	if o.Event != "" && !o.Event.needsProcesses() {
 		return fmt.Errorf("the backend load has only the events that strike nodes, and %q does not", o.Event)
 	}
-	stretch := stretchOf(&o.Plan)
+	stretch := o.stretchOf(&o.Plan)
 	for _, stretch.Rate = range append(rates, o.Plan.Rate) {
 		if err := stretch.Validate(); err != nil {
 			return err
@@ -40,8 +39,13 @@ func RunBackend(ctx context.Context, target *Target, b *backend.Backend, options
 	if err := options.ValidateBackend(); err != nil {
 		return nil, Misuse{err}
 	}
-	start := time.Now().Add(plan.Warmup)
+	b.Prepare(options.stretchOf(plan))
+	start, err := startAfter(plan.Warmup, options.StartAt)
+	if err != nil {
+		return nil, err
+	}
 	result := &Result{Job: options.Job, Start: start, Generators: 1}
+	start = monotonic(start)
 	result.Job.Backend, result.Job.Check = new(b.Plan()), true
 
 	var watching errgroup.Group
@@ -53,14 +57,21 @@ func RunBackend(ctx context.Context, target *Target, b *backend.Backend, options
 		result.GeneratorCPU = lab.UsageOf(os.Getpid()).CPU - before
 		return nil
 	})
-	b.Run(ctx, stretchOf(plan), start)
+	watching.Go(func() error { return options.Neighbours.visit(ctx, target, plan, result) })
+	b.Run(ctx, options.stretchOf(plan), start)
 	if err := errors.Join(watching.Wait(), ctx.Err()); err != nil {
 		return nil, errors.Join(err, target.crashed())
 	}
 	result.Report, result.Shares = b.Report(plan.Duration), target.nameShares(b.Shares())
 
+	if at, disturbed := options.disturbance(); disturbed {
+		result.Recovery = new(result.Report.Recovery(at))
+	}
 	answers, wrong, err := b.Check(ctx)
-	switch result.Checked = answers; {
+	if light := options.Neighbours.Bystander; light != nil && wrong == nil && err == nil {
+		_, wrong, err = light.Check(ctx)
+	}
+	switch result.Checked, result.Reading = answers, b.Reading(); {
 	case wrong != nil:
 		result.Verdict, result.Findings = check.Invalid, wrong.Error()+"\n"
 	case err == nil:

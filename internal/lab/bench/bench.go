@@ -36,6 +36,7 @@ type Job struct {
 
 	// Backend is set if the load was that one. Of Plan, only the rate and the times then count.
 	Backend *backend.Plan `json:"backend,omitempty"`
+	Rush    float64       `json:"rush,omitempty"` // So many more requests a second went to one of its trains.
 }
 
 // Options describe a whole measurement.
@@ -49,6 +50,8 @@ type Options struct {
 	// The default is as soon as possible.
 	StartAt  time.Time
 	Progress io.Writer
+	// Neighbours are for the backend load.
+	Neighbours Neighbours
 }
 
 // A Misuse is an error for options that do not suit the target or the kind of measurement. Nothing was measured.
@@ -207,15 +210,25 @@ func (g *gate) open(ctx context.Context, start time.Time, warmup time.Duration) 
 			return start, ctx.Err()
 		}
 	}
-	soonest := time.Now().Add(warmup + 50*time.Millisecond)
-	if start.IsZero() {
-		start = soonest
-	} else if start.Before(soonest) {
-		return start, fmt.Errorf("the preload ended %v too late for the start: start later, or with fewer seats", soonest.Sub(start).Round(time.Millisecond))
+	start, err := startAfter(warmup, start)
+	if err != nil {
+		return start, err
 	}
 	g.start = start
 	close(g.opened)
 	return start, nil
+}
+
+// startAfter returns when the measured time begins, now that the preload has ended. That is the wanted time, unless it is zero.
+func startAfter(warmup time.Duration, wanted time.Time) (time.Time, error) {
+	soonest := time.Now().Add(warmup + 50*time.Millisecond)
+	if wanted.IsZero() {
+		return soonest, nil
+	}
+	if wanted.Before(soonest) {
+		return wanted, fmt.Errorf("the preload ended %v too late for the start: start later, or with fewer seats", soonest.Sub(wanted).Round(time.Millisecond))
+	}
+	return wanted, nil
 }
 
 // monotonic returns the same moment, so that no later step of the wall clock moves it.

@@ -92,7 +92,7 @@ func generate(ctx context.Context, job Job, connect Connect, prepare preparer, h
 
 	result.Report = *run.Report()
 	if at, disturbed := job.disturbance(); disturbed && (referee == nil || !referee.Wrong()) {
-		recovery := run.Recovery(at)
+		recovery := result.Report.Recovery(at)
 		result.Recovery = &recovery
 	}
 	if referee != nil {

@@ -28,6 +28,10 @@ type Result struct {
 	GeneratorCPU time.Duration `json:"generator_cpu_ns"`
 	// Shares has each node's part in a backend's load, by its name and the second.
 	Shares map[string][]backend.Share `json:"shares,omitempty"`
+	// These are set if a backend's load had such neighbours. Crowd has the time until each of its clients had a first answer.
+	Reading   *backend.Reading `json:"feeds,omitempty"`
+	Crowd     *load.Waits      `json:"crowd,omitempty"`
+	Bystander *load.Report     `json:"bystander,omitempty"`
 
 	// These mean something only if Job.Check is set.
 	SeatsTaken   int           `json:"seats_taken"`
@@ -192,6 +196,9 @@ func (r *Result) String() string {
 	if len(r.Shares) > 1 {
 		say("balance     %.0f%% of the answers came from the busiest node of their second", 100*r.BusiestShare())
 	}
+	if r.Reading != nil && r.Reading.Trimmed > 0 {
+		say("feeds       readers missed %d entries, which had been trimmed", r.Reading.Trimmed)
+	}
 	if raft := r.Servers.Raft; raft != nil {
 		say("raft        %d new terms; %.1f reads to a group's round of confirmation", raft.Terms, ratio(raft.Reads, raft.Rounds))
 	}
@@ -236,6 +243,23 @@ func (r *Result) writeWaits(out io.Writer, s Summary) {
 	}
 	row("writes", r.Report.Writes, s.WriteWorstSecond)
 	row("reads", r.Report.Reads, s.ReadWorstSecond)
+	if r.Reading != nil {
+		row("changes to readers", r.Reading.Delays, "")
+	}
+	if r.Crowd != nil {
+		row("the crowd's logins", *r.Crowd, "")
+	}
+	if r.Bystander != nil {
+		reads, writes := r.Bystander.WorstSecond()
+		row("bystander's writes", r.Bystander.Writes, writes)
+		row("bystander's reads", r.Bystander.Reads, reads)
+	}
+	if r.Job.Backend != nil {
+		row("journeys", r.Report.Journeys, "")
+		row("the rush", r.Report.HotSeat.Writes, "")
+		row("its journeys", r.Report.HotJourneys, "")
+		return
+	}
 	row("holds on one train", r.Report.Holds, "")
 	row("holds of journeys", r.Report.Journeys, "")
 	row("hot seat writes", r.Report.HotSeat.Writes, "")

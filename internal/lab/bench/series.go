@@ -68,7 +68,7 @@ func (s *Series) Run(ctx context.Context, rates []float64) error {
 
 func (s *Series) validate(plan load.Plan) error {
 	if s.Backend != nil {
-		return stretchOf(&plan).Validate()
+		return s.Options.stretchOf(&plan).Validate()
 	}
 	return plan.Validate()
 }

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net"
 	"slices"
@@ -126,14 +125,7 @@ func (t *Target) crashed() error {
 
 // groups returns each node's replicas, if the target is Tappet.
 func (t *Target) groups(ctx context.Context) map[string][]group.Status {
-	groups := map[string][]group.Status{}
-	for addr, text := range t.nodes.ask(ctx, "TAPPET", "replicas") {
-		var replicas []group.Status
-		if json.Unmarshal([]byte(text), &replicas) == nil {
-			groups[addr] = replicas
-		}
-	}
-	return groups
+	return askForJSON[[]group.Status](ctx, t.nodes, "replicas")
 }
 
 // Asking more nodes than this each second would be a load of its own, and the generator's waits would show it.

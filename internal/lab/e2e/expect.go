@@ -50,7 +50,7 @@ func AwaitLog(t *testing.T, p *lab.Process, text string) {
 }
 
 // AwaitStatus waits until the cluster, as the node sees it, is as wanted.
-func AwaitStatus(t *testing.T, n *lab.Node, wanted func(*admin.Status) bool) (s *admin.Status) {
+func AwaitStatus(t testing.TB, n *lab.Node, wanted func(*admin.Status) bool) (s *admin.Status) {
 	t.Helper()
 	NoError(t, n.Await(t.Context(), func(ctx context.Context) (err error) {
 		if s, err = (admin.Admin{}).Status(ctx, n.Addr); err == nil && !wanted(s) {

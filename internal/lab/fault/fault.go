@@ -29,12 +29,13 @@ type Conditions struct {
 	Serial int // tells one file's successive contents apart
 
 	// These act on the streams that the node opens to its peers.
-	Cut            []string      // the peer addresses with which they carry nothing
-	Delay          time.Duration // each write takes from half of this to all of it
-	DropRate       float64       // the share of writes that are lost, and stall the stream until resent
-	ResetRate      float64       // the share of writes at which a stream breaks
-	BytesPerSecond int           // that each stream carries at most; 0 for no limit
-	Trickles       bool          // what is queued under that limit keeps its pace when the limit is lifted
+	Cut            []string                 // the peer addresses with which they carry nothing
+	Delay          time.Duration            // each write takes from half of this to all of it
+	Distances      map[string]time.Duration // By peer address, each write takes exactly this much longer.
+	DropRate       float64                  // the share of writes that are lost, and stall the stream until resent
+	ResetRate      float64                  // the share of writes at which a stream breaks
+	BytesPerSecond int                      // that each stream carries at most; 0 for no limit
+	Trickles       bool                     // what is queued under that limit keeps its pace when the limit is lifted
 
 	SyncDelay time.Duration
 	DiskHung  bool

@@ -105,10 +105,12 @@ func (c *conn) Write(p []byte) (int, error) {
 		c.Close()
 		return 0, syscall.ECONNRESET
 	}
-	var delay time.Duration
+	delay := s.Distances[c.to]
 	if s.Delay > 0 {
+		delay += s.Delay/2 + rand.N(s.Delay/2+1)
+	}
+	if delay > 0 {
 		c.in.feel(s, Delayed)
-		delay = s.Delay/2 + rand.N(s.Delay/2+1)
 	}
 	if rand.Float64() < s.DropRate {
 		c.in.feel(s, Dropped)

@@ -29,6 +29,12 @@ var OfValkey = map[string]string{
 		HKEYS key | HVALS key | HINCRBY key member value | HINCRBYFLOAT key member amount | HSCAN key cursor scan* |
 		HRANDFIELD key every withvalues? | DEL {t}a ; HSET {t}a field ; HRANDFIELD {t}a few? withvalues?`,
 
+	"fields that expire": `HSET key field field* | HSETEX key setting* FIELDS 1 field | HSETEX key life FIELDS 2 field field | HSETEX key life? FIELDS few field |
+		HGETEX key life* members | HEXPIRE key s when* members | HPEXPIRE key ms when? members | HEXPIREAT key at when? members |
+		HPEXPIREAT key atms when? members | HPERSIST key members | HTTL key members | HPTTL key members | HEXPIRETIME key members |
+		HPEXPIRETIME key members | HDEL key member | HLEN key | HGETALL key | HINCRBY key member small | HSETNX key field | HSCAN key 0 |
+		HRANDFIELD key 100 | RENAME key key | COPY key key REPLACE`,
+
 	"sets": `SADD key member* | SADD key member member member* | SREM key member* | SCARD key | SISMEMBER key member | SMISMEMBER key member* |
 		SMEMBERS key | SMOVE key key member | SUNION key* | SINTER key* | SDIFF key* | SUNIONSTORE key key* | SINTERSTORE key key* |
 		SDIFFSTORE key key* | SINTERCARD keys most* | SSCAN key cursor scan* | SPOP key every | SRANDMEMBER key every |
@@ -122,6 +128,9 @@ var vocabulary = map[string]string{
 	"place":    `0 | 0 | 3 | #1 | #2 | offset`,
 	"operand":  `1 | -1 | 100 | -100 | 255 | 9223372036854775807 | -9000000000000000000 | x`, // Below that, Valkey saturates upwards.
 	"overflow": `WRAP | SAT | SAT | FAIL | FAIL | WHAT`,
+
+	"members": `FIELDS 1 member | FIELDS 2 member member | FIELDS 3 a b c | FIELDS 3 a b c | FIELDS few member`, // Valkey 9.1.0 takes any word for FIELDS.
+	"setting": `life | XX | FNX | FXX`,
 
 	"withvalues": `WITHVALUES | WITHVALUES | WHAT`,
 	"score":      `small | small | 0 | -1 | 1.5 | 0.1 | 1e20 | 1.25e-7 | 123456789012345678 | inf | -inf | +Infinity | odd`,

@@ -287,7 +287,7 @@ func TestAStallCountsAgainstEveryRequestDueInIt(t *testing.T) {
 	if p90 := run.Report().All().P(90); p90 < 250 {
 		t.Errorf("p90 is %v, want about 300 ms", p90)
 	}
-	if recovery := run.Recovery(0); recovery < 600 {
+	if recovery := run.Report().Recovery(0); recovery < 600 {
 		t.Errorf("recovered after %v, within the stall", recovery)
 	}
 }

@@ -49,8 +49,7 @@ type Run struct {
 
 	// These are the collector's.
 	report  Report
-	packed  int // of its seconds
-	steps   []step
+	packed  int             // of its seconds
 	history *history.Writer // if it is recorded
 	auditor *auditor        // likewise
 	op      history.Op

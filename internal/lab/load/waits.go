@@ -71,6 +71,9 @@ func (w *Waits) pack() {
 	}
 }
 
+// Add counts a request that was answered.
+func (w *Waits) Add(wait time.Duration) { w.add(wait, true) }
+
 func (w *Waits) add(wait time.Duration, answered bool) {
 	if answered {
 		_ = w.histogram().RecordValue(min(max(wait, 0), waitMax).Microseconds()) // it is in range

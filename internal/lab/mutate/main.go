@@ -32,7 +32,7 @@ const (
 // scope is what is mutated: packages under internal. A new file in one is in scope until it is spared.
 var scope = []string{
 	"core/kv", "core/kv/tree", "core/command", "core/group", "disk", "disk/wal", "core/engine", "core/recovery", "core/membership", "core/consensus",
-	"core/retry", "core/patience", "core/pubsub", "core/access", "core/marks",
+	"core/retry", "core/patience", "core/tally", "core/pubsub", "core/access", "core/marks", "core/standby",
 }
 
 // spared has the files that are only about speed, who leads or what is reported; and a pattern for any of their functions that are not.

@@ -71,6 +71,7 @@ type appConn struct {
 	owed   []*order // The app waits for the replies to these, unless it has left the connection.
 	closed bool
 	reset  bool
+	isCut  bool // The network drops all that it carries, both ways.
 	resent bool // It has carried the copy of a volley that was too long to be read, and has not paused since for long enough to show where that ended.
 	heard  int  // So many replies have reached it while it was open.
 	unsent int  // So many pieces are yet to be sent.
@@ -157,7 +158,9 @@ func (a *app) travel(c *appConn, arrive func(acked int)) {
 		if a.balanced {
 			acked = c.far.replied
 		}
-		arrive(acked)
+		if !c.isCut {
+			arrive(acked)
+		}
 	})
 }
 
@@ -179,6 +182,12 @@ func (a *app) setTimer(c *appConn) {
 }
 
 func (a *app) hear(c *appConn, r *plainRequest) {
+	if c.isCut {
+		return
+	}
+	if !c.closed || a.balanced {
+		a.travel(c, func(int) { c.far.delivered++ })
+	}
 	if !c.closed {
 		c.heard++
 	} else if !c.reset {

@@ -44,6 +44,7 @@ type call struct {
 	ended func()
 
 	collection *collections.Call // It is set if the call is on one.
+	hasOneCopy bool              // Only its last command is on that, and the others reply with nothing.
 	items      []history.Value   // Those of its reply, in that case.
 	blocks     time.Duration     // Its timeout, if it may block.
 
@@ -110,11 +111,16 @@ func (c *call) markFirst() { c.marked = true }
 
 // try sends calls down one new connection, in order.
 func (s *simulation) try(m *machine, calls ...*call) {
-	s.sessions++
 	delay := s.about(s.hop)
 	if s.lateRequests > 0 && s.chance(s.lateRequests) {
 		delay = s.upTo(2 * sec)
 	}
+	s.tryAfter(delay, m, calls...)
+}
+
+// tryAfter is try for calls of which the first arrives after the delay.
+func (s *simulation) tryAfter(delay time.Duration, m *machine, calls ...*call) {
+	s.sessions++
 	conn := &connection{Pipeline: group.Pipeline{Streams: new(group.Streams)}}
 	for _, c := range calls {
 		a := &attempt{call: c, to: m, conn: conn}

@@ -51,9 +51,18 @@ func (s *simulation) startLendingCollections(gap time.Duration) {
 	})
 }
 
+// lackedLevel reports whether a call on fields has come to a leader that had yet to hear of the cluster's level.
+func (a *attempt) lackedLevel() bool {
+	return a.hasOneCopy && slices.ContainsFunc(leavesOf(&a.Reply), func(v history.Value) bool { return strings.Contains(v.Text, "upgrade finish") })
+}
+
 func (s *simulation) readCollection(a *attempt) history.Outcome {
 	items := leavesOf(&a.Reply)
 	copies := a.Batch.Len()
+	if a.hasOneCopy {
+		copies = 1
+		s.marks["hash of holds used"]++
+	}
 	each := len(items) / copies
 	outcome, saw, possible := a.collection.Read(items[:each])
 	for i := 1; i < copies; i++ {

@@ -60,6 +60,8 @@ func mapWrite(b *command.Batch) (op history.Op) {
 func (s *simulation) read(a *attempt) history.Outcome {
 	c, items := a.call, a.Reply.Cursor()
 	switch first := items.Next(); {
+	case a.lackedLevel():
+		return history.Failed
 	case first.Kind == reply.Error:
 		s.violated("%v got %s", c, first.Bytes)
 	case c.parse != nil:

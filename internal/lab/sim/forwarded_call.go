@@ -258,7 +258,7 @@ func (f *forwarder) canConnect() bool {
 func (f *forwarder) toNode(arrive func()) {
 	switch {
 	case f.now >= f.cut.until || !f.cut.sends:
-		f.after(f.about(f.hop), arrive)
+		f.after(f.delay+f.about(f.hop), arrive)
 	case f.chance(0.3):
 		f.after(f.cut.until-f.now+f.upTo(2*sec), arrive)
 	}

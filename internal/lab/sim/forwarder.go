@@ -3,12 +3,14 @@ package sim
 import (
 	"fmt"
 	"hash/fnv"
+	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/core/retry"
+	"github.com/harrowgate/tappet/internal/core/tally"
 )
 
 // This file stands in for the sockets and loops of packages front and forward. What a forwarder decides is left to
@@ -22,8 +24,9 @@ type forwarder struct {
 	copies      patience.Marks
 	unconfirmed map[*shop][]byte
 	cut         cut
-	announcer   *patience.Announcer
-	witnessed   patience.Witness
+	delay       time.Duration // What it sends to the nodes takes so much longer.
+	isSettling  bool
+	book        *tally.Book
 	isFrozen    bool // It does nothing more, and leaves its connections open.
 	isDead      bool // It is frozen, and its connections have ended.
 	hasWarned   bool // Its last report had warnings.
@@ -34,6 +37,7 @@ type forwarder struct {
 // forwarderSettings include what is a constant in the real one, since bugs live at the edges of those.
 type forwarderSettings struct {
 	isPlain        bool          // It is no proxy.
+	hasNoTallies   bool          // A test can then show that the other rules work by themselves.
 	losesWarnings  bool          // A cut of what it sends drops these too.
 	setting        time.Duration // This is its patience, or 0 for the default.
 	window         int           // It takes no more of a connection's requests while so many are unanswered.
@@ -51,7 +55,7 @@ const longPatience = 25 * sec
 
 func (s *simulation) addForwarder(set forwarderSettings) *forwarder {
 	f := &forwarder{simulation: s, forwarderSettings: set, number: len(s.forwarders) + 1, unconfirmed: map[*shop][]byte{}}
-	f.announcer = patience.NewAnnouncer(uint64(f.number) << 48)
+	f.book = tally.NewBook(uint64(f.number)<<48, new(sync.Mutex))
 	s.forwarders = append(s.forwarders, f)
 	s.note("%v has %+v", f, set)
 	s.every(patience.TickEvery, f.tick)
@@ -71,7 +75,7 @@ func (f *forwarder) tick() {
 	f.copies.Forget(f.now - patience.ResendWithin)
 	open := f.conns[:0]
 	for _, c := range f.conns {
-		if len(c.taken) > 0 && !c.taken[0].MayBlock() {
+		if c.follow(); len(c.taken) > 0 && !c.taken[0].MayBlock() {
 			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged()})
 		}
 		if !c.leaving || c.isOwed() || c.isWatched {
@@ -113,6 +117,7 @@ type plainConn struct {
 	hasWaited  bool // It has waited in vain for more input.
 	replied    int  // So many replies have left.
 	acked      int  // So many had reached the client, when it sent what has last arrived.
+	delivered  int  // So many have been acknowledged by now.
 	endIsStuck bool
 
 	leaving   bool
@@ -126,6 +131,7 @@ type plainRequest struct {
 	command.Batch
 	conn          *plainConn
 	write         uint64
+	entry         *tally.Entry
 	arrived, due  time.Duration
 	patience      time.Duration
 	judged, ended bool
@@ -143,13 +149,18 @@ type plainRequest struct {
 
 func (f *forwarder) accept(at *shop, reply func(*plainRequest)) *plainConn {
 	c := &plainConn{forwarder: f, at: at, reply: reply}
-	if f.conns = append(f.conns, c); f.isPlain {
-		c.rule.AnnounceTo(f.announcer)
-	}
+	f.conns = append(f.conns, c)
 	return c
 }
 
 func (c *plainConn) step(e patience.Event) patience.Verdict { return c.rule.Step(c.now, e, &c.copies) }
+
+func (c *plainConn) follow() { c.rule.Follow(c.now, c, len(c.taken)+len(c.unread) > 0, &c.copies) }
+
+// Delivery makes a connection its rule's patience.Socket.
+func (c *plainConn) Delivery() (written, acknowledged uint64, isOnItsWay bool) {
+	return uint64(c.replied), uint64(c.delivered), c.delivered < c.replied
+}
 
 func (c *plainConn) isOwed() bool {
 	return len(c.taken)+len(c.unread) > 0 || c.rule.WasSlow(c.now) && c.acked < c.replied
@@ -166,6 +177,7 @@ func (c *plainConn) receive(pipeline []*plainRequest, acked int) {
 		c.unread, c.input = append(c.unread, r), append(c.input, r.Encoded()...)
 	}
 	event.Bytes = c.input[before:]
+	c.follow()
 	c.step(event)
 	c.isParked = c.isHeld
 	c.proceed()
@@ -210,7 +222,7 @@ func (c *plainConn) proceed() {
 			r := c.taken[0]
 			c.withholdItems(r)
 			if c.taken = c.taken[1:]; r.judged {
-				c.step(patience.Event{Kind: patience.Reply, Write: r.write, Blocks: r.MayBlock(), Succeeded: r.fate == retry.Served})
+				c.step(patience.Event{Kind: patience.Reply, Write: r.write, Blocks: r.MayBlock(), Succeeded: r.fate == retry.Served, WasCopy: r.isCopy})
 			}
 			c.replied++
 			c.reply(r)
@@ -223,7 +235,7 @@ func (c *plainConn) proceed() {
 	if c.endIsStuck {
 		c.end(false, c.acked)
 	}
-	if c.announce(false); !c.sending && len(c.stream.Queue) > 0 {
+	if !c.sending && len(c.stream.Queue) > 0 {
 		c.sendNext()
 	}
 }
@@ -249,10 +261,13 @@ func (c *plainConn) takeNext() {
 	case verdict == patience.Copy && r.Writes():
 		c.marks["copy refused"]++
 		r.isCopy = true
-		r.fail(retry.Uncertain, "it may be a copy")
+		r.fail(retry.Uncertain, mayBeACopy)
 	case verdict != patience.Run || r.due <= c.now:
 		r.fail(retry.NotDone, "it is overdue")
 	default:
+		if r.write != 0 {
+			c.open(r)
+		}
 		c.stream.Queue = append(c.stream.Queue, r)
 	}
 }
@@ -285,6 +300,7 @@ func (c *plainConn) sendNext() {
 		due = max(due, c.servedAt+head.patience)
 	}
 	c.sending, call.finished = true, func(r *command.Reply) { c.settle(call, r) }
+	c.tally(call, c.wall().Add(due-c.now))
 	call.start(c.wall().Add(due - c.now))
 }
 
@@ -306,7 +322,7 @@ func itemsOf(r *command.Reply) (leaves []reply.Item) {
 func (c *plainConn) settle(call *forwardedCall, given *command.Reply) {
 	fate := retry.Served
 	switch {
-	case given == nil && call.IsUnknown():
+	case given == nil && (call.IsUnknown() || call.cause == mayBeACopy):
 		fate = retry.Uncertain
 	case given == nil && reply.RefusalOf(call.cause) == reply.Final:
 		fate = retry.Rejected
@@ -327,6 +343,9 @@ func (c *plainConn) settle(call *forwardedCall, given *command.Reply) {
 	}
 	for i, r := range c.stream.Queue[:ended] {
 		switch {
+		case call.cause == mayBeACopy:
+			r.isCopy = true
+			r.fail(fate, call.cause)
 		case i >= sent:
 			r.fail(retry.NotDone, "an earlier one failed")
 		case fate != retry.Served:

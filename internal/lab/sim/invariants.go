@@ -217,7 +217,7 @@ func (s *simulation) auditCommitted(p *process, group int, at consensus.Position
 	s.auditCommitted(p, group, consensus.Position{Term: e.previousTerm, Index: at.Index - 1})
 	if e.kind == pb.EntryConfChangeV2 {
 		s.marks["members changed"]++
-	} else {
+	} else if s.site == nil { // A mirror's log has another site's writes. Those of a pair are judged by their results.
 		if at.Index <= l.keysAt { // the keys have its effects already
 			l.keys = nil
 		}

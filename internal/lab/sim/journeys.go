@@ -18,10 +18,10 @@ import (
 
 // Some runs make calls on several of the roaming slots at once. Those lie now in one group and now in three, so a loan meets every step of a handoff.
 
-// travel is zero in other runs.
+// travel is mostly zero in other runs.
 type travel struct {
 	traveller *journeys.Traveller
-	decidedAt map[int]int64 // No leader decided a call before this, if one has logged it. The key is its number.
+	decidedAt map[int]int64 // No leader decided a call before this, if one has logged it. The key is its number. A run that has this map has its history tightened.
 }
 
 // A callMaker makes the call for an operation whose first key has the tag.
@@ -102,7 +102,7 @@ type asking struct {
 // noteDecided takes a call to be decided when it is logged, unless a lender has refused it. The lender locks nothing
 // for that, so the refusal stands for an instant between the home's question and its entry (L5 of spec/lending.md).
 func (s *simulation) noteDecided(p *process) {
-	if s.traveller == nil {
+	if s.decidedAt == nil {
 		return
 	}
 	for _, a := range p.outstanding {
@@ -121,7 +121,7 @@ func (s *simulation) noteDecided(p *process) {
 // tightened returns the history for the checker. An outage makes dozens of journeys overlap on keys that are all linked, which can be too hard for it.
 // So here a write begins only when it was decided, and one that was never logged has failed. That is stricter: any order of these calls is an order of the real ones.
 func (s *simulation) tightened() []history.Op {
-	if s.traveller == nil {
+	if s.decidedAt == nil {
 		return s.history
 	}
 	ops := slices.Clone(s.history)

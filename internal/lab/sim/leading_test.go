@@ -29,15 +29,15 @@ func (c stage) uplinks(m *machine, harm func(*link)) {
 	}
 }
 
-// A tally counts writes, and those that were not served within 100 ms. It notes when each group changed leader.
-type tally struct {
+// A turnout counts writes, and those that were not served within 100 ms. It notes when each group changed leader.
+type turnout struct {
 	writes, prompt int
 	changes        [][]time.Duration
 }
 
 // tallyWrites sends each group a write every 40 ms, until stop is called.
-func (c stage) tallyWrites(bytes int) (t *tally, stop func()) {
-	t, stopped := &tally{changes: make([][]time.Duration, c.groups)}, false
+func (c stage) tallyWrites(bytes int) (t *turnout, stop func()) {
+	t, stopped := &turnout{changes: make([][]time.Duration, c.groups)}, false
 	for g := range c.groups {
 		_, last := c.leader(g)
 		c.every(40*ms+time.Duration(g)*100*µs, func() {
@@ -104,16 +104,16 @@ func TestAFaultThatLastsCostsTwoSeconds(t *testing.T) {
 				c.wait(2 * sec)
 				stop()
 				c.expect(c.led(c.n1) == 0, "n1 still leads %d groups after 2 s", c.led(c.n1))
-				tally, stop := c.tallyWrites(bytes)
+				turnout, stop := c.tallyWrites(bytes)
 				c.wait(110 * sec)
 				stop()
 				c.wait(100 * ms)
-				for g, at := range tally.changes {
+				for g, at := range turnout.changes {
 					for i := 2; i < len(at); i++ {
 						c.expect(at[i]-at[i-2] > time.Minute, "group %d changed leader at %v", g, at)
 					}
 				}
-				c.expect(100*tally.prompt > 99*tally.writes, "%d of %d writes were served promptly", tally.prompt, tally.writes)
+				c.expect(100*turnout.prompt > 99*turnout.writes, "%d of %d writes were served promptly", turnout.prompt, turnout.writes)
 				c.n1.process.engine.MemoryBytesMax = 0
 			})
 		})

@@ -149,6 +149,9 @@ func (m *machine) launch(found bool) {
 	if !s.scripted {
 		p.enterCluster()
 	}
+	if s.site != nil {
+		p.startAgent()
+	}
 }
 
 func (m *machine) diskConfig(plan *placement.Map) disk.Config {

@@ -35,7 +35,7 @@ const (
 
 func (p *process) enterCluster() {
 	// A new life's first guess at its sequence number is by the wall clock, which may be wrong.
-	p.board = news.NewBoard(p.id, placement.Addrs{}, p.plan, uint64(p.clock.read(p.sim.now).Wall))
+	p.board = news.NewBoard(p.id, p.addrs(), p.plan, uint64(p.clock.read(p.sim.now).Wall))
 	p.view = placement.NewView(p.plan, p.id)
 	p.watcher, p.controller = view.NewWatcher(p.view), controller.New(p)
 	p.unpaused(p.sim.upTo(view.LookEvery), p.look)

@@ -32,7 +32,7 @@ func (s *simulation) auditRetirement(g int) {
 	l := &s.ledgers[g]
 	for _, m := range s.machines {
 		r := m.replica(g)
-		if r == nil || r.Replica().Applied().Index != l.top {
+		if r == nil || r.Replica().Applied().Index != l.top || r.State().Mode() == kv.Mirror { // A mirror may have yet to reach the cut that retires it.
 			continue
 		}
 		if r.State().LedgerLen() > 0 {

@@ -48,7 +48,8 @@ func (c *courier) move(h placement.Handoff) {
 	if c.sim.flooded {
 		mover.PartBytes = floodedPartBytes
 	}
-	for c.view.HasDuty(h) && c.await(stepPause, func(func()) {}) {
+	for v := c.view; v.HasDuty(h) && c.await(stepPause, func(func()) {}); v = c.view {
+		mover.Era = v.Map.Site.Era
 		err := mover.Run()
 		if c.sim.ended {
 			return

@@ -3,7 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"io"
+	"slices"
 	"syscall"
 	"time"
 
@@ -33,7 +33,7 @@ type process struct {
 	crew
 
 	inbox   []func()
-	jobs    []func()
+	jobs    []engine.Job
 	turnDue bool
 	tickDue time.Duration
 
@@ -196,13 +196,13 @@ func (p *process) write(batch uint64, records []byte) error {
 	return err
 }
 
-func (p *process) save(group placement.GroupID, index uint64, state io.WriterTo, delay time.Duration, done func(error)) {
-	p.onDisk(delay+p.sim.upTo(10*p.syncTime), "saving a snapshot", func() error { return p.disk.SaveSnapshot(group, index, state) }, done)
+func (p *process) save(write func() error, delay time.Duration, done func(error)) {
+	p.onDisk(delay+p.sim.upTo(10*p.syncTime), "saving a snapshot", write, done)
 }
 
 func (p *process) Save(s *engine.Snapshot) {
 	handOn := p.sim.leaks.hold(s.State.End)
-	p.save(s.Group, s.Index, s.State, p.saveTime, func(err error) {
+	p.save(func() error { return p.saveCheckpoint(s) }, p.saveTime, func(err error) {
 		p.sim.marks["snapshot saved"]++
 		p.input(func() { handOn(); p.engine.Saved(s, err == nil) })
 	})
@@ -219,7 +219,7 @@ func (p *process) Send(to placement.NodeID, frame []byte) {
 }
 
 // Aside puts jobs off for a long while, so that a use of the state that does not wait for them shows.
-func (p *process) Aside(jobs []func()) { p.jobs = append(p.jobs, jobs...) }
+func (p *process) Aside(jobs []engine.Job) { p.jobs = append(p.jobs, jobs...) }
 
 func (p *process) Answer(ended []*group.Request) {
 	if !p.sim.ended {
@@ -231,11 +231,13 @@ func (p *process) BusyAside() bool { return false }
 
 func (*process) NewTask(run group.Pausing) group.Task { return inturn.New(run) }
 
-func (p *process) AwaitAside() {
-	for _, job := range p.jobs {
-		job()
-	}
-	p.jobs = nil
+func (p *process) AwaitAside(id placement.GroupID) {
+	p.jobs = slices.DeleteFunc(p.jobs, func(job engine.Job) bool {
+		if job.Group == id {
+			job.Run()
+		}
+		return job.Group == id
+	})
 }
 
 // Probe leaves the file system alone: the real one writes to a file that has no name.
@@ -275,9 +277,7 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 	}
 	s.after(s.about(sec+2*s.transfer), func() { report(false) })
 
-	var body bytes.Buffer
-	_, _ = state.WriteTo(&body)
-	state.End()
+	body := p.snapshotToSend(install.Group, state)
 	head := wire.NewDecoder(install.Append(nil))
 	s.auditMessage(p, install)
 	s.springTraps(install)
@@ -286,12 +286,12 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 		if err := arrived.Decode(&head); err != nil {
 			s.violated("%v cannot read a snapshot: %v", to, err)
 		}
-		receiver.receive(arrived, body.Bytes(), func(err error) { s.carry(to, p.machine, func(*process) { report(err == nil) }) })
+		receiver.receive(arrived, body, func(err error) { s.carry(to, p.machine, func(*process) { report(err == nil) }) })
 	}
 	// The states here are tiny. A real one takes time, and fills the uplink meanwhile.
 	took := s.about(s.transfer)
 	p.uploadsUntil = max(p.uploadsUntil, s.now+took)
-	s.after(took, func() { s.queue(p.machine, to, body.Len(), arrive) })
+	s.after(took, func() { s.queue(p.machine, to, len(body), arrive) })
 }
 
 func (p *process) receive(install *consensus.Message, body []byte, done func(error)) {
@@ -300,7 +300,7 @@ func (p *process) receive(install *consensus.Message, body []byte, done func(err
 			done(err)
 			return
 		}
-		p.save(install.Group, install.Index, bytes.NewReader(body), 0, func(err error) {
+		p.save(func() error { return p.disk.SaveSnapshot(install.Group, install.Index, bytes.NewReader(body)) }, 0, func(err error) {
 			var state *kv.State
 			if err == nil {
 				if state, err = p.disk.LoadSnapshot(install.Group, install.Index); err != nil && !errors.Is(err, wire.ErrDamaged) && !diskFault(err) {

@@ -68,15 +68,9 @@ func (s *simulation) undeclaredCall(g int, op history.Op) *call {
 
 func (s *simulation) callScript(g int, op history.Op, write *script.Script, keys []string) *call {
 	c := s.plainCall(g, op)
-	if !scriptable(op) {
-		return c
+	if scriptable(op) {
+		seededScript{write, s, oneOf(s.dice, 10*µs, 10*µs, ms, 10*ms, 60*ms)}.spell(c, keys)
 	}
-	token := c.batch.Token
-	c.batch = command.New("evalsha", slices.Concat([]string{write.SHA()}, keys, scripted.Args(op))...)
-	if err := c.batch.Attach(seededScript{write, s, oneOf(s.dice, 10*µs, 10*µs, ms, 10*ms, 60*ms)}); err != nil {
-		s.violated("%v", err)
-	}
-	c.batch.Token = token
 	return c
 }
 
@@ -87,10 +81,22 @@ type seededScript struct {
 	takes time.Duration
 }
 
+// spell has the call use this script in place of its command.
+func (s seededScript) spell(c *call, keys []string) {
+	token := c.batch.Token
+	c.batch = command.New("evalsha", slices.Concat([]string{s.SHA()}, keys, scripted.Args(c.Op))...)
+	if err := c.batch.Attach(s); err != nil {
+		s.sim.violated("%v", err)
+	}
+	c.batch.Token = token
+}
+
 func (s seededScript) UsualTime() time.Duration { return s.takes }
 
-func (s seededScript) Run(e *command.Eval, _ time.Duration) (time.Duration, error) {
-	s.sim.marks["script ran"]++
+func (s seededScript) Run(e *command.Eval, allowed time.Duration) (time.Duration, error) {
+	if s.sim.marks["script ran"]++; allowed == trialTime {
+		s.sim.marks["script tried"]++
+	}
 	_, err := s.Script.Run(e, time.Hour)
 	return s.takes, err
 }

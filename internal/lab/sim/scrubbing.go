@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -52,9 +53,7 @@ func (s *simulation) auditVerdicts() {
 	}
 }
 
-func atOnce(int) error { return nil }
-
-func isDamaged(f disk.File) bool { return errors.Is(f.Reread(atOnce), wire.ErrDamaged) }
+func isDamaged(f disk.File) bool { return errors.Is(f.Reread(wal.AtOnce), wire.ErrDamaged) }
 
 // scrub finds a sound disk sound. It then damages one of its files, which the node must replace.
 func (p *process) scrub() {
@@ -63,7 +62,7 @@ func (p *process) scrub() {
 	}
 	files := p.disk.Files(p.engine, p.engine.Status().Groups)
 	if i := slices.IndexFunc(files, isDamaged); i >= 0 {
-		p.sim.violated("a false alarm: %v takes %s for damaged: %v", p, files[i].Path, files[i].Reread(atOnce))
+		p.sim.violated("a false alarm: %v takes %s for damaged: %v", p, files[i].Path, files[i].Reread(wal.AtOnce))
 	}
 	p.rot(oneOf(p.sim.dice, files...))
 }

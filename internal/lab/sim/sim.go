@@ -54,6 +54,7 @@ type simulation struct {
 	plan     *placement.Map // the newest map
 	ended    bool
 	leaks    leaks
+	site     *site    // It is nil unless the run has a pair of them.
 	atEnd    []func() // These end the coroutines.
 
 	network

@@ -4,7 +4,11 @@ import "testing"
 
 func TestRandomRunsWithTransactions(t *testing.T) {
 	t.Parallel()
-	playWith(t, []string{"watched transaction ran", "watched transaction aborted"}, (*simulation).transact, (*simulation).watchAndSwap)
+	playAnd(t, []string{"watched transaction ran", "watched transaction aborted"}, func(s *simulation) {
+		s.decidedAt = map[int]int64{} // Transactions link keys as journeys do, so their history is tightened too.
+		s.startCalling((*simulation).transact)
+		s.startCalling((*simulation).watchAndSwap)
+	})
 }
 
 // Many clients swap the same few keys, on disks so slow that a write is nearly always uncommitted. Some replies are lost, and leaders change.

@@ -16,10 +16,7 @@ func (f *forwarder) warnOthers() {
 			c.isWatched = !isOver
 		}
 	}
-	witnessed := f.witnessed.Warn(f.now)
-	f.copies.Hear(f.now, f.number, witnessed)
-	report = f.copies.Report(f.now, append(report, witnessed...))
-	f.announce(true)
+	report = f.copies.Report(f.now, report)
 	isNews := len(report) > 0 || f.hasWarned
 	if f.hasWarned = len(report) > 0; !isNews || f.isUnheard() {
 		return
@@ -33,41 +30,10 @@ func (f *forwarder) warnOthers() {
 
 func (f *forwarder) isUnheard() bool { return f.losesWarnings && f.cut.sends && f.now < f.cut.until }
 
-// announce has one witness, which is the forwarder before this one. Apps roam the other way round.
-func (f *forwarder) announce(isTick bool) {
-	frame, witness := slices.Clone(f.announcer.Frame(f.now, isTick)), f.forwarders[(f.number+len(f.forwarders)-2)%len(f.forwarders)]
-	if frame == nil || f.isUnheard() {
-		return
-	}
-	f.after(f.hop, func() {
-		if err := witness.witnessed.Take(f.now, f.number, frame); err != nil {
-			f.violated("a witness could not read a frame: %v", err)
-		}
-	})
-}
-
-// kill stands in for cluster/lifelines.go, and for the kernel, which ends the lifelines and then the clients' connections.
+// kill stands in for the kernel, which ends the clients' connections.
 func (f *forwarder) kill() {
 	f.note("%v is killed", f)
 	f.isFrozen, f.isDead = true, true
-	for _, other := range f.forwarders {
-		f.after(f.hop, func() {
-			if other.isFrozen {
-				return
-			}
-			other.copies.HearDeath(f.now)
-			for _, testimony := range other.witnessed.Testify(f.number) {
-				f.marks["testimony given"]++
-				for _, hearer := range f.forwarders {
-					f.after(f.upTo(100*ms), func() {
-						if err := hearer.copies.HearTestimony(f.now, testimony); err != nil {
-							f.violated("a node could not read a testimony: %v", err)
-						}
-					})
-				}
-			}
-		})
-	}
 	for _, a := range f.apps {
 		if a.via == f {
 			a.loseForwarder()
@@ -92,5 +58,5 @@ func (f *forwarder) mayRoam(h habits, at *shop) bool {
 	case !h.timesVolley:
 		return true
 	}
-	return f.isPlain && h.resendsAnswered && h.pieceMax == 0
+	return f.isPlain && f.plan.Level.HasTallies() && h.resendsAnswered && h.pieceMax == 0
 }

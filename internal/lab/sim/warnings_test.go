@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/patience"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // balanced starts two plain addresses with the defaults, and returns the first.
 func (c stage) balanced(window int) (*forwarder, *shop) {
+	c.finishUpgrade()
 	_, at := c.proxy(false)
 	c.proxy(false)
 	for _, f := range c.forwarders {
@@ -39,8 +39,7 @@ func TestAPlainAddressAnswersBeforeOneSecond(t *testing.T) {
 	t.Parallel()
 	scenario(t, three, func(c stage) {
 		f, at := c.balanced(1000)
-		witness, _ := c.proxy(false)
-		witness.isFrozen = true
+		f.hasNoTallies = true
 		c.troubledUntil, f.cut = time.Hour, cut{since: c.now, until: c.now + 5*sec, replies: true}
 		c.addApp(at, f, roamer).begin(at.sell("once"))
 		c.wait(100 * ms)
@@ -53,9 +52,11 @@ func TestAPlainAddressAnswersBeforeOneSecond(t *testing.T) {
 // B1028.
 func TestALongPipelineThatIsResentElsewhere(t *testing.T) {
 	t.Parallel()
-	for length := 20; length < 60; length += 3 {
+	for run := range 28 {
+		length := 20 + run/2*3
 		scenario(t, slowDisks, func(c stage) {
 			f, at := c.balanced(1)
+			f.hasNoTallies = run%2 == 0
 			c.addApp(at, f, roamer).begin(at.sellMany(length)...)
 			c.auditShops()
 			c.expect(length < 50 || c.marks["copy refused"] > 0, "the script is stuck, since nothing was resent")
@@ -102,7 +103,7 @@ func TestAPipelineWhoseNodeIsCutOffEarly(t *testing.T) {
 	})
 }
 
-// B1840. Of three nodes, the first freezes at any moment. The third is its witness, and its clients resend at the second.
+// B1840. Of three nodes, the first freezes at any moment. Its clients resend at the second.
 func TestWritesRunOnceWhenTheirNodeFreezes(t *testing.T) {
 	t.Parallel()
 	scenarios(t, 20, slowDisks, func(c stage) {
@@ -128,7 +129,23 @@ func TestWritesRunOnceWhenTheirNodeFreezes(t *testing.T) {
 	})
 }
 
-// B1841. Of three nodes, the first is killed at any moment. The third is its witness. For many seeds:
+// A machine that loses power closes no connection, so its client resends only at its own timeout.
+func TestAWriteThatIsResentAMinuteAfterItsMachineLostPower(t *testing.T) {
+	t.Parallel()
+	scenario(t, slowDisks, func(c stage) {
+		c.proxy(false)
+		f, at := c.balanced(1000)
+		c.troubledUntil = time.Hour
+		c.addApp(at, f, habits{distance: ms, timeout: time.Minute, closes: true, resendsMax: 1, roams: true}).begin(at.sell("once"))
+		c.wait(10 * ms)
+		f.isFrozen = true
+		c.wait(time.Minute + 5*sec)
+		c.auditShops()
+		c.expect(c.marks["copy refused"] == 1, "the script is stuck, since nothing was resent")
+	})
+}
+
+// B1841. Of three nodes, the first is killed at any moment. For many seeds:
 //
 //	go test ./internal/lab/sim -run TestWritesRunOnceWhenTheirNodeIsKilled -timeout 0 -seeds 100000
 func TestWritesRunOnceWhenTheirNodeIsKilled(t *testing.T) {
@@ -165,9 +182,9 @@ func killUnderWrites(c stage) {
 	c.expect(c.marks["app timed out"] > 0, "the script is stuck, since nothing was resent")
 }
 
+// B2010. The third node used to be the only one that had heard of the write.
 func TestAWriteWhoseNodeIsKilledWithItsWitnesses(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 2010, "runs outnumber calls")
 	scenario(t, slowDisks, func(c stage) {
 		c.proxy(false)
 		f, at := c.balanced(1000)
@@ -177,6 +194,92 @@ func TestAWriteWhoseNodeIsKilledWithItsWitnesses(t *testing.T) {
 		witness.kill()
 		f.kill()
 		c.auditShops()
+	})
+}
+
+// B2010. Every node is killed at any moment, with its replicas, and the clients resend at addresses that have only just started.
+func TestWritesRunOnceWhenAllNodesAreKilled(t *testing.T) {
+	t.Parallel()
+	scenarios(t, max(20, *seeds/50), slowDisks, func(c stage) {
+		_, at := c.balanced(oneOf(c.dice, 2, 1000))
+		c.troubledUntil = time.Hour
+		old := c.forwarders
+		for range 8 {
+			c.addApp(at, oneOf(c.dice, old...), habits{
+				distance: ms, volleyMax: oneOf(c.dice, 1, 1, 3, 100), pause: 50 * ms, alike: c.chance(0.3),
+				closes: true, resendsMax: 1, resendsAfter: oneOf(c.dice, 0, 3*sec, 10*sec), resendsAnswered: c.chance(0.5),
+			}).think()
+		}
+		c.wait(c.upTo(3 * sec))
+		c.await("a write", func() bool {
+			return slices.ContainsFunc(old[0].conns, func(c *plainConn) bool { return len(c.taken) > 0 })
+		})
+		for range old {
+			f, _ := c.proxy(false)
+			f.isPlain = true
+		}
+		for _, f := range old {
+			f.kill()
+		}
+		each((*machine).kill, c.machines...)
+		c.heal()
+		c.wait(15 * sec)
+		c.auditShops()
+		c.expect(c.marks["app timed out"] > 0, "the script is stuck, since nothing was resent")
+	})
+}
+
+// B2010. The network holds the original back until its copy has run and been settled.
+func TestAWriteThatArrivesAfterItsCopy(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{500 * ms, 2 * sec, 10 * sec} {
+		scenario(t, three, func(c stage) {
+			f, at := c.balanced(1000)
+			c.troubledUntil, f.delay = time.Hour, delay
+			sale := at.sell("once")
+			c.addApp(at, f, habits{distance: ms, closes: true, resendsMax: 1}).begin(sale)
+			c.wait(10 * ms)
+			f.kill()
+			f.delay = 0
+			c.wait(delay + sec)
+			c.auditShops()
+			c.served(sale)
+		})
+	}
+}
+
+func TestEqualWritesAtSeveralHealthyAddressesAllRun(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.proxy(false)
+		_, at := c.balanced(1000)
+		for i := range 9 {
+			c.addApp(at, c.forwarders[i%3], habits{distance: ms, volleyMax: 1 + i, pause: 10 * ms, alike: true}).think()
+		}
+		c.wait(3 * sec)
+		c.auditShops()
+		c.served(at.all...)
+		c.expect(c.marks["rival vouched"] > 0, "the script is stuck, since no write had a rival")
+	})
+}
+
+// Every push of Sidekiq's begins with the same write.
+func TestEqualWritesOfPatientClientsOutlastAnOutage(t *testing.T) {
+	t.Parallel()
+	scenario(t, three, func(c stage) {
+		c.proxy(false)
+		_, at := c.balanced(1000)
+		c.troubledUntil = time.Hour
+		each((*machine).pause, c.machines...)
+		for i := range 9 {
+			f := c.forwarders[i%3]
+			f.setting = longPatience
+			c.addApp(at, f, habits{distance: ms}).begin(at.sell("alike"), at.sell(strconv.Itoa(i)))
+		}
+		c.wait(40 * sec)
+		each((*machine).resume, c.machines...)
+		c.auditShops()
+		c.served(at.all...)
 	})
 }
 

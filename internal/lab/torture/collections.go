@@ -33,10 +33,10 @@ func (s *scene) keepUsingCollections(probe int, clients ...*client.Client) {
 		}
 		callers.Wait()
 		ops := slices.Concat(histories...)
-		result, err := check.Ops(context.Background(), ops, check.Options{})
+		result, err := check.Ops(context.Background(), ops, check.Options{ClockRateError: s.driftSince(start)})
 		s.promises.collections.check(len(ops) == 0 || err == nil && result.Verdict == check.Valid, "%v %v", result, err)
 		s.promises.collectionOps.Add(int64(len(ops)))
-		clients[0].Do(s.probing, client.Command{Kind: client.Del, Keys: collections.Keys(prefix)})
+		clients[0].Do(s.probing, client.Command{Kind: client.Del, Keys: append(collections.Keys(prefix), collections.Train(prefix))})
 	}
 }
 
@@ -45,6 +45,9 @@ func (s *scene) useCollections(c *client.Client, caller int, prefix string, star
 	dice := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	for n := 0; n < callsInARound && s.probing.Err() == nil; n++ {
 		call := collections.Draw(dice, prefix, caller*callsInARound+n)
+		if n%3 == 0 {
+			call = collections.DrawHold(dice, prefix, caller*callsInARound+n, 20*callEvery)
+		}
 		op := call.Op
 		op.Client, op.Call = caller, int64(time.Since(start))
 		r := c.Do(context.Background(), client.Command{Kind: client.Other, Keys: call.Words[1:2], Args: call.Words})

@@ -45,6 +45,7 @@ var Faults = []Fault{
 
 	{"isolate", "a node is cut off from its peers, but not from clients", oneNode, (*attack).isolate},
 	{"split", "two nodes are cut off from the rest", wholeScene, (*attack).split},
+	{"lost-site", "five nodes are in three sites, 10 to 30 ms apart, and a site of two goes silent", wholeScene, (*attack).loseSite},
 	{"one-way-split", "a node can hear its peers or be heard, but not both", oneNode, (*attack).splitOneWay},
 	{"partial-split", "two sides can reach each other only through one node", wholeScene, (*attack).splitPartly},
 	{"flapping", "a node's links fail and return, about as fast as an election", oneNode, (*attack).flap},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/fault"
 )
 
@@ -56,6 +57,31 @@ func (a *attack) separate(minority, majority []*member) string {
 
 func (a *attack) isolate() string { return a.separate([]*member{a.victim}, a.others) }
 func (a *attack) split() string   { return a.separate([]*member{a.victim, a.others[0]}, a.others[1:]) }
+
+// loseSite deals five nodes out to three sites, of which the first has the victim and the second is nearest to that.
+// The longest logs are then in the second site, which cannot elect a leader without the third.
+func (a *attack) loseSite() string {
+	placed := append([]*member{a.victim}, a.others[:min(4, len(a.others))]...)
+	var nodes []*lab.Node
+	var lost []*member
+	for i, m := range placed {
+		if nodes = append(nodes, m.Node); i%len(lab.Sites) == 0 && 2*(len(lost)+1) < len(placed) {
+			lost = append(lost, m)
+		}
+	}
+	left := slices.DeleteFunc(a.everyone(), func(m *member) bool { return slices.Contains(lost, m) })
+	a.describe("%s | %s", list(lost...), list(left...))
+	defer a.impose(a.ctx, func(m *member, c *fault.Conditions) { c.Distances = lab.Distances(m.Node, nodes) }).lift()
+	a.wait(2 * time.Second)
+
+	moved := a.watchLeaders(lost...)
+	heal := a.cutOff(lost, left, true)
+	a.wait(outageMax + time.Second) // That covers the handovers to stand-ins.
+	evidence := moved()
+	heal()
+	a.wait(faultLasts) // The site catches up from afar.
+	return evidence
+}
 
 func (a *attack) splitOneWay() string {
 	from, to := []*member{a.victim}, a.others

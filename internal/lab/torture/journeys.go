@@ -45,10 +45,7 @@ func (s *scene) keepTravelling(probe int, clients ...*client.Client) {
 		}
 		callers.Wait()
 		t.close(clients[0])
-		options := check.Options{ClockRateError: load.ClockRateError}
-		if s.drifting.touch(t.start, time.Now()) {
-			options.ClockRateError += clockDrift
-		}
+		options := check.Options{ClockRateError: load.ClockRateError + s.driftSince(t.start)}
 		result, err := check.Ops(context.Background(), t.ops, options)
 		s.promises.journeys.check(err == nil && result.Verdict == check.Valid, "%v %v", result, err)
 		s.promises.journeyOps.Add(int64(len(t.ops)))

@@ -269,3 +269,11 @@ func (s *spans) longestOutside(from, to time.Time) (longest time.Duration) {
 	}
 	return max(longest, to.Sub(from))
 }
+
+// driftSince returns the share by which a hold may have ended early since then. Expiry is promised only while the leaders' clocks run at the right rate.
+func (s *scene) driftSince(start time.Time) float64 {
+	if s.drifting.touch(start, time.Now()) {
+		return clockDrift
+	}
+	return 0
+}

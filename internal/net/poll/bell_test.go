@@ -31,5 +31,5 @@ func TestNoRingIsLostHoweverTheBellWaits(t *testing.T) {
 			t.Fatalf("ring %d was lost", n)
 		}
 	}
-	b.Close()
+	Bells{b}.Close()
 }

@@ -18,6 +18,7 @@ type closer struct {
 
 // Discard stops watching a socket, and closes it. If the turn has closed many, another goroutine does that soon.
 func (p *Poller) Discard(s *Socket) {
+	s.Recall()
 	if p.closes++; p.closes <= closesMax || s.watched&Once == 0 {
 		_ = p.Watch(s, Unwatched) // Closing it has the same effect.
 		s.Release()

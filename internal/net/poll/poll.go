@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/base/prefetch"
 )
 
 // Readiness is what a Poller awaits or reports. epoll uses poll's bits.
@@ -26,8 +28,12 @@ const (
 // A turn has a fixed cost, in system calls and in waking others, however little
 // it does. So a loop spaces its turns by several times what they take, up to
 // its pace. A nearly idle loop never rests, and neither does a saturated one.
+//
+// Nor does one that has just had a lull: a whole pace in which nothing came. It then serves a few clients who each wait
+// for their last answer, so a rest would gather nothing, and only delay every step of their requests.
 const (
 	spacing    = 8
+	lullPaces  = 4                     // for which a lull is remembered
 	timerSlack = 50 * time.Microsecond // by which the kernel lengthens a sleep
 )
 
@@ -45,10 +51,16 @@ type Poller struct {
 	sockets []*Socket // by descriptor
 	state   atomic.Int32
 	closer
+	outbox outbox
+
+	seat     seat
+	loadedAt time.Time // Its turns were last long enough for a seat then.
 
 	pace     time.Duration
 	wokeAt   time.Time // from parking; zero once the monitor has noticed
+	unparked bool      // See keepWatchman.
 	turnAt   time.Time
+	lullAt   time.Time     // when the last one ended
 	turnTime time.Duration // a moving average
 	idleTime time.Duration // likewise, of how long it found nothing to do
 }
@@ -62,13 +74,18 @@ const (
 // New returns a Poller whose loop, once busy, takes a turn at the given pace.
 func New(pace time.Duration) (*Poller, error) {
 	s, err := newSet()
-	return &Poller{set: s, pace: pace, turnAt: time.Now()}, err
+	p := &Poller{set: s, pace: pace, turnAt: time.Now()}
+	p.outbox.loop = p
+	return p, err
 }
 
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
 	if what&Once != 0 { // It costs nothing to go on watching for these, and a system call to stop.
 		what |= Readable | Ended
+	}
+	if what == Unwatched { // It may be on its way to another loop.
+		s.Recall()
 	}
 	if what == s.watched {
 		return nil
@@ -91,25 +108,56 @@ func (p *Poller) WakeOn(fd int) error { return p.set.watch(fd, Unwatched, Readab
 // Wait begins the next turn. It returns once it has told some sockets that they
 // are ready, after a Wake, or at the latest after about the timeout.
 func (p *Poller) Wait(timeout time.Duration) {
+	p.outbox.flush()
 	p.closeDiscarded()
-	keepThread(p.idleTime < p.pace)
 	now := time.Now()
-	due, took := now.Add(timeout), now.Sub(p.turnAt)
+	if p.idleTime < p.pace && p.turnTime > p.pace/4 {
+		p.loadedAt = now
+	}
+	if !p.seat.keep(now, p.loadedAt) {
+		keepThread(p.idleTime < p.pace)
+	}
+	began, due, took := now, now.Add(timeout), now.Sub(p.turnAt)
 	if !p.wokeAt.IsZero() && now.Sub(p.wokeAt) > unnoticedMax {
 		p.wokeAt = time.Time{}
 		Nap(0)
 	}
 	p.turnTime += (min(took, p.pace) - p.turnTime) / 8
-	if rest := min(min(p.pace, spacing*p.turnTime)-took, timeout) - timerSlack; rest > 0 && p.idleTime < p.pace {
+	if rest := min(p.restAfter(took, now), timeout) - timerSlack; rest > 0 {
 		doze(rest)
 		now = time.Now()
 	}
 	p.await(due)
 	p.state.Store(awake)
-	p.turnAt = time.Now()
+	if p.turnAt = time.Now(); p.turnAt.Sub(began) > p.pace && p.turnAt.Sub(now) > timerSlack { // A rest that ran over is none.
+		p.lullAt = p.turnAt
+	}
 	p.idleTime += (min(p.turnAt.Sub(now), 8*dozeMax) - p.idleTime) / 8
+	p.keepWatchman()
+	p.set.report(p.warm)
 	p.set.report(p.report)
+	p.outbox.report(p.report)
 }
+
+// restAfter returns how long to rest after a turn that took so long, and has just ended.
+func (p *Poller) restAfter(took time.Duration, now time.Time) time.Duration {
+	if p.idleTime >= p.pace || now.Sub(p.lullAt) < lullPaces*p.pace {
+		return 0
+	}
+	return min(p.pace, spacing*p.turnTime) - took
+}
+
+// keepWatchman is for a loop that has been woken by the one thread that watches Go's poller, and may now keep that thread while it dozes.
+// Every parked goroutine would then sleep through its input. To start a goroutine wakes another thread, which goes on to take up the watch.
+func (p *Poller) keepWatchman() {
+	if p.unparked && p.idleTime < dozeMax {
+		p.unparked = false
+		go func() {}()
+	}
+}
+
+// TurnBegan returns when the last Wait stopped waiting, and began to tell the sockets.
+func (p *Poller) TurnBegan() time.Time { return p.turnAt }
 
 // keepThread ties a busy loop to its thread. The kernel places threads by their recent load, so it would
 // take each new one for nearly idle, and crowd others onto its core. A loop that parks is cheaper to wake untied.
@@ -129,9 +177,18 @@ func (p *Poller) await(due time.Time) {
 		first = dozeMax
 	}
 	if !p.set.collect(first) && sleeps {
-		keepThread(false)
+		if !p.seat.taken {
+			keepThread(false)
+		}
 		p.set.park(max(time.Until(due), 1)) // 0 would turn the alarm off
-		p.wokeAt = time.Now()
+		p.wokeAt, p.unparked = time.Now(), true
+	}
+}
+
+// warm asks the processor for a socket that is about to be reported. Of thousands, each has left the cache since its last use.
+func (p *Poller) warm(fd int, _ Readiness) {
+	if fd >= 0 && fd < len(p.sockets) {
+		prefetch.Value(p.sockets[fd])
 	}
 }
 

@@ -157,6 +157,16 @@ func (s *Socket) HasUnacknowledged() bool {
 	return bytes > 0
 }
 
+// Delivery counts the bytes that have been written and acknowledged. It also reports whether some have been sent and not acknowledged.
+func (s *Socket) Delivery() (written, acknowledged uint64, isOnItsWay bool) {
+	queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ)
+	if queued > 0 {
+		unsent, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQNSD)
+		isOnItsWay = queued > unsent
+	}
+	return s.taken + uint64(len(s.unsent)), s.taken - min(s.taken, uint64(queued)), isOnItsWay
+}
+
 // PeerHasEnded reports whether the peer will send no more, even if its input has yet to be read.
 func (s *Socket) PeerHasEnded() bool {
 	for {

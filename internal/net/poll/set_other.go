@@ -78,5 +78,10 @@ func write(fd int, p []byte) (int, error) { return unix.Write(fd, p) }
 // HasUnacknowledged is false here, where only a reset shows that bytes have not arrived.
 func (s *Socket) HasUnacknowledged() bool { return false }
 
+// Delivery counts the bytes that have been written, and here takes all that the kernel has to be acknowledged.
+func (s *Socket) Delivery() (written, acknowledged uint64, isOnItsWay bool) {
+	return s.taken + uint64(len(s.unsent)), s.taken, false
+}
+
 // PeerHasEnded is false here, where only reading shows the end of the input.
 func (s *Socket) PeerHasEnded() bool { return false }

@@ -25,6 +25,8 @@ type Socket struct {
 	passed    int    // how much of its buffer lies before that
 	taken     uint64 // how much the kernel has taken in all
 	watched   Readiness
+	outbox    *outbox // It is set during Post.
+	letter    *letter // This is the last write, if that is still in an outbox.
 }
 
 // Wrap returns conn as a Socket, to put TLS on top of.
@@ -98,6 +100,9 @@ func (s *Socket) Write(p []byte) (int, error) {
 	if s.fd < 0 {
 		return s.Conn.Write(p)
 	}
+	if s.Recall(); s.outbox != nil && len(s.unsent) == 0 && s.outbox.post(s, p) {
+		return len(p), nil
+	}
 	var sent int
 	var err error
 	if len(s.unsent) == 0 {
@@ -105,11 +110,17 @@ func (s *Socket) Write(p []byte) (int, error) {
 			return 0, err
 		}
 	}
+	s.keep(p, sent)
+	return len(p), nil
+}
+
+// keep is for a write of which the kernel has taken so much.
+func (s *Socket) keep(p []byte, sent int) {
+	s.taken += uint64(sent)
 	if len(s.unsent)+len(p)-sent > cap(s.unsent) { // it moves to a new buffer
 		s.passed = 0
 	}
 	s.unsent = append(s.unsent, p[sent:]...)
-	return len(p), nil
 }
 
 // Drain sends what it can of the backlog.
@@ -122,6 +133,7 @@ func (s *Socket) Drain() (sent int, err error) {
 }
 
 func (s *Socket) advance(sent int) {
+	s.taken += uint64(sent)
 	if s.unsent, s.passed = s.unsent[sent:], s.passed+sent; len(s.unsent) == 0 {
 		s.unsent, s.passed = nil, 0
 	}
@@ -130,7 +142,6 @@ func (s *Socket) advance(sent int) {
 func (s *Socket) send(p []byte) (int, error) {
 	n, err := write(s.fd, p)
 	if err == nil {
-		s.taken += uint64(n)
 		return n, nil
 	}
 	if err == unix.EAGAIN {
@@ -140,7 +151,10 @@ func (s *Socket) send(p []byte) (int, error) {
 }
 
 // CloseWrite ends the stream in one direction.
-func (s *Socket) CloseWrite() { unix.Shutdown(s.fd, unix.SHUT_WR) }
+func (s *Socket) CloseWrite() {
+	s.Recall()
+	unix.Shutdown(s.fd, unix.SHUT_WR)
+}
 
 // Abandon has Release, or the end of the process, reset the connection, so that the kernel sends nothing more of it.
 func (s *Socket) Abandon() {
@@ -149,7 +163,7 @@ func (s *Socket) Abandon() {
 
 // Release closes a detached socket, which no Poller may be watching.
 func (s *Socket) Release() {
-	if s.fd >= 0 {
+	if s.Recall(); s.fd >= 0 {
 		unix.Close(s.fd)
 	}
 	s.unsent = nil

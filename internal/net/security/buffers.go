@@ -29,13 +29,17 @@ func fieldOf[T any](name string) func(*tls.Conn) *T {
 	return func(c *tls.Conn) *T { return (*T)(unsafe.Add(unsafe.Pointer(c), field.Offset)) }
 }
 
-// excessOfHello is for a handshake that has just ended, and says by how much the caller's hello was longer than is usual.
+// endHandshake frees the handshake's buffer, and says by how much the caller's hello was longer than is usual.
 // crypto/tls keeps the name in it for good, and before version 1.3 all of it.
-func excessOfHello(c *tls.Conn) int {
+func endHandshake(c *tls.Conn) (helloBytes int) {
 	if handshakeField == nil {
 		return 0
 	}
-	return max(0, handshakeField(c).Cap()-usualHelloBytesMax)
+	buffer := handshakeField(c)
+	if helloBytes = max(0, buffer.Cap()-usualHelloBytesMax); buffer.Len() == 0 {
+		*buffer = bytes.Buffer{}
+	}
+	return helloBytes
 }
 
 // Shed lets go of the buffers of input that are empty, and returns the size of what is left. No Read may be under way.
@@ -61,3 +65,8 @@ func (c Conn) Shed() (heldBytes int) {
 
 // MidRecord reports whether part of a record has arrived that Read has yet to yield.
 func (c Conn) MidRecord() bool { return recordsField != nil && recordsField(c.Conn).Len() > 0 }
+
+// IsEmpty reports whether it is sure that Read has yielded all that it has taken from the network.
+func (c Conn) IsEmpty() bool {
+	return recordsField != nil && plainField != nil && recordsField(c.Conn).Len()+plainField(c.Conn).Len() == 0
+}

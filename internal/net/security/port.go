@@ -42,13 +42,13 @@ func (p *Port) Secure(conn net.Conn) (net.Conn, error) {
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		io.WriteString(conn, p.advice)
 	}
-	return Conn{secure, excessOfHello(secure)}, err
+	return Conn{secure, endHandshake(secure)}, err
 }
 
 // A Conn is TLS, at either end.
 type Conn struct {
 	*tls.Conn
-	helloBytes int // see excessOfHello
+	helloBytes int // see endHandshake
 }
 
 // Close leaves out TLS's farewell, which can wait 5 s for a caller that has

@@ -35,13 +35,26 @@ func (c Client) Cluster() string {
 	return id
 }
 
+// UseURLs is UseURL for a URL that may have several addresses, with commas between them, as that of a pair of sites has.
+func (c *Client) UseURLs(text string) (addrs []string, _ error) {
+	hosts := max(strings.LastIndex(text, "@")+1, strings.Index(text, "://")+len("://"))
+	for host := range strings.SplitSeq(text[hosts:], ",") {
+		addr, err := c.UseURL(text[:hosts] + host)
+		if err != nil || strings.Count(text, "://") > 1 {
+			return nil, cmp.Or(err, errors.New("give each URL apart from the others"))
+		}
+		addrs = append(addrs, addr)
+	}
+	return addrs, nil
+}
+
 // UseURL has the client name the URL's cluster, and returns the URL's HOST:PORT. The URL's user, secret
 // and TLS count only where the client has none of its own. No error quotes the URL, which may hold a secret.
 func (c *Client) UseURL(text string) (addr string, _ error) {
 	u, err := url.Parse(typed.Trim(text))
 	switch {
 	case strings.Count(text, "://") > 1 || len(typed.List(text[strings.LastIndex(text, "@")+1:])) > 1:
-		return "", errors.New("a URL has one address; give any others apart from it")
+		return "", errors.New("a URL has one address here; give any others apart from it")
 	case err != nil || u.Scheme != "redis" && u.Scheme != "rediss" || u.Hostname() == "":
 		return "", errors.New("a URL must look like redis://app:tappet-ID@HOST:PORT, with rediss:// for TLS")
 	case u.RequestURI() != "/" && u.RequestURI() != "/0" || u.Fragment != "":

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -69,5 +70,23 @@ func ignore(l net.Listener, sources []netip.Prefix) {
 		_ = raw.Control(func(fd uintptr) { // without a filter, the ration still holds
 			_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
 		})
+	}
+}
+
+// hastyWriter returns a function that writes what the kernel takes without waiting, and allocates nothing. The scheduler need not hear of such a call.
+func hastyWriter(raw syscall.RawConn) func([]byte) (sent int) {
+	var left []byte
+	send := func(fd uintptr) (done bool) {
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(left))), uintptr(len(left)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
+		if errno == 0 {
+			left = left[n:]
+		}
+		return true
+	}
+	return func(p []byte) (sent int) {
+		left = p
+		_ = raw.Write(send)
+		sent, left = len(p)-len(left), nil
+		return sent
 	}
 }

@@ -58,10 +58,15 @@ const (
 type batches struct {
 	last    uint64
 	records []byte
+	since   time.Time // The first of them came then.
 }
 
 func (w world) Append(batch uint64, records []byte) {
-	w.appender.next = batches{batch, append(w.appender.next.records, records...)}
+	next := &w.appender.next
+	if next.last == 0 {
+		next.since = time.Now()
+	}
+	next.last, next.records = batch, append(next.records, records...)
 }
 
 func (w world) Release(batch uint64) { w.appender.released = batch }
@@ -103,12 +108,15 @@ func (l *Loop) synced(took time.Duration) {
 		}
 		l.config.FirstSync = nil
 	}
-	l.appender.state, l.appender.frame.records = idle, wire.Reusable(l.appender.frame.records)
-	l.engine.Synced(l.appender.frame.last, took)
+	a, now := &l.appender, time.Now()
+	l.stopwatch.syncs.Record(now.Sub(a.frame.since), a.began.Sub(a.frame.since), now.Sub(a.began))
+	a.state, a.frame.records = idle, wire.Reusable(a.frame.records)
+	l.engine.Synced(a.frame.last, took)
 }
 
 // submitLog must be the last thing in a turn, for it may not return.
 func (l *Loop) submitLog() {
+	l.stopwatch.begin(logging)
 	a := &l.appender
 	if a.waiter != nil && a.state != withWorker {
 		a.waiter()

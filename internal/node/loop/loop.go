@@ -75,9 +75,11 @@ type Config struct {
 	// LatestMap returns a map that is no older than any that was committed before the call.
 	LatestMap func(context.Context) (*placement.Map, error)
 
-	Helpers        int   // threads that may help the loop with a full turn
-	Leases         bool  // see engine.Config
-	LogBytesMin    int64 // see engine.Config; 0 for the default
+	Helpers        int          // threads that may help the loop with a full turn
+	Seats          *poll.Seats  // for those; may be nil
+	ClientLoops    poll.Pollers // Idle helpers send their replies.
+	Leases         bool         // see engine.Config
+	LogBytesMin    int64        // see engine.Config; 0 for the default
 	MemoryBytesMax int64
 	RoomBytes      int64
 	Log            *slog.Logger
@@ -90,15 +92,19 @@ type Loop struct {
 	disk      *disk.Disk
 	transport *peer.Transport
 	inbox     inbox
-	posted    inputs // taken from it
+	posted    inputs           // taken from it
+	taken     []*group.Request // from the clients, and not yet given to the engine
+	portions  portions
 	appender  appender
 	aside     aside
 	crew      crew
 	shared    sync.Mutex // of the engine, while its groups run side by side
 	founding  singleflight.Group
 	replacing *semaphore.Weighted // see replacedUnitsMax
+	unloading *semaphore.Weighted // see unloadingMax
 	probe     probe
 	meter     workMeter
+	stopwatch stopwatch
 	status    atomic.Pointer[datedStatus]
 	scrubbed  atomic.Value // a disk.ScrubReport
 
@@ -118,14 +124,15 @@ func Open(c Config) (*Loop, error) {
 	if c.Gauge == nil {
 		c.Gauge = RealGauge
 	}
+	var rushLogBytes int64
 	if c.LogBytesMin == 0 {
-		c.LogBytesMin = defaultLogBytes
+		c.LogBytesMin, rushLogBytes = defaultLogBytes, min(4*defaultLogBytes, c.MemoryBytesMax/4)
 	}
 	d, stored, err := openDisk(&c)
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{config: c, disk: d, replacing: semaphore.NewWeighted(replacedUnitsMax)}
+	l := &Loop{config: c, disk: d, stopwatch: newStopwatch(), replacing: semaphore.NewWeighted(replacedUnitsMax), unloading: semaphore.NewWeighted(unloadingMax)}
 	if err := l.startCrew(); err != nil {
 		d.Close()
 		return nil, err
@@ -136,7 +143,7 @@ func Open(c Config) (*Loop, error) {
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
 		SparesRetired: true, Announce: c.Announce, CoreTime: coreTime,
-		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, BlockBytes: wal.BlockBytes,
+		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, RushLogBytes: rushLogBytes, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.MemoryBytesMax, RoomBytes: c.RoomBytes, ParallelWorkMin: parallelWorkMin * time.Duration(min(c.Helpers, 1)), Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))

@@ -38,6 +38,7 @@ type cluster struct {
 
 type nobody struct{}
 
+func (nobody) Queued() time.Duration         { return 0 }
 func (nobody) Limit(int)                     {}
 func (nobody) Take() []*group.Request        { return nil }
 func (nobody) Answer(ended []*group.Request) { group.DeliverAll(ended) }

@@ -17,7 +17,6 @@ const (
 
 // A shift is one call of Parallel.
 type shift struct {
-	open    atomic.Bool // The rest has been set.
 	task    func(int)
 	taken   []atomic.Bool
 	ended   atomic.Int32
@@ -27,12 +26,12 @@ type shift struct {
 // crew is the loop's record of its helpers. Like a loop, a busy helper sleeps in the kernel and keeps its thread.
 // It is then quick to wake, even while Go collects garbage, and its groups are still in its core's cache.
 type crew struct {
-	helpers []*poll.Bell
-	running sync.WaitGroup
-	ended   atomic.Bool
-	shift   atomic.Pointer[shift] // This is the latest.
-	called  bool                  // Helpers are on their way to it, and it has yet to open.
-	worked  bool                  // They had one in the last turn.
+	helpers  poll.Bells
+	running  sync.WaitGroup
+	ended    atomic.Bool
+	shift    atomic.Pointer[shift] // This is the latest.
+	expected atomic.Bool           // Another is likely to come at once.
+	worked   bool                  // They had one in the last turn.
 }
 
 // spinUntil reports whether the wait was short enough.
@@ -63,48 +62,56 @@ func (s *shift) try(i int) {
 	}
 }
 
+// startCrew gives even a node that shares out no turns one helper, for the work aside.
 func (l *Loop) startCrew() error {
-	l.aside.jobs = make(chan []func(), asideBatchesMax)
-	l.crew.running.Go(l.aside.run)
-	for nth := 1; nth <= l.config.Helpers; nth++ {
+	l.aside.jobEnded.L = &l.aside.mu
+	for range max(1, l.config.Helpers) {
 		bell, err := poll.NewBell()
 		if err != nil {
 			l.endCrew()
 			return err
 		}
+		bell.TakeSeat(l.config.Seats)
 		l.crew.helpers = append(l.crew.helpers, bell)
-		l.crew.running.Go(func() { l.help(nth, bell) })
+	}
+	if l.config.Helpers > 0 {
+		l.crew.helpers.SendFor(l.config.ClientLoops)
+	}
+	for i, bell := range l.crew.helpers {
+		l.crew.running.Go(func() { l.help(i+1, bell) })
 	}
 	return nil
 }
 
 // endCrew is for when the engine has closed.
 func (l *Loop) endCrew() {
-	close(l.aside.jobs)
 	l.crew.ended.Store(true)
-	l.crew.call()
+	l.crew.ring()
 	l.crew.running.Wait()
-	for _, bell := range l.crew.helpers {
-		bell.Close()
-	}
+	l.crew.helpers.Close()
 }
 
+// help puts a turn's tasks first, since requests wait for those. Jobs are short, so it is never long in coming to them.
 func (l *Loop) help(nth int, bell *poll.Bell) {
+	c := &l.crew
+	var joined *shift
 	var busyAt time.Time
-	for joined := (*shift)(nil); !l.crew.ended.Load(); {
-		if s := l.crew.shift.Load(); s != joined {
-			if joined = s; spinUntil(s.open.Load) {
-				s.work(nth, 1+l.config.Helpers)
-				busyAt = time.Now()
-			}
+	hasOpened := func() bool { return c.shift.Load() != joined }
+	for !c.ended.Load() {
+		switch {
+		case hasOpened():
+			joined = c.shift.Load()
+			joined.work(nth, 1+l.config.Helpers)
+			busyAt = time.Now()
+		case l.aside.runOne():
+		case c.expected.Load() && spinUntil(hasOpened):
+		default:
+			bell.Wait(busyAt)
 		}
-		bell.Wait(busyAt)
 	}
 }
 
-func (c *crew) call() {
-	c.called = true
-	c.shift.Store(new(shift))
+func (c *crew) ring() {
 	for _, helper := range c.helpers {
 		helper.Ring()
 	}
@@ -114,25 +121,26 @@ func (c *crew) call() {
 func (l *Loop) expect(worthSharing bool) {
 	c := &l.crew
 	likely := c.worked && worthSharing
-	if c.called, c.worked = false, false; likely {
-		c.call()
+	c.worked = false
+	if c.expected.Store(likely); likely {
+		c.ring()
 	}
 }
 
 // Parallel has the loop take tasks too. So a helper that is slow to wake holds up nothing, and only finds none left.
 func (w world) Parallel(n int, task func(int)) {
-	c := &w.crew
-	if !c.called {
-		c.call()
-	}
-	c.called, c.worked = false, true
-	s := c.shift.Load()
-	s.task, s.taken = task, make([]atomic.Bool, n)
+	c, s := &w.crew, &shift{task: task, taken: make([]atomic.Bool, n)}
 	s.running.Add(n)
-	s.open.Store(true)
+	c.worked, w.stopwatch.shared = true, true
+	c.shift.Store(s)
+	c.expected.Store(false)
+	c.ring() // Even one that has been told to expect it may have stopped waiting (B2120).
 	s.work(0, 1+w.config.Helpers)
+	ranOut := time.Now()
 	spinUntil(func() bool { return int(s.ended.Load()) == n })
 	s.running.Wait()
+	w.stopwatch.shared = false
+	w.stopwatch.begin(w.stopwatch.beginAt(awaiting, ranOut))
 }
 
 // Lock spins for longer than Go does. The lock is held for microseconds, and a thread that slept for it would hold up the turn.

@@ -2,7 +2,6 @@ package loop
 
 import (
 	"errors"
-	"hash"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -33,25 +33,17 @@ func (l *Loop) ScrubReport() disk.ScrubReport {
 
 func (l *Loop) newPace(bytesPerSecond rate.Limit) wal.Pace {
 	limiter := rate.NewLimiter(bytesPerSecond, burstBytes)
-	return func(bytes int) error { return limiter.WaitN(l.ctx, min(bytes, burstBytes)) }
-}
-
-type pacedHash struct {
-	hash.Hash64
-	pace wal.Pace
-}
-
-func (h pacedHash) Write(p []byte) (int, error) {
-	if err := h.pace(len(p)); err != nil {
-		return 0, err
+	var courtesy poll.Courtesy
+	return func(bytes int) error {
+		courtesy.GiveWay()
+		return limiter.WaitN(l.ctx, min(bytes, burstBytes))
 	}
-	return h.Hash64.Write(p)
 }
 
 func (w world) Hash(hashing *group.Hashing) {
 	w.workers.Go(func() {
-		h := pacedHash{xxhash.New(), w.newPace(hashBytesPerSecond)}
-		if _, err := hashing.State.WriteTo(h); err == nil { // or the node is stopping
+		h := xxhash.New()
+		if _, err := hashing.State.WriteTo(w.newPace(hashBytesPerSecond).Writer(h)); err == nil { // or the node is stopping
 			w.inbox.addEvent(func(e *engine.Engine) { e.Hashed(hashing, h.Sum64()) })
 		}
 	})

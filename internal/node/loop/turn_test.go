@@ -78,3 +78,56 @@ func TestAPauseBeforeAHoldIsPostedDoesNotShortenIt(t *testing.T) {
 		t.Error("the hold has ended")
 	}
 }
+
+// crowd hands over bursts of requests, and counts the turns that pass before the loop asks for more.
+type crowd struct {
+	nobody
+	bursts chan []*group.Request
+	turns  int
+	lasted chan int
+	taken  bool
+}
+
+func (c *crowd) beginsTurn() time.Duration {
+	c.turns++
+	return 0
+}
+
+func (c *crowd) Take() (burst []*group.Request) {
+	if c.taken {
+		c.lasted <- c.turns
+	}
+	select {
+	case burst = <-c.bursts:
+	default:
+	}
+	c.turns, c.taken = 0, burst != nil
+	return burst
+}
+
+func TestABurstRunsInOrderOverSeveralTurns(t *testing.T) {
+	clients := &crowd{bursts: make(chan []*group.Request), lasted: make(chan int, 1)}
+	c := newClusterOf(t, 1, func(config *loop.Config) { config.Clients, config.Greeted = clients, clients.beginsTurn })
+	c.await(1, "serves", func(s group.Status) bool { return s.Serving })
+	var turns int
+	var count int64
+	for _, size := range []int{10, 10_000} { // The first shows what a request takes.
+		burst, answered := make([]*group.Request, size), make(group.Signal, size)
+		for i := range burst {
+			burst[i] = &group.Request{Group: 1, Batch: commandtest.Batch("incr", key(1)), Caller: answered}
+		}
+		clients.bursts <- burst
+		turns = <-clients.lasted
+		for range burst {
+			<-answered
+		}
+		for _, req := range burst {
+			if count++; req.Outcome == group.Done && req.Reply.First().Int != count {
+				t.Fatalf("request %d was answered with %v", count, req.Reply.First())
+			}
+		}
+	}
+	if turns < 2 {
+		t.Error("the burst ran in one turn")
+	}
+}

@@ -6,37 +6,74 @@ import (
 	"errors"
 	"io"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
+	"github.com/harrowgate/tappet/internal/disk/wal"
+	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // world does for the engine, off the loop, whatever would block.
 type world struct{ *Loop }
 
-func (w world) Send(to placement.NodeID, frame []byte) { w.transport.Send(to, frame) }
-func (w world) Reconnect(to placement.NodeID)          { w.transport.Reconnect(to) }
-func (w world) Hangup(to placement.NodeID)             { w.transport.Hangup(to) }
+func (w world) Send(to placement.NodeID, frame []byte) {
+	defer w.stopwatch.begin(w.stopwatch.begin(sending))
+	w.transport.Send(to, frame)
+}
+
+func (w world) Reconnect(to placement.NodeID) { w.transport.Reconnect(to) }
+func (w world) Hangup(to placement.NodeID)    { w.transport.Hangup(to) }
 
 func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
-		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)
-		state.End()
+		copied := disk.NewCopy(install.Group, state)
+		w.Unload(copied)
+		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), copied)
+		copied.End()
 		w.failedIf(err, "cannot send a snapshot", install.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Transferred(install, err == nil) })
 	})
 }
 
+// unloadingMax bounds the cores that a backup takes when it has frozen all groups at once.
+const unloadingMax = 2
+
+// Unload has a copy read from files, if the node could not hold all of its data twice. Otherwise memory is quicker, and spares the disk.
+func (l *Loop) Unload(c *disk.Copy) {
+	if room := l.config.RoomBytes; room > 0 && l.Status().Bytes*9/4 > room && l.unloading.Acquire(l.ctx, 1) == nil {
+		defer l.unloading.Release(1)
+		l.disk.Unload(c)
+	}
+}
+
 func (w world) Save(s *engine.Snapshot) {
 	w.workers.Go(func() {
-		err := w.disk.SaveSnapshot(s.Group, s.Index, s.State)
+		var err error
+		s.PatchBytes, err = w.disk.SaveCheckpoint(s.Group, s.Index, s.State, s.Patch, w.savePace(s.BytesPerSecond))
 		w.failedIf(err, "cannot save a snapshot", s.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Saved(s, err == nil) })
 	})
+}
+
+// unpacedBytes lets a small checkpoint end quickly, since its pages are copied as they change meanwhile.
+const unpacedBytes = 4 << 20
+
+func (l *Loop) savePace(bytesPerSecond int64) wal.Pace {
+	var courtesy poll.Courtesy
+	pace, free := l.newPace(rate.Limit(bytesPerSecond)), unpacedBytes
+	return func(bytes int) error {
+		if free -= bytes; free >= 0 || bytesPerSecond == 0 {
+			courtesy.GiveWay()
+			return nil
+		}
+		return pace(bytes)
+	}
 }
 
 func (w world) Discard(group placement.GroupID, index uint64) {

@@ -26,6 +26,7 @@ type heldReplica struct {
 // collate fills in an overview with the answers of its nodes, which come in the same order.
 func collate(o *cluster.Overview, answers []nodeAnswer) *Status {
 	s := &Status{Cluster: o.Cluster, Version: o.Version, Level: o.Level, Unsettled: o.Unsettled, Splitting: o.Splitting, Repairs: o.Repairs, Archive: o.Archive}
+	s.Standby = o.Standby
 	replicas, silent := map[placement.GroupID][]heldReplica{}, map[placement.NodeID]bool{}
 	for i, n := range o.Nodes {
 		s.Nodes = append(s.Nodes, nodeStatus(n, answers[i], o.Groups))
@@ -51,6 +52,7 @@ func collate(o *cluster.Overview, answers []nodeAnswer) *Status {
 			}
 			if r.Serving && r.Term >= g.Term {
 				g.ledBy(r, lag)
+				g.Closed = r.Closed
 			}
 		}
 		if !g.Led() {

@@ -31,10 +31,13 @@ func (s *Status) Print(out io.Writer) {
 	if s.Archive != nil {
 		fmt.Fprintln(out, s.Archive)
 	}
+	if s.Standby != nil {
+		fmt.Fprintln(out, s.Standby)
+	}
 	s.printGroupProblems(out)
 	fmt.Fprint(out, s.upgradeNote())
 	up := count(s.Nodes, func(n NodeStatus) bool { return n.Up })
-	serving := fmt.Sprint(count(s.Groups, func(g GroupStatus) bool { return g.Serves() && g.ID != placement.Meta }))
+	serving := fmt.Sprint(count(s.Groups, func(g GroupStatus) bool { return g.Serves() && !g.Closed && g.ID != placement.Meta }))
 	if slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return g.Unknown && g.ID != placement.Meta }) {
 		serving = "at least " + serving
 	}

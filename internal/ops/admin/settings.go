@@ -2,10 +2,16 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Configure makes the assignment, unless that is nil, and returns the cluster's settings.
@@ -15,4 +21,35 @@ func (a Admin) Configure(ctx context.Context, addr string, set *controller.Assig
 		err = a.Call(ctx, addr, "config", cluster.Configure{Cluster: o.Cluster, Set: set}, &s)
 	}
 	return s, err
+}
+
+// TakeOver has the cluster serve the clients that name another, and returns once no node turns them away.
+// A node that is down hears of it when it is back.
+func (a Admin) TakeOver(ctx context.Context, addr, oldID string) error {
+	o, err := a.Overview(ctx, addr)
+	if err == nil {
+		_, err = a.Configure(ctx, addr, &controller.Assignment{Name: placement.FormerIDSetting, Value: oldID})
+	}
+	if err != nil {
+		return err
+	}
+	_, secret := clusterid.Split(a.Dialer.Password)
+	a.Dialer.Password = clusterid.Password(oldID, secret)
+	ctx, cancel := context.WithTimeout(ctx, savingMax)
+	defer cancel()
+	return each(len(o.Nodes), func(i int) error {
+		for a.isTurnedAway(ctx, o.Nodes[i].Client) {
+			if !pause.For(ctx, pollEvery) {
+				return fmt.Errorf("%s has not heard of the takeover", o.Nodes[i].Name)
+			}
+		}
+		return nil
+	})
+}
+
+// isTurnedAway reports whether a node refuses the login for naming another cluster.
+func (a Admin) isTurnedAway(ctx context.Context, addr string) bool {
+	_, err := a.Overview(ctx, addr)
+	var refusal resp.ServerError
+	return errors.As(err, &refusal) && strings.HasPrefix(string(refusal), "READONLY")
 }

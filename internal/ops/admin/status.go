@@ -8,6 +8,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/archiving"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/standby"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/format"
 )
@@ -24,6 +25,7 @@ type Status struct {
 	Splitting cluster.Splitting   `json:"splitting,omitzero"`
 	Repairs   []placement.Repair  `json:"repairs,omitempty"`
 	Archive   *archiving.Overview `json:"archive,omitempty"`
+	Standby   *standby.Status     `json:"standby,omitempty"`
 	Nodes     []NodeStatus        `json:"nodes"`
 	Groups    []GroupStatus       `json:"groups"`
 }
@@ -58,6 +60,8 @@ type GroupStatus struct {
 	Lag    *uint64 `json:"lag"` // of the follower furthest behind, in entries
 	Keys   *int    `json:"keys"`
 	Bytes  *int64  `json:"bytes"`
+	// Closed means that it is fenced, or is a mirror.
+	Closed bool `json:"closed,omitempty"`
 }
 
 // Led reports whether a leader of the group has answered.

@@ -36,8 +36,8 @@ type Archiver struct {
 	shipping atomic.Pointer[shipping] // It is nil while the archive is off.
 }
 
-// roomBytes bounds the spool, and likewise the log that the replicas keep for the archive. It gives way when the node is short of memory.
-func (a *Archiver) roomBytes() int64 {
+// RoomBytes bounds the spool, and likewise the log that the replicas keep for the archive. It gives way when the node is short of memory.
+func (a *Archiver) RoomBytes() int64 {
 	if a.ShortOfMemory() {
 		return 8 << 20
 	}

@@ -3,7 +3,12 @@ package archiver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
@@ -12,7 +17,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// A clone of a cluster has its id, its settings and its key, so the label cannot keep it out of the place. This file is rule A9 of spec/archive.md.
+// A clone of a cluster has its id, its settings and its key, so the label cannot keep it out of the place. This file is rules A9 and A10 of spec/archive.md.
 
 const (
 	// stillFor is how long a new history watches the others before its first manifest. One that is being written gains a cut every second.
@@ -67,17 +72,52 @@ func (s *sealing) watchHistories(ctx context.Context) {
 	}
 }
 
-// awaitStillness fails if the history before this one gains a cut that was issued after this sealer began. Its own cluster issues none by then.
-func (s *sealing) awaitStillness(ctx context.Context, histories []archive.History) error {
-	var before *archive.Manifest
-	var err error
-	for i := len(histories) - 1; i >= 0 && before == nil; i-- {
-		if before, err = s.site.catalog(ctx).Newest(histories[i]); err != nil {
-			return err
-		}
+// lastWritten returns the newest manifest of the latest history that has any, or nil.
+func (s *sealing) lastWritten(ctx context.Context, histories []archive.History) (last *archive.Manifest, err error) {
+	for i := len(histories) - 1; i >= 0 && last == nil && err == nil; i-- {
+		last, err = s.site.catalog(ctx).Newest(histories[i])
 	}
+	return last, err
+}
+
+// checkAddresses fails until a node has answered from an address that the last manifest lists (A10). The original may only be down.
+func (s *sealing) checkAddresses(last *archive.Manifest) error {
+	v := s.Member.View()
+	isOurs := func(address string) bool {
+		_, heard := s.heardAt.Load(address)
+		return heard || address == addressOf(v, v.Self)
+	}
+	if last == nil || len(last.Nodes) == 0 || slices.ContainsFunc(last.Nodes, isOurs) {
+		return nil
+	}
+	return fmt.Errorf("no node answers at an address from which %s was last written, such as %s, so this may be a clone of that cluster; set 'archive' to another place, or to off", s.site.where, last.Nodes[0])
+}
+
+func addressesIn(v *placement.View) (all []string) {
+	for _, n := range v.Map.Present() {
+		all = append(all, addressOf(v, n.ID))
+	}
+	return all
+}
+
+// addressOf returns a node's address for its peers. Every machine has the same loopback addresses, so those get its name too.
+func addressOf(v *placement.View, id placement.NodeID) string {
+	address := v.Peer(id).Peer
+	if host, _, _ := net.SplitHostPort(address); host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return address + " on " + machineName()
+	}
+	return address
+}
+
+var machineName = sync.OnceValue(func() string {
+	name, _ := os.Hostname() // Without one, the address must do.
+	return name
+})
+
+// awaitStillness fails if the history before this one gains a cut that was issued after this sealer began. Its own cluster issues none by then.
+func (s *sealing) awaitStillness(ctx context.Context, before *archive.Manifest) error {
 	since := s.store.AgreedTime()
-	if before == nil || !pause.For(ctx, stillFor) {
+	if !pause.For(ctx, stillFor) {
 		return ctx.Err()
 	}
 	after, err := s.site.catalog(ctx).Newest(before.History)

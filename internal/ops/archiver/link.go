@@ -31,6 +31,7 @@ type question struct {
 type answer struct {
 	Report *archiving.Report `json:"report,omitempty"`
 	Error  string            `json:"error,omitempty"`
+	From   string            `json:"from,omitempty"` // This is the address of the node that has answered a poll.
 }
 
 var errDown = errors.New("the node is down")
@@ -40,7 +41,7 @@ type link struct {
 	*Archiver
 	to   placement.NodeID
 	via  placement.NodeID // It is 0 unless the last direct try has failed.
-	conn net.Conn
+	line gossip.Line
 }
 
 // ask tries another way the next time, if it fails.
@@ -52,7 +53,7 @@ func (l *link) ask(ctx context.Context, q question, patience time.Duration) (ans
 	if err == nil {
 		return a, nil
 	}
-	l.hangUp()
+	l.line.HangUp()
 	v := l.Member.View()
 	others := slices.DeleteFunc(v.Map.Present(), func(n placement.Node) bool { return n.ID == l.to || n.ID == v.Self || v.Peer(n.ID).Down })
 	if l.via != 0 || len(others) == 0 {
@@ -75,24 +76,8 @@ func (l *link) exchange(ctx context.Context, q question, patience time.Duration)
 	case l.via != 0:
 		first, q.For = l.via, l.to
 	}
-	if l.conn == nil {
-		if l.conn, err = l.Member.DialArchiver(ctx, first); err != nil {
-			return a, err
-		}
-	}
-	conn := l.conn
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if err = gossip.WriteFrame(conn, q); err == nil {
-		err = gossip.ReadFrame(conn, &a, frameBytesMax)
-	}
+	err = l.line.Ask(ctx, l.Member.ToArchiver(first), q, &a, frameBytesMax)
 	return a, err
-}
-
-func (l *link) hangUp() {
-	if l.conn != nil {
-		l.conn.Close()
-		l.conn = nil
-	}
 }
 
 // Serve answers another node's link.
@@ -100,7 +85,7 @@ func (a *Archiver) Serve(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	onward := &link{Archiver: a}
-	defer onward.hangUp()
+	defer onward.line.HangUp()
 	for {
 		var q question
 		_ = conn.SetDeadline(time.Now().Add(idleTimeout)) // If the connection is broken, the read says so.
@@ -117,7 +102,8 @@ func (a *Archiver) Serve(ctx context.Context, conn net.Conn) {
 
 func (a *Archiver) respond(ctx context.Context, q question) (reply answer) {
 	if s := a.shipping.Load(); q.Poll != nil && s != nil {
-		reply.Report = s.answer(q.Poll)
+		v := a.Member.View()
+		reply.Report, reply.From = s.answer(q.Poll), addressOf(v, v.Self)
 	} else if q.Trial != nil {
 		if err := a.try(ctx, q.Trial); err != nil {
 			reply.Error = err.Error()

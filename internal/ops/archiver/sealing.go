@@ -29,6 +29,7 @@ type sealing struct {
 	id       placement.SealerID
 	pollers  map[placement.NodeID]wake
 	reported wake
+	heardAt  sync.Map // Its keys are the addresses from which nodes have answered.
 
 	sealerMu sync.Mutex
 	sealer   *archiving.Sealer
@@ -107,7 +108,7 @@ func (s *sealing) pagesBefore(ctx context.Context, cut marks.Cut) (marks.Pages, 
 // poll keeps one node up to date. It skips cuts while the node is slow, since a later mark does as well.
 func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
 	l := &link{Archiver: s.Archiver, to: id}
-	defer l.hangUp()
+	defer l.line.HangUp()
 	for due.await(ctx) {
 		var p *archiving.Poll
 		s.withSealer(func(sealer *archiving.Sealer) { p = sealer.Poll(id) })
@@ -118,6 +119,7 @@ func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
 		a, err := l.ask(ctx, question{Poll: p}, pollTimeout)
 		s.withSealer(func(sealer *archiving.Sealer) {
 			if err == nil && a.Report != nil {
+				s.heardAt.Store(a.From, true)
 				sealer.Hear(id, a.Report, s.store.AgreedTime())
 			} else {
 				sealer.Silent(id)
@@ -165,10 +167,18 @@ func (s *sealing) resume(ctx context.Context) error {
 	if err := s.enlist(ctx, newest); err != nil {
 		return err
 	}
-	if s.withSealer(func(sealer *archiving.Sealer) { sealer.Resume(newest) }); newest == nil {
-		return s.awaitStillness(ctx, histories) // The nodes store their bases meanwhile.
+	last, err := s.lastWritten(ctx, histories)
+	if err != nil {
+		return err
 	}
-	return nil
+	elsewhere := s.checkAddresses(last)
+	if elsewhere == nil {
+		s.withSealer(func(sealer *archiving.Sealer) { sealer.Resume(newest) })
+	}
+	if newest == nil && last != nil {
+		err = s.awaitStillness(ctx, last) // The nodes store their bases meanwhile.
+	}
+	return cmp.Or(err, elsewhere)
 }
 
 func (s *sealing) writeManifest(ctx context.Context) error {
@@ -184,7 +194,7 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	if next == nil {
 		return errNothingDue
 	}
-	next.Sealer = s.id
+	next.Sealer, next.Nodes = s.id, addressesIn(s.Member.View())
 	err := s.site.create(ctx, next.Manifest)
 	if err == nil {
 		s.withSealer(func(sealer *archiving.Sealer) { sealer.Written(next, time.Since(s.began)) })

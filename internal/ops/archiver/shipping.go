@@ -18,6 +18,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 const (
@@ -51,7 +52,7 @@ func newShipping(a *Archiver, store Store, m *placement.Map) *shipping {
 	h := archive.History(m.Archive.History)
 	return &shipping{
 		Archiver: a, store: store, site: openSite(m), history: h, began: time.Now(), statusAt: time.Now(),
-		polled: newWake(), spooled: newWake(), baseWanted: newWake(), shipper: archiving.NewShipper(h, a.roomBytes()),
+		polled: newWake(), spooled: newWake(), baseWanted: newWake(), shipper: archiving.NewShipper(h, a.RoomBytes()),
 	}
 }
 
@@ -127,7 +128,7 @@ func (s *shipping) awaitPoll(ctx context.Context) bool {
 
 // collect moves what the logs have gained towards the spool.
 func (s *shipping) collect(ctx context.Context) {
-	s.locked(func() { s.shipper.SetRoom(s.roomBytes()) })
+	s.locked(func() { s.shipper.SetRoom(s.RoomBytes()) })
 	for more := true; more; {
 		if s.store.Visit(ctx, func(e *engine.Engine) { s.locked(func() { more = s.shipper.Collect(e.Map, e.Group) }) }) != nil {
 			return
@@ -143,7 +144,7 @@ func (s *shipping) collect(ctx context.Context) {
 
 func (s *shipping) spool(draft *archiving.Draft) {
 	var sealed bytes.Buffer
-	if err := s.site.key.Seal(&sealed, draft.Write); err != nil {
+	if err := s.site.key.Seal(&sealed, func(w io.Writer) error { return draft.Write(courteous(w)) }); err != nil {
 		s.pieceTrouble.note(s.Log, err)
 		return
 	}
@@ -197,7 +198,7 @@ func (s *shipping) storeBase(ctx context.Context) error {
 		if f.Urgency == archiving.Routine {
 			w = paced(ctx, w)
 		}
-		f.StateBytes, err = f.State.WriteTo(w)
+		f.StateBytes, err = f.State.WriteTo(courteous(w))
 		return err
 	})
 	if f.State.End(); err != nil {
@@ -207,6 +208,26 @@ func (s *shipping) storeBase(ctx context.Context) error {
 	s.locked(func() { s.shipper.StoredBase(f.Base) })
 	s.baseWanted.signal()
 	return nil
+}
+
+// courteous keeps the compression behind w from holding up a loop that wants the same core.
+func courteous(w io.Writer) io.Writer {
+	const stretchBytes = 32 << 10
+	var courtesy poll.Courtesy
+	unpaused := 0
+	return writerFunc(func(b []byte) (written int, _ error) {
+		for part := range slices.Chunk(b, stretchBytes) {
+			n, err := w.Write(part)
+			if written += n; err != nil {
+				return written, err
+			}
+			if unpaused += n; unpaused >= stretchBytes {
+				courtesy.GiveWay()
+				unpaused = 0
+			}
+		}
+		return written, nil
+	})
 }
 
 func paced(ctx context.Context, w io.Writer) io.Writer {

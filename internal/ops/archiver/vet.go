@@ -101,7 +101,7 @@ func (a *Archiver) prepare(ctx context.Context, where string, inUse bool) error 
 	for i, n := range nodes {
 		trials.Go(func() error {
 			l := &link{Archiver: a, to: n.ID}
-			defer l.hangUp()
+			defer l.line.HangUp()
 			if _, err := l.ask(ctx, question{Trial: t}, trialTimeout+time.Second/2); err != nil && !errors.Is(err, errDown) {
 				failures[i] = fmt.Errorf("%s cannot keep the archive: %w", n.Name, err)
 			}

@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -23,10 +26,46 @@ func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot ui
 	for tx := range state.Used() {
 		chosen[tx.Slot()] = t.backup.latest.Has(tx.Slot(), tx.Tenure()) && wanted(tx.Slot())
 	}
-	fillers := make([]filler, 1+t.groups)
-	for g := range fillers {
-		fillers[g].send = func(ops []op) error { return t.step(ctx, placement.GroupID(g), ops...) }
+	sending, ctx := errgroup.WithContext(ctx)
+	fillers := make([]filler, (1+t.groups)*lanes)
+	for i := range fillers {
+		fillers[i].send = t.newLane(ctx, sending, placement.GroupID(i/lanes))
 	}
+	err := t.deal(state, chosen, fillers)
+	return cmp.Or(sending.Wait(), err)
+}
+
+// lanes is the number of an old group's batches that may be on their way to one new group. A batch spends most of its time
+// in steps that follow each other: it is encoded, decoded, run and synced. Each slot keeps to one lane, and so stays in order.
+const lanes = 4
+
+// newLane returns a function that sends a batch in the background, once its last has arrived. It fails if any lane has.
+func (t *target) newLane(ctx context.Context, sending *errgroup.Group, group placement.GroupID) func([]op) error {
+	busy := make(chan struct{}, 1)
+	return func(ops []op) error {
+		select {
+		case busy <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		leave := t.window.enter()
+		sending.Go(func() error {
+			defer leave()
+			err := t.step(ctx, group, ops...)
+			if err == nil {
+				<-busy
+			}
+			return err
+		})
+		return nil
+	}
+}
+
+func (t *target) fillerOf(fillers []filler, slot uint16) *filler {
+	return &fillers[int(t.slots.GroupOf(slot))*lanes+int(slot%lanes)]
+}
+
+func (t *target) deal(state *kv.State, chosen []bool, fillers []filler) error {
 	if err := t.eachFed(state, chosen, fillers, t.fillFeeds); err != nil {
 		return err
 	}
@@ -34,7 +73,7 @@ func (t *target) write(ctx context.Context, state *kv.State, wanted func(slot ui
 		if !chosen[item.Slot] {
 			continue
 		}
-		if err := fillers[t.slots.GroupOf(item.Slot)].add(state, item); err != nil {
+		if err := t.fillerOf(fillers, item.Slot).add(state, item); err != nil {
 			return err
 		}
 	}
@@ -58,7 +97,7 @@ func (t *target) eachFed(state *kv.State, chosen []bool, fillers []filler, opFor
 		if len(declared.Feeds) == 0 && declared.EraSum == 0 || !chosen[tx.Slot()] {
 			continue
 		}
-		f, o := &fillers[t.slots.GroupOf(tx.Slot())], opFor(declared)
+		f, o := t.fillerOf(fillers, tx.Slot()), opFor(declared)
 		f.begin(o.Name, tx.Slot())
 		f.extend(o.Args...)
 		if err := f.flushIfFull(); err != nil {
@@ -69,15 +108,15 @@ func (t *target) eachFed(state *kv.State, chosen []bool, fillers []filler, opFor
 }
 
 func flushAll(fillers []filler) error {
-	for g := range fillers {
-		if err := fillers[g].flush(); err != nil {
+	for i := range fillers {
+		if err := fillers[i].flush(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// A filler gathers keys for one group, and sends them a batch at a time.
+// A filler gathers keys for one lane, and sends them a batch at a time.
 type filler struct {
 	send         func([]op) error
 	ops          []op
@@ -86,6 +125,11 @@ type filler struct {
 }
 
 func (f *filler) add(state *kv.State, item kv.Item) error {
+	if item.Type == kv.TimedHash && item.MillisLeft >= 0 {
+		return f.addFields(state, item)
+	} else if item.Type == kv.TimedHash { // It has no fields left, and comes only for its feed to report that.
+		item.Type = kv.Hash
+	}
 	if item.Type != kv.String {
 		return f.addCollection(item, state.Tx(item.Slot).Elements(item.Key))
 	}
@@ -114,6 +158,30 @@ func (f *filler) addCollection(item kv.Item, elements kv.Elements) error {
 		}
 	}
 	return f.flushIfFull()
+}
+
+// addFields is addCollection for a hash whose fields have lives. Like a key, one that has lapsed is sent with a negative life.
+func (f *filler) addFields(state *kv.State, item kv.Item) error {
+	begun := false
+	for field := range state.Tx(item.Slot).Fields(item.Key).All() {
+		if !begun || len(f.ops) == 0 || f.opIsFull() {
+			f.begin(command.FillFields, item.Slot)
+			f.extend(item.Key, decimal(item.MillisLeft))
+			begun = true
+		}
+		life := field.Expiry - state.Now().Milliseconds()
+		if field.Expiry == kv.Never {
+			life = 0
+		} else if field.Lapsed {
+			life = -1
+		}
+		f.extend(field.Name, field.Value, decimal(life))
+		f.items, f.bytes = f.items+2, f.bytes+2*len(item.Key) // A deadline takes two more elements, and another effect.
+		if err := f.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *filler) begin(name string, slot uint16) {

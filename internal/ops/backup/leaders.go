@@ -50,6 +50,9 @@ func findLeaders(ctx context.Context, a admin.Admin, addr string) (*leaders, err
 	if err == nil && o.Level < levels.Spoken.Oldest {
 		err = fmt.Errorf("the cluster at %s is not yet at format level %d, which this program needs; use the release that its nodes run", addr, levels.Spoken.Oldest)
 	}
+	if err == nil && o.Standby != nil && o.Standby.Refusal() != "" {
+		err = fmt.Errorf("%s: %s", addr, o.Standby.Refusal())
+	}
 	return &leaders{admin: a, Overview: o, detours: map[string]detour{}}, err
 }
 

@@ -125,7 +125,10 @@ func (r *Refill) Into(ctx context.Context, a admin.Admin, addr string, table *pl
 	}
 	t.id, t.slots, t.members = r.ID(), table, groups
 	for _, b := range r.backups {
-		t.backup, t.catalog = b, max(t.catalog, b.catalog)
+		t.backup = b
+		if err := t.noteCatalog(b); err != nil {
+			return err
+		}
 		wanted := func(slot uint16) bool {
 			return r.sources[placement.Home(slot)].backup == b && slots[table.GroupOf(slot)].Has(slot)
 		}

@@ -24,7 +24,7 @@ type target struct {
 	splitting bool
 	backup    *Image
 	catalog   string // of functions, which its groups are to have
-	window    window
+	window    *window
 	id        kv.BackupID
 }
 
@@ -36,7 +36,7 @@ func findTarget(ctx context.Context, a admin.Admin, addr string, backup *Image) 
 	if l.Slots == nil {
 		return nil, errors.New("the cluster runs an earlier version of Tappet; upgrade it first")
 	}
-	t := &target{leaders: l, cluster: l.Cluster, level: l.Level, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, id: backup.ID}
+	t := &target{leaders: l, cluster: l.Cluster, level: l.Level, groups: len(l.Groups) - 1, slots: l.Slots, splitting: l.Splitting.Slots > 0, backup: backup, window: newWindow(), id: backup.ID}
 	for _, g := range l.Groups[Coordinator:] {
 		if g.Needed() || g.Founding { // It has not merged into others.
 			t.members = append(t.members, g.ID)

@@ -12,7 +12,7 @@ import (
 // through each step together. It leaves whatever is large, or changes, or differs, to the job of one key. See journal/import.md.
 
 const (
-	bulkKeys, bulkWorkers = 256, 16
+	bulkKeys, bulkWorkers = 256, 32
 	// A collection that is shorter than bulkElements nearly always comes in one page of twice that size.
 	bulkElements = 100
 )
@@ -34,7 +34,6 @@ type smallKey struct {
 	job
 	original, copied reading
 	draft            draft
-	names            words  // These are the fields of a hash.
 	ticket           string // If it is set, the target's key is watched.
 	isLeft           bool   // The bulk has given it up.
 }
@@ -99,31 +98,25 @@ const errNotSmall refusal = "it does not fit a bulk"
 
 // readOriginals weighs the keys as a reading does. If it is only to compare them, it does not mind an expiry that has changed since the value was read.
 func (b *bulk) readOriginals(room *room, onlyCompares bool) error {
-	err := b.step(b.from, func(k *smallKey) []words { return b.list(b.command("TYPE", k.key)) }, func(k *smallKey, replies []resp.Value) error {
+	err := b.step(b.from, func(k *smallKey) []words {
+		if k.isLeft = k.original.checkName() != nil; k.isLeft || k.original.kind != "" {
+			return nil
+		}
+		return b.list(b.command("TYPE", k.key))
+	}, func(k *smallKey, replies []resp.Value) error {
 		if k.original.kind = replies[0].Text; lengthCommands[k.original.kind] == "" || k.original.kind == "stream" {
 			return errNotSmall
 		}
-		return k.original.checkName()
+		return nil
 	})
-	ofCollection := func(commandFor func(*smallKey) words) func(*smallKey) []words {
-		return func(k *smallKey) []words {
+	var weight int64
+	if err == nil {
+		err = b.step(b.from, func(k *smallKey) []words {
 			if k.original.kind == "string" {
 				return nil
 			}
-			return b.list(commandFor(k))
-		}
-	}
-	if err == nil {
-		err = b.step(b.from, ofCollection(func(k *smallKey) words { return b.command(lengthCommands[k.original.kind], k.key) }), func(k *smallKey, replies []resp.Value) error {
-			if replies[0].Int >= bulkElements {
-				return errNotSmall
-			}
-			return nil
-		})
-	}
-	var weight int64
-	if err == nil {
-		err = b.step(b.from, ofCollection(func(k *smallKey) words { return b.command("MEMORY", "USAGE", k.key, "SAMPLES", "0") }), func(k *smallKey, replies []resp.Value) error {
+			return b.list(b.command("MEMORY", "USAGE", k.key, "SAMPLES", bulkSamples))
+		}, func(k *smallKey, replies []resp.Value) error {
 			bytes := replies[0].Int * room.unpacking(k.original.kind, bulkElements)
 			if bytes > smallBytes {
 				return errNotSmall
@@ -142,7 +135,11 @@ func (b *bulk) readOriginals(room *room, onlyCompares bool) error {
 	return b.read(b.from, func(k *smallKey) *reading { return &k.original }, onlyCompares)
 }
 
-var bulkPageSize = strconv.Itoa(2 * bulkElements)
+var (
+	bulkPageSize = strconv.Itoa(2 * bulkElements)
+	// A key with more parts than bulkSamples takes over smallBytes, so a small key's weight is exact, and a huge one is not gone through.
+	bulkSamples = strconv.Itoa(weighedElementsMax)
+)
 
 // read is for readings that know their types, and reads each key in one page. It skips a key that has no reading.
 func (b *bulk) read(from bulkStore, readingOf func(*smallKey) *reading, onlyCompares bool) error {
@@ -180,24 +177,34 @@ func (b *bulk) read(from bulkStore, readingOf func(*smallKey) *reading, onlyComp
 		case r.kind == "list" && len(page.Items) > 0 && len(page.Items) < bulkElements:
 			err = r.takeItems(page, 0)
 		case r.kind != "list" && item(page, 0).Text == "0" && len(item(page, 1).Items) > 0 && len(item(page, 1).Items) < 2*bulkElements:
-			k.names, err = r.takeElements(item(page, 1), nil)
+			err = r.takeElements(item(page, 1), nil)
 		default:
 			err = errNotSmall
 		}
-		r.digest |= 1
+		if len(r.heldBack) == 0 { // Otherwise the digest is not complete.
+			r.digest |= 1
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	sent = nowMillis()
 	return b.step(from, func(k *smallKey) []words {
 		if r := readingOf(k); r != nil {
-			if hpttl := r.askFieldExpiries(k.names); hpttl != nil {
+			if hpttl := r.askFieldExpiries(); hpttl != nil {
 				return b.list(hpttl)
 			}
 		}
 		return nil
-	}, func(k *smallKey, replies []resp.Value) error { return readingOf(k).takeFieldExpiries(replies[0]) })
+	}, func(k *smallKey, replies []resp.Value) error {
+		r := readingOf(k)
+		err := r.takeFieldExpiries(sent, replies[0])
+		if r.digest |= 1; err == nil && r.hasNoFields() {
+			return errChanged
+		}
+		return err
+	})
 }
 
 // readDrafts reads the source's keys in order to write them.

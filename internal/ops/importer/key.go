@@ -60,7 +60,7 @@ func (j job) copied(kind string) reading {
 }
 
 func (j job) reading(from store, of *side, kind string) reading {
-	both := features{j.source.streamCounters && j.target.streamCounters, of.fieldsExpire}
+	both := features{j.source.streamCounters && j.target.streamCounters, of.fieldsExpire, j.target.fieldsExpire}
 	return reading{ctx: j.ctx, from: from, key: j.key, kind: kind, features: both, room: of.room, onLarge: j.onLarge}
 }
 
@@ -125,7 +125,7 @@ func (j job) checkWhole(first *reading, d *draft) error {
 	if err := again.read(); err != nil {
 		return err
 	}
-	if again.digest != first.digest {
+	if !again.hasValueOf(first.summary) || !first.hasValueOf(again.summary) {
 		return errChanged
 	}
 	first.summary = again.summary
@@ -198,7 +198,7 @@ func (j job) verify() (original reading, _ error) {
 
 // conflictUnlessExpired allows for a key that has expired between the reads of the two sides.
 func (j job) conflictUnlessExpired(original reading) error {
-	if original.latest != 0 && original.earliest <= nowMillis() {
+	if original.mayHaveExpired() {
 		return nil
 	}
 	return errConflict

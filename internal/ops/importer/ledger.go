@@ -56,14 +56,14 @@ func (l *ledger) get(n name) entry {
 
 func (l *ledger) note(n name, written summary) {
 	l.edit(n, func(e entry) entry {
-		e.written, e.expires = written, written.earliest
+		e.written, e.expires = written, written.expires()
 		return e
 	})
 }
 
 func (l *ledger) notePresent(n name, original summary) {
 	l.edit(n, func(e entry) entry {
-		e.wasPresent, e.expires = true, original.earliest
+		e.wasPresent, e.expires = true, original.expires()
 		return e
 	})
 }
@@ -112,7 +112,5 @@ func (l *ledger) explains(n name, found summary) bool {
 	if e.wasPresent {
 		return false
 	}
-	written := e.written
-	hasExpired := written.latest != 0 && written.earliest <= nowMillis()
-	return found.isCopyOf(written) || !found.exists() && hasExpired
+	return found.isCopyOf(e.written) || !found.exists() && e.written.mayHaveExpired()
 }

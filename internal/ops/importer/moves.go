@@ -54,11 +54,11 @@ func (r *run) checkMoves(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for key, err := range keys {
+		for k, err := range keys {
 			if err != nil {
 				return err
 			}
-			unused = slices.DeleteFunc(unused, func(m move) bool { return isHere(m) && strings.HasPrefix(key, m.prefix) })
+			unused = slices.DeleteFunc(unused, func(m move) bool { return isHere(m) && strings.HasPrefix(k.key, m.prefix) })
 			if !slices.ContainsFunc(unused, isHere) {
 				break
 			}

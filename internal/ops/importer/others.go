@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+
+	"github.com/harrowgate/tappet/internal/dispatch"
 )
 
 // This file finds out whether anybody else has written to the target. That does not name the keys that change,
@@ -30,7 +32,7 @@ func (t *tappet) tally(ctx context.Context) tally {
 	defer cancel()
 	var nodes []string
 	writes, led, groups := -t.writesSent.Load(), 0, 0
-	for answer := range t.client.AskLeaders(ctx, "INFO", "server", "tappet", "commandstats") {
+	for answer := range (*dispatch.Client)(t.client).AskLeaders(ctx, "INFO", "server", "tappet", "commandstats") {
 		id := fieldIn(answer.Text, "run_id")
 		if id == "" || slices.Contains(nodes, id) { // A node may have two addresses.
 			continue

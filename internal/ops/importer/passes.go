@@ -1,22 +1,27 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-const progressEvery = 2 * time.Second
+const (
+	progressEvery = 2 * time.Second
+	// A Redis answers on one thread, which is what limits an import. So it reads serversMax masters of a cluster side by side.
+	serversMax = 4
+)
 
 // A task is what a pass does with each of the source's keys.
 type task struct {
@@ -40,31 +45,72 @@ func (r *run) pass(ctx context.Context, t task) error {
 		total += s.keys
 	}
 	defer r.report(ctx, t.verb, total)()
+	byServer := map[string][]shard{}
 	for _, s := range shards {
-		from, keys, err := r.source.open(ctx, s)
-		if err != nil {
-			return err
-		}
-		names := r.placesOf(s.database, keys, t.refuse)
-		if r.usesBulks() {
-			names = r.inBulks(ctx, from, names, t.inBulk)
-		}
-		err = each(ctx, r, r.workersMax(), names, func(w *worker, n name) error {
-			defer r.done.Add(1)
-			return t.alone(job{w, n, from, r.target.database(n.database)})
-		})
-		if err != nil {
-			return err
-		}
+		byServer[s.addr] = append(byServer[s.addr], s)
 	}
-	return nil
+	var servers errgroup.Group
+	if servers.SetLimit(1); r.usesBulks() {
+		servers.SetLimit(serversMax)
+	}
+	var hasFailed atomic.Bool
+	for _, addr := range slices.Sorted(maps.Keys(byServer)) {
+		servers.Go(func() error {
+			for _, s := range byServer[addr] {
+				if err := r.passOver(ctx, s, t, &hasFailed); err != nil && !hasFailed.Swap(true) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return servers.Wait()
 }
 
-// placesOf yields the names that a database's keys are to have in the target.
-func (r *run) placesOf(database int, keys iter.Seq2[string, error], refuse func(int, string, refusal)) iter.Seq2[name, error] {
-	return func(yield func(name, error) bool) {
+// passOver goes through one shard, but begins no more keys once another has failed.
+func (r *run) passOver(ctx context.Context, s shard, t task, hasFailed *atomic.Bool) error {
+	if hasFailed.Load() {
+		return nil
+	}
+	from, keys, err := r.source.open(ctx, s)
+	if err != nil {
+		return err
+	}
+	places := r.placesOf(s.database, until(hasFailed, keys), t.refuse)
+	if r.usesBulks() {
+		places = r.inBulks(ctx, from, places, t.inBulk)
+	}
+	return each(ctx, r, r.workersMax(), places, func(w *worker, p place) error {
+		defer r.done.Add(1)
+		return t.alone(job{w, p.name, from, r.target.database(p.database)})
+	})
+}
+
+// until ends the items with an error once it is told to stop.
+func until[T any](stopped *atomic.Bool, items iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for item, err := range items {
+			if err == nil && stopped.Load() {
+				err = errClosed
+			}
+			if !yield(item, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// A place is the name that a listed key is to have in the target.
+type place struct {
+	name
+	isString bool
+}
+
+func (r *run) placesOf(database int, keys listing, refuse func(int, string, refusal)) iter.Seq2[place, error] {
+	return func(yield func(place, error) bool) {
 		isImport := r.isImport()
-		for key, err := range keys {
+		for k, err := range keys {
+			key := k.key
 			n := r.Moves.placeOf(database, key)
 			switch why := r.clash(database, n); {
 			case err != nil:
@@ -78,7 +124,7 @@ func (r *run) placesOf(database int, keys iter.Seq2[string, error], refuse func(
 			case isImport && n.database == 0:
 				r.queues.look(database, key)
 			}
-			if !yield(n, err) {
+			if !yield(place{n, k.isString}, err) {
 				return
 			}
 		}
@@ -87,27 +133,30 @@ func (r *run) placesOf(database int, keys iter.Seq2[string, error], refuse func(
 
 // usesBulks is false for a source with little memory to spare, which is asked about few keys at a time. A rate is also kept key by key.
 func (r *run) usesBulks() bool {
-	return r.isImport() && r.limiter == nil && r.source.room.bytes == roomBytesMax
+	return r.isImport() && r.limiter == nil && r.source.room.isAmple()
 }
 
 // inBulks does something with the small keys, and yields the others.
-func (r *run) inBulks(ctx context.Context, from store, names iter.Seq2[name, error], do func(*bulk, *room) error) iter.Seq2[name, error] {
-	return func(yield func(name, error) bool) {
-		left, stopped := make(chan []name, bulkWorkers), new(atomic.Bool)
+func (r *run) inBulks(ctx context.Context, from store, places iter.Seq2[place, error], do func(*bulk, *room) error) iter.Seq2[place, error] {
+	return func(yield func(place, error) bool) {
+		left, stopped := make(chan []place, bulkWorkers), new(atomic.Bool)
 		var failure error
 		go func() {
 			defer close(left)
-			failure = each(ctx, r, bulkWorkers, chunks(names, stopped), func(w *worker, chunk []name) error {
+			failure = each(ctx, r, bulkWorkers, chunks(until(stopped, places)), func(w *worker, chunk []place) error {
 				to, b := r.target.database(chunk[0].database), &w.bulk
 				b.ctx, b.from, b.to, b.keys = w.ctx, from.(bulkStore), to.(bulkStore), b.keys[:0]
-				for _, n := range chunk {
-					j := job{w, n, from, to}
-					b.keys = append(b.keys, smallKey{job: j, original: j.original(""), copied: j.copied("")})
+				for _, p := range chunk {
+					j, kind := job{w, p.name, from, to}, ""
+					if p.isString {
+						kind = "string"
+					}
+					b.keys = append(b.keys, smallKey{job: j, original: j.original(kind), copied: j.copied("")})
 				}
 				err, rest := do(b, r.source.room), chunk[:0]
 				for i := range b.keys {
 					if b.keys[i].isLeft {
-						rest = append(rest, b.keys[i].name)
+						rest = append(rest, chunk[i])
 					}
 				}
 				if r.done.Add(int64(len(chunk) - len(rest))); err == nil && len(rest) > 0 {
@@ -122,18 +171,18 @@ func (r *run) inBulks(ctx context.Context, from store, names iter.Seq2[name, err
 			}
 		}
 		if failure != nil && !stopped.Load() {
-			yield(name{}, failure)
+			yield(place{}, failure)
 		}
 	}
 }
 
-// chunks gathers names by their database.
-func chunks(names iter.Seq2[name, error], stopped *atomic.Bool) iter.Seq2[[]name, error] {
-	return func(yield func([]name, error) bool) {
-		open := map[int][]name{}
-		for n, err := range names {
-			if err != nil || stopped.Load() {
-				yield(nil, cmp.Or(err, errClosed))
+// chunks gathers places by their database.
+func chunks(places iter.Seq2[place, error]) iter.Seq2[[]place, error] {
+	return func(yield func([]place, error) bool) {
+		open := map[int][]place{}
+		for n, err := range places {
+			if err != nil {
+				yield(nil, err)
 				return
 			}
 			chunk := append(slices.Grow(open[n.database], bulkKeys-len(open[n.database])), n)
@@ -152,9 +201,9 @@ func chunks(names iter.Seq2[name, error], stopped *atomic.Bool) iter.Seq2[[]name
 }
 
 // clash says why a key of the source cannot have its place, if that is so.
-func (r *run) clash(database int, place name) refusal {
-	if other := r.Moves.sourceOf(place); other != database {
-		return refusal(fmt.Sprintf("--into gives its place in database %d to a key of database %d; choose an unused database, or a prefix", place.database, other))
+func (r *run) clash(database int, n name) refusal {
+	if other := r.Moves.sourceOf(n); other != database {
+		return refusal(fmt.Sprintf("--into gives its place in database %d to a key of database %d; choose an unused database, or a prefix", n.database, other))
 	}
 	return ""
 }
@@ -180,10 +229,10 @@ func (r *run) sweep(ctx context.Context, do func(job) error) error {
 			return err
 		}
 		unmet := func(yield func(name, error) bool) {
-			for key, err := range keys {
-				n := name{s.database, key}
+			for k, err := range keys {
+				n := name{s.database, k.key}
 				switch e := r.ledger.get(n); {
-				case err == nil && (e.visitedIn == r.ledger.check || isDraft(key) || !r.covers(n)):
+				case err == nil && (e.visitedIn == r.ledger.check || isDraft(n.key) || !r.covers(n)):
 				case err == nil && !e.mayHaveCopy() && (!r.Prune || r.DryRun):
 					r.others.Add(1)
 				case !yield(n, err):

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"iter"
 	"sync"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -27,7 +27,7 @@ type PutBack struct {
 	Tell func(database int, key string, fate Fate, why string)
 
 	mu       sync.Mutex
-	expected map[name]uint64 // This has the digests of the keys that exist, once Expect has been called.
+	expected map[name]summary // This has the keys that exist, once Expect has been called.
 }
 
 // A Fate is what became of a key, or in a dry run what would.
@@ -61,7 +61,7 @@ type SavedKey struct {
 func (p *PutBack) Expect(ctx context.Context, s Saved) error {
 	p.mu.Lock()
 	if p.expected == nil {
-		p.expected = map[name]uint64{}
+		p.expected = map[name]summary{}
 	}
 	p.mu.Unlock()
 	return p.each(ctx, s, func(j job) error {
@@ -71,7 +71,7 @@ func (p *PutBack) Expect(ctx context.Context, s Saved) error {
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.expected[j.name] = r.digest
+		p.expected[j.name] = r.summary
 		return err
 	})
 }
@@ -116,7 +116,7 @@ func (p *PutBack) tryWriting(j job) (_ Fate, err error) {
 		return Expired, nil
 	case equal:
 		return Same, nil
-	case p.expected != nil && live.digest != p.expected[j.name]:
+	case p.expected != nil && !live.hasValueOf(p.expected[j.name]):
 		return ChangedLater, nil
 	case live.exists() && !p.Replace:
 		return Differs, nil
@@ -134,25 +134,18 @@ func (p *PutBack) tryWriting(j job) (_ Fate, err error) {
 }
 
 func (p *PutBack) each(ctx context.Context, s Saved, do func(job) error) error {
-	has := features{streamCounters: true}
-	r := &run{places: semaphore.NewWeighted(placesMax), source: side{survey: survey{features: has}}}
-	r.target = side{server: Tappet{p.Client}.connect(ctx, "the cluster"), survey: survey{features: has}}
+	r := &run{places: semaphore.NewWeighted(placesMax), source: side{survey: survey{features: features{streamCounters: true, fieldsExpire: true}}}}
+	r.target = side{server: Tappet{p.Client}.connect(ctx, "the cluster")}
 	defer r.target.close()
+	var err error
+	if r.target.features, err = featuresOf(ctx, r.target.database(0)); err != nil {
+		return err
+	}
 	from := readerOf(s)
-	return each(ctx, r, putBackWorkers, s.all(), func(w *worker, k SavedKey) error {
+	return each(ctx, r, putBackWorkers, withoutErrors(s.Keys), func(w *worker, k SavedKey) error {
 		n := name{int(placement.DatabaseOf(k.Slot)), k.Name}
 		return do(job{w, n, savedSlot{from, k.Slot}, r.target.database(n.database)})
 	})
-}
-
-func (s Saved) all() iter.Seq2[SavedKey, error] {
-	return func(yield func(SavedKey, error) bool) {
-		for _, k := range s.Keys {
-			if !yield(k, nil) {
-				return
-			}
-		}
-	}
 }
 
 // A savedReader runs the commands that read a key on a state in memory, so that a copy treats it like any other source.
@@ -168,6 +161,7 @@ type savedReader struct {
 // readerOf moves the state's log time on to the present, and has it serve the keys' slots, even if it was handing them over.
 func readerOf(s Saved) *savedReader {
 	r := &savedReader{state: s.State, began: time.Now()}
+	r.runner.WriteAt(format.Spoken.Newest)
 	overlay := kv.NewOverlay(s.State)
 	draft := overlay.Draft(s.State.Now() + max(r.began.Sub(s.Time), 0))
 	for i, k := range s.Keys {

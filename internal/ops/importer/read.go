@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"iter"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,24 +51,6 @@ func errorOf(text string) error {
 	return resp.ServerError(text)
 }
 
-func scan(ctx context.Context, s store) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		for cursor, more := "0", true; more; more = cursor != "0" {
-			replies, err := ask(ctx, s, "", words{"SCAN", cursor, "COUNT", "1000"})
-			if err != nil {
-				yield("", fmt.Errorf("cannot list the keys: %w", err))
-				return
-			}
-			cursor = item(replies[0], 0).Text
-			for _, key := range item(replies[0], 1).Items {
-				if !yield(key.Text, nil) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // item returns the zero value if the reply is too short.
 func item(v resp.Value, i int) resp.Value {
 	if i < len(v.Items) {
@@ -84,6 +64,7 @@ type summary struct {
 	digest uint64 // It covers the type, and is never 0.
 	// If the key expires, it does so between these times of this process's clock, in milliseconds. Otherwise they are 0.
 	earliest, latest int64
+	fields           *timedFields // It is nil unless the key is a hash with fields that expire.
 }
 
 var (
@@ -100,13 +81,41 @@ const earlyMillisMax, lateMillisMax = 50, 5000
 
 // isCopyOf reports whether the target's key has what the original has.
 func (s summary) isCopyOf(original summary) bool {
-	return s.digest == original.digest && (s.latest == 0) == (original.latest == 0) &&
-		s.latest >= original.earliest-earlyMillisMax && s.earliest <= original.latest+lateMillisMax
+	follows, lateMillis := s.follows(original)
+	return follows && lateMillis <= lateMillisMax
+}
+
+// follows reports whether the target's key has what the original has and loses none of it earlier, and by how much some is certainly later.
+func (s summary) follows(original summary) (follows bool, lateMillis int64) {
+	if s.digest != original.digest || (s.latest == 0) != (original.latest == 0) || s.latest < original.earliest-earlyMillisMax {
+		return false, 0
+	}
+	follows, lateMillis = s.fields.follow(original.fields)
+	return follows, max(lateMillis, s.earliest-original.latest)
+}
+
+// hasValueOf is isCopyOf, but does not mind when the key expires, or that its fields do so later.
+func (s summary) hasValueOf(original summary) bool {
+	follows, _ := s.fields.follow(original.fields)
+	return s.digest == original.digest && follows
+}
+
+// mayHaveExpired reports whether the key may be gone by now, with no write.
+func (s summary) mayHaveExpired() bool { return s.expires() != 0 && s.expires() <= nowMillis() }
+
+// expires returns the earliest time at which the key may go, by itself or with its last field, or 0.
+func (s summary) expires() int64 {
+	last := s.fields.lastEnd()
+	if s.earliest == 0 || last != 0 && last < s.earliest {
+		return last
+	}
+	return s.earliest
 }
 
 // outlasts reports whether the target's key differs from the original only in that it expires later.
 func (s summary) outlasts(original summary) bool {
-	return s.digest == original.digest && original.latest != 0 && s.earliest > original.latest
+	follows, lateMillis := s.follows(original)
+	return follows && lateMillis > 0
 }
 
 // A reading goes through one key, a page at a time.
@@ -129,6 +138,8 @@ type reading struct {
 	pageWeight    int64
 	pages         int // So many have been read, each at an instant of its own.
 	isHyperLogLog bool
+	heldBack      words      // These are fields and their values, whose expiries have yet to be asked for.
+	hasLasting    bool       // A field that does not expire has been read.
 	groups        groupState // Only a stream has one.
 }
 
@@ -172,7 +183,9 @@ func (r *reading) read() (err error) {
 	default:
 		err = refusal(fmt.Sprintf("Tappet lacks its type, %q", r.kind))
 	}
-	r.digest |= 1
+	if r.digest |= 1; err == nil && r.hasNoFields() {
+		r.summary = summary{}
+	}
 	return err
 }
 
@@ -310,11 +323,12 @@ func (r *reading) readScanning() error {
 			return err
 		}
 		cursor = item(v, 0).Text
-		names, err := r.takeElements(item(v, 1), seen)
-		if command := r.askFieldExpiries(names); err == nil && command != nil {
+		err = r.takeElements(item(v, 1), seen)
+		if command := r.askFieldExpiries(); err == nil && command != nil {
 			var replies []resp.Value
+			sent := nowMillis()
 			if replies, err = ask(r.ctx, r.from, r.key, command); err == nil {
-				err = r.takeFieldExpiries(replies[0])
+				err = r.takeFieldExpiries(sent, replies[0])
 			}
 		}
 		if err != nil {
@@ -324,10 +338,9 @@ func (r *reading) readScanning() error {
 	return nil
 }
 
-// takeElements returns the names of those that are new. If there is only one page, seen may be nil.
-func (r *reading) takeElements(page resp.Value, seen map[uint64]bool) (words, error) {
+// takeElements takes those that are new. If there is only one page, seen may be nil.
+func (r *reading) takeElements(page resp.Value, seen map[uint64]bool) error {
 	how := scannings[r.kind]
-	names := make(words, 0, len(page.Items)/how.step)
 	for found := texts(page); len(found) >= how.step; found = found[how.step:] {
 		element := found[:how.step]
 		if seen != nil {
@@ -337,14 +350,18 @@ func (r *reading) takeElements(page resp.Value, seen map[uint64]bool) (words, er
 			}
 			seen[hash] = true
 		}
-		if names = append(names, found[0]); r.kind == "zset" {
+		if r.asksExpiries() {
+			r.heldBack = append(r.heldBack, element...)
+			continue
+		}
+		if r.kind == "zset" {
 			element[0], element[1] = canonicalScore(element[1]), element[0]
 		}
 		if err := r.add(how.add, element...); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return names, nil
+	return nil
 }
 
 func texts(v resp.Value) words {
@@ -365,27 +382,6 @@ func canonicalScore(text string) string {
 		return "0"
 	}
 	return strings.ToLower(strconv.FormatFloat(score, 'g', -1, 64))
-}
-
-// askFieldExpiries returns nil if none of these elements can expire.
-func (r *reading) askFieldExpiries(names words) words {
-	if r.kind != "hash" || !r.features.fieldsExpire || len(names) == 0 {
-		return nil
-	}
-	return slices.Concat(words{"HPTTL", r.key, "FIELDS", strconv.Itoa(len(names))}, names)
-}
-
-// takeFieldExpiries refuses a hash with a field that expires, since its copy would keep that for ever.
-// Once Tappet has such fields, this is the one place that must note each expiry, and emit HPEXPIRE.
-func (r *reading) takeFieldExpiries(ttls resp.Value) error {
-	for _, ttl := range ttls.Items {
-		if ttl.Int >= 0 && r.isCopy {
-			r.note("a field expires")
-		} else if ttl.Int >= 0 {
-			return refusal("some of its fields expire, which Tappet's cannot")
-		}
-	}
-	return nil
 }
 
 func (r *reading) readList() error {

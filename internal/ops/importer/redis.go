@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"iter"
 	"net"
 	"net/url"
 	"slices"
@@ -187,9 +186,11 @@ func (r *redis) giveBack(at location, p *pipe) {
 	}
 }
 
-func (r *redis) open(ctx context.Context, s shard) (store, iter.Seq2[string, error], error) {
+func (r *redis) open(ctx context.Context, s shard) (store, listing, error) {
 	p, err := r.pipeTo(ctx, location{s.addr, s.database})
-	return p, scan(ctx, p), err
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return p, scan(ctx, p, r.role == asSource && r.last.room.isAmple()), err
 }
 
 func (r *redis) database(number int) database { return redisDatabase{r, number} }

@@ -37,10 +37,10 @@ func (f *follower) due(now time.Time) (names []name) {
 	return names
 }
 
-func withoutErrors(names []name) iter.Seq2[name, error] {
-	return func(yield func(name, error) bool) {
-		for _, n := range names {
-			if !yield(n, nil) {
+func withoutErrors[T any](items []T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for _, item := range items {
+			if !yield(item, nil) {
 				return
 			}
 		}
@@ -92,7 +92,7 @@ func (f *follower) noteCost(n name, original *reading, took time.Duration) {
 // adopt is for a key that is equal on both sides. From now on it counts as this import's own, even if the target had it before.
 func (f *follower) adopt(n name, original *reading, copied summary) {
 	f.ledger.edit(n, func(e entry) entry {
-		e.written, e.expires, e.wasPresent = copied, original.earliest, false
+		e.written, e.expires, e.wasPresent = copied, original.expires(), false
 		return e
 	})
 	f.samples.offer(n)
@@ -131,30 +131,30 @@ func (f *follower) refuse(database int, key string, why refusal) {
 
 // refreshAll makes one attempt to pay each of some debts.
 func (f *follower) refreshAll(ctx context.Context, due []name) error {
-	var rest []name
-	byLocation := map[location][]name{}
+	var rest []place
+	byLocation := map[location][]place{}
 	for _, n := range due {
 		if from := f.Moves.sourceOf(n); f.usesBulks() && f.databases[from] && f.Moves.placeOf(from, n.key) == n {
 			at := redisDatabase{f.redis, from}.locate(n.key)
-			byLocation[at] = append(byLocation[at], n)
+			byLocation[at] = append(byLocation[at], place{name: n})
 		} else {
-			rest = append(rest, n)
+			rest = append(rest, place{name: n})
 		}
 	}
-	for at, names := range byLocation {
+	for at, places := range byLocation {
 		from, err := f.redis.pipeTo(ctx, at)
 		if err != nil { // Each key's job meets the error again, and knows what it means.
-			rest = append(rest, names...)
+			rest = append(rest, places...)
 			continue
 		}
-		for n, err := range f.inBulks(ctx, from, withoutErrors(names), f.refreshBulk) {
+		for p, err := range f.inBulks(ctx, from, withoutErrors(places), f.refreshBulk) {
 			if err != nil {
 				return err
 			}
-			rest = append(rest, n)
+			rest = append(rest, p)
 		}
 	}
-	return each(ctx, f.run, f.workersMax(), withoutErrors(rest), func(w *worker, n name) error { return f.refresh(w.jobFor(n)) })
+	return each(ctx, f.run, f.workersMax(), withoutErrors(rest), func(w *worker, p place) error { return f.refresh(w.jobFor(p.name)) })
 }
 
 func (f *follower) refreshBulk(b *bulk, room *room) error {
@@ -280,7 +280,7 @@ func (j job) replace() (original reading, _ summary, _ error) {
 		return original, summary{}, err
 	}
 	copied, err := steadily(j.copied(original.kind))
-	hasExpired := !copied.exists() && original.latest != 0 && original.earliest <= nowMillis()
+	hasExpired := !copied.exists() && original.mayHaveExpired()
 	if err == nil && !(written && (copied.isCopyOf(original.summary) || hasExpired)) {
 		err = errChanged
 	}

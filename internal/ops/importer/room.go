@@ -38,6 +38,9 @@ func newRoom(spareBytes int64) *room {
 	return &room{bytes, semaphore.NewWeighted(bytes), spareBytes / 2 / max(1, bytes/pageWeightMax), spareBytes != noLimit}
 }
 
+// isAmple reports whether the server can be asked about thousands of keys at a time.
+func (r *room) isAmple() bool { return r.bytes == roomBytesMax }
+
 // workers bounds the questions under way. Each costs a Redis about a KiB, besides the data that is weighed.
 // A Tappet's keys are not weighed, so any of them may be large.
 func (r *room) workers() int {

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"iter"
 
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -25,7 +24,7 @@ type server interface {
 	survey(ctx context.Context) (survey, error)
 	database(number int) database
 	// open returns one of the last survey's shards.
-	open(ctx context.Context, s shard) (store, iter.Seq2[string, error], error)
+	open(ctx context.Context, s shard) (store, listing, error)
 	close()
 }
 
@@ -64,7 +63,10 @@ type survey struct {
 }
 
 // features are what only some releases of Redis have.
-type features struct{ streamCounters, fieldsExpire bool }
+type features struct {
+	streamCounters, fieldsExpire bool
+	copiesExpire                 bool // Only a reading has this, which says whether the target's fields can.
+}
 
 // nowhere is a database with no keys, and so is only ever asked for a key's type.
 type nowhere struct{}

@@ -126,7 +126,7 @@ func (r *redis) survey(ctx context.Context) (survey, error) {
 	earlier := r.last
 	clear(r.failed)
 	r.mu.Unlock()
-	v := survey{features: features{true, earlier.fieldsExpire}, hasFunctions: earlier.hasFunctions, origins: map[string]origin{}, statistics: map[string]string{}, resets: earlier.resets}
+	v := survey{features: features{streamCounters: true, fieldsExpire: earlier.fieldsExpire}, hasFunctions: earlier.hasFunctions, origins: map[string]origin{}, statistics: map[string]string{}, resets: earlier.resets}
 	isFirst, masters := earlier.origins == nil, []string{r.Addr}
 	if isFirst || len(earlier.slots) > 0 {
 		var err error

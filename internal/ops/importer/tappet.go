@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"runtime"
 	"slices"
 	"strings"
@@ -19,6 +18,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -35,7 +35,7 @@ type Tappet struct{ Client *client.Client }
 
 // A tappet is a Tappet in use. The calls that many goroutines start meanwhile go out together.
 type tappet struct {
-	client     *client.Client
+	client     *dispatch.Client
 	role       role
 	window     *semaphore.Weighted
 	hasWork    chan struct{}
@@ -43,12 +43,12 @@ type tappet struct {
 	writesSent atomic.Int64 // This counts commands, and not calls.
 
 	mu      sync.Mutex
-	waiting []*client.Call
+	waiting []*dispatch.Call
 }
 
 func (t Tappet) connect(ctx context.Context, as role) server {
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx)) // Drafts are deleted even after an interruption.
-	c := &tappet{client: t.Client, role: as, window: semaphore.NewWeighted(windowBytes), hasWork: make(chan struct{}, 1), stop: stop}
+	c := &tappet{client: (*dispatch.Client)(t.Client), role: as, window: semaphore.NewWeighted(windowBytes), hasWork: make(chan struct{}, 1), stop: stop}
 	go c.send(ctx)
 	return c
 }
@@ -56,7 +56,7 @@ func (t Tappet) connect(ctx context.Context, as role) server {
 func (t *tappet) close() { t.stop() }
 
 func (t *tappet) send(ctx context.Context) {
-	for calls := []*client.Call(nil); ; clear(calls) {
+	for calls := []*dispatch.Call(nil); ; clear(calls) {
 		select {
 		case <-t.hasWork:
 		case <-ctx.Done():
@@ -70,8 +70,27 @@ func (t *tappet) send(ctx context.Context) {
 	}
 }
 
-func (t *tappet) survey(ctx context.Context) (survey, error) {
-	v := survey{features: features{streamCounters: true, fieldsExpire: command.Lookup([]byte("hpttl")) != nil}}
+// featuresOf asks a Tappet for a field's expiry. Release 1.1 lacks the command, and this one refuses it until the upgrade is finished.
+func featuresOf(ctx context.Context, s store) (features, error) {
+	replies, err := s.do(ctx, draftPrefix, words{"HPTTL", draftPrefix, "FIELDS", "1", ""})
+	has := features{streamCounters: true}
+	said, _ := errors.AsType[resp.ServerError](err)
+	switch _, refused := err.(refusal); {
+	case strings.HasPrefix(string(said), "NOPERM"): // The user is limited to other keys, which no earlier release could do.
+		has.fieldsExpire = true
+	case refused:
+	case err != nil:
+		return has, err
+	default:
+		has.fieldsExpire = !strings.HasPrefix(replies[0].Text, "ERR")
+	}
+	return has, nil
+}
+
+func (t *tappet) survey(ctx context.Context) (v survey, err error) {
+	if v.features, err = featuresOf(ctx, t.database(0)); err != nil {
+		return v, err
+	}
 	for number := range placement.Databases {
 		_, keys, _ := t.open(ctx, shard{database: number})
 		for _, err := range keys {
@@ -85,12 +104,12 @@ func (t *tappet) survey(ctx context.Context) (survey, error) {
 	return v, nil
 }
 
-func (t *tappet) open(ctx context.Context, s shard) (store, iter.Seq2[string, error], error) {
+func (t *tappet) open(ctx context.Context, s shard) (store, listing, error) {
 	d := t.database(s.database)
 	if s.database == 0 {
-		return d, t.client.Scan(ctx, "*"), nil
+		return d, scanSlots(ctx, t.client), nil
 	}
-	return d, scan(ctx, d), nil
+	return d, scan(ctx, d, false), nil
 }
 
 func (t *tappet) database(number int) database { return &tappetDatabase{t, number} }
@@ -125,7 +144,7 @@ func watchedBy(ticket, key string, commands []words) []words {
 type request struct {
 	commands command.Batch
 	batch    resp.Batch
-	call     client.Call
+	call     dispatch.Call
 	text     []byte
 	args     [][]byte
 }
@@ -142,7 +161,7 @@ var spareRequests = sync.Pool{New: func() any { return &requests{done: make(chan
 func (rs *requests) take(n int) []*request {
 	for len(rs.all) < n {
 		q := new(request)
-		q.call.Batch, q.call.Finished = &q.batch, func(*client.Call) {
+		q.call.Batch, q.call.Finished = &q.batch, func(*dispatch.Call) {
 			if rs.pending.Add(-1) == 0 {
 				rs.done <- struct{}{}
 			}
@@ -155,7 +174,7 @@ func (rs *requests) take(n int) []*request {
 
 // encode returns the commands' share of the window.
 func (q *request) encode(slot uint16, commands []words) (share int64) {
-	q.commands = q.commands.Emptied()
+	q.commands.Empty()
 	q.commands.Transaction = len(commands) > 1
 	for _, c := range commands {
 		q.text, q.args = q.text[:0], q.args[:0]
@@ -240,7 +259,7 @@ func (t *tappet) start(all []*request) {
 
 // answer is for a request that has ended.
 func (q *request) answer(who role) ([]resp.Value, error) {
-	if q.call.Outcome != client.Done {
+	if q.call.Outcome != dispatch.Done {
 		return nil, failureOf(&q.call, who)
 	}
 	items := q.batch.Reply.Cursor()
@@ -254,12 +273,12 @@ func (q *request) answer(who role) ([]resp.Value, error) {
 	}
 }
 
-func failureOf(call *client.Call, who role) error {
+func failureOf(call *dispatch.Call, who role) error {
 	said, _ := errors.AsType[resp.ServerError](call.Err)
 	switch {
-	case call.Outcome == client.Unknown:
+	case call.Outcome == dispatch.Unknown:
 		return fmt.Errorf("%w: %w", errUncertain, call.Err)
-	case strings.HasPrefix(string(said), "ERR") && !strings.Contains(string(said), "token"), errors.Is(call.Err, client.ErrTooLarge):
+	case strings.HasPrefix(string(said), "ERR") && !strings.Contains(string(said), "token"), errors.Is(call.Err, dispatch.ErrTooLarge):
 		return refusal(call.Err.Error())
 	}
 	return fmt.Errorf("%s: %w", who, call.Err)

@@ -62,7 +62,7 @@ func (d *draft) add(name string, args ...string) error {
 	if d.name == "" {
 		d.name = draftName(d.key)
 	}
-	if last := len(d.piece) - 1; last >= 0 && d.piece[last][0] == name && name[0] != 'X' { // All but the commands on streams take many elements.
+	if last := len(d.piece) - 1; last >= 0 && d.piece[last][0] == name && name[0] != 'X' && name != expireField { // The others take many elements.
 		d.piece[last] = append(d.piece[last], args...)
 	} else {
 		d.piece = append(d.piece, slices.Concat(strings.Fields(name), words{d.name}, args))
@@ -78,7 +78,7 @@ func (d *draft) add(name string, args ...string) error {
 func (d *draft) flush() error {
 	hadBegun := d.begun
 	d.begun, d.flushedAt = true, time.Now()
-	replies, err := ask(d.ctx, d.to, d.key, slices.Concat([]words{{"EXISTS", d.name}}, d.piece, []words{{"PEXPIRE", d.name, fmt.Sprint(draftLife.Milliseconds())}})...)
+	replies, err := ask(d.ctx, d.to, d.key, slices.Concat([]words{{"EXISTS", d.name}}, withLives(d.piece), []words{{"PEXPIRE", d.name, fmt.Sprint(draftLife.Milliseconds())}})...)
 	d.piece, d.elements, d.bytes = d.piece[:0], 0, 0
 	if err == nil && hadBegun && replies[0].Int == 0 {
 		return errChanged
@@ -156,7 +156,7 @@ func (d *draft) publication(r *reading, g guard) []words {
 	if g.replaces {
 		rename = "RENAME"
 	}
-	return append(d.piece, words{rename, d.name, d.key}, words{"DEL", d.name})
+	return append(withLives(d.piece), words{rename, d.name, d.key}, words{"DEL", d.name})
 }
 
 // wasPublished reads the replies to a publication.

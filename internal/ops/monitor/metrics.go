@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/common/expfmt"
 
+	"github.com/harrowgate/tappet/internal/base/phases"
 	"github.com/harrowgate/tappet/internal/base/release"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/front"
@@ -86,6 +87,9 @@ func (out sink) node(s Sample) {
 	}
 	out <- prometheus.MustNewConstSummary(describe("sync_seconds", "Time to make the write-ahead log durable."),
 		s.Node.Syncs, s.Node.SyncTime.Seconds(), nil)
+	for _, table := range s.Phases {
+		out.phases(table)
+	}
 	out.counter("scrub_passes_total", "Times that the node has reread all of its files.", float64(s.Scrub.Passes))
 	out.counter("files_damaged_total", "Files that it has found damaged or missing.", float64(s.Scrub.Found))
 	out.gauge("files_awaiting_repair", "Those that it has yet to replace.", float64(len(s.Scrub.Damaged)))
@@ -108,6 +112,11 @@ func (out sink) node(s Sample) {
 	out.gauge("cluster_groups_exposed", "Groups that the loss of one zone would stop. It is 0 in a cluster with only one zone.", float64(c.exposed()))
 	out.gauge("cluster_repairs_stalled", "Nodes that are down, and whose replicas the cluster cannot rebuild by itself.", float64(c.stalledRepairs()))
 	out.gauge("cluster_groups_unsettled", "Groups that are moving between nodes, or have yet to.", float64(s.Cluster.Unsettled))
+	if pair := s.Cluster.Standby; pair != nil {
+		out.gauge("site_role", "Always 1. The label says whether this site is the primary, is yielding, is the standby or is fenced.", 1, "role", string(pair.Site.Role))
+		out.gauge("standby_behind_seconds", "How old the latest state is to which the standby could be promoted, as this node has heard.", pair.Behind.Seconds())
+		out.gauge("standby_whole", "1 if the standby has such a state at all.", bit(pair.Whole))
+	}
 	if a := s.Cluster.Archive; a != nil {
 		out.gauge("archive_behind_seconds", "How old the latest state is that the archive can restore, as this node has heard.", a.Behind.Seconds())
 		out.gauge("archive_slowest_group", "The group of which the archive has least.", float64(a.Slowest))
@@ -140,6 +149,14 @@ func (out sink) usage(label string, tallies map[string]front.Tally) {
 	for name, t := range tallies {
 		out.counter(label+"_calls_total", "Commands answered, by "+label+", as of up to a second ago.", float64(t.Calls), label, name)
 		out.counter(label+"_wait_seconds_total", "Time from reading those commands to writing their replies.", t.Wait.Seconds(), label, name)
+	}
+}
+
+func (out sink) phases(t phases.Table) {
+	all := t.Between(0, 1)
+	for i, spent := range all.Times {
+		desc := describe(t.Of+"_phase_seconds", "Time in each phase of a "+t.Of+". Only some requests are timed.", "phase", t.Phases[i])
+		out <- prometheus.MustNewConstSummary(desc, uint64(all.Count), spent.Seconds(), nil)
 	}
 }
 

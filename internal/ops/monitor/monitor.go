@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
+	"github.com/harrowgate/tappet/internal/base/phases"
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -37,6 +38,7 @@ type Sample struct {
 	Self    placement.NodeID
 	Node    engine.Status
 	Scrub   disk.ScrubReport
+	Phases  []phases.Table
 	Cluster cluster.Overview
 	HotTags func() []traffic.HotTag // the hottest first; only the page needs them
 }

@@ -189,7 +189,7 @@ func TestTrendCoversOnlyWhatIsRecent(t *testing.T) {
 const alerts = "../../../deploy/alerts.yml"
 
 func TestAlertsUseMetricsThatExist(t *testing.T) {
-	_, metrics := get(withArchive(time.Second), "/metrics")
+	_, metrics := get(withStandby(withArchive(time.Second), time.Second), "/metrics")
 	rules, err := os.ReadFile(alerts)
 	if err != nil {
 		t.Fatal(err)
@@ -205,7 +205,7 @@ func TestPromtoolAcceptsMetricsAndAlerts(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
-	_, metrics := get(withArchive(time.Second), "/metrics")
+	_, metrics := get(withStandby(withArchive(time.Second), time.Second), "/metrics")
 	for _, args := range [][]string{{"check", "metrics"}, {"check", "rules", alerts}, {"test", "rules", "testdata/alerts_test.yml"}} {
 		cmd := exec.Command("promtool", args...)
 		cmd.Stdin = strings.NewReader(metrics)

@@ -121,6 +121,11 @@ func problems(s *Sample, c *census, now point) (all []problem) {
 	if archive := s.Cluster.Archive; archive != nil && archive.Lags() {
 		say(degraded, "%v", archive)
 	}
+	if pair := s.Cluster.Standby; pair != nil && pair.Lapsed {
+		say(stopped, "%v", pair)
+	} else if pair != nil && pair.Lags() {
+		say(degraded, "%v", pair)
+	}
 	if s.Node.Unfit != "" {
 		say(degraded, "This node avoids leading, because %s.", s.Node.Unfit)
 	}

@@ -168,7 +168,7 @@ func (a *Archive) whyNot(t time.Time, spans []Span) error {
 }
 
 func (a *Archive) errEmpty() error {
-	return fmt.Errorf("the archive in %s has no whole cut yet, so nothing can be restored from it", a.place)
+	return fmt.Errorf("the archive in %s has no complete state yet, so nothing can be restored from it; it must first copy every group", a.place)
 }
 
 // End returns the time of the last cut, or zero if there is none.

@@ -69,6 +69,8 @@ func describe(e kv.Effect, key []byte) string {
 	switch e.Kind {
 	case kv.Put:
 		return fmt.Sprintf("set to %s%s", quote(e.Value), life)
+	case kv.Splice:
+		return fmt.Sprintf("overwritten from byte %d with %s", e.N, quote(e.Value))
 	case kv.Create:
 		return fmt.Sprintf("created as a %v%s", kv.Type(e.Value[0]), life)
 	case kv.Remove:
@@ -85,7 +87,7 @@ func describe(e kv.Effect, key []byte) string {
 			return "renamed to " + quote(e.Value)
 		}
 		return "renamed from " + quote(e.Key)
-	case kv.PutElement, kv.RemoveElement:
+	case kv.PutElement, kv.RemoveElement, kv.TimeFields:
 		return ""
 	case kv.RemoveRange:
 		return "a range of elements removed"

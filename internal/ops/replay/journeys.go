@@ -148,7 +148,7 @@ func (j *journeys) read(g placement.GroupID, entry []byte) {
 	loans := j.loansOf(g)
 	writes, ended := map[command.Attempt][]kv.Effect{}, map[command.Attempt]bool{} // One Return may end the loans of several rounds.
 	for e := range kv.Effects(entry) {
-		if holder, lent := loans.holders[string(e.Key)]; lent && e.ChangesKeys() && e.Kind != kv.Renew {
+		if holder, lent := loans.holders[string(e.Key)]; lent && e.ChangesKeys() && !e.Kind.OnlyTimes() {
 			writes[holder.Whole()] = append(writes[holder.Whole()], kv.Effect{Kind: e.Kind, Key: bytes.Clone(e.Key), Name: bytes.Clone(e.Name), Value: bytes.Clone(e.Value)})
 		} else if e.Kind == kv.Enter && len(e.Key) > 0 { // One with no name only dates a write across slots.
 			item := kv.LedgerItem{Name: e.Key, Value: bytes.Clone(e.Value)}

@@ -20,7 +20,7 @@ import (
 func TestEachTimeGetsItsStateOrAClearError(t *testing.T) {
 	r := newRig(t, 1, 3)
 	_, err := r.keysAt(dawn)
-	r.fails(err, "no whole cut yet")
+	r.fails(err, "no complete state yet")
 	r.set(1, "a", "1")
 	r.cut()
 	r.set(3, "b", "1")

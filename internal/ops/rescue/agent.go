@@ -140,6 +140,9 @@ func (order *refounding) prepare(state *kv.State, m *placement.Map) {
 	state.FitTo(order.Group, order.Fitting, m)
 	command.BeginEras(state, order.Now)
 	state.SpendUntil(order.Now)
+	if m.Level.HasFunctions() { // L9 of spec/functions.md
+		state.ReplaceCatalog(command.Doubted(state.Catalog()))
+	}
 	if order.Backup != 0 {
 		state.CloseFor(order.Backup)
 	}

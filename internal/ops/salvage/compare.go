@@ -21,9 +21,13 @@ const outvotingMin = 3
 
 // compareAll treats a snapshot as damaged if its state is the wrong one. It fails if it cannot tell which is.
 func (s *survey) compareAll(ctx context.Context) error {
-	for _, dir := range s.dirs {
-		if err := s.examine(ctx, dir); err != nil {
-			return err
+	// Only loading shows which replicas are of no use. If those have left the newest of the rest unchecked, it is compared with the next.
+	for _, logs := range []int{outvotingMin, 2} {
+		positions := s.positionsToCompare(logs)
+		for _, dir := range s.dirs {
+			if err := s.examine(ctx, dir, positions); err != nil {
+				return err
+			}
 		}
 	}
 	for _, g := range s.groups {
@@ -42,8 +46,25 @@ func (s *survey) compareAll(ctx context.Context) error {
 	return nil
 }
 
-// examine takes the digests and the findings of the directory's replicas. It passes over a snapshot that cannot be read, which matters only if that is to be saved.
-func (s *survey) examine(ctx context.Context, dir *directory) error {
+// positionsToCompare chooses one for each group whose newest usable replica has not been compared, and might be at another position.
+func (s *survey) positionsToCompare(logs int) map[placement.GroupID]consensus.Position {
+	positions := map[placement.GroupID]consensus.Position{}
+	for _, g := range s.groups {
+		if at := g.commonPosition(logs); at.Index > 0 && at != g.comparedAt && !g.isChecked() {
+			positions[g.id], g.comparedAt = at, at
+			for _, r := range g.replicas {
+				r.digest = nil
+			}
+		}
+	}
+	return positions
+}
+
+// examine takes the digests and the findings of the directory's replicas of those groups. It passes over a snapshot that cannot be read, which matters only if that is to be saved.
+func (s *survey) examine(ctx context.Context, dir *directory, positions map[placement.GroupID]consensus.Position) error {
+	if len(positions) == 0 {
+		return nil
+	}
 	stopped, err := disk.Read(storeOf(dir.path), s.WitnessDirs)
 	if err != nil {
 		return err
@@ -51,7 +72,8 @@ func (s *survey) examine(ctx context.Context, dir *directory) error {
 	var loaders errgroup.Group
 	loaders.SetLimit(loadedAtOnce)
 	for _, stored := range stopped.Replicas {
-		if stored.Group == placement.Meta || ctx.Err() != nil {
+		at, wanted := positions[stored.Group]
+		if !wanted || ctx.Err() != nil {
 			continue
 		}
 		g := s.group(stored.Group)
@@ -59,9 +81,10 @@ func (s *survey) examine(ctx context.Context, dir *directory) error {
 		if i < 0 || g.replicas[i].End.Index == 0 {
 			continue
 		}
-		inCommon := stored.CommitTo(g.commonPosition())
+		inCommon := stored.CommitTo(at)
 		loaders.Go(func() error {
-			if loaded, err := stopped.Load(stored); err == nil {
+			loaded, err := stopped.Load(stored)
+			if g.replicas[i].unloadable = err != nil; err == nil {
 				defer loaded.State.Close()
 				if g.findings = g.findings.With(loaded.Findings...); inCommon {
 					g.replicas[i].digest = new(loaded.State.DigestOfData())
@@ -73,10 +96,25 @@ func (s *survey) examine(ctx context.Context, dir *directory) error {
 	return cmp.Or(loaders.Wait(), ctx.Err())
 }
 
-// commonPosition returns the latest that enough logs have reached, or that all have if they are fewer.
-func (g *group) commonPosition() (at consensus.Position) {
-	rest := group{replicas: slices.Clone(g.replicas)}
-	for range outvotingMin {
+// usable returns the replicas that have a say.
+func (g *group) usable() *group {
+	return &group{replicas: g.those(func(r *replica) bool { return !r.unloadable && !g.findings.Of(r.ID).Odd })}
+}
+
+// isChecked reports whether the newest usable replica has a digest, and so has another.
+func (g *group) isChecked() bool {
+	usable := g.usable()
+	hashed := usable.those(func(r *replica) bool { return r.digest != nil })
+	return len(hashed) > 1 && slices.Contains(hashed, usable.newest())
+}
+
+// commonPosition returns the latest that so many usable logs have reached, or that all have if they are fewer.
+// The newest replica is the one that would be saved, so a log counts only if that one can be compared with it.
+func (g *group) commonPosition(logs int) (at consensus.Position) {
+	rest := g.usable()
+	saved := rest.newest()
+	rest.replicas = rest.those(func(r *replica) bool { return saved != nil && saved.Passes(r.End) })
+	for range logs {
 		if newest := rest.newest(); newest != nil {
 			at, rest.replicas = newest.End, slices.DeleteFunc(rest.replicas, func(r *replica) bool { return r == newest })
 		}
@@ -87,7 +125,7 @@ func (g *group) commonPosition() (at consensus.Position) {
 // compare marks the replicas that differ. Those that scrubbing has named have no say, but are cleared if they agree with the rest.
 // One that differs is still used if there is no other.
 func (g *group) compare() error {
-	judges := g.those(func(r *replica) bool { return r.digest != nil && !g.findings.Of(r.ID).Odd })
+	judges := g.usable().those(func(r *replica) bool { return r.digest != nil })
 	right := majorityOf(judges)
 	if right == nil && len(judges) > 0 {
 		return g.errTie(judges[0], judges[slices.IndexFunc(judges, func(r *replica) bool { return *r.digest != *judges[0].digest })])

@@ -50,3 +50,51 @@ func TestWhichStateIsTakenWhenSomeDiffer(t *testing.T) {
 		}
 	}
 }
+
+// B2293.
+func TestReplicasAreComparedWhereTheNewestCanBe(t *testing.T) {
+	at := func(term, index uint64) consensus.Position { return consensus.Position{Term: term, Index: index} }
+	newest := consensus.Remains{End: at(3, 90), Stages: []consensus.Position{at(1, 50), at(1, 60), at(3, 90)}}
+	for name, c := range map[string]struct{ third, want consensus.Position }{
+		"the third is a little behind":               {at(3, 70), at(3, 70)},
+		"it ends in an earlier term":                 {at(1, 55), at(1, 55)},
+		"it ends where the newest's snapshot does":   {at(1, 50), at(1, 50)},
+		"it ends before that":                        {at(1, 49), at(3, 80)},
+		"it ends with entries that were overwritten": {at(2, 65), at(3, 80)},
+	} {
+		g := &group{replicas: []*replica{{Remains: consensus.Remains{End: c.third}}, {Remains: newest}, {Remains: consensus.Remains{End: at(3, 80)}}}}
+		if got := g.commonPosition(outvotingMin); got != c.want {
+			t.Errorf("%s: they are compared at %v", name, got)
+		}
+	}
+}
+
+// B2293. Three logs end at 90, 80 and 70. Each letter is a replica's digest at 70, a dash is none, and an x is a damaged snapshot.
+func TestAnUncheckedReplicaIsComparedAgainWithTheNext(t *testing.T) {
+	at := func(index uint64) consensus.Position { return consensus.Position{Term: 1, Index: index} }
+	const notAgain = 0
+	for digests, want := range map[string]uint64{"aaa": notAgain, "a-a": notAgain, "xaa": notAgain, "a-x": 80, "axx": 90} {
+		g := &group{id: 1, comparedAt: at(70)}
+		for i, letter := range digests {
+			end := at(uint64(90 - 10*i))
+			r := &replica{Remains: consensus.Remains{End: end, Stages: []consensus.Position{at(50), end}}, unloadable: letter == 'x'}
+			if letter == 'a' {
+				r.digest = new(uint64(letter))
+			}
+			g.replicas = append(g.replicas, r)
+		}
+		if got := (&survey{groups: []*group{g}}).positionsToCompare(2)[1]; got.Index != want {
+			t.Errorf("%s: they are compared again at %v", digests, got)
+		}
+	}
+
+	// The newest is damaged, and its snapshot was beyond the third's end.
+	g := &group{id: 1, comparedAt: at(80), replicas: []*replica{
+		{Remains: consensus.Remains{End: at(90), Stages: []consensus.Position{at(75), at(90)}}, unloadable: true},
+		{Remains: consensus.Remains{End: at(80), Stages: []consensus.Position{at(50), at(80)}}, digest: new(uint64(1))},
+		{Remains: consensus.Remains{End: at(70), Stages: []consensus.Position{at(50), at(70)}}},
+	}}
+	if got := (&survey{groups: []*group{g}}).positionsToCompare(2)[1]; got != at(70) {
+		t.Errorf("the other two are compared at %v", got)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/ops/backup"
@@ -33,8 +34,10 @@ type Options struct {
 	WitnessDirs []string // where the nodes' witnesses may be, beside the default place
 	// AcceptLoss makes an unproven backup in place of ErrTooFew.
 	AcceptLoss bool
-	SealTo     *place.PublicKey // as in backup.Location
-	Progress   func(string)
+	// Fenced lets it read a site that does not serve, although the other site may have later writes.
+	Fenced   bool
+	SealTo   *place.PublicKey // as in backup.Location
+	Progress func(string)
 }
 
 // Salvage writes the newest log of each group into a new backup. Unless the manifest
@@ -114,6 +117,8 @@ func (s *survey) saveFrom(ctx context.Context, dir *directory, w *backup.Writer)
 				return nil
 			case err != nil:
 				return err
+			case state.Mode() != kv.Open && !s.Fenced:
+				return errors.New("the site is fenced or is a standby, so the other site may have later writes; salvage that one, or add --fenced")
 			case state.Restoration().Closed:
 				return errors.New("the cluster's own restore had not finished, so use the backup that it was restored from")
 			}

@@ -44,12 +44,15 @@ type group struct {
 	findings   consensus.Findings // all that scrubbing has stored in any of them
 	saved      bool
 	lacksSlots bool // another group has handed it slots that are in no log at hand
+
+	comparedAt consensus.Position // where its replicas' digests were taken
 }
 
 type replica struct {
 	consensus.Remains
 	dir        *directory
 	unreadable bool    // its snapshot is damaged or differs from the others', but its log still shows how far it had come
+	unloadable bool    // its snapshot could not be loaded for a comparison
 	differs    bool    // from what most replicas held
 	digest     *uint64 // of its state at the group's common position, if it has that
 }

@@ -33,10 +33,23 @@ func (l leaf) nameAt(start int) []byte {
 type place struct {
 	start, end int
 	rank       int
-	value      []byte
 }
 
 func (p place) found() bool { return p.start < p.end }
+
+// skip passes over the elements whose first eight bytes show that they come before a name. Names that begin with a hash need nothing more.
+// The bytes that follow a shorter name can only make it seem later, and so end the skip.
+func (l leaf) skip(name []byte, from mark) mark {
+	head := headOf(name)
+	for from.offset+10 <= len(l) {
+		next := (*[10]byte)(l[from.offset:])
+		if next[0]|next[1] >= 0x80 || binary.BigEndian.Uint64(next[2:]) >= head {
+			break
+		}
+		from = mark{from.offset + 2 + int(next[0]) + int(next[1]), from.rank + 1}
+	}
+	return from
+}
 
 // skim passes over the elements before a name, several at a time, since a step costs much less than a comparison. It may stop a few short.
 func (l leaf) skim(name []byte, from mark) (start, rank int) {
@@ -62,20 +75,32 @@ func (l leaf) skim(name []byte, from mark) (start, rank int) {
 }
 
 // search begins at a mark that is not beyond the name.
-func (l leaf) search(name []byte, from mark) (p place) {
-	p.start, p.rank = l.skim(name, from)
-	for p.end = p.start; p.start < len(l); p.rank++ {
-		other, value, end := l.element(p.start)
-		order := bytes.Compare(other, name)
-		if order == 0 {
-			p.end, p.value = end, value
+func (l leaf) search(name []byte, from mark) place {
+	skipped := l.skip(name, from)
+	start, rank := skipped.offset, skipped.rank
+	for start < len(l) {
+		other, _, end := l.element(start)
+		switch order := bytes.Compare(other, name); {
+		case order == 0:
+			return place{start, end, rank}
+		case order > 0:
+			return place{start, start, rank}
+		case rank == skipped.rank:
+			start, rank = l.skim(name, mark{end, rank + 1})
+		default:
+			start, rank = end, rank+1
 		}
-		if order >= 0 {
-			break
-		}
-		p.start, p.end = end, end
 	}
-	return p
+	return place{start, start, rank}
+}
+
+// get returns an element's value.
+func (l leaf) get(name []byte, from mark) (value []byte, found bool) {
+	if at := l.search(name, from); at.found() {
+		_, value, _ = l.element(at.start)
+		return value, true
+	}
+	return nil, false
 }
 
 // splice returns the leaf with an edit made at its place. It reuses the leaf's memory, unless that is shared or a poor fit.

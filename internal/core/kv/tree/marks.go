@@ -45,6 +45,9 @@ func marksOf(l leaf, count int) (m marks) {
 
 // before returns the last mark that is not beyond the place of a name.
 func (m *marks) before(l leaf, name []byte) mark {
+	if m.ranks[marksMax-1] == 0 { // A small leaf has none.
+		return mark{}
+	}
 	low, high := 0, marksMax
 	for low < high {
 		i := (low + high) / 2

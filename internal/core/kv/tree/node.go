@@ -3,8 +3,8 @@ package tree
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
-	"sort"
 )
 
 // A node is split beyond these bounds, and merged with a neighbour below a quarter of them.
@@ -39,17 +39,27 @@ func (n *node) search(name []byte) place { return n.leaf.search(name, n.marks.be
 // childFor returns the index of the child whose range holds the name.
 func (n *node) childFor(name []byte) int {
 	head := headOf(name)
-	return sort.Search(len(n.children)-1, func(i int) bool {
-		next := &n.children[i+1]
-		return next.head > head || next.head == head && next.low > string(name)
-	})
+	at := 0
+	for left := len(n.children); left > 1; left -= left >> 1 {
+		middle := &n.children[at+left>>1]
+		_, reached := bits.Sub64(middle.head, head, 0) // The borrow is 1 if the first is less, and there is no branch to mispredict.
+		if middle.head == head && middle.low <= string(name) {
+			reached = 1
+		}
+		at += left >> 1 & -int(reached)
+	}
+	return at
 }
 
 // headOf returns a name's first bytes. Names with different heads sort as those do.
-func headOf[Name string | []byte](name Name) uint64 {
-	var head [8]byte
-	copy(head[:], name)
-	return binary.BigEndian.Uint64(head[:])
+func headOf[Name string | []byte](name Name) (head uint64) {
+	if len(name) >= 8 {
+		return binary.BigEndian.Uint64([]byte(name[:8]))
+	}
+	for i := range len(name) {
+		head |= uint64(name[i]) << (56 - 8*i)
+	}
+	return head
 }
 
 // unshare gives n memory of its own.
@@ -103,6 +113,8 @@ func (n *node) changeLeaf(e *edit) {
 	n.bytes, n.shared = len(n.leaf), false
 	if n.leaf.oversized() || n.bytes > markedBytesMin && at.rank-from.rank > n.count/3+1 {
 		n.marks = marksOf(n.leaf, n.count)
+	} else if at.rank >= n.count-1 && at.rank >= n.marks.at(marksMax-1).rank { // Lists and streams grow at the end, so the last mark follows.
+		n.marks.set(marksMax-1, mark{at.start, at.rank})
 	}
 }
 

@@ -5,7 +5,11 @@
 // below it, so a rank costs as little as a lookup. A tree can be forked at no cost, and copies a node when it first changes it.
 package tree
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/harrowgate/tappet/internal/base/prefetch"
+)
 
 // A Tree is empty at first. Any number of goroutines may read one, if none changes it.
 // The bytes that it returns are valid until it changes.
@@ -23,9 +27,22 @@ func (t *Tree) Get(name []byte) (value []byte, found bool) {
 	for !n.isLeaf() {
 		n = &n.children[n.childFor(name)]
 	}
-	at := n.search(name)
-	return at.value, at.found()
+	return n.leaf.get(name, n.marks.before(n.leaf, name))
 }
+
+// GetPacked is Get for a tree that Pack has written.
+func GetPacked(b, name []byte) (value []byte, found bool) {
+	_, n := binary.Uvarint(b)
+	return leaf(b[n:]).get(name, mark{})
+}
+
+// Prefetch fetches the top of the tree into the cache.
+func (t *Tree) Prefetch() {
+	prefetch.All(t.root.leaf)
+	prefetch.All(t.root.children[:min(len(t.root.children), childrenPrefetched)])
+}
+
+const childrenPrefetched = 8
 
 // Rank returns the number of elements whose names sort before the given one, which need not be present.
 func (t *Tree) Rank(name []byte) (rank int) {
@@ -82,9 +99,14 @@ func (t *Tree) Fork() Tree {
 	return fork
 }
 
-// Pack appends the whole tree to b, if it is one leaf and takes at most so many bytes.
+// Packs reports whether the tree is one leaf, and takes at most so many bytes.
+func (t *Tree) Packs(bytesMax int) bool {
+	return t.root.isLeaf() && binary.MaxVarintLen16+len(t.root.leaf) <= bytesMax
+}
+
+// Pack appends the whole tree to b, if it Packs.
 func (t *Tree) Pack(b []byte, bytesMax int) (_ []byte, ok bool) {
-	if !t.root.isLeaf() || binary.MaxVarintLen16+len(t.root.leaf) > bytesMax {
+	if !t.Packs(bytesMax) {
 		return b, false
 	}
 	return append(binary.AppendUvarint(b, uint64(t.Len())), t.root.leaf...), true

@@ -192,3 +192,29 @@ func TestSizeCountsWhatANodeTakes(t *testing.T) {
 		t.Errorf("a node takes %d bytes", size)
 	}
 }
+
+func TestBuildAgreesWithAMap(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, count := range []int{0, 1, builtElementsMax + 1, builtElementsMax*childrenMax + 1, 20_000} {
+		want := map[string]string{}
+		for id := range count {
+			want[fmt.Sprint(id)] = strings.Repeat("v", []int{0, 3, 3, 3, 200, 3000}[dice.IntN(6)])
+		}
+		built := Build(func(yield func(name, value []byte) bool) {
+			for _, name := range slices.Sorted(maps.Keys(want)) {
+				yield([]byte(name), []byte(want[name]))
+			}
+		})
+		checkContents(t, &built, want)
+		for range count {
+			name := fmt.Sprint(dice.IntN(2 * count))
+			if delete(want, name); dice.IntN(4) > 0 {
+				built.Remove([]byte(name))
+			} else {
+				built.Put([]byte(name), []byte(name))
+				want[name] = name
+			}
+		}
+		checkContents(t, &built, want)
+	}
+}

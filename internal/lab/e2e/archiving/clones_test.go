@@ -11,11 +11,12 @@ import (
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
-// These tests are of rule A9. A dev cluster cannot tell a copy of its directory from the original, so such a copy stands for the snapshot of a volume.
+// These tests are of rules A9 and A10. A dev cluster cannot tell a copy of its directory from the original, so such a copy stands for the snapshot of a volume.
 
 const givenUp = "has given up its archive"
 
@@ -88,6 +89,59 @@ func TestACloneLeavesTheArchiveToItsOriginal(t *testing.T) {
 			expectLatest(t, dir, "original")
 		})
 	}
+}
+
+// listing returns the names of all that a place holds.
+func listing(t *testing.T, dir place.Directory) []string {
+	names, err := place.Shelf{Context: t.Context(), Place: dir}.Names("")
+	e2e.NoError(t, err)
+	return names
+}
+
+func TestACloneLeavesTheArchiveToAnOriginalThatIsDown(t *testing.T) {
+	t.Parallel()
+	for _, history := range []string{"same", "new"} {
+		t.Run(history, func(t *testing.T) {
+			t.Parallel()
+			c, dir := startArchived(t, lab.Config{Nodes: 1, Groups: 2})
+			e2e.AskLeader(t, c, "SET", "original", "1")
+			awaitArchived(t, c)
+			c.Nodes[0].Stop()
+			before, clone := listing(t, dir), startClone(t, c, copyOf(t, c.Nodes[0]))
+			_, err := e2e.AskNode(t, clone.Addr, "SET", "clone", "1")
+			e2e.NoError(t, err)
+			if history == "new" {
+				tappet(t, c, "config", clone.Addr, "archive", filepath.Join(t.TempDir(), "other"))
+				tappet(t, c, "config", clone.Addr, "archive", string(dir))
+			}
+			now := time.Now()
+			e2e.AwaitStatus(t, clone, func(s *admin.Status) bool {
+				return s.Archive != nil && (strings.Contains(s.Archive.String(), "may be a clone") || s.Archive.Through.After(now))
+			})
+			if after := listing(t, dir); !slices.Equal(before, after) {
+				t.Fatalf("the clone has changed the place from %q to %q", before, after)
+			}
+			e2e.Restart(t, c)
+			awaitArchived(t, c)
+			expectLatest(t, dir, "original")
+		})
+	}
+}
+
+func TestACloneAtTheOriginalsAddressesLeavesItsArchiveAlone(t *testing.T) {
+	known.Bug(t, 2042, `the archive has the key "clone": true`)
+	t.Parallel()
+	c, dir := startArchived(t, lab.Config{Nodes: 1, Groups: 2})
+	node := c.Nodes[0]
+	e2e.AskLeader(t, c, "SET", "original", "1")
+	node.Stop()
+	node.Argv[slices.Index(node.Argv, "--dir")+1] = copyOf(t, node)
+	e2e.NoError(t, node.Reboot())
+	e2e.NoError(t, node.Start())
+	e2e.Vouch(t, c, node)
+	e2e.AskLeader(t, c, "SET", "clone", "1")
+	awaitArchived(t, c)
+	expectLatest(t, dir, "original")
 }
 
 // The original's marks and logs are ahead of the clone's here, so nothing in them has gone back.

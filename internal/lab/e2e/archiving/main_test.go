@@ -18,20 +18,20 @@ import (
 
 func TestMain(m *testing.M) { e2e.Main(m) }
 
-func tappet(t *testing.T, c *lab.Cluster, args ...string) string {
+func tappet(t testing.TB, c *lab.Cluster, args ...string) string {
 	t.Helper()
 	out, err := c.Tappet(t.Context(), args...)
 	e2e.NoError(t, err)
 	return strings.TrimSpace(string(out))
 }
 
-func set(t *testing.T, c *lab.Cluster, name, value string) {
+func set(t testing.TB, c *lab.Cluster, name, value string) {
 	t.Helper()
 	tappet(t, c, "config", c.Nodes[0].Addr, name, value)
 }
 
 // awaitArchived returns once the archive has all that has been acknowledged so far.
-func awaitArchived(t *testing.T, c *lab.Cluster) {
+func awaitArchived(t testing.TB, c *lab.Cluster) {
 	t.Helper()
 	now := time.Now()
 	e2e.AwaitStatus(t, c.Nodes[0], func(s *admin.Status) bool { return s.Archive != nil && s.Archive.Through.After(now) })

@@ -143,6 +143,9 @@ func sameReply(command []string, queued [][]string, got, want reply) bool {
 		}
 		return got.kind == want.kind
 	}
+	if name := command[0]; slices.Contains([]string{"HTTL", "HPTTL", "HEXPIRETIME", "HPEXPIRETIME"}, name) && want.items != nil {
+		return slices.EqualFunc(got.items, want.items, func(a, b reply) bool { return sameReply([]string{name[1:]}, nil, a, b) })
+	}
 	slack := map[string]int{"TTL": 10, "PTTL": 10_000, "EXPIRETIME": 10, "PEXPIRETIME": 10_000}[command[0]]
 	ours, _ := strconv.Atoi(got.text)
 	theirs, _ := strconv.Atoi(want.text)

@@ -266,14 +266,15 @@ func TestAFollowerListsWhatItCannotCopyOrMustNotOverwrite(t *testing.T) {
 	addr := e2e.StartRedisAs(t, valkey)
 	source := connect(t, resp.Dialer{}, addr)
 	c, target := startTarget(t, lab.Config{Nodes: 1})
-	source.run("HSET train 4A sold 4B held\nHSET mended a 1\nHEXPIRE mended 900 FIELDS 1 a\nSET seat free\nSET refund sold\nSET same v")
+	source.run("HSET train 4A sold 4B held\nHSET held a 1\nHSET mended a 1\nHEXPIRE mended 900 FIELDS 1 a\nSET seat free\nSET refund sold\nSET same v")
 	target.run("SET same v")
 	f := follow(t, c, addr)
 	target.run("SET seat sold\nSET refund resold")
-	source.run("HEXPIRE train 900 FIELDS 1 4B\nHPERSIST mended FIELDS 1 a\nSET seat held\nDEL refund\nSET same newer")
-	f.await(`cannot copy db0 "train": some of its fields expire`)
+	source.do("HSET", "train", "4C", strings.Repeat("v", 1<<20+1))
+	source.run("HEXPIRE held 900 FIELDS 1 a\nHPERSIST mended FIELDS 1 a\nSET seat held\nDEL refund\nSET same newer")
+	f.await(`cannot copy db0 "train": it has a value`)
 	err := f.finish()
-	for _, want := range []string{"\ndb0 \"train\": some", "\ndb0 \"seat\": the target has another", "\ndb0 \"refund\": the source has deleted", "2 keys are verified to be equal, and 3 could not"} {
+	for _, want := range []string{"\ndb0 \"train\": it has", "\ndb0 \"seat\": the target has another", "\ndb0 \"refund\": the source has deleted", "3 keys are verified to be equal, and 3 could not"} {
 		e2e.FailWith(t, err, want)
 	}
 	target.await("sold resold newer", "MGET", "seat", "refund", "same")

@@ -127,19 +127,19 @@ func TestWhatCannotMoveIsListedAndNothingIsOverwrittenUnasked(t *testing.T) {
 	for _, flags := range [][]string{{"--dry-run"}, nil} {
 		out, err := imports(t, c, addr, flags...)
 		for _, want := range []string{
-			`db0 "long": it has a value`, `db0 "tail": it has a value`, "longer than 4 KiB", `db0 "fields": some of its fields expire`, `db17 "far": `,
-			`db0 "seat": the target has another`, `db0 "party": the target has another`, "1 of the strings are HyperLogLogs", "also has 1 keys", ", and 7 c",
+			`db0 "long": it has a value`, `db0 "tail": it has a value`, "longer than 4 KiB", `db17 "far": `,
+			`db0 "seat": the target has another`, `db0 "party": the target has another`, "1 of the strings are HyperLogLogs", "also has 1 keys", ", and 6 c",
 		} {
 			if err == nil || !strings.Contains(out, want) {
 				t.Fatalf("%v: want a failure and %q, got %v:\n%s", flags, want, err, out)
 			}
 		}
 	}
-	if got := slices.Sorted(maps.Keys(target.dump())); !slices.Equal(got, []string{"own", "party", "seat", "visitors"}) || target.do("GET", "seat").Text != "sold" {
+	if got := slices.Sorted(maps.Keys(target.dump())); !slices.Equal(got, []string{"fields", "own", "party", "seat", "visitors"}) || target.do("GET", "seat").Text != "sold" {
 		t.Errorf("the target has %q", got)
 	}
 
-	source.run("SELECT 0\nDEL long tail fields " + strings.Repeat("k", 4097))
+	source.run("SELECT 0\nDEL long tail " + strings.Repeat("k", 4097))
 	_, err := imports(t, c, addr+"/1", "--prune")
 	e2e.FailWith(t, err, "the source has no keys")
 	mustImport(t, c, addr+"/0", "also has 1 keys", "--replace")

@@ -88,6 +88,9 @@ func (s side) dump() map[string]string {
 			parts = slices.Sorted(slices.Values(flatten(s.do("SMEMBERS", k))))
 		case "hash":
 			for pair := range slices.Chunk(flatten(s.do("HGETALL", k)), 2) {
+				if pair[1] == "held" { // To ask about every field would be slow, and not every source can be asked.
+					pair = append(pair, fmt.Sprint((s.do("HTTL", k, "FIELDS", "1", pair[0]).Items[0].Int+3600)/3600))
+				}
 				parts = append(parts, fmt.Sprintf("%q", pair))
 			}
 			slices.Sort(parts)

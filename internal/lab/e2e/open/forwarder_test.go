@@ -1,14 +1,10 @@
 package open
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/harrowgate/tappet/internal/lab/known"
-)
-
+// B1413.
 func TestLentKeyHoldsUpItsNeighbours(t *testing.T) {
 	begin(t)
-	known.Sometimes(t, 1413, showed)
 	play(t, "lent-key-holds-up-its-neighbours")
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // loseMajority kills one follower and pauses the other. So nobody can be elected without the leader's entries, and they must commit.
@@ -72,6 +73,73 @@ func TestAPopThatCommitsTooLateGivesItsItemsBack(t *testing.T) {
 				check()
 			}
 		})
+	}
+}
+
+// B2044.
+func TestAKeyThatIsGivenBackKeepsItsExpiry(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	reader := s.over(s.proxy.Addr)
+	expectBack := func(key, count string) {
+		s.eventually(reader, count, "1")
+		if ttl := e2e.AskLeader(t, s.Cluster, "TTL", key).Int; ttl < 900 || ttl > 1000 {
+			t.Errorf("%s has %d s to live", key, ttl)
+		}
+	}
+	impatient, hangUp := context.WithCancel(t.Context())
+	var pops, checks []func()
+	for i, addr := range []string{s.proxy.Addr, s.leader().Plain, s.leader().Addr} {
+		for j, kind := range [][4]string{{"RPUSH K a", "BRPOP K 0", "K a", "LLEN K"}, {"ZADD K 1 a", "BZMPOP 0 1 K MIN", "K a 1", "ZCARD K"}} {
+			key, worker := strings.NewReplacer("K", fmt.Sprintf("{q}%d%d", i, j)).Replace, s.over(addr)
+			fill := func() {
+				s.start(worker, key(kind[0]))("1")
+				s.start(worker, key("EXPIRE K 1000"))("1")
+			}
+			fill()
+			s.start(worker, key(kind[1]))(key(kind[2]))
+			fill()
+			pops = append(pops, func() { worker(impatient, key(kind[1])) })
+			checks = append(checks, func() { expectBack(key("K"), key(kind[3])) })
+		}
+	}
+	waiter := s.over(s.proxy.Addr) // Its item comes only once it has blocked.
+	go waiter(impatient, "BLPOP {q}late 0")
+	s.awaitBlocked(1)
+	pusher := s.over(s.leader().Addr)
+	s.start(pusher, "MULTI")("OK")
+	s.start(pusher, "RPUSH {q}late a")("QUEUED")
+	s.start(pusher, "EXPIRE {q}late 1000")("QUEUED")
+	pops, checks = append(pops, func() { pusher(t.Context(), "EXEC") }), append(checks, func() { expectBack("{q}late", "LLEN {q}late") })
+
+	resume := s.loseMajority()
+	for _, pop := range pops {
+		go pop()
+	}
+	time.Sleep(2200 * time.Millisecond)
+	hangUp()
+	time.Sleep(300 * time.Millisecond)
+	resume()
+	s.start(s.goClient(s.Addrs()...), "SET {q}committed 1")("OK")
+	for _, check := range checks {
+		check()
+	}
+}
+
+func TestAPopThatCannotBlockLosesNoItem(t *testing.T) {
+	known.Bug(t, 2043, "the job is gone")
+	t.Parallel()
+	s := startSite(t)
+	worker := s.over(s.proxy.Addr)
+	s.start(worker, "RPUSH {q} job")("1")
+	resume := s.loseMajority()
+	if got, err := worker(t.Context(), "LPOP {q}"); !strings.Contains(fmt.Sprint(got, err), "UNCERTAIN") {
+		t.Fatal("the pop got", got, err)
+	}
+	resume()
+	s.start(s.goClient(s.Addrs()...), "SET {q}committed 1")("OK")
+	if s.ask("BLPOP {q} 1") != "{q} job" {
+		t.Error("the job is gone")
 	}
 }
 

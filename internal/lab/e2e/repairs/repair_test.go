@@ -157,7 +157,7 @@ func TestLeadersKeepToTheirZoneWhileItIsWell(t *testing.T) {
 	e2e.Refuses(t, c, "the settings are archive, archive-keep, archive-key, former-id, leader-zone, merge-after, min-groups, replace-after", "config", url, "leader", "b")
 	e2e.Refuses(t, c, `and not "d"`, "config", url, "leader-zone", "d")
 	config(t, c, c.Nodes[0], "leader-zone", "b")
-	if got := config(t, c, c.Nodes[2]); got != "archive off\narchive-keep 168h\narchive-key off\nformer-id off\nleader-zone b\nmerge-after 24h\nmin-groups 6\nreplace-after 10m\nscript-time 100ms\nscrub-every 1h\nsplit-groups on\n" {
+	if got := config(t, c, c.Nodes[2]); got != "archive off\narchive-keep 168h\narchive-key off\nformer-id off\nleader-zone b\nmerge-after 24h\nmin-groups 6\nreplace-after 10m\nscript-time 100ms\nscrub-every 1h\nsplit-groups on\nstandby-lag off\n" {
 		t.Errorf("the settings are %q", got)
 	}
 	ledFromB := func(s *admin.Status) bool {

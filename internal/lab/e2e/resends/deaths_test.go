@@ -42,7 +42,6 @@ func stream(name string, depth int, first, second net.Conn) (replies []string) {
 func TestWritesThatAreResentTheMomentTheirNodeDiesRunOnce(t *testing.T) {
 	t.Parallel()
 	nodes := e2e.StartSteadyCluster(t, lab.Config{Nodes: 5, Groups: 1, Plain: true}).Nodes
-	time.Sleep(time.Second) // The nodes find their witnesses, which are the third and the fourth for the second.
 	dial := func(n *lab.Node) net.Conn {
 		conn, err := net.Dial("tcp", n.Plain)
 		e2e.NoError(t, err)
@@ -82,5 +81,33 @@ func TestWritesThatAreResentTheMomentTheirNodeDiesRunOnce(t *testing.T) {
 	}
 	if refused.Load() == 0 {
 		t.Errorf("%d writes ran, and no copy was refused", len(counts))
+	}
+}
+
+// B2010. No process that has seen the write is left when its copy comes.
+func TestAWriteThatIsResentAfterAllNodesWereKilledRunsOnce(t *testing.T) {
+	t.Parallel()
+	nodes := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1, Plain: true}).Nodes
+	observer, _ := balanced(t, nodes[:1], time.Minute)
+	hasSales := func() error { return observer.Get(t.Context(), "sales").Err() }
+	first, err := net.Dial("tcp", nodes[1].Plain)
+	e2e.NoError(t, err)
+	defer first.Close()
+	fmt.Fprint(first, "INCR sales\r\nBLPOP empty 60\r\n") // The pop keeps the pipeline from being answered.
+	e2e.Eventually(t, hasSales)
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, n := range nodes {
+		e2e.NoError(t, n.Start())
+	}
+	e2e.Eventually(t, func() error { return observer.Set(t.Context(), "serving", "yes", 0).Err() })
+
+	if sales, err := observer.Do(t.Context(), "INCR", "sales").Result(); err == nil || !strings.HasPrefix(err.Error(), "UNCERTAIN") {
+		t.Errorf("the copy got %v, %v", sales, err)
+	}
+	e2e.Eventually(t, func() error { return observer.Do(t.Context(), "INCR", "sales").Err() }) // The error has used the first one up.
+	if sales := observer.Get(t.Context(), "sales").Val(); sales != "2" {
+		t.Errorf("two calls made %s sales", sales)
 	}
 }

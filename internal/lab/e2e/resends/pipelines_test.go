@@ -78,7 +78,7 @@ func TestAPipelineOfGoRedisThatIsResentAtAnotherNodeRunsOnce(t *testing.T) {
 	}
 }
 
-// B1840. The second node's witnesses are the third and the fourth, so the first hears of the write only from them.
+// B1840.
 func TestAWriteWhoseNodeFreezesRunsOnce(t *testing.T) {
 	t.Parallel()
 	stopUnderWrite(t, func(n *lab.Node) {
@@ -96,7 +96,6 @@ func TestAWriteWhoseNodeIsKilledRunsOnce(t *testing.T) {
 // stopUnderWrite stops a node once a write has run, but before it has answered the pipeline or warned the others.
 func stopUnderWrite(t *testing.T, stop func(*lab.Node)) {
 	nodes := e2e.StartSteadyCluster(t, lab.Config{Nodes: 5, Groups: 1, Plain: true}).Nodes
-	time.Sleep(time.Second) // The nodes find their witnesses.
 	c, dials := balanced(t, nodes[:2], time.Second)
 	observer, _ := balanced(t, nodes[:1], time.Minute)
 	var call sync.WaitGroup

@@ -5,14 +5,21 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -33,13 +40,18 @@ const benchGroups = 20
 // BenchmarkRestore times each way of saving and restoring. The first cluster has one node, to leave memory for the second.
 func BenchmarkRestore(b *testing.B) {
 	public, secret := placetest.NewKeys(b)
-	plain, sealed, archive := backupOfTickets(b), b.TempDir(), b.TempDir()
+	plain, archive := backupOfTickets(b), b.TempDir()
 	old := e2e.StartCluster(b, lab.Config{Nodes: 1, Groups: benchGroups})
 	addr := old.Nodes[0].Addr
 	timed(b, "restore of a backup into one node", "restore", addr, plain)
-	timed(b, "backup", "backup", addr, b.TempDir())
-	timed(b, "encrypted backup", "backup", "--encrypt-to", public, addr, sealed)
-	b.Logf("the backup has %d MB, or %d MB compressed", sizeOf(b, plain)>>20, sizeOf(b, sealed)>>20)
+	e2e.NoError(b, os.RemoveAll(plain))
+	for name, flags := range map[string][]string{"backup": nil, "encrypted": {"--encrypt-to", public}} {
+		b.Run(name, func(b *testing.B) {
+			dir := b.TempDir()
+			timed(b, name, append([]string{"backup", addr, dir}, flags...)...)
+			b.Logf("it has %d MB", sizeOf(b, dir)>>20)
+		})
+	}
 	timed(b, "", "config", addr, "archive-key", public)
 	timed(b, "", "config", addr, "archive", archive)
 	for exec.Command(e2e.Binary, "archive", "status", archive).Run() != nil {
@@ -47,18 +59,32 @@ func BenchmarkRestore(b *testing.B) {
 	}
 	timed(b, "", "bench", "--duration", "20s", "--rate", "20000", "--seats", "100000", "--clients", "1000", addr)
 	time.Sleep(2 * time.Second)
-	timed(b, "history of a key", "archive", "history", "--key-file", secret, archive, "ticket:1")
-	empty := e2e.StartCluster(b, lab.Config{Nodes: 1, Groups: benchGroups})
-	timed(b, "putting back a tenth", "restore", "--at", "latest", "--key-file", secret, "--match", "ticket:*0", empty.Nodes[0].Addr, archive)
-	empty.Nodes[0].Stop()
-	old.Nodes[0].Stop()
+	b.Run("history", func(b *testing.B) {
+		timed(b, "history of a key", "archive", "history", "--key-file", secret, archive, "ticket:1")
+	})
+	b.Run("match", func(b *testing.B) {
+		empty := e2e.StartCluster(b, lab.Config{Nodes: 1, Groups: benchGroups})
+		timed(b, "putting back a tenth", "restore", "--at", "latest", "--key-file", secret, "--match", "ticket:*0", empty.Nodes[0].Addr, archive)
+	})
+	old.Close()
 	b.Logf("the archive has %d MB", sizeOf(b, archive)>>20)
 
-	timed(b, "verifying the archive", "restore", "--verify", "--key-file", secret, archive)
-	fresh := e2e.StartCluster(b, lab.Config{Nodes: *nodes, Groups: benchGroups})
-	took := timed(b, "restore of the archive", "restore", "--at", "latest", "--key-file", secret, fresh.Nodes[0].Addr, archive)
-	b.Logf("its nodes used %+v", fresh.Usage())
-	b.ReportMetric(float64(*tickets)/took.Seconds(), "tickets/s")
+	b.Run("verify", func(b *testing.B) {
+		timed(b, "verifying the archive", "restore", "--verify", "--key-file", secret, archive)
+	})
+	b.Run("whole", func(b *testing.B) {
+		fresh := e2e.StartCluster(b, lab.Config{Nodes: *nodes, Groups: benchGroups})
+		took := timed(b, "restore of the archive", "restore", "--at", "latest", "--key-file", secret, fresh.Nodes[0].Addr, archive)
+		b.Logf("its nodes used %+v", fresh.Usage())
+		b.ReportMetric(float64(*tickets)/took.Seconds(), "tickets/s")
+		store := e2e.DialStore(b, fresh, client.Options{})
+		for range 10_000 {
+			i := rand.N(*tickets)
+			if got, err := store.Send(b.Context(), "GET", string(ticketKey(i))); err != nil || got.Text != string(ticketValue(i)) {
+				b.Fatalf("ticket %d is %+v: %v", i, got, err)
+			}
+		}
+	})
 }
 
 // timed runs a command, and logs what it cost if it has a name.
@@ -92,27 +118,39 @@ func peakBytes(ctx context.Context, pid int) (peak uint64) {
 	return peak
 }
 
+func ticketKey(i int) []byte { return strconv.AppendInt([]byte("ticket:"), int64(i), 10) }
+
+func ticketValue(i int) []byte {
+	return fmt.Appendf(nil, "sold:%016x:passenger %d:coach %d:seat %d:standard", uint64(i)*0x9e3779b97f4a7c15, i%999983, i%12, i%80)
+}
+
 func backupOfTickets(b *testing.B) (dir string) {
 	dir, slots := b.TempDir(), placement.EvenSlots(benchGroups)
+	ofGroup := make([][]int, 1+benchGroups)
+	for i := range *tickets {
+		g := slots.GroupOf(placement.Slot(ticketKey(i)))
+		ofGroup[g] = append(ofGroup[g], i)
+	}
 	e2e.NoError(b, backup.Write(b.Context(), backup.At(dir), &backup.Manifest{Cluster: "old", Level: format.Third, Groups: benchGroups}, func(w *backup.Writer) error {
+		var groups errgroup.Group
+		groups.SetLimit(runtime.GOMAXPROCS(0))
 		for g := placement.GroupID(1); g <= benchGroups; g++ {
-			state := kv.New()
-			overlay := kv.NewOverlay(state)
-			for i := range *tickets {
-				key := fmt.Appendf(nil, "ticket:%d", i)
-				if slot := placement.Slot(key); slots.GroupOf(slot) == g {
-					draft := overlay.Draft(0)
-					draft.Tx(slot).Put(key, fmt.Appendf(nil, "sold:%016x:passenger %d:coach %d:seat %d:standard", uint64(i)*0x9e3779b97f4a7c15, i%999983, i%12, i%80), kv.Never)
-					draft.Admit()
+			groups.Go(func() error {
+				state := kv.New()
+				defer state.Close()
+				for some := range slices.Chunk(ofGroup[g], 100_000) {
+					overlay := kv.NewOverlay(state)
+					for _, i := range some {
+						key, draft := ticketKey(i), overlay.Draft(0)
+						draft.Tx(placement.Slot(key)).Put(key, ticketValue(i), kv.Never)
+						draft.Admit()
+					}
+					state.Apply(overlay.Seal())
 				}
-			}
-			state.Apply(overlay.Seal())
-			err := w.Add(g, state, 1)
-			if state.Close(); err != nil {
-				return err
-			}
+				return w.Add(g, state, 1)
+			})
 		}
-		return nil
+		return groups.Wait()
 	}))
 	return dir
 }

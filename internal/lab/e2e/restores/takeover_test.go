@@ -34,6 +34,9 @@ func TestARestoredClusterTakesOverTheOldOnesClients(t *testing.T) {
 		}
 		return err
 	})
+	for _, n := range fresh.Nodes { // Programs may be started as soon as the command has ended (B2411).
+		e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{Password: old.Login.Password}, n.Addr, "PING"))
+	}
 	for _, password := range []string{old.Login.Password, fresh.Login.Password} {
 		for _, n := range fresh.Nodes {
 			for _, addr := range []string{n.Addr, n.Plain} {

@@ -183,6 +183,11 @@ func TestAStateThatDiffersIsNotSalvaged(t *testing.T) {
 		wantSold(t, c, witnessed(c.Nodes...)...)
 		refuses(t, c, "nothing shows which is right", witnessed(c.Nodes[:2]...)...) // B1564
 	})
+	t.Run("the third replica is far behind", func(t *testing.T) { // B2293
+		c := stopDiffering(t, faulty, "off", 2)
+		refuses(t, c, "nothing shows which is right", witnessed(c.Nodes...)...)
+		wantSold(t, c, append(witnessed(c.Nodes[1:]...), "--accept-loss")...)
+	})
 	t.Run("a round has named it", func(t *testing.T) { // B1564
 		c := stopDiffering(t, faulty, "1s")
 		wantSold(t, c, append(witnessed(c.Nodes[:2]...), "--accept-loss")...)
@@ -193,7 +198,8 @@ func TestAStateThatDiffersIsNotSalvaged(t *testing.T) {
 	})
 }
 
-func stopDiffering(t *testing.T, faulty, scrubEvery string) *lab.Cluster {
+// stopDiffering leaves the nodes with these indexes behind. If there are none, all end with the same log, so that all their states can be compared.
+func stopDiffering(t *testing.T, faulty, scrubEvery string, behind ...int) *lab.Cluster {
 	c := start(t, 3)
 	_, err := c.Tappet(t.Context(), "config", c.URL(c.Nodes[0].Addr), "scrub-every", scrubEvery)
 	e2e.NoError(t, err)
@@ -209,6 +215,9 @@ func stopDiffering(t *testing.T, faulty, scrubEvery string) *lab.Cluster {
 			return !slices.ContainsFunc(s.Groups[1:], func(g admin.GroupStatus) bool { return len(g.Odd) == 0 || !g.Commits })
 		})
 	}
+	for _, i := range behind {
+		c.Nodes[i].Kill()
+	}
 	s := sell(t, c)
 	e2e.Eventually(t, func() error {
 		for g := 1; g <= 6; g++ {
@@ -220,6 +229,9 @@ func stopDiffering(t *testing.T, faulty, scrubEvery string) *lab.Cluster {
 	})
 	s.goOn(t)
 	s.stop()
+	e2e.AwaitStatus(t, odd, func(s *admin.Status) bool {
+		return len(behind) > 0 || !slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Lag == nil || *g.Lag > 0 })
+	})
 	for _, n := range slices.Backward(c.Nodes) { // Of equally new logs, the first is preferred.
 		n.Kill()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -88,7 +89,6 @@ func terms(t *testing.T, c *lab.Cluster) (terms []uint64) {
 // slowIfAsked never ends if it has an argument.
 const slowIfAsked = "while ARGV[1] do end"
 
-// Replies come in order, so a request that shared the flood's connection to the leader would wait for all of it.
 func TestAFloodOfSlowScriptsFailsNoOtherCommandOfItsForwarder(t *testing.T) {
 	repeatBesideAFlood(t, "INCR", "k")
 }
@@ -97,13 +97,60 @@ func TestAFloodOfSlowScriptsFailsNoQuickScriptOfItsForwarder(t *testing.T) {
 	repeatBesideAFlood(t, "EVAL", slowIfAsked, "1", "k")
 }
 
+func TestAFloodOfNewScriptsFailsNoQuickScriptOfItsForwarder(t *testing.T) {
+	repeatBesideAFloodOf(t, func(n int) string { return fmt.Sprint(slowIfAsked, " -- ", n) }, "EVAL", slowIfAsked, "1", "k")
+}
+
+func TestACrowdOfSlowCallsFailsNoCallOfAnotherScript(t *testing.T) {
+	repeatBesideACrowd(t, "return 1")
+}
+
+func TestACrowdOfSlowCallsFailsNoQuickCallOfTheSameScript(t *testing.T) {
+	known.Sometimes(t, 924, "UNCERTAIN|TRYAGAIN")
+	repeatBesideACrowd(t, slowIfAsked)
+}
+
+// Each of the forty waits for its reply before it calls again, just as the quick caller does.
+func repeatBesideACrowd(t *testing.T, script string) {
+	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 1})
+	proxy, err := c.StartProxy(t.Context())
+	e2e.NoError(t, err)
+	defer proxy.Stop()
+	dial := func() *resp.Conn {
+		conn, err := resp.Dialer{}.Dial(t.Context(), proxy.Addr)
+		e2e.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	var crowd sync.WaitGroup
+	defer crowd.Wait()
+	quick, until := dial(), time.Now().Add(4*time.Second)
+	for i := range 40 {
+		conn := dial()
+		crowd.Go(func() {
+			time.Sleep(time.Duration(i) * 25 * time.Millisecond)
+			for time.Now().Before(until) {
+				_, _ = conn.Do(t.Context(), "EVAL", slowIfAsked, "1", fmt.Sprint(i), "slow")
+			}
+		})
+	}
+	for time.Now().Before(until) {
+		_, err := quick.Do(t.Context(), "EVAL", script, "1", "k")
+		e2e.NoError(t, err)
+	}
+}
+
 func repeatBesideAFlood(t *testing.T, command ...string) {
+	repeatBesideAFloodOf(t, func(int) string { return slowIfAsked }, command...)
+}
+
+func repeatBesideAFloodOf(t *testing.T, script func(n int) string, command ...string) {
 	c := e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true})
 	addr, until := c.Nodes[0].Plain, time.Now().Add(4*time.Second)
 	other, err := resp.Dialer{}.Dial(t.Context(), addr)
 	e2e.NoError(t, err)
 	defer other.Close()
-	defer flood(t, addr, func(n int) []byte { return encode("EVAL", slowIfAsked, "1", fmt.Sprint(n%100), "slow") }, until)()
+	defer flood(t, addr, func(n int) []byte { return encode("EVAL", script(n), "1", fmt.Sprint(n%100), "slow") }, until)()
 	for time.Now().Before(until) {
 		_, err := other.Do(t.Context(), command...)
 		e2e.NoError(t, err)

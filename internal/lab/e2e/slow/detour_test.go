@@ -145,6 +145,9 @@ func TestStockClientsAreServedThoughTheirProxyCannotReachTwoNodes(t *testing.T) 
 		"rueidis": func(ctx context.Context, key string) error {
 			return r.Do(ctx, r.B().Set().Key(key).Value("v").Build()).Error()
 		},
+		"a script that no node has": func(ctx context.Context, key string) error {
+			return g.Eval(ctx, fmt.Sprint("return redis.call('set', KEYS[1], 'v') -- ", time.Now()), []string{key}).Err()
+		},
 	}, time.Now())
 }
 

@@ -22,10 +22,13 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// runBench runs a load that two cores can carry, and returns the report and the exit status.
+// smallBench is a load that two cores can carry.
+const smallBench = "bench --json --seats 5000 --rate 1000 --warmup 0s --duration 2s "
+
+// runBench runs the small load, and returns the report and the exit status.
 func runBench(t *testing.T, args string) (r bench.Result, report []byte, status int) {
 	t.Helper()
-	return runBenchWith(t, "bench --json --seats 5000 --rate 1000 --warmup 0s --duration 2s "+args)
+	return runBenchWith(t, smallBench+args)
 }
 
 func runBenchWith(t *testing.T, args string) (r bench.Result, report []byte, status int) {
@@ -86,11 +89,22 @@ func TestBenchMergesGeneratorsThatStartTogether(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{})
 	start := time.Now().Add(6 * time.Second).Unix()
-	files := []string{filepath.Join(t.TempDir(), "0.json"), filepath.Join(t.TempDir(), "1.json")}
+	files := mergeGenerators(t, c, func(part int) string {
+		return fmt.Sprintf("%s--on-sales 2 --parts 2 --part %d --start-at %d %s", smallBench, part, start, c.Addrs()[part])
+	})
+	if _, err := c.Tappet(t.Context(), "bench", "merge", files[0]); err == nil {
+		t.Error("half of a run passed for the whole")
+	}
+}
+
+// mergeGenerators runs two generators at once, which are to get 2,000 answers each, and checks their merged result. It returns the files of their own.
+func mergeGenerators(t *testing.T, c *lab.Cluster, argsOf func(part int) string) (files []string) {
+	t.Helper()
+	files = []string{filepath.Join(t.TempDir(), "0.json"), filepath.Join(t.TempDir(), "1.json")}
 	var generators sync.WaitGroup
 	for part, file := range files {
 		generators.Go(func() {
-			_, report, _ := runBench(t, fmt.Sprintf("--on-sales 2 --parts 2 --part %d --start-at %d %s", part, start, c.Addrs()[part]))
+			_, report, _ := runBenchWith(t, argsOf(part))
 			if err := os.WriteFile(file, report, 0o644); err != nil {
 				t.Error(err)
 			}
@@ -105,9 +119,7 @@ func TestBenchMergesGeneratorsThatStartTogether(t *testing.T) {
 	if n := merged.Report.Answered(); n < 3700 || n > 4300 {
 		t.Errorf("%d answers in all, want about 4000", n)
 	}
-	if _, err := c.Tappet(t.Context(), "bench", "merge", files[0]); err == nil {
-		t.Error("half of a run passed for the whole")
-	}
+	return files
 }
 
 func TestBenchEventsStrikeAndAreSurvived(t *testing.T) {

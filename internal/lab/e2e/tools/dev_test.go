@@ -19,6 +19,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 func TestDevLeavesNodesToWhoeverKillsThemAndResumes(t *testing.T) {
@@ -161,6 +162,20 @@ func TestDevResumesAnInterruptedFounding(t *testing.T) {
 		e2e.AwaitLog(t, dev, "Every group serves")
 		dev.Stop()
 	}
+}
+
+// The manual has an operator export the login of a real cluster, and dev's has no credentials (B2410).
+func TestDevIgnoresTheLoginOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	secrets := security.Set(filepath.Join(t.TempDir(), "secrets"))
+	e2e.NoError(t, secrets.Create())
+	login, port := secrets.LoginDir("admin"), freePorts(t, 1)
+	dev := &lab.Process{Name: "dev", Log: filepath.Join(t.TempDir(), "dev.log"), Env: []string{"TAPPET_LOGIN=" + login, "TAPPET_WITNESS_DIR=" + e2e.WitnessDir(t)},
+		Argv: []string{e2e.Binary, "dev", "--dir", t.TempDir(), "--port", port, "--nodes", "1", "--groups", "1"}}
+	e2e.NoError(t, dev.Start())
+	t.Cleanup(dev.Kill)
+	e2e.AwaitLog(t, dev, "Every group serves")
+	e2e.RunRefused(t, "unset TAPPET_LOGIN", "status", "--login", login, "127.0.0.1:"+port)
 }
 
 func startDev(t *testing.T, dir string, flags ...string) *lab.Process {

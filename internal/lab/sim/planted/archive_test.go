@@ -7,7 +7,7 @@ func init() {
 		{"a cut that is listed across a hole",
 			"core/archiving/logs.go", "s.Last < run.After || run.Last < s.After", "!BUG && (s.Last < run.After || run.Last < s.After)", "AFullSpoolMakesOneGap", "no base and entries"},
 		{"replicas that keep nothing for the archive",
-			"core/consensus/tail.go", "if t.room == nil {", "if BUG || t.room == nil {", outage, "stuck before a first cut"},
+			"core/consensus/tail.go", "if r.tails == [readers]tail{} {", "if BUG || r.tails == [readers]tail{} {", outage, "stuck before a first cut"},
 		{"followers that fill no hole",
 			"core/archiving/shipper.go", "after >= sh.need.HoleEnd", "BUG || after >= sh.need.HoleEnd", outage, gaps},
 		{"a cut that is dated before its groups had the mark",

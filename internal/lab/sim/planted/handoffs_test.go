@@ -17,7 +17,7 @@ func init() {
 		{"a late start of a copy that is obeyed",
 			"core/command/taker.go", "case c.hasTaken(s):\n\t\treturn Past", "case c.hasTaken(s) && !BUG:\n\t\treturn Past", rush, harm + "|did not serve|did not settle"},
 		{"staged keys that expire",
-			"core/kv/intake.go", "return later(givers, stagedOffset)", "if BUG { return givers }\nreturn later(givers, stagedOffset)", rush, invalid},
+			"core/kv/intake.go", "return later(givers, stagedOffset)", "if BUG { return givers }\nreturn later(givers, stagedOffset)", rush, invalid + "|a change to a key that this replica lacks"},
 		{"a late Drop that is obeyed",
 			"core/command/giver.go", "if !c.hasGiven(s) {", "if !c.hasGiven(s) && !BUG {", rush, harm + "|did not serve|did not settle"},
 		{"retry records that stay behind",

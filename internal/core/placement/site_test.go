@@ -1,0 +1,71 @@
+package placement
+
+import (
+	"testing"
+	"time"
+)
+
+func foundSite(t *testing.T, groups int) *Map {
+	m, err := Found("site", []Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, groups)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestAStandbyKeepsItsSpareGroupsUntilItOpens(t *testing.T) {
+	primary, m := foundSite(t, 2), foundSite(t, 4)
+	primary.Version = 50
+	for _, c := range []struct {
+		role   Role
+		groups int
+	}{{Standby, 4}, {Primary, 2}} {
+		err := m.ChangeSite(SiteChange{From: m.Site, To: Site{Role: c.role, Cut: 3 << historyShift}, Shape: primary.Shape()}, NewView(m, 0))
+		if _, undecodable := Decode(m.Encode()); err != nil || undecodable != nil || m.DataGroups() != c.groups || !m.Shape().Follows(primary.Shape()) {
+			t.Fatalf("as the %s it has %d groups: %v, %v", c.role, m.DataGroups(), err, undecodable)
+		}
+	}
+	if m.Version <= primary.Version || m.FirstMark() <= m.Site.Cut {
+		t.Errorf("it goes on from version %d and mark %d", m.Version, m.FirstMark())
+	}
+}
+
+// B2082
+func TestAStandbyBringsNoRetiredGroupBack(t *testing.T) {
+	m := foundSite(t, 3)
+	if err := m.ChangeSite(SiteChange{To: Site{Role: Primary}, Shape: foundSite(t, 2).Shape()}, NewView(m, 0)); err != nil {
+		t.Fatal(err)
+	}
+	if err := m.ChangeSite(SiteChange{From: m.Site, To: Site{Role: Standby}, Shape: foundSite(t, 3).Shape()}, NewView(m, 0)); err == nil || m.Lives(3) {
+		t.Fatalf("group 3 is now %+v", m.Groups[3])
+	}
+}
+
+func TestAShapeHoldsUntilAHandoffStartsOrAGroupIsRetired(t *testing.T) {
+	m := foundSite(t, 3)
+	m.Handoffs = []Handoff{{Version: m.Version}}
+	for name, c := range map[string]struct {
+		change func(*Map)
+		holds  bool
+	}{
+		"one ends":            {func(next *Map) { next.Handoffs, next.Groups[1].Took = nil, m.Version }, true},
+		"one is ordered":      {func(next *Map) { next.Handoffs = append(next.Handoffs, Handoff{}) }, true},
+		"one starts":          {func(next *Map) { next.Handoffs = append(next.Handoffs, Handoff{Version: next.Version}) }, false},
+		"one starts and ends": {func(next *Map) { next.Groups[1].Took = next.Version }, false},
+		"a group is retired":  {func(next *Map) { next.Groups[3].State = Retired }, false},
+	} {
+		next := m.Next()
+		if c.change(next); m.Shape().HoldsUntil(next) != c.holds {
+			t.Errorf("if %s, it is wrong", name)
+		}
+	}
+}
+
+// B2290
+func TestAShapeDoesNotHoldOnceStandbyLagHasChanged(t *testing.T) {
+	m := foundSite(t, 2)
+	stale := m.Shape()
+	if m.Settings.StandbyLag = 4 * time.Second; stale.HoldsUntil(m) || !m.Shape().HoldsUntil(m) {
+		t.Error("only a shape that has the setting should hold")
+	}
+}

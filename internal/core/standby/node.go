@@ -1,0 +1,258 @@
+package standby
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/core/engine"
+	"github.com/harrowgate/tappet/internal/core/placement"
+)
+
+const (
+	// A node looks at its groups so often while it has mirrors or a role is changing, and otherwise so often.
+	busyRest, idleRest = 10 * time.Millisecond, 100 * time.Millisecond
+	// firstGreetingPatience is the longest that a primary which has just started goes without serving, if its standby is silent. A first call takes four round trips.
+	firstGreetingPatience = time.Second
+)
+
+// A Node is one node's part in a pair of sites. All of its fields but the host are used only in turns of the engine.
+type Node struct {
+	host   Host
+	permit engine.Permit
+
+	progress Progress
+	heardAt  time.Duration
+	heardIn  uint64 // This is a turn of the site.
+
+	source
+	mirrors
+}
+
+// NewNode returns one that does nothing until it is Run.
+func NewNode(host Host) *Node {
+	return &Node{
+		host: host, heardAt: host.Now(),
+		source: source{readings: map[placement.NodeID]Reading{}, bases: map[placement.GroupID]*outgoingBase{}}, mirrors: mirrors{followers: map[placement.GroupID]*follower{}},
+	}
+}
+
+// Run returns once the node is stopping.
+func (n *Node) Run() {
+	n.host.Go(func() {
+		n.Greet(n.host.View().Map.Site, firstGreetingPatience)
+		n.changePermit(func(p *engine.Permit) { p.Greeted = true })
+		n.steer()
+	})
+	for rest := busyRest; n.host.Sleep(rest); {
+		if rest = idleRest; n.host.View().Map.Site.Turn != 0 && n.tend() {
+			rest = busyRest
+		}
+	}
+}
+
+func (n *Node) changePermit(change func(*engine.Permit)) {
+	n.host.Visit(func(e *engine.Engine) {
+		change(&n.permit)
+		e.SetPermit(n.permit)
+	})
+}
+
+// tend takes the next step in each group that the node leads. It reports whether more are likely to follow soon.
+func (n *Node) tend() (busy bool) {
+	var status Status
+	var jobs []func()
+	now, tailBytes := n.host.Now(), n.host.TailBytes()
+	if !n.host.Visit(func(e *engine.Engine) {
+		site := &e.Map.Site
+		for _, id := range hosted(e) {
+			g := e.Group(id)
+			if !g.Directable() {
+				busy = busy || g.Replica().Leads()
+			} else if d := n.directiveFor(e.Map, id, g); len(d) > 0 {
+				e.Direct(id, d)
+				busy = true
+			} else if f := n.newFollower(site, id, g); f != nil {
+				jobs = append(jobs, f.run)
+			}
+		}
+		n.keepTails(e, tailBytes)
+		jobs = append(jobs, n.dropIdleBases(now)...)
+		busy = busy || site.Role == placement.Standby || site.Role == placement.Yielding
+		status = Status{Site: *site, Heard: n.heardIn == site.Turn, Silence: max(0, now-n.heardAt), Lag: e.Map.Settings.StandbyLag}
+		if status.Heard {
+			status.Progress = n.progress
+		}
+		status.Behind += status.Silence
+		status.Lapsed = site.Role == placement.Primary && status.Lag > 0 && e.ServesUntil() <= e.Monotonic()
+	}) {
+		return false
+	}
+	for _, job := range jobs {
+		n.host.Go(job)
+	}
+	n.host.Publish(status)
+	return busy
+}
+
+// hosted lists the data groups of which the node has a replica.
+func hosted(e *engine.Engine) (ids []placement.GroupID) {
+	for id := placement.Meta + 1; int(id) < len(e.Map.Groups); id++ {
+		if e.Group(id) != nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// HasKeys reports whether any of the node's replicas has some, which would keep it from becoming a mirror.
+func HasKeys(e *engine.Engine) bool {
+	return slices.ContainsFunc(hosted(e), func(id placement.GroupID) bool { return e.Group(id).State().Count() > 0 })
+}
+
+func (n *Node) hear(e *engine.Engine, p Progress, now time.Duration) {
+	n.progress, n.heardAt, n.heardIn = p, now, e.Map.Site.Turn
+}
+
+// Answer is the other end of a Call.
+func (n *Node) Answer(q *Question) (a Answer) {
+	n.heed(q.From)
+	var err error
+	switch v := n.host.View(); {
+	case q.For != "":
+		a = n.passOn(*q, q.For)
+	case q.Cut != nil && !q.PassedOn && v.Leaders[placement.Meta] != v.Self:
+		a = n.passOn(*q, v.Peer(v.Leaders[placement.Meta]).Peer)
+	case q.Cut != nil:
+		err = n.answerCut(q, &a)
+	case q.Pull != nil:
+		err = n.answerPull(q, &a)
+	case q.Marking != nil:
+		err = n.logMark(q.Marking, &a)
+	case q.Poll != nil:
+		a.Mirrors, err = n.answerPoll(q.Poll)
+	}
+	if err != nil {
+		a.Error = err.Error()
+	}
+	if a.From.Cluster == "" {
+		a.From = SpeakerOf(n.host.View())
+	}
+	return a
+}
+
+// SpeakerOf returns what a node with that view says of its site.
+func SpeakerOf(v *placement.View) Speaker {
+	var addrs []string
+	for _, node := range v.Map.Present() {
+		if len(addrs) < addrsMax && !node.Dead {
+			addrs = append(addrs, node.Peer)
+		}
+	}
+	return Speaker{v.Map.Cluster, v.Map.Site, strings.Join(addrs, ",")}
+}
+
+// call fills in the speaker of each, and heeds that of its answer and any Reading. An answer's Error becomes its Err.
+func (n *Node) call(calls ...*Call) {
+	from := SpeakerOf(n.host.View())
+	for _, c := range calls {
+		if c.From.Cluster == "" {
+			c.From = from
+		}
+	}
+	n.host.Call(calls...)
+	for _, c := range calls {
+		if n.heed(c.Answer.From); c.Err == nil && c.Answer.Error != "" {
+			c.Err = errors.New(c.Answer.Error)
+		}
+	}
+	if slices.ContainsFunc(calls, func(c *Call) bool { return c.Answer.Reading.Node != 0 }) {
+		n.host.Visit(func(*engine.Engine) {
+			for _, c := range calls {
+				n.readings[c.Answer.Reading.Node] = c.Answer.Reading
+			}
+		})
+	}
+}
+
+// callNodes asks each of this site's nodes, unless it is down. It returns the answers of those that lead a group, and waits for no other.
+// One that this node has failed to reach is asked through another.
+func (n *Node) callNodes(v *placement.View, question func(placement.NodeID) Question) (answers []Answer) {
+	var leaders, others, detours []*Call
+	for _, node := range v.Map.Present() {
+		c := &Call{Cluster: v.Map.Cluster, Addr: v.Peer(node.ID).Peer, Patience: localPatience, Question: question(node.ID)}
+		if slices.Contains(v.Leaders, node.ID) && !v.Peer(node.ID).Down {
+			leaders = append(leaders, c)
+		} else if !v.Peer(node.ID).Down {
+			others = append(others, c)
+		}
+	}
+	if len(others) > 0 {
+		n.host.Go(func() { n.call(others...) })
+	}
+	n.call(leaders...)
+	latest := n.host.View()
+	via := slices.IndexFunc(leaders, func(c *Call) bool { return c.Err == nil && c.Addr != v.Peer(v.Self).Peer })
+	for _, c := range leaders {
+		stillLeads := func(id placement.NodeID) bool { return latest.Peer(id).Peer == c.Addr }
+		if c.Err != nil && via >= 0 && slices.ContainsFunc(latest.Leaders, stillLeads) {
+			detour := &Call{Cluster: c.Cluster, Addr: leaders[via].Addr, Patience: localPatience, Question: c.Question}
+			detour.For, detours = c.Addr, append(detours, detour)
+		}
+	}
+	n.call(detours...)
+	for _, c := range append(leaders, detours...) {
+		answers = append(answers, c.Answer)
+	}
+	return answers
+}
+
+// passOn asks another node of this site.
+func (n *Node) passOn(q Question, addr string) Answer {
+	v := n.host.View()
+	if !slices.ContainsFunc(v.Peers, func(p placement.Presence) bool { return p.Peer == addr }) {
+		return Answer{Error: "the site has no node at " + addr}
+	}
+	c := &Call{Cluster: v.Map.Cluster, Addr: addr, Patience: farPatience, Question: q}
+	c.For, c.PassedOn = "", true
+	if n.call(c); c.Err != nil {
+		c.Answer.Error = c.Err.Error()
+	}
+	return c.Answer
+}
+
+// Greet calls every known node of the other site. It returns what one of them says, or else why none has answered.
+func (n *Node) Greet(site placement.Site, patience time.Duration) (Speaker, error) {
+	if site.Other == "" {
+		return Speaker{}, errors.New("there is no other site")
+	}
+	var calls []*Call
+	for addr := range strings.SplitSeq(site.Addrs, ",") {
+		calls = append(calls, &Call{Cluster: site.Other, Addr: addr, Patience: patience})
+	}
+	n.call(calls...)
+	c := calls[max(0, slices.IndexFunc(calls, func(c *Call) bool { return c.Err == nil }))]
+	return c.Answer.From, c.Err
+}
+
+// heed fences this site if the speaker's serves in its place (S9). The node stops at once, since the map may not be able to change yet.
+func (n *Node) heed(other Speaker) {
+	m := n.host.View().Map
+	site := m.Site
+	if other.Cluster == m.Cluster || site.Name == "" || other.Site.Name != site.Name || !other.Site.Leads() || other.Site.Era <= site.Era {
+		return
+	}
+	n.changePermit(func(p *engine.Permit) { p.Superseded = max(p.Superseded, other.Site.Era) })
+	fenced := placement.Site{
+		Role: placement.Fenced, Turn: site.Turn + 1, Era: site.Era, Name: site.Name, Other: other.Cluster, Addrs: other.Addrs, Takeover: other.Site.Takeover,
+	}
+	if site.Role != placement.Fenced {
+		_, _ = n.change(placement.SiteChange{From: site, To: fenced}) // The next contact tries again.
+	}
+}
+
+func (n *Node) change(c placement.SiteChange) (*placement.Map, error) {
+	return n.host.Change(controller.Change{Site: &c})
+}

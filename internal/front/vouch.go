@@ -1,0 +1,57 @@
+package front
+
+import (
+	"context"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/tally"
+)
+
+// This file keeps the book of a node's plain address, and answers other nodes' questions from it. The rule is package tally's.
+
+// Tallying is what a node's plain address needs for that rule.
+type Tallying struct {
+	Book *tally.Book
+	// Node returns the node's id, or 0 while the cluster's format level has no tallies.
+	Node func() uint64
+	// Ask passes each question to the Vouch of the node that it is about, and returns by the deadline.
+	Ask func(questions []tally.Report, deadline time.Time) []tally.Word
+}
+
+// open is for a write that may run.
+func (k *call) open() {
+	c := k.conn
+	if t := c.server.config.Plain.Tallying; t != nil && t.Node() != 0 {
+		k.entry = c.rule.Open(t.Book, k.Slot, c.patience(&k.Batch), k.credentials)
+	}
+}
+
+// Entry is part of Sender.
+func (k *call) Entry() *tally.Entry { return k.entry }
+
+// IsFollowed is part of Sender.
+func (k *call) IsFollowed() bool { return k.next != nil || k.conn.midInput() }
+
+// Now reads the clock by which the book's writes are settled. Any goroutine may call it.
+func (s *Server) Now() time.Duration { return time.Since(s.started) }
+
+// Vouch answers some questions, once every loop has handled a poll that began after they came. It returns nil if the context ends first.
+func (s *Server) Vouch(ctx context.Context, questions []tally.Report) (words []tally.Word) {
+	polled := make([]chan struct{}, len(s.loops))
+	for i, l := range s.loops {
+		polled[i] = make(chan struct{})
+		l.soon(func() { l.soon(func() { close(polled[i]) }) })
+	}
+	for i, l := range s.loops {
+		select {
+		case <-polled[i]:
+		case <-l.stopped:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	for _, q := range questions {
+		words = append(words, s.config.Plain.Tallying.Book.Answer(q))
+	}
+	return words
+}
