@@ -11,7 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// Command is the one by which a listener sends a pubsub.Round. Each part of the round has its own form:
+// Command is the one by which a listener sends a pubsub.Round. Each of its Parts is one command:
 //
 //	LISTEN [kind name subscribers]...
 //	LISTEN slots
@@ -25,38 +25,28 @@ const (
 	repeatWord = "REPEAT"
 	// subscribersMax is the most that may be given for one topic.
 	subscribersMax = math.MaxInt32
-	// topicsMax keeps one command far below the size of the largest.
-	topicsMax = 256
 )
 
 // appendRound also returns the number of commands, which is at least one.
 func appendRound(b []byte, r pubsub.Round) (_ []byte, commands int) {
-	add := func(words ...string) {
-		b, commands = resp.AppendCommand(b, append([]string{Command}, words...)...), commands+1
-	}
-	for _, counts := range [][]pubsub.Count{r.Counts, r.Drains} {
-		for chunk := range slices.Chunk(counts, topicsMax) {
-			var words []string
-			for _, t := range chunk {
-				words = appendTopic(words, t.Topic, int64(min(t.Subscribers, subscribersMax)))
-			}
-			add(words...)
+	parts := r.Parts()
+	for _, part := range parts {
+		words := []string{Command}
+		for _, t := range slices.Concat(part.Counts, part.Drains) {
+			words = appendTopic(words, t.Topic, int64(min(t.Subscribers, subscribersMax)))
 		}
-	}
-	if r.Replay != nil {
-		add(string(r.Replay[:]))
-	}
-	for chunk := range slices.Chunk(r.Repeats, topicsMax) {
-		words := []string{repeatWord}
-		for _, t := range chunk {
+		if part.Replay != nil {
+			words = append(words, string(part.Replay[:]))
+		}
+		if len(part.Repeats) > 0 {
+			words = append(words, repeatWord)
+		}
+		for _, t := range part.Repeats {
 			words = appendTopic(words, t.Topic, int64(t.Age))
 		}
-		add(words...)
+		b = resp.AppendCommand(b, words...)
 	}
-	if commands == 0 {
-		add()
-	}
-	return b, commands
+	return b, len(parts)
 }
 
 func appendTopic(words []string, t pubsub.Topic, n int64) []string {

@@ -68,28 +68,3 @@ type Message struct {
 
 // Bytes is about what the message takes in memory.
 func (m *Message) Bytes() int { return 128 + len(m.Name) + len(m.Channel) + len(m.Payload) }
-
-// A Round is what a listener asks of a hub at one time. The hub answers with the messages that it is
-// to repeat, its Progress and its Claim. A listener has at most one unanswered round at each hub.
-type Round struct {
-	// Counts says how many subscribers each of these topics now has. Zero ends the subscription.
-	Counts []Count
-	// Drains is only for a plain address, which has no places of its own. It answers once it has drained these topics itself.
-	Drains []Count
-	// Replay, if set, asks for the recent messages of these slots, after a Gap that says which cannot be repeated.
-	Replay *SlotSet
-	// Repeats asks for the recent messages of single topics.
-	Repeats []Repeat
-}
-
-// A Count is the number of a topic's subscribers.
-type Count struct {
-	Topic
-	Subscribers int
-}
-
-// A Repeat names a topic's messages up to an age.
-type Repeat struct {
-	Topic
-	Age time.Duration
-}

@@ -73,27 +73,28 @@ func (h *hub) SendGap(gap pubsub.Message, _ bool) {
 	}
 }
 
-// answer lets messages come between the parts of a round, as they do between its commands.
-func (h *hub) answer(w *tapWire, r pubsub.Round) {
-	p := h.process
+// answer takes one part of a round at a time, as a node does, so that live messages come between them.
+func (h *hub) answer(w *tapWire, parts []pubsub.Round) {
+	p, part := h.process, parts[0]
 	h.turn()
-	for _, c := range r.Counts {
+	for _, c := range part.Counts {
 		w.topics[c.Topic] = c.Subscribers
 	}
-	p.unpaused(p.sim.upTo(oneOf(p.sim.dice, 0, 5*ms)), func() {
-		if h.turn(); r.Replay != nil {
-			w.send(h.Replay(r.Replay, w.has, p.Now(), p.view).Messages...)
-		}
-		if r.Repeats != nil {
-			w.send(h.Repeat(r.Repeats, p.Now()).Messages...)
-		}
-		if !h.Holds() {
-			w.claim = pubsub.ClaimOf(p.view.Slots, func(g placement.GroupID) bool { return p.view.Leaders[g] == p.id })
-		}
-		w.send(h.Progress(p.view))
-		claim := w.claim
+	if part.Replay != nil {
+		w.send(h.Replay(part.Replay, w.has, p.Now(), p.view).Messages...)
+	}
+	if part.Repeats != nil {
+		w.send(h.Repeat(part.Repeats, p.Now()).Messages...)
+	}
+	if !h.Holds() {
+		w.claim = pubsub.ClaimOf(p.view.Slots, func(g placement.GroupID) bool { return p.view.Leaders[g] == p.id })
+	}
+	w.send(h.Progress(p.view))
+	if claim := w.claim; len(parts) == 1 {
 		w.down.carry(func() { w.address.Confirm(w.tap, claim) })
-	})
+	} else {
+		p.unpaused(p.sim.upTo(oneOf(p.sim.dice, 0, 5*ms, 50*ms)), func() { h.answer(w, parts[1:]) })
+	}
 }
 
 // A tapWire is the connection of a tap.
@@ -271,10 +272,10 @@ func (a *address) withWire(tap *pubsub.Tap, do func(*tapWire)) {
 }
 
 func (a *address) Send(tap *pubsub.Tap, r pubsub.Round) {
-	if len(r.Counts) > 0 || r.Replay != nil {
-		a.sim.note("  %v tells %s of %v, and asks for a replay: %v", a, tap.Addr, r.Counts, r.Replay != nil)
+	if len(r.Counts)+len(r.Repeats) > 0 || r.Replay != nil {
+		a.sim.note("  %v tells %s of %v, and asks for %d repeats and a replay: %v", a, tap.Addr, r.Counts, len(r.Repeats), r.Replay != nil)
 	}
-	a.withWire(tap, func(w *tapWire) { w.up.carry(func() { w.hub.answer(w, r) }) })
+	a.withWire(tap, func(w *tapWire) { w.up.carry(func() { w.hub.answer(w, r.Parts()) }) })
 }
 
 func (a *address) Close(tap *pubsub.Tap) { a.withWire(tap, (*tapWire).close) }

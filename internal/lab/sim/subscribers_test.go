@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -24,10 +25,12 @@ type broadcast struct {
 	leader  *machine
 }
 
-func playBroadcast(t *testing.T, script func(broadcast)) {
+func playBroadcast(t *testing.T, script func(broadcast)) { playBroadcastIn(t, 2, script) }
+
+func playBroadcastIn(t *testing.T, groups int, script func(broadcast)) {
 	t.Parallel()
 	for seed := *first; seed < *first+5; seed++ {
-		s := newSimulation(newDice(seed), settings{nodes: 3, groups: 2, logBytes: 64 << 10, hop: ms, sync: ms, drift: 0.001}, audience())
+		s := newSimulation(newDice(seed), settings{nodes: 3, groups: groups, logBytes: 64 << 10, hop: ms, sync: ms, drift: 0.001}, audience())
 		err := s.play(func() {
 			s.found(s.spreadGroups())
 			s.setUpPublishing()
@@ -119,5 +122,32 @@ func TestASubscriberThatHearsNothingOfItsGroupIsClosed(t *testing.T) {
 		if b.wait(2 * sec); b.subscriptionTo(b.topic) != nil {
 			b.violated("a subscription went wrong: its subscriber is deaf, and still connected")
 		}
+	})
+}
+
+// B3019. Others keep subscribing in other groups while the leader changes, so the round that brings the replay has repeats too.
+func TestNoMessageFallsBetweenThePartsOfARound(t *testing.T) {
+	playBroadcastIn(t, 4, func(b broadcast) {
+		var results []*channel
+		for i := range 50 {
+			results = append(results, &channel{name: "result " + strconv.Itoa(i), hint: b.leader})
+		}
+		busy := true
+		b.every(2*ms, func() {
+			if result := oneOf(b.dice, results...); busy {
+				b.address.Change(&pubsub.Change{
+					Subscriber: new(pubsub.Subscriber), Waited: 20 * ms, Done: func([]pubsub.Message, bool) {},
+					Edits: []pubsub.Edit{{Topic: pubsub.Topic{Name: result.name}, To: 1}},
+				})
+				b.publishOn(result)
+				b.publishOn(b.channel)
+			}
+		})
+		for i := range 12 {
+			b.edit(func(next *placement.Map) { next.Groups[next.GroupOf(b.topic.Slots().First)].Leader = b.machines[i%3].id })
+			b.wait(2 * sec)
+		}
+		busy = false
+		b.leaveAndStay()
 	})
 }

@@ -17,5 +17,8 @@ func init() {
 		{"a new source that replays nothing",
 			"core/pubsub/source.go", "p.askToReplay(slot)", "if !BUG { p.askToReplay(slot) }",
 			"ANewSourceReplaysWhatWasMissed", wrongSubscription},
+		{"a replay that comes before the repeats of its round (B3019)",
+			"core/pubsub/round.go", "return parts", "if n := len(parts) - 1; BUG && n > 0 && r.Replay != nil && r.Repeats != nil { parts[n-1], parts[n] = parts[n], parts[n-1] }\nreturn parts",
+			"NoMessageFallsBetweenThePartsOfARound", wrongSubscription},
 	}...)
 }
