@@ -2,6 +2,7 @@ package command
 
 import (
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/retry"
 )
 
 // The reply of a write that removes data may be the only copy of that. If it is too long for the token's retry record,
@@ -18,6 +19,26 @@ func storeLong(r *Reply) *kv.Large {
 		return nil
 	}
 	return kv.ValueOf(stored).Large
+}
+
+func fitsRecord(r *Reply) bool {
+	_, _, fits := r.Store(nil, nil, longReplyBytesMax)
+	return fits
+}
+
+const errReplyNotKept Failure = "ERR this request takes over a second and its reply has over 4 MiB, so nothing was done; work on a part at a time"
+
+// SenderCanFetchReply reports whether the batch's sender can repeat it with its token, seconds after it has been told that the outcome is unknown.
+// A forwarder that has not marked its token gives up sooner, and its client may never have seen the token.
+func (b *Batch) SenderCanFetchReply() bool {
+	return b.HasToken() && (!b.Blocking.Confirms || retry.IsAwaited(b.Token))
+}
+
+// CopyToBeFetched returns a Copy that is to run after such a sender has been answered. It fails unless its retry record can hold its reply.
+func (b *Batch) CopyToBeFetched() Batch {
+	c := b.Copy()
+	c.toBeFetched, c.First = true, false // Even a failure needs a record, or the repeat would run for as long again.
+	return c
 }
 
 // Received takes the 16 bytes of a token whose sender has the reply, and will make no more attempts.

@@ -165,6 +165,9 @@ func (x *Runner) runCommands(r *Reply) {
 		case r.TooLarge():
 			r.Reset()
 			r.Fail(string(errReplyTooLarge))
+		case left == 0 && c.Batch.toBeFetched && !fitsRecord(r):
+			r.Reset()
+			r.Fail(string(errReplyNotKept))
 		case c.PassedLimit() != nil:
 			r.Reset()
 			r.Fail(c.PassedLimit().Error())

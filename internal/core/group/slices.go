@@ -15,6 +15,7 @@ import (
 //
 // A large backlog takes longer than any request may wait. Such a request ends as Uncertain, and a copy of it begins again in overtime.
 // The group decides nothing between the two, so this looks like a write that is slow to commit. A repeat with its token gets the reply.
+// That reply may be the only copy of what it removes, so there is no overtime for a request whose sender cannot come back for it.
 
 const (
 	// slicedTimeMax lets the requests that wait behind it be served within their Deadline too.
@@ -90,7 +91,7 @@ func (g *Group) runSlice() {
 	s, now := g.reign.sliced, g.host.Now()
 	switch {
 	case s.task != nil && !s.overtime && now >= s.since+slicedTimeMax && g.replica.Serving():
-		if g.reign.runner.ClearsBacklog() {
+		if g.reign.runner.ClearsBacklog() && s.SenderCanFetchReply() {
 			g.beginOvertime(s)
 		} else {
 			s.task.Stop()
@@ -133,7 +134,7 @@ func (g *Group) beginOvertime(s *slicedRequest) {
 		g.giveBack(g.takeSliced())
 		return
 	}
-	s.Request = &Request{Group: req.Group, Batch: req.Copy(), Caller: nobody{}, deadline: g.host.Now() + overtimeMax + slicedCommitTime}
+	s.Request = &Request{Group: req.Group, Batch: req.CopyToBeFetched(), Caller: nobody{}, deadline: g.host.Now() + overtimeMax + slicedCommitTime}
 	s.Reply.RESP3, s.overtime = req.Reply.RESP3, true
 	g.unanswered++
 	g.answer(req, Uncertain)

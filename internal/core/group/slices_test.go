@@ -10,6 +10,8 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
@@ -90,14 +92,20 @@ func TestABacklogThatWouldTakeOverASecondOneByOneIsCleared(t *testing.T) {
 	r.expect(r.members() == 100_000, "it got %s", req.Reply.First().Bytes)
 }
 
-// BullMQ removes its surplus jobs in this way.
-func TestAScriptThatTakesOverASecondClearsItsBacklog(t *testing.T) {
-	r, commands := withMembers(t, 100_000), make([]string, 100_000)
+// drainingScript has a token, takes over a second to remove 100,000 members, and then runs some more commands.
+func drainingScript(more ...string) command.Batch {
+	commands := make([]string, 100_000)
 	for i := range commands {
 		commands[i] = "zrem k " + strconv.Itoa(i)
 	}
-	b := scripted("evalsha sha 1 k", commands...)
+	b := scripted("evalsha sha 1 k", append(commands, more...)...)
 	b.Token = once("del k").Token
+	return b
+}
+
+// BullMQ removes its surplus jobs in this way.
+func TestAScriptThatTakesOverASecondClearsItsBacklog(t *testing.T) {
+	r, b := withMembers(t, 100_000), drainingScript()
 	req := r.submit(b.Copy())
 	r.await(req)
 	r.expect(req.Outcome == Uncertain, "it ended as %v: %s", req.Outcome, req.Reply.First().Bytes)
@@ -116,6 +124,45 @@ func TestAScriptThatTakesOverASecondClearsItsBacklog(t *testing.T) {
 	r.expect(again.Outcome == Done && string(again.Reply.First().Bytes) == "1", "its repeat ended as %v: %s", again.Outcome, again.Reply.First().Bytes)
 }
 
+// B3015.
+func TestThereIsOvertimeOnlyForASenderThatCanFetchTheReply(t *testing.T) {
+	patient := retry.Call{Terms: retry.Terms{Writes: true, Waiting: retry.Waiting{OutTrouble: true}}}
+	for name, c := range map[string]struct {
+		token     kv.Token
+		forwarded bool
+		left      int
+	}{
+		"no token":                  {left: 100_000},
+		"a forwarder that gives up": {once("del k").Token, true, 100_000},
+		"a forwarder that waits":    {patient.Adopt(once("del k").Token), true, 0},
+	} {
+		r, b := withMembers(t, 100_000), drainingScript()
+		b.Token, b.Blocking.Confirms = c.token, c.forwarded
+		req := r.submit(b)
+		r.await(req)
+		r.tickUntil(func() bool { return r.unanswered == 0 })
+		isRefused := req.Outcome == Done && strings.Contains(string(req.Reply.First().Bytes), "nothing was done")
+		r.expect(r.members() == c.left && isRefused == (c.left > 0), "with %s it ended as %v, and %d members are left", name, req.Outcome, r.members())
+	}
+}
+
+// B3015.
+func TestOvertimeRemovesNothingIfItsReplyIsTooLargeToFetch(t *testing.T) {
+	r, b := withMembers(t, 100_000), drainingScript("mget {k}job {k}job {k}job {k}job {k}job")
+	r.await(r.submit(batchOf("set {k}job " + strings.Repeat("x", 900<<10))))
+	first := b.Copy()
+	first.First = true
+	req := r.submit(first)
+	r.await(req)
+	r.tickUntil(func() bool { return r.unanswered == 0 })
+	r.expect(req.Outcome == Uncertain && r.members() == 100_000, "it ended as %v, and %d members are left", req.Outcome, r.members())
+
+	r.session = 1
+	again := r.submit(b)
+	r.await(again)
+	r.expect(again.Outcome == Done && strings.Contains(string(again.Reply.First().Bytes), "over 4 MiB, so nothing was done"), "its repeat ended as %v", again.Outcome)
+}
+
 func TestABacklogThatOutgrowsAnEntryIsCleared(t *testing.T) {
 	known.Bug(t, 788, "at most 9 MiB")
 	r, commands := newRig(t, false), make([]string, 100)
@@ -130,7 +177,7 @@ func TestABacklogThatOutgrowsAnEntryIsCleared(t *testing.T) {
 }
 
 func TestOvertimeLeavesNoTraceIfItsLeaderGoes(t *testing.T) {
-	r, b := withBacklog(t), batchOf("evalsha sha 1 k")
+	r, b := withBacklog(t), once("evalsha sha 1 k")
 	_ = b.Attach(looping{chain{commands: []string{clearBacklog[:len(clearBacklog)/2], clearBacklog, "zincrby k 1 a"}}})
 	req := r.submit(b)
 	r.await(req)
