@@ -77,7 +77,7 @@ func startDepot(c *cluster) *depot {
 	return d
 }
 
-// startNewestUsers is for a cluster at format level 12.
+// startNewestUsers is for a cluster at format level 13.
 func (d *depot) startNewestUsers() {
 	d.holders = d.startHolders()
 	d.startReloading()

@@ -15,32 +15,41 @@ func (l Level) HasLooseFeeds() bool { return l >= Third }
 // KeepsAwaited reports whether snapshots and handoffs may carry the replies that forwarders have yet to confirm.
 func (l Level) KeepsAwaited() bool { return l >= Third }
 
-// TellsLives reports whether the reply to a pop may have its key's expiry, which only a leader of this level can give back.
-func (l Level) TellsLives() bool { return l >= Third }
-
 // HasWarnings reports whether nodes may warn each other of the pipelines that their clients could resend.
 func (l Level) HasWarnings() bool { return l >= Third }
-
-// HasTallies reports whether a batch may have tallies, by which a leader knows a write that was resent at another node.
-func (l Level) HasTallies() bool { return l >= Third }
-
-// HasPatches reports whether a checkpoint may hold only what has changed since the last.
-func (l Level) HasPatches() bool { return l >= Third }
 
 // HasFormerID reports whether the map may name a cluster whose clients this one has taken over.
 func (l Level) HasFormerID() bool { return l >= Third }
 
-// HasStandIns reports whether the map may list several zones for leaders, and name those who lead while others are down.
-func (l Level) HasStandIns() bool { return l >= Third }
-
 // HasBurdens reports whether nodes may tell each other what their groups cost them, and how busy they are.
 func (l Level) HasBurdens() bool { return l >= Third }
 
+// TellsLives reports whether the reply to a pop may have its key's expiry, which only a leader of this level can give back.
+func (l Level) TellsLives() bool { return l >= Fourth }
+
+// HasTallies reports whether a batch may have tallies, by which a leader knows a write that was resent at another node.
+func (l Level) HasTallies() bool { return l >= Fourth }
+
+// HasPatches reports whether a checkpoint may hold only what has changed since the last.
+func (l Level) HasPatches() bool { return l >= Fourth }
+
+// HasStandIns reports whether the map may list several zones for leaders, and name those who lead while others are down.
+func (l Level) HasStandIns() bool { return l >= Fourth }
+
 // SplicesStrings reports whether a log may change part of a string.
-func (l Level) SplicesStrings() bool { return l >= Third }
+func (l Level) SplicesStrings() bool { return l >= Fourth }
 
 // HasSites reports whether the cluster may have a standby, or be one.
-func (l Level) HasSites() bool { return l >= Third }
+func (l Level) HasSites() bool { return l >= Fourth }
 
 // ExpiresFields reports whether the fields of a hash may be given expiries.
-func (l Level) ExpiresFields() bool { return l >= Third }
+func (l Level) ExpiresFields() bool { return l >= Fourth }
+
+// StagesCatalogs reports whether a change of the functions may be staged in every group before any call runs it.
+func (l Level) StagesCatalogs() bool { return l >= Fourth }
+
+// TellsGiving reports whether a node's burden may say that it has just given a group away.
+func (l Level) TellsGiving() bool { return l >= Fourth }
+
+// ListsArchivers reports whether a manifest of the archive may list the addresses of the nodes that wrote it.
+func (l Level) ListsArchivers() bool { return l >= Fourth }

@@ -2,7 +2,7 @@
 //
 // A cluster has one level, which its map holds. A build speaks a range of levels, and writes only at the level of its cluster.
 // So neighbouring releases can serve side by side, and a node can go back to the earlier one until the level is raised.
-// A release speaks its own level and the one before, so a running cluster is upgraded one level at a time.
+// A release speaks its own level and at least the one before, so a running cluster can be upgraded one release at a time.
 //
 // To change a format, add a level to Spoken, and write the new form only where the map has that level. That includes new fields of
 // the map, which an older controller would drop. Read both forms at any level, since the map reaches the nodes at different times,
@@ -22,11 +22,14 @@ const First Level = 10
 // Second is the level of release 1.1.
 const Second Level = 11
 
-// Third is the level of this release. Code asks for one of its forms by a predicate of features.go, and never names the level itself.
+// Third is the level of release 1.2.
 const Third Level = 12
 
+// Fourth is the level of this release. Code asks for one of its forms by a predicate of features.go, and never names the level itself.
+const Fourth Level = 13
+
 // Spoken is the levels at which this build can serve. What was stored at an earlier one is still read, and taken to be at the oldest of these.
-var Spoken = Range{Second, Third}
+var Spoken = Range{Second, Fourth}
 
 // A Range is the levels from Oldest to Newest, both included.
 type Range struct {

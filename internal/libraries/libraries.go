@@ -48,13 +48,14 @@ func (s Step) Batch() command.Batch {
 type Holding struct {
 	placement.SlotRange
 	Catalog []byte
+	Stages  bool // The cluster's format level StagesCatalogs.
 }
 
 // HoldingIn takes a reply to the step that is no error.
 func (s Step) HoldingIn(values *reply.Values) Holding {
 	items := values.Cursor()
 	items.Next() // This is the array.
-	return Holding{placement.SlotRange{First: s.First, Last: uint16(items.Next().Int)}, slices.Clone(items.Next().Bytes)}
+	return Holding{placement.SlotRange{First: s.First, Last: uint16(items.Next().Int)}, slices.Clone(items.Next().Bytes), items.More()}
 }
 
 func (h Holding) id() command.CatalogID { return command.IDOf(string(h.Catalog)) }
@@ -69,7 +70,10 @@ func stepOf(slots placement.SlotRange, name string, args ...string) Step {
 
 // Read returns the catalog that calls run. Any one group can say, since it waits as a call does (L6).
 func Read(g Groups) (command.Catalog, error) {
-	first, err := g.Ask(stepOf(placement.SlotRange{}, command.ShowCatalog, "released"))
+	first, err := g.Ask(stepOf(placement.SlotRange{}, command.ShowCatalog, "whole"))
+	if command.IsStaged(string(first.Catalog)) {
+		first, err = g.Ask(stepOf(placement.SlotRange{}, command.ShowCatalog, "released"))
+	}
 	if err != nil && err != command.ErrFunctionsLevel {
 		return command.Catalog{}, err
 	}
@@ -86,6 +90,9 @@ func Change(g Groups, edit func(*command.Catalog) error) error {
 		next, err := edited(current, edit)
 		if err != nil || next == current {
 			return err
+		}
+		if slices.ContainsFunc(all, func(h Holding) bool { return h.Stages }) {
+			next = command.Staged(next)
 		}
 		first, err := g.Ask(stepOf(placement.SlotRange{}, command.OfferCatalog, next, string(command.IDOf(current))))
 		if err != nil {
@@ -147,7 +154,7 @@ func spread(g Groups, all []Holding, catalog string) error {
 	return err
 }
 
-// edited returns a staged catalog, or the very same one if the edit changes nothing.
+// edited returns the next catalog, or the very same one if the edit changes nothing.
 func edited(encoded string, edit func(*command.Catalog) error) (string, error) {
 	catalog, err := command.DecodeCatalog(encoded)
 	if err != nil {
@@ -157,7 +164,8 @@ func edited(encoded string, edit func(*command.Catalog) error) (string, error) {
 	if err := edit(&catalog); err != nil || catalog.Encode() == before {
 		return encoded, err
 	}
-	return catalog.Staged(), nil
+	catalog.Version++
+	return catalog.Encode(), nil
 }
 
 // askAll sends a command to each group that turns out to have some of the slots. One that fails does not keep it from the others.

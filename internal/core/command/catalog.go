@@ -11,7 +11,7 @@ import (
 
 // A Catalog is all of a cluster's libraries. Every group has a copy. See spec/functions.md.
 type Catalog struct {
-	Version   uint64    // It is odd while the catalog is staged, and the next number once it is released.
+	Version   uint64
 	Libraries []Library // They are in order of name.
 	Deleted   []string  // These are the names of the last few to be deleted.
 }
@@ -45,8 +45,9 @@ const (
 	deletedNamesMax = 64
 
 	versionBytes, catalogHashBytes = 8, 16
-	// doubtedNone is the version that Doubted gives to a group that has had no catalog. Every change has a later one.
-	doubtedNone = 1
+	catalogIDBytes                 = versionBytes + catalogHashBytes
+	// stagedMark comes before the first half of the hash of a staged catalog, in place of the whole hash.
+	stagedMark = "\x00\x00\x00\x00\x00\x00\x00\x00"
 )
 
 const (
@@ -59,38 +60,36 @@ type CatalogID string
 
 // IDOf takes an encoded catalog.
 func IDOf(catalog string) CatalogID {
-	return CatalogID(catalog[:min(len(catalog), versionBytes+catalogHashBytes)])
+	return CatalogID(catalog[:min(len(catalog), catalogIDBytes)])
 }
 
 // IsStaged reports whether some slots may still have an earlier catalog, so that no call may run this one yet.
-func IsStaged(catalog string) bool { return catalog != "" && catalog[versionBytes-1]%2 == 1 }
+func IsStaged(catalog string) bool {
+	return strings.HasPrefix(catalog[min(len(catalog), versionBytes):], stagedMark)
+}
+
+// Staged returns the form of an encoded catalog that no call may run. That is the newest but for its Released form, so a group that
+// may have missed later catalogs can be given it too. It needs a format level that StagesCatalogs.
+func Staged(catalog string) string {
+	if catalog == "" {
+		catalog = Catalog{}.Encode()
+	}
+	body := catalog[catalogIDBytes:]
+	return catalog[:versionBytes] + (stagedMark + hashOf(body))[:catalogHashBytes] + body
+}
 
 // Released returns the form of an encoded catalog that calls may run.
 func Released(catalog string) string {
 	if !IsStaged(catalog) {
 		return catalog
 	}
-	return withVersion(catalog, versionOf(catalog)+1)
+	body := catalog[catalogIDBytes:]
+	return catalog[:versionBytes] + hashOf(body) + body
 }
 
-// Doubted returns the staged form of an encoded catalog, for a group that may have missed later ones. That is never the newer.
-func Doubted(catalog string) string {
-	if catalog == "" {
-		return Catalog{Version: doubtedNone}.Encode()
-	}
-	return withVersion(catalog, versionOf(Released(catalog))-1)
-}
-
-// Staged encodes the catalog as the successor of the released one that it was decoded from.
-func (c Catalog) Staged() string {
-	c.Version = max(c.Version, doubtedNone+1) + 1
-	return c.Encode()
-}
-
-func versionOf(catalog string) uint64 { return binary.BigEndian.Uint64([]byte(catalog[:versionBytes])) }
-
-func withVersion(catalog string, version uint64) string {
-	return string(binary.BigEndian.AppendUint64(nil, version)) + catalog[versionBytes:]
+func hashOf(body string) string {
+	sum := sha256.Sum256([]byte(body))
+	return string(sum[:catalogHashBytes])
 }
 
 // Encode returns the version, a hash of the rest, and the rest.
@@ -110,18 +109,17 @@ func (c Catalog) Encode() string {
 	for _, name := range c.Deleted {
 		text(name)
 	}
-	sum := sha256.Sum256(b)
-	return string(slices.Concat(binary.BigEndian.AppendUint64(nil, c.Version), sum[:catalogHashBytes], b))
+	return string(binary.BigEndian.AppendUint64(nil, c.Version)) + hashOf(string(b)) + string(b)
 }
 
-// DecodeCatalog takes what Encode has made, or nothing.
+// DecodeCatalog takes what Encode has made, in either form, or nothing.
 func DecodeCatalog(encoded string) (c Catalog, _ error) {
 	if encoded == "" {
 		return c, nil
 	}
 	d := wire.NewDecoder([]byte(encoded))
-	version, hash := d.Take(versionBytes), d.Take(catalogHashBytes)
-	if sum := sha256.Sum256(d.Rest()); d.Err() != nil || string(hash) != string(sum[:catalogHashBytes]) {
+	version, hash := d.Take(versionBytes), string(d.Take(catalogHashBytes))
+	if d.Err() != nil || !strings.HasPrefix(hashOf(string(d.Rest())), strings.TrimPrefix(hash, stagedMark)) {
 		return c, errCatalog
 	}
 	c.Version = binary.BigEndian.Uint64(version)

@@ -25,7 +25,7 @@ type holder struct {
 
 func newHolder(s *kv.State, now time.Duration) *holder {
 	h := &holder{&leader{State: s}, kv.NewOverlay(s), now}
-	h.runner.WriteAt(format.Third)
+	h.runner.WriteAt(format.Fourth)
 	h.commit()
 	return h
 }
@@ -249,7 +249,7 @@ func TestFieldsExpireOnlyAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	h := newHolder(kv.New(), time.Hour)
 	defer h.Close()
-	h.runner.WriteAt(format.Second)
+	h.runner.WriteAt(format.Third)
 	h.do("HSET train a 1")
 	for _, line := range []string{"HSETEX train EX 9 FIELDS 1 b 2", "HEXPIRE train 9 FIELDS 1 a", "HGETEX train EX 9 FIELDS 1 a"} {
 		if got := h.do(line); !strings.Contains(got, "tappet upgrade finish") || !strings.Contains(h.do("HLEN train"), "1") {

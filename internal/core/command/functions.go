@@ -11,7 +11,8 @@ import (
 
 const (
 	// ShowCatalog takes a run of slots, and "id", "whole" or "released". It replies with an array: the last slot for which
-	// the answer holds, which may be short of the run's, and the group's CatalogID or all of its catalog. With "released" it waits as FCALL does.
+	// the answer holds, which may be short of the run's, and the group's CatalogID or all of its catalog.
+	// A 1 follows at a format level that StagesCatalogs. With "released", which needs that level, it waits as FCALL does.
 	ShowCatalog = "slots-catalog"
 	// OfferCatalog takes a run of slots, a catalog, and perhaps a CatalogID. The group takes the catalog if it is newer than
 	// its own, unless its own is newer than that id. It replies as ShowCatalog would then do with "id".
@@ -90,15 +91,21 @@ func (e *Eval) Catalog() string { return e.call.Catalog() }
 // UserMayWrite is false for a read-only user, whose every FCALL runs as FCALL_RO.
 func (e *Eval) UserMayWrite() bool { return e.call.Batch.Policy.permits(table["fcall"]) }
 
-// beginCatalogReply adds all but the last item.
-func (c *Call) beginCatalogReply(lastSlot []byte) error {
+func (c *Call) catalogRun(lastSlot []byte) (last uint16, _ error) {
 	if !c.level.HasFunctions() {
-		return ErrFunctionsLevel
+		return 0, ErrFunctionsLevel
 	}
-	last, err := c.servedRun(lastSlot)
-	c.Reply.Array(2)
+	return c.servedRun(lastSlot)
+}
+
+func (c *Call) replyWithCatalog(last uint16, shown string) {
+	stages := c.level.StagesCatalogs()
+	c.Reply.Array(2 + int(wire.Bit(stages)))
 	c.Reply.Int(int64(last))
-	return err
+	c.Reply.Bulk([]byte(shown))
+	if stages {
+		c.Reply.Int(1)
+	}
 }
 
 func showCatalog(c *Call, args [][]byte) error {
@@ -108,20 +115,21 @@ func showCatalog(c *Call, args [][]byte) error {
 	} else if is(args[2], "released") && c.awaitsRelease() {
 		return nil
 	}
-	err := c.beginCatalogReply(args[1])
-	c.Reply.Bulk([]byte(shown))
+	last, err := c.catalogRun(args[1])
+	c.replyWithCatalog(last, shown)
 	return err
 }
 
-func offerCatalog(c *Call, args [][]byte) (err error) {
-	if err := c.beginCatalogReply(args[1]); err != nil {
+func offerCatalog(c *Call, args [][]byte) error {
+	last, err := c.catalogRun(args[1])
+	if err != nil {
 		return err
 	}
 	own := IDOf(c.Catalog())
 	if len(args) < 4 || own <= CatalogID(args[3]) {
 		own, err = max(own, IDOf(string(args[2]))), c.takeCatalog(args[2])
 	}
-	c.Reply.Bulk([]byte(own))
+	c.replyWithCatalog(last, string(own))
 	return err
 }
 

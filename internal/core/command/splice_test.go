@@ -10,8 +10,8 @@ import (
 
 func TestAChangeToPartOfALargeStringLogsLittleOnceTheLevelAllowsIt(t *testing.T) {
 	old, splicing, dice := newLeader(), newLeader(), rand.New(rand.NewPCG(1, 2))
-	old.runner.WriteAt(format.Second)
-	splicing.runner.WriteAt(format.Third)
+	old.runner.WriteAt(format.Third)
+	splicing.runner.WriteAt(format.Fourth)
 	for i := range 1000 {
 		at := dice.IntN(12_000 + 10*i)
 		b := []Batch{

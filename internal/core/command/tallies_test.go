@@ -15,7 +15,7 @@ import (
 func TestRivalsWordsCountOnlyIfTheLogHasPutTheBatchOff(t *testing.T) {
 	s, now := newLeader(), time.UnixMilli(1_800_000_000_000)
 	s.Advance(stamp{Wall: now.UnixMilli(), Agreed: now.UnixMilli()})
-	s.runner.WriteAt(format.Third)
+	s.runner.WriteAt(format.Fourth)
 	token := func(n uint64) kv.Token { return retry.NewToken(retry.Ticks(now), n<<2) }
 	sell := cmd("incr", "sales")
 	report := func(node uint64, after tally.Token) *tally.Report {

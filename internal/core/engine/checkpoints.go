@@ -14,7 +14,7 @@ import (
 // part. A round costs the size of the state, so twice as much log is allowed for it. But a start must replay that
 // log, so while it costs the disk little, only a quarter of that is, and a log that is longer is worked off.
 //
-// From format level 12 on, a checkpoint may be a patch, which has only what has changed. A round then costs about twice its log at most,
+// From format level 13 on, a checkpoint may be a patch, which has only what has changed. A round then costs about twice its log at most,
 // however short it is, so a large node keeps much less log. See journal/checkpoints.md.
 
 const (

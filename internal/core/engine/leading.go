@@ -83,6 +83,7 @@ func (e *Engine) tickPolicy() {
 	c := leading.Circumstances{Now: e.now.Monotonic, Late: late, DiskFull: e.diskFull(), Leaving: e.leaving, MapIsOld: e.mapIsOld()}
 	c.Occupied = e.pacer.Tick() + e.excuseStrangers(late)
 	if c.Balances = e.CoreTime != nil && e.Map.Level.HasBurdens(); c.Balances {
+		c.TellsGiving = e.Map.Level.TellsGiving()
 		c.Busy, c.Queued = e.busyness.lap(e.CoreTime()), e.queued
 	}
 	if len(e.unsynced) > 0 {

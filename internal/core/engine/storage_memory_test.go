@@ -18,7 +18,7 @@ func TestALongLogOnDiskKeepsNoMoreInMemory(t *testing.T) {
 
 func TestANodeKeepsOnlyAsMuchLogAsItsMemoryHasRoomFor(t *testing.T) {
 	const gib = 1 << 30
-	h := host{&Engine{Config: Config{Map: &placement.Map{Level: format.Second}, LogBytesMin: 64 << 20, MemoryBytesMax: 48 * gib, RoomBytes: 56 * gib}}}
+	h := host{&Engine{Config: Config{Map: &placement.Map{Level: format.Third}, LogBytesMin: 64 << 20, MemoryBytesMax: 48 * gib, RoomBytes: 56 * gib}}}
 	if h.stateBytes = 8 * gib; h.roundBytes(false) != 16*gib || h.TailBytesMax(gib) < gib/4 || !h.ReserveLog(4*gib) {
 		t.Errorf("with room to spare, a round has %d MiB, and a group's tail %d", h.roundBytes(false)>>20, h.TailBytesMax(gib)>>20)
 	}
@@ -26,7 +26,7 @@ func TestANodeKeepsOnlyAsMuchLogAsItsMemoryHasRoomFor(t *testing.T) {
 	if tails := 48 * h.TailBytesMax(gib); h.roundBytes(false) > 6*gib || h.roundBytes(true) > 6*gib || tails > gib/2 || h.ReserveLog(2*gib) {
 		t.Errorf("at the limit, a round has %d MiB, and the tails %d", h.roundBytes(false)>>20, tails>>20)
 	}
-	h.Map.Level = format.Third
+	h.Map.Level = format.Fourth
 	for stateBytes, round := range map[int64]int64{gib: 2 * gib, 8 * gib: 2 * gib, 32 * gib: 4 * gib, 48 * gib: 2 * gib} {
 		if h.stateBytes = stateBytes; h.roundBytes(false) != round {
 			t.Errorf("with patches and %d GiB, a round has %d MiB", stateBytes/gib, h.roundBytes(false)>>20)

@@ -51,12 +51,14 @@ const (
 
 	RemoveRange // Key's elements from Name to the name in Value go. For N, see RemoveIndexed.
 
-	// These numbers are allotted to format.Third. A kind counts as unknown until the table below has a row for it.
+	// These need format.Third.
 	Mark    // The log has reached the mark N.
 	Verdict // The findings about replicas that differ become Value.
 	Vouch   // Snapshots and exports have the awaited records from now on. Some may be missing up to Unix millisecond N.
 	Await   // The record of the token Key is kept until it is confirmed, if N is 1. If N is 0, it is confirmed.
-	Offer   // The catalog of functions becomes Value, if that is newer or N is 1.
+	Offer   // The catalog of functions becomes Value, if that is newer. From format.Fourth on, it also does if N is 1.
+
+	// These need format.Fourth.
 	Splice  // Key's string has the bytes Value from the offset N on, and keeps its life. It grows if it must, with zeros in any gap.
 	Appoint // The Duty becomes Value.
 	Receive // The inbox loses its last N items, and gains the item Value.

@@ -9,7 +9,7 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// A patch is what has changed in a state since an earlier checkpoint, its parent. It needs format level 12, and never leaves its node.
+// A patch is what has changed in a state since an earlier checkpoint, its parent. It needs format level 13, and never leaves its node.
 // Its parts are those of a snapshot, but it has only the slots that have changed, and of those only the stripes that have:
 //
 //	patch   = 8, the parent's index, the parent's log time, a snapshot's head, slot..., 0, retries

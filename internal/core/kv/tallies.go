@@ -6,7 +6,7 @@ import (
 )
 
 // A group keeps the records of package tally as it does retry records, under a token that is made of their keys. So they are in
-// snapshots, and move with their slots. Each is replaced often, so they too are kept out of the segments. They need format level 12.
+// snapshots, and move with their slots. Each is replaced often, so they too are kept out of the segments. They need format level 13.
 
 // tallyMark is where unconfirmedMark is. No UUIDv7 has it.
 const tallyMark = "\x00tal"

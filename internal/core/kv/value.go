@@ -17,7 +17,7 @@ const (
 	SortedSet
 	List
 	Stream
-	TimedHash // A hash some of whose fields may expire. Tx.Get and scans show it as a Hash. It needs format.Third.
+	TimedHash // A hash some of whose fields may expire. Tx.Get and scans show it as a Hash. It needs format.Fourth.
 
 	typesEnd
 )

@@ -109,7 +109,7 @@ func (p *Policy) weigh(replicas []Replica, elapsed time.Duration) (spent float64
 	}
 	p.busy.add(min(p.Busy, elapsed).Seconds(), elapsed, p.memory)
 	behind := p.behind()
-	p.weighedAt, p.own.burden = p.Now, burden{weighed: true, busy: p.busy.rate() + behind*(1-p.busy.rate()), gives: p.Now < p.settledAt}
+	p.weighedAt, p.own.burden = p.Now, burden{weighed: true, busy: p.busy.rate() + behind*(1-p.busy.rate()), gives: p.TellsGiving && p.Now < p.settledAt}
 	var requests uint64
 	for _, r := range replicas {
 		if !r.Leads() {
@@ -210,7 +210,7 @@ func (p *Policy) pass(r Replica, taker *peer) {
 	s := &p.seats[r.Group()]
 	if cost := s.cost.rate(); cost >= costMin {
 		p.own.cost, taker.cost, p.settledAt = p.own.cost-cost, taker.cost+cost, p.Now+2*p.memory
-		p.own.gives = true
+		p.own.gives = p.TellsGiving
 	}
 	s.triedAt = p.Now
 	r.HandOver(taker.id)

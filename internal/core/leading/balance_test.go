@@ -109,7 +109,7 @@ func (m *market) run(length time.Duration) {
 				replicas = append(replicas, stall{m, n, g})
 			}
 			p := m.policies[n]
-			p.Tick(Circumstances{Now: m.now, Balances: true, Busy: time.Duration(float64(work[n]) / m.cores[n]), Unsynced: m.states[n].Unsynced, Queued: queued[n]}, replicas)
+			p.Tick(Circumstances{Now: m.now, Balances: true, TellsGiving: true, Busy: time.Duration(float64(work[n]) / m.cores[n]), Unsynced: m.states[n].Unsynced, Queued: queued[n]}, replicas)
 			p.Probed(time.Millisecond)
 			for _, to := range (stall{m, n, 0}).Successors() {
 				d := wire.NewDecoder(p.HeaderFor(to, m.now).Append(nil))
@@ -274,6 +274,23 @@ func TestARushThatNeverRestsCausesFewMoves(t *testing.T) {
 	// Each move away may be followed by one back.
 	if most := 2 * len(all) * (movesMax + int(length/moveTime)); m.moves == 0 || m.moves > most {
 		t.Errorf("%d moves, and at most %d are allowed", m.moves, most)
+	}
+}
+
+// Release 1.2 takes whatever follows a burden's two figures for the frame's first message.
+func TestAGivingReportIsAsLongAsAnyOther(t *testing.T) {
+	var lengths []int
+	for _, gives := range []bool{false, true} {
+		sent := Header{report: &report{burden: burden{true, 0.5, 0.25, gives}}}.Append(nil)
+		d := wire.NewDecoder(sent)
+		if got := DecodeHeader(&d).report.burden; got != (burden{true, 0.5, 0.25, gives}) || d.More() {
+			t.Errorf("with gives %v, the burden is read as %+v", gives, got)
+		}
+		lengths = append(lengths, len(sent))
+	}
+	const bytesAtLevel12 = 16
+	if lengths[0] != bytesAtLevel12 || lengths[1] != bytesAtLevel12 {
+		t.Errorf("the headers have %v bytes", lengths)
 	}
 }
 

@@ -108,9 +108,10 @@ type Circumstances struct {
 	Copying        []placement.NodeID // those that it is sending snapshots
 	MapIsOld       bool               // a peer has a newer one
 
-	Balances bool          // The node takes part in rule 6. It knows how busy it is, and its peers can read that.
-	Busy     time.Duration // This is for how long its CPU has been in use since the last tick.
-	Queued   time.Duration // Requests have lately waited so long for the node to have time for them.
+	Balances    bool          // The node takes part in rule 6. It knows how busy it is, and its peers can read that.
+	TellsGiving bool          // They can also read that it has just given a group away.
+	Busy        time.Duration // This is for how long its CPU has been in use since the last tick.
+	Queued      time.Duration // Requests have lately waited so long for the node to have time for them.
 }
 
 // A Policy is one node's.

@@ -46,19 +46,38 @@ type Header struct {
 	report     *report // only in a greeting
 }
 
-// A Header says whether a report follows, and whether that ends with a burden. It does only at a format level that HasBurdens.
-const noReport, weighedReport = 0, 2
+// A reportKind is how a Header says what follows it.
+type reportKind uint64
+
+const (
+	noReport      reportKind = iota
+	bareReport               // It has no burden.
+	weighedReport            // It ends with a burden, which needs a format level that HasBurdens.
+	givingReport             // So does this, whose sender has just given a group away. It needs a level that TellsGiving.
+)
+
+func (r *report) kind() reportKind {
+	switch {
+	case r == nil:
+		return noReport
+	case !r.weighed:
+		return bareReport
+	case !r.gives:
+		return weighedReport
+	}
+	return givingReport
+}
 
 // Append appends the encoding of h to b.
 func (h Header) Append(b []byte) []byte {
-	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), wire.Bit(h.report != nil)+wire.Bit(h.report != nil && h.report.weighed))
+	b = wire.AppendUints(b, uint64(h.sent), uint64(h.echo), wire.Bit(h.deaf), uint64(h.report.kind()))
 	if r := h.report; r != nil {
 		b = wire.AppendUints(b, wire.Bit(r.willing), wire.Bit(r.roomy), wire.Bit(r.reversed), micros(r.rest), micros(r.local), uint64(r.load), uint64(r.writeBytesMax), uint64(len(r.links)))
 		for _, l := range r.links {
 			b = wire.AppendUints(b, uint64(l.to), micros(l.wait), uint64(l.rate>>10))
 		}
 		if r.weighed {
-			b = wire.AppendUints(b, uint64(max(0, r.cost)*burdenParts), uint64(r.busy*burdenParts), wire.Bit(r.gives))
+			b = wire.AppendUints(b, uint64(max(0, r.cost)*burdenParts), uint64(r.busy*burdenParts))
 		}
 	}
 	return b
@@ -72,15 +91,15 @@ func micros(d time.Duration) uint64 { return uint64(d / time.Microsecond) }
 // DecodeHeader is the inverse of Header.Append.
 func DecodeHeader(d *wire.Decoder) Header {
 	h := Header{sent: time.Duration(d.Uint()), echo: time.Duration(d.Uint()), deaf: d.Bool()}
-	if follows := d.Uint(); follows != noReport {
+	if follows := reportKind(d.Uint()); follows != noReport {
 		duration := func() time.Duration { return time.Duration(min(d.Uint(), micros(never))) * time.Microsecond }
 		h.report = &report{willing: d.Bool(), roomy: d.Bool(), reversed: d.Bool(), rest: duration(), local: duration(), load: int(min(d.Uint(), loadBytesMax)), writeBytesMax: int(d.Uint())}
 		h.report.links = make([]link, d.Count())
 		for i := range h.report.links {
 			h.report.links[i] = link{placement.NodeID(d.Uint()), duration(), int(d.Uint() << 10)}
 		}
-		if follows == weighedReport {
-			h.report.burden = burden{true, float64(d.Uint()) / burdenParts, float64(d.Uint()) / burdenParts, d.Bool()}
+		if follows >= weighedReport {
+			h.report.burden = burden{true, float64(d.Uint()) / burdenParts, float64(d.Uint()) / burdenParts, follows == givingReport}
 		}
 	}
 	return h

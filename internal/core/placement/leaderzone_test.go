@@ -76,10 +76,10 @@ func TestGroupsThatAreWellPlacedOrHaveNoLeaderGetNoStandIn(t *testing.T) {
 
 func TestListsOfZonesAndStandInsWaitForTheUpgrade(t *testing.T) {
 	m := foundInZones(t, 2, 2, 1)
-	m.Level = format.Second
+	m.Level = format.Third
 	next := m.Next()
 	next.AppointStandIns(viewWithDown(m, 1, 2), func(GroupID) NodeID { return 3 })
 	if setLeaderZone(next, "z0,z1") == nil || !next.SamePlaces(m) {
-		t.Error("the map has something that release 1.1 cannot read")
+		t.Error("the map has something that release 1.2 cannot read")
 	}
 }

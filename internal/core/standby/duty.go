@@ -74,7 +74,7 @@ func opening(site *placement.Site, g *group.Group) (d kv.Directive) {
 	}
 	d = d.Appoint(kv.Duty{Turn: site.Turn, Era: site.Era, OpenedAt: g.Replica().LogEnd().Index + 1}).Mark(max(site.Cut, state.Mark()))
 	if at := site.Takeover.At; at != 0 {
-		d = append(d.SpendUntil(at).ReplaceCatalog(command.Doubted(state.Catalog())), command.NewEras(state, at)...)
+		d = append(d.SpendUntil(at).ReplaceCatalog(command.Staged(state.Catalog())), command.NewEras(state, at)...)
 	}
 	return d
 }

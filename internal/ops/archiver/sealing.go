@@ -194,7 +194,10 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	if next == nil {
 		return errNothingDue
 	}
-	next.Sealer, next.Nodes = s.id, addressesIn(s.Member.View())
+	next.Sealer = s.id
+	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
+		next.Nodes = addressesIn(v)
+	}
 	err := s.site.create(ctx, next.Manifest)
 	if err == nil {
 		s.withSealer(func(sealer *archiving.Sealer) { sealer.Written(next, time.Since(s.began)) })

@@ -23,15 +23,19 @@ func (t *target) chooseCatalog() (string, error) {
 		return "", errors.New("the backup has libraries of functions, which need format level 12; run 'tappet upgrade finish' on this cluster first")
 	}
 	catalog.Version += restoredVersions
-	return command.Released(catalog.Encode()), nil
+	return catalog.Encode(), nil
 }
 
 // noteCatalog is for a backup that fills the groups of a recovery. Other groups may have a later catalog (L9).
 func (t *target) noteCatalog(b *Image) error {
 	catalog, err := command.DecodeCatalog(b.catalog)
+	doubted := command.Released(b.catalog)
+	if t.level.StagesCatalogs() {
+		doubted = command.Staged(b.catalog)
+	}
 	// A restore passes over a catalog with no libraries, so its version means nothing in the restored cluster.
 	if len(catalog.Libraries) > 0 || b.Cluster == t.cluster {
-		t.catalog = max(t.catalog, command.Doubted(b.catalog))
+		t.catalog = max(t.catalog, doubted)
 	}
 	return err
 }

@@ -18,7 +18,7 @@ func TestFieldsAreRestoredWithTheTimeThatTheyHadLeft(t *testing.T) {
 	run := func(s *kv.State, name string, args ...any) string {
 		var runner command.Runner
 		var r command.Reply
-		runner.WriteAt(levels.Third)
+		runner.WriteAt(levels.Fourth)
 		commandtest.RunWith(&runner, s, new(commandtest.Batch(name, args...)), 0, &r)
 		return replytest.Show(new(r.Cursor()))
 	}
@@ -40,7 +40,7 @@ func TestFieldsAreRestoredWithTheTimeThatTheyHadLeft(t *testing.T) {
 		t.Fatal(err)
 	}
 	for g := 1; g <= 2; g++ {
-		n.runners[g].WriteAt(levels.Third)
+		n.runners[g].WriteAt(levels.Fourth)
 		advance(n.states[g], time.Minute)
 	}
 	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, At(dir)); err != nil {

@@ -33,11 +33,14 @@ import (
 // Format 4 has the same files too, but its snapshots have forms that release 1.0 would misread.
 // Format 5 is that of a cluster at format level 12, whose loose feeds release 1.1 would misread.
 // Format 6 has the files of 4 or 5, as its level says, but each group's is sealed by package place. The checksums are of the sealed files.
+// Format 7 is that of a cluster at format level 13, whose tallies and fields that expire release 1.2 cannot read. Format 8 is 7, sealed.
 const (
-	sealedFormat      = 6
-	format            = 5
-	formatOfLevel11   = 4
-	firstProvenFormat = 3
+	sealedFormat        = 8
+	format              = 7
+	earlierSealedFormat = 6
+	formatOfLevel12     = 5
+	formatOfLevel11     = 4
+	firstProvenFormat   = 3
 
 	manifestName = place.BackupManifest
 	sumsName     = "SHA256SUMS"
@@ -45,10 +48,21 @@ const (
 
 // formatFor returns the earliest format that a backup of a cluster at the level can have.
 func formatFor(level levels.Level) int {
-	if level.HasLooseFeeds() {
+	switch {
+	case level.ExpiresFields():
 		return format
+	case level.HasLooseFeeds():
+		return formatOfLevel12
 	}
 	return formatOfLevel11
+}
+
+// sealedFormatFor is formatFor for a backup that is encrypted.
+func sealedFormatFor(level levels.Level) int {
+	if formatFor(level) == format {
+		return sealedFormat
+	}
+	return earlierSealedFormat
 }
 
 // writeGroup writes a group's file.
@@ -188,7 +202,7 @@ func (f *files) load(ctx context.Context, group placement.GroupID) (state *kv.St
 		return err
 	}
 	err = f.read(ctx, fileOf(group), func(r io.Reader) error {
-		if f.Format == sealedFormat {
+		if f.Format == sealedFormatFor(f.Level) {
 			return f.keys.Unseal(r, parse)
 		}
 		return parse(r)

@@ -45,6 +45,15 @@ func TestNoFormOfALaterLevelReachesAnEarlierRelease(t *testing.T) {
 	}
 }
 
+// Release 1.2 reads the formats up to 6.
+func TestABackupAtLevel13IsRefusedByRelease12(t *testing.T) {
+	for level, later := range map[levels.Level]bool{levels.Third: false, levels.Fourth: true} {
+		if plain, sealed := formatFor(level), sealedFormatFor(level); plain > 6 != later || sealed > 6 != later || plain == sealed {
+			t.Errorf("backups at level %d have the formats %d and %d", level, plain, sealed)
+		}
+	}
+}
+
 // B1321. A leader may have yet to hear of the level at which its predecessor has written.
 func TestABackupSaysThatAnUpgradeWasFinishedMeanwhile(t *testing.T) {
 	for _, heard := range []levels.Level{levels.Second, levels.Third} {

@@ -38,7 +38,7 @@ func Write(ctx context.Context, to Location, m *Manifest, fill func(*Writer) err
 		return err
 	}
 	if m.Format = formatFor(m.Level); to.SealTo != nil {
-		m.Format = sealedFormat
+		m.Format = sealedFormatFor(m.Level)
 	}
 	w := &Writer{ctx: ctx, place: p, sealTo: to.SealTo, manifest: m, sums: map[placement.GroupID]string{}, terms: map[placement.GroupID]uint64{}, origins: map[placement.GroupID]kv.BackupID{}}
 	if err = fill(w); err == nil {

@@ -140,8 +140,8 @@ func (order *refounding) prepare(state *kv.State, m *placement.Map) {
 	state.FitTo(order.Group, order.Fitting, m)
 	command.BeginEras(state, order.Now)
 	state.SpendUntil(order.Now)
-	if m.Level.HasFunctions() { // L9 of spec/functions.md
-		state.ReplaceCatalog(command.Doubted(state.Catalog()))
+	if m.Level.StagesCatalogs() { // L9 of spec/functions.md
+		state.ReplaceCatalog(command.Staged(state.Catalog()))
 	}
 	if order.Backup != 0 {
 		state.CloseFor(order.Backup)

@@ -16,7 +16,7 @@ func TestClustersOfEarlierReleasesAreUpgraded(t *testing.T) {
 
 	t.Run("from 1.1 under load", func(t *testing.T) {
 		nothing := func(*lab.Cluster) {}
-		upgradeAndStepBack(t, release11, e2e.Binary, format.Second, nothing, nothing)
+		upgradeAndStepBack(t, release11, e2e.Binary, format.Second, format.Spoken.Newest, nothing, nothing)
 	})
 
 	t.Run("from 1.0 through 1.1", func(t *testing.T) {
@@ -38,7 +38,7 @@ func TestClustersOfEarlierReleasesAreUpgraded(t *testing.T) {
 		tryTooEarly("is still at format level 10", release11)
 		o.says("from 10 to 11", release11, o.finish()...)
 		o.roll(e2e.Binary, c.Nodes...)
-		o.says("from 11 to 12", e2e.Binary, o.finish()...)
+		o.says("from 11 to 13", e2e.Binary, o.finish()...)
 		intact()
 	})
 

@@ -56,7 +56,7 @@ func TestDirectoriesOpenInPlace(t *testing.T) {
 		e2e.NoError(t, err)
 		f.wantWhole(t, c, f.AtKill)
 		databasesIntact()
-	}, "level-11", "level-10", "level-10-single", "format-7", "format-7-single", "format-5", "format-5-single")
+	}, "level-12", "level-11", "level-10", "level-10-single", "format-7", "format-7-single", "format-5", "format-5-single")
 }
 
 // plantDatabases writes to each numbered database, which no earlier release had, and returns a test that all of it is still there.
@@ -91,7 +91,7 @@ func TestDirectoriesAreSalvaged(t *testing.T) {
 		}
 		restore(t, c, backup)
 		f.wantWhole(t, c, f.AtKill)
-	}, "level-11", "level-10", "format-7", "format-7-single", "format-7-pair", "format-5", "format-5-single")
+	}, "level-12", "level-11", "level-10", "format-7", "format-7-single", "format-7-pair", "format-5", "format-5-single")
 }
 
 func TestBackupsAreRestored(t *testing.T) {
@@ -99,7 +99,7 @@ func TestBackupsAreRestored(t *testing.T) {
 		c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 2, Plain: true})
 		restore(t, c, f.backup)
 		f.wantWhole(t, c, f.AtBackup)
-	}, "level-11", "level-10", "format-7", "format-5", "format-2", "format-1")
+	}, "level-12", "level-11", "level-10", "format-7", "format-5", "format-2", "format-1")
 }
 
 // A node answers UNCERTAIN from a record of these releases, as it does for any old token. So only the state itself shows that they are there.

@@ -51,7 +51,7 @@ func buildRelease(t *testing.T, commit string) (binary string) {
 		t.Skipf("needs commit %s from the repository's history: %v", commit, err)
 	}
 	dir := t.TempDir()
-	unpack, build := exec.Command("tar", "x"), exec.Command("go", "build", "-buildvcs=false", "./cmd/tappet")
+	unpack, build := exec.Command("tar", "x"), exec.Command("go", "build", "-buildvcs=false", "-trimpath", "./cmd/tappet")
 	unpack.Stdin = bytes.NewReader(source)
 	for _, step := range []*exec.Cmd{unpack, build} {
 		step.Dir = dir
@@ -121,7 +121,7 @@ func (o operator) roll(binary string, nodes ...*lab.Node) {
 
 // upgradeAndStepBack takes a cluster of the earlier build to the later one under load, but first goes all the way back once.
 // It calls beforeFinish and afterFinish while the load still runs.
-func upgradeAndStepBack(t *testing.T, earlier, later string, from format.Level, beforeFinish, afterFinish func(*lab.Cluster)) {
+func upgradeAndStepBack(t *testing.T, earlier, later string, from, to format.Level, beforeFinish, afterFinish func(*lab.Cluster)) {
 	c := e2e.StartCluster(t, lab.Config{Binary: earlier, Groups: 6})
 	o := operator{t, c}
 	finish, intact := o.finish(), e2e.PlantKeys(t, c)
@@ -141,7 +141,7 @@ func upgradeAndStepBack(t *testing.T, earlier, later string, from format.Level, 
 		o.start(later, c.Nodes[4])
 		beforeFinish(c)
 
-		o.says(fmt.Sprint("from ", from, " to ", from+1), e2e.Binary, finish...)
+		o.says(fmt.Sprint("from ", from, " to ", to), e2e.Binary, finish...)
 		afterFinish(c)
 		o.roll(later, c.Nodes[0])
 	})
@@ -154,7 +154,7 @@ func upgradeAndStepBack(t *testing.T, earlier, later string, from format.Level, 
 	back.Stop()
 	o.refuses("needs another version of Tappet", earlier, back.Argv[1:]...)
 	o.start(later, back)
-	o.says(fmt.Sprint("already at format level ", from+1), e2e.Binary, finish...)
+	o.says(fmt.Sprint("already at format level ", to), e2e.Binary, finish...)
 	intact()
 }
 
@@ -180,7 +180,7 @@ func TestARollingUpgradeAndARollBackFailNoRequest(t *testing.T) {
 			return nil
 		})
 	}
-	upgradeAndStepBack(t, e2e.Binary, buildNextRelease(t), format.Spoken.Newest, beforeFinish, afterFinish)
+	upgradeAndStepBack(t, e2e.Binary, buildNextRelease(t), format.Spoken.Newest, format.Spoken.Newest+1, beforeFinish, afterFinish)
 }
 
 func wroteAtNextLevel(n *lab.Node) bool {

@@ -127,7 +127,7 @@ func TestAReadersCallHasAChangeFinished(t *testing.T) {
 	library, err := script.Inspect(versioned(2), slog.New(slog.DiscardHandler))
 	e2e.NoError(t, err)
 	key := e2e.KeysOfGroups(6)[3]
-	offer := command.New(command.OfferCatalog, fmt.Sprint(placement.Slot([]byte(key))), command.Catalog{Version: 100, Libraries: []command.Library{library}}.Staged())
+	offer := command.New(command.OfferCatalog, fmt.Sprint(placement.Slot([]byte(key))), command.Staged(command.Catalog{Version: 100, Libraries: []command.Library{library}}.Encode()))
 	e2e.AskLeader(t, c, "BATCH", key, "0", string(offer.Encoded()))
 
 	reader, err := e2e.LoginOf(t, c.Credentials, "reader").Dial(ctx, c.Nodes[0].Plain)
