@@ -33,7 +33,7 @@ func TestTheLastReleasesFunctionsAndArchiveOutlastTheUpgrade(t *testing.T) {
 	want := func(c *lab.Cluster, version int) {
 		t.Helper()
 		for _, key := range e2e.KeysOfGroups(groups) {
-			if got := e2e.AskLeader(t, c, "FCALL", "version", "1", key).Text; string(got) != fmt.Sprint(version, " ", version) {
+			if got := e2e.AskLeader(t, c, "FCALL", "version", "1", key).Text; got != fmt.Sprint(version, " ", version) {
 				t.Fatalf("%s has the code and the value %q, and should have %d", key, got, version)
 			}
 		}
@@ -53,8 +53,8 @@ func TestTheLastReleasesFunctionsAndArchiveOutlastTheUpgrade(t *testing.T) {
 		for _, n := range c.Nodes {
 			e2e.Eventually(t, func() error {
 				listed, err := e2e.AskNode(t, n.Addr, "FUNCTION", "LIST", "WITHCODE")
-				if err == nil && !strings.Contains(fmt.Sprintf("%s", listed), source) {
-					t.Fatalf("%s lists %s", n.Name, listed)
+				if err == nil && !strings.Contains(fmt.Sprint(listed), source) {
+					t.Fatalf("%s lists %v", n.Name, listed)
 				}
 				return err
 			})

@@ -51,7 +51,7 @@ func buildRelease(t *testing.T, commit string) (binary string) {
 		t.Skipf("needs commit %s from the repository's history: %v", commit, err)
 	}
 	dir := t.TempDir()
-	unpack, build := exec.Command("tar", "x"), exec.Command("go", "build", "-buildvcs=false", "-trimpath", "./cmd/tappet")
+	unpack, build := exec.Command("tar", "x"), exec.Command("nice", "go", "build", "-buildvcs=false", "-trimpath", "./cmd/tappet")
 	unpack.Stdin = bytes.NewReader(source)
 	for _, step := range []*exec.Cmd{unpack, build} {
 		step.Dir = dir
