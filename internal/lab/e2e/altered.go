@@ -36,7 +36,7 @@ func BuildAltered(t *testing.T, alterations ...Alteration) (binary string) {
 	text, err := json.Marshal(map[string]any{"Replace": copies})
 	NoError(t, err)
 	NoError(t, os.WriteFile(overlay, text, 0o600))
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, filepath.Join(root, "cmd/tappet")).CombinedOutput(); err != nil {
+	if out, err := exec.Command("nice", "go", "build", "-overlay", overlay, "-o", binary, filepath.Join(root, "cmd/tappet")).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return binary
