@@ -48,6 +48,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [scans.md](scans.md) | a SCAN that fails rather than miss keys, and scans that go by slot |
 | [format-level.md](format-level.md) | one number for all formats, and a table of slots in the map |
 | [ending-level-10.md](ending-level-10.md) | upgrading one level at a time, and opening older directories without shutting the way back too soon |
+| [level-13.md](level-13.md) | finding the forms that a closed level had gained, and moving them |
 | [handoff-model.md](handoff-model.md) | the rules for moving a slot that is copied ahead |
 | [naming-the-cluster.md](naming-the-cluster.md) | clients name their cluster, so nodes need not guess |
 | [name-servers.md](name-servers.md) | going by a host's last addresses |
