@@ -98,7 +98,7 @@ func (t task) memoryInfo() string {
 	if t.config.DataBytes != nil {
 		fields += fmt.Sprintf("used_memory_dataset:%d ", t.config.DataBytes())
 	}
-	return fields + sizeFields("maxmemory", uint64(t.config.MemoryBytesMax)) + "maxmemory_policy:noeviction"
+	return fields + sizeFields("maxmemory", uint64(t.config.maxmemory())) + "maxmemory_policy:noeviction"
 }
 
 // sizeFields gives a number of bytes twice, the second time as Redis writes it for people.

@@ -46,8 +46,8 @@ type Config struct {
 	Users func() *security.Users
 	// ConnectionsMax is 65,536 by default. The limit on open files may lower it.
 	ConnectionsMax int
-	// MemoryBytesMax is the node's limit on data, which clients may ask for.
-	MemoryBytesMax int64
+	// MemoryBytesMax, if set, returns the node's limit on data, which clients may ask for.
+	MemoryBytesMax func() int64
 	// Keys counts at once the keys of the groups that the node leads, and DataBytes what MemoryBytesMax bounds.
 	Keys      func() KeyCount
 	DataBytes func() int64

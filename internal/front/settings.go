@@ -47,7 +47,7 @@ func (s *Server) settings() []setting {
 		{"cluster-require-full-coverage", "no"},
 		{"databases", strconv.Itoa(s.databases())},
 		{"maxclients", strconv.Itoa(s.config.ConnectionsMax)},
-		{"maxmemory", strconv.FormatInt(s.config.MemoryBytesMax, 10)},
+		{"maxmemory", strconv.FormatInt(s.config.maxmemory(), 10)},
 		{"maxmemory-policy", "noeviction"},
 		{"notify-keyspace-events", ""},
 		{"proto-max-bulk-len", strconv.Itoa(command.ValueBytesMax)},
@@ -56,4 +56,12 @@ func (s *Server) settings() []setting {
 		{"slowlog-max-len", strconv.Itoa(slowEntriesMax)},
 		{"timeout", "0"},
 	}
+}
+
+// maxmemory is 0 at a proxy, which holds no data.
+func (c *Config) maxmemory() int64 {
+	if c.MemoryBytesMax == nil {
+		return 0
+	}
+	return c.MemoryBytesMax()
 }

@@ -51,7 +51,7 @@ func ServeProxyHTTP(ctx context.Context, listener net.Listener, server *front.Se
 }
 
 func (n *node) sample() monitor.Sample {
-	s := monitor.Sample{Unready: n.ready(), Clients: n.server.Stats(), MemoryBytesMax: n.config.MemoryBytesMax}
+	s := monitor.Sample{Unready: n.ready(), Clients: n.server.Stats(), MemoryBytesMax: n.dataBytesMax()}
 	s.Unreachable, s.Usage = n.unreachablePeers(), n.server.Usage()
 	if c := n.config.Credentials; c != nil {
 		s.CertificateEnds = c.Expires()

@@ -1,61 +1,108 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"runtime"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/base/arena"
+	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
-func TestTheDefaultLimitFitsTheMachine(t *testing.T) {
-	for _, machine := range []int64{1 << 30, 4 << 30, 5 << 30, 64 << 30, 1 << 40} {
-		data := dataBytesIn(machine)
-		if bound := neededBytes(data); bound > usable(machine) || bound < machine/2 {
-			t.Errorf("in %d MiB, the limit is %d MiB, and the process may hold %d", machine>>20, data>>20, bound>>20)
+// B3000 to B3002. The pages of the data take an eighth more than it counts for, and a follower may hold an eighth more than its limit.
+func TestTheDefaultLimitLeavesRoomToCopyAllTheData(t *testing.T) {
+	for _, machine := range []int64{1 << 30, 4 << 30, 5 << 30, 8 << 30, 64 << 30, 1 << 40} {
+		b := boundIn(machine, 0)
+		if pages := b.dataBytes / 64 * 81; 2*pages > b.roomBytes() || b.bytes > usable(machine) || b.bytes < machine/8*7 {
+			t.Errorf("in %d MiB, the limit is %d MiB, and the process may hold %d", machine>>20, b.dataBytes>>20, b.bytes>>20)
 		}
-	}
-	if data := dataBytesIn(64 << 30); data < 48<<30 {
-		t.Errorf("a machine of 64 GiB takes only %d MiB", data>>20)
 	}
 	if dataBytesIn(128<<20) <= 0 || DefaultMemoryBytes(1000) <= 0 {
 		t.Error("a small share leaves no room for data")
 	}
 }
 
+func nodeWith(bound processBound) *node {
+	n := &node{config: Config{Log: slog.New(slog.DiscardHandler)}}
+	n.bound.Store(&bound)
+	return n
+}
+
+// watch returns what the node tells its loop.
+func watch(t *testing.T, n *node) <-chan loop.Memory {
+	told := make(chan loop.Memory)
+	go n.watchMemory(t.Context(), n.memory(), func(m loop.Memory) {
+		select {
+		case told <- m:
+		case <-t.Context().Done():
+		}
+	})
+	return told
+}
+
+// B3003.
+func TestANodeFollowsTheMemoryOfItsContainer(t *testing.T) {
+	for _, chosen := range []int64{0, 5 << 30} {
+		synctest.Test(t, func(t *testing.T) {
+			n := nodeWith(boundIn(64<<30, chosen))
+			n.config.MemoryBytesMax = chosen
+			told, sizes := watch(t, n), make(chan int64)
+			go n.followMachine(t.Context(), 64<<30, func() (int64, error) {
+				select {
+				case size := <-sizes:
+					return size, nil
+				default:
+					return 1 << 40, syscall.EMFILE
+				}
+			})
+			for _, size := range []int64{8 << 30, 12 << 30} {
+				time.Sleep(3 * machineInterval) // The limit cannot be read meanwhile.
+				sizes <- size
+				want := loop.Memory{DataBytesMax: cmp.Or(chosen, dataBytesIn(size)), RoomBytes: usable(size) - memoryFixedBytes}
+				if got := <-told; got.DataBytesMax != want.DataBytesMax || want.RoomBytes-got.RoomBytes > 2 || got.RoomBytes > want.RoomBytes {
+					t.Errorf("in %d GiB the loop was told %+v, and not %+v", size>>30, got, want)
+				}
+			}
+		})
+	}
+}
+
 func TestMemoryThatNobodyCountsIsNoticedAndSoIsItsEnd(t *testing.T) {
-	n := &node{config: Config{Log: slog.New(slog.DiscardHandler)}, bound: processBound{bytes: 140 << 20}}
-	told := make(chan bool)
-	go n.watchMemory(t.Context(), func(short bool) { told <- short })
-	held := make([]byte, n.bound.heapBytes(0))
+	n := nodeWith(processBound{bytes: 140 << 20})
+	told := watch(t, n)
+	held := make([]byte, n.bound.Load().heapBytes(0))
 	runtime.GC()
-	if !<-told {
+	if !(<-told).Short {
 		t.Error("it was not noticed")
 	}
 	runtime.KeepAlive(held)
-	if <-told {
+	if (<-told).Short {
 		t.Error("its end was not noticed")
 	}
 }
 
 func TestTheArenaCountsTowardsTheBound(t *testing.T) {
-	n := &node{config: Config{Log: slog.New(slog.DiscardHandler)}, bound: processBound{256 << 20, math.MaxInt64}}
-	if alone, beside := n.bound.collectorLimit(0, 0), n.bound.collectorLimit(64<<20, 0); alone-beside < 50<<20 || n.bound.collectorLimit(1<<30, 8<<20) < 64<<20 {
+	b := processBound{bytes: 256 << 20, asked: math.MaxInt64}
+	if alone, beside := b.collectorLimit(0, 0), b.collectorLimit(64<<20, 0); alone-beside < 50<<20 || b.collectorLimit(1<<30, 8<<20) < 64<<20 {
 		t.Errorf("the collector may use %d MiB, and %d beside 64 in the arena, or next to nothing past the bound", alone>>20, beside>>20)
 	}
 	if arena.Checked {
 		t.Skip("this build's arena is on the heap")
 	}
-	told, a := make(chan bool), arena.New()
+	a := arena.New()
 	for a.Bytes() < 200<<20 {
 		a.Alloc(new(arena.Block), arena.BlockBytesMax)
 	}
-	go n.watchMemory(t.Context(), func(short bool) { told <- short })
-	if !<-told {
+	told := watch(t, nodeWith(b))
+	if !(<-told).Short {
 		t.Error("it was not noticed")
 	}
-	if a.Close(); <-told {
+	if a.Close(); (<-told).Short {
 		t.Error("its end was not noticed")
 	}
 }

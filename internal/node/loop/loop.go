@@ -75,14 +75,13 @@ type Config struct {
 	// LatestMap returns a map that is no older than any that was committed before the call.
 	LatestMap func(context.Context) (*placement.Map, error)
 
-	Helpers        int          // threads that may help the loop with a full turn
-	Seats          *poll.Seats  // for those; may be nil
-	ClientLoops    poll.Pollers // Idle helpers send their replies.
-	Leases         bool         // see engine.Config
-	LogBytesMin    int64        // see engine.Config; 0 for the default
-	MemoryBytesMax int64
-	RoomBytes      int64
-	Log            *slog.Logger
+	Helpers     int          // threads that may help the loop with a full turn
+	Seats       *poll.Seats  // for those; may be nil
+	ClientLoops poll.Pollers // Idle helpers send their replies.
+	Leases      bool         // see engine.Config
+	LogBytesMin int64        // see engine.Config; 0 for the default
+	Memory      Memory
+	Log         *slog.Logger
 }
 
 // A Loop's methods may be called from any goroutine.
@@ -102,6 +101,7 @@ type Loop struct {
 	founding  singleflight.Group
 	replacing *semaphore.Weighted // see replacedUnitsMax
 	unloading *semaphore.Weighted // see unloadingMax
+	roomBytes atomic.Int64        // see Memory
 	probe     probe
 	meter     workMeter
 	stopwatch stopwatch
@@ -126,7 +126,7 @@ func Open(c Config) (*Loop, error) {
 	}
 	var rushLogBytes int64
 	if c.LogBytesMin == 0 {
-		c.LogBytesMin, rushLogBytes = defaultLogBytes, min(4*defaultLogBytes, c.MemoryBytesMax/4)
+		c.LogBytesMin, rushLogBytes = defaultLogBytes, min(4*defaultLogBytes, c.Memory.DataBytesMax/4)
 	}
 	d, stored, err := openDisk(&c)
 	if err != nil {
@@ -140,11 +140,12 @@ func Open(c Config) (*Loop, error) {
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.transport = peer.New(l.ctx, peer.Config{Self: c.Self, Dial: c.Dial, Bulk: l.receiveSnapshot, Poller: c.Poller, Log: c.Log})
 	l.inbox.wake = c.Poller.Wake
+	l.roomBytes.Store(c.Memory.RoomBytes)
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
 		SparesRetired: true, Announce: c.Announce, CoreTime: coreTime,
 		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, RushLogBytes: rushLogBytes, BlockBytes: wal.BlockBytes,
-		MemoryBytesMax: c.MemoryBytesMax, RoomBytes: c.RoomBytes, ParallelWorkMin: parallelWorkMin * time.Duration(min(c.Helpers, 1)), Random: rand.Uint64, Log: c.Log,
+		MemoryBytesMax: c.Memory.DataBytesMax, RoomBytes: c.Memory.RoomBytes, ParallelWorkMin: parallelWorkMin * time.Duration(min(c.Helpers, 1)), Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
 	l.engine.SetSpace(c.Gauge(c.Dir))
 	l.describe()
@@ -288,9 +289,18 @@ func (l *Loop) await(ctx context.Context, event func(*engine.Engine)) error {
 	}
 }
 
-// SetShortOfMemory has the node act as if its data were at the limit, or no longer.
-func (l *Loop) SetShortOfMemory(short bool) {
-	l.inbox.addEvent(func(e *engine.Engine) { e.ShortOfMemory = short })
+// Memory is what a node may use, and whether it is running short. The first two are as in engine.Config.
+type Memory struct {
+	DataBytesMax, RoomBytes int64
+	Short                   bool // The node is to act as if its data were at the limit.
+}
+
+// SetMemory replaces it.
+func (l *Loop) SetMemory(m Memory) {
+	l.roomBytes.Store(m.RoomBytes)
+	l.inbox.addEvent(func(e *engine.Engine) {
+		e.MemoryBytesMax, e.RoomBytes, e.ShortOfMemory = m.DataBytesMax, m.RoomBytes, m.Short
+	})
 }
 
 // Drain hands over the groups that the node leads. It returns when that is

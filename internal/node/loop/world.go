@@ -46,7 +46,7 @@ const unloadingMax = 2
 
 // Unload has a copy read from files, if the node could not hold all of its data twice. Otherwise memory is quicker, and spares the disk.
 func (l *Loop) Unload(c *disk.Copy) {
-	if room := l.config.RoomBytes; room > 0 && l.Status().Bytes*9/4 > room && l.unloading.Acquire(l.ctx, 1) == nil {
+	if room := l.roomBytes.Load(); room > 0 && l.Status().Bytes*9/4 > room && l.unloading.Acquire(l.ctx, 1) == nil {
 		defer l.unloading.Release(1)
 		l.disk.Unload(c)
 	}
