@@ -165,8 +165,12 @@ func (s *State) editRun(effects []Effect) (left []Effect) {
 		left[0].editIn(&elements)
 	}
 	if staysInPlace() {
+		grown := elements.Size() - v.Large.tree.Size()
+		if grown < 0 {
+			elements.Refit()
+		}
 		slot.keys.mark(rank)
-		slot.keys.add(tally{bytes: int64(elements.Size() - v.Large.tree.Size())})
+		slot.keys.add(tally{bytes: int64(grown)})
 		*v.Large.tree = elements
 		if slot.keys.list(e.Key, v.Large); v.Type == TimedHash {
 			slot.keys.listTimed(e.Key, v)
@@ -278,7 +282,7 @@ func (s *State) exhaust(e *Effect) {
 
 // borrow copies a value out of its table, so that it can be put back. The copy is valid until the next call.
 func (s *State) borrow(v Value) Value {
-	if s.borrowed == nil { // A tree would leave a smaller buffer as it grew, and a larger one as too wasteful.
+	if s.borrowed == nil { // A tree would leave a smaller buffer as it grew, and keep a larger one if it became large.
 		s.borrowed = make([]byte, 0, smallBytesMax)
 	}
 	s.borrowed = append(s.borrowed[:0], v.Small...)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -169,5 +171,41 @@ func TestTheLargestKeysAreKnownThroughEveryChange(t *testing.T) {
 	step("[]", func(tx Tx) { tx.Flush() })
 	if listed := slices.Concat(s.keys.listed...); len(listed) > 0 {
 		t.Errorf("%d values are still listed", len(listed))
+	}
+}
+
+// B3005. These hashes are one leaf each, and stay too large for their pages.
+func TestHashesThatHaveShrunkGiveBackTheirMemory(t *testing.T) {
+	const hashes, fields, kept = 2000, 30, 10
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	s, before := New(), heap()
+	defer s.Close()
+	for _, kind := range []Kind{Create, PutElement, RemoveElement} {
+		o := NewOverlay(s)
+		d := o.Draft(s.Now() + 1)
+		for i := range hashes {
+			tx, key := d.Tx(0), []byte(strconv.Itoa(i))
+			for field := range fields {
+				switch name := []byte(strconv.Itoa(field)); {
+				case kind == Create && field == 0:
+					tx.Create(key, Hash, Never)
+					tx.Elements(key).Put(name, make([]byte, 60))
+				case kind == PutElement:
+					tx.Elements(key).Put(name, make([]byte, 60))
+				case kind == RemoveElement && field >= kept:
+					tx.Elements(key).Remove(name)
+				}
+			}
+		}
+		d.Admit()
+		s.Apply(o.Seal())
+	}
+	if held := heap() - before; held > s.Size()*3/2 { // Besides a quarter, that allows for the state's own tables.
+		t.Errorf("they count for %d KiB, and take %d", s.Size()>>10, held>>10)
 	}
 }

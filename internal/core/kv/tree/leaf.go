@@ -103,7 +103,7 @@ func (l leaf) get(name []byte, from mark) (value []byte, found bool) {
 	return nil, false
 }
 
-// splice returns the leaf with an edit made at its place. It reuses the leaf's memory, unless that is shared or a poor fit.
+// splice returns the leaf with an edit made at its place. It reuses the leaf's memory, unless that is shared or too small.
 func (l leaf) splice(p place, e *edit, shared bool) leaf {
 	var lengths, name []byte
 	if !e.removes {
@@ -112,7 +112,7 @@ func (l leaf) splice(p place, e *edit, shared bool) leaf {
 	}
 	end := p.start + len(lengths) + len(name) + len(e.value)
 	size, spliced := end+len(l)-p.end, l
-	if shared || size > cap(l) || cap(l) > 2*size+leafBytesMax/2 {
+	if shared || size > cap(l) {
 		spliced = append(slices.Grow(leaf(nil), size+min(size, leafBytesMax)/8), l[:p.start]...)
 	}
 	spliced = spliced[:size]

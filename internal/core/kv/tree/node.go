@@ -88,7 +88,9 @@ func (n *node) change(e *edit) {
 	count, size := child.count, child.bytes
 	child.change(e)
 	n.count += child.count - count
-	n.bytes += child.bytes - size
+	if n.bytes += child.bytes - size; child.bytes < size {
+		child.leaf = refitted(child.leaf)
+	}
 	if child.overfull() {
 		n.split(i)
 		n.recount()
@@ -116,6 +118,14 @@ func (n *node) changeLeaf(e *edit) {
 	} else if at.rank >= n.count-1 && at.rank >= n.marks.at(marksMax-1).rank { // Lists and streams grow at the end, so the last mark follows.
 		n.marks.set(marksMax-1, mark{at.start, at.rank})
 	}
+}
+
+// refitted is for a leaf or a list of children that has shrunk. A tree's Size leaves out their spare room, so that must stay small.
+func refitted[S ~[]E, E any](s S) S {
+	if cap(s) > len(s)+len(s)/4 {
+		return slices.Clone(s)
+	}
+	return s
 }
 
 // leafBeside returns the child in which to put a name that falls in the range of an oversized leaf.
@@ -193,14 +203,14 @@ func (n *node) split(i int) {
 // merge drops the i'th child if it is empty, or joins it to a neighbour that has room. It reports whether it did either.
 func (n *node) merge(i int) bool {
 	if n.children[i].count == 0 && len(n.children) > 1 {
-		n.children = slices.Delete(n.children, i, i+1)
+		n.children = refitted(slices.Delete(n.children, i, i+1))
 		n.children[0].low = ""
 		return true
 	}
 	for at := max(i, 1); at <= min(i+1, len(n.children)-1); at++ {
 		if left, right := &n.children[at-1], &n.children[at]; fits(1, left, right) {
 			left.absorb(right)
-			n.children = slices.Delete(n.children, at, at+1)
+			n.children = refitted(slices.Delete(n.children, at, at+1))
 			return true
 		}
 	}

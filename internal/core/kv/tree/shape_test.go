@@ -78,3 +78,43 @@ func TestALeafIsMergedOnlyWithANeighbourThatHasRoom(t *testing.T) {
 		}
 	}
 }
+
+// held is what a node and all below it have allocated.
+func held(n *node) int {
+	bytes := cap(n.leaf) + cap(n.children)*nodeBytes
+	for i := range n.children {
+		bytes += len(n.children[i].low) + held(&n.children[i])
+	}
+	return bytes
+}
+
+// B3005.
+func TestATreeThatHasShrunkTakesAtMostAQuarterMoreThanItsSize(t *testing.T) {
+	for _, c := range []struct{ elements, valueBytes, keptOfTen int }{{400, 250, 4}, {400, 250, 1}, {400, 250, 7}, {5000, 10, 7}, {5000, 10, 3}, {100, 10, 4}, {30, 60, 3}} {
+		var tree Tree
+		for i := range c.elements {
+			tree.Put(numbered(i), make([]byte, c.valueBytes))
+		}
+		for i := range c.elements {
+			if i%10 >= c.keptOfTen {
+				tree.Remove(numbered(i))
+			}
+		}
+		tree.Refit()
+		if got := held(&tree.root); got > tree.Size()+tree.Size()/4 {
+			t.Errorf("with %+v, it counts for %d bytes, and takes %d", c, tree.Size(), got)
+		}
+	}
+}
+
+func TestAnUnpackedTreeStaysInItsBufferAsItShrinks(t *testing.T) {
+	whole := treeOf(50)
+	packed, _ := whole.Pack(make([]byte, 0, 1<<10), 1<<10)
+	tree := Unpack(packed)
+	for i := range 49 {
+		tree.Remove(numbered(i))
+	}
+	if &tree.root.leaf[0] != &packed[1] {
+		t.Error("it has left garbage")
+	}
+}

@@ -51,7 +51,7 @@ func (n *node) siftLeaf(from, to int, goes func(name, value []byte) bool) {
 
 // mendChildren is for a node of which any child may have shrunk.
 func (n *node) mendChildren() {
-	n.children = slices.DeleteFunc(n.children, func(child node) bool { return child.count == 0 })
+	n.children = refitted(slices.DeleteFunc(n.children, func(child node) bool { return child.count == 0 }))
 	if len(n.children) > 0 {
 		n.children[0].low = ""
 	}

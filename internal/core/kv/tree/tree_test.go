@@ -218,3 +218,21 @@ func TestBuildAgreesWithAMap(t *testing.T) {
 		checkContents(t, &built, want)
 	}
 }
+
+// BenchmarkChurn keeps a tree's size steady, as a queue does and as a hash of held seats does.
+func BenchmarkChurn(b *testing.B) {
+	const kept = 1000
+	for name, stride := range map[string]int{"queue": 1, "scattered": 7919} {
+		b.Run(name, func(b *testing.B) {
+			var tree Tree
+			names, value := make([][]byte, 100*kept), make([]byte, 100)
+			for i := range names {
+				names[i] = numbered(i * stride % len(names))
+			}
+			for i := 0; b.Loop(); i++ {
+				tree.Put(names[(i+kept)%len(names)], value)
+				tree.Remove(names[i%len(names)])
+			}
+		})
+	}
+}
