@@ -111,8 +111,8 @@ func (n *node) work() int64 {
 // aheadBytesMax is what a slow machine supplies in a second. An interval lasts until that is done, so with no bound each would ask for more than the last.
 const aheadBytesMax = 256 << 20
 
-// prepareHeap keeps as much memory ready as the heap could grow by in eight intervals, until ctx ends.
-func prepareHeap(ctx context.Context, pages *heapPages) {
+// prepareHeap keeps as much memory ready as the heap could grow by in eight intervals, for a heap of up to bytesMax, until ctx ends.
+func prepareHeap(ctx context.Context, pages *heapPages, bytesMax func() int64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
@@ -124,6 +124,6 @@ func prepareHeap(ctx context.Context, pages *heapPages) {
 		metrics.Read(samples)
 		recent, goal, objects, gaps, free := value(0)-before, value(1), value(2), value(3), value(4)
 		ahead := min(8*recent, aheadBytesMax)
-		pages.prepare(gaps + max(objects+free, min(objects+ahead, goal+ahead/4)))
+		pages.prepare(min(gaps+max(objects+free, min(objects+ahead, goal+ahead/4)), uint64(bytesMax())))
 	}
 }

@@ -67,6 +67,9 @@ func (b processBound) heapBytes(arenaBytes int64) int64 {
 	return both - arenaBytes - margin
 }
 
+// preparedBytesMax is how much of the heap may be given memory before it is needed.
+func (n *node) preparedBytesMax() int64 { return n.bound.Load().heapBytes(0) / memoryFactor }
+
 // collectorLimit always leaves some room for garbage. Otherwise an arena that has passed the bound would have the collector run without a break.
 func (b processBound) collectorLimit(arenaBytes, liveBytes int64) int64 {
 	limit := min(b.heapBytes(arenaBytes), b.asked-arenaBytes)

@@ -27,7 +27,7 @@ func TendProxyHeap(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		go paceProxyCollector(ctx)
 	}
-	go prepareHeap(ctx, pages)
+	go prepareHeap(ctx, pages, func() int64 { return proxyHeapBytes })
 }
 
 func paceProxyCollector(ctx context.Context) {
