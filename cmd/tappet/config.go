@@ -33,9 +33,9 @@ func configure(cmd *cobra.Command, args []string) error {
 	var set *controller.Assignment
 	if len(args) == 3 {
 		set = &controller.Assignment{Name: typed.Trim(args[1]), Value: typed.Trim(args[2])}
-	}
-	if set != nil && place.HasSecretKey(set.Value) { // It would go to a node, and into its audit log.
-		return place.ErrSecretKey
+		if err := place.CheckNoSecret(set.Value); err != nil { // It would go to a node.
+			return err
+		}
 	}
 	settings, err := operator().Configure(cmd.Context(), args[0], set)
 	if err != nil {

@@ -19,7 +19,7 @@ type grant struct {
 	keepPassword   bool
 }
 
-// rights keeps what the flags leave out, so that to change a password never lifts a limit.
+// rights keeps what the flags leave out, so that to change a password or a role never lifts a limit.
 func (g grant) rights(role string, before security.Rights) (security.Rights, error) {
 	rights, err := security.ParseRole(role)
 	if err != nil {
@@ -30,10 +30,14 @@ func (g grant) rights(role string, before security.Rights) (security.Rights, err
 			return rights, err
 		}
 	}
-	if len(g.keys)+len(g.channels) > 0 {
+	switch {
+	case len(g.keys)+len(g.channels) > 0:
 		err = rights.Limit(g.keys, g.channels)
-	} else if rights.TakesLimits() && before.TakesLimits() {
+	case !rights.TakesLimits():
+	case before.TakesLimits():
 		rights.Limits = before.Limits
+	default: // Any limits from an earlier role are gone.
+		err = fmt.Errorf("this user is %s, and so has no limits to keep; give --keys and --channels, with '*' for all", before.RoleName())
 	}
 	return rights, err
 }
@@ -46,25 +50,19 @@ func userCommand() *cobra.Command {
 		Long: `Adds a user, or gives one a new role and password. To remove one, delete its line from node/users.
 
 With --keys or --channels, the user has only the keys and channels that fit those patterns, which are Valkey's.
-Without either, a user keeps the limits that it had. To lift them, give --keys '*' --channels '*'.`,
+Without either, a user keeps the limits that it had. To lift them, give --keys '*' --channels '*'.
+An admin, a monitor or a backup user has none to keep, so give the flags when you make it read-only or read-write.`,
 		Example: "  tappet credentials user secrets crm read-write --keys 'crm:*' --keys '{crm}:*' --channels 'crm:*'",
 		Args:    needs(3, 3),
 		RunE: func(_ *cobra.Command, args []string) error {
 			set, name := security.Set(args[0]), args[1]
-			users, err := set.Users()
-			if err != nil {
-				return err
-			}
-			before, _ := users.Find(name)
-			rights, err := g.rights(args[2], before)
-			if err != nil {
-				return exitError{2, err}
-			}
-			if g.keepPassword {
-				err = set.ChangeRights(name, rights)
-			} else {
-				err = set.Grant(name, rights)
-			}
+			var rights security.Rights
+			err := set.Revise(name, g.keepPassword, func(before security.Rights) (_ security.Rights, err error) {
+				if rights, err = g.rights(args[2], before); err != nil {
+					err = exitError{2, err}
+				}
+				return rights, err
+			})
 			if err == nil {
 				fmt.Printf("The user %s is now: %s\nThe login is in %s.\n", name, rights, set.LoginDir(name))
 			}

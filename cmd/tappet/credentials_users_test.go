@@ -18,11 +18,22 @@ func TestAUserKeepsWhatTheFlagsLeaveOut(t *testing.T) {
 		{limited, "read-write", grant{keys: []string{"hr:*"}}, "read-write ~hr:* patience=3s"},
 		{limited, "read-write", grant{keys: []string{"*"}, channels: []string{"*"}}, "read-write patience=3s"},
 		{limited, "admin", grant{}, "admin patience=3s"},
-		{"monitor", "read-only", grant{}, "read-only"},
+		{"monitor", "read-only", grant{keys: []string{"*"}, channels: []string{"*"}}, "read-only"},
+		{"", "read-only", grant{}, "read-only"},
 	} {
 		before, _ := security.ParseRights(c.before)
 		if got, err := c.grant.rights(c.role, before); err != nil || got.String() != c.want {
 			t.Errorf("%+v gave %v, %v", c, got, err)
+		}
+	}
+}
+
+// B3081
+func TestAUserWhoseLimitsAreGoneDoesNotGetEverything(t *testing.T) {
+	for _, role := range []string{"admin", "monitor", "backup"} {
+		before, _ := security.ParseRights(role)
+		if got, err := (grant{}).rights("read-write", before); err == nil {
+			t.Errorf("a user who was %s has become %v", role, got)
 		}
 	}
 }

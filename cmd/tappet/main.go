@@ -73,7 +73,7 @@ var userinfo = regexp.MustCompile(`:/*(.+@)`)
 
 // hidePasswords is for an error that may quote the arguments, as those of the flags' parser do. It hides secret keys too.
 func hidePasswords(message string, args []string) string {
-	message = place.HideSecretKeys(message)
+	message = place.HideSecrets(message)
 	for _, arg := range args {
 		for _, part := range append([]string{arg}, strings.Split(arg, ",")...) {
 			if found := userinfo.FindStringSubmatch(part); found != nil {

@@ -2,8 +2,7 @@ package front
 
 import (
 	"iter"
-	"net"
-	"strings"
+	"sync/atomic"
 
 	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -153,81 +152,22 @@ func (c *conn) deny(denial *access.Denial) error {
 // setRights is for a new login, and for a change to the users.
 func (c *conn) setRights(rights security.Rights) {
 	c.standing = newStanding(c.login.Name(), rights)
-	c.policy.Witness = c.actor().witnessScript
+	c.policy.Witness = c.actor().witness
 }
 
-// policyFor returns the policy of a call that is about to be submitted. A script that could be refused a key, or could flush,
-// has one of its own if it has come through a forwarder, so that its records have its client and its database.
+// policyFor returns the policy of a call that is about to be submitted. The store records what it refuses a script or a SORT, and a script's flush.
+// So such a call has its own policy if the record needs a forwarder's client, or if the reply may have to wait for the record.
 func (c *conn) policyFor(k *call) *command.Policy {
-	if k.relayedFor == "" || k.Flags()&command.Scripted == 0 || c.rights.Limits == nil && (c.rights.Role != security.Admin || !c.server.config.Audit.HasFile()) {
+	isAdmin := c.rights.Role == security.Admin
+	if c.rights.Limits == nil && !c.server.config.Audit.HasFile() || k.relayedFor == "" && !isAdmin || !k.FindsKeys() {
 		return c.policy
 	}
-	own, who := *c.policy, c.actor().onBehalfOf(k.relayedFor)
-	who.database = int(k.Database())
-	own.Witness = who.witnessScript
-	return &own
-}
-
-// An actor is a user at an address, as the audit log shows it. Any goroutine may use one.
-type actor struct {
-	log     *auditlog.Log
-	user    string
-	address net.Addr
-	client  string
-	// database is that of a script.
-	database int
-}
-
-func (c *conn) actor() actor {
-	return actor{log: c.server.config.Audit, user: c.login.Name(), address: c.socket.RemoteAddr()}
-}
-
-// onBehalfOf takes the label that a forwarder has sent.
-func (a actor) onBehalfOf(label string) actor {
-	a.client, _, _ = strings.Cut(label, " ")
-	return a
-}
-
-func (a actor) record(e auditlog.Event) {
-	e.User, e.Address, e.Client = a.user, a.address.String(), a.client
-	a.log.Record(e)
-}
-
-func (a actor) refused(d *access.Denial, context string) {
-	a.record(auditlog.Event{Kind: auditlog.Refused, Command: d.Command, Reason: string(d.Reason), Context: context, Object: d.Object})
-}
-
-func (a actor) witnessScript(row *command.Row, denial *access.Denial) {
-	if denial != nil {
-		a.refused(denial, scriptContext)
-	} else {
-		a.record(auditlog.Event{Kind: auditlog.Flush, Command: row.Name, Database: a.database, Context: scriptContext})
-	}
-}
-
-const scriptContext = "lua"
-
-// recordLogin notes an attempt, which has failed if the rights are those of Nobody.
-func (c *conn) recordLogin(login security.Login, rights security.Rights) {
-	who := c.actor()
-	who.user = c.server.config.Users().KnownName(login.Name(), auditlog.UnknownUser)
-	if rights.Role == security.Nobody {
-		who.record(auditlog.Event{Kind: auditlog.LoginFailed, Reason: "auth", Context: "toplevel", Object: "auth"})
-	} else if who.log.HasFile() {
-		who.record(auditlog.Event{Kind: auditlog.Login})
-	}
-}
-
-// recordFlush is for a batch that has an Admin command. All are flushes, but for the step that brings a catalog of functions.
-func (c *conn) recordFlush(k *call) {
-	for _, row := range k.Rows() {
-		if row.Flags&command.Admin != 0 {
-			kind := auditlog.Flush
-			if row.Name == command.OfferCatalog {
-				kind = auditlog.Admin
-			}
-			c.actor().onBehalfOf(k.relayedFor).record(auditlog.Event{Kind: kind, Command: row.Name, Database: int(k.Database())})
-			return
+	own, who, flushed := *c.policy, c.actor().onBehalfOf(k.relayedFor), new(atomic.Bool)
+	who.database, k.awaitsRecord = int(k.Database()), flushed.Load
+	own.Witness = func(row *command.Row, denial *access.Denial) {
+		if who.witness(row, denial); denial == nil {
+			flushed.Store(true)
 		}
 	}
+	return &own
 }

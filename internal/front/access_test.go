@@ -301,3 +301,14 @@ func BenchmarkLimits(b *testing.B) {
 		})
 	}
 }
+
+// B3082
+func TestASubscriberCannotKeepTopicsThatItsNewLoginMayNotHave(t *testing.T) {
+	g := newGuardedRig(t, Config{}, map[string]string{"app": "read-write", "crm": "read-write &crm:*", "shop": "read-write &sales"})
+	u := g.as("app")
+	u.play("HELLO 3 -> {…")
+	u.listen("0", "sales", "1")
+	u.play("AUTH crm " + g.passwords["crm"] + " -> NOPERM…\nAUTH shop " + g.passwords["shop"] + " -> OK")
+	g.change("shop", "read-write &shop:*")
+	u.play("PING -> NOAUTH…")
+}

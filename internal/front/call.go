@@ -49,8 +49,9 @@ type call struct {
 	entry         *tally.Entry  // See open.
 	write         uint64        // See patience.Event.
 
-	credentials *Credentials // as they were when the command came
-	relayedFor  string       // see Label
+	credentials  *Credentials // as they were when the command came
+	relayedFor   string       // see Label
+	awaitsRecord func() bool  // if it is set, reports whether the reply must wait for the audit log
 
 	opens    bool // the connection owed no reply when it came, so it may be the first of a batch
 	follows  bool // it came together with the command before it, whose reply may have left by now
@@ -87,6 +88,10 @@ func (c *conn) refuse(why string) { c.say(resp.AppendError(c.loop.out[:0], why))
 
 func (k *call) Answered(*group.Request) {
 	if len(k.Reply.Messages) > 0 && k.Outcome == group.Done && k.sendMessages() {
+		return
+	}
+	if k.awaitsRecord != nil && k.Outcome == group.Done && k.awaitsRecord() {
+		k.answerOnceRecorded()
 		return
 	}
 	c := k.conn

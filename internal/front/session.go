@@ -102,6 +102,9 @@ func (c *conn) logIn(name, password []byte) error {
 		server.loginsFailed.Add(1)
 		return resp.ServerError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
+	if !c.mayHearAs(rights) {
+		return resp.ServerError("NOPERM this user may not have all that the connection has subscribed to; unsubscribe first")
+	}
 	c.login, c.user, c.credentials = login, nil, server.credentialsOf(Credentials{Username: string(name), Secret: secret})
 	c.setRights(rights)
 	return nil

@@ -91,9 +91,13 @@ func (c *conn) resetSubscriber() {
 	c.confirm(c.subscriber.LeaveAll(), func() []byte { return reset(c, nil, nil) })
 }
 
-// mayKeepTopics reports whether the user who subscribed may still hear all the topics. The connection may have logged in anew since.
+// mayKeepTopics asks about two users, since the messages still come under the first login of a connection that has had another since.
 func (c *conn) mayKeepTopics(users *security.Users) bool {
-	return !c.subscriber.HasTopics() || allowsTopics(users.RightsOf(c.subscribedAs), c.subscriber.Topics())
+	return !c.subscriber.HasTopics() || c.mayHearAs(c.rights) && c.mayHearAs(users.RightsOf(c.subscribedAs))
+}
+
+func (c *conn) mayHearAs(rights security.Rights) bool {
+	return !c.subscriber.HasTopics() || allowsTopics(rights, c.subscriber.Topics())
 }
 
 // checkLeaver closes a connection whose client has gone while it waits for an outage to end. Nothing is read from it meanwhile.

@@ -7,6 +7,7 @@ import (
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
 // detailBytesMax bounds what the audit log has of a verb's argument.
@@ -32,7 +33,8 @@ func useOfVerb(verb string, argument []byte) front.VerbUse {
 		}
 		return front.VerbUse{Routine: true}
 	case "config", "remove", "reset-time", "site-change", "split", "upgrade", "vouch":
-		return front.VerbUse{Detail: string(argument[:min(len(argument), detailBytesMax)])}
+		detail := place.HideSecrets(string(argument))
+		return front.VerbUse{Detail: detail[:min(len(detail), detailBytesMax)]}
 	}
 	return front.VerbUse{}
 }

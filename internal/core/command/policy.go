@@ -17,6 +17,7 @@ type Policy struct {
 	Denied Flags // The sender may run no command that has one of these.
 	Limits *access.Limits
 	// Witness, if set, is told of what a running command is refused, with a nil Denial for an Admin command that a script runs.
+	// The row is that of a script's command, and is nil for an option of SORT.
 	// Any thread may call it, and does so again whenever the batch is run again.
 	Witness func(row *Row, _ *access.Denial)
 }
@@ -137,6 +138,12 @@ func (p *Policy) seal(sum [sha256.Size]byte) [sha256.Size]byte {
 // requireAllKeys is for an option of SORT, whose keys depend on the data. Valkey has the same rule.
 func (c *Call) requireAllKeys(option Failure) {
 	if !c.Batch.Policy.limits().AllowsAllKeys() {
+		c.Batch.Policy.report(nil, access.DenyName("sort", access.Key, []byte("*")))
 		c.fail("ERR " + option + " option of SORT denied due to insufficient ACL permissions.")
 	}
+}
+
+// FindsKeys reports whether the batch has a script or a SORT, whose Policy may have to be told of something only once it runs.
+func (b *Batch) FindsKeys() bool {
+	return b.flags&Scripted != 0 || slices.ContainsFunc(b.rows, func(r *Row) bool { return r.Name == "sort" || r.Name == "sort_ro" })
 }

@@ -2,6 +2,7 @@ package auditlog
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 const (
 	// waitingLinesMax bounds what is kept while the file cannot be written.
 	waitingLinesMax = 64 << 10
-	// writeEvery is the pause between two writes, and so bounds their share of the disk's time.
+	// writeEvery is the pause between two writes for which nobody waits, and so bounds their share of the disk's time.
 	writeEvery = 100 * time.Millisecond
 )
 
@@ -30,8 +31,9 @@ type file struct {
 	lost     int64
 
 	unwritten []byte // Only the writer uses these two.
-	failing   bool
+	failure   error
 
+	syncs         chan chan error
 	stop, stopped chan struct{}
 }
 
@@ -40,7 +42,7 @@ func Open(path string, log *slog.Logger) (*Log, error) {
 	if path == "" {
 		return new(Log), nil
 	}
-	f := &file{path: path, log: log, stop: make(chan struct{}), stopped: make(chan struct{})}
+	f := &file{path: path, log: log, syncs: make(chan chan error), stop: make(chan struct{}), stopped: make(chan struct{})}
 	if err := f.append(); err != nil {
 		return nil, fmt.Errorf("cannot write the audit log: %w", err)
 	}
@@ -53,6 +55,23 @@ func (l *Log) Close() {
 	if l.HasFile() {
 		close(l.file.stop)
 		<-l.file.stopped
+	}
+}
+
+// Sync returns once the file has the lines of all that has been recorded.
+func (l *Log) Sync(ctx context.Context) error {
+	if !l.HasFile() {
+		return nil
+	}
+	written := make(chan error, 1)
+	for syncs := l.file.syncs; ; syncs = nil {
+		select {
+		case syncs <- written:
+		case err := <-written:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }
 
@@ -86,6 +105,9 @@ func (f *file) keepWriting() {
 		select {
 		case <-writes:
 			f.write()
+		case written := <-f.syncs:
+			f.write()
+			written <- f.failure
 		case <-periods:
 			f.endPeriod()
 		case <-f.stop:
@@ -102,14 +124,14 @@ func (f *file) write() {
 		if len(f.unwritten) == 0 {
 			f.unwritten = f.takeWaiting()
 		}
-		if len(f.unwritten) == 0 {
+		if len(f.unwritten) == 0 && f.failure == nil { // After a failure, lines that were written may not be synced.
 			return
 		}
 		err := f.append()
-		if err != nil && !f.failing {
+		if err != nil && f.failure == nil {
 			f.log.Error("cannot write the audit log; keeping its lines in memory", "reason", err)
 		}
-		if f.failing = err != nil; f.failing {
+		if f.failure = err; err != nil {
 			return
 		}
 	}

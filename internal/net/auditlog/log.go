@@ -71,7 +71,7 @@ const (
 	repeatsLast = time.Minute
 )
 
-// A Log may be used by any goroutine, and never makes it wait for a disk. The zero value has no file.
+// A Log may be used by any goroutine, and only Sync makes it wait for a disk. The zero value has no file.
 type Log struct {
 	mu       sync.Mutex
 	refusals []Refusal // The one that was updated last is last.

@@ -59,8 +59,8 @@ func TestAmbiguousFilesAreRefused(t *testing.T) {
 		file, want string
 		edit       func(string) string
 	}{
-		{"users", "users: line 4: the same user is on line 1", func(text string) string { return text + text }},
-		{"users", "line 1: the name has", func(text string) string { return "\u200b" + text }},
+		{"users", "users: line 7: the same user is on line 2", func(text string) string { return text + text }},
+		{"users", "line 2: the name has", func(text string) string { return strings.Replace(text, "admin", "\u200badmin", 1) }},
 		{"users", "UTF-16", func(text string) string { return strings.Join(strings.Split(text, ""), "\x00") }},
 		{"ca.crt", "certificate 2 in ca.crt is damaged", func(text string) string { return text + text[:200] }},
 	} {
@@ -71,7 +71,9 @@ func TestAmbiguousFilesAreRefused(t *testing.T) {
 }
 
 func TestAddingAUserKeepsComments(t *testing.T) {
-	set := editedSet(t, func(text string) string { return "# on call\n\n" + strings.TrimSpace(text) + " # monitoring" }, "node/users")
+	set := editedSet(t, func(text string) string {
+		return "# on call\n\n" + strings.TrimSuffix(text, "\n"+lastLine+"\n") + " # monitoring\n" + lastLine
+	}, "node/users")
 	for _, name := range []string{"reader", "ann"} {
 		if err := set.AddUser(name, ReadWrite); err != nil {
 			t.Fatal(err)
@@ -80,7 +82,7 @@ func TestAddingAUserKeepsComments(t *testing.T) {
 	}
 	wantRole(t, set, "admin", Admin)
 	text, _ := os.ReadFile(filepath.Join(set.NodeDir(), usersFile))
-	if !strings.HasPrefix(string(text), "# on call\n\nadmin") || !strings.Contains(string(text), " # monitoring\nann") {
+	if !strings.HasPrefix(string(text), firstLine+"\n# on call\n\nadmin") || !strings.Contains(string(text), " # monitoring\nann") {
 		t.Errorf("the file is now:\n%s", text)
 	}
 }

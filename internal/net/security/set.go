@@ -20,6 +20,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
@@ -74,6 +76,11 @@ func (s Set) Renew(hosts ...string) error {
 	if err != nil {
 		return err
 	}
+	unlock, err := s.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	hosts = append(slices.Clone(hosts), peerName, "localhost", "127.0.0.1", "::1")
 	earlier, err := s.hosts()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -97,6 +104,12 @@ func (s Set) Renew(hosts ...string) error {
 		return err
 	}
 	return write(s.NodeDir(), identityFile, append(certificate, key...))
+}
+
+// lock keeps other changes of the set out, so that none is made from files which another is about to replace.
+func (s Set) lock() (unlock func() error, _ error) {
+	lock := flock.New(filepath.Join(string(s), ".lock"))
+	return lock.Unlock, lock.Lock()
 }
 
 // hosts returns those that the nodes' certificate names now.

@@ -23,15 +23,22 @@ func (s Set) AddUser(name string, role Role) error { return s.Grant(name, Rights
 
 // Grant adds a user, or gives one new rights and a new password in place of any others.
 func (s Set) Grant(name string, rights Rights) error {
-	return s.editUser(name, func(users *Users) (string, error) { return users.Grant(name, rights), nil })
+	return s.Revise(name, false, func(Rights) (Rights, error) { return rights, nil })
 }
 
-// ChangeRights leaves the user's passwords as they are.
-func (s Set) ChangeRights(name string, rights Rights) error {
+// Revise is Grant for rights that depend on those which the user has. A new user has those of Nobody.
+func (s Set) Revise(name string, keepPasswords bool, revise func(before Rights) (Rights, error)) error {
 	return s.editUser(name, func(users *Users) (string, error) {
-		found, err := users.existing(name)
+		found, missing := users.existing(name)
+		rights, err := revise(found.Rights)
+		switch {
+		case err != nil:
+			return "", err
+		case !keepPasswords:
+			return users.Grant(name, rights), nil
+		}
 		users.set(name, user{rights, found.digests})
-		return "", err
+		return "", missing
 	})
 }
 
@@ -90,6 +97,11 @@ func (s Set) editUser(name string, edit func(*Users) (password string, _ error))
 	if err != nil {
 		return err
 	}
+	unlock, err := s.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	users, text, err := s.readUsers()
 	if err != nil {
 		return err

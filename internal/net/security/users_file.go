@@ -24,8 +24,33 @@ const (
 	passwordsMax = 2
 )
 
+// A line's limits come last, so a file that is cut short can give a user more than it should. These two comments show a cut,
+// and still let people add and delete lines.
+const (
+	firstLine = `# Nodes take this file for one that was cut short unless it has the line "` + lastLine + `".`
+	lastLine  = "# end of users"
+)
+
+// wasCut can only see some cuts in a file that people or an earlier release have written.
+func wasCut(text string) bool {
+	lines := strings.Split(text, "\n")
+	has := func(wanted string) bool {
+		return slices.ContainsFunc(lines, func(line string) bool { return strings.TrimSpace(line) == wanted })
+	}
+	if has(firstLine) {
+		return !has(lastLine)
+	}
+	unended := strings.TrimSpace(lines[len(lines)-1])
+	fields, _ := splitLine(unended)
+	found, err := parseUser(fields)
+	return err == nil && strings.HasPrefix(unended, extendedMark) && found.Limits == nil
+}
+
 // UnmarshalText reads a file of users. Its errors quote nothing, in case someone has put a password in the file.
 func (u *Users) UnmarshalText(text []byte) error {
+	if wasCut(string(text)) {
+		return fmt.Errorf("it seems to have been cut short; copy it again, or if it is whole, end it with the line %q", lastLine)
+	}
 	lineOf := map[string]int{}
 	for i, line := range strings.Split(string(text), "\n") {
 		fields, _ := splitLine(line)
@@ -106,12 +131,14 @@ func (u user) line(name string) string {
 	return strings.Join(words, " ")
 }
 
-// rewriteLine returns a file of users with one user's line brought up to date, or added. All else stays as it was.
+// rewriteLine returns a file of users with one user's line brought up to date, or added. All other users and comments stay as they were.
 func (u *Users) rewriteLine(text []byte, name string) []byte {
 	entry := u.byName[name].line(name)
-	var lines []string
-	found := false
+	lines, found := []string{firstLine}, false
 	for line := range strings.Lines(string(text)) {
+		if trimmed := strings.TrimSpace(line); trimmed == firstLine || trimmed == lastLine {
+			continue
+		}
 		if fields, comment := splitLine(line); len(fields) > 0 && fields[0] == name {
 			line, found = entry+comment, true
 		}
@@ -120,5 +147,5 @@ func (u *Users) rewriteLine(text []byte, name string) []byte {
 	if !found {
 		lines = append(lines, entry)
 	}
-	return []byte(strings.Join(lines, "\n") + "\n")
+	return []byte(strings.Join(append(lines, lastLine), "\n") + "\n")
 }

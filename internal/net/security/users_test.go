@@ -1,13 +1,17 @@
 package security
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func rightsOf(t *testing.T, text string) Rights {
@@ -78,7 +82,7 @@ func TestBadLinesOfUsersAreRefused(t *testing.T) {
 func TestTwoPasswords(t *testing.T) {
 	s, _ := newSet(t)
 	old := loginOf(t, s, "app")
-	if s.DropOldPassword("app") == nil || s.AddPassword("eve") == nil || s.ChangeRights("eve", Rights{Role: Admin}) == nil {
+	if s.DropOldPassword("app") == nil || s.AddPassword("eve") == nil || s.Revise("eve", true, func(Rights) (Rights, error) { return Rights{Role: Admin}, nil }) == nil {
 		t.Error("bad input was accepted")
 	}
 	must(t, s.AddPassword("app"))
@@ -104,6 +108,56 @@ func TestTheStatusPageNeedsAMonitorOrEveryKey(t *testing.T) {
 		n.RequireUser(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(answer, request)
 		if answer.Code != want {
 			t.Errorf("%s got %d", text, answer.Code)
+		}
+	}
+}
+
+// B3084
+func TestAFileThatIsCutShortIsNeverTakenForAnother(t *testing.T) {
+	s, _ := newSet(t)
+	must(t, s.Grant("crm", rightsOf(t, "read-write ~*:crm &crm:*")))
+	must(t, s.Grant("shop", rightsOf(t, "read-write ~shop:*")))
+	whole, text, err := s.readUsers()
+	must(t, err)
+	for length := range len(text) {
+		var cut Users
+		if cut.UnmarshalText(text[:length]) == nil && len(cut.byName) > 0 && !reflect.DeepEqual(&cut, whole) {
+			t.Fatalf("this is taken for a file of users:\n%s", text[:length])
+		}
+	}
+}
+
+func TestAFileOfAnEarlierReleaseLoadsUnlessALimitedLineIsCut(t *testing.T) {
+	hash := " sha256:" + strings.Repeat("0", 64)
+	for last, loads := range map[string]bool{
+		"app read-write" + hash:                         true,
+		"#extended: crm read-write" + hash + " ~crm:*":  true,
+		"#extended: cron backup" + hash:                 true,
+		"#extended: crm read-write" + hash + "\n":       true,
+		"#extended: crm read-write" + hash:              false,
+		"#extended: crm read-write" + hash + hash + " ": false,
+	} {
+		if err := new(Users).UnmarshalText([]byte("admin admin" + hash + "\n" + last)); (err == nil) != loads {
+			t.Errorf("a file that ends with %q gives %v", last, err)
+		}
+	}
+}
+
+// B3080
+func TestChangesThatOverlapAreAllKept(t *testing.T) {
+	s, _ := newSet(t)
+	const changes = 8
+	var changing errgroup.Group
+	for i := range changes {
+		changing.Go(func() error { return s.AddUser(fmt.Sprint("u", i), ReadWrite) })
+		changing.Go(func() error { return s.Renew(fmt.Sprint("h", i, ".example.com")) })
+	}
+	must(t, changing.Wait())
+	hosts, err := s.hosts()
+	must(t, err)
+	for i := range changes {
+		if usersOf(t, s).RoleOf(loginOf(t, s, fmt.Sprint("u", i))) != ReadWrite || !slices.Contains(hosts, fmt.Sprint("h", i, ".example.com")) {
+			t.Errorf("change %d is lost: there are the users %v and the hosts %v", i, usersOf(t, s).Names(), hosts)
 		}
 	}
 }

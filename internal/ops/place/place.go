@@ -58,6 +58,8 @@ var (
 // A name that other tools take for another machine is refused, since its user would trust data that is not where they think.
 func Check(where string) error {
 	switch {
+	case userInfo.MatchString(where):
+		return errCredentials
 	case IsS3(where):
 		_, _, err := splitBucket(where)
 		return err

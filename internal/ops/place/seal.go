@@ -31,9 +31,6 @@ var secretKey = regexp.MustCompile(`(?i)(AGE-SECRET-KEY-)[\w-]+`)
 // HasSecretKey reports whether a text has one anywhere.
 func HasSecretKey(text string) bool { return secretKey.MatchString(text) }
 
-// HideSecretKeys is for a text that may be logged.
-func HideSecretKeys(text string) string { return secretKey.ReplaceAllString(text, "$1***") }
-
 // ParsePublicKey reads NoKey, or age public keys with commas between them. Any one of their secret keys opens an object.
 func ParsePublicKey(text string) (PublicKey, error) {
 	if text == NoKey {
