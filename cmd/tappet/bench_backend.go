@@ -42,7 +42,8 @@ requests are Lua scripts that hold, confirm or release a party's seats on severa
 rest are small reads. A few trains are far more popular than the others, and they change every 10 s.
 
 The load is open loop: a wait counts from when the request was due. Every answer is checked for
-linearizability after the run. The store may be any Redis or Valkey, clustered or not. Its password
+linearizability after the run, and then every train is read back. A run in which some kind of request
+never worked is inconclusive. The store may be any Redis or Valkey, clustered or not. Its password
 is taken from the URL or from REDISCLI_AUTH. The trains stay behind, under keys of their own.
 
 --rush adds one train that sells out at once and stays in demand. Its customers have connections of

@@ -32,6 +32,9 @@ type Backend struct {
 	// ordinary is how many of the threads have the ordinary load. The rest have the rush.
 	ordinary int
 	reading  Reading
+	// These are the scripts of earlier runs that have timed out, and have not been seen to run.
+	late         []*request
+	lateJourneys []*halves
 
 	life context.Context
 	end  context.CancelFunc
@@ -121,7 +124,7 @@ func (b *Backend) book(ctx context.Context) error {
 		}, underWayMax)
 	})
 	for _, t := range b.threads {
-		if err := cmp.Or(ctx.Err(), t.firstError); err != nil {
+		if err := cmp.Or(ctx.Err(), t.firstError, t.misfit); err != nil {
 			return fmt.Errorf("making the first bookings: %w", err)
 		}
 	}
@@ -189,6 +192,24 @@ func (b *Backend) Report(elapsed time.Duration) (all load.Report) {
 		all.Merge(&report)
 	})
 	return all
+}
+
+// Untried names each kind of request of which the last run sent some, and got none answered. The answers then show too little.
+func (b *Backend) Untried() (problems []string) {
+	var sent, answered [readBooking + 1]int64
+	for _, t := range b.threads {
+		for r := range t.requests {
+			if sent[r.action]++; r.isAnswered() {
+				answered[r.action]++
+			}
+		}
+	}
+	for a := range sent {
+		if sent[a] > 0 && answered[a] == 0 {
+			problems = append(problems, fmt.Sprintf("no %v was answered, of %d that were due", action(a), sent[a]))
+		}
+	}
+	return problems
 }
 
 // Plan returns the plan with which the backend was opened.

@@ -22,6 +22,8 @@ type cell uint64
 const (
 	takenCell cell = legsPerTrain*seatsPerTrain + iota
 	salesCell
+	versionCell
+	strayCell // It stands for any field that the store has and should not.
 	firstBookingCell
 )
 
@@ -126,7 +128,7 @@ func (m *model) appendReply(out []byte, r *request, version uint64) []byte {
 	return out
 }
 
-// check takes all of the train's requests since the last check, none of which may still be unknown. It returns the first wrong answer.
+// check takes all of the train's requests since the last check, and passes over those that are still unknown. It returns the first wrong answer.
 func (m *model) check(requests []*request) error {
 	floor := m.version
 	if err := m.replay(requests); err != nil {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harrowgate/tappet/internal/lab/load"
 	"github.com/harrowgate/tappet/internal/net/poll"
 )
@@ -38,22 +36,12 @@ type Reading struct {
 }
 
 func (b *Backend) declareFeeds(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, settleTimeMax+time.Duration(len(b.trains))*10*time.Millisecond)
-	defer cancel()
-	const askers = 32
-	var asking errgroup.Group
-	for first := range askers {
-		asking.Go(func() (err error) {
-			asker := b.newAsker()
-			defer asker.close()
-			for i := first; i < len(b.trains) && err == nil; i += askers {
-				keys := &b.trains[i]
-				_, err = asker.askLeader(ctx, keys.slot, "FEED", keys.feed, "PREFIX", keys.counts+bookingInfix, "MAXBYTES", feedBytes)
-			}
-			return err
-		})
-	}
-	if err := asking.Wait(); err != nil {
+	err := b.askAboutEachTrain(ctx, func(ctx context.Context, a *asker, train int) error {
+		keys := &b.trains[train]
+		_, err := a.askLeader(ctx, keys, "FEED", keys.feed, "PREFIX", keys.counts+bookingInfix, "MAXBYTES", feedBytes)
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("declaring the feeds: %w", err)
 	}
 	return nil

@@ -41,7 +41,7 @@ func (r *request) halves() *halves {
 	return h
 }
 
-// check is for when neither is unknown any more.
+// check is for when both have been settled.
 func (h *halves) check() error {
 	if h[0].outcome != h[1].outcome {
 		return fmt.Errorf("half of a journey took effect: only one of %v and %v", &h[0], &h[1])

@@ -1,8 +1,10 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"syscall"
@@ -12,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/tcp"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const (
@@ -172,7 +175,7 @@ func (c *conn) receive(poll.Readiness) {
 		size := replyLength(c.in)
 		switch {
 		case size > 0 && (c.request == nil || size < len(c.in)) || len(c.in) > len(t.in):
-			c.drop(errUnasked)
+			c.dropForSurplus(size)
 		case size > 0:
 			reply, r := c.in, c.request
 			c.in, c.request, c.pool.down = c.in[:0], nil, false
@@ -184,6 +187,22 @@ func (c *conn) receive(poll.Readiness) {
 		}
 		return
 	}
+}
+
+// dropForSurplus is for more bytes than one reply can have. Any ordinary client would use them, so they count as a wrong answer,
+// unless they are an error with which the store is hanging up. The first so many are a whole reply.
+func (c *conn) dropForSurplus(size int) {
+	t, surplus := c.pool.thread, c.in
+	if r := c.request; r != nil && size > 0 {
+		if surplus = c.in[size:]; resp.Kind(c.in[0]) != resp.Error && r.take(c.in[:size]) {
+			c.request = nil
+			t.end(r)
+		}
+	}
+	if len(surplus) == 0 || resp.Kind(surplus[0]) != resp.Error {
+		t.misfit = cmp.Or(t.misfit, fmt.Errorf("the reply %.60q, of %d bytes or more, %w", c.in, len(c.in), resp.ErrMisfit))
+	}
+	c.drop(errUnasked)
 }
 
 // drop closes the connection. A read on it is tried again, but a script never is, since it may have run.

@@ -1,140 +1,138 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"runtime"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/harrowgate/tappet/internal/base/pause"
-	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// settleTimeMax is how long the store may take, after a run, to answer what the checker needs to know.
-const settleTimeMax = 30 * time.Second
+// A record is the requests that one check judges, by their trains.
+type record struct {
+	byTrain  [][]*request
+	journeys []*halves
+	answers  int64
+}
 
-// Check judges every answer of the last run, and must come before the next. It returns how many there were, and the first
-// that was wrong. An error means that there is no verdict.
-func (b *Backend) Check(ctx context.Context) (answers int64, wrong, err error) {
-	byTrain := make([][]*request, len(b.trains))
-	var unknowns []*request
-	var journeys []*halves
-	add := func(r *request) {
-		if byTrain[r.train] = append(byTrain[r.train], r); r.outcome == unknown {
-			unknowns = append(unknowns, r)
-		}
+func (c *record) add(r *request) { c.byTrain[r.train] = append(c.byTrain[r.train], r) }
+
+// lastRecord has the last run's requests, and the earlier scripts that may still run.
+func (b *Backend) lastRecord() record {
+	c := record{byTrain: make([][]*request, len(b.trains)), journeys: b.lateJourneys}
+	for _, r := range b.late {
+		c.add(r)
 	}
 	for _, t := range b.threads {
 		for r := range t.requests {
 			if r.isAnswered() {
-				answers++
+				c.answers++
 			}
-			if r.action != journey {
-				add(r)
-				continue
+			switch {
+			case r.action == journey:
+				h := r.halves()
+				c.journeys = append(c.journeys, h)
+				c.add(&h[0])
+				c.add(&h[1])
+			case r.outcome == unknown:
+				c.add(new(*r)) // It may have to outlast the run's pages.
+			default:
+				c.add(r)
 			}
-			h := r.halves()
-			journeys = append(journeys, h)
-			add(&h[0])
-			add(&h[1])
 		}
 	}
-	if err := b.settle(ctx, unknowns); err != nil {
-		return 0, nil, fmt.Errorf("finding out which unanswered scripts ran: %w", err)
-	}
-	for _, h := range journeys {
-		if wrong := h.check(); wrong != nil {
-			return answers, wrong, nil
-		}
-	}
-	var checking errgroup.Group
-	checking.SetLimit(runtime.GOMAXPROCS(0))
-	for train, requests := range byTrain {
-		checking.Go(func() error { return b.models[train].check(requests) })
-	}
-	if wrong = checking.Wait(); wrong == nil && b.plan.Readers > 0 {
-		wrong = b.checkFeeds(ctx, byTrain)
-	}
-	return answers, wrong, nil
+	return c
 }
 
-// settle learns from the bookings' records which scripts of unknown outcome ran, and at which versions.
-func (b *Backend) settle(ctx context.Context, unknowns []*request) error {
-	if len(unknowns) == 0 {
-		return nil
+// keepLate is for a record that has been judged. A script that has timed out may run at any later time, so it is never taken as not done.
+func (b *Backend) keepLate(c record) {
+	b.late = nil
+	for _, requests := range c.byTrain {
+		for _, r := range requests {
+			if r.outcome == unknown {
+				r.due, r.sent = math.MinInt64/2, math.MinInt64/2 // Each run has its own clock.
+				b.late = append(b.late, r)
+			}
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, settleTimeMax)
-	defer cancel()
-	pause.For(ctx, b.plan.Timeout) // The last of them may still be on their way.
-	asker := b.newAsker()
-	defer asker.close()
+}
+
+// Check judges every answer of the last run, and then all that the store holds. It must come before the next run.
+// It returns how many answers there were, and the first thing that was wrong. An error means that there is no verdict.
+func (b *Backend) Check(ctx context.Context) (answers int64, wrong, err error) {
+	c := b.lastRecord()
+	wrongs := make([]error, len(b.trains))
+	err = b.askAboutEachTrain(ctx, func(ctx context.Context, a *asker, train int) (err error) {
+		wrongs[train], err = b.checkTrain(ctx, a, train, c.byTrain[train])
+		return err
+	})
+	if wrong = cmp.Or(wrongs...); wrong == nil && err == nil {
+		wrong, err = b.checkJourneys(ctx, c.journeys)
+	}
+	switch {
+	case wrong != nil:
+		return c.answers, wrong, nil
+	case err != nil:
+		return 0, nil, fmt.Errorf("reading the trains back: %w", err)
+	}
+	if b.keepLate(c); b.plan.Readers > 0 {
+		wrong = b.checkFeeds(ctx, c.byTrain)
+	}
+	return c.answers, wrong, nil
+}
+
+func (b *Backend) checkTrain(ctx context.Context, a *asker, train int, requests []*request) (wrong, err error) {
+	m := &b.models[train]
+	unknowns := slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return r.outcome != unknown })
+	held, err := a.readBack(ctx, &b.trains[train], m.bookings(requests), len(unknowns))
+	if err != nil && len(unknowns) > 0 {
+		return nil, err
+	}
 	for _, r := range unknowns {
-		keys := &b.trains[r.train]
-		record, err := asker.askLeader(ctx, keys.slot, "GET", string(keys.booking(nil, r.number)))
-		if err != nil {
-			return err
-		}
-		r.outcome = notDone
-		if rest, ran := strings.CutPrefix(record, states[r.action]); ran {
-			version, _, _ := strings.Cut(rest, ":")
-			r.outcome = changedUnanswered
-			r.answer, _ = strconv.ParseUint(version, 10, 64) // The check refuses a version of 0.
+		r.settle(held[bookingCell(r.number)])
+	}
+	if wrong = m.check(requests); wrong == nil && err == nil {
+		if wrong = m.checkHolding(held); wrong != nil {
+			wrong = fmt.Errorf("train %d was read back at the end: %w", train, wrong)
 		}
 	}
-	return nil
+	return wrong, err
 }
 
-// An asker sends one command after another, outside the load.
-type asker struct {
-	backend *Backend
-	conns   map[string]*resp.Conn
-}
-
-func (b *Backend) newAsker() *asker { return &asker{b, map[string]*resp.Conn{}} }
-
-// askLeader tries until a slot's leader has answered, or has refused for good. No thread may be running.
-func (a *asker) askLeader(ctx context.Context, slot uint16, words ...string) (string, error) {
-	t := a.backend.threads[0]
-	for place, addr := int(t.leaders[slot]), t.pools[t.leaders[slot]].addr; ; {
-		reply, err := a.ask(ctx, addr, words...)
-		switch said := strings.Fields(reply.Text + " . . ."); {
-		case err == nil || said[0] == "ERR" || said[0] == "OOM" || said[0] == "NOPERM":
-			return reply.Text, err
-		case said[0] == "MOVED":
-			addr = said[2]
-		default:
-			place = (place + 1) % len(t.pools)
-			addr = t.pools[place].addr
-		}
-		if !pause.For(ctx, time.Millisecond) {
-			return "", err
-		}
+// settle learns from its booking's record whether a script of unknown outcome has run, and at which version.
+func (r *request) settle(record string) {
+	if rest, ran := strings.CutPrefix(record, states[r.action]); ran {
+		version, _, _ := strings.Cut(rest, ":")
+		r.outcome = changedUnanswered
+		r.answer, _ = strconv.ParseUint(version, 10, 64) // The check refuses a version of 0.
 	}
 }
 
-func (a *asker) ask(ctx context.Context, addr string, words ...string) (reply resp.Value, err error) {
-	ctx, cancel := context.WithTimeout(ctx, a.backend.plan.Timeout)
-	defer cancel()
-	conn := a.conns[addr]
-	if conn == nil {
-		if conn, err = a.backend.access.Dial(ctx, addr); err != nil {
-			return reply, err
+// checkJourneys reads a half again if only the other was seen to run, since the two trains were read at different times.
+func (b *Backend) checkJourneys(ctx context.Context, all []*halves) (wrong, err error) {
+	a := b.newAsker()
+	defer a.close()
+	b.lateJourneys = nil
+	for _, h := range all {
+		now := *h
+		for i := range now {
+			if r := &now[i]; r.outcome == unknown && h[1-i].outcome != unknown {
+				keys := &b.trains[r.train]
+				record, err := a.askLeader(ctx, keys, "GET", string(keys.booking(nil, r.number)))
+				if err != nil {
+					return nil, err
+				}
+				r.settle(record.Text)
+			}
+		}
+		if wrong := now.check(); wrong != nil {
+			return wrong, nil
+		}
+		if now[0].outcome == unknown {
+			b.lateJourneys = append(b.lateJourneys, h)
 		}
 	}
-	a.conns[addr] = conn
-	if reply, err = conn.Do(ctx, words...); err != nil && reply.Kind != resp.Error {
-		conn.Close()
-		delete(a.conns, addr)
-	}
-	return reply, err
-}
-
-func (a *asker) close() {
-	for _, conn := range a.conns {
-		conn.Close()
-	}
+	return nil, nil
 }

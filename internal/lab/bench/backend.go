@@ -77,11 +77,11 @@ func RunBackend(ctx context.Context, target *Target, b *backend.Backend, options
 	case err == nil:
 		result.Verdict = check.Valid
 	}
-	if result.Report.Misfit != "" {
-		result.Problems = append(result.Problems, result.Report.Misfit)
+	if result.doubt(b.Untried()...); result.Report.Misfit != "" {
+		result.doubt(result.Report.Misfit)
 	}
 	if result.Report.Changed == 0 && b.Plan().Scripts > 0 {
-		result.Problems = append(result.Problems, "no script changed anything, so the run shows nothing")
+		result.doubt("no script changed anything, so the run shows nothing")
 	}
 	if err := errors.Join(err, target.crashed()); err != nil {
 		result.Problems = append(result.Problems, err.Error())

@@ -157,7 +157,7 @@ func run(ctx context.Context, target *Target, options Options, prepare preparer)
 	for _, part := range results {
 		result.Merge(part)
 	}
-	result.Problems = append(result.Problems, result.Report.Problems(plan)...)
+	result.doubt(result.Report.Problems(plan)...)
 	if err := target.crashed(); err != nil {
 		result.Problems = append(result.Problems, err.Error())
 	}

@@ -265,3 +265,10 @@ func (r *Result) writeWaits(out io.Writer, s Summary) {
 	row("hot seat writes", r.Report.HotSeat.Writes, "")
 	row("hot seat reads", r.Report.HotSeat.Reads, "")
 }
+
+// doubt notes what a valid history would hide. A run that has any such problem is not called valid.
+func (r *Result) doubt(problems ...string) {
+	if r.Problems = append(r.Problems, problems...); len(problems) > 0 && r.Verdict == check.Valid {
+		r.Verdict = check.Inconclusive
+	}
+}
