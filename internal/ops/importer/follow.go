@@ -166,6 +166,8 @@ func (f *follower) round(ctx context.Context) (isDone bool, _ error) {
 	}
 	if !isDone {
 		f.tellOfLag(len(due))
+	} else if err := f.source.checkReplicas(); err != nil {
+		return false, lostError{err} // It may come back.
 	}
 	return isDone, nil
 }
@@ -195,7 +197,7 @@ func (f *follower) listen(ctx context.Context, now time.Time) (counts unseen, er
 	keys, gap := f.changes.take()
 	f.gap = cmp.Or(f.gap, gap)
 	if err = f.source.confirm(ctx); err == nil { // This comes after the names, so it knows all of their databases.
-		counts, err = f.redis.unseen(ctx, f.source.survey, f.masters)
+		counts, err = f.source.unseen(f.masters)
 	}
 	if err == nil {
 		for _, s := range f.source.shards {

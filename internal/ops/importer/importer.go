@@ -7,6 +7,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -149,7 +150,7 @@ func (c Copy) Run(ctx context.Context) (Result, error) {
 		err = r.target.confirm(ctx)
 	}
 	if err == nil {
-		err = r.source.confirm(ctx)
+		err = cmp.Or(r.source.confirm(ctx), r.source.checkReplicas(), r.target.checkReplicas())
 	}
 	if err != nil {
 		return Result{}, err

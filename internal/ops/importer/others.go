@@ -33,6 +33,9 @@ func (t *tappet) tally(ctx context.Context) tally {
 	var nodes []string
 	writes, led, groups := -t.writesSent.Load(), 0, 0
 	for answer := range (*dispatch.Client)(t.client).AskLeaders(ctx, "INFO", "server", "tappet", "commandstats") {
+		if fieldIn(answer.Text, "redis_mode") == "standalone" { // A proxy or a plain address counts only the commands that are sent to it.
+			return tally{}
+		}
 		id := fieldIn(answer.Text, "run_id")
 		if id == "" || slices.Contains(nodes, id) { // A node may have two addresses.
 			continue

@@ -58,6 +58,7 @@ type survey struct {
 	evictions     int64
 	statistics    map[string]string // This has each master's INFO commandstats.
 	resets        int               // So many surveys have found that a master's statistics had been reset since the one before.
+	replicas      map[string]bool   // This has each replica that any survey has found at a master, and whether it still answers that.
 	room          *room             // Only a Redis has one.
 	replicaOffset string            // Only a replica has one. It moves whenever the replica hears from its master.
 }

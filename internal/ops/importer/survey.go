@@ -8,6 +8,7 @@ import (
 	"iter"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +18,7 @@ import (
 
 var (
 	errStaleReplica = errors.New("the source is a replica that does not hear from its master, so its keys may be old; mend that link, or import from the master")
-	errResharded    = errors.New("the Redis Cluster's slots have moved, so keys could be missed; run this again once it is steady")
+	errResharded    = errors.New("the Redis Cluster's slots have moved, or one is half moved, so keys could be missed; run this again once it is steady")
 )
 
 func errRestarted(who role) error {
@@ -112,6 +113,21 @@ func (v survey) continues(earlier survey, who role) error {
 	return nil
 }
 
+// A replica answers its master once a second, and INFO says for how many whole seconds it has not.
+const replicaSilenceMax = 2
+
+var replicaLine = regexp.MustCompile(`^slave\d+:ip=([^,]+),port=(\d+),.*\blag=(\d+)`)
+
+// checkReplicas fails if a master has lost one. After a failover, that is all that shows until somebody tells the old master.
+func (s *side) checkReplicas() error {
+	for _, addr := range slices.Sorted(maps.Keys(s.replicas)) {
+		if !s.replicas[addr] {
+			return fmt.Errorf("the replica at %s has left %s, and may have taken its place; find out which is the master now, and run this again with that one", addr, s.role)
+		}
+	}
+	return nil
+}
+
 // askServer is for commands about a server, and leaves their errors among the replies.
 func (r *redis) askServer(ctx context.Context, addr string, commands ...words) ([]resp.Value, error) {
 	p, err := r.pipeTo(ctx, location{addr: addr})
@@ -127,6 +143,10 @@ func (r *redis) survey(ctx context.Context) (survey, error) {
 	clear(r.failed)
 	r.mu.Unlock()
 	v := survey{features: features{streamCounters: true, fieldsExpire: earlier.fieldsExpire}, hasFunctions: earlier.hasFunctions, origins: map[string]origin{}, statistics: map[string]string{}, resets: earlier.resets}
+	v.replicas = map[string]bool{}
+	for addr := range earlier.replicas {
+		v.replicas[addr] = false
+	}
 	isFirst, masters := earlier.origins == nil, []string{r.Addr}
 	if isFirst || len(earlier.slots) > 0 {
 		var err error
@@ -143,6 +163,11 @@ func (r *redis) survey(ctx context.Context) (survey, error) {
 	}
 	spareBytes := int64(noLimit)
 	for _, addr := range slices.Compact(masters) {
+		if len(v.slots) > 0 {
+			if err := r.checkNoSlotIsOpen(ctx, addr); err != nil {
+				return v, err
+			}
+		}
 		questions := []words{{"INFO"}}
 		if isFirst { // These may add to the server's count of errors.
 			questions = append(questions, words{"FUNCTION", "LIST"}, words{"HPTTL"})
@@ -194,6 +219,19 @@ func (r *redis) slots(ctx context.Context) (slots []slotRange, _ error) {
 	return slots, nil
 }
 
+// checkNoSlotIsOpen is for a master of a cluster. The keys of a slot that is half moved may be at a master that CLUSTER SLOTS does not name.
+func (r *redis) checkNoSlotIsOpen(ctx context.Context, addr string) error {
+	switch replies, err := r.askServer(ctx, addr, words{"CLUSTER", "NODES"}); {
+	case err != nil:
+		return err
+	case replies[0].Kind == resp.Error:
+		return fmt.Errorf("%s is a cluster, so its user needs the ACL rule +cluster|nodes: %s", r.role, replies[0].Text)
+	case strings.Contains(replies[0].Text, "->-") || strings.Contains(replies[0].Text, "-<-"):
+		return errResharded
+	}
+	return nil
+}
+
 // addMaster returns what the master has left of its maxmemory.
 func (v *survey) addMaster(who role, addr string, info resp.Value) (spareBytes int64, _ error) {
 	if info.Kind == resp.Error || !strings.Contains(info.Text, "# Keyspace") {
@@ -207,6 +245,9 @@ func (v *survey) addMaster(who role, addr string, info resp.Value) (spareBytes i
 		found, version := shard{addr: addr}, 0
 		if _, err := fmt.Sscanf(line, "db%d:keys=%d", &found.database, &found.keys); err == nil {
 			v.shards = append(v.shards, found)
+		} else if replica := replicaLine.FindStringSubmatch(line); replica != nil {
+			silentFor, _ := strconv.Atoi(replica[3])
+			v.replicas[net.JoinHostPort(replica[1], replica[2])] = silentFor <= replicaSilenceMax
 		} else if _, err := fmt.Sscanf(line, "redis_version:%d", &version); err == nil && version < 7 {
 			v.streamCounters = false
 		}

@@ -132,23 +132,12 @@ type unseen struct {
 	all     string // These can change any key.
 }
 
-func (r *redis) unseen(ctx context.Context, v survey, masters []string) (u unseen, _ error) {
+func (v survey) unseen(masters []string) (u unseen, _ error) {
 	for _, addr := range masters {
 		if !strings.Contains(v.statistics[addr], "cmdstat_") {
 			return u, fmt.Errorf("--follow needs INFO commandstats, which the source at %s does not give", addr)
 		}
 		u.add(v.statistics[addr])
-		if len(v.slots) == 0 {
-			continue
-		}
-		switch replies, err := r.askServer(ctx, addr, words{"CLUSTER", "NODES"}); {
-		case err != nil:
-			return u, err
-		case replies[0].Kind == resp.Error:
-			return u, fmt.Errorf("--follow needs the ACL rule +cluster|nodes: %s", replies[0].Text)
-		case strings.Contains(replies[0].Text, "->-"): // New keys of that slot go to a master that may have no tracker.
-			return u, errResharded
-		}
 	}
 	return u, nil
 }

@@ -38,8 +38,12 @@ func follow(t *testing.T, c *lab.Cluster, source string, flags ...string) *follo
 }
 
 func startFollower(t testing.TB, c *lab.Cluster, source string, flags ...string) *follower {
+	return startFollowerAt(t, c.URL(c.Nodes[0].Addr), source, flags...)
+}
+
+func startFollowerAt(t testing.TB, target, source string, flags ...string) *follower {
 	f := &follower{t: t, ended: make(chan struct{})}
-	f.cmd = exec.CommandContext(t.Context(), e2e.Binary, append([]string{"import", "--follow", source, c.URL(c.Nodes[0].Addr)}, flags...)...)
+	f.cmd = exec.CommandContext(t.Context(), e2e.Binary, append([]string{"import", "--follow", source, target}, flags...)...)
 	output, err := f.cmd.StdoutPipe()
 	e2e.NoError(t, err)
 	f.cmd.Stderr = f.cmd.Stdout
