@@ -144,7 +144,9 @@ func TestNoMessageFallsBetweenThePartsOfARound(t *testing.T) {
 			}
 		})
 		for i := range 12 {
-			b.edit(func(next *placement.Map) { next.Groups[next.GroupOf(b.topic.Slots().First)].Leader = b.machines[i%3].id })
+			b.edit(func(next *placement.Map) {
+				next.Groups[next.GroupOf(b.topic.Slots().First)].Leader = b.machines[i%3].id
+			})
 			b.wait(2 * sec)
 		}
 		busy = false
