@@ -94,9 +94,10 @@ func (l *loop) open(c *conn) {
 	if part == nil {
 		part = &clientPart{client: l.server.join(c.origin)}
 		part.memory, part.below, l.clients[c.origin] = part.NewPart(), &part.branch, part
+		part.inAnswered.below = &part.branch
 		l.admit(&part.share)
 	}
-	c.share, c.client, c.replies.Client = share{conn: c}, part, part.Client
+	c.share, c.inAnswered, c.client, c.replies.Client = share{conn: c}, share{conn: c}, part, part.Client
 	part.admit(&c.share)
 	c.pipeline.Enter(&l.streams)
 	c.hold(budget.Sockets, 1)

@@ -66,6 +66,8 @@ type conn struct {
 	repliedAt, toldAt int // the ticks of the last reply, and of the first barring error since a pause
 
 	share
+	inAnswered share // See branch.answered.
+
 	origin  origin
 	client  *clientPart
 	held    budget.Holdings
@@ -189,7 +191,7 @@ func (c *conn) serve(until time.Duration) {
 	}
 	if barred {
 		c.liftAtRest()
-	} else {
+	} else if !c.loop.onlyReplies {
 		c.read(until)
 	}
 	c.settle()
@@ -269,8 +271,11 @@ func (c *conn) settle() {
 	if c.shutOut == 0 {
 		c.leaveWindow()
 	}
+	if c.canReply() && !c.catchesUp() {
+		c.loop.enqueueAnswered(c)
+	}
 	switch {
-	case c.canReply() && !c.catchesUp(), c.wantsInput(), c.canPush():
+	case c.wantsInput(), c.canPush():
 		c.loop.enqueue(c)
 	case c.paused && c.shutOut > 0:
 		c.block()
@@ -278,7 +283,7 @@ func (c *conn) settle() {
 		c.loop.enqueue(c)
 	}
 	c.countBuffers()
-	if c.place == 0 || len(c.socket.Unsent()) > 0 {
+	if !c.isQueued() || len(c.socket.Unsent()) > 0 {
 		c.watch()
 	}
 	c.loop.shed()
@@ -370,7 +375,7 @@ func (c *conn) reply() error {
 // mayPost reports whether another thread may send the replies. Others must be waiting, and nothing may depend on just when these leave.
 func (c *conn) mayPost() bool {
 	const waitingMin = 4
-	return c.parent.ready.len()+c.loop.ready.len() > waitingMin && c.subscriber == nil && !c.pipeline.Told() && !c.server.isPlain()
+	return c.parent.len()+c.loop.len() > waitingMin && c.subscriber == nil && !c.pipeline.Told() && !c.server.isPlain()
 }
 
 func (c *conn) write(out []byte) error {

@@ -31,6 +31,8 @@ type loop struct {
 	population atomic.Int64 // So many connections are in it, or on their way.
 
 	branch
+	onlyReplies bool // The present go is for a connection that has been answered, and takes no input.
+
 	clients map[origin]*clientPart
 	changed []*clientPart // See showHoldings.
 	conns   map[*conn]bool

@@ -5,16 +5,22 @@ import (
 	"time"
 )
 
+// relentEvery bounds the wait for a go, but for the rounds that follow. Among thousands of busy connections the floor rises by about
+// 0.1 ms in a second, so one that had been charged for a single script would otherwise wait for as long as a rush lasts (B3011).
+const relentEvery = 200 * time.Millisecond
+
 // A queue has the shares that have work, in the order in which they are to be served. Nearly all of a crowd's connections
 // have been idle, and so are level with the floor. Those need no sorting, and wait in order of arrival.
 type queue struct {
 	// floor is the charge of the one that is being served. Nobody saves up by being idle.
-	floor time.Duration
-	// answered are connections that have only a reply to write. They go first, since that ends a request which has had its turn.
-	// But they take turns with the level ones. Answers come in bursts, and if those held up the reading, requests would reach the store in bursts too.
-	answered, level fifo
-	levelIsNext     bool
-	sorted          byCharge
+	floor  time.Duration
+	level  fifo
+	sorted byCharge
+
+	// overdue were in the heap when the queue last relented. They take turns with the others, so however many they are, those keep half of the goes.
+	overdue    fifo
+	hadOverdue bool          // The last go was for one of them.
+	relentedAt time.Duration // Or the heap was last seen empty then.
 }
 
 // A spot says where in a queue a share waits.
@@ -23,7 +29,7 @@ type spot struct {
 	place int   // It counts from 1, and is 0 for a share that does not wait.
 }
 
-func (q *queue) len() int { return q.answered.len + q.level.len + len(q.sorted) }
+func (q *queue) len() int { return q.overdue.len + q.level.len + len(q.sorted) }
 
 func (q *queue) push(s *share) {
 	if s.charged <= q.floor {
@@ -39,6 +45,20 @@ func (q *queue) forgive(s *share) {
 	if ahead := s.charged - q.floor; ahead > 0 && ahead < goTime {
 		q.floor += max(1, ahead/time.Duration(q.len()+1))
 		s.charged = q.floor
+	}
+}
+
+// relent does nothing until it is time. It then promises a go to each share that is ahead, and lets half of its lead fade.
+func (q *queue) relent(now time.Duration) {
+	if len(q.sorted) == 0 {
+		q.relentedAt = now
+	} else if now-q.relentedAt >= relentEvery {
+		for _, s := range q.sorted {
+			s.charged -= (s.charged - q.floor) / 2
+			q.overdue.push(s)
+		}
+		clear(q.sorted)
+		q.sorted, q.relentedAt = q.sorted[:0], now
 	}
 }
 
@@ -64,8 +84,11 @@ func (q *queue) recharge(s *share) {
 // first returns the one to serve next, and raises the floor to it. The queue must not be empty.
 // One that has been idle wins a tie, since busy ones that do alike are charged alike, and may all tie (B2122).
 func (q *queue) first() *share {
-	if q.levelIsNext = q.answered.len > 0 && (!q.levelIsNext || q.level.len == 0); q.levelIsNext {
-		return q.answered.peek(0)
+	if q.hadOverdue = q.overdue.len > 0 && (!q.hadOverdue || q.overdue.len == q.len()); q.hadOverdue {
+		s := q.overdue.peek(0)
+		q.overdue.remove(s) // A client stays in the queue while any of its connections does, and is promised only one go.
+		q.push(s)
+		return s
 	}
 	if len(q.sorted) == 0 || q.level.len > 0 && q.sorted[0].charged >= q.floor {
 		s := q.level.peek(0)

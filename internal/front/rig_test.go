@@ -115,7 +115,7 @@ func newRigRunBy(t testing.TB, config Config, runLoop func(*rig) (end func())) *
 		for _, l := range r.loops {
 			r.turn(l, nil)
 			l.unblock()
-			if l.tick(); *l.memory.Held() != (budget.Holdings{}) || l.streams.Len()+l.ready.len()+l.newcomers+len(l.clients)+int(l.population.Load()) != 0 {
+			if l.tick(); *l.memory.Held() != (budget.Holdings{}) || l.streams.Len()+l.len()+l.newcomers+len(l.clients)+int(l.population.Load()) != 0 {
 				t.Errorf("loop %d still holds %v, with %+v and clients %v", l.index, *l.memory.Held(), &l.branch, l.clients)
 			}
 		}

@@ -7,6 +7,9 @@ import (
 // Clients share each loop by start-time fair queueing, and a client's connections share its part likewise. Each is charged
 // the time that its goes really take, and the bytes that it gives the store and gets back. The one that has been
 // charged least goes next. Nothing is rationed by the clock, so nobody waits while the node has nothing else to do.
+//
+// That decides whose commands are taken. A reply that is ready ends a request which has had its turn, and to hold it back would only
+// make its client resend. So it is written whatever the charge, by a go that takes no input.
 const (
 	// A connection's go ends after about this long, or after one command.
 	goTime = 100 * time.Microsecond
@@ -34,7 +37,13 @@ type branch struct {
 	share
 	ready     queue // those that have work
 	newcomers int
+
+	answered   fifo  // those that have replies to write, which take turns
+	inAnswered share // This is a client's place in its loop's.
 }
+
+// len counts twice those that have both a reply and other work.
+func (s *branch) len() int { return s.ready.len() + s.answered.len }
 
 // admit spaces newcomers' first goes, so that however many come, they get about as much as all the others that have work.
 func (s *branch) admit(newcomer *share) {
@@ -54,9 +63,9 @@ func (s *share) settleIn() {
 // serve gives connections their goes, for about the given time.
 func (l *loop) serve(part time.Duration) {
 	l.unblock()
-	for end := l.spent() + max(part, goTime); l.now+l.owed < end && l.ready.len() > 0 && !l.awaitsShedding; {
+	for end := l.spent() + max(part, goTime); l.now+l.owed < end && l.hasWork() && !l.awaitsShedding; {
 		c := l.next()
-		c.parent.ready.warmNext()
+		l.warmNext(c.parent)
 		if c.onlyPushes() {
 			c.joinFanOut()
 			continue
@@ -69,10 +78,14 @@ func (l *loop) serve(part time.Duration) {
 			c.move()
 		}
 	}
-	if l.fanOut(); l.ready.len() > 0 {
+	if l.fanOut(); l.hasWork() {
 		l.server.slowed.Add(1)
 	}
 }
+
+func (l *loop) hasWork() bool { return l.len() > 0 }
+
+func (c *conn) isQueued() bool { return c.place+c.inAnswered.place > 0 }
 
 // steps rises with each command that is taken or replied to in the connection's go.
 func (c *conn) steps() uint64 { return c.loop.commands.Load() + c.commands }
@@ -86,10 +99,22 @@ func (l *loop) spent() time.Duration {
 // chargeBytes is for the connection that is having its go.
 func (l *loop) chargeBytes(n int) { l.owed += time.Duration(n) * byteTime }
 
-// next takes the connection that has had least, of the client that has had least.
+// next takes by turns a connection that has a reply to write, and the one that has had least, of the client that has had least.
+// Answers come in bursts, and if those held up the reading, requests would reach the store in bursts too.
 func (l *loop) next() *conn {
+	if l.onlyReplies = l.answered.len > 0 && (!l.onlyReplies || l.ready.len() == 0); l.onlyReplies {
+		client := l.answered.peek(0)
+		c := client.below.answered.peek(0).conn
+		if c.leaveAnswered(); client.place > 0 && l.answered.len > 1 {
+			l.answered.remove(client)
+			l.answered.push(client)
+		}
+		return c
+	}
+	l.ready.relent(l.now)
 	client := l.ready.first()
 	client.settleIn()
+	client.below.ready.relent(l.now)
 	c := client.below.ready.first().conn
 	c.dequeue()
 	return c
@@ -108,23 +133,21 @@ func (l *loop) enqueue(c *conn) {
 		q.forgive(&c.share)
 	}
 	q.push(&c.share)
-	l.enqueueClient(c.parent)
+	if client := c.parent; client.place == 0 {
+		client.charged = max(client.charged, l.ready.floor)
+		l.ready.push(&client.share)
+	}
 }
 
 // enqueueAnswered is enqueue for a connection whose oldest call has been answered.
 func (l *loop) enqueueAnswered(c *conn) {
-	if c.place > 0 || c.head != c.tail || c.paused || c.readable || c.head.replyBytes > 0 {
+	switch client := c.parent; {
+	case c.pipeline.Barred(): // It must read before it writes. See conn.serve.
 		l.enqueue(c)
-		return
-	}
-	c.parent.ready.answered.push(&c.share)
-	l.enqueueClient(c.parent)
-}
-
-func (l *loop) enqueueClient(client *branch) {
-	if client.place == 0 {
-		client.charged = max(client.charged, l.ready.floor)
-		l.ready.push(&client.share)
+	case c.inAnswered.place == 0 && c.phase != closed:
+		if client.answered.push(&c.inAnswered); client.inAnswered.place == 0 {
+			l.answered.push(&client.inAnswered)
+		}
 	}
 }
 
@@ -133,6 +156,15 @@ func (c *conn) dequeue() {
 	for s := &c.share; s.place > 0 && (s.below == nil || s.below.ready.len() == 0); s = &s.parent.share {
 		s.parent.ready.remove(s)
 		s.settleIn()
+	}
+	c.leaveAnswered()
+}
+
+func (c *conn) leaveAnswered() {
+	if client := c.parent; c.inAnswered.place > 0 {
+		if client.answered.remove(&c.inAnswered); client.answered.len == 0 {
+			c.loop.answered.remove(&client.inAnswered)
+		}
 	}
 }
 

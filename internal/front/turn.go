@@ -54,7 +54,7 @@ func (l *loop) timeout(mayServe bool) time.Duration {
 	switch {
 	case l.awaitsShedding:
 		return shedPause
-	case mayServe && l.ready.len() > 0:
+	case mayServe && l.hasWork():
 		return 0
 	case l.server.isPlain():
 		return l.followEvery()

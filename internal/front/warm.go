@@ -34,28 +34,23 @@ func (l *loop) hearPoller() {
 	l.polled = l.polled[:0]
 }
 
-// warmNext is for a queue from which the next connection has just been taken.
-func (q *queue) warmNext() {
-	if s := q.peek(1); s != nil {
+// warmNext is for the client from which the next connection has just been taken. It fetches the one that follows in the same line.
+func (l *loop) warmNext(client *branch) {
+	peek := client.ready.peek
+	if l.onlyReplies {
+		peek = client.answered.peek
+	}
+	if s := peek(1); s != nil {
 		prefetch.Value(s.conn)
 	}
-	if s := q.peek(0); s != nil {
+	if s := peek(0); s != nil {
 		s.conn.warm()
 	}
 }
 
 // peek returns one that is likely to be served after so many others, or nil.
 func (q *queue) peek(behind int) *share {
-	if q.answered.len > 0 && q.level.len > 0 {
-		if q.levelIsNext == (behind%2 == 0) {
-			return q.level.peek(behind / 2)
-		}
-		return q.answered.peek(behind / 2)
-	}
-	if behind < q.answered.len {
-		return q.answered.peek(behind)
-	}
-	if behind -= q.answered.len; behind < q.level.len {
+	if behind < q.level.len {
 		return q.level.peek(behind)
 	}
 	if behind -= q.level.len; behind < len(q.sorted) {
