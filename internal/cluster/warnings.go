@@ -2,13 +2,19 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/core/tally"
 )
 
 // This file carries the warnings of a node's plain address to the other nodes. See spec/patience.md.
@@ -25,6 +31,8 @@ type warnings struct {
 	mu sync.Mutex
 	// next has a channel for each node that is being warned. That holds only the latest report, which replaces all earlier ones.
 	next map[placement.NodeID]chan []patience.Warning
+
+	isAsking, isUnheard atomic.Bool // See IsUnheard.
 }
 
 // AcceptWarnings must be called before Serve.
@@ -94,6 +102,39 @@ func (m *Member) keepWarning(to placement.NodeID, next chan []patience.Warning) 
 			}
 		}
 	}
+}
+
+// IsUnheard reports whether a machine of this node's cell was silent when it was last asked for a connection, and asks again.
+// Gossip is slower, and cannot tell a cut from a node that has paused or died. Only behind a cut can clients be served by a node that has had no warning.
+func (m *Member) IsUnheard() bool {
+	v, w := m.View(), &m.warnings
+	if v != nil && w.isAsking.CompareAndSwap(false, true) {
+		go func() {
+			ctx, cancel := context.WithTimeout(m.streams.open, tally.WordWithin)
+			defer cancel()
+			var dials errgroup.Group
+			for _, n := range v.Map.Present() {
+				if n.ID != v.Self && n.Cell == v.Map.Node(v.Self).Cell {
+					dials.Go(func() error { return m.knock(ctx, v.Peer(n.ID).Peer) })
+				}
+			}
+			w.isUnheard.Store(dials.Wait() != nil)
+			<-ctx.Done()
+			w.isAsking.Store(false)
+		}()
+	}
+	return w.isUnheard.Load()
+}
+
+// knock fails unless the machine accepts a connection, or refuses it.
+func (m *Member) knock(ctx context.Context, addr string) error {
+	conn, err := m.config.Dial(ctx, addr)
+	if err == nil {
+		conn.Close()
+	} else if !errors.Is(err, syscall.ECONNREFUSED) {
+		return err
+	}
+	return nil
 }
 
 func (m *Member) serveWarnings(ctx context.Context, conn net.Conn, from placement.NodeID) {

@@ -26,6 +26,8 @@ const (
 	surveyor = 2*clientsApart + 1
 	// recheckEvery is how soon a change to the cluster's users is noticed.
 	recheckEvery = time.Second
+	// redialAfter is for a client that would rather wait than get an error.
+	redialAfter = 100 * time.Millisecond
 	// lastRepliesTime lets the requests of a user who has been removed end by themselves. Their replies may hold items.
 	lastRepliesTime = 5 * time.Second
 )
@@ -98,6 +100,12 @@ func (l *Logins) forward(who front.Credentials, batch *resp.Batch, deadline time
 
 func (l *Logins) startOnceAdmitted(who front.Credentials, call *dispatch.Call) {
 	c, err := l.await(who, call.Deadline)
+	for w := call.Batch.Waiting; err != nil && w.OutTrouble && w.Sender.StaysPatient() && !w.Sender.IsAbandoned(time.Now()); {
+		if errors.Is(err, dispatch.ErrDenied) || !pause.For(l.ctx, redialAfter) {
+			break
+		}
+		c, err = l.await(who, time.Now().Add(patience))
+	}
 	if err != nil {
 		call.Result = dispatch.Result{Outcome: dispatch.NotDone, Err: err}
 		call.Finished(call)

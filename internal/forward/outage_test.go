@@ -4,24 +4,23 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/tally"
+	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestAJobQueueWaitsOutALongOutage(t *testing.T) {
 	t.Parallel()
 	var over atomic.Bool
-	r := newRig(t, func(attempt) string {
-		if over.Load() {
-			return "+done\r\n"
-		}
-		return "-CLUSTERDOWN there is no leader\r\n"
-	})
+	r := newRig(t, outage(&over))
 	producer, worker := r.send("SELECT 1", "LPUSH q job"), r.send("SELECT 1", "BRPOP q 1")
 	time.Sleep(28 * time.Second)
 	over.Store(true)
@@ -90,12 +89,7 @@ func TestAJobQueuesWriteIsAnsweredBeforeItsForwarderStops(t *testing.T) {
 func TestALateWriteIsDroppedOnceItsClientHasLeft(t *testing.T) {
 	t.Parallel()
 	var over atomic.Bool
-	r := newRig(t, func(attempt) string {
-		if over.Load() {
-			return "+done\r\n"
-		}
-		return "-CLUSTERDOWN there is no leader\r\n"
-	})
+	r := newRig(t, outage(&over))
 	u := r.send("SELECT 1", "INCR sales")
 	u.expect("OK")
 	u.Conn.Conn.(*net.TCPConn).CloseWrite()
@@ -127,4 +121,74 @@ func TestOnlyBullMQsSlotsWaitOutAnOutageInDatabase0(t *testing.T) {
 	time.Sleep(time.Second)
 	over.Store(true)
 	users[0].expect("done")
+}
+
+// tallying is a node's plain address with the defaults.
+func tallying() *front.Plain {
+	return &front.Plain{Tallying: &front.Tallying{Book: tally.NewBook(1, new(sync.Mutex)), Node: func() uint64 { return 1 }}}
+}
+
+// outage answers as a group with no leader does, until it is over.
+func outage(over *atomic.Bool) func(attempt) string {
+	return func(attempt) string {
+		if over.Load() {
+			return "+done\r\n"
+		}
+		return "-CLUSTERDOWN there is no leader\r\n"
+	}
+}
+
+// B3029.
+func TestAJobQueueAtANodeWaitsByDefault(t *testing.T) {
+	t.Parallel()
+	var over atomic.Bool
+	r := newRigAt(t, tallying(), nil, outage(&over))
+	queue := r.send("SELECT 1", "LPUSH q job")
+	for range 3 { // Each of these takes 1.7 s.
+		r.send("GET k").expect("CLUSTERDOWN")
+	}
+	over.Store(true)
+	queue.expect("OK", "done")
+}
+
+// A client that keeps its connection open may resend the write at a node that has had no warning.
+func TestAJobQueuesWriteIsGivenUpOnceItsNodeCannotWarnOfIt(t *testing.T) {
+	t.Parallel()
+	plain := tallying()
+	plain.IsUnheard = func() bool { return true }
+	queue := newRigAt(t, plain, nil, outage(new(atomic.Bool))).send("SELECT 1")
+	queue.expect("OK")
+	began := time.Now()
+	if queue.send("LPUSH q job").expect("CLUSTERDOWN"); time.Since(began) < 2500*time.Millisecond {
+		t.Errorf("it waited only for %v", time.Since(began))
+	}
+}
+
+// B3031. The large writes have no room in the window, and so are not taken until the outage is over.
+func TestUnlimitedPatienceOutlastsALongTimeInAMinority(t *testing.T) {
+	t.Parallel()
+	var over atomic.Bool
+	r := newRigAt(t, &front.Plain{Patience: security.Unlimited}, nil, outage(&over))
+	r.trouble.Store("CLUSTERDOWN this node is cut off")
+	users := []user{r.send("LPUSH q job"), r.send("LLEN q")}
+	for i := range 12 {
+		users = append(users, r.send("SET k "+strings.Repeat(string(rune('a'+i)), 1<<20)))
+	}
+	time.Sleep(28 * time.Second)
+	over.Store(true)
+	r.trouble.Store("")
+	for _, u := range users {
+		u.expect("done")
+	}
+}
+
+// B3032. The forwarder gives up one attempt to meet the cluster after 10 s.
+func TestALoginsFirstRequestWaitsOutAnOutage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(attempt) string { return "+done\r\n" })
+	r.unheard.Lock()
+	u := r.send("SELECT 1", "LPUSH q job")
+	time.Sleep(12 * time.Second)
+	r.unheard.Unlock()
+	u.expect("OK", "done")
 }

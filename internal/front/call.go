@@ -37,6 +37,7 @@ type call struct {
 	usesScripts bool // see scriptsInUse
 	awaitsItem  bool // see WaitsForItem
 	waitsOut    bool // see WaitsOutTrouble
+	whileHeard  bool // Its patience is patience.WhileHeard.
 	wasParked   bool // see parks
 	isJudged    bool // see judge
 	isCopy      bool // likewise

@@ -40,6 +40,7 @@ type connPatience struct {
 
 	leaving atomic.Bool // Its client has left, or is being sent away. Any goroutine may ask.
 	gaveUp  atomic.Bool // This is rule.GaveUp, for any goroutine.
+	unheard atomic.Bool // This is rule.IsUnheard, likewise.
 
 	arrival
 	parked *parked
@@ -69,7 +70,7 @@ func (c *conn) patience(b *command.Batch) time.Duration {
 		return UsualPatience
 	}
 	return patience.For(patience.Circumstances{
-		Login: c.rights.Patience, Listener: plain.Patience, AtProxy: plain.IsProxy,
+		Login: c.rights.Patience, Listener: plain.Patience, AtProxy: plain.IsProxy, Tallied: plain.hasTallies(),
 		OfQueue: c.database != 0 || b != nil && c.bullSlots[b.Slot], Blocks: b != nil && b.MayBlock(),
 		NearWrite: c.rule.HasWrite() || b != nil && len(c.following()) > 0,
 	})
@@ -78,8 +79,13 @@ func (c *conn) patience(b *command.Batch) time.Duration {
 // dueAfter returns by when the connection's next command is to be answered, wherever that has waited so far.
 func (c *conn) dueAfter(given time.Duration) time.Duration {
 	arrived := c.inAt
-	if given == patience.Brief { // The client's timeout has run on while the loop was held up, and there is no time to spare.
+	switch {
+	case given == patience.Brief: // The client's timeout has run on while the loop was held up, and there is no time to spare.
 		arrived -= max(c.missed, c.lagged)
+	case given == patience.WhileHeard && c.rule.IsUnheard():
+		return 0
+	case given >= patience.WhileHeard: // No wait has used any of it up.
+		arrived = c.loop.now
 	}
 	return c.rule.WaitsSince(arrived) + min(given, longPatience)
 }
@@ -97,8 +103,8 @@ func (k *call) admit() (refusal string) {
 	c := k.conn
 	k.judge(false)
 	given := c.patience(&k.Batch)
-	k.patience, k.waitsOut = min(given, longPatience), given == patience.Unlimited
-	k.due = c.dueAfter(k.patience)
+	k.patience, k.waitsOut, k.whileHeard = min(given, longPatience), given >= patience.WhileHeard, given == patience.WhileHeard
+	k.due = c.dueAfter(given)
 	if !k.Blocking.InTries {
 		k.due += k.Timeout()
 	}
@@ -128,7 +134,7 @@ func (k *call) refusalBy(due time.Duration) string {
 		return ErrResent
 	case k.isCopy, c.rule.GaveUp(), c.hasNoPlace, due-timeLeftMin <= c.loop.now:
 		return errOverdue
-	case k.write != 0 && c.missed >= k.patience && !c.server.config.Plain.IsProxy:
+	case k.write != 0 && c.missed >= k.patience && !k.waitsOut && !c.server.config.Plain.IsProxy:
 		return errOverdue // While this node stood still, the client may have resent the write at another.
 	}
 	return ""
@@ -185,10 +191,10 @@ func (k *call) WaitsForItem() bool { return k.awaitsItem }
 // IsAbandoned is part of Sender.
 func (k *call) IsAbandoned(now time.Time) bool {
 	c := k.conn
-	return c.gaveUp.Load() || c.leaving.Load() && now.Sub(c.server.started) > k.due-k.patience+min(k.patience, UsualPatience)
+	return c.gaveUp.Load() || k.whileHeard && c.unheard.Load() || c.leaving.Load() && now.Sub(c.server.started) > k.due-k.patience+min(k.patience, UsualPatience)
 }
 
 // StaysPatient is part of Sender. No other address could give a client the item that its pop may have taken.
 func (k *call) StaysPatient() bool {
-	return !k.conn.leaving.Load() && (k.conn.server.config.Plain.Trouble() == "" || k.awaitsItem && k.OnlyTakes())
+	return !k.conn.leaving.Load() && (k.waitsOut || k.conn.server.config.Plain.Trouble() == "" || k.awaitsItem && k.OnlyTakes())
 }

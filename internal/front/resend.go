@@ -86,6 +86,9 @@ func (c *conn) step(e patience.Event) patience.Verdict {
 	if c.rule.GaveUp() {
 		c.gaveUp.Store(true)
 	}
+	if unheard := c.rule.IsUnheard(); unheard != c.unheard.Load() {
+		c.unheard.Store(unheard)
+	}
 	return verdict
 }
 
@@ -260,10 +263,12 @@ func (l *loop) watchWaiting() {
 		maps.Copy(l.waiting, l.conns)
 	}
 	l.watchedAt = l.now
+	isUnheard := l.server.config.Plain.IsUnheard
 	for c := range l.waiting {
 		switch k := c.head; {
 		case k != nil && !k.done && !k.mayStillBlock(), k == nil && c.shutOut > 0:
-			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged()})
+			unheard := k != nil && k.whileHeard && (gap >= patience.GiveUpAfter || isUnheard != nil && isUnheard())
+			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged(), Unheard: unheard})
 		case c.isBacklogged() && c.phase != closed:
 			c.step(patience.Event{Kind: patience.Tick, Backlogged: true, Blocks: true})
 		default:

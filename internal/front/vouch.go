@@ -18,11 +18,13 @@ type Tallying struct {
 	Ask func(questions []tally.Report, deadline time.Time) []tally.Word
 }
 
+func (p *Plain) hasTallies() bool { return p.Tallying != nil && p.Tallying.Node() != 0 }
+
 // open is for a write that may run.
 func (k *call) open() {
 	c := k.conn
-	if t := c.server.config.Plain.Tallying; t != nil && t.Node() != 0 {
-		k.entry = c.rule.Open(t.Book, k.Slot, c.patience(&k.Batch), k.credentials)
+	if plain := c.server.config.Plain; plain.hasTallies() {
+		k.entry = c.rule.Open(plain.Tallying.Book, k.Slot, c.patience(&k.Batch), k.credentials)
 	}
 }
 

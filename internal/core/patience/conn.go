@@ -60,6 +60,7 @@ type Event struct {
 	Succeeded  bool // Reply
 	WasCopy    bool // Reply: it refuses the request as a possible copy.
 	Backlogged bool // Take, Tick: there is input that cannot be read yet, behind which the client may have closed.
+	Unheard    bool // Tick: the node is cut off, or has just stood still, so the others may have had no warning.
 
 	// Write is for Take and Reply. It is a hash of the client's host and login and of the request, if that
 	// would take effect again when resent. It is 0 for a read, a request that blocks, and one with a token.
@@ -136,6 +137,7 @@ type volley struct {
 
 	unsureUntil time.Duration // If the connection ends before then, the client may have missed a late reply.
 	hasCopy     bool
+	isUnheard   bool
 	taken       int           // These are all its requests.
 	replied     int           // So many of them have had replies.
 	streamsFrom time.Duration // See Warning.Streams.
@@ -205,6 +207,10 @@ func (c *Conn) WaitsSince(arrived time.Duration) time.Duration { return max(arri
 
 // GaveUp reports whether the client has left after a wait, so that nothing more may be sent for it.
 func (c *Conn) GaveUp() bool { return c.gaveUp }
+
+// IsUnheard reports whether the volley has stalled, and its client could have resent it at another node with no sign here and no warning there.
+// The copy may then run and be forgotten before the original reaches its leader.
+func (c *Conn) IsUnheard() bool { return c.volley.isUnheard }
 
 // WasSlow reports whether the last volley has had a reply so late, and so lately, that its client may have timed out and may still resend it.
 // Only then does it matter that a reply which was written may not have been read. So only then need the forwarder count
@@ -327,6 +333,7 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 		}
 	}
 	if e.Unseen || waited >= e.stalledAfter() { // Its copy may be waiting to be taken too.
+		v.isUnheard = v.isUnheard || v.first != 0 && (e.Unseen || e.Backlogged && c.hasUntaken)
 		c.mark(now, e.Since, shared)
 	}
 	return verdict
@@ -382,6 +389,7 @@ func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {
 	case c.ended: // It closed too soon to have timed out, and may only have closed its own half.
 		c.gaveUp = c.gaveUp || silence >= Usual
 	case silence >= limit:
+		c.volley.isUnheard = c.volley.isUnheard || e.Backlogged || e.Unheard && c.HasWrite()
 		c.mark(now, now-limit, shared)
 	}
 	if e.Backlogged && !c.ended {
@@ -459,7 +467,8 @@ func (c *Conn) mark(now, arrivedBy time.Duration, shared Shared) {
 
 func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 	v, hasUnread := &c.volley, c.isBacklogged && !c.ended
-	if v.first != 0 && (c.ended || c.delivery.isCut || c.silence(now) > c.open.patience) { // Otherwise it will have an answer before it resends.
+	isOverdue := c.silence(now) > c.open.patience || c.open.patience == WhileHeard && v.isUnheard
+	if v.first != 0 && (c.ended || c.delivery.isCut || isOverdue) { // Otherwise it will have an answer before it resends.
 		c.open.doubt()
 	}
 	if c.lease == nil {

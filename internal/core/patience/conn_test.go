@@ -266,12 +266,14 @@ func TestASettingComesBeforeTheDefaults(t *testing.T) {
 		{AtProxy: true, OfQueue: true},
 		{OfQueue: true},
 		{OfQueue: true, Blocks: true},
+		{OfQueue: true, Tallied: true, NearWrite: true},
+		{OfQueue: true, NearWrite: true},
 		{AtProxy: true, OfQueue: true, Listener: time.Second},
 		{Login: Unlimited, Listener: time.Second},
 	} {
 		got = append(got, For(c))
 	}
-	if want := []time.Duration{Usual, Usual, Unlimited, Usual, Unlimited, time.Second, Unlimited}; !slices.Equal(got, want) {
+	if want := []time.Duration{Usual, Usual, Unlimited, Usual, Unlimited, WhileHeard, Brief, time.Second, Unlimited}; !slices.Equal(got, want) {
 		t.Fatalf("the requests were given %v, and not %v", got, want)
 	}
 }

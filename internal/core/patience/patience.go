@@ -23,6 +23,8 @@ const (
 	Brief = 800 * time.Millisecond
 	// Unlimited lasts for as long as the client stays.
 	Unlimited time.Duration = math.MaxInt64
+	// WhileHeard does too, unless the connection IsUnheard.
+	WhileHeard = Unlimited - 1
 )
 
 // Circumstances are all that a request's patience depends on.
@@ -30,6 +32,7 @@ type Circumstances struct {
 	Login, Listener time.Duration // These are the settings. Each is 0 if there is none.
 
 	AtProxy bool // The forwarder is a proxy, and not a node's plain address.
+	Tallied bool // It is a node whose writes have tallies.
 	OfQueue bool // The request is in a numbered database, or for a slot that holds a queue of BullMQ's.
 	Blocks  bool
 	// NearWrite says that its client would resend a write if it timed out: its volley has one, or has more input, which may be one.
@@ -39,7 +42,8 @@ type Circumstances struct {
 // For returns how long a request may go without progress, not counting the timeout of a command that blocks.
 //
 // Plain addresses stand behind load balancers, so a copy may arrive at another node. What has stalled the first write may keep
-// a Warning from getting there too, so only an error that comes before the client's timeout keeps the write from running twice.
+// a Warning from getting there too, so an error before the client's timeout is the surest way to keep the write from running twice.
+// But a job queue takes an error as fatal. So it waits where tallies recognise the copy of a client that has closed its connection.
 func For(c Circumstances) time.Duration {
 	switch {
 	case c.Login != 0:
@@ -48,6 +52,8 @@ func For(c Circumstances) time.Duration {
 		return c.Listener
 	case c.OfQueue && (c.AtProxy || c.Blocks):
 		return Unlimited
+	case c.OfQueue && c.Tallied:
+		return WhileHeard
 	case c.NearWrite && !c.AtProxy:
 		return Brief
 	}

@@ -273,7 +273,7 @@ func (a *app) auditAnswer(c *appConn, o *order) {
 	if o.sentAt > a.troubledUntil+patience.Usual {
 		a.violated("a forwarder failed a request while all was well: %v of %s, since %q", o.words, a.name, r.cause)
 	}
-	if r.patience == longPatience && o.restarts == a.restarts() {
+	if r.patience == longPatience && !r.isUnheard() && o.restarts == a.restarts() {
 		a.violated("a forwarder failed a client that would have waited: %v of %s, since %q", o.words, a.name, r.cause)
 	}
 }

@@ -65,7 +65,11 @@ func (s *simulation) addForwarder(set forwarderSettings) *forwarder {
 func (f *forwarder) String() string { return fmt.Sprint("f", f.number) }
 
 func (f *forwarder) patienceFor(at *shop, blocks, nearWrite bool) time.Duration {
-	return min(longPatience, patience.For(patience.Circumstances{Listener: f.setting, AtProxy: !f.isPlain, OfQueue: at.numbered, Blocks: blocks, NearWrite: nearWrite}))
+	setting := f.setting
+	if setting == longPatience {
+		setting = patience.Unlimited
+	}
+	return patience.For(patience.Circumstances{Listener: setting, AtProxy: !f.isPlain, Tallied: f.hasTallies(), OfQueue: at.numbered, Blocks: blocks, NearWrite: nearWrite})
 }
 
 func (f *forwarder) tick() {
@@ -76,7 +80,7 @@ func (f *forwarder) tick() {
 	open := f.conns[:0]
 	for _, c := range f.conns {
 		if c.follow(); len(c.taken) > 0 && !c.taken[0].MayBlock() {
-			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged()})
+			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged(), Unheard: f.knowsOfCut()})
 		}
 		if !c.leaving || c.isOwed() || c.isWatched {
 			open = append(open, c)
@@ -133,6 +137,7 @@ type plainRequest struct {
 	write         uint64
 	entry         *tally.Entry
 	arrived, due  time.Duration
+	given         time.Duration // This is what patience.For has said.
 	patience      time.Duration
 	judged, ended bool
 	recalled      bool
@@ -254,15 +259,19 @@ func (c *plainConn) takeNext() {
 		return
 	}
 	c.unread, c.input, c.taken, c.hasWaited = c.unread[1:], following, append(c.taken, r), false
-	r.patience = c.patienceFor(c.at, r.MayBlock(), c.rule.HasWrite() || len(following) > 0)
+	r.given = c.patienceFor(c.at, r.MayBlock(), c.rule.HasWrite() || len(following) > 0)
+	r.patience = min(r.given, longPatience)
 	r.due = c.rule.WaitsSince(r.arrived) + r.patience + r.Timeout()
+	if r.patience == longPatience {
+		r.due = c.now + r.patience + r.Timeout()
+	}
 	c.isWatched = c.isWatched || c.isPlain && c.rule.NeedsWatching(r.patience, following)
 	switch r.judged = verdict != patience.Gone; {
 	case verdict == patience.Copy && r.Writes():
 		c.marks["copy refused"]++
 		r.isCopy = true
 		r.fail(retry.Uncertain, mayBeACopy)
-	case verdict != patience.Run || r.due <= c.now:
+	case verdict != patience.Run || r.due <= c.now || r.isUnheard():
 		r.fail(retry.NotDone, "it is overdue")
 	default:
 		if r.write != 0 {
@@ -374,5 +383,9 @@ func (r *plainRequest) StaysPatient() bool { return !r.conn.leaving }
 // IsAbandoned is part of retry.Sender.
 func (r *plainRequest) IsAbandoned(time.Time) bool {
 	c := r.conn
-	return c.rule.GaveUp() || c.leaving && c.now > r.due-r.patience+min(r.patience, patience.Usual)
+	return c.rule.GaveUp() || r.isUnheard() || c.leaving && c.now > r.due-r.patience+min(r.patience, patience.Usual)
+}
+
+func (r *plainRequest) isUnheard() bool {
+	return r.given == patience.WhileHeard && r.conn.rule.IsUnheard()
 }

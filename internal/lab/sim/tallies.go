@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/core/tally"
 )
@@ -13,15 +12,15 @@ import (
 
 const mayBeACopy = "it may be a copy"
 
+func (f *forwarder) hasTallies() bool {
+	return f.isPlain && !f.hasNoTallies && f.plan.Level.HasTallies()
+}
+
 func (c *plainConn) open(r *plainRequest) {
-	if !c.isPlain || c.hasNoTallies || !c.plan.Level.HasTallies() {
+	if !c.hasTallies() {
 		return
 	}
-	given := r.patience
-	if given == longPatience {
-		given = patience.Unlimited
-	}
-	if r.entry = c.rule.Open(c.book, c.at.slot(), given, c.at); !c.isSettling {
+	if r.entry = c.rule.Open(c.book, c.at.slot(), r.given, c.at); !c.isSettling {
 		c.isSettling = true
 		c.every(tally.ReportEvery, c.reportSettled)
 	}

@@ -30,6 +30,9 @@ func (f *forwarder) warnOthers() {
 
 func (f *forwarder) isUnheard() bool { return f.losesWarnings && f.cut.sends && f.now < f.cut.until }
 
+// knowsOfCut stands in for front.Plain.IsUnheard, which lags.
+func (f *forwarder) knowsOfCut() bool { return f.now >= f.cut.since+2*sec && f.now < f.cut.until }
+
 // kill stands in for the kernel, which ends the clients' connections.
 func (f *forwarder) kill() {
 	f.note("%v is killed", f)
@@ -53,7 +56,7 @@ func (f *forwarder) next() *forwarder {
 func (f *forwarder) mayRoam(h habits, at *shop) bool {
 	given := f.patienceFor(at, false, true)
 	switch {
-	case h.timeout < given+200*ms:
+	case given != patience.WhileHeard && h.timeout-200*ms < given:
 		return false
 	case !h.timesVolley:
 		return true
