@@ -46,3 +46,19 @@ func TestALongCopyThatBeginsInTimeIsRefusedToItsEnd(t *testing.T) {
 	f.wait(200 * ms)
 	again.send("a b", "CC")
 }
+
+// B3026. A worker has had the replies to its writes, and shuts down while it blocks.
+func TestWritesWhoseRepliesWereReadAreCopiesOnlyWithTheRestOfTheirPipeline(t *testing.T) {
+	for following, want := range map[string][2]Verdict{"": {Wait, Run}, "b ": {Wait, Run}, "b pop ": {Copy, Copy}} {
+		for i, canWait := range []bool{true, false} {
+			f := &forwarder{t: t}
+			worker := f.connect().send("a b pop", "RRR").answer(2)
+			f.wait(time.Second)
+			worker.close(false)
+			e := Event{Kind: Take, Write: hashOf("a"), Since: f.now, CanWait: canWait, CanHold: true, Bytes: []byte(following)}
+			if got := f.connect().step(e); got != want[i] {
+				t.Errorf("with %q behind it, and more to come being %v, the verdict is %d", following, canWait, got)
+			}
+		}
+	}
+}

@@ -360,7 +360,7 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 			return Run, false
 		case m == nil || piece != nil && piece.requests >= m.requests:
 			m = piece
-		case e.CanWait && len(e.Bytes) == 0 && len(m.following) > 0: // Every push of Sidekiq's begins with the same write.
+		case e.CanWait && len(e.Bytes) < max(1, m.needs) && len(m.following) > 0: // Every push of Sidekiq's begins with the same write.
 			return Wait, false
 		}
 		*k = copying{m, cmp.Or(piece, m), m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.bytes - len(e.Bytes), m.lease.until, false}
@@ -469,6 +469,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 	v, hasUnread := &c.volley, c.isBacklogged && !c.ended
 	isOverdue := c.silence(now) > c.open.patience || c.open.patience == WhileHeard && v.isUnheard
 	if v.first != 0 && (c.ended || c.delivery.isCut || isOverdue) { // Otherwise it will have an answer before it resends.
+		c.open.retire(now, c.readWrites())
 		c.open.doubt()
 	}
 	if c.lease == nil {
@@ -481,7 +482,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 		}
 		v.mark = &mark{
 			lease: c.lease, count: 1, isVolley: true, following: bytes.Clone(v.following), requests: v.requests + max(0, c.copying.left),
-			goesOn: !c.gaveUp && len(v.following) > 0, bytes: v.bytes, hasUnread: hasUnread,
+			goesOn: !c.gaveUp && len(v.following) > 0, bytes: v.bytes, hasUnread: hasUnread, needs: c.copyNeeds(),
 		}
 		marks.add(v.first, v.mark)
 		c.share(marks)

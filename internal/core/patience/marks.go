@@ -35,6 +35,7 @@ type mark struct {
 	goesOn    bool   // The rest of its input may yet be taken.
 	bytes     int    // So much of that had been read.
 	hasUnread bool   // More had come.
+	needs     int    // A copy has at least so many bytes behind the write. See Conn.copyNeeds.
 
 	piece *piece // It is set if the mark is for an earlier volley, and stands in for following.
 }
@@ -44,7 +45,10 @@ func (m *mark) isLong() bool {
 	return m.isCut || len(m.following) == followingBytesMax || m.piece != nil && m.piece.isLong()
 }
 
-func (m *mark) appliesTo(e *Event) bool { return m.count > 0 && e.Since <= m.lease.until }
+func (m *mark) appliesTo(e *Event) bool {
+	hasStopped := e.CanHold && !e.CanWait
+	return m.count > 0 && e.Since <= m.lease.until && (len(e.Bytes) >= m.needs || !hasStopped)
+}
 
 // Marks are what a process remembers of the writes that may have been given up. The zero value is empty.
 //

@@ -157,6 +157,16 @@ func (o *openWrites) doubt() {
 	}
 }
 
+// retire makes pieces of the first n writes of the latest lot, for a client that has left. The address no longer vouches for them.
+func (o *openWrites) retire(now time.Duration, n int) {
+	if n > 0 {
+		read := o.lot
+		o.lot, o.answered = read.Split(n), o.answered-n
+		o.book.Doubt(read)
+		o.book.Retire(read, now+resendAgainWithin)
+	}
+}
+
 // settleEarlier is for a client whose pipeline has ended.
 func (o *openWrites) settleEarlier(now time.Duration) {
 	for len(o.earlier) > 0 {

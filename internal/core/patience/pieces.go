@@ -99,3 +99,25 @@ func (c *Conn) beginVolley(now time.Duration, input []byte) {
 	c.volley = volley{following: c.volley.following[:0]}
 	c.forgetAnswered(c.answered)
 }
+
+// The start of a volley is a piece too, if its client has had those replies and has then left. Only a client that resends whole pipelines sends it again.
+
+// copyNeeds returns how much input comes behind the first write in any such copy, or 0 if that write may be resent by itself.
+func (c *Conn) copyNeeds() int {
+	switch known := len(c.volley.following); {
+	case !c.ended:
+		return 0
+	case len(c.writes) == 0:
+		return known
+	default:
+		return min(known, c.writes[0].offset)
+	}
+}
+
+// readWrites returns how many writes of the latest lot belong to such a start.
+func (c *Conn) readWrites() int {
+	if !c.ended {
+		return 0
+	}
+	return c.open.answered - c.answered
+}

@@ -35,8 +35,9 @@ type Warning struct {
 
 	// Mark tells the sender's marks apart. It is 0 for a volley that is under way.
 	Mark uint64 `json:"mark,omitempty"`
-	// Lasts is for a mark.
+	// Lasts and Needs are for a mark. Only a node that has tallies sends the latter.
 	Lasts time.Duration `json:"lasts,omitempty"`
+	Needs int           `json:"needs,omitempty"`
 
 	// Unsure is for a volley that is under way. Its client may have been gone for so long, behind input that is unread, or a cut.
 	Unsure time.Duration `json:"unsure,omitempty"`
@@ -86,7 +87,7 @@ func (c *Conn) describe(to []Warning, w Warning) []Warning {
 			break
 		}
 		w.Write, w.Requests, w.Following, w.Sums = p.first^c.host, w.Requests+int(p.requests), nil, &[2]uint32{p.sums[0], p.sums[1]}
-		w.HasUnread = true // Its length in bytes is not known.
+		w.HasUnread, w.Needs = true, 0 // Its length in bytes is not known.
 		to = append(to, w)
 	}
 	return to
@@ -100,7 +101,11 @@ type sharedMark struct {
 
 // share is for a volley's new mark.
 func (c *Conn) share(ms *Marks) {
-	for _, w := range c.describe(nil, Warning{HasUnread: c.volley.mark.hasUnread}) {
+	state := Warning{HasUnread: c.volley.mark.hasUnread}
+	if c.open.book != nil {
+		state.Needs = c.volley.mark.needs
+	}
+	for _, w := range c.describe(nil, state) {
 		ms.made++
 		w.Mark = ms.made
 		ms.shared = append(ms.shared, sharedMark{w, c.volley.mark})
@@ -158,7 +163,7 @@ func (w *Warning) mark() mark {
 	isCut := len(w.Following) < w.Bytes || w.Sums != nil
 	return mark{
 		lease: new(lease), count: 1, isVolley: true, following: w.Following, isCut: isCut, requests: w.Requests,
-		goesOn: isCut || len(w.Following) > 0, bytes: w.Bytes, hasUnread: w.HasUnread,
+		goesOn: isCut || len(w.Following) > 0, bytes: w.Bytes, hasUnread: w.HasUnread, needs: w.Needs,
 	}
 }
 

@@ -94,6 +94,12 @@ func (b *Book) Move(l *Lot, to Stage, at time.Duration) {
 	}
 }
 
+// Retire makes pieces of a lot that has not been moved, and says when they are to be settled.
+func (b *Book) Retire(l *Lot, at time.Duration) {
+	b.Move(l, Piece, 0)
+	b.Move(&Lot{writes: l.writes, stage: Piece}, Settled, at)
+}
+
 // Doubt is for a lot whose client may have given up. The address no longer vouches for its writes, or for those that are counted with them.
 func (b *Book) Doubt(l *Lot) {
 	b.mu.Lock()

@@ -174,3 +174,22 @@ func TestAWriteThatReachesItsNodeLongAfterItsCopy(t *testing.T) {
 		c.auditShops()
 	})
 }
+
+// B3026. A worker has had the reply to its write, and leaves while it blocks. Only a copy of its whole pipeline is refused, at any address.
+func TestAWorkerThatLeavesWhileItBlocksCostsALoneCallerNoError(t *testing.T) {
+	t.Parallel()
+	for run := range 4 {
+		scenario(t, three, func(c stage) {
+			f, at := c.balanced(1000)
+			worker := c.addApp(at, f, habits{distance: ms, closes: true, resendsMax: run % 2, resendsAfter: 3 * sec, resendsAnswered: true, roams: true})
+			worker.begin(at.sell("alike"), at.pop(10*sec))
+			c.wait(sec)
+			worker.timeOut(worker.conn)
+			c.wait(200 * ms)
+			honest := at.sell("alike")
+			c.addApp(at, c.forwarders[run/2], habits{distance: ms}).begin(honest)
+			c.auditShops()
+			c.served(honest)
+		})
+	}
+}
