@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 const errResent = "UNCERTAIN a client may have just given up"
@@ -321,4 +322,29 @@ func TestAPlainAddressAnswersAWriteWithinOneSecondByDefault(t *testing.T) {
 func (u user) leave() {
 	u.Conn.Conn.(*net.TCPConn).CloseWrite()
 	io.Copy(io.Discard, u.Conn.Conn)
+}
+
+// B3281. Two load balancers stand before one node, and the client resends through the other.
+func TestACopyThatComesFromAnotherAddressIsRefused(t *testing.T) {
+	t.Parallel()
+	arrived := make(chan struct{}, 100)
+	r := newRigAt(t, &front.Plain{Patience: time.Minute}, nil, func(attempt) string {
+		arrived <- struct{}{}
+		return silence
+	})
+	first := r.send("INCR sales")
+	<-arrived
+	time.Sleep(time.Second)
+	first.Conn.Conn.(*net.TCPConn).CloseWrite()
+	first.expect("UNCERTAIN")
+	again, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", r.addr)
+	if err != nil {
+		t.Skip("this system has only one address on its loopback:", err)
+	}
+	defer again.Close()
+	again.SetDeadline(time.Now().Add(20 * time.Second))
+	io.WriteString(again, "INCR sales\r\n")
+	if v, err := resp.NewReader(again).Read(); v.Text != front.ErrResent {
+		t.Fatalf("the copy got %q, %v", v.Text, err)
+	}
 }

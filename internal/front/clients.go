@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -19,8 +21,8 @@ type origin struct {
 // A client is what all the loops of a server know of an origin.
 type client struct {
 	*budget.Client
-	number              int
-	hostHash, loginHash uint64 // See origin.hashes.
+	number    int
+	loginHash uint64 // It is part of each patience.Event.Write. The host is not, since a copy may come through another load balancer.
 
 	busyLoops atomic.Int32           // So many loops have work of its. See conn.charge.
 	slowIn    [LoopsMax]atomic.Int32 // So many of its connections in each loop are slow. See conn.checkSlowness.
@@ -62,7 +64,7 @@ func (s *Server) join(from origin) *client {
 		}
 		cs.seen++
 		c = &client{Client: s.memory.NewClient(user), number: cs.seen}
-		c.hostHash, c.loginHash = from.hashes()
+		c.loginHash = xxh3.HashString(from.login.Name())
 		cs.all[from] = c
 		cs.count.Add(1)
 	}

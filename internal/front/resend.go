@@ -2,7 +2,6 @@ package front
 
 import (
 	"bytes"
-	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -126,13 +125,6 @@ func (c *conn) noteInput(piece []byte) {
 	}
 }
 
-var hostSeed = maphash.MakeSeed()
-
-// hashes returns the parts of a patience.Event.Write. The host's is even, so that the whole is never 0.
-func (o origin) hashes() (host, login uint64) {
-	return maphash.Comparable(hostSeed, o) << 1, xxh3.HashString(o.login.Name())
-}
-
 // following returns what has arrived behind the call that is being taken.
 func (c *conn) following() []byte {
 	if c.loop.following == nil { // The call has waited.
@@ -151,14 +143,14 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
 	mayRunAgain := k.Writes() && !k.MayBlock() && !k.HasToken()
 	if mayRunAgain || holdsUpRest {
-		k.write = (xxh3.HashSeed(k.Encoded(), c.client.loginHash+uint64(k.Slot)) | 1) ^ c.client.hostHash
+		k.write = xxh3.HashSeed(k.Encoded(), c.client.loginHash+uint64(k.Slot)) | 1
 	}
 	if k.write != 0 && c.loop.now-(k.arrived-c.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
 		c.server.config.Plain.marks.late.Lock()
 		defer c.server.config.Plain.marks.late.Unlock()
 	}
 	verdict := c.step(patience.Event{
-		Kind: patience.Take, Write: k.write, Host: c.client.hostHash, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
+		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
 		Backlogged: c.missedBytes >= hidingBytes, CanWait: canPark && !k.wasParked, CanHold: canPark, Bytes: following,
 	})
 	if mayRunAgain && verdict == patience.Run {

@@ -62,12 +62,10 @@ type Event struct {
 	Backlogged bool // Take, Tick: there is input that cannot be read yet, behind which the client may have closed.
 	Unheard    bool // Tick: the node is cut off, or has just stood still, so the others may have had no warning.
 
-	// Write is for Take and Reply. It is a hash of the client's host and login and of the request, if that
+	// Write is for Take and Reply. It is a hash of the client's login and of the request, which is the same at every node, if that
 	// would take effect again when resent. It is 0 for a read, a request that blocks, and one with a token.
 	// But a request that keeps the input behind it from being taken stands for the writes that may be there.
 	Write uint64
-	// Host is for Take. It is the host's part of that hash. The rest, which is Write^Host, is the same at every node.
-	Host uint64
 	// Since is for Take. It is the earliest time at which the request may have arrived.
 	Since time.Duration
 	// Unseen is for Take. The request arrived while the forwarder stood still for StalledAfter, so a copy may have come right behind it.
@@ -101,7 +99,6 @@ type Conn struct {
 	servedAt  time.Duration // When a request last succeeded, or the client made room for replies.
 	repliedAt time.Duration // The same, but an error counts too.
 	inputAt   time.Duration
-	host      uint64
 
 	volley   volley
 	pieces   pieces
@@ -315,7 +312,7 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	if c.heldAt, c.hasUntaken = 0, len(e.Bytes) > 0; e.Write != 0 {
 		isFirst := v.first == 0
 		if isFirst {
-			v.first, c.host = e.Write, e.Host
+			v.first = e.Write
 			v.follow(e.Bytes)
 		}
 		c.writes = c.memory.Append(c.writes, write{e.Write, e.Since, v.bytes - len(e.Bytes), isFirst, false})

@@ -48,7 +48,7 @@ func (c *Conn) Open(book *tally.Book, slot uint16, patience time.Duration, login
 		o.book, o.lot = book, new(tally.Lot)
 	}
 	w.isOpen, o.patience = true, patience
-	return book.Open(o.lot, tally.Key{Slot: slot, Hash: w.hash ^ c.host}, login)
+	return book.Open(o.lot, tally.Key{Slot: slot, Hash: w.hash}, login)
 }
 
 // answer is for the reply to an open write.

@@ -25,7 +25,7 @@ const (
 
 // A Warning describes a volley whose client may resend it at another node. Its first fields are those of a mark.
 type Warning struct {
-	Write     uint64 `json:"write"` // This is its first write, without Event.Host.
+	Write     uint64 `json:"write"` // This is its first write.
 	Requests  int    `json:"requests"`
 	Bytes     int    `json:"bytes,omitempty"`
 	HasUnread bool   `json:"has_unread,omitempty"`
@@ -78,7 +78,7 @@ func (c *Conn) Warn(to []Warning, now time.Duration, owed, backlogged bool) (_ [
 // describe completes a warning for the volley, and one for each long piece right before it, since a client's pipeline may have begun with any of those.
 func (c *Conn) describe(to []Warning, w Warning) []Warning {
 	v, ps := &c.volley, &c.pieces
-	w.Write, w.Requests, w.Bytes = v.first^c.host, v.requests, v.bytes
+	w.Write, w.Requests, w.Bytes = v.first, v.requests, v.bytes
 	w.Following = bytes.Clone(v.following[:min(len(v.following), warnedBytesMax)])
 	to = append(to, w)
 	for back := range min(len(ps.all), warnedPiecesMax) {
@@ -86,7 +86,7 @@ func (c *Conn) describe(to []Warning, w Warning) []Warning {
 		if !p.isLong() {
 			break
 		}
-		w.Write, w.Requests, w.Following, w.Sums = p.first^c.host, w.Requests+int(p.requests), nil, &[2]uint32{p.sums[0], p.sums[1]}
+		w.Write, w.Requests, w.Following, w.Sums = p.first, w.Requests+int(p.requests), nil, &[2]uint32{p.sums[0], p.sums[1]}
 		w.HasUnread, w.Needs = true, 0 // Its length in bytes is not known.
 		to = append(to, w)
 	}
@@ -190,7 +190,7 @@ func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks, known *mark) 
 	if found = known; c.volley.first != 0 {
 		return found, false
 	}
-	for _, h := range ms.heard[e.Write^e.Host] {
+	for _, h := range ms.heard[e.Write] {
 		switch underWay := h.Mark == 0; {
 		case !h.mark.appliesTo(e) || !h.fits(e.Bytes) || known != nil && h.Requests <= known.requests:
 		case underWay && h.hasStayed(e):
