@@ -127,7 +127,8 @@ func (a *attack) backUpPart(n []*node) {
 
 	spare := newCluster("restored", 1, 7)
 	defer spare.close()
-	spare.admin("restore", spare.nodes()[0].addr, a.dir+"/part")
+	out, status = spare.try("restore", spare.nodes()[0].addr, a.dir+"/part")
+	backups.expect(status == 3, "restoring it exits with %d: %s", status, out)
 	served := 0
 	for _, m := range left {
 		w := must(a.dial(m, time.Second))

@@ -23,14 +23,18 @@ func openArchive(ctx context.Context, where string, keys place.SecretKeys) (*rep
 	if err != nil {
 		return nil, err
 	}
-	return replay.Open(ctx, p, keys, operator().Progress)
+	a, err := replay.Open(ctx, p, keys, operator().Progress)
+	if err == nil && a.Flaws() != nil {
+		operator().Progress(fmt.Sprintf("warning: %v", a.Flaws()))
+	}
+	return a, err
 }
 
 func archiveStatus() *cobra.Command {
 	return &cobra.Command{
 		Use:   "status PLACE",
 		Short: "List the times that can be restored, and any gaps",
-		Long:  "Lists the times that the archive can restore. It needs neither the cluster nor the secret key.\nIf there are none, the exit status is 1.",
+		Long:  "Lists the times that the archive can restore. It needs neither the cluster nor the secret key.\nIf there are none, or if the end of some history cannot be read, the exit status is 1.",
 		Args:  needs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a, err := openArchive(cmd.Context(), args[0], place.SecretKeys{})
@@ -55,7 +59,7 @@ func archiveStatus() *cobra.Command {
 			if err == nil {
 				fmt.Printf("The latest state is %v old.\n", max(time.Since(latest.Time), 0).Round(100*time.Millisecond))
 			}
-			return err
+			return cmp.Or(err, a.Flaws())
 		},
 	}
 }

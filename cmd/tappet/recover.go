@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/ops/replay"
@@ -18,7 +19,7 @@ func init() {
 	var acceptLoss bool
 	var options rescue.Options
 	var backups []string
-	var archive string
+	var archivePlace string
 	var keys place.SecretKeys
 	cmd := &cobra.Command{
 		Use:   "recover URL",
@@ -43,9 +44,9 @@ is interrupted, run it again.`,
 				}
 			}
 			var remains *replay.Remains
-			if archive != "" {
+			if archivePlace != "" {
 				var err error
-				if remains, err = readRemains(cmd.Context(), args[0], archive, keys); err != nil {
+				if remains, err = readRemains(cmd.Context(), args[0], archivePlace, keys); err != nil {
 					return fmt.Errorf("%w (nothing was changed)", err)
 				}
 				defer remains.Close()
@@ -78,13 +79,13 @@ is interrupted, run it again.`,
 	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that are gone for good, for which the command would wait")
 	cmd.Flags().IntSliceVar(&options.Refill, "refill", nil, "if the command asks: the `groups` whose logs are empty because they missed the cluster's restore")
 	cmd.Flags().IntSliceVar(&options.Keep, "keep-empty", nil, "if the command asks: the `groups` whose logs are empty because their keys were deleted")
-	cmd.Flags().StringVar(&archive, "archive", "", "the `place` of the cluster's continuous archive, which is used like a backup of its last second")
+	cmd.Flags().StringVar(&archivePlace, "archive", "", "the `place` of the cluster's continuous archive, which is used like a backup of its last second")
 	addKeyFileFlag(cmd, &keys)
 	root.AddCommand(cmd)
 }
 
 func readRemains(ctx context.Context, addr, where string, keys place.SecretKeys) (*replay.Remains, error) {
-	archive, err := openArchive(ctx, where, keys)
+	a, err := openArchive(ctx, where, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -92,15 +93,21 @@ func readRemains(ctx context.Context, addr, where string, keys place.SecretKeys)
 	if err != nil {
 		return nil, err
 	}
-	if o.Cluster != archive.Cluster {
-		return nil, fmt.Errorf("%s is the archive of cluster %s, and this one is %s", where, archive.Cluster, o.Cluster)
+	if o.Cluster != a.Cluster {
+		return nil, fmt.Errorf("%s is the archive of cluster %s, and this one is %s", where, a.Cluster, o.Cluster)
 	}
-	return archive.Remains(ctx)
+	return a.Remains(ctx, func() []archive.Unlisted {
+		all, err := rescue.AskUnlisted(ctx, operator(), o)
+		if err != nil {
+			fmt.Printf("A node has not said what it last stored, so if group 0 is lost, the list of writes that are left in half may lack some: %v\n", err)
+		}
+		return all
+	})
 }
 
 func printTorn(lines []string) {
 	fmt.Printf("\nThe archive shows %d parts of writes across groups that are left in half.\n", len(lines))
-	fmt.Println("If group 0 was lost too, the archive ended with it. Most such writes are then missing here, since they were made in its last second.")
+	fmt.Println("If group 0 was lost too, and a surviving node has restarted since, the list lacks most of those that the node had led.")
 	for _, line := range lines {
 		fmt.Println("  " + line)
 	}

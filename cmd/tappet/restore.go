@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -39,7 +40,8 @@ With --match the cluster may be one that serves. The keys that fit the pattern a
 one by one, and nothing that it has is replaced without --replace.
 
 With --verify the exit status is 0 if the backup is whole, 1 if it is damaged, and 3 if it is
-unproven: undamaged, but not known to have every key. An unproven backup can be restored.`,
+unproven: undamaged, but not known to have every key. An unproven backup can be restored, and the
+status is then 3 too. So it is if --match has done its work, but some keys need checking.`,
 		Example: `  tappet restore "$NEW" /backups/monday
   tappet restore --at latest --key-file secret.key "$NEW" s3://bucket/archive
   tappet restore --at 2027-01-09T14:02:59Z --changed-until 2027-01-09T14:04:00Z --match 'ticket:*' "$URL" /mnt/archive`,
@@ -99,22 +101,28 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 		return verifyBackup(ctx, from)
 	case f.pattern != nil:
 		return f.putBack(ctx, addr, from, archive, cut)
-	case f.takeOver && archive != nil && time.Since(archive.End()) < silenceBeforeTakeOver:
-		return fmt.Errorf("the old cluster was still writing its archive at %s, so it may be serving; "+
-			"power its nodes off or wipe them, and wait for %v (nothing was changed)", replay.FormatTime(archive.End()), silenceBeforeTakeOver)
-	case cut != nil: // The archive may grow meanwhile, and then the same flag would name another cut.
-		operator().Progress(fmt.Sprintf("restoring the state of %s; if this is interrupted, give that time to --at", replay.FormatTime(cut.Until)))
+	case f.takeOver && archive != nil:
+		if err := checkGone(ctx, archive); err != nil {
+			return fmt.Errorf("%w (nothing was changed)", err)
+		}
+	}
+	if cut != nil { // The archive may grow meanwhile, and then the same flag would name another cut.
+		operator().Progress(fmt.Sprintf("restoring the state of %s; if this is interrupted, give that time to --at", cut.Name()))
 	}
 	m, err := backup.Restore(ctx, operator(), addr, from)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Restored %s.\n", describeBackup(m))
-	if m.Unproven != "" {
-		fmt.Printf("That is all that the backup holds, but it is unproven: %s.\n", m.Unproven)
-	}
-	if f.takeOver {
-		return takeOver(ctx, addr, m.Cluster)
+	oldIDs := strings.Join(append([]string{m.Cluster}, m.FormerIDs...), ",")
+	switch {
+	case m.Unproven != "" && f.takeOver:
+		return exitError{3, fmt.Errorf("that is all that the backup holds, but it is unproven: %s. So the old cluster's clients are not served "+
+			"until you run 'tappet config URL %s %s'", m.Unproven, placement.FormerIDSetting, oldIDs)}
+	case m.Unproven != "":
+		return exitError{3, fmt.Errorf("that is all that the backup holds, but it is unproven: %s", m.Unproven)}
+	case f.takeOver:
+		return takeOver(ctx, addr, oldIDs)
 	}
 	return nil
 }
@@ -122,12 +130,26 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 // silenceBeforeTakeOver is longer than a failover keeps an archive from growing.
 const silenceBeforeTakeOver = 10 * time.Second
 
-// takeOver comes last, so that the old clients never see the cluster empty.
-func takeOver(ctx context.Context, addr, oldID string) error {
-	if err := operator().TakeOver(ctx, addr, oldID); err != nil {
-		return fmt.Errorf("the data is restored, but the old cluster's clients are not yet served: %w; run 'tappet config URL %s %s'", err, placement.FormerIDSetting, oldID)
+// checkGone fails if a node of the archive's cluster answers, or if the archive grows. Either can be true alone, as of a cell without group 0.
+func checkGone(ctx context.Context, archive *replay.Archive) error {
+	const advice = "so it may be serving; power its nodes off or wipe them, and run this again"
+	if at := operator().Find(ctx, archive.Cluster, archive.Writers()); at != "" {
+		return fmt.Errorf("the old cluster answers at %s, %s", at, advice)
 	}
-	fmt.Printf("The cluster now also serves the clients that name cluster %s. Never start that one's nodes again.\n", oldID)
+	operator().Progress(fmt.Sprintf("watching the archive for %v, to see that the old cluster has stopped", silenceBeforeTakeOver))
+	grows, err := archive.Grows(ctx, silenceBeforeTakeOver)
+	if err == nil && grows {
+		return fmt.Errorf("the old cluster is still writing its archive, %s", advice)
+	}
+	return err
+}
+
+// takeOver comes last, so that the old clients never see the cluster empty.
+func takeOver(ctx context.Context, addr, oldIDs string) error {
+	if err := operator().TakeOver(ctx, addr, oldIDs); err != nil {
+		return fmt.Errorf("the data is restored, but the old cluster's clients are not yet served: %w; run 'tappet config URL %s %s'", err, placement.FormerIDSetting, oldIDs)
+	}
+	fmt.Printf("The cluster now also serves the clients that name cluster %s. Never start that one's nodes again.\n", oldIDs)
 	return nil
 }
 

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -54,28 +56,18 @@ func (f *matchFlags) putBack(ctx context.Context, addr string, from backup.Sourc
 		return err
 	}
 	defer cluster.Close()
-	selection := replay.Selection{Pattern: []byte(*f.pattern)}
+	selection := replay.Selection{Pattern: []byte(*f.pattern), List: func(database int, key, what string) { fmt.Printf("db%d %.200q: %s\n", database, key, what) }}
+	var isCurrent bool
 	if f.changedUntil.given {
-		until, err := f.changedUntil.in(ctx, archive)
-		if err == nil {
-			selection.Changes, err = archive.Changes(ctx, selection.Pattern, cut, until)
-		}
-		if err != nil {
+		if selection.Changes, isCurrent, err = f.readChanges(ctx, cluster, archive, cut); err != nil {
 			return fmt.Errorf("%w (nothing was changed)", err)
 		}
 	}
-	var fates [importer.Fates]int64
-	p := &importer.PutBack{Client: cluster, DryRun: f.dryRun, Replace: f.replace, Tell: func(database int, key string, fate importer.Fate, why string) {
-		if fates[fate]++; fate == importer.Refused {
-			fmt.Printf("db%d %.200q: %s\n", database, key, why)
-		} else if verb := verbs[fate]; f.dryRun && verb != "" {
-			fmt.Printf("db%d %.200q: would be %s\n", database, key, verb)
-		}
-	}}
-	passed, err := selection.PutBack(ctx, from, p, operator().Progress)
-	written := fates[importer.Created] + fates[importer.Replaced]
+	source := &notingSource{Source: from}
+	counts, err := selection.PutBack(ctx, source, &importer.PutBack{Client: cluster, DryRun: f.dryRun, Replace: f.replace}, f.dryRun, operator().Progress)
+	written := counts.Fates[importer.Created] + counts.Fates[importer.Replaced]
 	switch {
-	case err != nil && fates == [importer.Fates]int64{} || err != nil && f.dryRun:
+	case err != nil && (counts == replay.Counts{} || f.dryRun):
 		return err
 	case err != nil:
 		return fmt.Errorf("the restore is unfinished after %s keys: %w; run this command again to go on with it", humanize.Comma(written), err)
@@ -84,39 +76,102 @@ func (f *matchFlags) putBack(ctx context.Context, addr string, from backup.Sourc
 	default:
 		fmt.Printf("Put back %s keys, one by one. If a command wrote several keys, only some of them may be back.\n", humanize.Comma(written))
 	}
-	printFates(fates, passed, selection.Changes)
-	if fates[importer.Refused] > 0 {
-		return exitError{status: 1}
+	printCounts(counts)
+	if !source.IsDated() {
+		fmt.Printf("The backup does not say when its groups were frozen, so keys that expire count their time from %s.\n", replay.FormatTime(source.Finished))
+	}
+	doubts := doubtsAbout(counts, selection.Changes, isCurrent)
+	if source.Unproven != "" {
+		doubts = append(doubts, fmt.Errorf("the backup is unproven: %s", source.Unproven))
+	}
+	switch {
+	case counts.Fates[importer.Refused] > 0:
+		return exitError{1, errors.Join(doubts...)}
+	case len(doubts) > 0:
+		return exitError{3, errors.Join(doubts...)}
 	}
 	return nil
 }
 
-var verbs = [importer.Fates]string{importer.Created: "created", importer.Replaced: "replaced"}
+// catchingUpMax is how long the archive may take to reach the present. It is usually 1.5 s behind, and a failover adds some seconds.
+const catchingUpMax = 10 * time.Second
 
-func printFates(fates [importer.Fates]int64, passed replay.Passed, changes *replay.Changes) {
+// readChanges also reports whether the archive has all that was acknowledged before the command began. A refund leaves no other trace.
+func (f *matchFlags) readChanges(ctx context.Context, cluster *client.Client, archive *replay.Archive, from *replay.Cut) (_ *replay.Changes, isCurrent bool, _ error) {
+	until, err := f.changedUntil.in(ctx, archive)
+	if err != nil {
+		return nil, false, err
+	}
+	if now, err := timeOf(ctx, cluster); err != nil {
+		operator().Progress(fmt.Sprintf("warning: the cluster does not tell its time: %v", err))
+	} else if archive, isCurrent, err = archive.Reaching(ctx, now, catchingUpMax); err != nil {
+		return nil, false, err
+	}
+	changes, err := archive.Changes(ctx, []byte(*f.pattern), from, until)
+	return changes, isCurrent, err
+}
+
+// timeOf returns the time by which the cluster dates its archive, which need not be this machine's.
+func timeOf(ctx context.Context, cluster *client.Client) (time.Time, error) {
+	r := cluster.Do(ctx, client.Command{Kind: client.Other, Keys: []string{"any"}, Args: []string{"TIME"}})
+	if err := cmp.Or(r.Err, r.Reply.Err); err != nil {
+		return time.Time{}, err
+	}
+	var seconds, micros int64
+	_, err := fmt.Sscan(r.Reply.Items[0].Text+" "+r.Reply.Items[1].Text, &seconds, &micros)
+	return time.Unix(seconds, 1000*micros), err
+}
+
+// A notingSource keeps the manifest of what it has opened.
+type notingSource struct {
+	backup.Source
+	backup.Manifest
+}
+
+func (s *notingSource) Open(ctx context.Context) (*backup.Image, error) {
+	image, err := s.Source.Open(ctx)
+	if err == nil {
+		s.Manifest = image.Manifest
+	}
+	return image, err
+}
+
+func printCounts(c replay.Counts) {
 	for _, row := range []struct {
 		keys int64
 		what string
 	}{
-		{fates[importer.Created], "were missing"},
-		{fates[importer.Replaced], "had other values, which are replaced"},
-		{fates[importer.Same], "are the same in the cluster"},
-		{fates[importer.Differs], "have other values in the cluster, which stay; --replace overwrites them"},
-		{passed.Unchanged, "did not change between the two times"},
-		{passed.ChangedLater + fates[importer.ChangedLater], "changed later, and stay as they are"},
-		{fates[importer.Expired], "would have expired by now"},
-		{passed.Feeds, "are the streams of feeds, which are never put back"},
-		{fates[importer.Refused], "could not be written, as listed above"},
+		{c.Fates[importer.Created], "were missing"},
+		{c.Fates[importer.Replaced], "had other values, which are replaced"},
+		{c.Fates[importer.Same], "are the same in the cluster"},
+		{c.Fates[importer.Differs], "have other values in the cluster, which stay; --replace overwrites them"},
+		{c.Unchanged, "did not change between the two times"},
+		{c.New, "were made between the two times, and not deleted"},
+		{c.Fates[importer.ChangedLater], "changed later, and stay as they are"},
+		{c.Fates[importer.Expired], "would have expired by now"},
+		{c.Feeds, "are the streams of feeds, which are never put back"},
+		{c.Fates[importer.Refused], "could not be written, as listed above"},
 	} {
 		if row.keys > 0 {
 			fmt.Printf("%12s %s\n", humanize.Comma(row.keys), row.what)
 		}
 	}
-	if changes == nil {
-		return
+}
+
+// doubtsAbout returns what the operator must check. A key that was replaced needs no doubt, since the cluster still had its value from the window.
+func doubtsAbout(c replay.Counts, changes *replay.Changes, isCurrent bool) (doubts []error) {
+	if c.Doubtful > 0 {
+		doubts = append(doubts, fmt.Errorf("%s keys lack what was written to them between the two times, as listed above; 'tappet archive history' shows that", humanize.Comma(c.Doubtful)))
 	}
+	if changes == nil || c.Fates[importer.Created] == 0 {
+		return doubts
+	}
+	const risk = "so a key that was written again and deleted then may be among those put back"
 	for _, gap := range changes.Gaps {
-		fmt.Printf("The archive lacks changes from %s to %s.\n", replay.FormatTime(gap.From), replay.FormatTime(gap.Until))
+		doubts = append(doubts, fmt.Errorf("the archive lacks changes from %s to %s, %s", replay.FormatTime(gap.From), replay.FormatTime(gap.Until), risk))
 	}
-	fmt.Printf("The archive's changes end at %s. If it lacks a key's last delete, that key may be among those put back.\n", replay.FormatTime(changes.Known))
+	if !isCurrent {
+		doubts = append(doubts, fmt.Errorf("the archive lacks the changes since %s, %s", replay.FormatTime(changes.Known), risk))
+	}
+	return doubts
 }

@@ -42,6 +42,7 @@ type Overview struct {
 	Repairs   []placement.Repair   `json:"repairs,omitempty"`
 	Archive   *archiving.Overview  `json:"archive,omitempty"`
 	Standby   *standby.Status      `json:"standby,omitempty"`
+	FormerIDs []string             `json:"former_ids,omitempty"`
 	// Unsettled counts the groups that are moving, or have yet to.
 	Unsettled int             `json:"unsettled"`
 	Load      Load            `json:"load"` // of all data groups, in operations a second
@@ -239,6 +240,7 @@ func (m *Member) Overview() *Overview {
 	v := m.lookout()
 	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
 	o.Splitting, o.Repairs, o.Unsaved = v.splitting(), v.Repairs(), m.saved.Load().Level < o.Level
+	o.FormerIDs = v.Map.Settings.FormerIDs()
 	if m.archiver != nil {
 		o.Archive = m.archiver.Overview()
 	}

@@ -51,5 +51,11 @@ func (l Level) StagesCatalogs() bool { return l >= Fourth }
 // TellsGiving reports whether a node's burden may say that it has just given a group away.
 func (l Level) TellsGiving() bool { return l >= Fourth }
 
+// HasFormerIDs reports whether the map may name several clusters that this one has taken over, and whether backups and the archive list them.
+func (l Level) HasFormerIDs() bool { return l >= Fourth }
+
+// DatesGroups reports whether a backup's manifest may say when each group was frozen.
+func (l Level) DatesGroups() bool { return l >= Fourth }
+
 // ListsArchivers reports whether a manifest of the archive may list the addresses of the nodes that wrote it.
 func (l Level) ListsArchivers() bool { return l >= Fourth }

@@ -87,7 +87,7 @@ func (s *Server) answersTo(id string) bool {
 // hasAlias is false for a proxy, which answers only to the id by which it has itself named the cluster.
 func (s *Server) hasAlias(id string) bool {
 	m := s.nodesMap()
-	return m != nil && (id == m.Settings.FormerID || id == m.Site.Name)
+	return m != nil && (slices.Contains(m.Settings.FormerIDs(), id) || id == m.Site.Name)
 }
 
 // nodesMap is nil for a proxy, and for a node that has no cluster yet.

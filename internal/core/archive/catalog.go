@@ -82,7 +82,10 @@ func (c Catalog) Spans(newest *Manifest) (all []Span, err error) {
 		if span.From.Before(newest.Kept) {
 			span.From = newest.Kept
 		}
-		if all = append(all, span); m.Earlier < newest.Floor {
+		if !m.Latest.IsStale() { // Otherwise all of the span's cuts are.
+			all = append(all, span)
+		}
+		if m.Earlier < newest.Floor {
 			break
 		}
 		if m, err = c.Manifest(m.History, m.Earlier); err != nil {

@@ -67,6 +67,12 @@ type Piece struct {
 	Runs []Run `json:"runs"`
 }
 
+// Unlisted are the pieces that a node has stored, and has not heard to be in any manifest.
+type Unlisted struct {
+	History History `json:"history"`
+	Pieces  []Piece `json:"pieces,omitempty"`
+}
+
 // A Run is the entries of one group that follow the index After, up to and including Last. Runs may overlap.
 type Run struct {
 	Group placement.GroupID `json:"group"`
@@ -107,6 +113,10 @@ func (m Moment) Serves(t time.Time) bool {
 	return t.Equal(m.Until) || t.After(m.Until) && !t.After(m.Time.Add(Reach))
 }
 
+// IsStale reports whether some group logged the mark so late that no time can be said to have the cut's state.
+// Such cuts are from an outage. They share their Until with the last of it, which stands for that time if it can be read.
+func (m Moment) IsStale() bool { return m.Until.After(m.Time.Add(Reach)) }
+
 // A Cut is one that is sealed, and whose every object is stored.
 type Cut struct {
 	Moment
@@ -126,10 +136,14 @@ type Manifest struct {
 	Number  Number       `json:"number"`
 	Level   format.Level `json:"level"`         // This is the cluster's format level.
 	Key     string       `json:"key,omitempty"` // The history's objects are encrypted to this age public key, if there is one.
+	// FormerIDs are those that the cluster served beside its own, which a takeover must serve too.
+	FormerIDs []string `json:"former_ids,omitempty"`
 	// Sealer tells the next writer whether this is from its own cluster or from a clone. A reader has no use for it.
 	Sealer placement.SealerID `json:"sealer,omitempty"`
 	// Nodes are the addresses that the cluster's nodes had. They serve the same end.
 	Nodes []string `json:"nodes,omitempty"`
+	// Clients are their addresses for clients, at which a takeover asks whether they are gone.
+	Clients []string `json:"clients,omitempty"`
 
 	Pieces []Piece `json:"pieces,omitempty"`
 	Bases  []Base  `json:"bases,omitempty"`

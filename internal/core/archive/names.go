@@ -36,6 +36,12 @@ const (
 // Folder returns the folder of a manifest.
 func (h History) Folder(n Number) Folder { return Folder{h, n - n%FolderManifests} }
 
+// IsWellFormed reports whether a folder at the top of a place has a name that a history could have.
+func (h History) IsWellFormed() bool { return strings.HasPrefix(string(h), "history-") }
+
+// Manifests returns what the names of all its manifests begin with.
+func (h History) Manifests() string { return string(h) + "/manifests/" }
+
 // Manifest returns the name of a manifest.
 func (h History) Manifest(n Number) string {
 	return fmt.Sprintf("%s%012d", h.Folder(n).Manifests(), n)
@@ -45,7 +51,7 @@ func (h History) Manifest(n Number) string {
 func (f Folder) Index() string { return fmt.Sprintf("%s%s/%012d", IndexPrefix, f.History, f.First) }
 
 // Manifests returns what the names of the folder's manifests begin with.
-func (f Folder) Manifests() string { return fmt.Sprintf("%s/manifests/%012d/", f.History, f.First) }
+func (f Folder) Manifests() string { return fmt.Sprintf("%s%012d/", f.History.Manifests(), f.First) }
 
 // Data returns what the names of the folder's pieces and bases begin with.
 func (f Folder) Data() string { return fmt.Sprintf("%s/data/%012d/", f.History, f.First) }

@@ -53,6 +53,15 @@ func PagesOf(replicas Replicas) marks.Pages {
 	return nil
 }
 
+// LastCutOf returns the latest that the node's replica of group 0 has, or the zero Cut.
+func LastCutOf(replicas Replicas) (cut marks.Cut) {
+	if meta := replicas(placement.Meta); meta != nil {
+		v, _, _ := meta.State().Tx(placement.Slot([]byte(marks.Key))).Get([]byte(marks.Key))
+		cut, _ = marks.Decode(v.Bytes()) // There is none before the first.
+	}
+	return cut
+}
+
 func (s *Sealer) addCut(cut marks.Cut) {
 	if cut.Mark <= s.read || cut.Mark.History() != s.count {
 		return

@@ -246,6 +246,15 @@ func (s *Shipper) StoredPiece(o archive.Object, next archive.Number) {
 	s.pieces = append(s.pieces, StoredPiece{archive.Piece{Object: o, Runs: oldest.Runs}, next})
 }
 
+// Unlisted returns the pieces that its next report would have.
+func (s *Shipper) Unlisted() archive.Unlisted {
+	u := archive.Unlisted{History: s.History}
+	for _, stored := range s.pieces {
+		u.Pieces = append(u.Pieces, stored.Piece)
+	}
+	return u
+}
+
 // A Freezing is a base that is to be written, in the folder of its From. The host ends its state.
 type Freezing struct {
 	archive.Base

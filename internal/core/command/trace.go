@@ -16,6 +16,14 @@ func LoanIn(item kv.LedgerItem) (_ Attempt, keys [][]byte, ok bool) {
 	return attempt, keys, ok
 }
 
+// ExpiriesOfLoan returns those that the keys of LoanIn had when they were lent.
+func ExpiriesOfLoan(item kv.LedgerItem) (expiries []int64) {
+	for _, k := range decodeLoan(Attempt{}, item.Value).keys {
+		expiries = append(expiries, k.expiry)
+	}
+	return expiries
+}
+
 // Writes returns what a Return does to the values of the lender's keys. The effects have neither slots nor lives.
 func (l *Letter) Writes() (all []kv.Effect) {
 	for d := wire.NewDecoder(l.Body); d.More(); {

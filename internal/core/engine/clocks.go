@@ -12,6 +12,7 @@ import (
 type Offsets struct {
 	Agreed   Millis // This gives the time by which commands run.
 	Token    Millis // This gives the time by which forwarders date their tokens.
+	Latest   Millis // This gives the latest of the clocks that may be right.
 	Known    bool   // The clocks that may be right are near enough to each other for a token to suit them all.
 	Disputed bool   // See group.Group.TimeDisputed.
 }
@@ -26,7 +27,7 @@ func (e *Engine) offsets() Offsets {
 	for _, h := range e.replicas {
 		if clocks := h.TokenClocks(); h.id != placement.Meta && len(clocks) > 0 {
 			known := clocks[len(clocks)-1]-clocks[0] < kv.RetryWindowMillis/2
-			return Offsets{Millis(h.AgreedWall() - e.now.Wall), Millis(earliestUnspent(clocks, e.spent) - e.now.Wall), known, h.TimeDisputed()}
+			return Offsets{Millis(h.AgreedWall() - e.now.Wall), Millis(earliestUnspent(clocks, e.spent) - e.now.Wall), Millis(clocks[len(clocks)-1] - e.now.Wall), known, h.TimeDisputed()}
 		}
 	}
 	return Offsets{}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -90,11 +91,14 @@ func (s *State) retime(e *Effect) {
 		slot.attributes[FieldClock] = fieldClockOf(givers).movedTo(int64(e.N), MillisUp(s.now)).encode()
 		slot.followFieldClock()
 	}
-	slot.keys.retime(func(staged int64) int64 {
-		left := staged - stagedOffset - int64(e.N)
-		if left <= 0 {
-			return deleted
-		}
-		return later(left, MillisUp(s.now))
-	})
+	slot.keys.retime(func(staged int64) int64 { return e.Retimed(staged, s.now) })
+}
+
+// Retimed returns what a Retime makes of a staged expiry, at a log time.
+func (e Effect) Retimed(staged int64, now time.Duration) int64 {
+	left := staged - stagedOffset - int64(e.N)
+	if left <= 0 {
+		return deleted
+	}
+	return later(left, MillisUp(now))
 }

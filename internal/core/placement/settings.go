@@ -44,7 +44,7 @@ type Settings struct {
 	// since a cut link would then stop all sales. Turn it on where a lost write costs more than a stop. See journal/standby.md.
 	StandbyLag time.Duration `json:"standby_lag,omitempty"`
 
-	// FormerID is that of a cluster which this one has taken over, or "". Clients that name it are served, so no program needs a new URL.
+	// FormerID has those of the clusters which this one has taken over, between commas. Clients that name one are served, so no program needs a new URL.
 	// It is off by default, since nothing then tells a client which of the two it has reached. Turn it on only once the other is gone for good.
 	// See journal/restoring.md.
 	FormerID string `json:"former_id,omitempty"`
@@ -77,7 +77,7 @@ var replaceAfter = timeSetting("replace-after", "how long a node is down before 
 var AllSettings = []Setting{
 	archivePlace, archiveKeep, archiveKey,
 	{
-		Name: FormerIDSetting, Help: "the id of a cluster that is gone for good, whose clients this one serves too, or off (the default)",
+		Name: FormerIDSetting, Help: "the ids of clusters that are gone for good, whose clients this one serves too, or off (the default)",
 		Get: func(s Settings) string { return cmp.Or(s.FormerID, valueOff) }, Set: setFormerID,
 	},
 	{
@@ -155,19 +155,34 @@ const FormerIDSetting = "former-id"
 
 var idShape = regexp.MustCompile(`^(dev-)?[a-z2-7]{16,26}$`)
 
+// formerIDsMax keeps the map small.
+const formerIDsMax = 16
+
+// FormerIDs returns the ids in the setting.
+func (s Settings) FormerIDs() []string {
+	return strings.FieldsFunc(s.FormerID, func(r rune) bool { return r == ',' })
+}
+
 func setFormerID(m *Map, value string) error {
-	switch id := strings.TrimPrefix(value, "tappet-"); {
-	case value == valueOff, value == valueDefault:
+	if value == valueOff || value == valueDefault {
 		m.Settings.FormerID = ""
-	case !idShape.MatchString(id):
-		return errors.New("former-id must be off, or a cluster's id as 'tappet archive status' shows it, without any secret")
-	case id == m.Cluster:
-		return errors.New("that is this cluster's own id; give the id of the one that it replaces")
-	case !m.Level.HasFormerID():
-		return errors.New("former-id needs the newest format level; upgrade every node, and run 'tappet upgrade finish'")
-	default:
-		m.Settings.FormerID = id
+		return nil
 	}
+	var ids []string
+	for id := range strings.SplitSeq(value, ",") {
+		switch id = strings.TrimPrefix(id, "tappet-"); {
+		case !idShape.MatchString(id):
+			return errors.New("former-id must be off, or a cluster's id as 'tappet archive status' shows it, without any secret; put commas between several")
+		case id == m.Cluster:
+			return errors.New("that is this cluster's own id; give the id of the one that it replaces")
+		case !m.Level.HasFormerID() || len(ids) > 0 && !m.Level.HasFormerIDs():
+			return errors.New("former-id needs the newest format level; upgrade every node, and run 'tappet upgrade finish'")
+		case len(ids) == formerIDsMax:
+			return fmt.Errorf("former-id takes at most %d ids; leave out those that no program names", formerIDsMax)
+		}
+		ids = append(ids, id)
+	}
+	m.Settings.FormerID = strings.Join(ids, ",")
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
@@ -23,17 +24,18 @@ func (a Admin) Configure(ctx context.Context, addr string, set *controller.Assig
 	return s, err
 }
 
-// TakeOver has the cluster serve the clients that name another, and returns once no node turns them away.
+// TakeOver has the cluster serve the clients that name some others, whose ids are between commas, and returns once no node turns them away.
 // A node that is down hears of it when it is back.
-func (a Admin) TakeOver(ctx context.Context, addr, oldID string) error {
+func (a Admin) TakeOver(ctx context.Context, addr, oldIDs string) error {
 	o, err := a.Overview(ctx, addr)
 	if err == nil {
-		_, err = a.Configure(ctx, addr, &controller.Assignment{Name: placement.FormerIDSetting, Value: oldID})
+		_, err = a.Configure(ctx, addr, &controller.Assignment{Name: placement.FormerIDSetting, Value: oldIDs})
 	}
 	if err != nil {
 		return err
 	}
 	_, secret := clusterid.Split(a.Dialer.Password)
+	oldID, _, _ := strings.Cut(oldIDs, ",")
 	a.Dialer.Password = clusterid.Password(oldID, secret)
 	ctx, cancel := context.WithTimeout(ctx, savingMax)
 	defer cancel()
@@ -45,6 +47,22 @@ func (a Admin) TakeOver(ctx context.Context, addr, oldID string) error {
 		}
 		return nil
 	})
+}
+
+// Find returns one of the addresses at which a node of the cluster with that id answers, or "". It asks with the same credentials.
+func (a Admin) Find(ctx context.Context, id string, addrs []string) string {
+	_, secret := clusterid.Split(a.Dialer.Password)
+	a.Dialer.Password = clusterid.Password(id, secret)
+	answers := make([]bool, len(addrs))
+	_ = each(len(addrs), func(i int) error {
+		o, err := a.Overview(ctx, addrs[i])
+		answers[i] = err == nil && o.Cluster == id
+		return nil
+	})
+	if i := slices.Index(answers, true); i >= 0 {
+		return addrs[i]
+	}
+	return ""
 }
 
 // isTurnedAway reports whether a node refuses the login for naming another cluster.

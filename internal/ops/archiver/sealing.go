@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
@@ -27,6 +28,7 @@ const (
 type sealing struct {
 	*shipping
 	id       placement.SealerID
+	cutAt    atomic.Int64 // This is the last cut's Time.
 	pollers  map[placement.NodeID]wake
 	reported wake
 	heardAt  sync.Map // Its keys are the addresses from which nodes have answered.
@@ -60,6 +62,9 @@ func (s *sealing) withSealer(do func(*archiving.Sealer)) {
 func (s *sealing) run(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	if s.recallLastCut(ctx) != nil {
+		return
+	}
 	go s.writeManifests(ctx)
 	go s.prune(ctx)
 	go s.watchHistories(ctx)
@@ -72,11 +77,12 @@ func (s *sealing) run(ctx context.Context) {
 
 func (s *sealing) cut(ctx context.Context) {
 	var progress marks.Progress
-	s.withSealer(func(sealer *archiving.Sealer) { progress = sealer.Progress(s.store.AgreedTime()) })
+	s.withSealer(func(sealer *archiving.Sealer) { progress = sealer.Progress(s.now()) })
 	cut, m, issued := s.Member.Cut(ctx, progress)
 	if !issued {
 		return
 	}
+	s.cutAt.Store(cut.Time)
 	pages, err := s.pagesBefore(ctx, cut)
 	if err != nil {
 		return
@@ -120,7 +126,7 @@ func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
 		s.withSealer(func(sealer *archiving.Sealer) {
 			if err == nil && a.Report != nil {
 				s.heardAt.Store(a.From, true)
-				sealer.Hear(id, a.Report, s.store.AgreedTime())
+				sealer.Hear(id, a.Report, s.now())
 			} else {
 				sealer.Silent(id)
 			}
@@ -195,8 +201,14 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 		return errNothingDue
 	}
 	next.Sealer = s.id
+	if m := s.Member.View().Map; m.Level.HasFormerIDs() {
+		next.FormerIDs = m.Settings.FormerIDs()
+	}
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
 		next.Nodes = addressesIn(v)
+		for _, n := range v.Map.Present() {
+			next.Clients = append(next.Clients, v.Peer(n.ID).Client)
+		}
 	}
 	err := s.site.create(ctx, next.Manifest)
 	if err == nil {

@@ -32,6 +32,7 @@ var hushTimes = []time.Duration{time.Second, time.Second, time.Second, time.Seco
 // A cut is the instant that one pass of a backup copies.
 type cut struct {
 	name    string
+	at      time.Time      // The groups had all been frozen by then.
 	crossed byGroup[int64] // What command.Crossed said then.
 	keepers byGroup[string]
 	late    byGroup[bool]
@@ -112,6 +113,7 @@ func (c *copier) makeCut(ctx context.Context) (err error) {
 			return err
 		}
 		if err = c.freezeAll(ctx, length); err == nil {
+			c.cut.at = time.Now()
 			return nil
 		}
 		c.tellKeepers(ctx, releaseStep)

@@ -87,6 +87,10 @@ type Manifest struct {
 	Keys     int64        `json:"keys"`
 	// Terms has, from group 1, the term of the leader or the log that each file came from, or 0 if that is not known.
 	Terms []uint64 `json:"terms,omitempty"`
+	// FormerIDs are those that the cluster served beside its own, which a takeover must serve too.
+	FormerIDs []string `json:"former_ids,omitempty"`
+	// Frozen has, from group 1, the milliseconds from Started until each group was frozen. It is empty if that is not known.
+	Frozen []int64 `json:"frozen,omitempty"`
 	// Salvaged means that it was made from the directories of stopped nodes. The times are then those of the salvage.
 	Salvaged bool `json:"salvaged,omitempty"`
 	// Archived means that it was rebuilt from the continuous archive. Such a manifest is never stored.
@@ -95,7 +99,21 @@ type Manifest struct {
 	Unproven string `json:"unproven,omitempty"`
 }
 
-const manifestBytesMax = 64 << 10
+// timeOf returns when the group had the state in its file. If that is not known, it errs towards longer holds.
+func (m *Manifest) timeOf(group placement.GroupID) time.Time {
+	switch {
+	case int(group) <= len(m.Frozen):
+		return m.Started.Add(time.Duration(m.Frozen[group-1]) * time.Millisecond)
+	case m.Archived: // Each group logs the cut's mark as soon as it can.
+		return m.Started
+	}
+	return m.Finished
+}
+
+// IsDated reports whether it is known when each group had the state in its file.
+func (m *Manifest) IsDated() bool { return m.Archived || len(m.Frozen) > 0 }
+
+const manifestBytesMax = 1 << 20
 
 func (m *Manifest) decode(r io.Reader) error {
 	text, err := io.ReadAll(io.LimitReader(r, manifestBytesMax))

@@ -31,7 +31,8 @@ type Image struct {
 	// These are known once the image has been verified.
 	outcomes []*command.Outcome
 	loans    []command.Attempt
-	times    []time.Duration // This has each group's log time, from group 1.
+	times    []time.Duration  // This has each group's log time, from group 1.
+	marks    []placement.Mark // Likewise, its last mark.
 	latest   *kv.LatestCopies
 	catalog  string // the newest that any group has
 	cover    *cover

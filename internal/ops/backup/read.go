@@ -13,7 +13,7 @@ import (
 // A Group is a copy of one, with its loans settled.
 type Group struct {
 	State  *kv.State
-	Time   time.Time // The group had this state no later than this.
+	Time   time.Time // This is when the group had this state.
 	latest *kv.LatestCopies
 }
 
@@ -48,7 +48,7 @@ func ReadGroups(ctx context.Context, from Source, progress func(string), visit f
 		defer state.Close()
 		visiting.Lock()
 		defer visiting.Unlock()
-		return visit(Group{state, image.Finished, image.latest})
+		return visit(Group{state, image.timeOf(group), image.latest})
 	})
 }
 

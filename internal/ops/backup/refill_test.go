@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -202,4 +203,39 @@ func TestALoanInOneBackupIsSettledByTheOutcomeInAnother(t *testing.T) {
 
 func noneOutdated(_ string, files, _ []*kv.Inventory) ([]bool, error) {
 	return make([]bool, len(files)), nil
+}
+
+// B3320. An entry has one stamp, so a cut in its middle and the end of the log have the same log time. The order of the backups must not decide.
+func TestTheRestOfAnEntryOutranksACutInItsMiddle(t *testing.T) {
+	overlay := kv.NewOverlay(kv.New())
+	overlay.Hear(7)
+	draft := overlay.Draft(time.Second)
+	has("seat", 7)(draft)
+	draft.Admit()
+	entry := overlay.Seal()
+	before, _ := kv.BeforeMark(entry, 7)
+	for _, id := range []kv.BackupID{1, 5} {
+		r, err := OpenRefill(t.Context(), nil, replayed{before, 3}, replayed{entry, id})
+		if err == nil {
+			err = r.Choose("ours", 1, nil)
+		}
+		if err != nil || r.sources[7].backup.ID != id {
+			t.Errorf("with the id %d, the end of the log is not chosen: %v", id, err)
+		}
+	}
+}
+
+// replayed is a source of one group, which has applied one entry.
+type replayed struct {
+	entry []byte
+	id    kv.BackupID
+}
+
+func (r replayed) Open(context.Context) (*Image, error) {
+	load := func(context.Context, placement.GroupID) (*kv.State, error) {
+		state := kv.New()
+		state.Apply(r.entry)
+		return state, nil
+	}
+	return &Image{Manifest: Manifest{Cluster: "ours", Groups: 1}, ID: r.id, Load: load, Check: func(int64) error { return nil }}, nil
 }

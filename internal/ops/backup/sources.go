@@ -154,11 +154,16 @@ func (c *choice) sourceOf(slot uint16) source {
 func (c *choice) newest(slot uint16, founder placement.GroupID) (newest *Image) {
 	var its Copy
 	for _, b := range c.own {
-		if saved, ok := b.copyOf(slot, founder); ok && !b.outdated[saved.Group-1] && (newest == nil || b.hasNewer(its)) {
+		if saved, ok := b.copyOf(slot, founder); ok && !b.outdated[saved.Group-1] && (newest == nil || b.hasNewer(its) || b.goesOnFrom(newest, its, saved)) {
 			newest, its = b, saved
 		}
 	}
 	return newest
+}
+
+// goesOnFrom orders two copies of one log time. A cut ends in the middle of an entry, whose later writes have the same stamp, but follow a mark.
+func (a *Image) goesOnFrom(other *Image, its, own Copy) bool {
+	return own.Group == its.Group && !other.hasNewer(own) && a.marks[own.Group-1] > other.marks[its.Group-1]
 }
 
 // IsForeign reports whether the slot would come from a backup of another cluster.

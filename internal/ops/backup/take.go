@@ -37,7 +37,7 @@ func take(ctx context.Context, a admin.Admin, addr string, to Location, partial 
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Cluster: l.Cluster, Level: l.Level, Started: started, Groups: len(l.Groups) - 1}
+	m := &Manifest{Cluster: l.Cluster, FormerIDs: l.FormerIDs, Level: l.Level, Started: started, Groups: len(l.Groups) - 1}
 	c := &copier{leaders: l}
 	var lacks []string
 	if partial {
@@ -49,6 +49,12 @@ func take(ctx context.Context, a admin.Admin, addr string, to Location, partial 
 	if err := Write(ctx, to, m, func(w *Writer) error {
 		c.writer = w
 		err := c.copyWhole(ctx)
+		if m.Level.DatesGroups() {
+			m.Frozen = make([]int64, w.lastGroup())
+			for group, at := range c.frozen.snapshot() {
+				m.Frozen[group-1] = at.Sub(started).Milliseconds()
+			}
+		}
 		return cmp.Or(c.checkSameFormat(ctx), err)
 	}); err != nil {
 		return nil, err
@@ -114,6 +120,7 @@ type copier struct {
 	writer  *Writer
 	copies  turns
 	cut     *cut
+	frozen  byGroup[time.Time]
 	stopped []placement.GroupID // which are left out
 }
 
@@ -148,7 +155,12 @@ func (c *copier) copy(ctx context.Context, group placement.GroupID) error {
 		return c.copies.run(func() error {
 			first := chunkRequest{Cluster: c.writer.manifest.Cluster, Group: group, Begin: rand.Text(), Format: formatFor(c.writer.manifest.Level), Abandons: tries, Cut: cut}
 			tries = append(tries, first.Begin)
-			return c.writer.save(group, func(file io.Writer) (uint64, error) { return download(ctx, c, from, first, file) })
+			return c.writer.save(group, func(file io.Writer) (uint64, error) {
+				if c.frozen.swap(group, c.cut.at); cut == "" { // The first request freezes it.
+					c.frozen.swap(group, time.Now())
+				}
+				return download(ctx, c, from, first, file)
+			})
 		})
 	})
 }

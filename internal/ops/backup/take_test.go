@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -44,5 +45,30 @@ func TestAPartialBackupDoesNotWaitForAnEmptiedGroupThatHasStopped(t *testing.T) 
 	groups[0].Commits, groups[2].State = true, placement.Merging
 	if stopped, lacks := stoppedIn(groups); !slices.Equal(stopped, []placement.GroupID{2, 3}) || len(lacks) != 1 {
 		t.Errorf("it leaves out %v, and names %q", stopped, lacks)
+	}
+}
+
+// B3047.
+func TestAGroupIsDatedByItsFreezingAndNotByTheEndOfTheBackup(t *testing.T) {
+	var frozen time.Time
+	addr := startNode(t, 1, func(request []byte, deliver func([]byte) (any, error)) (any, error) {
+		var req chunkRequest
+		if json.Unmarshal(request, &req) == nil && req.Begin != "" {
+			frozen = time.Now()
+		}
+		return deliver(request)
+	})
+	to := At(t.TempDir())
+	m, err := Take(t.Context(), admin.Admin{}, addr, to)
+	if err == nil {
+		err = ReadGroups(t.Context(), to, nil, func(g Group) error {
+			if g.Time.Before(m.Started) || g.Time.After(frozen) {
+				t.Errorf("a group that was frozen at %v is dated %v", frozen, g.Time)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -37,7 +37,7 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 	ran := make([]kv.Spans, backup.Groups)
 	outcomes := make([][]*command.Outcome, backup.Groups)
 	loans := make([][]command.Attempt, backup.Groups)
-	backup.times = make([]time.Duration, backup.Groups)
+	backup.times, backup.marks = make([]time.Duration, backup.Groups), make([]placement.Mark, backup.Groups)
 	catalogs := make([]string, 1+backup.Groups)
 	var slots cover
 	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(ctx context.Context, group placement.GroupID) error {
@@ -51,7 +51,7 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 		}
 		ran[group-1], outcomes[group-1] = state.Tokens(), command.OutcomesIn(state)
 		backup.times[group-1], loans[group-1] = state.Now(), command.LoansIn(state)
-		catalogs[group] = state.Catalog()
+		catalogs[group], backup.marks[group-1] = state.Catalog(), state.Mark()
 		slots.note(group, state)
 		return nil
 	})

@@ -23,8 +23,6 @@ type PutBack struct {
 	Client  *client.Client
 	DryRun  bool
 	Replace bool // It overwrites the keys for which the cluster has other values.
-	// Tell is given each key's fate, and the reason for one that is Refused. It is not called twice at a time.
-	Tell func(database int, key string, fate Fate, why string)
 
 	mu       sync.Mutex
 	expected map[name]summary // This has the keys that exist, once Expect has been called.
@@ -64,7 +62,7 @@ func (p *PutBack) Expect(ctx context.Context, s Saved) error {
 		p.expected = map[name]summary{}
 	}
 	p.mu.Unlock()
-	return p.each(ctx, s, func(j job) error {
+	return p.each(ctx, s, func(_ SavedKey, j job) error {
 		r, err := steadily(j.original(""))
 		if _, refused := err.(refusal); refused { // No value matches, so the key stays.
 			r.digest, err = 2, nil
@@ -77,8 +75,9 @@ func (p *PutBack) Expect(ctx context.Context, s Saved) error {
 }
 
 // Write puts the keys back. One that expires does so when it would have.
-func (p *PutBack) Write(ctx context.Context, s Saved) error {
-	return p.each(ctx, s, func(j job) error {
+// Each key's fate goes to tell, one at a time, with the reason for one that is Refused.
+func (p *PutBack) Write(ctx context.Context, s Saved, tell func(_ SavedKey, _ Fate, why string)) error {
+	return p.each(ctx, s, func(key SavedKey, j job) error {
 		fate, err := Refused, errChanged
 		for try := 0; try < triesMax && isWorthAnotherTry(err); try++ {
 			fate, err = p.tryWriting(j)
@@ -94,7 +93,7 @@ func (p *PutBack) Write(ctx context.Context, s Saved) error {
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.Tell(j.database, j.key, fate, string(why))
+		tell(key, fate, string(why))
 		return nil
 	})
 }
@@ -133,7 +132,7 @@ func (p *PutBack) tryWriting(j job) (_ Fate, err error) {
 	return fate, err
 }
 
-func (p *PutBack) each(ctx context.Context, s Saved, do func(job) error) error {
+func (p *PutBack) each(ctx context.Context, s Saved, do func(SavedKey, job) error) error {
 	r := &run{places: semaphore.NewWeighted(placesMax), source: side{survey: survey{features: features{streamCounters: true, fieldsExpire: true}}}}
 	r.target = side{server: Tappet{p.Client}.connect(ctx, "the cluster")}
 	defer r.target.close()
@@ -144,7 +143,7 @@ func (p *PutBack) each(ctx context.Context, s Saved, do func(job) error) error {
 	from := readerOf(s)
 	return each(ctx, r, putBackWorkers, withoutErrors(s.Keys), func(w *worker, k SavedKey) error {
 		n := name{int(placement.DatabaseOf(k.Slot)), k.Name}
-		return do(job{w, n, savedSlot{from, k.Slot}, r.target.database(n.database)})
+		return do(k, job{w, n, savedSlot{from, k.Slot}, r.target.database(n.database)})
 	})
 }
 

@@ -25,6 +25,8 @@ type Place interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Get opens an object. If there is none, its error is fs.ErrNotExist.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
+	// Folders returns the names of those directly in a folder, or at the top if that is "", in order. All such names end with a slash.
+	Folders(ctx context.Context, folder string) ([]string, error)
 	// List returns the objects whose names begin with the prefix, in the order of their names.
 	List(ctx context.Context, prefix string) ([]Object, error)
 	// Delete removes an object. It is no error if there is none.

@@ -3,6 +3,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/core/archive"
-	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
@@ -27,7 +27,7 @@ type Archive struct {
 	place     place.Place
 	keys      place.SecretKeys
 	progress  func(string)
-	histories []*archive.Manifest // This is the newest manifest of each history that has a cut, the latest history last.
+	histories []history // The latest is last.
 }
 
 // IsAt reports whether a place can be seen to hold an archive.
@@ -51,21 +51,8 @@ func Open(ctx context.Context, p place.Place, keys place.SecretKeys, progress fu
 	if a.Label, err = archive.DecodeLabel(text); err != nil {
 		return nil, fmt.Errorf("%s: %w", p, err)
 	}
-	histories, err := a.catalog(ctx).Histories()
-	if err != nil {
+	if a.histories, err = a.findHistories(ctx); err != nil {
 		return nil, err
-	}
-	for _, h := range histories {
-		newest, err := a.catalog(ctx).Newest(h)
-		switch {
-		case err != nil:
-			return nil, a.explain(err)
-		case newest == nil || newest.LatestIn == 0 || newest.Latest.Until.Before(newest.Kept):
-		case newest.Level > format.Spoken.Newest:
-			return nil, fmt.Errorf("the archive is of format level %d, and this program has %v; use the release that the cluster runs", newest.Level, format.Spoken)
-		default:
-			a.histories = append(a.histories, newest)
-		}
 	}
 	return a, nil
 }
@@ -94,7 +81,7 @@ type Span struct {
 
 // Spans returns the times that can be restored, in the order in which they were written.
 func (a *Archive) Spans(ctx context.Context) (all []Span, _ error) {
-	for _, newest := range a.histories {
+	for _, newest := range a.withCuts() {
 		spans, err := a.catalog(ctx).Spans(newest)
 		if err != nil {
 			return nil, a.explain(err)
@@ -124,8 +111,11 @@ func ParseTime(text string) (time.Time, error) {
 
 // At returns the cut that stands for a time. If two histories have one, the later history counts.
 func (a *Archive) At(ctx context.Context, t time.Time) (*Cut, error) {
-	for _, newest := range slices.Backward(a.histories) {
-		if c, err := a.find(ctx, newest, t); !errors.Is(err, archive.ErrNoCut) {
+	for _, h := range slices.Backward(a.histories) {
+		if !h.hasCuts() || h.flaw != nil && t.After(h.newest.Latest.Until) {
+			continue
+		}
+		if c, err := a.find(ctx, h.newest, t); !errors.Is(err, archive.ErrNoCut) && (err != nil || !c.IsStale()) {
 			return c, err
 		}
 	}
@@ -133,7 +123,7 @@ func (a *Archive) At(ctx context.Context, t time.Time) (*Cut, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, a.whyNot(t, spans)
+	return nil, errors.Join(a.Flaws(), a.whyNot(t, spans))
 }
 
 func (a *Archive) find(ctx context.Context, newest *archive.Manifest, t time.Time) (*Cut, error) {
@@ -171,21 +161,17 @@ func (a *Archive) errEmpty() error {
 	return fmt.Errorf("the archive in %s has no complete state yet, so nothing can be restored from it; it must first copy every group", a.place)
 }
 
-// End returns the time of the last cut, or zero if there is none.
-func (a *Archive) End() time.Time {
-	if len(a.histories) == 0 {
-		return time.Time{}
-	}
-	return a.histories[len(a.histories)-1].Latest.Until
-}
-
-// Latest returns the last whole cut.
+// Latest returns the last whole cut. It fails if what cannot be read may have a later one.
 func (a *Archive) Latest(ctx context.Context) (*Cut, error) {
-	if len(a.histories) == 0 {
-		return nil, a.errEmpty()
+	var flaws error
+	for _, h := range slices.Backward(a.histories) {
+		if flaws = errors.Join(flaws, h.flaw); h.hasCuts() && flaws != nil {
+			return nil, fmt.Errorf("%w\nso the latest state is not known; the last time that can be restored is %s", flaws, FormatTime(h.newest.Latest.Until))
+		} else if h.hasCuts() {
+			return a.find(ctx, h.newest, h.newest.Latest.Until)
+		}
 	}
-	newest := a.histories[len(a.histories)-1]
-	return a.find(ctx, newest, newest.Latest.Until)
+	return nil, cmp.Or(flaws, a.errEmpty())
 }
 
 // manifests reads those of a history from first to last.

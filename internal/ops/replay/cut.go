@@ -23,6 +23,14 @@ type Cut struct {
 	listedIn *archive.Manifest
 }
 
+// Name returns what --at takes for the cut. No time stands for a stale one, which can only have been found as the latest.
+func (c *Cut) Name() string {
+	if c.IsStale() {
+		return "latest"
+	}
+	return FormatTime(c.Until)
+}
+
 // Open fetches the entries that lead from each group's base to the cut.
 func (c *Cut) Open(ctx context.Context) (*backup.Image, error) {
 	contents, err := c.archive.contents(ctx, c.listedIn)
@@ -39,6 +47,12 @@ func (c *Cut) Open(ctx context.Context) (*backup.Image, error) {
 		return nil, err
 	}
 	m := backup.Manifest{Cluster: c.archive.Cluster, Level: c.listedIn.Level, Started: c.Time, Finished: c.Until, Groups: int(slices.Max(c.Groups)), Archived: true}
+	for _, h := range c.archive.withCuts() { // Programs name the cluster as they last did, whatever time is restored.
+		m.FormerIDs = h.FormerIDs
+	}
+	if c.IsStale() {
+		m.Finished = c.Time
+	}
 	return &backup.Image{Manifest: m, Name: c.archive.place.String(), ID: idOf(c.archive.Label, c.listedIn.History, c.Mark), Load: r.load, Check: r.check, Close: r.log.Close}, nil
 }
 

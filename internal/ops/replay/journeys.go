@@ -47,9 +47,13 @@ func newJourneys() *journeys {
 
 func (j *journeys) loansOf(g placement.GroupID) *openLoans {
 	if j.loans[g] == nil {
-		j.loans[g] = &openLoans{map[command.Attempt][][]byte{}, map[string]command.Attempt{}}
+		j.loans[g] = newOpenLoans()
 	}
 	return j.loans[g]
+}
+
+func newOpenLoans() *openLoans {
+	return &openLoans{map[command.Attempt][][]byte{}, map[string]command.Attempt{}}
 }
 
 // set begins a loan, or ends it if there are no keys.

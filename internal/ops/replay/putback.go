@@ -3,13 +3,12 @@ package replay
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/ops/importer"
 )
@@ -19,112 +18,183 @@ type Selection struct {
 	Pattern []byte
 	// Changes, if it is set, leaves only the keys whose last change lies in its window.
 	Changes *Changes
+	// List is told of each key that changed in the window and is not put back as it was before, and of each that is refused. In a dry run,
+	// it is also told of each that would be written.
+	List func(database int, key, what string)
 }
 
-// Passed counts the keys that fit the pattern, but were not chosen.
-type Passed struct {
-	Unchanged, ChangedLater int64
-	Feeds                   int64 // To put back the stream of a feed would mislead its readers.
+// Counts say what became of the keys that fit the pattern.
+type Counts struct {
+	Fates     [importer.Fates]int64
+	Unchanged int64
+	Feeds     int64 // To put back the stream of a feed would mislead its readers.
+	New       int64 // These were made in the window, and not deleted in it.
+	// Doubtful keys were written and then deleted in the window, and do not come back with what was written. Some are also among the Fates.
+	Doubtful int64
 }
 
-// PutBack gives the chosen keys of a backup or a cut to p. It reads all of the source before it writes.
-func (s Selection) PutBack(ctx context.Context, from backup.Source, p *importer.PutBack, progress func(string)) (passed Passed, _ error) {
+// A Writer is an importer.PutBack.
+type Writer interface {
+	Expect(context.Context, importer.Saved) error
+	Write(ctx context.Context, s importer.Saved, tell func(_ importer.SavedKey, _ importer.Fate, why string)) error
+}
+
+// PutBack gives the chosen keys of a backup or a cut to the writer. It reads all of the source before it writes.
+func (s Selection) PutBack(ctx context.Context, from backup.Source, w Writer, dryRun bool, progress func(string)) (Counts, error) {
+	r := &putBack{Selection: s, dryRun: dryRun}
 	if s.Changes != nil {
-		if err := s.each(ctx, s.Changes.until, progress, new(Passed), p.Expect); err != nil {
-			return passed, err
+		if err := s.each(ctx, s.Changes.until, progress, func(importer.SavedKey, passed) {}, w.Expect); err != nil {
+			return Counts{}, err
 		}
 	}
-	err := s.each(ctx, from, progress, &passed, p.Write)
-	return passed, err
+	err := s.each(ctx, from, progress, r.pass, func(ctx context.Context, saved importer.Saved) error { return w.Write(ctx, saved, r.tellOfOld) })
+	if err == nil && s.Changes != nil {
+		err = r.putBackNew(ctx, w)
+	}
+	return r.Counts, err
 }
 
-func (s Selection) each(ctx context.Context, from backup.Source, progress func(string), passed *Passed, use func(context.Context, importer.Saved) error) error {
+// passed is a reason not to choose a key that fits the pattern.
+type passed uint8
+
+const (
+	ofFeed passed = iota
+	unchanged
+	changedLater
+)
+
+func (s Selection) each(ctx context.Context, from backup.Source, progress func(string), pass func(importer.SavedKey, passed), use func(context.Context, importer.Saved) error) error {
 	return backup.ReadGroups(ctx, from, progress, func(g backup.Group) error {
 		saved := importer.Saved{State: g.State, Time: g.Time}
 		for item := range g.Items() {
+			if !glob.Match(s.Pattern, item.Key) {
+				continue
+			}
+			key := importer.SavedKey{Slot: item.Slot, Name: string(item.Key)}
 			isStream := func(f kv.Feed) bool { return bytes.Equal(f.Stream, item.Key) }
 			switch {
-			case !glob.Match(s.Pattern, item.Key):
 			case item.Type == kv.Stream && slices.ContainsFunc(g.State.Tx(item.Slot).Declarations().Feeds, isStream):
-				passed.Feeds++
-			case s.Changes != nil && s.Changes.last(item) == never:
-				passed.Unchanged++
-			case s.Changes != nil && s.Changes.last(item) == later:
-				passed.ChangedLater++
+				pass(key, ofFeed)
+			case s.courseOf(key).later:
+				pass(key, changedLater)
+			case s.Changes != nil && !s.courseOf(key).inWindow:
+				pass(key, unchanged)
 			default:
-				saved.Keys = append(saved.Keys, importer.SavedKey{Slot: item.Slot, Name: string(item.Key)})
+				saved.Keys = append(saved.Keys, key)
 			}
 		}
 		return use(ctx, saved)
 	})
 }
 
-// Changes says when some keys last changed: between two cuts, which is its window, or later.
-type Changes struct {
-	// Known is where the archive ended. Changes after that are not known, and nor are those in the Gaps, which lie after the window.
-	Known time.Time
-	Gaps  []Times
-
-	until *Cut
-	keys  map[importer.SavedKey]when
-	slots map[uint16]when // These have been flushed.
-}
-
-type when uint8
-
-const (
-	never when = iota
-	inWindow
-	later
-)
-
-func (c *Changes) last(item kv.Item) when {
-	return max(c.slots[item.Slot], c.keys[importer.SavedKey{Slot: item.Slot, Name: string(item.Key)}])
-}
-
-// Changes reads the archive from one cut to its end, for the keys that fit a pattern.
-func (a *Archive) Changes(ctx context.Context, pattern []byte, from, until *Cut) (*Changes, error) {
-	if !until.Until.After(from.Until) {
-		return nil, errors.New("--changed-until must be later than --at")
+func (s Selection) courseOf(key importer.SavedKey) *course {
+	if s.Changes == nil {
+		return new(course)
 	}
-	c := &Changes{until: until, keys: map[importer.SavedKey]when{}, slots: map[uint16]when{}}
-	covered, err := a.Walk(ctx, Walk{
-		Times: Times{From: from.Until},
-		Wants: func(e kv.Effect) bool { return touches(e, func(key []byte) bool { return glob.Match(pattern, key) }) },
-		Gap:   func(from, to time.Time) { c.Gaps = append(c.Gaps, Times{from, to}) },
-		Change: func(change Change) {
-			w := inWindow
-			if change.After.After(until.Until) {
-				w = later
-			}
-			if change.Kind == kv.Flush {
-				c.slots[change.Slot] = w
-			}
-			for _, key := range keysOf(change.Effect) {
-				c.keys[importer.SavedKey{Slot: change.Slot, Name: string(key)}] = w
-			}
-		},
-	})
-	if i := slices.IndexFunc(c.Gaps, func(gap Times) bool { return gap.From.Before(until.Until) }); err == nil && i >= 0 {
-		err = fmt.Errorf("the archive lacks changes from %s to %s, so it cannot tell which keys changed between your two times; "+
-			"choose times on one side of that, or leave out --changed-until", FormatTime(c.Gaps[i].From), FormatTime(c.Gaps[i].Until))
-	}
-	c.Known = covered.Until
-	return c, err
+	return s.Changes.of(key.Slot, key.Name)
 }
 
-// keysOf returns those that an effect names.
-func keysOf(e kv.Effect) [][]byte {
-	switch e.Kind {
-	case kv.Flush:
+// A putBack is one run.
+type putBack struct {
+	Selection
+	Counts
+	dryRun bool
+}
+
+func (r *putBack) list(key importer.SavedKey, what string) {
+	r.List(int(placement.DatabaseOf(key.Slot)), key.Name, what)
+}
+
+// leave lists a key that is not put back, if it changed in the window.
+func (r *putBack) leave(key importer.SavedKey, why string) {
+	c := r.courseOf(key)
+	if c.settled = true; c.inWindow {
+		r.list(key, why)
+	}
+}
+
+func (r *putBack) pass(key importer.SavedKey, why passed) {
+	switch why {
+	case ofFeed:
+		r.Feeds++
+		r.leave(key, "is the stream of a feed, and stays as it is")
+	case unchanged:
+		r.Unchanged++
+	case changedLater:
+		r.tell(key, importer.ChangedLater, "")
+	}
+}
+
+// tell counts a key's fate, and reports whether the key is written.
+func (r *putBack) tell(key importer.SavedKey, fate importer.Fate, refusal string) (written bool) {
+	r.Fates[fate]++
+	r.courseOf(key).settled = true
+	switch fate {
+	case importer.Created, importer.Replaced:
+		if r.dryRun {
+			r.list(key, map[importer.Fate]string{importer.Created: "would be created", importer.Replaced: "would be replaced"}[fate])
+		}
+		return true
+	case importer.Differs:
+		r.leave(key, "has another value in the cluster, which stays")
+	case importer.ChangedLater:
+		r.leave(key, "changed again later, and stays as it is")
+	case importer.Expired:
+		r.leave(key, "would have expired by now")
+	case importer.Refused:
+		r.list(key, refusal)
+	}
+	return false
+}
+
+// tellOfOld is for a key as it was before the window.
+func (r *putBack) tellOfOld(key importer.SavedKey, fate importer.Fate, refusal string) {
+	c := r.courseOf(key)
+	if fate == importer.Expired && c.written && c.deleted { // It was a hold, so only its later value can come back.
+		return
+	}
+	// Nothing shows whether the write was a sale or a part of the damage.
+	if r.tell(key, fate, refusal) && c.written && c.gone {
+		r.Doubtful++
+		r.list(key, "was written between the two times before it went, and comes back without that write")
+	}
+}
+
+// putBackNew is for the keys that changed in the window, but were absent before it.
+func (r *putBack) putBackNew(ctx context.Context, w Writer) error {
+	var deleted []importer.SavedKey
+	for _, slot := range slices.Sorted(maps.Keys(r.Changes.slots)) {
+		keys := r.Changes.slots[slot].keys
+		for _, name := range slices.Sorted(maps.Keys(keys)) {
+			switch c, key := keys[name], (importer.SavedKey{Slot: slot, Name: name}); {
+			case c.settled || !c.written || !glob.Match(r.Pattern, []byte(name)): // Only one key of a RENAME need fit.
+			case c.later:
+				r.tell(key, importer.ChangedLater, "")
+			case c.deleted:
+				deleted = append(deleted, key)
+			default:
+				r.New++
+				r.leave(key, "was made between the two times, and not deleted")
+			}
+		}
+	}
+	if len(deleted) == 0 {
 		return nil
-	case kv.Rename:
-		return [][]byte{e.Key, e.Value}
 	}
-	return [][]byte{e.Key}
-}
-
-// touches reports whether an effect may change a key that is wanted.
-func touches(e kv.Effect, wanted func(key []byte) bool) bool {
-	return e.Kind == kv.Flush || slices.ContainsFunc(keysOf(e), wanted)
+	saved, err := r.Changes.rebuild(ctx, deleted)
+	defer saved.State.Close()
+	if err == nil {
+		err = w.Write(ctx, saved, func(key importer.SavedKey, fate importer.Fate, refusal string) {
+			if r.tell(key, fate, refusal) {
+				r.list(key, "was made and deleted between the two times, and comes back with its last value")
+			}
+		})
+	}
+	for _, key := range deleted {
+		if err == nil && !r.courseOf(key).settled {
+			r.Doubtful++
+			r.leave(key, "was written and deleted between the two times, and is not put back, since its last whole value is not known")
+		}
+	}
+	return err
 }

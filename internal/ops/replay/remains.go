@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -30,17 +31,23 @@ const settling = 3 * archive.Reach
 var errRefilling = errors.New("it was being filled by a recovery")
 
 // Remains reads the latest history. If an unfinished recovery has begun that, it reads the one that the recovery has used.
-func (a *Archive) Remains(ctx context.Context) (r *Remains, err error) {
-	if wait := min(time.Until(a.End().Add(settling)), settling); wait > 0 {
+// It asks for the pieces that no manifest lists, once the nodes have had time to store them.
+func (a *Archive) Remains(ctx context.Context, ask func() []archive.Unlisted) (r *Remains, err error) {
+	all := a.withCuts()
+	if len(all) == 0 || a.histories[len(a.histories)-1].newest == nil { // An earlier history could be any age.
+		return nil, cmp.Or(a.Flaws(), a.errEmpty())
+	}
+	if wait := min(time.Until(all[len(all)-1].Latest.Until.Add(settling)), settling); wait > 0 {
 		a.progress("waiting for the nodes to store their last entries")
 		pause.For(ctx, wait)
 		if a, err = Open(ctx, a.place, a.keys, a.progress); err != nil {
 			return nil, err
 		}
 	}
+	unlisted := ask()
 	err = a.errEmpty()
-	for _, newest := range slices.Backward(a.histories) {
-		if r, err = a.remainsOf(ctx, newest); !errors.Is(err, errRefilling) {
+	for _, newest := range slices.Backward(a.withCuts()) {
+		if r, err = a.remainsOf(ctx, newest, unlisted); !errors.Is(err, errRefilling) {
 			break
 		}
 	}
@@ -62,7 +69,7 @@ func (o opened) Open(context.Context) (*backup.Image, error) {
 // Close removes the temporary files.
 func (r *Remains) Close() error { return errors.Join(r.cut.Close(), r.ends.Close()) }
 
-func (a *Archive) remainsOf(ctx context.Context, newest *archive.Manifest) (*Remains, error) {
+func (a *Archive) remainsOf(ctx context.Context, newest *archive.Manifest, unlisted []archive.Unlisted) (*Remains, error) {
 	cut, err := a.find(ctx, newest, newest.Latest.Until)
 	if err != nil {
 		return nil, err
@@ -72,7 +79,7 @@ func (a *Archive) remainsOf(ctx context.Context, newest *archive.Manifest) (*Rem
 		return nil, err
 	}
 	if err = r.readLedgers(ctx, a.progress); err == nil {
-		err = r.openEnds(ctx, cut, newest)
+		err = r.openEnds(ctx, cut, newest, unlisted)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.cut.Close())
@@ -98,11 +105,16 @@ func (r *Remains) readLedgers(ctx context.Context, progress func(string)) error 
 	return err
 }
 
-func (r *Remains) openEnds(ctx context.Context, cut *Cut, newest *archive.Manifest) error {
+func (r *Remains) openEnds(ctx context.Context, cut *Cut, newest *archive.Manifest, unlisted []archive.Unlisted) error {
 	a := cut.archive
 	manifests, err := a.manifests(ctx, newest.History, cut.listedIn.From, newest.Number)
 	if err != nil {
 		return err
+	}
+	for _, u := range unlisted {
+		if u.History == newest.History {
+			manifests = append(manifests, &archive.Manifest{Pieces: u.Pieces})
+		}
 	}
 	contents, groups := contentsOf(manifests), slices.Clone(cut.Groups)
 	for _, log := range newest.Logs { // A group may have been founded since.

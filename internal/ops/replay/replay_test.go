@@ -75,7 +75,7 @@ func TestNoDamagedMissingOrForeignObjectPasses(t *testing.T) {
 
 	objects, err := r.place.List(t.Context(), "")
 	r.must(err)
-	stranger := archive.Manifest{Cluster: "ours", History: "h1", Number: 2}
+	stranger := archive.Manifest{Cluster: "ours", History: "history-1", Number: 2}
 	for _, o := range slices.DeleteFunc(objects, func(o place.Object) bool { return o.Bytes == 0 }) {
 		path := filepath.Join(string(r.place), o.Name)
 		sound, _ := os.ReadFile(path)
@@ -86,7 +86,7 @@ func TestNoDamagedMissingOrForeignObjectPasses(t *testing.T) {
 			if r.must(os.WriteFile(path, wrong, 0o600)); wrong == nil {
 				r.must(os.Remove(path))
 			}
-			if o.Name == archive.History("h1").Manifest(3) && wrong == nil { // The archive then ends a second earlier.
+			if o.Name == archive.History("history-1").Manifest(3) && wrong == nil { // The archive then ends a second earlier.
 				continue
 			}
 			if keys, err := r.keysAt(last); err == nil {
@@ -161,42 +161,4 @@ func TestAHistoryGoesThroughBatchesAndNamesItsHoles(t *testing.T) {
 	if got := r.history("a", Times{second(3), second(5)}); got != strings.Join(want[3:5], "\n") {
 		t.Errorf("a part of the history is\n%s", got)
 	}
-}
-
-func TestOnlyTheLastChangeOfAKeyCounts(t *testing.T) {
-	r := newRig(t, 1)
-	r.set(1, "t:same", "1")
-	r.set(1, "t:{x}renamed", "1")
-	from := r.cut()
-	r.set(1, "t:once", "2")
-	r.set(1, "t:twice", "2")
-	r.write(1, func(d *kv.Draft) { d.Tx(slotOf("t:flushed")).Flush() })
-	r.write(1, func(d *kv.Draft) { d.Tx(slotOf("x")).Rename([]byte("t:{x}renamed"), []byte("other{x}")) })
-	until := r.cut()
-	r.delete(1, "t:twice")
-	r.cut()
-	r.set(1, "t:lost", "1")
-	r.rebase(1)
-	end := r.cut()
-
-	changesUntil := func(until time.Time) (*Changes, error) {
-		a := r.open()
-		first, _ := a.At(t.Context(), from)
-		last, _ := a.At(t.Context(), until)
-		return a.Changes(t.Context(), []byte("t:*"), first, last)
-	}
-	changes, err := changesUntil(until)
-	r.must(err)
-	for key, want := range map[string]when{"t:same": never, "t:once": inWindow, "t:flushed": inWindow, "t:{x}renamed": inWindow, "t:twice": later} {
-		if got := changes.last(kv.Item{Slot: slotOf(key), Key: []byte(key)}); got != want {
-			t.Errorf("%s has %d, want %d", key, got, want)
-		}
-	}
-	if len(changes.Gaps) != 1 || !changes.Known.Equal(end) {
-		t.Errorf("it knows the changes until %v, with the gaps %v", changes.Known, changes.Gaps)
-	}
-	_, err = changesUntil(end)
-	r.fails(err, "cannot tell which keys changed")
-	_, err = changesUntil(from)
-	r.fails(err, "must be later")
 }

@@ -46,7 +46,7 @@ type rigGroup struct {
 
 func newRig(t *testing.T, groups ...placement.GroupID) *rig {
 	r := &rig{T: t, place: place.Directory(t.TempDir()), groups: map[placement.GroupID]*rigGroup{}}
-	r.next = archive.Manifest{Cluster: "ours", History: "h1", Number: 1, From: 1, Floor: 1, Level: format.Third}
+	r.next = archive.Manifest{Cluster: "ours", History: "history-1", Number: 1, From: 1, Floor: 1, Level: format.Third}
 	r.must(r.place.Create(t.Context(), archive.LabelName, archive.LabelOf("ours", signer).Encode()))
 	for _, g := range groups {
 		r.groups[g] = &rigGroup{state: kv.New(), run: archive.Run{Group: g, After: archive.FoundedAt, Last: archive.FoundedAt}}
@@ -92,6 +92,10 @@ func (r *rig) delete(g placement.GroupID, key string) {
 	r.write(g, func(d *kv.Draft) { d.Tx(slotOf(key)).Delete([]byte(key)) })
 }
 
+func (r *rig) change(g placement.GroupID, key string, change func(kv.Tx, []byte)) {
+	r.write(g, func(d *kv.Draft) { change(d.Tx(slotOf(key)), []byte(key)) })
+}
+
 func (r *rig) store(kind string, fill func(io.Writer) error) archive.Object {
 	var stored bytes.Buffer
 	r.must(r.key.Seal(&stored, fill))
@@ -113,14 +117,17 @@ func (r *rig) rebase(id placement.GroupID) {
 }
 
 // cut has every group log the next mark, and lists that cut. It returns its time.
-func (r *rig) cut() time.Time {
+func (r *rig) cut() time.Time { return r.cutUntil(second(r.now)) }
+
+// cutUntil is for a cut whose mark the last group has logged only at that time.
+func (r *rig) cutUntil(until time.Time) time.Time {
 	r.mark++
-	cut := archive.Cut{Moment: archive.Moment{Mark: r.mark, Time: second(r.now), Until: second(r.now)}, Groups: slices.Sorted(maps.Keys(r.groups))}
+	cut := archive.Cut{Moment: archive.Moment{Mark: r.mark, Time: second(r.now), Until: until}, Groups: slices.Sorted(maps.Keys(r.groups))}
 	for _, id := range cut.Groups {
 		r.write(id, (*kv.Draft).LogMark)
 	}
 	m := &r.next
-	if m.LatestIn == 0 || cut.Until.Sub(m.Latest.Time) > archive.Reach {
+	if m.LatestIn == 0 || !m.Latest.Serves(cut.Until) {
 		m.Since, m.Earlier = cut.Until, m.LatestIn
 	}
 	m.Cuts, m.Latest, m.LatestIn = []archive.Cut{cut}, cut.Moment, m.Number

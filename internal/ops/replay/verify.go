@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 // CheckObjects reads every object that the archive's times can need, and returns their number and their size.
 func (a *Archive) CheckObjects(ctx context.Context) (objects int, bytes int64, _ error) {
 	stretches, err := a.stretches(ctx, Times{})
-	if err != nil {
+	if err = cmp.Or(a.Flaws(), err); err != nil {
 		return 0, 0, err
 	}
 	told := time.Now()

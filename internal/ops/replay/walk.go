@@ -5,16 +5,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// A walk lists changes by reading the log's effects. It keeps no keys, only which group owns each slot: the effects that
-// copy a slot to another group, or delete it from the first, change nothing for clients.
+// A walk lists changes by reading the log's effects. It keeps no values.
 
 // batchManifests is how many a walk takes at a time, which bounds its memory and its spill.
 const batchManifests = 64
@@ -25,11 +26,19 @@ type Times struct{ From, Until time.Time }
 // A Change is an effect on keys that clients could see.
 type Change struct {
 	kv.Effect
-	// Before is the last time that can be restored without the change. After is the first that has it.
-	Before, After time.Time
+	dates
 
-	mark   placement.Mark // This is the last in the log before the effect.
-	tenure uint64         // It orders the changes of a slot that has moved between two marks.
+	mark      placement.Mark // The first cut with a higher one has the change.
+	sinceMark time.Duration
+	tenure    uint64          // It orders the changes of a slot that has moved between two marks.
+	attempt   command.Attempt // It is zero unless the key was lent.
+}
+
+type dates struct {
+	// Before is the last time that can be restored without the change. After is the Until of the first cut that has it.
+	Before, After time.Time
+	// At is about when it was made. Its life counts from then.
+	At time.Time
 }
 
 // A Walk is told of changes, in the order in which each key had them.
@@ -94,7 +103,7 @@ func (a *Archive) Walk(ctx context.Context, w Walk) (Times, error) {
 		if i > 0 {
 			w.Gap(stretches[i-1].last.Until, s.first.Until)
 		}
-		walker := &walker{Walk: w, archive: a, stretch: s, logs: map[placement.GroupID]*groupLog{}}
+		walker := &walker{Walk: w, archive: a, stretch: s, logs: map[placement.GroupID]*groupLog{}, outcomes: map[command.Attempt]*outcome{}, before: s.first.Until}
 		if err := walker.run(ctx); err != nil {
 			return Times{}, err
 		}
@@ -111,13 +120,16 @@ type walker struct {
 	cuts    []archive.Cut           // These are the batch's, after the last of the batch before.
 	holes   map[placement.Mark]bool // Some log has a hole just before each of these cuts.
 	changes []Change                // These have been read, and wait for a cut that has them.
+	// outcomes are those that change wanted keys of lenders.
+	outcomes map[command.Attempt]*outcome
+	before   time.Time // This is the last that restores none of the cuts still to be reported.
 }
 
-// A groupLog is how far one group's log has been read.
-type groupLog struct {
-	index   uint64
-	mark    placement.Mark
-	tenures map[uint16]kv.Tenure
+// An outcome dates the lenders' parts of a write across groups. A cut has those if it has this, wherever they lie in their own logs (C4).
+type outcome struct {
+	*command.Outcome
+	mark placement.Mark
+	dates
 }
 
 func (w *walker) run(ctx context.Context) error {
@@ -141,6 +153,9 @@ func (w *walker) run(ctx context.Context) error {
 		}
 		if err := w.readBatch(ctx, contentsOf(window)); err != nil {
 			return err
+		}
+		if next > end {
+			w.takeUnreturned()
 		}
 		w.report()
 		if reached := w.cuts[len(w.cuts)-1].Until; time.Since(told) > progressEvery {
@@ -223,8 +238,7 @@ func (w *walker) readBatch(ctx context.Context, contents *archive.Contents) erro
 		}
 		log := w.logs[l.group]
 		for entry := range spill.entries(ctx, l.Steps, &err) {
-			w.read(log, entry)
-			log.index++
+			w.take(log.read(entry, w.noteOutcome))
 		}
 		if err != nil {
 			return err
@@ -236,34 +250,54 @@ func (w *walker) readBatch(ctx context.Context, contents *archive.Contents) erro
 // largeBaseBytes take about a second to load.
 const largeBaseBytes = 100 << 20
 
-// begin takes a group's tenures from a base.
+// begin begins a group's log at a base.
 func (w *walker) begin(ctx context.Context, b archive.Base) error {
 	state, err := w.archive.readBase(ctx, b)
 	if err != nil {
 		return w.archive.explain(err)
 	}
 	defer state.Close()
-	log := &groupLog{index: b.Index, mark: b.Mark, tenures: map[uint16]kv.Tenure{}}
-	for tx := range state.Used() {
-		log.tenures[tx.Slot()] = tx.Tenure()
+	w.logs[b.Group] = newGroupLog(b.Index, state, w.Wants)
+	for _, o := range command.OutcomesIn(state) {
+		w.noteOutcome(o, b.Mark)
 	}
-	w.logs[b.Group] = log
 	return nil
 }
 
-func (w *walker) read(log *groupLog, entry []byte) {
-	for e := range kv.Effects(entry) {
-		if tenure, is := e.Tenure(); is {
-			log.tenures[e.Slot] = tenure
-		} else if e.Kind == kv.Mark {
-			log.mark = placement.Mark(e.N)
-		} else if log.mark >= w.first.Mark && e.ChangesKeys() {
-			if tenure := log.tenures[e.Slot].Resumed(); tenure.Serves() && w.Wants(e) {
-				if !w.Values && e.Kind != kv.Rename {
-					e.Name, e.Value = nil, nil
+func (w *walker) noteOutcome(o *command.Outcome, mark placement.Mark) {
+	if attempt := o.Attempt.Whole(); w.outcomes[attempt] == nil && slices.ContainsFunc(o.Effects(), w.Wants) {
+		w.outcomes[attempt] = &outcome{Outcome: o, mark: mark}
+	}
+}
+
+// take copies what it needs of the changes that the first cut may lack.
+func (w *walker) take(changes []Change) {
+	for _, c := range changes {
+		if c.mark < w.first.Mark {
+			continue
+		}
+		if !w.Values && c.Kind != kv.Rename {
+			c.Name, c.Value = nil, nil
+		}
+		c.Key, c.Name, c.Value = bytes.Clone(c.Key), bytes.Clone(c.Name), bytes.Clone(c.Value)
+		w.changes = append(w.changes, c)
+	}
+}
+
+// takeUnreturned takes the parts that the last cut has from their outcomes, if their lenders' logs have been read no further than their loans.
+func (w *walker) takeUnreturned() {
+	for _, g := range slices.Sorted(maps.Keys(w.logs)) {
+		log := w.logs[g]
+		for loan := range log.loans.keys {
+			o := w.outcomes[loan.Whole()]
+			if o == nil {
+				continue
+			}
+			part := command.Outcome{Returns: slices.DeleteFunc(slices.Clone(o.Returns), func(l *command.Letter) bool { return l.To != g || l.Attempt != loan })}
+			for _, e := range part.Effects() {
+				if w.Wants(e) {
+					w.take([]Change{{Effect: e, mark: o.mark, tenure: log.tenures[e.Slot].Resumed().Version, attempt: loan.Whole()}})
 				}
-				e.Key, e.Name, e.Value = bytes.Clone(e.Key), bytes.Clone(e.Name), bytes.Clone(e.Value)
-				w.changes = append(w.changes, Change{Effect: e, mark: log.mark, tenure: tenure.Version})
 			}
 		}
 	}
@@ -271,14 +305,43 @@ func (w *walker) read(log *groupLog, entry []byte) {
 
 // report tells of the changes that the batch's cuts have.
 func (w *walker) report() {
+	dated := make([]dates, len(w.cuts))
+	for i := 1; i < len(w.cuts); i++ {
+		// Cuts share their Until while a group has no leader, and that time then restores the last of them.
+		if last := w.cuts[i-1]; last.Until.Before(w.cuts[i].Until) && !last.IsStale() {
+			w.before = last.Until
+		}
+		dated[i] = dates{Before: w.before, After: w.cuts[i].Until, At: w.cuts[i-1].Time}
+	}
+	firstWith := func(mark placement.Mark) int {
+		i, _ := slices.BinarySearchFunc(w.cuts, mark+1, func(c archive.Cut, m placement.Mark) int { return cmp.Compare(c.Mark, m) })
+		return i
+	}
+	for _, o := range w.outcomes {
+		if i := firstWith(o.mark); i > 0 && i < len(w.cuts) {
+			o.dates = dated[i]
+		}
+	}
+	for i, c := range w.changes {
+		if o := w.outcomes[c.attempt]; o != nil && o.mark < c.mark {
+			w.changes[i].mark, w.changes[i].sinceMark = o.mark, 0
+		}
+	}
 	slices.SortStableFunc(w.changes, func(a, b Change) int { return cmp.Or(cmp.Compare(a.mark, b.mark), cmp.Compare(a.tenure, b.tenure)) })
 	for i := 1; i < len(w.cuts); i++ {
 		if w.holes[w.cuts[i].Mark] {
-			w.Gap(w.cuts[i-1].Until, w.cuts[i].Until)
+			w.Gap(dated[i].Before, dated[i].After)
 		}
 		for ; len(w.changes) > 0 && w.changes[0].mark < w.cuts[i].Mark; w.changes = w.changes[1:] {
 			c := w.changes[0]
-			c.Before, c.After = w.cuts[i-1].Until, w.cuts[i].Until
+			if c.mark < w.first.Mark {
+				continue
+			}
+			c.dates = dated[i]
+			if o := w.outcomes[c.attempt]; o != nil && !o.After.IsZero() { // That may have been in an earlier batch.
+				c.dates = o.dates
+			}
+			c.At = c.At.Add(c.sinceMark)
 			w.Change(c)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -16,16 +17,13 @@ import (
 // A state that went wrong in memory is saved with good checksums. So salvage reads what scrubbing has found,
 // and also compares the replicas itself, in case no round came in time (S1).
 
-// outvotingMin is the fewest replicas among which one can be outvoted.
-const outvotingMin = 3
-
 // compareAll treats a snapshot as damaged if its state is the wrong one. It fails if it cannot tell which is.
 func (s *survey) compareAll(ctx context.Context) error {
-	// Only loading shows which replicas are of no use. If those have left the newest of the rest unchecked, it is compared with the next.
-	for _, logs := range []int{outvotingMin, 2} {
-		positions := s.positionsToCompare(logs)
-		for _, dir := range s.dirs {
-			if err := s.examine(ctx, dir, positions); err != nil {
+	// One node's groups are taken at a time, which bounds the entries in memory. Only loading shows which replicas are of no use,
+	// so a group comes again if another than before would now be saved.
+	for _, dir := range s.dirs {
+		for routes := s.routesIn(dir); len(routes) > 0; routes = s.routesIn(dir) {
+			if err := s.follow(ctx, routes); err != nil {
 				return err
 			}
 		}
@@ -42,58 +40,102 @@ func (s *survey) compareAll(ctx context.Context) error {
 				s.Progress(fmt.Sprintf("%s holds other data than most replicas of group %d, so that copy is not used", r.dir.path, g.id))
 			}
 		}
+		if chosen := g.newest(); chosen != nil && len(g.replicas) > 1 && (chosen.digest == nil || len(g.judges()) < 2) {
+			s.Progress(fmt.Sprintf("no other replica of group %d could be compared with that of %s, so a fault of its memory would go unseen", g.id, chosen.dir.path))
+		}
 	}
 	return nil
 }
 
-// positionsToCompare chooses one for each group whose newest usable replica has not been compared, and might be at another position.
-func (s *survey) positionsToCompare(logs int) map[placement.GroupID]consensus.Position {
-	positions := map[placement.GroupID]consensus.Position{}
+// routesIn returns one for each of the directory's groups that has yet to be compared where its newest usable log ends.
+func (s *survey) routesIn(dir *directory) map[*group]route {
+	routes := map[*group]route{}
 	for _, g := range s.groups {
-		if at := g.commonPosition(logs); at.Index > 0 && at != g.comparedAt && !g.isChecked() {
-			positions[g.id], g.comparedAt = at, at
-			for _, r := range g.replicas {
-				r.digest = nil
+		if goal := g.usable().newest(); goal != nil && goal.End != g.comparedAt && g.replicaIn(dir) != nil {
+			routes[g], g.comparedAt = g.routeTo(goal), goal.End
+		}
+	}
+	return routes
+}
+
+// follow takes the digests of the groups' replicas at the ends of the routes.
+func (s *survey) follow(ctx context.Context, routes map[*group]route) error {
+	legs, travellers := map[*replica]*leg{}, map[*replica]*group{}
+	for g, r := range routes {
+		for _, l := range r {
+			if l.isNeeded() {
+				legs[l.donor] = l
+			}
+		}
+		for _, traveller := range g.replicas {
+			if traveller.digest = nil; traveller.End.Index > 0 {
+				travellers[traveller] = g
 			}
 		}
 	}
-	return positions
-}
-
-// examine takes the digests and the findings of the directory's replicas of those groups. It passes over a snapshot that cannot be read, which matters only if that is to be saved.
-func (s *survey) examine(ctx context.Context, dir *directory, positions map[placement.GroupID]consensus.Position) error {
-	if len(positions) == 0 {
-		return nil
-	}
-	stopped, err := disk.Read(storeOf(dir.path), s.WitnessDirs)
+	err := s.revisit(ctx, slices.Collect(maps.Keys(legs)), func(donor *replica, _ *disk.Stopped, stored *consensus.Stored) { legs[donor].fill(stored) })
 	if err != nil {
 		return err
 	}
-	var loaders errgroup.Group
-	loaders.SetLimit(loadedAtOnce)
-	for _, stored := range stopped.Replicas {
-		at, wanted := positions[stored.Group]
-		if !wanted || ctx.Err() != nil {
+	return s.revisit(ctx, slices.Collect(maps.Keys(travellers)), func(r *replica, stopped *disk.Stopped, stored *consensus.Stored) {
+		travellers[r].examine(r, routes[travellers[r]], stopped, stored)
+	})
+}
+
+// revisit reads the replicas again, one directory after another. Those of one directory are visited side by side.
+func (s *survey) revisit(ctx context.Context, replicas []*replica, visit func(*replica, *disk.Stopped, *consensus.Stored)) error {
+	for _, dir := range s.dirs {
+		if !slices.ContainsFunc(replicas, func(r *replica) bool { return r.dir == dir }) {
 			continue
 		}
-		g := s.group(stored.Group)
-		i := slices.IndexFunc(g.replicas, func(r *replica) bool { return r.dir == dir })
-		if i < 0 || g.replicas[i].End.Index == 0 {
-			continue
+		stopped, err := disk.Read(storeOf(dir.path), s.WitnessDirs)
+		if err != nil {
+			return err
 		}
-		inCommon := stored.CommitTo(at)
-		loaders.Go(func() error {
-			loaded, err := stopped.Load(stored)
-			if g.replicas[i].unloadable = err != nil; err == nil {
-				defer loaded.State.Close()
-				if g.findings = g.findings.With(loaded.Findings...); inCommon {
-					g.replicas[i].digest = new(loaded.State.DigestOfData())
-				}
+		var visitors errgroup.Group
+		visitors.SetLimit(loadedAtOnce)
+		for _, stored := range stopped.Replicas {
+			if stored.Group == placement.Meta || ctx.Err() != nil {
+				continue
 			}
-			return nil
-		})
+			if r := s.group(stored.Group).replicaIn(dir); slices.Contains(replicas, r) {
+				visitors.Go(func() error {
+					if stored.LogEnd() != r.End {
+						return errChanged(dir)
+					}
+					visit(r, stopped, stored)
+					return nil
+				})
+			}
+		}
+		if err := cmp.Or(visitors.Wait(), ctx.Err()); err != nil {
+			return err
+		}
 	}
-	return cmp.Or(loaders.Wait(), ctx.Err())
+	return nil
+}
+
+// examine takes a replica's digest and its findings. It passes over a snapshot that cannot be read, which matters only if that is to be saved.
+func (g *group) examine(r *replica, way route, stopped *disk.Stopped, stored *consensus.Stored) {
+	at, joins := way.junction(r)
+	joins = joins && stored.CommitTo(at)
+	loaded, err := stopped.Load(stored)
+	if r.unloadable = err != nil; r.unloadable {
+		return
+	}
+	defer loaded.State.Close()
+	if g.findings = g.findings.With(loaded.Findings...); joins {
+		loaded.State.Apply(way.from(at)...)
+		r.digest = new(loaded.State.DigestOfData())
+	}
+}
+
+// replicaIn returns nil if the directory has none that counts.
+func (g *group) replicaIn(dir *directory) *replica {
+	if i := slices.IndexFunc(g.replicas, func(r *replica) bool { return r.dir == dir }); i >= 0 {
+		return g.replicas[i]
+	}
+	return nil
 }
 
 // usable returns the replicas that have a say.
@@ -101,31 +143,15 @@ func (g *group) usable() *group {
 	return &group{replicas: g.those(func(r *replica) bool { return !r.unloadable && !g.findings.Of(r.ID).Odd })}
 }
 
-// isChecked reports whether the newest usable replica has a digest, and so has another.
-func (g *group) isChecked() bool {
-	usable := g.usable()
-	hashed := usable.those(func(r *replica) bool { return r.digest != nil })
-	return len(hashed) > 1 && slices.Contains(hashed, usable.newest())
-}
-
-// commonPosition returns the latest that so many usable logs have reached, or that all have if they are fewer.
-// The newest replica is the one that would be saved, so a log counts only if that one can be compared with it.
-func (g *group) commonPosition(logs int) (at consensus.Position) {
-	rest := g.usable()
-	saved := rest.newest()
-	rest.replicas = rest.those(func(r *replica) bool { return saved != nil && saved.Passes(r.End) })
-	for range logs {
-		if newest := rest.newest(); newest != nil {
-			at, rest.replicas = newest.End, slices.DeleteFunc(rest.replicas, func(r *replica) bool { return r == newest })
-		}
-	}
-	return at
+// judges are the usable replicas that have a digest.
+func (g *group) judges() []*replica {
+	return g.usable().those(func(r *replica) bool { return r.digest != nil })
 }
 
 // compare marks the replicas that differ. Those that scrubbing has named have no say, but are cleared if they agree with the rest.
 // One that differs is still used if there is no other.
 func (g *group) compare() error {
-	judges := g.usable().those(func(r *replica) bool { return r.digest != nil })
+	judges := g.judges()
 	right := majorityOf(judges)
 	if right == nil && len(judges) > 0 {
 		return g.errTie(judges[0], judges[slices.IndexFunc(judges, func(r *replica) bool { return *r.digest != *judges[0].digest })])

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -51,50 +52,64 @@ func TestWhichStateIsTakenWhenSomeDiffer(t *testing.T) {
 	}
 }
 
-// B2293.
-func TestReplicasAreComparedWhereTheNewestCanBe(t *testing.T) {
+// B2293, B3052 and B3065.
+func TestEveryReplicaThatTheLogsReachIsBroughtToOnePosition(t *testing.T) {
+	type stages = []consensus.Position
 	at := func(term, index uint64) consensus.Position { return consensus.Position{Term: term, Index: index} }
-	newest := consensus.Remains{End: at(3, 90), Stages: []consensus.Position{at(1, 50), at(1, 60), at(3, 90)}}
-	for name, c := range map[string]struct{ third, want consensus.Position }{
-		"the third is a little behind":               {at(3, 70), at(3, 70)},
-		"it ends in an earlier term":                 {at(1, 55), at(1, 55)},
-		"it ends where the newest's snapshot does":   {at(1, 50), at(1, 50)},
-		"it ends before that":                        {at(1, 49), at(3, 80)},
-		"it ends with entries that were overwritten": {at(2, 65), at(3, 80)},
+	newest, second := stages{at(1, 50), at(1, 60), at(3, 90)}, stages{at(1, 30), at(1, 60), at(3, 80)}
+	var none consensus.Position
+	for name, c := range map[string]struct {
+		third stages
+		joins consensus.Position
+	}{
+		"it is level":                                {stages{at(3, 85), at(3, 90)}, at(3, 90)},
+		"it is a little behind":                      {stages{at(3, 65), at(3, 70)}, at(3, 70)},
+		"it ends in an earlier term":                 {stages{at(1, 10), at(1, 55)}, at(1, 55)},
+		"it ends where the newest's snapshot does":   {stages{at(1, 10), at(1, 50)}, at(1, 50)},
+		"only the second's log reaches it":           {stages{at(1, 10), at(1, 40)}, at(1, 40)},
+		"no log reaches it":                          {stages{at(1, 10), at(1, 29)}, none},
+		"it ends with a term that was overwritten":   {stages{at(1, 10), at(1, 58), at(2, 65)}, at(1, 58)},
+		"it ends with entries that were overwritten": {stages{at(1, 10), at(1, 65)}, at(1, 50)},
 	} {
-		g := &group{replicas: []*replica{{Remains: consensus.Remains{End: c.third}}, {Remains: newest}, {Remains: consensus.Remains{End: at(3, 80)}}}}
-		if got := g.commonPosition(outvotingMin); got != c.want {
-			t.Errorf("%s: they are compared at %v", name, got)
+		g := &group{}
+		for _, s := range []stages{c.third, newest, second} {
+			g.replicas = append(g.replicas, &replica{Remains: consensus.Remains{End: s[len(s)-1], Stages: s}})
+		}
+		r := g.routeTo(g.replicas[1])
+		if got, _ := r.junction(g.replicas[0]); got != c.joins {
+			t.Errorf("%s: it joins at %v", name, got)
+		}
+		for _, l := range r {
+			for index := max(l.after, l.donor.Stages[0].Index) + 1; index <= l.end.Index; index++ {
+				l.entries = append(l.entries, entry{index, []byte{byte(index)}})
+			}
+		}
+		for i, traveller := range g.replicas {
+			at, joins := r.junction(traveller)
+			var want []byte
+			for index := at.Index + 1; index <= 90; index++ {
+				want = append(want, byte(index))
+			}
+			if got := slices.Concat(r.from(at)...); joins && !slices.Equal(got, want) || !joins && i > 0 {
+				t.Errorf("%s: replica %d goes from %v by the entries %v", name, i, at, got)
+			}
 		}
 	}
 }
 
-// B2293. Three logs end at 90, 80 and 70. Each letter is a replica's digest at 70, a dash is none, and an x is a damaged snapshot.
-func TestAnUncheckedReplicaIsComparedAgainWithTheNext(t *testing.T) {
+// B2293. The newest is damaged, and no log reaches its snapshot.
+func TestAGroupIsComparedAgainIfAnotherReplicaWouldBeSaved(t *testing.T) {
 	at := func(index uint64) consensus.Position { return consensus.Position{Term: 1, Index: index} }
-	const notAgain = 0
-	for digests, want := range map[string]uint64{"aaa": notAgain, "a-a": notAgain, "xaa": notAgain, "a-x": 80, "axx": 90} {
-		g := &group{id: 1, comparedAt: at(70)}
-		for i, letter := range digests {
-			end := at(uint64(90 - 10*i))
-			r := &replica{Remains: consensus.Remains{End: end, Stages: []consensus.Position{at(50), end}}, unloadable: letter == 'x'}
-			if letter == 'a' {
-				r.digest = new(uint64(letter))
-			}
-			g.replicas = append(g.replicas, r)
-		}
-		if got := (&survey{groups: []*group{g}}).positionsToCompare(2)[1]; got.Index != want {
-			t.Errorf("%s: they are compared again at %v", digests, got)
-		}
+	dir, g := new(directory), &group{id: 1}
+	for _, stages := range [][]consensus.Position{{at(85), at(90)}, {at(50), at(80)}, {at(50), at(70)}} {
+		g.replicas = append(g.replicas, &replica{Remains: consensus.Remains{End: stages[1], Stages: stages}, dir: dir})
 	}
-
-	// The newest is damaged, and its snapshot was beyond the third's end.
-	g := &group{id: 1, comparedAt: at(80), replicas: []*replica{
-		{Remains: consensus.Remains{End: at(90), Stages: []consensus.Position{at(75), at(90)}}, unloadable: true},
-		{Remains: consensus.Remains{End: at(80), Stages: []consensus.Position{at(50), at(80)}}, digest: new(uint64(1))},
-		{Remains: consensus.Remains{End: at(70), Stages: []consensus.Position{at(50), at(70)}}},
-	}}
-	if got := (&survey{groups: []*group{g}}).positionsToCompare(2)[1]; got != at(70) {
-		t.Errorf("the other two are compared at %v", got)
+	s := &survey{groups: []*group{g}}
+	if first := s.routesIn(dir)[g]; first[0].end != at(90) || len(s.routesIn(dir)) > 0 {
+		t.Fatalf("it is compared at %v, or twice", first[0].end)
+	}
+	g.replicas[0].unloadable = true
+	if again := s.routesIn(dir)[g]; len(again) == 0 || again[0].end != at(80) {
+		t.Errorf("the other two are compared by %v", again)
 	}
 }

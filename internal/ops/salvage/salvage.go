@@ -1,8 +1,8 @@
 // Package salvage makes a backup from the directories of stopped nodes, and changes none of them.
 // It is how a whole cluster moves to new machines, where copies of its directories would never count.
 //
-// It reads each directory's log three times, to choose each group's replica, to compare it with the others and to save it,
-// so that it holds only one node's log in memory however large the cluster is.
+// It reads each directory's log several times, to choose each group's replica, to compare it with the others and to save it,
+// so that it holds only one node's log in memory, and what that node's peers lack, however large the cluster is.
 package salvage
 
 import (
@@ -58,7 +58,7 @@ func Salvage(ctx context.Context, nodeDirs []string, backupDir string, o Options
 	if err := s.compareAll(ctx); err != nil {
 		return nil, err
 	}
-	m := &backup.Manifest{Level: s.layout.Level, Cluster: s.dirs[0].Cluster, Started: started, Groups: len(s.groups), Salvaged: true}
+	m := &backup.Manifest{Level: s.layout.Level, Cluster: s.dirs[0].Cluster, FormerIDs: s.layout.Settings.FormerIDs(), Started: started, Groups: len(s.groups), Salvaged: true}
 	return m, backup.Write(ctx, backup.Location{Where: backupDir, SealTo: o.SealTo}, m, func(w *backup.Writer) (err error) {
 		if err := s.saveAll(ctx, w); err != nil {
 			return err
@@ -104,7 +104,7 @@ func (s *survey) saveFrom(ctx context.Context, dir *directory, w *backup.Writer)
 				return err
 			}
 			if stored[g.id] == nil || stored[g.id].LogEnd() != chosen.End {
-				return fmt.Errorf("%s has changed meanwhile", dir.path)
+				return errChanged(dir)
 			}
 			state, err := stopped.StateAtEnd(stored[g.id])
 			if err == nil {
@@ -130,3 +130,5 @@ func (s *survey) saveFrom(ctx context.Context, dir *directory, w *backup.Writer)
 	}
 	return savers.Wait()
 }
+
+func errChanged(dir *directory) error { return fmt.Errorf("%s has changed meanwhile", dir.path) }

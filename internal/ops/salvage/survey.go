@@ -54,7 +54,7 @@ type replica struct {
 	unreadable bool    // its snapshot is damaged or differs from the others', but its log still shows how far it had come
 	unloadable bool    // its snapshot could not be loaded for a comparison
 	differs    bool    // from what most replicas held
-	digest     *uint64 // of its state at the group's common position, if it has that
+	digest     *uint64 // of its state at the group's comparedAt, if it could be brought there
 }
 
 // newest returns nil if no replica can be read. One that waits for its group to be founded has no log.

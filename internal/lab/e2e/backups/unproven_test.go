@@ -20,7 +20,8 @@ func TestAnEarlierReleasesBackupIsUnprovenAndRestores(t *testing.T) {
 			e2e.FailWith(t, err, "the backup is unproven")
 
 			said, err := c.Tappet(t.Context(), "restore", c.Nodes[0].Addr, dir)
-			if err != nil || !strings.Contains(string(said), "Restored 100 keys") || !strings.Contains(string(said), "unproven") {
+			e2e.FailWith(t, err, "exit status 3") // B3046
+			if !strings.Contains(string(said), "Restored 100 keys") || !strings.Contains(err.Error(), "unproven") {
 				t.Fatalf("the restore said %q, %v", said, err)
 			}
 			for i := range 100 {

@@ -134,8 +134,7 @@ func TestADirectoryThatIsTooOldIsRefusedWithTheWayOn(t *testing.T) {
 
 func restore(t *testing.T, c *lab.Cluster, backup string) {
 	t.Helper()
-	_, err := c.Tappet(t.Context(), "restore", c.Nodes[0].Addr, backup)
-	e2e.NoError(t, err)
+	e2e.Restore(t, c, c.Nodes[0].Addr, backup)
 }
 
 // wantWhole requires so many writes of each writer, and that no token runs again.

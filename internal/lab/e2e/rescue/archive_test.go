@@ -15,10 +15,15 @@ import (
 )
 
 // B971. A whole cell dies with its disks, in the midst of journeys. The archive lacks only its last moments.
-func TestALostCellIsFilledFromTheArchive(t *testing.T) {
+func TestALostCellIsFilledFromTheArchive(t *testing.T) { loseACell(t, true) }
+
+// B3039. No manifest is written after the loss.
+func TestTornWritesAreListedThoughGroup0IsLost(t *testing.T) { loseACell(t, false) }
+
+func loseACell(t *testing.T, keepsGroup0 bool) {
 	t.Parallel()
 	c, place := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: groups}), t.TempDir()
-	kept, lost := cellOf(t, c, true)
+	kept, lost := cellOf(t, c, keepsGroup0)
 	url, store := c.URL(kept[0].Addr), e2e.DialStore(t, c, client.Options{})
 	var tags [2]string
 	for _, key := range e2e.KeysOfGroups(groups) {

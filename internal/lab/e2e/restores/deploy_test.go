@@ -44,30 +44,34 @@ func TestABadDeployIsUndone(t *testing.T) {
 	}
 	sell(0, 11_000, "ann")
 	refund(10_500, 10_700)
-	c.awaitArchived()
-	remove(0, 10_200) // The deploy.
+	before := c.awaitArchived()
+	sell(30_000, 30_007, "di") // B3033
+	remove(0, 10_200)          // The deploy.
+	remove(30_000, 30_007)
 	rolledBack := c.awaitArchived()
 	sell(20_000, 20_500, "bob")
 	refund(10_800, 11_000) // The deploy had not reached these.
-	sell(10_000, 10_200, "cy")
-	refund(10_100, 10_200)
-	c.awaitArchived()
+	sell(10_000, 10_150, "cy")
+	refund(10_100, 10_150)
 
 	history := strings.Split(strings.TrimSpace(c.run("archive", "history", "--key-file", secret, c.place, ticket(0))), "\n")
 	if len(history) != 2 || !strings.HasSuffix(history[0], `set to "ann"`) || !strings.HasSuffix(history[1], "deleted") {
 		t.Fatalf("the history is %q", history)
 	}
-	// The deploy deleted this ticket first, but perhaps not in its first instant.
-	deleted, err := time.Parse(time.RFC3339, strings.Fields(history[1])[0])
-	e2e.NoError(t, err)
-	before := deleted.Add(-300 * time.Millisecond).Format(time.RFC3339Nano)
+	deleted := strings.Fields(history[1])[0]
+	if parse(t, deleted).Before(parse(t, before)) || !parse(t, deleted).Before(parse(t, rolledBack)) {
+		t.Fatalf("the ticket was deleted after %s and by %s, and the history says %s", before, rolledBack, deleted)
+	}
+	c.says([]string{"restore", "--key-file", secret, "--at", deleted, "--match", ticket(0), "--dry-run", c.url, c.place}, `"ticket:0": would be created`)
 	undo := []string{"restore", "--key-file", secret, "--at", before, "--changed-until", rolledBack, "--match", "ticket:*", c.url, c.place}
 	damaged := stringsOf(t, c.Cluster, "*")
-	c.says(append(slices.Clone(undo), "--dry-run"), `db0 "ticket:9999": would be created`, "10,000 keys would be put back")
+	c.says(append(slices.Clone(undo), "--dry-run"), `db0 "ticket:9999": would be created`, "10,057 keys would be put back")
 	if !maps.Equal(stringsOf(t, c.Cluster, "*"), damaged) {
 		t.Fatal("the dry run has written")
 	}
-	c.says(undo, "Put back 10,000 keys", "400 changed later")
+	sell(10_150, 10_200, "ed")
+	refund(10_150, 10_200) // The archive lacks these when the command begins (B3043).
+	c.says(undo, "Put back 10,007 keys", "400 changed later", `"ticket:10199": changed again later`)
 	if got := stringsOf(t, c.Cluster, "*"); !maps.Equal(got, want) {
 		t.Fatalf("there are %d tickets, and should be %d, or some have other buyers", len(got), len(want))
 	}
@@ -129,6 +133,8 @@ func TestKeysOfEveryKindArePutBack(t *testing.T) {
 		t.Errorf("the hold has %d ms left, and the keys are\n%.300s\nwant\n%.300s", left, got[len(got)-300:], sound[len(sound)-300:])
 	}
 	c.says(append(undo, "--replace", "--changed-until", until), "Put back 1 keys", "1 changed later")
+	do(0, "DEL", "k:list")
+	e2e.Refuses(t, c.Cluster, "the archive lacks the changes since", append(undo, "--changed-until", until, "--dry-run")...)
 	got, err := c.store.GetAll(t.Context(), "k:spoilt", "k:mended", "k:brief", "other")
 	if err != nil || got[0].Data != "good" || got[1].Data != "better" || got[2].Found || got[3].Found {
 		t.Errorf("got %v, %v", got, err)

@@ -123,3 +123,10 @@ func doEach(t *testing.T, store *client.Client, n int, command func(i int) clien
 	}
 	return results
 }
+
+func parse(t *testing.T, text string) time.Time {
+	t.Helper()
+	at, err := replay.ParseTime(text)
+	e2e.NoError(t, err)
+	return at
+}

@@ -2,7 +2,6 @@ package restores
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"github.com/harrowgate/tappet/client"
@@ -27,13 +26,8 @@ func TestARestoredClusterTakesOverTheOldOnesClients(t *testing.T) {
 	e2e.FailWith(t, ask(old.Login.Password, fresh.Nodes[0].Addr), "another cluster")
 
 	old.Nodes[0].Kill()
-	e2e.Eventually(t, func() error {
-		_, err := fresh.Tappet(t.Context(), restore...)
-		if err != nil && !strings.Contains(err.Error(), "may be serving") {
-			t.Fatal(err)
-		}
-		return err
-	})
+	_, err := fresh.Tappet(t.Context(), restore...)
+	e2e.NoError(t, err)
 	for _, n := range fresh.Nodes { // Programs may be started as soon as the command has ended (B2411).
 		e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{Password: old.Login.Password}, n.Addr, "PING"))
 	}
@@ -53,7 +47,7 @@ func TestARestoredClusterTakesOverTheOldOnesClients(t *testing.T) {
 	e2e.FailWith(t, ask(clusterid.Password(clusterid.New(), ""), fresh.Nodes[0].Addr), "another cluster")
 	e2e.Refuses(t, fresh, "own id", "config", url, "former-id", fresh.Login.Password)
 	e2e.Refuses(t, fresh, "without any secret", "config", url, "former-id", old.Login.Password+".secret")
-	_, err := fresh.Tappet(t.Context(), "config", url, "former-id", "off")
+	_, err = fresh.Tappet(t.Context(), "config", url, "former-id", "off")
 	e2e.NoError(t, err)
 	e2e.Eventually(t, func() error {
 		if ask(old.Login.Password, fresh.Nodes[0].Addr) == nil {
@@ -61,4 +55,32 @@ func TestARestoredClusterTakesOverTheOldOnesClients(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// B3048. Without group 0 an archive soon stops growing, although other cells may serve.
+func TestNoClusterIsTakenOverWhileOneOfItsNodesAnswers(t *testing.T) {
+	t.Parallel()
+	old := startArchived(t, lab.Config{Nodes: 3, Groups: 2, MustBeNamed: true}, t.TempDir(), "")
+	fresh := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, MustBeNamed: true})
+	for _, n := range old.Nodes[1:] {
+		n.Kill()
+	}
+	e2e.Refuses(t, fresh, "the old cluster answers at "+old.Nodes[0].Addr, "restore", "--take-over", "--at", "latest", fresh.URL(fresh.Nodes[0].Addr), old.place)
+}
+
+// B3066.
+func TestEachTakeOverKeepsTheClientsOfTheOnesBefore(t *testing.T) {
+	t.Parallel()
+	config := lab.Config{Nodes: 1, Groups: 1, MustBeNamed: true}
+	first, second := e2e.StartCluster(t, config), startArchived(t, config, t.TempDir(), "")
+	second.run("config", second.url, "former-id", first.Login.Password)
+	second.awaitArchived()
+	second.Nodes[0].Kill()
+	third, fourth, saved := e2e.StartCluster(t, config), e2e.StartCluster(t, config), t.TempDir()
+	second.run("restore", "--take-over", "--at", "latest", third.URL(third.Nodes[0].Addr), second.place)
+	second.run("backup", third.URL(third.Nodes[0].Addr), saved)
+	second.run("restore", "--take-over", fourth.URL(fourth.Nodes[0].Addr), saved)
+	for _, c := range []*lab.Cluster{first, second.Cluster, third} {
+		e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{Password: c.Login.Password}, fourth.Nodes[0].Addr, "PING"))
+	}
 }

@@ -89,8 +89,7 @@ func (s *sales) killAll(c *lab.Cluster) {
 
 func restored(t *testing.T, backup string) *lab.Cluster {
 	c := e2e.StartCluster(t, lab.Config{Nodes: 3, Groups: 4})
-	_, err := c.Tappet(t.Context(), "restore", c.URL(c.Nodes[0].Addr), backup)
-	e2e.NoError(t, err)
+	e2e.Restore(t, c, c.URL(c.Nodes[0].Addr), backup)
 	return c
 }
 

@@ -179,17 +179,22 @@ func TestAStateThatDiffersIsNotSalvaged(t *testing.T) {
 		New: `func (s *State) put(e *Effect) { if string(e.Value) == "sold" { e.Value = []byte("free") }`,
 	})
 	t.Run("no round has found it", func(t *testing.T) {
-		c := stopDiffering(t, faulty, "off")
+		c := stopDiffering(t, faulty, "off", level)
 		wantSold(t, c, witnessed(c.Nodes...)...)
 		refuses(t, c, "nothing shows which is right", witnessed(c.Nodes[:2]...)...) // B1564
 	})
+	t.Run("the sound replicas have no entry in common", func(t *testing.T) { // B3065
+		c := stopDiffering(t, faulty, "off", behindOneSnapshot)
+		wantSold(t, c, witnessed(c.Nodes...)...)
+		refuses(t, c, "nothing shows which is right", witnessed(c.Nodes[:2]...)...)
+	})
 	t.Run("the third replica is far behind", func(t *testing.T) { // B2293
-		c := stopDiffering(t, faulty, "off", 2)
+		c := stopDiffering(t, faulty, "off", farBehind)
 		refuses(t, c, "nothing shows which is right", witnessed(c.Nodes...)...)
 		wantSold(t, c, append(witnessed(c.Nodes[1:]...), "--accept-loss")...)
 	})
 	t.Run("a round has named it", func(t *testing.T) { // B1564
-		c := stopDiffering(t, faulty, "1s")
+		c := stopDiffering(t, faulty, "1s", level)
 		wantSold(t, c, append(witnessed(c.Nodes[:2]...), "--accept-loss")...)
 		said, err := c.Tappet(t.Context(), "salvage", "--accept-loss", c.Nodes[0].Dir, filepath.Join(t.TempDir(), "backup"))
 		if err != nil || !strings.Contains(string(said), outvoted) {
@@ -198,8 +203,16 @@ func TestAStateThatDiffersIsNotSalvaged(t *testing.T) {
 	})
 }
 
-// stopDiffering leaves the nodes with these indexes behind. If there are none, all end with the same log, so that all their states can be compared.
-func stopDiffering(t *testing.T, faulty, scrubEvery string, behind ...int) *lab.Cluster {
+// A lag says where the third node's logs end.
+type lag int
+
+const (
+	level             lag = iota // with the others'
+	behindOneSnapshot            // before the second node's snapshots, but within the first one's logs
+	farBehind                    // before the snapshots of both
+)
+
+func stopDiffering(t *testing.T, faulty, scrubEvery string, third lag) *lab.Cluster {
 	c := start(t, 3)
 	_, err := c.Tappet(t.Context(), "config", c.URL(c.Nodes[0].Addr), "scrub-every", scrubEvery)
 	e2e.NoError(t, err)
@@ -215,27 +228,50 @@ func stopDiffering(t *testing.T, faulty, scrubEvery string, behind ...int) *lab.
 			return !slices.ContainsFunc(s.Groups[1:], func(g admin.GroupStatus) bool { return len(g.Odd) == 0 || !g.Commits })
 		})
 	}
-	for _, i := range behind {
-		c.Nodes[i].Kill()
+	awaitLevel := func() {
+		e2e.AwaitStatus(t, odd, func(s *admin.Status) bool {
+			return !slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Lag == nil || *g.Lag > 0 })
+		})
 	}
-	s := sell(t, c)
-	e2e.Eventually(t, func() error {
-		for g := 1; g <= 6; g++ {
-			if len(filesOf(t, odd.Dir, fmt.Sprint(g, "-*.snapshot"))) == 0 {
-				return fmt.Errorf("group %d has no snapshot", g)
-			}
-		}
-		return nil
-	})
-	s.goOn(t)
-	s.stop()
-	e2e.AwaitStatus(t, odd, func(s *admin.Status) bool {
-		return len(behind) > 0 || !slices.ContainsFunc(s.Groups, func(g admin.GroupStatus) bool { return g.Lag == nil || *g.Lag > 0 })
-	})
+	if third == farBehind {
+		c.Nodes[2].Kill()
+		sellUntilSnapshots(t, c, c.Nodes[1])
+	}
+	sellUntilSnapshots(t, c, odd)
+	switch third {
+	case level:
+		awaitLevel()
+	case behindOneSnapshot:
+		odd.Stop()
+		e2e.SetFlag(odd, "--log-bytes", "1GiB")
+		e2e.NoError(t, odd.Start())
+		e2e.NoError(t, c.WaitServing(t.Context()))
+		awaitLevel()
+		c.Nodes[2].Kill()
+		sellUntilSnapshots(t, c, c.Nodes[1])
+	}
 	for _, n := range slices.Backward(c.Nodes) { // Of equally new logs, the first is preferred.
 		n.Kill()
 	}
 	return c
+}
+
+// sellUntilSnapshots goes on until the node has saved a checkpoint of each group with some of these sales, and then a little further.
+func sellUntilSnapshots(t *testing.T, c *lab.Cluster, n *lab.Node) {
+	s := sell(t, c)
+	for range 2 { // The first may have been begun earlier.
+		old := filesOf(t, n.Dir, "[1-6]-*")
+		e2e.Eventually(t, func() error {
+			for g := 1; g <= 6; g++ {
+				if !slices.ContainsFunc(filesOf(t, n.Dir, fmt.Sprint(g, "-*.snapshot")), func(file string) bool { return !slices.Contains(old, file) }) {
+					return fmt.Errorf("group %d has no new snapshot", g)
+				}
+			}
+			return nil
+		})
+	}
+	s.goOn(t)
+	s.stop()
 }
 
 func wantSold(t *testing.T, c *lab.Cluster, args ...string) {

@@ -1,0 +1,117 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/base/glob"
+	"github.com/harrowgate/tappet/internal/core/kv"
+)
+
+// Changes says what became of some keys between two cuts, which is its window, and whether they changed later.
+type Changes struct {
+	// Known is where the archive ended. Changes after that are not known, and nor are those in the Gaps, which lie after the window.
+	Known time.Time
+	Gaps  []Times
+
+	archive     *Archive
+	from, until *Cut
+	slots       map[uint16]*slotChanges
+}
+
+type slotChanges struct {
+	keys   map[string]*course
+	others course // This is what flushes have done to the keys that nothing else has touched.
+}
+
+// A course is what has happened to a key since the window began.
+type course struct {
+	inWindow, later bool
+	// These are about the window alone.
+	written bool // It was given data.
+	deleted bool // That was its last change. One that was renamed is not, since its data lives on.
+	gone    bool // It was deleted or renamed.
+
+	settled bool // It has been put back, or its user has been told why not.
+}
+
+func (c *course) note(e kv.Effect, key []byte, later bool) {
+	if later {
+		c.later = true
+		return
+	}
+	c.inWindow, c.deleted = true, e.Kind == kv.Remove || e.Kind == kv.Flush && (c.deleted || !c.gone)
+	c.gone = c.deleted || e.Kind == kv.Flush || e.Kind == kv.Rename && slices.Equal(key, e.Key)
+	c.written = c.written || !c.gone && !e.Kind.OnlyTimes() && e.Kind != kv.RemoveElement && e.Kind != kv.RemoveRange
+}
+
+// of returns a key's course. The keys that only a flush has changed share theirs.
+func (c *Changes) of(slot uint16, key string) *course {
+	s := c.slots[slot]
+	switch {
+	case s == nil:
+		return new(course)
+	case s.keys[key] == nil:
+		return &s.others
+	}
+	return s.keys[key]
+}
+
+func (c *Changes) note(change Change) {
+	s, later := c.slots[change.Slot], change.After.After(c.until.Until)
+	if s == nil {
+		s = &slotChanges{keys: map[string]*course{}}
+		c.slots[change.Slot] = s
+	}
+	if change.Kind == kv.Flush {
+		s.others.note(change.Effect, nil, later)
+		for _, each := range s.keys {
+			each.note(change.Effect, nil, later)
+		}
+	}
+	for _, key := range keysOf(change.Effect) {
+		if s.keys[string(key)] == nil {
+			s.keys[string(key)] = new(s.others)
+		}
+		s.keys[string(key)].note(change.Effect, key, later)
+	}
+}
+
+// Changes reads the archive from one cut to its end, for the keys that fit a pattern.
+func (a *Archive) Changes(ctx context.Context, pattern []byte, from, until *Cut) (*Changes, error) {
+	if !until.Until.After(from.Until) {
+		return nil, errors.New("--changed-until must be later than --at")
+	}
+	c := &Changes{archive: a, from: from, until: until, slots: map[uint16]*slotChanges{}}
+	covered, err := a.Walk(ctx, Walk{
+		Times:  Times{From: from.Until},
+		Wants:  func(e kv.Effect) bool { return touches(e, func(key []byte) bool { return glob.Match(pattern, key) }) },
+		Gap:    func(from, to time.Time) { c.Gaps = append(c.Gaps, Times{from, to}) },
+		Change: c.note,
+	})
+	if i := slices.IndexFunc(c.Gaps, func(gap Times) bool { return gap.From.Before(until.Until) }); err == nil && i >= 0 {
+		err = fmt.Errorf("the archive lacks changes from %s to %s, so it cannot tell which keys changed between your two times; "+
+			"choose times on one side of that, or leave out --changed-until", FormatTime(c.Gaps[i].From), FormatTime(c.Gaps[i].Until))
+	}
+	c.Known = covered.Until
+	return c, err
+}
+
+// keysOf returns those that an effect names.
+func keysOf(e kv.Effect) [][]byte {
+	switch e.Kind {
+	case kv.Flush:
+		return nil
+	case kv.Rename:
+		return [][]byte{e.Key, e.Value}
+	}
+	return [][]byte{e.Key}
+}
+
+// touches reports whether an effect may change a key that is wanted.
+func touches(e kv.Effect, wanted func(key []byte) bool) bool {
+	return e.Kind == kv.Flush || slices.ContainsFunc(keysOf(e), wanted)
+}

@@ -1,0 +1,82 @@
+package replay
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/archive"
+)
+
+// newHistory goes on in another, from the states that the groups have.
+func (r *rig) newHistory(name archive.History) {
+	r.next = archive.Manifest{Cluster: r.next.Cluster, History: name, Number: 1, From: 1, Floor: 1, Level: r.next.Level}
+	for id := range r.groups {
+		r.rebase(id)
+	}
+}
+
+func (r *rig) damage(name string) {
+	r.must(r.place.Put(r.Context(), name, strings.NewReader("damaged")))
+}
+
+func (r *rig) requireLatest(want time.Time) {
+	r.Helper()
+	if cut, err := r.open().Latest(r.Context()); err != nil || !cut.Until.Equal(want) {
+		r.Errorf("the latest cut is %+v, %v; want that of %v", cut, err, want)
+	}
+}
+
+// B3050.
+func TestAMissingIndexHidesNothing(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut()
+	r.newHistory("history-2")
+	last := r.cut()
+	for r.next.Number <= archive.FolderManifests {
+		last = r.cut()
+	}
+	for _, n := range []archive.Number{archive.FolderManifests, 0} {
+		r.must(os.Remove(filepath.Join(string(r.place), r.next.History.Folder(n).Index())))
+		r.requireLatest(last)
+	}
+}
+
+// B3058 and B3068.
+func TestAManifestThatCannotBeReadSpoilsOnlyItsOwnTimes(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut()
+	r.damage(r.next.History.Manifest(1))
+	r.newHistory("history-2")
+	r.set(1, "a", "1")
+	sound := r.cut()
+	r.set(1, "a", "2")
+	last := r.cut()
+	r.requireAt(last, "a=2")
+	r.requireLatest(last)
+	_, _, err := r.open().CheckObjects(t.Context())
+	r.fails(err, "history-1 cannot be read")
+
+	r.damage(r.next.History.Manifest(2))
+	r.requireAt(sound, "a=1")
+	_, err = r.keysAt(last)
+	r.fails(err, "history-2 cannot be read")
+	_, err = r.open().Latest(t.Context())
+	r.fails(err, "the last time that can be restored is "+FormatTime(sound))
+}
+
+// B3048.
+func TestAnArchiveGrowsThoughItGainsNoCut(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut()
+	before := r.open()
+	if grows, err := before.Grows(t.Context(), 0); grows || err != nil {
+		t.Errorf("an archive that is still grows: %v", err)
+	}
+	r.publish()
+	if grows, err := before.Grows(t.Context(), 0); !grows || err != nil {
+		t.Errorf("a manifest goes unseen: %v", err)
+	}
+}
