@@ -240,7 +240,7 @@ func (m *Member) Overview() *Overview {
 	v := m.lookout()
 	o := &Overview{Cluster: v.Map.Cluster, Version: v.Map.Version, Level: v.Map.Level, Slots: v.Slots, Unsettled: v.Unsettled(), Load: m.Load()}
 	o.Splitting, o.Repairs, o.Unsaved = v.splitting(), v.Repairs(), m.saved.Load().Level < o.Level
-	o.FormerIDs = v.Map.Settings.FormerIDs()
+	o.FormerIDs = v.Map.RecordedIDs()
 	if m.archiver != nil {
 		o.Archive = m.archiver.Overview()
 	}

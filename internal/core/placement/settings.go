@@ -163,6 +163,14 @@ func (s Settings) FormerIDs() []string {
 	return strings.FieldsFunc(s.FormerID, func(r rune) bool { return r == ',' })
 }
 
+// RecordedIDs returns the former ids that backups and the archive are to list.
+func (m *Map) RecordedIDs() []string {
+	if !m.Level.HasFormerIDs() {
+		return nil
+	}
+	return m.Settings.FormerIDs()
+}
+
 func setFormerID(m *Map, value string) error {
 	if value == valueOff || value == valueDefault {
 		m.Settings.FormerID = ""

@@ -200,10 +200,7 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	if next == nil {
 		return errNothingDue
 	}
-	next.Sealer = s.id
-	if m := s.Member.View().Map; m.Level.HasFormerIDs() {
-		next.FormerIDs = m.Settings.FormerIDs()
-	}
+	next.Sealer, next.FormerIDs = s.id, s.Member.View().Map.RecordedIDs()
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
 		next.Nodes = addressesIn(v)
 		for _, n := range v.Map.Present() {

@@ -40,9 +40,6 @@ func Write(ctx context.Context, to Location, m *Manifest, fill func(*Writer) err
 	if m.Format = formatFor(m.Level); to.SealTo != nil {
 		m.Format = sealedFormatFor(m.Level)
 	}
-	if !m.Level.HasFormerIDs() {
-		m.FormerIDs = nil
-	}
 	w := &Writer{ctx: ctx, place: p, sealTo: to.SealTo, manifest: m, sums: map[placement.GroupID]string{}, terms: map[placement.GroupID]uint64{}, origins: map[placement.GroupID]kv.BackupID{}}
 	if err = fill(w); err == nil {
 		err = w.finish()

@@ -192,7 +192,9 @@ func (w *walker) plan(contents *archive.Contents) (legs []leg, _ error) {
 		reached[l.group] = end
 	}
 	w.holes = map[placement.Mark]bool{}
-	for _, cut := range w.cuts {
+	for i, cut := range w.cuts {
+		// A group that came or went while cuts were lost may have had changes that no path reaches.
+		w.holes[cut.Mark] = i > 0 && cut.Mark > w.cuts[i-1].Mark+1 && !slices.Equal(cut.Groups, w.cuts[i-1].Groups)
 		for _, g := range cut.Groups {
 			if _, planned := reached[g]; !planned && w.logs[g] != nil {
 				add(leg{contents.PathFrom(archive.Base{Group: g, Index: w.logs[g].index, Mark: w.logs[g].mark}, lastCuts[g]), g, true})

@@ -148,3 +148,17 @@ func TestACutFromEarlyInAnOutageStandsForNoTime(t *testing.T) {
 	_, err := r.keysAt(second(20))
 	r.fails(err, "the nearest times that can be restored are 2027-01-09T14:00:00Z and 2027-01-09T14:00:30Z")
 }
+
+// B3321. Its last entries may be lost, and no later cut lists it to show that.
+func TestAGroupThatIsRetiredInAGapLeavesAHole(t *testing.T) {
+	r := newRig(t, 1, 2)
+	r.set(1, "a", "1")
+	r.cut()
+	r.delete(1, "a")
+	r.mark, r.now = r.mark+40, r.now+10
+	delete(r.groups, 1)
+	r.cut()
+	if got := r.history("a", Times{}); !strings.HasPrefix(got, "00:00Z gap") {
+		t.Errorf("the history is %q", got)
+	}
+}

@@ -58,7 +58,7 @@ func Salvage(ctx context.Context, nodeDirs []string, backupDir string, o Options
 	if err := s.compareAll(ctx); err != nil {
 		return nil, err
 	}
-	m := &backup.Manifest{Level: s.layout.Level, Cluster: s.dirs[0].Cluster, FormerIDs: s.layout.Settings.FormerIDs(), Started: started, Groups: len(s.groups), Salvaged: true}
+	m := &backup.Manifest{Level: s.layout.Level, Cluster: s.dirs[0].Cluster, FormerIDs: s.layout.RecordedIDs(), Started: started, Groups: len(s.groups), Salvaged: true}
 	return m, backup.Write(ctx, backup.Location{Where: backupDir, SealTo: o.SealTo}, m, func(w *backup.Writer) (err error) {
 		if err := s.saveAll(ctx, w); err != nil {
 			return err
