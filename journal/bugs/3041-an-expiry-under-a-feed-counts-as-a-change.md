@@ -8,8 +8,6 @@
 
 **Fix.** The walk follows expiries, as for [B3040](3040-a-loan-counts-as-a-change.md). A client can delete only a key that is there, so the removal of one whose time has passed is an expiry. Reading the feed's own entry would have meant decoding streams, and trusting that no client had written one like it.
 
-**A limit.** A hash's field that lapses is still taken for a change. Such a key is listed as changed later.
-
 **Test.** `replay.TestAnExpiryThatAFeedReportsIsNoChange`.
 
 **Cost.** None beyond that of B3040.

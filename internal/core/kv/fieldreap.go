@@ -124,6 +124,12 @@ func (d *Draft) ReapFields(fieldsMax int, isLent func(key []byte) bool) (full bo
 	return false
 }
 
+// lapseNote is the Value of the effects that reap a TimedHash. No replica reads it, but a reader of the log could not otherwise tell them from a client's.
+var lapseNote = []byte{1}
+
+// IsLapse reports whether the effect removes a TimedHash that has expired, or the deadline of a field that has. The field's removal comes next.
+func (e Effect) IsLapse() bool { return (e.Kind == Remove || e.Kind == Deadline) && len(e.Value) > 0 }
+
 // Reap removes some of the lapsed fields, at most so many, and returns their number. A hash that has no others goes in one step.
 func (f Fields) Reap(fieldsMax int) (reaped int) {
 	tx, key := f.elements.tx, f.elements.key
@@ -135,7 +141,7 @@ func (f Fields) Reap(fieldsMax int) (reaped int) {
 	}
 	start := tx.Written()
 	for name := range f.Soonest(min(f.Lapsed(), fieldsMax)) {
-		f.Expire(name, Never)
+		f.elements.write(Effect{Kind: Deadline, Key: key, Name: name, Value: lapseNote})
 		f.elements.Remove(name)
 		if reaped++; tx.Written()-start >= reapBytesMax {
 			break

@@ -163,7 +163,11 @@ func (tx Tx) reap(key []byte) bool {
 	if !owed {
 		return false
 	}
-	tx.writeUnnoted(Effect{Kind: Remove, Key: key})
+	removal := Effect{Kind: Remove, Key: key}
+	if value.Type == TimedHash {
+		removal.Value = lapseNote
+	}
+	tx.writeUnnoted(removal)
 	if tx.Declarations().cover(key) {
 		tx.draft.note(Edit{Slot: tx.slot, Key: key, Old: contentOf(value, true), Expired: true})
 	}

@@ -13,7 +13,7 @@ import (
 // A groupLog tells the changes that clients made from the store's own effects, as it goes through one group's log.
 //
 //   - The effects that copy a slot to another group, or delete it from the first, change nothing. So it follows the tenures.
-//   - A feed logs each expiry as a removal. So it follows the expiries of the keys that are wanted.
+//   - A feed logs each expiry as a removal. So it follows the expiries of the keys that are wanted. Those of fields are marked.
 //   - A loan takes its keys' expiries away, and gives them back. So it follows the loans.
 type groupLog struct {
 	wants func(kv.Effect) bool
@@ -70,8 +70,13 @@ func (l *groupLog) setExpiry(slot uint16, key []byte, expiry int64) {
 func (l *groupLog) read(entry []byte, outcome func(*command.Outcome, placement.Mark)) (changes []Change) {
 	l.index++
 	var ended []command.Attempt
+	var lapsed bool // The next effect removes a field that has expired.
 	for e := range kv.Effects(entry) {
 		switch tenure, isTenure := e.Tenure(); {
+		case lapsed:
+			lapsed = false
+		case e.Kind == kv.Deadline && e.IsLapse():
+			lapsed = true
 		case isTenure:
 			l.tenures[e.Slot] = tenure
 		case e.Kind == kv.Stamp:
@@ -135,7 +140,7 @@ func (l *groupLog) apply(e kv.Effect, lent bool) (seen bool) {
 		return !lent || e.Kind != kv.Renew || is != was
 	case kv.Remove:
 		l.setExpiry(e.Slot, e.Key, kv.Never)
-		return was > l.now.Milliseconds()
+		return was > l.now.Milliseconds() && !e.IsLapse()
 	case kv.Rename:
 		l.setExpiry(e.Slot, e.Key, kv.Never)
 		l.setExpiry(e.Slot, e.Value, was)

@@ -182,14 +182,15 @@ func (r *putBack) putBackNew(ctx context.Context, w Writer) error {
 		return nil
 	}
 	saved, err := r.Changes.rebuild(ctx, deleted)
-	defer saved.State.Close()
-	if err == nil {
-		err = w.Write(ctx, saved, func(key importer.SavedKey, fate importer.Fate, refusal string) {
-			if r.tell(key, fate, refusal) {
-				r.list(key, "was made and deleted between the two times, and comes back with its last value")
-			}
-		})
+	if err != nil {
+		return err
 	}
+	defer saved.State.Close()
+	err = w.Write(ctx, saved, func(key importer.SavedKey, fate importer.Fate, refusal string) {
+		if r.tell(key, fate, refusal) {
+			r.list(key, "was made and deleted between the two times, and comes back with its last value")
+		}
+	})
 	for _, key := range deleted {
 		if err == nil && !r.courseOf(key).settled {
 			r.Doubtful++

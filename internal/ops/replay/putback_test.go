@@ -157,3 +157,36 @@ func TestAnExpiryThatAFeedReportsIsNoChange(t *testing.T) {
 		t.Errorf("it writes %q, and lists %q", written, listed)
 	}
 }
+
+// B3224. One hash loses a field, and the other its only one. A client's removal of a field that has time left is a change.
+func TestAFieldThatLapsesIsNoChange(t *testing.T) {
+	r := newRig(t, 1)
+	for key, fields := range map[string][]string{"t:some": {"held", "sold", "kept"}, "t:all": {"held", "sold"}, "t:released": {"held", "sold", "kept"}} {
+		r.change(1, key, func(tx kv.Tx, key []byte) {
+			tx.Create(key, kv.Hash, kv.Never)
+			for _, field := range fields {
+				tx.Elements(key).Put([]byte(field), []byte("1"))
+			}
+			tx.Fields(key).Expire([]byte("held"), 3000)
+		})
+	}
+	from := r.cut()
+	for _, key := range []string{"t:some", "t:all", "t:released"} {
+		r.change(1, key, func(tx kv.Tx, key []byte) { tx.Elements(key).Remove([]byte("sold")) })
+	}
+	until := r.cut()
+	r.change(1, "t:released", func(tx kv.Tx, key []byte) {
+		tx.Fields(key).Expire([]byte("held"), kv.Never)
+		tx.Elements(key).Remove([]byte("held"))
+	})
+	r.cut()
+	r.write(1, func(d *kv.Draft) {
+		if d.ReapFields(10, func([]byte) bool { return false }); !d.Removes() {
+			t.Fatal("no field is reaped")
+		}
+	})
+	r.cut()
+	if written, listed, _ := r.undo(from, until); len(written) != 2 || len(listed) != 1 || listed["t:released"] == "" {
+		t.Errorf("it writes %q, and lists %q", written, listed)
+	}
+}

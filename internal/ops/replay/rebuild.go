@@ -39,6 +39,10 @@ func (c *Changes) rebuild(ctx context.Context, keys []importer.SavedKey) (import
 			}
 		},
 	})
+	if err != nil {
+		saved.State.Close()
+		return importer.Saved{}, err
+	}
 	draft.Admit()
 	saved.State.Apply(overlay.Seal())
 	for _, key := range keys {
@@ -46,7 +50,7 @@ func (c *Changes) rebuild(ctx context.Context, keys []importer.SavedKey) (import
 			saved.Keys = append(saved.Keys, key)
 		}
 	}
-	return saved, err
+	return saved, nil
 }
 
 // redo makes a change again, unless that is a deletion, and reports whether the key then has all of its last value.

@@ -58,10 +58,10 @@ func backupOfHolds(t *testing.T, seats int, value string) (dir string, size int6
 		e2e.NoError(t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
 		sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(data), name)
 	}
-	write("manifest.json", fmt.Appendf(nil, `{"format":1,"groups":%d,"keys":%d}`, restoredGroups, seats))
+	write("manifest.json", fmt.Appendf(nil, `{"format":4,"cluster":"old","groups":%d,"keys":%d}`, restoredGroups, seats))
 	for i := range states {
-		var snapshot bytes.Buffer
-		states[i].Freeze().WriteTo(&snapshot)
+		snapshot := bytes.NewBufferString("old\n")
+		states[i].Freeze().WriteTo(snapshot)
 		write(fmt.Sprintf("group-%04d", i+1), snapshot.Bytes())
 		size += states[i].Size()
 	}
