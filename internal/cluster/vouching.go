@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,8 +28,9 @@ type vouching struct {
 }
 
 type question struct {
-	about []byte
-	word  chan tally.Word
+	about   []byte
+	process uint64
+	word    chan tally.Word
 }
 
 // AcceptQuestions must be called before Serve.
@@ -42,7 +44,7 @@ func (m *Member) AskRivals(about []tally.Report, deadline time.Time) (words []ta
 	defer late.Stop()
 	questions := make([]question, len(about))
 	for i, report := range about {
-		questions[i] = question{report.Append(nil), make(chan tally.Word, 1)}
+		questions[i] = question{report.Append(nil), report.Of.Process, make(chan tally.Word, 1)}
 		m.pose(placement.NodeID(report.Of.Node), &questions[i])
 	}
 	for _, q := range questions {
@@ -98,7 +100,9 @@ func (m *Member) keepAsking(to placement.NodeID, asked chan *question) {
 			}
 		}
 		words, err := r.ask(all)
-		r.isSilent = err != nil
+		if r.silent = 0; err != nil {
+			r.silent = all[len(all)-1].process
+		}
 		for i, q := range all {
 			switch {
 			case err == nil && len(words) == len(all):
@@ -118,7 +122,7 @@ type rival struct {
 	id     placement.NodeID
 	line   gossip.Line
 
-	isSilent bool // The last question got no answer.
+	silent uint64 // The last question was about this process, and got no answer. A node that has restarted has another, and may serve before gossip has it up.
 }
 
 // errDown spares each refusal the wait for a node that is frozen.
@@ -126,7 +130,7 @@ var errDown = errors.New("the node is silent, and is taken to be down")
 
 func (r *rival) ask(all []*question) (words []tally.Word, err error) {
 	m := r.member
-	if r.isSilent && m.View().Peer(r.id).Down {
+	if !slices.ContainsFunc(all, func(q *question) bool { return q.process != r.silent }) && m.View().Peer(r.id).Down {
 		return nil, errDown
 	}
 	ctx, cancel := context.WithTimeout(m.streams.open, tally.WordWithin)
@@ -135,7 +139,11 @@ func (r *rival) ask(all []*question) (words []tally.Word, err error) {
 	for _, q := range all {
 		frame = append(frame, q.about)
 	}
-	err = r.line.Ask(ctx, m.dialer(r.id, forRivals), frame, &words, questionsBytesMax)
+	for range 2 { // A line that was kept may lead to an earlier process.
+		if err = r.line.Ask(ctx, m.dialer(r.id, forRivals), frame, &words, questionsBytesMax); err == nil {
+			break
+		}
+	}
 	return words, err
 }
 

@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	rule "github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -324,7 +326,7 @@ func (u user) leave() {
 	io.Copy(io.Discard, u.Conn.Conn)
 }
 
-// B3281. Two load balancers stand before one node, and the client resends through the other.
+// B3244. Two load balancers stand before one node, and the client resends through the other.
 func TestACopyThatComesFromAnotherAddressIsRefused(t *testing.T) {
 	t.Parallel()
 	arrived := make(chan struct{}, 100)
@@ -347,4 +349,55 @@ func TestACopyThatComesFromAnotherAddressIsRefused(t *testing.T) {
 	if v, err := resp.NewReader(again).Read(); v.Text != front.ErrResent {
 		t.Fatalf("the copy got %q, %v", v.Text, err)
 	}
+}
+
+// B3243. ioredis resends only what is unanswered, which leaves the WATCH out.
+func TestTheCopyOfAWatchedTransactionIsRefused(t *testing.T) {
+	t.Parallel()
+	arrived := make(chan struct{}, 100)
+	r := newRigAt(t, &front.Plain{Patience: 20 * time.Second}, nil, func(a attempt) string {
+		if a.token == "" {
+			return bulk("ticket")
+		}
+		arrived <- struct{}{}
+		return silence
+	})
+	first := r.send("WATCH sales")
+	first.expect("OK")
+	first.send("MULTI", "INCR sales", "EXEC").expect("OK", "QUEUED")
+	<-arrived
+	time.Sleep(time.Second)
+	first.Conn.Conn.(*net.TCPConn).CloseWrite()
+	first.expect("UNCERTAIN")
+	r.send("MULTI", "INCR sales", "EXEC").expect("OK", "QUEUED", errResent)
+}
+
+// B3242. The node has an empty disk, and so learns only later that its cluster has tallies.
+func TestAWriteThatAwaitsTheStartHasATally(t *testing.T) {
+	t.Parallel()
+	var node atomic.Uint64
+	plain, asked := tallying(), make(chan struct{}, 1)
+	plain.Patience, plain.Tallying.Node = security.Unlimited, node.Load
+	plain.Warn = func([]rule.Warning) { // The write has been taken.
+		select {
+		case asked <- struct{}{}:
+		default:
+		}
+	}
+	r := newRigAt(t, plain, nil, func(a attempt) string {
+		if strings.HasPrefix(a.commands, "\x00") {
+			return "+tallied\r\n"
+		}
+		return "+bare\r\n"
+	})
+	r.cluster.Store("")
+	u := r.send("INCR sales")
+	select {
+	case <-asked:
+	case <-time.After(20 * time.Second):
+		t.Fatal("the write does not wait")
+	}
+	node.Store(1)
+	r.cluster.Store("test")
+	u.expect("tallied")
 }

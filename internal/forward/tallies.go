@@ -39,7 +39,7 @@ type tallied struct {
 func (st *stream) tally() {
 	st.entries, st.report = st.entries[:0], st.sent[0].Tallies // Those are of a node whose batch has come round.
 	t := st.server.tallying
-	if t == nil {
+	if t == nil || t.Node() == 0 {
 		return
 	}
 	for _, req := range st.sent {
@@ -49,6 +49,7 @@ func (st *stream) tally() {
 	}
 	if len(st.entries) > 0 {
 		st.report, st.isFollowed = new(t.Book.Report(t.Node(), st.entries)), st.firstWrite().IsFollowed()
+		st.report.SeenAt = st.firstWrite().SeenAt().UnixMilli()
 	}
 }
 
@@ -154,8 +155,11 @@ func (s *Server) reportSettled(now time.Duration, sending *sync.WaitGroup) {
 		call.Finished = func(*dispatch.Call) { sending.Done() }
 		s.logins.start(to.who, call)
 	}
-	all := map[destination][]*tally.Entry{}
-	for _, e := range s.tallying.Book.Settle(now) {
+	all, changed := map[destination][]*tally.Entry{}, s.tallying.Book.Settle(now)
+	if s.tallying.Node() == 0 { // They were opened before the node knew its cluster.
+		return
+	}
+	for _, e := range changed {
 		who := *e.Login.(*front.Credentials)
 		to := destination{who, reach{s.logins, who}.RangeOf(placement.Home(e.Slot()))}
 		if all[to] = append(all[to], e); len(all[to]) == reportedMax {

@@ -83,6 +83,8 @@ type Sender interface {
 	Entry() *tally.Entry
 	// IsFollowed reports whether input has come behind the request. Only the loop may ask.
 	IsFollowed() bool
+	// SeenAt returns the cluster's time up to which the end of its connection would have been seen. Only the loop may ask that too.
+	SeenAt() time.Time
 	// KeepReply gives back what the request's Budget has spent so far, and makes that agree to any reply.
 	KeepReply()
 	// HasRoom reports whether a request that MayTake may be begun now. Any goroutine may ask, until the request ends.

@@ -34,10 +34,10 @@ func (s *Server) run(store trade) (end func()) {
 	for _, l := range s.loops {
 		running.Go(func() {
 			for mayServe := true; !ended.Load(); {
-				pollBegan := l.now
+				l.pollBegan = l.now
 				l.poller.Wait(l.timeout(mayServe))
 				if mayServe = l.beginTurn() && l.turn(store); l.needsOthers {
-					l.showProgress(pollBegan)
+					l.showProgress(l.pollBegan)
 				}
 			}
 		})

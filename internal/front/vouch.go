@@ -20,10 +20,10 @@ type Tallying struct {
 
 func (p *Plain) hasTallies() bool { return p.Tallying != nil && p.Tallying.Node() != 0 }
 
-// open is for a write that may run.
+// open is for a write that may run. One that waits for its node to start may come to need a tally.
 func (k *call) open() {
 	c := k.conn
-	if plain := c.server.config.Plain; plain.hasTallies() {
+	if plain := c.server.config.Plain; plain.hasTallies() || plain.Tallying != nil && plain.Cluster() == "" {
 		k.entry = c.rule.Open(plain.Tallying.Book, k.Slot, c.patience(&k.Batch), k.credentials)
 	}
 }
@@ -33,6 +33,13 @@ func (k *call) Entry() *tally.Entry { return k.entry }
 
 // IsFollowed is part of Sender.
 func (k *call) IsFollowed() bool { return k.next != nil || k.conn.midInput() }
+
+// SeenAt is part of Sender. It reads the two clocks in the order in which a pause between them makes it earlier.
+func (k *call) SeenAt() time.Time {
+	s := k.conn.server
+	now := s.config.TokenTime()
+	return now.Add(k.conn.loop.pollBegan - s.Now())
+}
 
 // Now reads the clock by which the book's writes are settled. Any goroutine may call it.
 func (s *Server) Now() time.Duration { return time.Since(s.started) }

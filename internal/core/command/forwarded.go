@@ -59,6 +59,9 @@ func (b *Batch) AppendWithSources(out []byte, earlier *Batch, scratch *[][]byte)
 // Watches reports whether the batch is a transaction that runs only if some keys have not changed.
 func (b *Batch) Watches() bool { return b.watches > 0 }
 
+// Unwatched is Encoded without the guards of a WATCH. A resend has no others in common with its original, since a client that has lost its connection has lost its tickets too.
+func (b *Batch) Unwatched() []byte { return b.args[b.watchBytes:] }
+
 // Decode adds the commands that another batch has Encoded, up to so many arguments in all. Any client can send
 // these bytes, so each command is checked just as if it had come by itself. It uses p as scratch space.
 // Each goes through add, which is Add or a function that also attaches scripts.

@@ -38,9 +38,6 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 		if whole.Err == OK && (hasTallies || d.Changes() || len(whole.Messages) > 0 || b.needsRecord(whole)) {
 			x.remember(d, agreed, fingerprint, whole, d.Removes)
 		}
-		if whole.Err == OK && hasTallies {
-			x.call.enterTallies(d)
-		}
 		// Another attempt could still run if the entry were lost, so only a first may be answered at once.
 		r.Err, r.Messages, r.NeedsNoCommit = whole.Err, whole.Messages, isPutOff && b.First
 		r.Append(&whole.Values)
@@ -48,7 +45,7 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 	}
 }
 
-// remember makes the running batch's retry record. removes reports whether the batch has removed data.
+// remember makes the running batch's retry record, and logs its tallies with that. removes reports whether the batch has removed data.
 func (x *Runner) remember(d *kv.Draft, agreed int64, f fingerprint, r *Reply, removes func() bool) {
 	b := x.call.Batch
 	record := kv.Record{Token: b.Token, Slot: b.Slot, Expiry: recordExpiry(d, b.Token.UnixMilli()-agreed), Key: x.call.original.key}
@@ -63,6 +60,9 @@ func (x *Runner) remember(d *kv.Draft, agreed int64, f fingerprint, r *Reply, re
 		x.call.keepCopy(d, record)
 	}
 	x.call.rememberMessages(d, record, r.Messages)
+	if x.call.hasTallies(d) {
+		x.call.enterTallies(d)
+	}
 }
 
 // recordExpiry outlasts the token's own window, so that a client whose clock is ahead closes no time that others
@@ -86,7 +86,7 @@ type fingerprint [25 + 2 + 1]byte
 const formatAt, recordFormat = 8, 16
 
 func (b *Batch) fingerprint() (f fingerprint) {
-	sum := b.Policy.seal(sha256.Sum256(b.args[b.watchBytes:])) // A client that has lost its connection has lost its tickets too.
+	sum := b.Policy.seal(sha256.Sum256(b.Unwatched()))
 	copy(f[:25], sum[:])
 	f[formatAt] = recordFormat
 	binary.BigEndian.PutUint16(f[25:], b.Slot)

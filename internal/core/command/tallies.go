@@ -60,7 +60,7 @@ func wasPutOff(d *kv.Draft, r *tally.Report) (found bool) {
 func (c *Call) putsOff(d *kv.Draft, agreed int64, r *Reply) bool {
 	b := c.Batch
 	var rivals []tally.Contender
-	isPutOff := agreed-b.Token.UnixMilli() > tally.FreshFor.Milliseconds()
+	isPutOff := agreed-b.Tallies.SeenAt > tally.FreshFor.Milliseconds()
 	for _, t := range b.Tallies.Tallies {
 		isPutOff = c.loadTally(d, tally.Key{Slot: b.Slot, Hash: t.Hash}).Contests(b.Tallies.Of, &rivals) || isPutOff
 	}

@@ -19,7 +19,7 @@ func TestRivalsWordsCountOnlyIfTheLogHasPutTheBatchOff(t *testing.T) {
 	token := func(n uint64) kv.Token { return retry.NewToken(retry.Ticks(now), n<<2) }
 	sell := cmd("incr", "sales")
 	report := func(node uint64, after tally.Token) *tally.Report {
-		return &tally.Report{Of: tally.Address{Node: node, Process: node}, Serial: 1, Tallies: []tally.Tally{{Key: tally.Key{Slot: sell.Slot}, Count: 1}}, After: after}
+		return &tally.Report{Of: tally.Address{Node: node, Process: node}, Serial: 1, Tallies: []tally.Tally{{Key: tally.Key{Slot: sell.Slot}, Count: 1}}, SeenAt: now.UnixMilli(), After: after}
 	}
 	send := func(n, node uint64, after tally.Token, isFirst bool) (r Reply) {
 		b := once(token(n), sell)
@@ -51,5 +51,20 @@ func TestRivalsWordsCountOnlyIfTheLogHasPutTheBatchOff(t *testing.T) {
 	spend(token(2))
 	if r := send(5, 2, tally.Token{}, true); rivalsOf(r) != 1 {
 		t.Errorf("with only its own address's write open, a batch got %q", show(&r))
+	}
+}
+
+// B3241. The node was frozen after it had taken the write, and has only now made its token. The group may have forgotten a copy meanwhile.
+func TestABatchIsPutOffByTheAgeOfItsWritesAndNotOfItsToken(t *testing.T) {
+	s, now := newLeader(), time.UnixMilli(1_800_000_000_000)
+	s.Advance(stamp{Wall: now.UnixMilli(), Agreed: now.UnixMilli()})
+	s.runner.WriteAt(format.Fourth)
+	b := once(retry.NewToken(retry.Ticks(now), 4), cmd("incr", "sales"))
+	sent := tally.Report{Of: tally.Address{Node: 1, Process: 1}, Tallies: []tally.Tally{{Count: 1}}, SeenAt: now.Add(-5 * time.Second).UnixMilli()}
+	report, _ := tally.Decode(sent.Append(nil))
+	b.Tallies = &report
+	var r Reply
+	if s.Apply(b, &r); !strings.Contains(show(&r), "PUTOFF") {
+		t.Errorf("it got %q", show(&r))
 	}
 }

@@ -30,3 +30,25 @@ func TestAllOfAPipelineStaysDoubtedWhileItIsAnswered(t *testing.T) {
 		}
 	}
 }
+
+// B3247. All of the pipeline has come at once, and its reads are answered one by one.
+func TestAWriteStaysOpenWhileTheReadsBehindItAreAnswered(t *testing.T) {
+	const reads = 40
+	f, book := &forwarder{t: t, now: time.Second}, tally.NewBook(2, new(sync.Mutex))
+	c := f.connect()
+	c.step(Event{Kind: Input, Paused: true, Bytes: []byte("incr" + strings.Repeat(" get", reads))})
+	c.step(Event{Kind: Take, Write: hashOf("incr"), Since: f.now})
+	c.Open(book, 7, Brief, nil)
+	for range reads {
+		c.step(Event{Kind: Take, Since: f.now})
+	}
+	c.owed = strings.Fields("incr" + strings.Repeat(" get", reads))
+	for range reads {
+		c.answer(1)
+		f.now += TickEvery
+		c.Warn(nil, f.now, true, false)
+		if c.open.arrive(f.now); len(book.Settle(f.now)) > 0 {
+			t.Fatalf("it moves on with %d replies still owed", len(c.owed))
+		}
+	}
+}

@@ -61,7 +61,11 @@ func (c *Conn) Warn(to []Warning, now time.Duration, owed, backlogged bool) (_ [
 	if v.first == 0 || c.gaveUp || !owed && (c.repliedAt-v.began < warnAfter || now-c.repliedAt >= RestWithin) { // A reset may follow the last reply.
 		return to, true
 	}
-	if backlogged || c.silence(now) >= RestWithin || len(c.writes) > c.answered && now-c.writes[c.answered].since >= RestWithin {
+	oldest := c.inputAt // Its oldest unanswered request had come by then, even if that is a read.
+	if len(c.writes) > c.answered {
+		oldest = c.writes[c.answered].since
+	}
+	if backlogged || c.silence(now) >= RestWithin || now-oldest >= RestWithin {
 		v.streamsFrom = now + ResendWithin
 	}
 	if now-v.began < warnAfter {

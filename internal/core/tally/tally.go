@@ -22,7 +22,7 @@ const (
 	PiecesFor = 12 * time.Second
 	// SettledFor is how long it remembers a write that is settled, since its original may be yet to arrive.
 	SettledFor = 3 * time.Second
-	// FreshFor is the greatest age of a batch for which that is enough, by its token. It leaves as much for the error of the clocks.
+	// FreshFor is the greatest age of a batch for which that is enough, by its Report.SeenAt. It leaves as much for the error of the clocks.
 	FreshFor = SettledFor / 2
 
 	// WordWithin is how long a write waits for its rivals to vouch. It asks again after AskEvery.
@@ -60,6 +60,9 @@ type Report struct {
 	Of      Address
 	Serial  uint64
 	Tallies []Tally
+	// SeenAt is for a batch. Its client had not left by then, so no copy has run before. It is an agreed time, in milliseconds.
+	// The batch's token would not do, since that is made as the batch leaves, which may be after its node has been frozen.
+	SeenAt int64
 	// After is set once their batch has been put off, to the token that it had then. The leader did not wait for that entry to commit.
 	After Token
 }
@@ -90,7 +93,7 @@ const (
 
 // Append appends the report as Decode takes it.
 func (r Report) Append(b []byte) []byte {
-	b = wire.AppendUints(b, r.Of.Node, r.Of.Process, r.Serial, uint64(len(r.Tallies)))
+	b = wire.AppendUints(b, r.Of.Node, r.Of.Process, r.Serial, uint64(r.SeenAt), uint64(len(r.Tallies)))
 	for _, t := range r.Tallies {
 		b = binary.BigEndian.AppendUint64(wire.AppendUints(b, uint64(t.Slot), t.Era, t.Count, t.Pieces), t.Hash)
 	}
@@ -103,7 +106,7 @@ func (r Report) Append(b []byte) []byte {
 // Decode reports false unless the bytes are exactly one report.
 func Decode(b []byte) (r Report, ok bool) {
 	d := wire.NewDecoder(b)
-	r.Of, r.Serial = Address{d.Uint(), d.Uint()}, d.Uint()
+	r.Of, r.Serial, r.SeenAt = Address{d.Uint(), d.Uint()}, d.Uint(), int64(d.Uint())
 	r.Tallies = make([]Tally, d.Count())
 	for i := range r.Tallies {
 		t := &r.Tallies[i]

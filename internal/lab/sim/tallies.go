@@ -62,6 +62,7 @@ func (c *plainConn) tally(call *forwardedCall, deadline time.Time) {
 		return
 	}
 	unsent, report, isFollowed := *call, c.book.Report(uint64(c.number), entries), c.isFollowed()
+	report.SeenAt = time.UnixMilli(epoch).Add(c.tokenTime() - c.tokenLag).UnixMilli()
 	var prepare func(call *forwardedCall, report tally.Report) *forwardedCall
 	prepare = func(call *forwardedCall, report tally.Report) *forwardedCall {
 		call.batch.Tallies, call.finished = &report, func(r *command.Reply) {

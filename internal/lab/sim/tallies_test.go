@@ -193,3 +193,19 @@ func TestAWorkerThatLeavesWhileItBlocksCostsALoneCallerNoError(t *testing.T) {
 		})
 	}
 }
+
+// B3240. The leader runs such a batch again, one request at a time.
+func TestAPipelineThatWakesAWorkerRunsOnce(t *testing.T) {
+	t.Parallel()
+	scenario(t, slowDisks, func(c stage) {
+		f, at := c.balanced(1000)
+		c.troubledUntil = time.Hour
+		c.addApp(at, c.forwarders[1], habits{distance: ms}).begin(at.pop(10 * sec))
+		c.wait(sec)
+		c.addApp(at, f, habits{distance: ms, closes: true, resendsMax: 1, resendsAfter: sec, resendsAnswered: true}).begin(at.sell("once"), at.enqueue("job"))
+		c.wait(10 * ms)
+		f.kill()
+		c.auditShops()
+		c.expect(c.marks["copy refused"] == 1, "the script is stuck, since nothing was resent")
+	})
+}

@@ -1,6 +1,6 @@
-# B3281. A copy ran twice if it reached its node from another address
+# B3244. A copy ran twice if it reached its node from another address
 
-**Found by:** a model that reviewed the design, from reading alone. The test below then showed it.
+**Found by:** a model that reviewed the design, from reading alone. A model that tested resent writes showed it on real processes.
 
 **How it showed.** A client gave a write up, and resent it to the same node from another address, as through a second load balancer. The node sent both to the leader, although any other node would have refused the copy.
 
