@@ -82,7 +82,7 @@ func New(pace time.Duration) (*Poller, error) {
 // Watch changes what is awaited of a socket. Breakage is always reported.
 func (p *Poller) Watch(s *Socket, what Readiness) error {
 	if what&Once != 0 { // It costs nothing to go on watching for these, and a system call to stop.
-		what |= Readable | Ended
+		what |= Readable | Ended | urgent
 	}
 	if what == Unwatched { // It may be on its way to another loop.
 		s.Recall()
@@ -195,7 +195,7 @@ func (p *Poller) warm(fd int, _ Readiness) {
 func (p *Poller) report(fd int, is Readiness) {
 	if fd >= 0 && fd < len(p.sockets) && p.sockets[fd] != nil {
 		s := p.sockets[fd]
-		s.endIsDue = s.endIsDue || s.watched&Once != 0 && is&(Ended|Broken) != 0
+		s.stopsShort = s.stopsShort || s.watched&Once != 0 && is&(Ended|Broken|urgent) != 0
 		s.Ready(is)
 	}
 }

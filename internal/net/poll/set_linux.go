@@ -17,6 +17,9 @@ import (
 // Ended says that the peer will send no more, even if its input has yet to be read.
 const Ended Readiness = unix.POLLRDHUP
 
+// urgent says that the input has a byte of TCP's urgent data, at which a read stops.
+const urgent Readiness = unix.EPOLLPRI
+
 // Once has a socket reported only when something new has come, and always watched for input. Its loop must
 // remember that it is readable until it is Emptied, and then makes no system call to change what is watched.
 const Once Readiness = unix.EPOLLET

@@ -12,6 +12,9 @@ import (
 // Ended is never reported here, where only reading shows the end of the input.
 const Ended Readiness = 0
 
+// urgent is needed only with Once.
+const urgent Readiness = 0
+
 // Once means nothing here, where a socket is reported for as long as it is ready.
 const Once Readiness = 0
 

@@ -17,16 +17,16 @@ type Socket struct {
 	// Ready is called from Wait, while a Poller watches the socket.
 	Ready func(Readiness)
 
-	fd        int // -1 until detached
-	allowance int // how many bytes may yet be read in this turn
-	emptied   bool
-	endIsDue  bool   // The end of the input has been reported Once, so a short read does not show that nothing is left.
-	unsent    []byte // written, but not yet taken by the kernel
-	passed    int    // how much of its buffer lies before that
-	taken     uint64 // how much the kernel has taken in all
-	watched   Readiness
-	outbox    *outbox // It is set during Post.
-	letter    *letter // This is the last write, if that is still in an outbox.
+	fd         int // -1 until detached
+	allowance  int // how many bytes may yet be read in this turn
+	emptied    bool
+	stopsShort bool   // The end of the input, or an urgent byte, has been reported Once, so a short read does not show that nothing is left.
+	unsent     []byte // written, but not yet taken by the kernel
+	passed     int    // how much of its buffer lies before that
+	taken      uint64 // how much the kernel has taken in all
+	watched    Readiness
+	outbox     *outbox // It is set during Post.
+	letter     *letter // This is the last write, if that is still in an outbox.
 }
 
 // Wrap returns conn as a Socket, to put TLS on top of.
@@ -86,7 +86,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return 0, unix.EAGAIN
 	}
 	n, err := read(s.fd, p)
-	s.allowance, s.emptied = s.allowance-n, n < len(p) && (!s.endIsDue || n == 0)
+	s.allowance, s.emptied = s.allowance-n, n < len(p) && (!s.stopsShort || n == 0)
 	switch {
 	case err != nil:
 		return 0, err

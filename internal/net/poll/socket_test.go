@@ -1,8 +1,10 @@
 package poll
 
 import (
+	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -89,6 +91,38 @@ func TestEveryDiscardedSocketIsClosed(t *testing.T) {
 	for _, far := range fars {
 		if _, err := far.Read(make([]byte, 1)); err != io.EOF {
 			t.Fatal(err)
+		}
+	}
+}
+
+// B3008
+func TestInputBehindAnUrgentByteIsRead(t *testing.T) {
+	p, s, far := connect(t)
+	defer s.Release()
+	raw, err := far.(syscall.Conn).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) {
+			unix.Write(int(fd), []byte("before "))
+			unix.Sendto(int(fd), []byte("!"), unix.MSG_OOB, nil)
+			unix.Write(int(fd), []byte("after"))
+		})
+	}
+	var got []byte
+	s.Ready = func(Readiness) {
+		room := make([]byte, 64)
+		for s.Allow(len(room)); ; {
+			n, err := s.Read(room)
+			if got = append(got, room[:n]...); err != nil {
+				return
+			}
+		}
+	}
+	if err := errors.Join(err, p.Watch(s, Readable|Once)); err != nil {
+		t.Fatal(err)
+	}
+	for end := time.Now().Add(10 * time.Second); string(got) != "before after"; p.Wait(time.Second) {
+		if time.Now().After(end) {
+			t.Fatalf("only %q was read", got)
 		}
 	}
 }
