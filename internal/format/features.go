@@ -53,3 +53,6 @@ func (l Level) TellsGiving() bool { return l >= Fourth }
 
 // ListsArchivers reports whether a manifest of the archive may list the addresses of the nodes that wrote it.
 func (l Level) ListsArchivers() bool { return l >= Fourth }
+
+// PoolsArchiveWork reports whether a node that cannot reach the archive's place may have others use it in its stead, and say how far the archive has got.
+func (l Level) PoolsArchiveWork() bool { return l >= Fourth }

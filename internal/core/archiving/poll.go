@@ -17,7 +17,7 @@ type Poll struct {
 	History archive.History `json:"history"`
 	Mark    placement.Mark  `json:"mark"`
 	Needs   []Need          `json:"needs"` // These are the cut's groups that may have a replica on the node.
-	// Next is the manifest that comes next. It is 0 while the sealer has yet to read the archive, and the needs then have only their groups.
+	// Next is the manifest that comes next. It is 0 while the sealer has yet to read the archive, and the needs then have only their groups, and any Resume that a node has reported.
 	Next   archive.Number `json:"next,omitempty"`
 	Listed []string       `json:"listed,omitempty"` // The node need not report these objects again.
 	Status Status         `json:"status"`
@@ -49,6 +49,8 @@ type Report struct {
 	History archive.History `json:"history"`
 	// Marked has the highest mark that the node has seen each of the poll's groups commit.
 	Marked map[placement.GroupID]placement.Mark `json:"marked,omitempty"`
+	// Resumes answers a poll with no Next. So a node that restarts while the place is down learns from the others what it need not keep.
+	Resumes map[placement.GroupID]uint64 `json:"resumes,omitempty"`
 	// These are stored, and no manifest is known to list them.
 	Pieces []StoredPiece  `json:"pieces,omitempty"`
 	Bases  []archive.Base `json:"bases,omitempty"`

@@ -28,8 +28,9 @@ type Sealer struct {
 	read    placement.Mark // This is the latest cut of which it has heard.
 	pending []archive.Cut  // Those that not all groups are known to have reached lack their Until.
 
-	last     *archive.Manifest // It is nil until the archive has been read.
-	logs     logs              // as of that
+	last     *archive.Manifest            // It is nil until the archive has been read.
+	logs     logs                         // as of that
+	resumes  map[placement.GroupID]uint64 // The nodes have reported these meanwhile.
 	nodes    map[placement.NodeID]*reporter
 	expiry   Expiry
 	wroteAt  time.Duration
@@ -50,7 +51,7 @@ type logs map[placement.GroupID]*log
 func NewSealer(m *placement.Map) *Sealer {
 	return &Sealer{
 		History: archive.History(m.Archive.History), count: m.Archive.Count, plan: m,
-		acks: map[placement.GroupID]ack{}, nodes: map[placement.NodeID]*reporter{},
+		acks: map[placement.GroupID]ack{}, nodes: map[placement.NodeID]*reporter{}, resumes: map[placement.GroupID]uint64{},
 	}
 }
 
@@ -118,7 +119,11 @@ func (s *Sealer) Poll(node placement.NodeID) *Poll {
 		p.Next, sealed = s.last.Number+1, s.last.Latest.Mark
 	}
 	for _, g := range s.holders[node] {
-		p.Needs = append(p.Needs, s.logs.of(g).need(sealed, staleBefore(p.Next, s.plan.Settings.ArchivePeriod())))
+		need := s.logs.of(g).need(sealed, staleBefore(p.Next, s.plan.Settings.ArchivePeriod()))
+		if s.last == nil {
+			need.Resume = s.resumes[g]
+		}
+		p.Needs = append(p.Needs, need)
 	}
 	return p
 }
@@ -143,6 +148,9 @@ func (s *Sealer) Hear(node placement.NodeID, report *Report, now time.Time) {
 		if mark > s.acks[g].mark {
 			s.acks[g] = ack{mark, now.UnixMilli() + 1}
 		}
+	}
+	for g, resume := range report.Resumes {
+		s.resumes[g] = max(s.resumes[g], resume)
 	}
 	r := &reporter{Report: *report}
 	if before := s.nodes[node]; before != nil {

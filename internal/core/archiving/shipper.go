@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 const (
@@ -32,6 +33,7 @@ type Shipper struct {
 	// bytesMax bounds the spool. The node's replicas together also keep so much more of their logs, at most.
 	bytesMax int64
 
+	level  format.Level
 	next   archive.Number
 	groups map[placement.GroupID]*shipment
 	forked bool
@@ -55,7 +57,7 @@ type shipment struct {
 	// proven is an index that was in the archive before this node last committed a mark. So its log must have that.
 	proven uint64
 
-	cursor       uint64 // Its entries have been read up to here. It is 0 unless the node leads.
+	cursor       uint64 // Its entries have been read up to here. It is 0 unless the node leads, or has just ceased to.
 	filled       uint64 // Those in a hole have been read up to here.
 	fromFounding bool
 }
@@ -89,6 +91,8 @@ func (s *Shipper) Hear(p *Poll, mayLead func(placement.GroupID) bool) (marks []*
 	for _, need := range p.Needs {
 		if sh := s.shipment(need.Group); current {
 			sh.need, sh.asked = need, p.Mark
+		} else if p.Next == 0 {
+			sh.need.Resume = max(sh.need.Resume, need.Resume)
 		}
 		if mayLead(need.Group) {
 			req := &group.Request{Group: need.Group, Batch: command.New[string](command.LogMark)}
@@ -116,9 +120,16 @@ func (s *Shipper) Report(p *Poll) *Report {
 		return r
 	}
 	s.heard = max(s.heard, p.Mark)
+	if p.Next == 0 && s.level.PoolsArchiveWork() {
+		r.Resumes = map[placement.GroupID]uint64{}
+	}
 	for _, need := range p.Needs {
-		if mark := s.shipment(need.Group).marked; mark != 0 {
-			r.Marked[need.Group] = mark
+		sh := s.shipment(need.Group)
+		if sh.marked != 0 {
+			r.Marked[need.Group] = sh.marked
+		}
+		if r.Resumes != nil {
+			r.Resumes[need.Group] = sh.need.Resume
 		}
 	}
 	return r
@@ -127,9 +138,10 @@ func (s *Shipper) Report(p *Poll) *Report {
 // Collect copies new entries from the logs of the groups that the node leads, and tells all its replicas what to keep.
 // The map is the engine's. If there is more, the host calls Close and then comes again, in another turn.
 func (s *Shipper) Collect(m *placement.Map, replicas Replicas) (more bool) {
-	if m.Archive.History != string(s.History) { // The logs may be those of a recovery.
+	if !m.IssuesMarks() || m.Archive.History != string(s.History) { // The logs may be those of a recovery.
 		return false
 	}
+	s.level = m.Level
 	var hosted []placement.GroupID
 	for id := placement.Meta + 1; int(id) < len(m.Groups); id++ {
 		if replicas(id) != nil {
@@ -145,14 +157,17 @@ func (s *Shipper) Collect(m *placement.Map, replicas Replicas) (more bool) {
 		if r.KeepTail(consensus.Archive, sh.need.Resume, room); r.Leads() {
 			s.forked = s.forked || r.Contradicts(sh.need.Top) || r.Applied().Index < sh.proven
 		} else {
-			sh.cursor, sh.proven, sh.fromFounding = 0, 0, false
+			sh.proven, sh.fromFounding = 0, false
 		}
 		switch {
 		case s.forked || s.spoolBytes >= s.bytesMax:
 		case s.pieceIsFull() || s.fillHole(id, g):
 			more = true
-		case r.Leads():
-			more = s.follow(id, g) || more
+		case !r.Leads() && sh.cursor == 0:
+		case s.follow(id, g):
+			more = true
+		case !r.Leads(): // It has shipped all that it applied as leader. Its successor's log may begin later than that.
+			sh.cursor = 0
 		}
 	}
 	return more
@@ -184,15 +199,6 @@ func (s *Shipper) fillHole(id placement.GroupID, g *group.Group) bool {
 }
 
 func (s *Shipper) pieceIsFull() bool { return s.open.bytes >= int(min(pieceBytesMax, s.bytesMax/8)) }
-
-// Release has the replicas keep nothing more for the archive.
-func Release(m *placement.Map, replicas Replicas) {
-	for id := range placement.GroupID(len(m.Groups)) {
-		if g := replicas(id); g != nil {
-			g.Replica().KeepTail(consensus.Archive, 0, nil)
-		}
-	}
-}
 
 // Close returns the entries that have been collected, if it is time for a piece. The host compresses and encrypts them, and calls Spool.
 // With more, the last Collect has left some behind. While an earlier piece waits, only a full one is closed, so a slow place gets fewer and larger ones.

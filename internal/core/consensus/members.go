@@ -27,7 +27,7 @@ func (r *Replica) changeMembers() {
 	if !r.mayChangeMembers() {
 		return
 	}
-	if change, ok := r.config.Next(r.id, r.target, r.host.Zone, r.progress); ok {
+	if change, ok := r.config.Next(r.id, r.target, r.host.Zone, r.progress); ok && !r.strandsArchive(change) {
 		r.proposeChange(change)
 	} else if !slices.Equal(r.generations(), r.recorded) || slices.ContainsFunc(r.lead.followers, r.awaitsEntry) {
 		r.proposeChange(membership.Change{Step: membership.Seal})

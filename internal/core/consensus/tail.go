@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/membership"
 )
@@ -49,6 +50,22 @@ func (r *Replica) KeepTail(reader Reader, after uint64, room *TailRoom) {
 // Lacks reports whether there is such a reader, and it has yet to take the entry of that index.
 func (r *Replica) Lacks(reader Reader, index uint64) bool {
 	return r.tails[reader].room != nil && r.tails[reader].after < index
+}
+
+// Owes reports whether the log still has an entry, no later than the index, that such a reader has yet to take.
+func (r *Replica) Owes(reader Reader, index uint64) bool {
+	return r.Lacks(reader, index) && r.log.base.Index < index
+}
+
+// archivePatienceTicks is how long a move waits for the archive under one leader.
+const archivePatienceTicks = int(time.Minute / TickInterval)
+
+// strandsArchive reports whether a change would remove the last voter from before the move, while the archive
+// lacks entries from before this leader's log. That voter may have the last copy of them (A12 of spec/archive.md).
+func (r *Replica) strandsArchive(change membership.Change) bool {
+	isFormer := func(id membership.ID) bool { return slices.Contains(r.wanted.Former, id.Node()) }
+	return r.Lacks(Archive, r.log.base.Index) && r.lead.ticks < archivePatienceTicks && isFormer(change.Remove) && r.config.Votes(change.Remove) &&
+		r.progress(change.Remove).Live && !slices.ContainsFunc(r.config.Voters, func(id membership.ID) bool { return id != change.Remove && isFormer(id) })
 }
 
 // makeRoomForTail trims what no reader needs, and returns how large the log may then be.

@@ -206,10 +206,14 @@ func (e *Engine) Saved(s *Snapshot, ok bool) {
 	}
 }
 
-// restUnlessHeld reports whether the checkpoint has ended. One without a pace is urgent, and is never held.
+// heldForStandby is false for a checkpoint without a pace, which is urgent.
+func (e *Engine) heldForStandby(s *Snapshot) bool {
+	return s.BytesPerSecond > 0 && e.now.Monotonic < s.heldUntil && e.logged-s.logged < e.roundBytes(true)/2 && s.of.Replica().Lacks(consensus.Standby, s.Index)
+}
+
+// restUnlessHeld reports whether the checkpoint has ended.
 func (e *Engine) restUnlessHeld(s *Snapshot) bool {
-	if s.BytesPerSecond > 0 && e.now.Monotonic < s.heldUntil && e.logged-s.logged < e.roundBytes(true)/2 &&
-		e.byGroup[s.Group] == s.of && s.of.Replica().Lacks(consensus.Standby, s.Index) {
+	if e.byGroup[s.Group] == s.of && (e.heldForStandby(s) || e.heldForArchive(s)) {
 		return false
 	}
 	s.of.baseAt, s.of.damaged, e.retryAt = s.logged, 0, 0

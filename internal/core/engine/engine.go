@@ -216,6 +216,7 @@ func (e *Engine) start(s *group.Stored) {
 	h.Group = group.New(&sharedHost{host{e}, h.id, &h.task}, s, *e.planned(s.Group))
 	e.byGroup[s.Group] = h
 	e.givePermit(h)
+	e.keepForArchive(h)
 	i, _ := slices.BinarySearchFunc(e.replicas, s.Group, func(h *hosted, g placement.GroupID) int { return int(h.id) - int(g) })
 	e.replicas = slices.Insert(e.replicas, i, h)
 }
@@ -331,6 +332,7 @@ func (e *Engine) SetMap(m *placement.Map) {
 		}
 	}
 	e.spreadPermit()
+	e.releaseUnlessArchiving()
 	e.findNeighbours()
 }
 

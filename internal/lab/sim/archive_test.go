@@ -1,18 +1,24 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	layout "github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // archiveScenario has five nodes that keep little of their logs, and a client that never rests.
 func archiveScenario(t *testing.T, keep time.Duration, spoolBytes int64, story func(*archive)) {
+	archiveScenarioOn(t, 5, keep, spoolBytes, story)
+}
+
+func archiveScenarioOn(t *testing.T, nodes int, keep time.Duration, spoolBytes int64, story func(*archive)) {
 	t.Parallel()
-	s := newSimulation(newDice(*first), settings{nodes: 5, groups: newGroup, logBytes: 16 << 10, hop: ms, sync: 5 * ms}, audience())
+	s := newSimulation(newDice(*first), settings{nodes: nodes, groups: newGroup, logBytes: 16 << 10, hop: ms, sync: 5 * ms}, audience())
 	if err := s.play(func() {
 		s.found(s.spreadGroups())
 		s.roaming, s.mergesFrom = roamingTags, newGroup
@@ -32,6 +38,14 @@ func (a *archive) restartLeader(g placement.GroupID) {
 	a.await("a leader", func() bool { leader, _ = a.leader(int(g)); return leader != nil })
 	leader.kill()
 	leader.start()
+}
+
+func (a *archive) restartInTurn(machines []*machine) {
+	for _, m := range machines {
+		m.kill()
+		m.start()
+		a.wait(4 * sec)
+	}
 }
 
 // expectSpans restores every second of them.
@@ -139,6 +153,96 @@ func TestPruningLeavesWhatEachKeptSecondNeeds(t *testing.T) {
 			s.wait(5 * sec)
 			if span := s.expectSpans(1)[0]; span.To.Sub(span.From) < keep {
 				s.violated("the archive has the wrong gaps: it keeps only %v", span)
+			}
+		}
+	})
+}
+
+// B3038. Each node takes checkpoints during the outage, and a start forgets the log before the one on which a replica rests.
+func TestARollingRestartWhileThePlaceIsDownMakesNoGap(t *testing.T) {
+	archiveScenario(t, 0, 32<<20, func(s *archive) {
+		s.down = true
+		s.wait(20 * sec)
+		s.restartInTurn(s.machines)
+		s.down = false
+		s.expectSpans(1)
+		s.expectEveryCut()
+	})
+}
+
+// moveToTheOtherCell returns once the map has sent the home group to nodes that have had no replica of it. It returns the nodes that have.
+func (a *archive) moveToTheOtherCell() (former []*machine) {
+	var others []placement.NodeID
+	for _, m := range a.machines {
+		if a.plan.Groups[homeGroup].Has(m.id) {
+			former = append(former, m)
+		} else {
+			others = append(others, m.id)
+		}
+	}
+	a.moveTo(homeGroup, others)
+	a.await("the move", func() bool { return slices.Equal(a.plan.Groups[homeGroup].Members, others) })
+	return former
+}
+
+func (a *archive) hasMoved() bool { return !a.plan.Groups[homeGroup].Moving() }
+
+// B3055. The new replicas begin at a snapshot, so only the old ones have the entries before it.
+func TestAMoveToAnotherCellMakesNoGap(t *testing.T) {
+	archiveScenarioOn(t, 10, 0, 32<<20, func(s *archive) {
+		for range 4 {
+			s.moveToTheOtherCell()
+			s.await("the end of the move", s.hasMoved)
+			s.wait(3*sec + s.upTo(sec))
+		}
+		s.expectSpans(1)
+		s.expectEveryCut()
+	})
+}
+
+// The restarts take the old leader's spool.
+func TestAMoveWhileThePlaceIsDownMakesNoGap(t *testing.T) {
+	archiveScenarioOn(t, 10, 0, 32<<20, func(s *archive) {
+		s.down = true
+		s.wait(5 * sec)
+		former := s.moveToTheOtherCell()
+		s.wait(10 * sec)
+		s.restartInTurn(former)
+		s.down = false
+		s.await("the end of the move", s.hasMoved)
+		s.expectSpans(1)
+		s.expectEveryCut()
+	})
+}
+
+// The spool of the old leader has all that it applied.
+func TestAMoveEndsThoughThePlaceStaysDown(t *testing.T) {
+	archiveScenarioOn(t, 10, 0, 32<<20, func(s *archive) {
+		s.down = true
+		s.wait(5 * sec)
+		s.moveToTheOtherCell()
+		if !s.within(70*sec, sec, s.hasMoved) {
+			s.violated("the move never ends\n%s", s.describe())
+		}
+		s.down = false
+		s.expectSpans(1)
+		s.expectEveryCut()
+	})
+}
+
+// A replica that did not know would spend the node's room on entries that the archive has.
+func TestRestartedNodesLearnWhereTheArchiveEndsThoughThePlaceIsDown(t *testing.T) {
+	archiveScenario(t, 0, 32<<20, func(s *archive) {
+		archived := s.machines[0].replica(homeGroup).Replica().Applied().Index
+		s.auditCuts()
+		s.wait(sec)
+		s.down = true
+		s.restartLeader(placement.Meta)
+		s.wait(3 * sec)
+		s.restartInTurn(s.machines)
+		for _, m := range s.machines {
+			if m.replica(homeGroup).Replica().Lacks(consensus.Archive, archived) {
+				s.violated("%s keeps entry %d for the archive, which has it", m.name, archived)
 			}
 		}
 	})

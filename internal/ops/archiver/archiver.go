@@ -67,8 +67,7 @@ func (a *Archiver) write(ctx context.Context, store Store, m *placement.Map) {
 	for s.isCurrent() && s.awaitPoll(writing) {
 		s.collect(writing)
 	}
-	s.locked(func() { s.shipper.SetRoom(0) })                                          // A write that hangs would otherwise keep the spool.
-	_ = store.Visit(ctx, func(e *engine.Engine) { archiving.Release(e.Map, e.Group) }) // It fails only as the node stops.
+	s.locked(func() { s.shipper.SetRoom(0) }) // A write that hangs would otherwise keep the spool.
 }
 
 // Overview says how the archive stands, or returns nil while it is off.
