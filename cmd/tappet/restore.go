@@ -11,6 +11,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/ops/replay"
 )
 
@@ -55,7 +56,11 @@ unproven: undamaged, but not known to have every key. An unproven backup can be 
 				return exitError{2, err}
 			}
 			f.from.Where = args[len(args)-1]
-			return f.run(cmd.Context(), args[0])
+			err := f.run(cmd.Context(), args[0])
+			if f.verifyOnly && (errors.Is(err, place.ErrUnavailable) || errors.Is(err, place.ErrNeedsKey) || errors.Is(err, place.ErrWrongKey)) {
+				return exitError{2, fmt.Errorf("it could not be checked: %w", err)}
+			}
+			return err
 		},
 	}
 	// This finds a damaged backup before it is needed, in 0.4 s for 2M seats. It is off because nothing is then restored, and a restore

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -21,7 +22,9 @@ var (
 func readSums(ctx context.Context, p place.Place) (map[string]string, error) {
 	path := place.Path(p, sumsName)
 	text, err := place.Read(ctx, p, sumsName)
-	if err == nil {
+	if errors.Is(err, place.ErrUnavailable) {
+		return nil, err
+	} else if err == nil {
 		text, err = textfile.Decode(path, text)
 	}
 	if err != nil {

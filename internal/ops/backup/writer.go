@@ -26,6 +26,7 @@ type Writer struct {
 
 	mu      sync.Mutex
 	sums    map[placement.GroupID]string // of each group's file
+	made    map[placement.GroupID]bool   // The place may have a file of the group from this backup, whole or empty.
 	terms   map[placement.GroupID]uint64
 	origins map[placement.GroupID]kv.BackupID // what each group was restored from
 }
@@ -40,7 +41,7 @@ func Write(ctx context.Context, to Location, m *Manifest, fill func(*Writer) err
 	if m.Format = formatFor(m.Level); to.SealTo != nil {
 		m.Format = sealedFormatFor(m.Level)
 	}
-	w := &Writer{ctx: ctx, place: p, sealTo: to.SealTo, manifest: m, sums: map[placement.GroupID]string{}, terms: map[placement.GroupID]uint64{}, origins: map[placement.GroupID]kv.BackupID{}}
+	w := &Writer{ctx: ctx, place: p, sealTo: to.SealTo, manifest: m, sums: map[placement.GroupID]string{}, made: map[placement.GroupID]bool{}, terms: map[placement.GroupID]uint64{}, origins: map[placement.GroupID]kv.BackupID{}}
 	if err = fill(w); err == nil {
 		err = w.finish()
 	}
@@ -62,7 +63,7 @@ func (w *Writer) Lacking() []placement.GroupID { return w.cover.Lacking() }
 
 // save replaces any file that the group has.
 func (w *Writer) save(group placement.GroupID, write func(io.Writer) (term uint64, _ error)) error {
-	if w.sumOf(group) != "" {
+	if w.hasMade(group) {
 		if err := w.place.Delete(w.ctx, fileOf(group)); err != nil {
 			return err
 		}
@@ -74,18 +75,22 @@ func (w *Writer) save(group placement.GroupID, write func(io.Writer) (term uint6
 			return err
 		})
 	}
-	sum, err := writeFile(w.ctx, w.place, fileOf(group), func(file io.Writer) error {
+	var filled bool // Then writeFile has taken the name, even if the data did not follow.
+	sum, err := writeFile(w.ctx, w.place, fileOf(group), func(file io.Writer) (err error) {
 		if w.sealTo != nil {
-			return w.sealTo.Seal(file, fill)
+			err = w.sealTo.Seal(file, fill)
+		} else {
+			err = fill(file)
 		}
-		return fill(file)
+		filled = err == nil
+		return err
 	})
 	if err != nil {
 		sum = ""
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sums[group], w.terms[group] = sum, term
+	w.sums[group], w.terms[group], w.made[group] = sum, term, filled && !errors.Is(err, fs.ErrExist)
 	return err
 }
 
@@ -93,6 +98,12 @@ func (w *Writer) sumOf(group placement.GroupID) string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.sums[group]
+}
+
+func (w *Writer) hasMade(group placement.GroupID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.made[group]
 }
 
 // lastGroup returns the highest that the manifest counts, or that has a file.

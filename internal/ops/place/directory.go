@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,6 +38,8 @@ func (d Directory) Put(ctx context.Context, name string, r io.Reader) error {
 }
 
 func hiddenBeside(name string) string { return path.Join(path.Dir(name), "."+rand.Text()) }
+
+var hiddenName = regexp.MustCompile(`^\.[A-Z2-7]{26,}$`)
 
 // Create needs a file system with hard links, unless the object is empty.
 func (d Directory) Create(ctx context.Context, name string, data []byte) error {
@@ -107,11 +110,26 @@ func (d Directory) List(ctx context.Context, prefix string) (objects []Object, _
 	return objects, err
 }
 
+func (d Directory) Page(ctx context.Context, prefix, after string) (Page, error) {
+	names, err := Shelf{ctx, d}.Names(prefix)
+	return Page{Names: slices.DeleteFunc(names, func(name string) bool { return name <= after })}, err
+}
+
 func (d Directory) Delete(_ context.Context, name string) error {
 	if err := os.Remove(d.path(name)); err != nil {
 		return ignoreAbsence(err)
 	}
 	return wal.OS{}.SyncDir(filepath.Dir(d.path(name)))
+}
+
+func (d Directory) DeleteUnfinished(ctx context.Context, folder string) error {
+	entries, err := os.ReadDir(d.path(folder))
+	for _, entry := range entries {
+		if err == nil && hiddenName.MatchString(entry.Name()) {
+			err = d.Delete(ctx, folder+entry.Name())
+		}
+	}
+	return ignoreAbsence(err)
 }
 
 func ignoreAbsence(err error) error {

@@ -21,14 +21,18 @@ type Place interface {
 	// If r fails with another error than io.ErrUnexpectedEOF, nothing is written. A reader with a method Len, such as a bytes.Reader, is sent without a copy.
 	Put(ctx context.Context, name string, r io.Reader) error
 	// Create writes an object only if there is none of that name. Otherwise its error is fs.ErrExist.
-	// If an answer was lost on its way, the object that exists can be the caller's own.
+	// After any other error, the object may have been written all the same.
 	Create(ctx context.Context, name string, data []byte) error
 	// Get opens an object. If there is none, its error is fs.ErrNotExist.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
 	// List returns the objects whose names begin with the prefix, in the order of their names.
 	List(ctx context.Context, prefix string) ([]Object, error)
+	// Page returns the first of those names that come after another, as many as one request brings.
+	Page(ctx context.Context, prefix, after string) (Page, error)
 	// Delete removes an object. It is no error if there is none.
 	Delete(ctx context.Context, name string) error
+	// DeleteUnfinished removes what writes have left in a folder without finishing, which List does not show. The folder's name ends with a slash.
+	DeleteUnfinished(ctx context.Context, folder string) error
 	// String returns the place as its user wrote it.
 	String() string
 }
@@ -38,6 +42,20 @@ type Object struct {
 	Name  string
 	Bytes int64
 }
+
+// A Page is some names, in order. If More may follow, it has at least one.
+type Page struct {
+	Names []string
+	More  bool
+}
+
+// ErrUnavailable matches an error of a bucket that says nothing about its objects, as when the network fails or the credentials are refused.
+var ErrUnavailable = errors.New("the place cannot be used")
+
+type unavailable struct{ error }
+
+func (u unavailable) Is(target error) bool { return target == ErrUnavailable }
+func (u unavailable) Unwrap() error        { return u.error }
 
 // BackupManifest is an object that every backup has. No archive may share its place, since a restore would then find only that.
 const BackupManifest = "manifest.json"
@@ -73,12 +91,15 @@ func Check(where string) error {
 }
 
 // Open returns the place that a user names: s3://bucket/prefix, with the AWS variables of the environment, or a directory. It does no I/O.
-func Open(where string) (Place, error) {
+func Open(where string) (Place, error) { return OpenWith(where, S3FromEnvironment()) }
+
+// OpenWith is like Open, but a bucket is one of that service.
+func OpenWith(where string, service S3) (Place, error) {
 	if err := Check(where); err != nil {
 		return nil, err
 	}
 	if IsS3(where) {
-		return OpenS3(where, S3FromEnvironment())
+		return OpenS3(where, service)
 	}
 	return Directory(where), nil
 }

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"filippo.io/age"
 
 	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/ops/place/placetest"
@@ -24,6 +27,18 @@ func must(t *testing.T, err error) {
 
 func TestADirectoryIsAPlace(t *testing.T) {
 	checkPlace(t, place.Directory(filepath.Join(t.TempDir(), "not", "yet")))
+}
+
+// B3061.
+func TestWhatAKilledWriterLeftInADirectoryCanBeDeleted(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{"." + rand.Text(), ".snapshot", "piece"} {
+		must(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+	}
+	must(t, place.Directory(filepath.Dir(dir)).DeleteUnfinished(t.Context(), filepath.Base(dir)+"/"))
+	if left, err := os.ReadDir(dir); err != nil || len(left) != 2 || left[0].Name() != ".snapshot" {
+		t.Errorf("the directory has %v, %v", left, err)
+	}
 }
 
 func TestABucketIsAPlace(t *testing.T) {
@@ -76,6 +91,20 @@ func checkPlace(t *testing.T, p place.Place) {
 	lists("a/", a1, a2)
 	lists("a/1", a1)
 	lists("b/")
+	index := []string{"index/h1/0", "index/h1/2", "index/h2/0", "index/h2/2"}
+	for _, name := range index {
+		must(t, p.Create(ctx, name, nil))
+	}
+	for from, want := range map[[2]string][]string{
+		{"index/", ""}: index, {"index/", "index/h1/0"}: index[1:], {"index/", "index/h1/~"}: index[2:], {"index/", "index/h2/~"}: nil,
+		{"index/h1/", "index/h1/1"}: index[1:2], {"index/h1/", "index/h1/2"}: nil, {"index/h1/", "index/h1/9"}: nil,
+	} {
+		if page, err := p.Page(ctx, from[0], from[1]); err != nil || page.More || !slices.Equal(page.Names, want) {
+			t.Errorf("the page of %q is %v, %v", from, page, err)
+		}
+	}
+	must(t, p.DeleteUnfinished(ctx, "a/"))
+	must(t, p.DeleteUnfinished(ctx, "b/"))
 	must(t, p.Delete(ctx, "a/2"))
 	must(t, p.Delete(ctx, "a/2"))
 	lists("a/", a1)
@@ -93,6 +122,19 @@ func TestBadPlacesAreRefused(t *testing.T) {
 	} {
 		if _, err := place.OpenS3("s3://bucket", service); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v gave %v, which does not name %s", service, err, want)
+		}
+	}
+}
+
+// B3035.
+func TestKeysThatCannotBeUsedTogetherAreRefused(t *testing.T) {
+	classic, _ := placetest.NewKeys(t)
+	identity, err := age.GenerateHybridIdentity()
+	must(t, err)
+	quantum := identity.Recipient().String()
+	for keys, usable := range map[string]bool{quantum: true, classic + "," + classic: true, classic + "," + quantum: false} {
+		if _, err := place.ParsePublicKey(keys); (err == nil) != usable {
+			t.Errorf("%.80s… gave %v", keys, err)
 		}
 	}
 }

@@ -4,27 +4,46 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
+	"net"
 	"net/url"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/harrowgate/tappet/internal/base/pause"
 )
 
-// partBytes is what an upload of unknown length holds in memory. S3 takes 10,000 parts, so such an object may have 160 GiB.
-const partBytes = 16 << 20
+const (
+	// partBytes is what an upload of unknown length holds in memory. S3 takes 10,000 parts, so such an object may have 160 GiB.
+	partBytes = 16 << 20
+	// pageNames is as many as S3 lists in one request.
+	pageNames = 1000
+	// writeIDKey is the metadata by which a write whose answer was lost knows its own object.
+	writeIDKey = "Tappet-Write"
+	// conflict is Amazon's way to say that a conditional write should be tried again. The library does not know it.
+	conflict = "ConditionalRequestConflict"
+)
 
 // S3 says how to reach an S3 service.
 type S3 struct {
 	Endpoint                           string // a URL
 	Region                             string // If it is empty, the service is asked.
 	AccessKey, SecretKey, SessionToken string
+	// Tries is how often a request is sent before it fails, by default 10. That many can take 8 s, and if the context ends first, their error is lost.
+	Tries int
+	// SilenceMax is how long a connection may stall, by default 30 s.
+	SilenceMax time.Duration
 }
 
 // S3FromEnvironment reads the usual AWS variables. Credentials come from nowhere else: no file is read, and no metadata service is asked.
@@ -39,7 +58,8 @@ func S3FromEnvironment() S3 {
 }
 
 type bucket struct {
-	client              *minio.Client
+	client              minio.Core
+	tries               int
 	where, name, prefix string
 }
 
@@ -64,21 +84,33 @@ func OpenS3(where string, service S3) (Place, error) {
 		return nil, err
 	}
 	if service.AccessKey == "" || service.SecretKey == "" {
-		return nil, fmt.Errorf("%s needs credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment", where)
+		return nil, unavailable{fmt.Errorf("%s needs credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment", where)}
 	}
 	endpoint, err := url.Parse(service.Endpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fmt.Errorf("the S3 endpoint %q is not of the form https://host:port; correct AWS_ENDPOINT_URL", service.Endpoint)
+		return nil, unavailable{fmt.Errorf("the S3 endpoint %q is not of the form https://host:port; correct AWS_ENDPOINT_URL", service.Endpoint)}
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	dial, tries := transport.DialContext, cmp.Or(service.Tries, minio.MaxRetry)
+	transport.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return impatientConn{conn, cmp.Or(service.SilenceMax, 30*time.Second)}, nil
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(service.AccessKey, service.SecretKey, service.SessionToken),
 		Secure: endpoint.Scheme == "https",
-		Region: service.Region,
+		Region: service.Region, Transport: transport, MaxRetries: tries,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the S3 endpoint %q: %w", service.Endpoint, err)
 	}
-	return &bucket{client: client, where: where, name: name, prefix: prefix}, nil
+	return &bucket{client: *client, tries: tries, where: where, name: name, prefix: prefix}, nil
 }
 
 func (b *bucket) String() string { return b.where }
@@ -88,11 +120,13 @@ func (b *bucket) explain(verb, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey:
 		err = fs.ErrNotExist
-	case minio.PreconditionFailed:
+	case code == minio.PreconditionFailed:
 		err = fs.ErrExist
+	default:
+		err = unavailable{err}
 	}
 	return &fs.PathError{Op: verb, Path: s3Scheme + b.name + "/" + b.prefix + name, Err: err}
 }
@@ -102,29 +136,65 @@ func (b *bucket) Put(ctx context.Context, name string, r io.Reader) error {
 	if known, ok := r.(interface{ Len() int }); ok {
 		size = int64(known.Len())
 	}
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, r, size, minio.PutObjectOptions{PartSize: partBytes})
-	return b.explain("put", name, err)
+	return b.explain("put", name, b.write(ctx, name, r, size, minio.PutObjectOptions{PartSize: partBytes}, rand.Text()))
 }
 
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
-	options := minio.PutObjectOptions{DisableMultipart: true}
+	options, id := minio.PutObjectOptions{DisableMultipart: true}, rand.Text()
 	options.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return b.explain("create", name, err)
+	for try := 1; ; try++ {
+		err := b.write(ctx, name, bytes.NewReader(data), int64(len(data)), options, id)
+		if minio.ToErrorResponse(err).Code != conflict || try == b.tries || !pause.For(ctx, minio.DefaultRetryUnit) {
+			return b.explain("create", name, err)
+		}
+	}
 }
 
-func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	return body, b.explain("get", name, err)
+// write succeeds if the object is there with its id. When an answer is lost, the library sends the request again, and the service
+// then refuses what it has already done.
+func (b *bucket) write(ctx context.Context, name string, r io.Reader, size int64, options minio.PutObjectOptions, id string) error {
+	options.UserMetadata = map[string]string{writeIDKey: id}
+	// A bucket with Object Lock refuses an upload that has no checksum. For Google's, the library cannot sum one of unknown length.
+	options.SendContentMd5 = size >= 0 || !s3utils.IsGoogleEndpoint(*b.client.EndpointURL())
+	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, r, size, options)
+	if code := minio.ToErrorResponse(err).Code; code != minio.PreconditionFailed && code != minio.NoSuchUpload {
+		return err
+	}
+	switch found, statErr := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{}); {
+	case statErr != nil && minio.ToErrorResponse(statErr).Code != minio.NoSuchKey:
+		return statErr
+	case found.UserMetadata[writeIDKey] == id:
+		return nil
+	}
+	return err
 }
 
-func (b *bucket) List(ctx context.Context, prefix string) (objects []Object, _ error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
+func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
+	return b.list(ctx, prefix, "", math.MaxInt)
+}
+
+func (b *bucket) Page(ctx context.Context, prefix, after string) (page Page, _ error) {
+	objects, err := b.list(ctx, prefix, after, pageNames)
+	for _, o := range objects {
+		page.Names = append(page.Names, o.Name)
+	}
+	page.More = len(objects) == pageNames
+	return page, err
+}
+
+func (b *bucket) list(ctx context.Context, prefix, after string, most int) (objects []Object, _ error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
+	if after != "" {
+		options.StartAfter = b.prefix + after
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return nil, b.explain("list", prefix, object.Err)
 		}
-		if !strings.HasSuffix(object.Key, "/") { // some services list folders
-			objects = append(objects, Object{Name: strings.TrimPrefix(object.Key, b.prefix), Bytes: object.Size})
+		if name := strings.TrimPrefix(object.Key, b.prefix); name > after && !strings.HasSuffix(name, "/") { // some services list folders
+			if objects = append(objects, Object{Name: name, Bytes: object.Size}); len(objects) == most {
+				break
+			}
 		}
 	}
 	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
@@ -133,4 +203,15 @@ func (b *bucket) List(ctx context.Context, prefix string) (objects []Object, _ e
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	return ignoreAbsence(b.explain("delete", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})))
+}
+
+func (b *bucket) DeleteUnfinished(ctx context.Context, folder string) (err error) {
+	for upload := range b.client.ListIncompleteUploads(ctx, b.name, b.prefix+folder, true) { // It must be read to its end.
+		if upload.Err != nil {
+			err = errors.Join(err, upload.Err)
+		} else if abortErr := b.client.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID); minio.ToErrorResponse(abortErr).Code != minio.NoSuchUpload {
+			err = errors.Join(err, abortErr)
+		}
+	}
+	return b.explain("abort the uploads in", folder, err)
 }

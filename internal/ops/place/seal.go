@@ -46,6 +46,9 @@ func ParsePublicKey(text string) (PublicKey, error) {
 	if err != nil {
 		return PublicKey{}, fmt.Errorf("a key is an age public key, which begins with age1, or the word %s: %w", NoKey, err)
 	}
+	if _, err := age.Encrypt(io.Discard, recipients...); err != nil { // A classic key and a post-quantum one both parse, for example.
+		return PublicKey{}, fmt.Errorf("nothing can be encrypted to these keys: %w", err)
+	}
 	return PublicKey{recipients}, nil
 }
 

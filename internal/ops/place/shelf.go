@@ -19,3 +19,9 @@ func (s Shelf) Names(prefix string) (names []string, _ error) {
 	}
 	return names, err
 }
+
+// Page returns the first of those names that come after another.
+func (s Shelf) Page(prefix, after string) (names []string, more bool, _ error) {
+	page, err := s.Place.Page(s.Context, prefix, after)
+	return page.Names, page.More, err
+}

@@ -40,6 +40,9 @@ func TestAnEncryptedBackupGoesToS3AndComesBack(t *testing.T) {
 	_, otherSecret := placetest.NewKeys(t)
 	e2e.Refuses(t, fresh, "it is encrypted; give", "restore", fresh.Nodes[0].Addr, bucket)
 	e2e.Refuses(t, fresh, "another key", "restore", "--key-file", otherSecret, fresh.Nodes[0].Addr, bucket)
+	// B3049. Status 1 would call a whole backup damaged.
+	e2e.Refuses(t, fresh, "exit status 2", "restore", "--verify", bucket)
+	e2e.Refuses(t, fresh, "exit status 2", "restore", "--verify", "s3://no-such-bucket/monday")
 	stored := service.Open(t, "monday")
 	sound, err := place.Read(t.Context(), stored, "group-0002")
 	e2e.NoError(t, err)
