@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/place"
@@ -20,16 +21,21 @@ Settings:`
 	for _, s := range placement.AllSettings {
 		help += fmt.Sprintf("\n  %-14s %s", s.Name, s.Help)
 	}
-	root.AddCommand(&cobra.Command{
+	var acceptLoss bool
+	cmd := &cobra.Command{
 		Use:   "config URL [NAME [VALUE]]",
 		Short: "Show or change a setting of the whole cluster",
 		Long:  help,
 		Args:  needs(1, 3),
-		RunE:  configure,
-	})
+		RunE:  func(cmd *cobra.Command, args []string) error { return configure(cmd, args, acceptLoss) },
+	}
+	// This ends an archive whose place has failed for good. It is off because the writes that the nodes hold for that archive are then dropped.
+	// Give it if the place cannot be mended. See journal/bugs/3036-off-dropped-the-last-writes.md.
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "turn the archive off, or change its key, although it lacks the latest writes")
+	root.AddCommand(cmd)
 }
 
-func configure(cmd *cobra.Command, args []string) error {
+func configure(cmd *cobra.Command, args []string, acceptLoss bool) error {
 	var set *controller.Assignment
 	if len(args) == 3 {
 		set = &controller.Assignment{Name: typed.Trim(args[1]), Value: typed.Trim(args[2])}
@@ -37,7 +43,7 @@ func configure(cmd *cobra.Command, args []string) error {
 	if set != nil && place.HasSecretKey(set.Value) { // It would go to a node, and into its audit log.
 		return place.ErrSecretKey
 	}
-	settings, err := operator().Configure(cmd.Context(), args[0], set)
+	settings, err := operator().ConfigureAs(cmd.Context(), args[0], cluster.Configure{Set: set, AcceptLoss: acceptLoss})
 	if err != nil {
 		return err
 	}

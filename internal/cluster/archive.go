@@ -16,7 +16,8 @@ import (
 // An Archiver is the node's part in the continuous archive.
 type Archiver interface {
 	// Vet tries what an assignment names, if it is one for the archive, before that is made.
-	Vet(context.Context, controller.Assignment) error
+	// With acceptLoss, it may end a history that lacks writes.
+	Vet(ctx context.Context, set controller.Assignment, acceptLoss bool) error
 	// Serve answers a connection that another node has made with ToArchiver, and closes it.
 	Serve(context.Context, net.Conn)
 	// Overview returns nil while the archive is off.

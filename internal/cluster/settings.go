@@ -11,6 +11,8 @@ import (
 type Configure struct {
 	Cluster string                 `json:"cluster"`
 	Set     *controller.Assignment `json:"set,omitempty"`
+	// AcceptLoss lets the assignment end a history of the archive that lacks writes.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
 }
 
 // configure returns the settings from group 0, since gossip may not yet have brought the latest.
@@ -19,7 +21,7 @@ func (m *Member) configure(ctx context.Context, c Configure) (placement.Settings
 		return placement.Settings{}, err
 	}
 	if c.Set != nil && m.archiver != nil {
-		if err := m.archiver.Vet(ctx, *c.Set); err != nil {
+		if err := m.archiver.Vet(ctx, *c.Set, c.AcceptLoss); err != nil {
 			return placement.Settings{}, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -94,6 +95,13 @@ func (s shelf) Read(name string) ([]byte, error) {
 	return s[name], nil
 }
 
+func (s shelf) Page(prefix, after string) (names []string, more bool, _ error) {
+	const pageNames = 3
+	names, _ = s.Names(prefix)
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
+	return names[:min(len(names), pageNames)], len(names) > pageNames, nil
+}
+
 func (s shelf) Names(prefix string) ([]string, error) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
 }
@@ -124,5 +132,37 @@ func TestFindingTheCutOfATime(t *testing.T) {
 	newest.Kept = at(2)
 	if spans, err := c.Spans(newest); err != nil || !slices.Equal(spans, []Span{{at(2), at(3)}, {at(20), at(21)}}) {
 		t.Errorf("got %v, %v", spans, err)
+	}
+}
+
+// A longIndex makes up the index of one history, and counts the requests for it.
+type longIndex struct {
+	shelf
+	folders  int
+	requests *int
+}
+
+func (s longIndex) Page(prefix, after string) (names []string, more bool, _ error) {
+	*s.requests++
+	name := func(i int) string { return History("h").Folder(Number(i * FolderManifests)).Index() }
+	for i := sort.Search(s.folders, func(i int) bool { return name(i) > after }); i < s.folders && len(names) < 1000; i++ {
+		names, more = append(names, name(i)), i+1 < s.folders
+	}
+	return names, more, nil
+}
+
+// B3062. The last folder has no manifest yet.
+func TestTheNewestManifestOfALongHistoryIsFoundInAFewRequests(t *testing.T) {
+	for _, folders := range []int{2, 1000, 1001, 1002, 1005, 2001, 10 * 365 * 864} {
+		want := &Manifest{Cluster: "ours", History: "h", Number: Number(folders-1)*FolderManifests - 1}
+		index := longIndex{shelf{want.History.Manifest(want.Number): want.Sign(signer)}, folders, new(int)}
+		c := Catalog{index, LabelOf("ours", signer)}
+		histories, err := c.Histories()
+		if err != nil || !slices.Equal(histories, []History{"h"}) {
+			t.Errorf("%d folders: got %v, %v", folders, histories, err)
+		}
+		if got, err := c.Newest("h"); err != nil || got == nil || got.Number != want.Number || *index.requests > 32 {
+			t.Errorf("%d folders: %d requests gave %+v, %v", folders, *index.requests, got, err)
+		}
 	}
 }

@@ -12,6 +12,8 @@ type Shelf interface {
 	Read(name string) ([]byte, error)
 	// Names lists the objects whose names begin with the prefix, in order.
 	Names(prefix string) ([]string, error)
+	// Page returns the first of those that come after a name, as many as one request brings. If there may be more, it returns at least one.
+	Page(prefix, after string) (names []string, more bool, _ error)
 }
 
 // A Catalog finds and verifies the manifests of an archive. It may be used side by side if its shelf may.
@@ -36,7 +38,7 @@ func (c Catalog) Folders() (all []Folder, _ error) {
 
 // Histories returns them in order, the latest last.
 func (c Catalog) Histories() (all []History, _ error) {
-	folders, err := c.Folders()
+	folders, err := c.someOfEach()
 	for _, f := range folders {
 		all = append(all, f.History)
 	}
@@ -54,14 +56,11 @@ func (c Catalog) Manifest(h History, n Number) (*Manifest, error) {
 
 // Newest returns a history's last manifest, or nil if it has none.
 func (c Catalog) Newest(h History) (*Manifest, error) {
-	folders, err := c.Folders()
+	folders, err := c.ends(h)
 	if err != nil {
 		return nil, err
 	}
 	for _, f := range slices.Backward(folders) {
-		if f.History != h {
-			continue
-		}
 		names, err := c.Names(f.Manifests())
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -37,15 +38,49 @@ func FindExpiry(c archive.Catalog, newest *archive.Manifest, period time.Duratio
 // Expire has the next manifest record an expiry. Nothing is removed before that is written.
 func (s *Sealer) Expire(e Expiry) { s.expiry = e }
 
-// Garbage returns the folders that may be removed, in order, given a history's newest manifest. Earlier histories go once this one
-// has all of the period. Each loses its last folder first, so that what is left of it can still be read.
-func Garbage(folders []archive.Folder, newest *archive.Manifest) (garbage []archive.Folder) {
-	for _, f := range slices.Backward(folders) {
-		if f.History == newest.History && outlived(f, newest.Floor) || f.History < newest.History && !newest.Kept.IsZero() {
+// FindGarbage returns the folders that may be removed, in order, given a history's newest manifest.
+// Each history loses its last folder first, so that what is left of it can still be read.
+func FindGarbage(c archive.Catalog, newest *archive.Manifest, period time.Duration) (garbage []archive.Folder, _ error) {
+	histories, err := c.Histories()
+	if err != nil {
+		return nil, err
+	}
+	earlier := slices.DeleteFunc(histories, func(h archive.History) bool { return h >= newest.History })
+	for _, h := range expired(c, earlier, newest, period) {
+		folders, err := c.FoldersBefore(h, math.MaxUint64)
+		if err != nil {
+			return nil, err
+		}
+		garbage = append(garbage, folders...)
+	}
+	folders, err := c.FoldersBefore(newest.History, newest.Floor)
+	for _, f := range folders {
+		if outlived(f, newest.Floor) {
 			garbage = append(garbage, f)
 		}
 	}
-	return garbage
+	slices.Reverse(garbage)
+	return garbage, err
+}
+
+// expired returns those of the earlier histories whose last time is old, both by the clock and by the cuts of all that have followed.
+// One that cannot be read counts for no cuts, and goes only with a later one.
+func expired(c archive.Catalog, earlier []archive.History, newest *archive.Manifest, period time.Duration) []archive.History {
+	if !newest.Kept.IsZero() {
+		return earlier
+	}
+	since := newest.Latest.Mark.Ordinal()
+	for i, h := range slices.Backward(earlier) {
+		last, err := c.Newest(h)
+		if err != nil || last == nil {
+			continue
+		}
+		if time.Duration(since)*cutGapMin >= period && newest.Latest.Until.Sub(last.Latest.Until) >= period {
+			return earlier[:i+1]
+		}
+		since += last.Latest.Mark.Ordinal()
+	}
+	return nil
 }
 
 // outlived reports whether a manifest is too late to list a piece in the folder.

@@ -18,5 +18,8 @@ const historyShift = 32
 // History returns the Archive.Count of the history for which the mark was issued.
 func (m Mark) History() uint32 { return uint32(m >> historyShift) }
 
+// Ordinal returns how many marks that history had issued with this one.
+func (m Mark) Ordinal() uint64 { return uint64(m) & (1<<historyShift - 1) }
+
 // FirstMark returns the lowest of the archive's present history.
 func (m *Map) FirstMark() Mark { return Mark(m.Archive.Count)<<historyShift + 1 }

@@ -59,6 +59,13 @@ func (s shelf) Names(prefix string) ([]string, error) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
 }
 
+func (s shelf) Page(prefix, after string) (names []string, more bool, _ error) {
+	const pageNames = 2
+	names, _ = s.Names(prefix)
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
+	return names[:min(len(names), pageNames)], len(names) > pageNames, nil
+}
+
 var archiveSigner = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func (a *archive) catalog() layout.Catalog {
@@ -294,12 +301,12 @@ func (n *archiver) prune(sealer *archiving.Sealer) {
 		return
 	}
 	expiry, err := archiving.FindExpiry(n.catalog(), newest, n.keep)
-	folders, _ := n.catalog().Folders() // A shelf lists without fail.
-	if err != nil {                     // Another sealer has got ahead.
+	garbage, _ := archiving.FindGarbage(n.catalog(), newest, n.keep) // A shelf lists without fail.
+	if err != nil {                                                  // Another sealer has got ahead.
 		return
 	}
 	sealer.Expire(expiry)
-	for _, f := range archiving.Garbage(folders, newest) {
+	for _, f := range garbage {
 		n.marks["folder pruned"]++
 		maps.DeleteFunc(n.objects, func(name string, _ []byte) bool {
 			return name == f.Index() || strings.HasPrefix(name, f.Manifests()) || strings.HasPrefix(name, f.Data())

@@ -15,10 +15,16 @@ import (
 )
 
 // Configure makes the assignment, unless that is nil, and returns the cluster's settings.
-func (a Admin) Configure(ctx context.Context, addr string, set *controller.Assignment) (s placement.Settings, _ error) {
+func (a Admin) Configure(ctx context.Context, addr string, set *controller.Assignment) (placement.Settings, error) {
+	return a.ConfigureAs(ctx, addr, cluster.Configure{Set: set})
+}
+
+// ConfigureAs is Configure with all its options. It fills in the cluster.
+func (a Admin) ConfigureAs(ctx context.Context, addr string, c cluster.Configure) (s placement.Settings, _ error) {
 	o, err := a.Overview(ctx, addr)
 	if err == nil {
-		err = a.Call(ctx, addr, "config", cluster.Configure{Cluster: o.Cluster, Set: set}, &s)
+		c.Cluster = o.Cluster
+		err = a.Call(ctx, addr, "config", c, &s)
 	}
 	return s, err
 }

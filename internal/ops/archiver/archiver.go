@@ -34,6 +34,7 @@ type Archiver struct {
 	Log            *slog.Logger
 
 	shipping atomic.Pointer[shipping] // It is nil while the archive is off.
+	errands  atomic.Int32             // These are being run for other nodes.
 }
 
 // RoomBytes bounds the spool, and likewise the log that the replicas keep for the archive. It gives way when the node is short of memory.
@@ -61,6 +62,7 @@ func (a *Archiver) write(ctx context.Context, store Store, m *placement.Map) {
 	s := newShipping(a, store, m)
 	a.shipping.Store(s)
 	defer a.shipping.Store(nil)
+	go s.ways.mend(writing)
 	go s.storePieces(writing)
 	go s.storeBases(writing)
 	go s.sealWhileLeading(writing)

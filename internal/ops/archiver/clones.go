@@ -37,7 +37,7 @@ func (s *sealing) giveUp(ctx context.Context, reason string) error {
 		return err
 	}
 	if m.Archive.Signer == end.Signer { // Otherwise the cluster had left the history already, and the later one may be its own.
-		s.Log.Error("the cluster gives up its archive; set 'archive' to another place, or to off", "place", s.site.where, "reason", reason)
+		s.Log.Error("the cluster gives up its archive; set 'archive' to another place, or to off", "place", s.ways.own.where, "reason", reason)
 	}
 	return errGivenUp
 }
@@ -56,8 +56,8 @@ func (s *sealing) enlist(ctx context.Context, newest *archive.Manifest) error {
 }
 
 // checkHistories fails if the place has a later history than the cluster's own, since a restore would take that one.
-func (s *sealing) checkHistories(ctx context.Context) (all []archive.History, _ error) {
-	all, err := s.site.catalog(ctx).Histories()
+func (s *sealing) checkHistories(ctx context.Context, c archive.Catalog) (all []archive.History, _ error) {
+	all, err := c.Histories()
 	if err == nil && len(all) > 0 && all[len(all)-1] > s.history {
 		return nil, s.giveUp(ctx, "a clone of the cluster has begun a later history")
 	}
@@ -66,16 +66,16 @@ func (s *sealing) checkHistories(ctx context.Context) (all []archive.History, _ 
 
 func (s *sealing) watchHistories(ctx context.Context) {
 	for pause.For(ctx, cloneCheckEvery) {
-		finding, cancel := context.WithTimeout(ctx, findTimeout)
-		_, _ = s.checkHistories(finding) // The manifests report a place that fails.
-		cancel()
+		if site, err := s.ways.reach(ctx); err == nil {
+			_, _ = s.checkHistories(ctx, site.catalog(ctx)) // The manifests report a place that fails.
+		}
 	}
 }
 
 // lastWritten returns the newest manifest of the latest history that has any, or nil.
-func (s *sealing) lastWritten(ctx context.Context, histories []archive.History) (last *archive.Manifest, err error) {
+func lastWritten(c archive.Catalog, histories []archive.History) (last *archive.Manifest, err error) {
 	for i := len(histories) - 1; i >= 0 && last == nil && err == nil; i-- {
-		last, err = s.site.catalog(ctx).Newest(histories[i])
+		last, err = c.Newest(histories[i])
 	}
 	return last, err
 }
@@ -90,7 +90,7 @@ func (s *sealing) checkAddresses(last *archive.Manifest) error {
 	if last == nil || len(last.Nodes) == 0 || slices.ContainsFunc(last.Nodes, isOurs) {
 		return nil
 	}
-	return fmt.Errorf("no node answers at an address from which %s was last written, such as %s, so this may be a clone of that cluster; set 'archive' to another place, or to off", s.site.where, last.Nodes[0])
+	return fmt.Errorf("no node answers at an address from which %s was last written, such as %s, so this may be a clone of that cluster; set 'archive' to another place, or to off", s.ways.own.where, last.Nodes[0])
 }
 
 func addressesIn(v *placement.View) (all []string) {
@@ -115,12 +115,12 @@ var machineName = sync.OnceValue(func() string {
 })
 
 // awaitStillness fails if the history before this one gains a cut that was issued after this sealer began. Its own cluster issues none by then.
-func (s *sealing) awaitStillness(ctx context.Context, before *archive.Manifest) error {
+func (s *sealing) awaitStillness(ctx context.Context, c archive.Catalog, before *archive.Manifest) error {
 	since := s.store.AgreedTime()
 	if !pause.For(ctx, stillFor) {
 		return ctx.Err()
 	}
-	after, err := s.site.catalog(ctx).Newest(before.History)
+	after, err := c.Newest(before.History)
 	if err == nil && after != nil && after.History != s.history && after.Latest.Mark > before.Latest.Mark && after.Latest.Time.After(since) {
 		return s.giveUp(ctx, "a clone of the cluster is writing another history")
 	}

@@ -22,8 +22,9 @@ const (
 
 // A question goes from one node's archiver to another's.
 type question struct {
-	Poll  *archiving.Poll `json:"poll,omitempty"`
-	Trial *trial          `json:"trial,omitempty"`
+	Poll   *archiving.Poll `json:"poll,omitempty"`
+	Trial  *trial          `json:"trial,omitempty"`
+	Errand *errand         `json:"errand,omitempty"`
 	// For asks the receiver to pass it on, since the asker could not reach that node itself.
 	For placement.NodeID `json:"for,omitempty"`
 }
@@ -92,6 +93,10 @@ func (a *Archiver) Serve(ctx context.Context, conn net.Conn) {
 		if gossip.ReadFrame(conn, &q, frameBytesMax) != nil {
 			return
 		}
+		if q.Errand != nil {
+			a.serveErrand(ctx, conn, q.Errand)
+			return
+		}
 		onward.to, q.For = cmp.Or(q.For, a.Member.View().Self), 0 // One connection is always for the same node.
 		reply, err := onward.exchange(ctx, q, trialTimeout)
 		if err != nil || gossip.WriteFrame(conn, reply) != nil {
@@ -105,7 +110,7 @@ func (a *Archiver) respond(ctx context.Context, q question) (reply answer) {
 		v := a.Member.View()
 		reply.Report, reply.From = s.answer(q.Poll), addressOf(v, v.Self)
 	} else if q.Trial != nil {
-		if err := a.try(ctx, q.Trial); err != nil {
+		if err := a.siteFor(q.Trial).try(ctx, trialTimeout); err != nil {
 			reply.Error = err.Error()
 		}
 	}

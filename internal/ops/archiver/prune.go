@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"log/slog"
 	"path"
 	"slices"
 	"time"
@@ -29,26 +30,25 @@ func (s *sealing) prune(ctx context.Context) {
 
 // pruneOnce removes what the newest manifest has given up, and finds what the next can give up.
 func (s *sealing) pruneOnce(ctx context.Context, period time.Duration) error {
-	var newest *archive.Manifest
-	if s.withSealer(func(sealer *archiving.Sealer) { newest = sealer.Newest() }); newest == nil {
+	newest := s.newest()
+	if newest == nil {
 		return nil
 	}
-	if err := s.site.check(ctx); err != nil {
-		return err
-	}
-	finding, cancel := context.WithTimeout(ctx, findTimeout)
-	defer cancel()
-	folders, err := s.site.catalog(finding).Folders()
+	site, err := s.ways.reach(ctx)
 	if err != nil {
 		return err
 	}
-	expiry, err := archiving.FindExpiry(s.site.catalog(finding), newest, period)
+	expiry, err := archiving.FindExpiry(site.catalog(ctx), newest, period)
 	if err != nil {
 		return err
 	}
 	s.withSealer(func(sealer *archiving.Sealer) { sealer.Expire(expiry) })
-	for _, f := range archiving.Garbage(folders, newest) {
-		if err := s.site.remove(ctx, f); err != nil {
+	garbage, err := archiving.FindGarbage(site.catalog(ctx), newest, period)
+	if err != nil {
+		return err
+	}
+	for _, f := range garbage {
+		if err := site.remove(ctx, s.Log, f); err != nil {
 			return err
 		}
 	}
@@ -56,9 +56,7 @@ func (s *sealing) pruneOnce(ctx context.Context, period time.Duration) error {
 }
 
 // remove takes the manifests first, from the last, and the entry in the index last. So what is left can be read, and is found again.
-func (s *site) remove(ctx context.Context, f archive.Folder) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*findTimeout)
-	defer cancel()
+func (s *site) remove(ctx context.Context, log *slog.Logger, f archive.Folder) error {
 	shelf := s.catalog(ctx)
 	manifests, err := shelf.Names(f.Manifests())
 	if err != nil {
@@ -82,7 +80,10 @@ func (s *site) remove(ctx context.Context, f archive.Folder) error {
 		return err
 	}
 	for _, prefix := range []string{f.Manifests(), f.Data()} {
-		_ = s.place.Delete(ctx, path.Clean(prefix)) // In a file system it is a directory, which stays if a node was killed while it wrote there.
+		if err := s.place.DeleteUnfinished(ctx, prefix); err != nil && ctx.Err() == nil { // A bucket needs rights of its own for that, and pruning must go on without them.
+			log.Warn("cannot remove what killed nodes may have left of their uploads to the archive", "reason", err)
+		}
+		_ = s.place.Delete(ctx, path.Clean(prefix)) // In a file system it is a directory.
 	}
 	return s.place.Delete(ctx, f.Index())
 }

@@ -10,18 +10,15 @@ import (
 
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
+	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/archiving"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/marks"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-const (
-	// leadCheckEvery is short, since every group's cut waits for a new leader of group 0.
-	leadCheckEvery = 50 * time.Millisecond
-	// findTimeout limits a search of the manifests.
-	findTimeout = time.Minute
-)
+// leadCheckEvery is short, since every group's cut waits for a new leader of group 0.
+const leadCheckEvery = 50 * time.Millisecond
 
 // sealing is the node's work on one history while it leads group 0.
 type sealing struct {
@@ -56,6 +53,12 @@ func (s *sealing) withSealer(do func(*archiving.Sealer)) {
 	do(s.sealer)
 }
 
+// newest returns the last manifest that has been written, or nil.
+func (s *sealing) newest() (m *archive.Manifest) {
+	s.withSealer(func(sealer *archiving.Sealer) { m = sealer.Newest() })
+	return m
+}
+
 // run issues cuts whether or not the place works, since splits and merges wait for them.
 func (s *sealing) run(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
@@ -63,6 +66,7 @@ func (s *sealing) run(ctx context.Context) {
 	go s.writeManifests(ctx)
 	go s.prune(ctx)
 	go s.watchHistories(ctx)
+	go s.watchObjects(ctx)
 	for s.leadsMeta() {
 		if s.cut(ctx); !pause.Until(ctx, pause.Beat(controller.CutEvery)) {
 			return
@@ -151,32 +155,34 @@ const reportsGather = 20 * time.Millisecond
 var errNothingDue = errors.New("no manifest is due")
 
 func (s *sealing) resume(ctx context.Context) error {
-	if err := s.site.check(ctx); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, findTimeout)
-	defer cancel()
-	histories, err := s.checkHistories(ctx)
+	site, err := s.ways.reach(ctx)
 	if err != nil {
 		return err
 	}
-	newest, err := s.site.catalog(ctx).Newest(s.history)
+	catalog := site.catalog(ctx)
+	histories, err := s.checkHistories(ctx, catalog)
+	if err != nil {
+		return err
+	}
+	newest, err := catalog.Newest(s.history)
 	if err != nil {
 		return err
 	}
 	if err := s.enlist(ctx, newest); err != nil {
 		return err
 	}
-	last, err := s.lastWritten(ctx, histories)
-	if err != nil {
-		return err
+	last := newest
+	if last == nil {
+		if last, err = lastWritten(catalog, histories); err != nil {
+			return err
+		}
 	}
 	elsewhere := s.checkAddresses(last)
 	if elsewhere == nil {
 		s.withSealer(func(sealer *archiving.Sealer) { sealer.Resume(newest) })
 	}
 	if newest == nil && last != nil {
-		err = s.awaitStillness(ctx, last) // The nodes store their bases meanwhile.
+		err = s.awaitStillness(ctx, catalog, last) // The nodes store their bases meanwhile.
 	}
 	return cmp.Or(err, elsewhere)
 }
@@ -198,8 +204,11 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
 		next.Nodes = addressesIn(v)
 	}
-	err := s.site.create(ctx, next.Manifest)
-	if err == nil {
+	site, err := s.ways.reach(ctx)
+	if err != nil {
+		return err
+	}
+	if err = site.create(ctx, next.Manifest); err == nil {
 		s.withSealer(func(sealer *archiving.Sealer) { sealer.Written(next, time.Since(s.began)) })
 	}
 	return err

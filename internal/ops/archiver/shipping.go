@@ -34,7 +34,7 @@ const (
 type shipping struct {
 	*Archiver
 	store   Store
-	site    *site
+	ways    *ways
 	history archive.History
 	began   time.Time
 
@@ -49,9 +49,9 @@ type shipping struct {
 }
 
 func newShipping(a *Archiver, store Store, m *placement.Map) *shipping {
-	h := archive.History(m.Archive.History)
+	h := historyOf(m)
 	return &shipping{
-		Archiver: a, store: store, site: openSite(m), history: h, began: time.Now(), statusAt: time.Now(),
+		Archiver: a, store: store, ways: a.openWays(m), history: h, began: time.Now(), statusAt: time.Now(),
 		polled: newWake(), spooled: newWake(), baseWanted: newWake(), shipper: archiving.NewShipper(h, a.RoomBytes()),
 	}
 }
@@ -85,7 +85,7 @@ func (s *shipping) answer(p *archiving.Poll) (report *archiving.Report) {
 	case <-time.After(markPatience):
 	}
 	s.locked(func() { report = s.shipper.Report(p) })
-	report.Trouble = cmp.Or(s.pieceTrouble.text(), s.baseTrouble.text())
+	report.Trouble = cmp.Or(s.ways.trouble.text(), s.pieceTrouble.text(), s.baseTrouble.text())
 	s.polled.signal()
 	return report
 }
@@ -144,7 +144,7 @@ func (s *shipping) collect(ctx context.Context) {
 
 func (s *shipping) spool(draft *archiving.Draft) {
 	var sealed bytes.Buffer
-	if err := s.site.key.Seal(&sealed, func(w io.Writer) error { return draft.Write(courteous(w)) }); err != nil {
+	if err := s.ways.own.key.Seal(&sealed, func(w io.Writer) error { return draft.Write(courteous(w)) }); err != nil {
 		s.pieceTrouble.note(s.Log, err)
 		return
 	}
@@ -160,13 +160,21 @@ func (s *shipping) storePieces(ctx context.Context) {
 		if s.locked(func() { piece, next = s.shipper.Oldest() }); piece == nil {
 			continue
 		}
-		name := newName(s.history.Folder(next), fmt.Sprint("piece-node", s.Member.View().Self))
-		o, err := s.site.put(ctx, name, piece.Sealed)
-		if s.pieceTrouble.settle(ctx, s.Log, err) {
-			s.locked(func() { s.shipper.StoredPiece(o, next) })
-		}
+		s.pieceTrouble.settle(ctx, s.Log, s.storePiece(ctx, piece, next))
 		s.spooled.signal()
 	}
+}
+
+func (s *shipping) storePiece(ctx context.Context, piece *archiving.Spooled, next archive.Number) error {
+	site, err := s.ways.reach(ctx)
+	if err != nil {
+		return err
+	}
+	o, err := site.put(ctx, newName(s.history.Folder(next), fmt.Sprint("piece-node", s.Member.View().Self)), piece.Sealed)
+	if err == nil {
+		s.locked(func() { s.shipper.StoredPiece(o, next) })
+	}
+	return err
 }
 
 func (s *shipping) storeBases(ctx context.Context) {
@@ -184,7 +192,8 @@ func (s *shipping) storeBase(ctx context.Context) error {
 	if s.ShortOfMemory() {
 		return errShortOfMemory
 	}
-	if err := s.site.check(ctx); err != nil {
+	site, err := s.ways.reach(ctx)
+	if err != nil {
 		return err
 	}
 	var f *archiving.Freezing
@@ -193,7 +202,7 @@ func (s *shipping) storeBase(ctx context.Context) error {
 		return err
 	}
 	name := newName(s.history.Folder(f.From), fmt.Sprint("base-group", f.Group))
-	o, err := s.site.stream(ctx, name, func(w io.Writer) (err error) {
+	o, err := site.stream(ctx, name, func(w io.Writer) (err error) {
 		defer f.State.End()
 		if f.Urgency == archiving.Routine {
 			w = paced(ctx, w)
@@ -242,7 +251,7 @@ func paced(ctx context.Context, w io.Writer) io.Writer {
 }
 
 func (s *shipping) overview() *archiving.Overview {
-	o := &archiving.Overview{Place: s.site.where, Signer: s.site.label.Signer, Behind: time.Since(s.began)}
+	o := &archiving.Overview{Place: s.ways.own.where, Signer: s.ways.own.label.Signer, Behind: time.Since(s.began)}
 	s.locked(func() {
 		if o.Status = s.status; time.Since(s.statusAt) > silenceMax {
 			o.Slowest, o.Uncopied, o.Trouble = placement.Meta, 0, ""

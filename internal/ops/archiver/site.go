@@ -36,11 +36,14 @@ type site struct {
 	label  archive.Label
 	place  place.Place
 	key    place.PublicKey
-	err    error // This is why this node can use neither of those two. Every write then fails with it.
+	err    error // This is why this node can seal or sign nothing. Every write then fails with it.
 }
 
-func openSite(m *placement.Map) *site {
-	s := &site{where: m.Settings.Archive}
+func historyOf(m *placement.Map) archive.History { return archive.History(m.Archive.History) }
+
+// openSite returns the place as the node reaches it by itself, and has failed told of that way's failures.
+func openSite(m *placement.Map, failed func(error)) *site {
+	s := &site{where: m.Settings.Archive, place: openDirect(m.Settings.Archive, failed)}
 	seed, err := hex.DecodeString(m.Archive.Signer)
 	if err != nil || len(seed) != ed25519.SeedSize {
 		s.err = errors.New("the cluster has no key to sign its archive with; set 'archive' again")
@@ -48,7 +51,7 @@ func openSite(m *placement.Map) *site {
 	}
 	s.signer = ed25519.NewKeyFromSeed(seed)
 	s.label = archive.LabelOf(m.Cluster, s.signer)
-	if s.place, s.err = place.Open(s.where); s.err == nil && m.Settings.ArchiveKey != "" {
+	if m.Settings.ArchiveKey != "" {
 		s.key, s.err = place.ParsePublicKey(m.Settings.ArchiveKey)
 	}
 	return s
@@ -64,6 +67,8 @@ func (s *site) catalog(ctx context.Context) archive.Catalog {
 	return archive.Catalog{Shelf: place.Shelf{Context: ctx, Place: s.place}, Label: s.label}
 }
 
+var errStalled = fmt.Errorf("it has taken nothing for %v", stallTimeout)
+
 // errNoLabel is about a place that this node can reach.
 var errNoLabel = errors.New("the archive's label is not there")
 
@@ -77,7 +82,7 @@ func (s *site) check(ctx context.Context) error {
 	defer cancel()
 	text, err := place.Read(ctx, s.place, archive.LabelName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; every node must see the same %s, and if that has been emptied, set 'archive' again", errNoLabel, s.where)
+		return fmt.Errorf("%w; every node must see the same %s, and if that has lost it, set 'archive' again", errNoLabel, s.where)
 	} else if err != nil {
 		return err
 	}
@@ -92,23 +97,40 @@ func (s *site) check(ctx context.Context) error {
 	return nil
 }
 
+// try does what writing and pruning will need.
+func (s *site) try(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := s.check(ctx); err != nil {
+		return err
+	}
+	name := "trial-" + rand.Text()
+	if err := s.place.Create(ctx, name, nil); err != nil {
+		return err
+	}
+	again := s.place.Create(ctx, name, nil)
+	if again == nil {
+		again = fmt.Errorf("%s overwrites an object that is to be written only if it is absent, and the archive relies on that", s.where)
+	} else if errors.Is(again, fs.ErrExist) {
+		again = nil
+	}
+	return cmp.Or(again, s.place.Delete(ctx, name))
+}
+
 // newName is never used twice, so a write that has timed out cannot land on one that a manifest lists.
 func newName(f archive.Folder, kind string) string { return f.Data() + kind + "-" + rand.Text() }
 
 func (s *site) put(ctx context.Context, name string, data []byte) (archive.Object, error) {
-	if err := s.check(ctx); err != nil {
-		return archive.Object{}, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(data))*time.Second/slowestBytesPerSecond)
 	defer cancel()
 	return archive.Object{Name: name, Bytes: int64(len(data)), Sum: archive.SumOf(data)}, s.place.Put(ctx, name, bytes.NewReader(data))
 }
 
-// stream seals and stores what fill writes. If the place stalls, fill's writes fail, so it returns even though stream may not.
+// stream seals and stores what fill writes. If the place stalls, fill's writes fail.
 func (s *site) stream(ctx context.Context, name string, fill func(io.Writer) error) (archive.Object, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stalled := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("%s has taken nothing for %v", s.where, stallTimeout)) })
+	stalled := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 	defer stalled.Stop()
 	r, w := io.Pipe()
 	context.AfterFunc(ctx, func() { r.CloseWithError(context.Cause(ctx)) })
@@ -139,13 +161,14 @@ func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
 
 // create writes a manifest. If another node has written one of that number, its error is fs.ErrExist.
 func (s *site) create(ctx context.Context, m *archive.Manifest) error {
-	if err := s.check(ctx); err != nil {
-		return err
-	}
 	stored := m.Sign(s.signer)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(stored))*time.Second/slowestBytesPerSecond)
 	defer cancel()
 	if folder := m.History.Folder(m.Number); m.Number == max(folder.First, 1) {
+		// A bucket's rule on old objects would otherwise take the label, while all else that a restore needs is young.
+		if err := s.place.Put(ctx, archive.LabelName, bytes.NewReader(s.label.Encode())); err != nil {
+			return err
+		}
 		if err := s.place.Put(ctx, folder.Index(), bytes.NewReader(nil)); err != nil {
 			return err
 		}

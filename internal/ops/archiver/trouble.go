@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/harrowgate/tappet/internal/base/pause"
 )
 
@@ -17,10 +15,10 @@ const troubleBytesMax = 512
 
 var errShortOfMemory = errors.New("the node is too short of memory to copy a group")
 
-// trouble is why the last of some kind of write failed. One goroutine notes it, and any may read it.
+// trouble is why the last of some kind of write failed. Any goroutine may note it or read it.
 type trouble struct {
-	last   atomic.Pointer[string]
-	logged rate.Sometimes
+	last     atomic.Pointer[string]
+	loggedAt atomic.Int64 // This is in Unix seconds.
 }
 
 func (t *trouble) text() string {
@@ -37,8 +35,9 @@ func (t *trouble) note(log *slog.Logger, err error) {
 	}
 	text := err.Error()
 	t.last.Store(new(strings.ToValidUTF8(text[:min(len(text), troubleBytesMax)], "")))
-	t.logged.Interval = time.Minute
-	t.logged.Do(func() { log.Warn("cannot write the archive; trying again", "reason", err) })
+	if now, last := time.Now().Unix(), t.loggedAt.Load(); (now < last || now >= last+60) && t.loggedAt.CompareAndSwap(last, now) {
+		log.Warn("cannot write the archive; trying again", "reason", err)
+	}
 }
 
 // settle notes how a write has ended, and reports whether it succeeded. If not, it first waits until that should be tried again.

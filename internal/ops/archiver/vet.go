@@ -3,7 +3,6 @@ package archiver
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,8 +22,8 @@ const (
 	// trialTimeout is spent twice at most, within the ten seconds for which an operator's program waits.
 	trialTimeout = 4 * time.Second
 	trialsAtOnce = 256
-	// catchUpTimeout is how long turning the archive off waits for it. One whose place has failed must not stay on for that reason.
-	catchUpTimeout = 5 * time.Second
+	// catchUpTimeout is how long turning the archive off waits for it.
+	catchUpTimeout = 7 * time.Second
 )
 
 // A trial has a node find the label in a place, and write there.
@@ -33,8 +32,8 @@ type trial struct {
 	Signer string `json:"signer"` // Its map may not have this yet.
 }
 
-// Vet fails unless the nodes could write the archive that an assignment asks for. It labels a place that is new, and lets an archive that is to end catch up.
-func (a *Archiver) Vet(ctx context.Context, set controller.Assignment) error {
+// Vet fails unless the nodes could write the archive that an assignment asks for. It labels a place that is new, and has an archive that is to end catch up.
+func (a *Archiver) Vet(ctx context.Context, set controller.Assignment, acceptLoss bool) error {
 	setting, err := placement.FindSetting(set.Name)
 	if err != nil || set.Name != placement.ArchiveSetting && set.Name != placement.ArchiveKeySetting {
 		return nil // The controller judges it.
@@ -51,32 +50,48 @@ func (a *Archiver) Vet(ctx context.Context, set controller.Assignment) error {
 	if err := setting.Set(next, set.Value); err != nil {
 		return err
 	}
-	switch where, key := next.Settings.Archive, next.Settings.ArchiveKey; {
-	case set.Name == placement.ArchiveKeySetting && key != "":
-		_, err := place.ParsePublicKey(key)
-		return err
+	where, key := next.Settings.Archive, next.Settings.ArchiveKey
+	if set.Name == placement.ArchiveKeySetting && key != "" {
+		if _, err := place.ParsePublicKey(key); err != nil {
+			return err
+		}
+	}
+	switch {
 	case set.Name == placement.ArchiveSetting && where != "":
 		return a.prepare(ctx, where, where == was.Archive)
-	case where == "" && was.Archive != "":
-		a.awaitCaughtUp(ctx)
+	case acceptLoss:
+	case where != "" && key != was.ArchiveKey:
+		if err := a.prepare(ctx, where, true); err != nil {
+			return fmt.Errorf("%w; a new key would end the present history, and lose what the nodes hold for it; if you want that, give --accept-loss", err)
+		}
+	case where == "" && was.Archive != "" && next.Site.Open():
+		return a.awaitCaughtUp(ctx)
 	}
 	return nil
 }
 
-// awaitCaughtUp returns once the archive has every write that has been acknowledged so far, or has had its time.
-func (a *Archiver) awaitCaughtUp(ctx context.Context) {
-	s := a.shipping.Load()
-	if s == nil {
-		return
-	}
+// awaitCaughtUp fails unless the archive gets every write that has been acknowledged so far, or the cluster has given up its place for good.
+func (a *Archiver) awaitCaughtUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	for now := s.store.AgreedTime(); !s.overview().Through.After(now); {
-		if !pause.For(ctx, leadCheckEvery) {
-			a.Log.Warn("the archive is turned off before it has caught up", "through", s.overview().Through)
-			return
+	var now time.Time
+	state := "This node has yet to hear how it stands."
+	for pause.For(ctx, leadCheckEvery) {
+		s := a.shipping.Load()
+		if s == nil || !s.isCurrent() {
+			continue
+		}
+		if now.IsZero() {
+			if now = s.store.AgreedTime(); errors.Is(s.ways.own.check(ctx), errGivenUp) {
+				return nil
+			}
+		}
+		o := s.overview()
+		if state = o.String(); o.Through.After(now) {
+			return nil
 		}
 	}
+	return fmt.Errorf("the archive lacks the latest writes, so it stays on. %s Try again once it has caught up, or give --accept-loss to end it without them", state)
 }
 
 func (a *Archiver) prepare(ctx context.Context, where string, inUse bool) error {
@@ -91,7 +106,7 @@ func (a *Archiver) prepare(ctx context.Context, where string, inUse bool) error 
 		return err
 	}
 	t := &trial{where, m.Archive.Signer}
-	if err := within(ctx, where, func(ctx context.Context) error { return a.claim(ctx, t, m, inUse) }); err != nil {
+	if err := a.claim(ctx, t, m, inUse); err != nil {
 		return fmt.Errorf("%s cannot keep the archive: %w", m.Node(a.Member.View().Self).Name, err)
 	}
 	nodes := m.Present()
@@ -113,11 +128,13 @@ func (a *Archiver) prepare(ctx context.Context, where string, inUse bool) error 
 }
 
 func (a *Archiver) siteFor(t *trial) *site {
-	return openSite(&placement.Map{Cluster: a.Member.View().Map.Cluster, Settings: placement.Settings{Archive: t.Place}, Archive: placement.Archive{Signer: t.Signer}})
+	return openSite(&placement.Map{Cluster: a.Member.View().Map.Cluster, Settings: placement.Settings{Archive: t.Place}, Archive: placement.Archive{Signer: t.Signer}}, func(error) {})
 }
 
 // claim labels the place, unless it is this cluster's already.
 func (a *Archiver) claim(ctx context.Context, t *trial, m *placement.Map, inUse bool) error {
+	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
+	defer cancel()
 	s := a.siteFor(t)
 	if err := s.check(ctx); !errors.Is(err, errNoLabel) {
 		return err
@@ -125,12 +142,17 @@ func (a *Archiver) claim(ctx context.Context, t *trial, m *placement.Map, inUse 
 	if _, err := place.Read(ctx, s.place, place.BackupManifest); err == nil {
 		return fmt.Errorf("%s holds a backup; name another place", s.where)
 	}
-	if folders, err := s.catalog(ctx).Folders(); err != nil {
+	histories, err := s.catalog(ctx).Histories()
+	if err != nil {
 		return err
-	} else if len(folders) > 0 {
-		return fmt.Errorf("%s holds an archive that has lost its label, %s; name another place", s.where, archive.LabelName)
 	}
-	if inUse { // It has been emptied, so no manifest may rest on what it had.
+	last, err := lastWritten(s.catalog(ctx), histories) // Its signature shows whether the place is this cluster's.
+	if errors.Is(err, place.ErrUnavailable) || ctx.Err() != nil {
+		return cmp.Or(err, ctx.Err())
+	} else if last == nil && len(histories) > 0 {
+		return fmt.Errorf("%s holds an archive that has lost its label, %s, and cannot be shown to be this cluster's; name another place", s.where, archive.LabelName)
+	}
+	if inUse && (last == nil || last.History != historyOf(m)) { // It has been emptied, so no manifest may rest on what it had.
 		if err := a.endHistory(ctx, m.Archive.History); err != nil {
 			return err
 		}
@@ -139,39 +161,4 @@ func (a *Archiver) claim(ctx context.Context, t *trial, m *placement.Map, inUse 
 		return err
 	}
 	return s.check(ctx)
-}
-
-// try does what writing and pruning will need.
-func (a *Archiver) try(ctx context.Context, t *trial) error {
-	s := a.siteFor(t)
-	return within(ctx, s.where, func(ctx context.Context) error {
-		if err := s.check(ctx); err != nil {
-			return err
-		}
-		name := "trial-" + rand.Text()
-		if err := s.place.Create(ctx, name, nil); err != nil {
-			return err
-		}
-		again := s.place.Create(ctx, name, nil)
-		if again == nil {
-			again = fmt.Errorf("%s overwrites an object that is to be written only if it is absent, and the archive relies on that", s.where)
-		} else if errors.Is(again, fs.ErrExist) {
-			again = nil
-		}
-		return cmp.Or(again, s.place.Delete(ctx, name))
-	})
-}
-
-// within gives up on work that takes too long, even if that is stuck in a file system which heeds no context.
-func within(ctx context.Context, where string, work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
-	defer cancel()
-	ended := make(chan error, 1)
-	go func() { ended <- work(ctx) }()
-	select {
-	case err := <-ended:
-		return err
-	case <-ctx.Done():
-		return fmt.Errorf("%s has not answered within %v", where, trialTimeout)
-	}
 }
