@@ -56,22 +56,31 @@ func (c Catalog) Manifest(h History, n Number) (*Manifest, error) {
 
 // Newest returns a history's last manifest, or nil if it has none.
 func (c Catalog) Newest(h History) (*Manifest, error) {
+	n, err := c.End(h)
+	if n == 0 {
+		return nil, err
+	}
+	return c.Manifest(h, n)
+}
+
+// End returns the number of a history's last manifest, or 0 if it has none.
+func (c Catalog) End(h History) (Number, error) {
 	folders, err := c.ends(h)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	for _, f := range slices.Backward(folders) {
 		names, err := c.Names(f.Manifests())
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		for _, name := range slices.Backward(names) {
 			if n, ok := numberOf(name); ok {
-				return c.Manifest(h, n)
+				return n, nil
 			}
 		}
 	}
-	return nil, nil
+	return 0, nil
 }
 
 // Spans returns the times that a history can restore, in order, given its newest manifest.

@@ -168,6 +168,9 @@ func (m *Manifest) Sign(key ed25519.PrivateKey) []byte {
 	return append(fmt.Appendf(nil, "%x\n", ed25519.Sign(key, text)), text...)
 }
 
+// ErrSignature is the error for a manifest that is damaged, or is another cluster's.
+var ErrSignature = errors.New("its signature is wrong")
+
 // Verify returns the manifest that was stored under the name, if the label's cluster wrote it there.
 func (l Label) Verify(name string, stored []byte) (*Manifest, error) {
 	line, text, _ := bytes.Cut(stored, []byte("\n"))
@@ -176,7 +179,7 @@ func (l Label) Verify(name string, stored []byte) (*Manifest, error) {
 	m := new(Manifest)
 	switch {
 	case errors.Join(signatureErr, keyErr) != nil || len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, text, signature) || json.Unmarshal(text, m) != nil:
-		return nil, fmt.Errorf("%s is damaged, or was not written by cluster %s: its signature is wrong", name, l.Cluster)
+		return nil, fmt.Errorf("%s is damaged, or was not written by cluster %s: %w", name, l.Cluster, ErrSignature)
 	case m.Cluster != l.Cluster || m.History.Manifest(m.Number) != name:
 		return nil, fmt.Errorf("%s is out of place: it was written as %s, by cluster %s", name, m.History.Manifest(m.Number), m.Cluster)
 	}

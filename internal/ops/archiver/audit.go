@@ -124,6 +124,11 @@ func (s *sealing) auditOnce(ctx context.Context, a *audit) error {
 	if now, err := site.catalog(ctx).Newest(s.history); err == nil && now != nil && now.Floor > newest.From { // It may have been pruned meanwhile.
 		return nil
 	}
-	s.Log.Error("the archive begins a new history, and some of the last one's times cannot be restored; run 'tappet restore --verify'", "place", site.where, "reason", lost)
+	return s.beginAgain(ctx, lost)
+}
+
+// beginAgain ends a history of which the place has lost or damaged a part.
+func (s *sealing) beginAgain(ctx context.Context, lost error) error {
+	s.Log.Error("the archive begins a new history, and some of the last one's times cannot be restored; run 'tappet restore --verify'", "place", s.ways.own.where, "reason", lost)
 	return s.endHistory(ctx, string(s.history))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
 // A clone of a cluster has its id, its settings and its key, so the label cannot keep it out of the place. This file is rules A9 and A10 of spec/archive.md.
@@ -23,6 +25,8 @@ const (
 	// stillFor is how long a new history watches the others before its first manifest. One that is being written gains a cut every second.
 	stillFor        = 3 * time.Second
 	cloneCheckEvery = time.Minute
+	// damagedMax is how many of a history's last manifests are tried before it is passed over.
+	damagedMax = 4
 )
 
 var errGivenUp = errors.New("the cluster has given up its archive")
@@ -72,12 +76,24 @@ func (s *sealing) watchHistories(ctx context.Context) {
 	}
 }
 
-// lastWritten returns the newest manifest of the latest history that has any, or nil.
-func lastWritten(c archive.Catalog, histories []archive.History) (last *archive.Manifest, err error) {
-	for i := len(histories) - 1; i >= 0 && last == nil && err == nil; i-- {
-		last, err = c.Newest(histories[i])
+// lastWritten returns the latest manifest of the histories that can be read, or nil. Damage must not keep a new history from beginning,
+// and a history in cold storage has no writer.
+func lastWritten(c archive.Catalog, histories []archive.History) (*archive.Manifest, error) {
+	for _, h := range slices.Backward(histories) {
+		end, err := c.End(h)
+		if err != nil {
+			return nil, err
+		}
+		for n := end; n > 0 && n+damagedMax > end; n-- {
+			m, err := c.Manifest(h, n)
+			if errors.Is(err, place.ErrCold) {
+				return nil, nil
+			} else if !errors.Is(err, archive.ErrSignature) && !errors.Is(err, fs.ErrNotExist) {
+				return m, err
+			}
+		}
 	}
-	return last, err
+	return nil, nil
 }
 
 // checkAddresses fails until a node has answered from an address that the last manifest lists (A10). The original may only be down.
@@ -120,7 +136,7 @@ func (s *sealing) awaitStillness(ctx context.Context, c archive.Catalog, before 
 	if !pause.For(ctx, stillFor) {
 		return ctx.Err()
 	}
-	after, err := c.Newest(before.History)
+	after, err := lastWritten(c, []archive.History{before.History})
 	if err == nil && after != nil && after.History != s.history && after.Latest.Mark > before.Latest.Mark && after.Latest.Time.After(since) {
 		return s.giveUp(ctx, "a clone of the cluster is writing another history")
 	}

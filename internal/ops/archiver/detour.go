@@ -32,6 +32,7 @@ const (
 	verbStream           verb = "stream" // This is a Put of unknown length.
 	verbCreate           verb = "create"
 	verbGet              verb = "get"
+	verbFolders          verb = "folders"
 	verbList             verb = "list"
 	verbPage             verb = "page"
 	verbDelete           verb = "delete"
@@ -52,8 +53,7 @@ type outcome struct {
 	Objects []place.Object `json:"objects,omitempty"`
 	Page    place.Page     `json:"page,omitzero"`
 	Error   string         `json:"error,omitempty"`
-	Exists  bool           `json:"exists,omitempty"`
-	Missing bool           `json:"missing,omitempty"`
+	Known   string         `json:"known,omitempty"` // This names one of objectErrors.
 }
 
 // A detour is the place as another node reaches it. What is written there has been sealed and signed here.
@@ -88,10 +88,8 @@ func (d detour) send(ctx context.Context, e errand, data io.Reader) (o outcome, 
 	}
 	switch {
 	case err != nil:
-	case o.Exists:
-		err = fs.ErrExist
-	case o.Missing:
-		err = fs.ErrNotExist
+	case objectErrors[o.Known] != nil:
+		err = objectErrors[o.Known]
 	case o.Error != "":
 		err = errors.New(o.Error)
 	default:
@@ -123,6 +121,11 @@ func (d detour) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(o.Data)), err
 }
 
+func (d detour) Folders(ctx context.Context, folder string) ([]string, error) {
+	o, err := d.send(ctx, errand{Verb: verbFolders, Name: folder}, nil)
+	return o.Page.Names, err
+}
+
 func (d detour) List(ctx context.Context, prefix string) ([]place.Object, error) {
 	o, err := d.send(ctx, errand{Verb: verbList, Name: prefix}, nil)
 	return o.Objects, err
@@ -152,7 +155,7 @@ func (a *Archiver) serveErrand(ctx context.Context, conn net.Conn, e *errand) {
 		o, err = s.ways.run(ctx, e, conn)
 	}
 	if err != nil {
-		o = outcome{Error: err.Error(), Exists: errors.Is(err, fs.ErrExist), Missing: errors.Is(err, fs.ErrNotExist)}
+		o = outcome{Error: err.Error(), Known: objectErrorIn(err)}
 	}
 	_ = conn.SetDeadline(time.Now().Add(idleTimeout))
 	_ = gossip.WriteFrame(conn, o) // The asker notices if that fails.
@@ -162,7 +165,7 @@ func (a *Archiver) serveErrand(ctx context.Context, conn net.Conn, e *errand) {
 func (w *ways) run(ctx context.Context, e *errand, conn net.Conn) (o outcome, err error) {
 	if trouble := w.trouble.text(); trouble != "" {
 		return o, errors.New(trouble)
-	} else if !fs.ValidPath(strings.TrimSuffix(e.Name, "/")) {
+	} else if e.Name != "" && !fs.ValidPath(strings.TrimSuffix(e.Name, "/")) {
 		return o, fmt.Errorf("%q is not a name in the place", e.Name)
 	} else if err := w.checkOwn(ctx); err != nil {
 		return o, err
@@ -200,6 +203,8 @@ func (w *ways) run(ctx context.Context, e *errand, conn net.Conn) (o outcome, er
 		}
 	case verbGet:
 		o.Data, err = place.Read(ctx, p, e.Name)
+	case verbFolders:
+		o.Page.Names, err = p.Folders(ctx, e.Name)
 	case verbList:
 		o.Objects, err = p.List(ctx, e.Name)
 	case verbPage:

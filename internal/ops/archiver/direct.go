@@ -67,9 +67,21 @@ func call[T any](ctx context.Context, d *direct, do func() (T, error)) (none T, 
 	}
 }
 
+// objectErrors are those that are about an object, and that every node would get. An outcome gives them by name.
+var objectErrors = map[string]error{"missing": fs.ErrNotExist, "exists": fs.ErrExist, "cold": place.ErrCold}
+
+func objectErrorIn(err error) string {
+	for name, known := range objectErrors {
+		if errors.Is(err, known) {
+			return name
+		}
+	}
+	return ""
+}
+
 // judge passes on how a call has ended.
 func (d *direct) judge(ctx context.Context, err error) error {
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) && context.Cause(ctx) != context.Canceled {
+	if err != nil && objectErrorIn(err) == "" && context.Cause(ctx) != context.Canceled {
 		d.failed(err)
 	}
 	return err
@@ -99,6 +111,10 @@ func (d *direct) Create(ctx context.Context, name string, data []byte) error {
 func (d *direct) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 	data, err := find(ctx, d, func(ctx context.Context) ([]byte, error) { return place.Read(ctx, d.place, name) })
 	return io.NopCloser(bytes.NewReader(data)), err
+}
+
+func (d *direct) Folders(ctx context.Context, folder string) ([]string, error) {
+	return find(ctx, d, func(ctx context.Context) ([]string, error) { return d.place.Folders(ctx, folder) })
 }
 
 func (d *direct) List(ctx context.Context, prefix string) ([]place.Object, error) {

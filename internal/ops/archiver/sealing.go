@@ -165,7 +165,9 @@ func (s *sealing) resume(ctx context.Context) error {
 		return err
 	}
 	newest, err := catalog.Newest(s.history)
-	if err != nil {
+	if errors.Is(err, archive.ErrSignature) {
+		return cmp.Or(s.beginAgain(ctx, err), err)
+	} else if err != nil {
 		return err
 	}
 	if err := s.enlist(ctx, newest); err != nil {

@@ -147,8 +147,8 @@ func (a *Archiver) claim(ctx context.Context, t *trial, m *placement.Map, inUse 
 		return err
 	}
 	last, err := lastWritten(s.catalog(ctx), histories) // Its signature shows whether the place is this cluster's.
-	if errors.Is(err, place.ErrUnavailable) || ctx.Err() != nil {
-		return cmp.Or(err, ctx.Err())
+	if err != nil {
+		return err
 	} else if last == nil && len(histories) > 0 {
 		return fmt.Errorf("%s holds an archive that has lost its label, %s, and cannot be shown to be this cluster's; name another place", s.where, archive.LabelName)
 	}

@@ -25,6 +25,8 @@ type Place interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Get opens an object. If there is none, its error is fs.ErrNotExist.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
+	// Folders returns the names of those directly in a folder, or at the top if that is "", in order. All such names end with a slash.
+	Folders(ctx context.Context, folder string) ([]string, error)
 	// List returns the objects whose names begin with the prefix, in the order of their names.
 	List(ctx context.Context, prefix string) ([]Object, error)
 	// Page returns the first of those names that come after another, as many as one request brings.
@@ -51,6 +53,9 @@ type Page struct {
 
 // ErrUnavailable matches an error of a bucket that says nothing about its objects, as when the network fails or the credentials are refused.
 var ErrUnavailable = errors.New("the place cannot be used")
+
+// ErrCold is the error for an object that a bucket has moved to cold storage. It also matches ErrUnavailable.
+var ErrCold = errors.New("the object is in cold storage; have the service bring it back")
 
 type unavailable struct{ error }
 

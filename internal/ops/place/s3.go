@@ -125,6 +125,8 @@ func (b *bucket) explain(verb, name string, err error) error {
 		err = fs.ErrNotExist
 	case code == minio.PreconditionFailed:
 		err = fs.ErrExist
+	case code == minio.InvalidObjectState:
+		err = unavailable{ErrCold}
 	default:
 		err = unavailable{err}
 	}

@@ -120,3 +120,20 @@ func TestAnArchiveThatLosesAManifestBeginsAgain(t *testing.T) {
 	awaitArchived(t, c)
 	expectLatest(t, dir, "original")
 }
+
+// B3068. The sealer can neither go on from that manifest, nor read in it who wrote last.
+func TestADamagedLastManifestDoesNotStopTheArchive(t *testing.T) {
+	t.Parallel()
+	c, dir := startArchived(t, lab.Config{Nodes: 1, Groups: 1})
+	c.Nodes[0].Stop()
+	catalog := catalogOf(t, dir)
+	histories, err := catalog.Histories()
+	e2e.NoError(t, err)
+	end, err := catalog.End(histories[0])
+	e2e.NoError(t, err)
+	e2e.NoError(t, dir.Put(t.Context(), histories[0].Manifest(end), strings.NewReader("")))
+	e2e.Restart(t, c)
+	awaitHistories(t, dir, 2)
+	awaitArchived(t, c)
+	expectUnbroken(t, dir, place.SecretKeys{})
+}

@@ -9,7 +9,7 @@ func init() {
 		{"replicas that keep nothing for the archive",
 			"core/consensus/tail.go", "if r.tails == [readers]tail{} {", "if BUG || r.tails == [readers]tail{} {", outage, "stuck before a first cut"},
 		{"followers that fill no hole",
-			"core/archiving/shipper.go", "after >= sh.need.HoleEnd", "BUG || after >= sh.need.HoleEnd", outage, gaps},
+			"core/archiving/shipper.go", "after >= sh.need.HoleEnd", "BUG || after >= sh.need.HoleEnd", "AMoveWhileThePlaceIsDownMakesNoGap", gaps},
 		{"checkpoints that forget what the archive lacks",
 			"core/engine/checkpoints.go", "e.heldForArchive(s)", "!BUG && e.heldForArchive(s)", "ARollingRestartWhileThePlaceIsDownMakesNoGap", gaps},
 		{"a move that does not wait for the archive",
