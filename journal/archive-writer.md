@@ -85,6 +85,5 @@ In 400 more the place came and went, and it read 6,430 cuts, with 1,401 bases an
 ## What is left
 
 - The Go client and the forwarder [carry no marks](marks.md#what-is-left).
-- One node that cannot write to the place holds up all cuts, for as long as it leads a group. `status` names it, but it does not give way.
 - A clone that starts while its original is silent takes the archive over, and the original then gives it up ([B1950](bugs/1950-a-clone-took-over-the-archive.md)).
 - The signing key is in the map, so every node's disk has it.

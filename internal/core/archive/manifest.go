@@ -18,7 +18,7 @@ import (
 // Format is the version of the archive's layout.
 const Format = 1
 
-// A Label says whose archive a place holds. It is written once.
+// A Label says whose archive a place holds. It never changes.
 type Label struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`

@@ -1,0 +1,17 @@
+# B3055: adding nodes left a gap in the archive
+
+A model that tested the archive grew a healthy cluster from five nodes to ten. The archive lost 168 writes in our run.
+
+**Cause.** A leader that handed over shipped nothing more, and its successor in the new cell had a log that began at a snapshot. All five old replicas were deleted before any poll had told them of the hole.
+
+**Fix.** A former leader ships all that it has applied. That alone would leave the entries in one node's memory, so rule A12 of [the specification](../../spec/archive.md) also keeps the last old voter until the archive has them, for a minute at most. A new replica also keeps its log from its start, and not only from its shipper's first look.
+
+| Option | Verdict |
+|---|---|
+| Keep a replica that has moved off until the archive has its entries. | The map no longer lists it, so it gets no polls about the group, and a node that is being removed would exit with them. |
+| Count a learner as caught up only once the archive has reached its snapshot. | Every repair of a dead node would wait for the place. |
+| **Keep the last old voter.** | Chosen. A move that keeps any old member never waits, nor does the removal of one that is down. |
+
+**Cost.** A move to all new nodes ends up to about 1.5 s later, or a minute later while the place is down. Nothing changes on the path of requests.
+
+**Tests.** `sim.TestAMoveToAnotherCellMakesNoGap`, `sim.TestAMoveWhileThePlaceIsDownMakesNoGap`, which has a planted bug, and `sim.TestAMoveEndsThoughThePlaceStaysDown`.
