@@ -12,6 +12,6 @@ A model that tested the archive grew a healthy cluster from five nodes to ten. T
 | Count a learner as caught up only once the archive has reached its snapshot. | Every repair of a dead node would wait for the place. |
 | **Keep the last old voter.** | Chosen. A move that keeps any old member never waits, nor does the removal of one that is down. |
 
-**Cost.** A move to all new nodes ends up to about 1.5 s later, or a minute later while the place is down. Nothing changes on the path of requests.
+**Cost.** A move to all new nodes waits for the archive to catch up, or for a minute while the place is down. Nothing changes on the path of requests.
 
 **Tests.** `sim.TestAMoveToAnotherCellMakesNoGap`, `sim.TestAMoveWhileThePlaceIsDownMakesNoGap`, which has a planted bug, and `sim.TestAMoveEndsThoughThePlaceStaysDown`.
