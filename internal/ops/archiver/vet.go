@@ -59,12 +59,12 @@ func (a *Archiver) Vet(ctx context.Context, set controller.Assignment, acceptLos
 	switch {
 	case set.Name == placement.ArchiveSetting && where != "":
 		return a.prepare(ctx, where, where == was.Archive)
-	case acceptLoss:
+	case acceptLoss || !next.Site.Open(): // A standby writes no archive.
 	case where != "" && key != was.ArchiveKey:
 		if err := a.prepare(ctx, where, true); err != nil {
 			return fmt.Errorf("%w; a new key would end the present history, and lose what the nodes hold for it; if you want that, give --accept-loss", err)
 		}
-	case where == "" && was.Archive != "" && next.Site.Open():
+	case where == "" && was.Archive != "":
 		return a.awaitCaughtUp(ctx)
 	}
 	return nil

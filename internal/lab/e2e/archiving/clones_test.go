@@ -170,10 +170,15 @@ func TestAClusterDoesNotGoOnWithWhatItsCloneHasArchived(t *testing.T) {
 	runOn(clones)
 	e2e.AskLeader(t, c, "SET", "clone", "1")
 	awaitArchived(t, c)
+	c.Each((*lab.Node).Stop)
+	before := listing(t, dir)
 
 	runOn(originals)
 	awaitGivenUp(t, c.Nodes[0])
-	expectLatest(t, dir, "clone")
+	if after := listing(t, dir); !slices.Equal(before, after) {
+		t.Errorf("the cluster has mixed its own objects with its clone's: the place had %q, and has %q", before, after)
+	}
+	expectUnbroken(t, dir, place.SecretKeys{})
 	expectArchivedElsewhere(t, c)
 }
 
