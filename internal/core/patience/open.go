@@ -48,7 +48,7 @@ func (c *Conn) Open(book *tally.Book, slot uint16, patience time.Duration, login
 		o.book, o.lot = book, new(tally.Lot)
 	}
 	w.isOpen, o.patience = true, patience
-	return book.Open(o.lot, tally.Key{Slot: slot, Hash: w.hash ^ c.host}, login)
+	return book.Open(o.lot, tally.Key{Slot: slot, Hash: w.hash}, login)
 }
 
 // answer is for the reply to an open write.
@@ -154,6 +154,16 @@ func (o *openWrites) doubt() {
 			o.book.Move(l.Lot, tally.Owed, 0)
 			o.book.Doubt(l.Lot)
 		}
+	}
+}
+
+// retire makes pieces of the first n writes of the latest lot, for a client that has left. The address no longer vouches for them.
+func (o *openWrites) retire(now time.Duration, n int) {
+	if n > 0 {
+		read := o.lot
+		o.lot, o.answered = read.Split(n), o.answered-n
+		o.book.Doubt(read)
+		o.book.Retire(read, now+resendAgainWithin)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
@@ -24,6 +25,7 @@ const leadCheckEvery = 50 * time.Millisecond
 type sealing struct {
 	*shipping
 	id       placement.SealerID
+	cutAt    atomic.Int64 // This is the last cut's Time.
 	pollers  map[placement.NodeID]wake
 	reported wake
 	heardAt  sync.Map // Its keys are the addresses from which nodes have answered.
@@ -63,6 +65,9 @@ func (s *sealing) newest() (m *archive.Manifest) {
 func (s *sealing) run(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	if s.recallLastCut(ctx) != nil {
+		return
+	}
 	go s.writeManifests(ctx)
 	go s.prune(ctx)
 	go s.watchHistories(ctx)
@@ -76,11 +81,12 @@ func (s *sealing) run(ctx context.Context) {
 
 func (s *sealing) cut(ctx context.Context) {
 	var progress marks.Progress
-	s.withSealer(func(sealer *archiving.Sealer) { progress = sealer.Progress(s.store.AgreedTime()) })
+	s.withSealer(func(sealer *archiving.Sealer) { progress = sealer.Progress(s.now()) })
 	cut, m, issued := s.Member.Cut(ctx, progress)
 	if !issued {
 		return
 	}
+	s.cutAt.Store(cut.Time)
 	pages, err := s.pagesBefore(ctx, cut)
 	if err != nil {
 		return
@@ -124,7 +130,7 @@ func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
 		s.withSealer(func(sealer *archiving.Sealer) {
 			if err == nil && a.Report != nil {
 				s.heardAt.Store(a.From, true)
-				sealer.Hear(id, a.Report, s.store.AgreedTime())
+				sealer.Hear(id, a.Report, s.now())
 			} else {
 				sealer.Silent(id)
 			}
@@ -202,9 +208,12 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	if next == nil {
 		return errNothingDue
 	}
-	next.Sealer = s.id
+	next.Sealer, next.FormerIDs = s.id, s.Member.View().Map.RecordedIDs()
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
 		next.Nodes = addressesIn(v)
+		for _, n := range v.Map.Present() {
+			next.Clients = append(next.Clients, v.Peer(n.ID).Client)
+		}
 	}
 	site, err := s.ways.reach(ctx)
 	if err != nil {
