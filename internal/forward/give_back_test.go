@@ -92,3 +92,43 @@ func TestAPopThatNeverRanIsNotSentForAClientThatHasLeft(t *testing.T) {
 		t.Fatalf("the leader got %+v", <-again)
 	}
 }
+
+// jobLeader answers each pop with a job, and tells of each job that is given back. An INCR waits until it is let go.
+func jobLeader(letGo <-chan struct{}) (_ func(attempt) string, givenBack <-chan struct{}) {
+	pushed := make(chan struct{}, 100)
+	return func(a attempt) string {
+		switch {
+		case strings.Contains(a.commands, "blpop"):
+			return "*2\r\n" + bulk("q") + bulk("job")
+		case strings.Contains(a.commands, "lpush"):
+			pushed <- struct{}{}
+		case strings.Contains(a.commands, "incr"):
+			<-letGo
+		}
+		return ":1\r\n"
+	}, pushed
+}
+
+// B3018.
+func TestAPopBehindASlowCommandIsGivenBackIfItsClientHasLeft(t *testing.T) {
+	t.Parallel()
+	for _, stays := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(stays.String(), func(t *testing.T) {
+			t.Parallel()
+			letGo := make(chan struct{})
+			answer, givenBack := jobLeader(letGo)
+			worker := newRig(t, answer).send("PING")
+			worker.expect("PONG")
+			worker.send("INCR done", "BLPOP q 5")
+			time.Sleep(stays)
+			worker.Close()
+			time.Sleep(200 * time.Millisecond)
+			close(letGo)
+			select {
+			case <-givenBack:
+			case <-time.After(20 * time.Second):
+				t.Fatal("the job is gone")
+			}
+		})
+	}
+}

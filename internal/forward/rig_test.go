@@ -84,7 +84,7 @@ func newRigAt(t *testing.T, plain *front.Plain, users func() *security.Users, an
 		t.Fatal(err)
 	}
 	var serving sync.WaitGroup
-	serving.Go(func() { s.Serve(ctx, port) })
+	serving.Go(func() { s.Serve(s.Drain(ctx), port) })
 	t.Cleanup(serving.Wait)
 	return r
 }

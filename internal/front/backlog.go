@@ -45,14 +45,14 @@ type subscribed struct{ *conn }
 func (c subscribed) Wake() { c.loop.enqueue(c.conn) }
 
 func (c subscribed) Outlet() (_ resp.Version, owesReply bool) {
-	return c.version, c.head != nil && (c.head.unshown.More() || c.head.mayPublish())
+	return c.version, c.head != nil && (c.head.unshown.More() || c.head.mayPublish() || c.head.done && c.head.holdsItems())
 }
 
 // Drop lets a connection that has written first get the replies that it is owed, since its client would write again, or lose an item that it has popped.
 func (c subscribed) Drop(why string) {
 	if c.loop.warn(c.conn, why); c.sentWrite && c.phase == serving {
-		c.finish()
+		c.end(sentAway)
 	} else {
-		c.close()
+		c.end(dropped)
 	}
 }

@@ -36,20 +36,6 @@ func (k *call) Context() context.Context { return k.Interest.(context.Context) }
 
 func (c *conn) waits() bool { return c.cutWait != nil }
 
-// checkWait abandons the wait if the client has left. If the connection is to be closed, the client is still owed what the wait has taken.
-func (c *conn) checkWait() {
-	if c.ended || c.phase != serving {
-		c.leaving.Store(true)
-	}
-	switch {
-	case !c.waits():
-	case c.ended || c.phase == closed:
-		c.cutWait(nil)
-	case c.phase != serving:
-		c.cutWait(resp.ErrRecalled)
-	}
-}
-
 // troubledTicksMax lets waits outlast a short stall.
 const troubledTicksMax = 3
 
@@ -77,15 +63,13 @@ func (l *loop) checkTrouble() {
 	}
 }
 
-// endWait is for the answer to such a call. If the wait was cut short, the commands that follow it never run.
+// endWait is for the answer to such a call.
 func (c *conn) endWait(k *call) {
 	outlivedToken := k.WaitsOutTrouble() && !k.HasToken() && bytes.Contains(k.text, []byte(command.TokenTooOld.String()))
-	if (k.Interest.Err() != nil || outlivedToken) && k.Outcome != group.Done {
-		if c.server.isPlain() && (c.ended || c.phase != serving || k.WaitsOutTrouble()) {
-			k.text = k.text[:0] // Redis sends no reply either. Workers reconnect after that, but exit after an error.
-		}
-		c.finish()
+	if (k.Interest.Err() != nil || c.phase != serving || outlivedToken) && k.Outcome != group.Done {
+		c.endWithout(k)
 	}
+	c.noteJob(k)
 	c.cutWait(nil)
 	c.cutWait = nil
 	c.server.countWaits(-1)

@@ -98,6 +98,7 @@ func (k *call) Answered(*group.Request) {
 	if k.Interest != nil {
 		c.endWait(k)
 	}
+	c.noteWrite(k)
 	if k.Took > 0 { // A short command may have cost the store far more than its bytes show.
 		c.charge(k.Took)
 		c.server.slow.consider(k)
@@ -106,8 +107,7 @@ func (k *call) Answered(*group.Request) {
 		c.client.keyBytes = max(c.client.keyBytes, min(k.replyBytes/values, largeBytesMin))
 	}
 	if k.done = true; c.phase == closed {
-		k.giveBack()
-		k.release()
+		k.discard()
 		c.leaveIfDone()
 		return
 	}

@@ -281,6 +281,7 @@ func (c *conn) dispatch(k *call, keys int) {
 		k.Deliver()
 		return
 	}
+	c.noteWrite(k)
 	l.chargeBytes(max(keys-1, 0) * max(callWeightMin, c.client.keyBytes)) // This is what the store will do for the other keys.
 	if k.relayed {
 		l.relayed = append(l.relayed, &k.Request)

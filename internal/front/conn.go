@@ -29,15 +29,6 @@ const (
 	connUnsentBytesMax = 16 << 20
 )
 
-type phase uint8
-
-const (
-	serving   phase = iota
-	finishing       // takes no more commands, but owes replies
-	lingering       // owes nothing; closing while input still arrives would reset the last replies away
-	closed
-)
-
 // A conn is one client's connection.
 type conn struct {
 	server             *Server
@@ -46,15 +37,15 @@ type conn struct {
 	stream             io.ReadWriter // the socket, or TLS over it
 	secure             security.Conn // It is that TLS, or else empty.
 	footprint          security.Footprint
-	phase              phase
 	readable, writable bool // the socket is, or may be
-	ended              bool // the client will send no more
 	awaitsTail         bool // its next command runs alone
 	paused             bool // in starts with a command for which there was no time or no room
 	shutOut            int  // the weight of that command, if it waits for other large ones
 	movedAt            int  // the tick at which the client last made progress, or began to owe some
 
 	input
+	ending
+	connStop
 	head, tail *call                // taken and not yet replied to, oldest first
 	lastPassed *call                // the latest of those that is out of that order: see pass
 	oldest     atomic.Pointer[call] // It is the head as of the last go, for other threads.
@@ -87,9 +78,8 @@ type conn struct {
 	txn     *transaction // It is nil until WATCH or MULTI.
 	caching bool         // See wouldCache.
 
-	pace        readingPace
-	unsentItems unsentItems
-	sentWrite   bool // Unlike wrote, this counts one that was not forwarded too.
+	pace      readingPace
+	sentWrite bool // Unlike wrote, this counts one that was not forwarded too.
 
 	connPublishing
 
@@ -136,7 +126,7 @@ func (c *conn) checkLogin() {
 	if c.rights.Role == security.Nobody || !c.mayKeepTopics(c.checkedAgainst) {
 		c.fail(errNoAuth)
 	} else if c.waits() && (roleFor(c.tail.Flags()) > c.rights.Role || c.rights.Limits != nil && !c.rights.Limits.Equal(before.Limits)) {
-		c.finish() // That ends the wait.
+		c.end(sentAway) // That ends the wait.
 	}
 }
 
@@ -145,13 +135,13 @@ func (c *conn) ready(is poll.Readiness) {
 	switch {
 	case is&poll.Broken != 0 && (c.phase != lingering || c.ended):
 		c.noteLeaving(!c.ended || c.mayBeReset)
-		c.close()
+		c.end(dropped)
 		return
 	case is&poll.Writable != 0:
 		c.writable = true
 	}
 	if is&poll.Ended != 0 { // A copy of its write may be read in this very turn.
-		c.noteLeaving(false)
+		c.noteEndOfInput(false)
 	}
 	if is != poll.Writable {
 		c.expectInput()
@@ -179,12 +169,12 @@ func (c *conn) serve(until time.Duration) {
 		c.read(until + goTimeMax - goTime) // A pause shows only if one go takes all that has come since the last.
 	}
 	if c.drain() != nil {
-		c.close()
+		c.end(dropped)
 		return
 	}
 	c.liftAtRest() // before more replies make a new backlog
 	if c.reply() != nil || c.pushBacklog() != nil {
-		c.closeAsBroken()
+		c.end(broken)
 		return
 	}
 	if barred {
@@ -193,12 +183,6 @@ func (c *conn) serve(until time.Duration) {
 		c.read(until)
 	}
 	c.settle()
-}
-
-// closeAsBroken follows a write that has failed.
-func (c *conn) closeAsBroken() {
-	c.noteLeaving(true)
-	c.close()
 }
 
 func (c *conn) drain() error {
@@ -247,7 +231,7 @@ func (c *conn) settle() {
 	}
 	c.answerRefused()
 	if c.ended && !c.paused {
-		c.finish()
+		c.end(inputEnded)
 	}
 	c.finishAtRest()
 	c.checkParked()
@@ -255,15 +239,8 @@ func (c *conn) settle() {
 	if c.wrote && c.oldest.Load() != c.head {
 		c.oldest.Store(c.head)
 	}
-	if c.phase != serving {
-		c.socket.Recall() // It must not be closed with a part of that unsent.
-	}
-	if c.phase != serving && c.head == nil && len(c.socket.Unsent()) == 0 && !c.subscriber.HasBacklog() && !c.mayBeReset {
-		if c.ended {
-			c.close()
-			return
-		}
-		c.linger()
+	if c.closeIfDone() {
+		return
 	}
 
 	if c.shutOut == 0 {
@@ -310,7 +287,7 @@ func (c *conn) watch() {
 		watched |= poll.Writable
 	}
 	if c.loop.poller.Watch(c.socket, watched) != nil {
-		c.close()
+		c.end(dropped)
 	}
 }
 
@@ -361,6 +338,7 @@ func (c *conn) reply() error {
 	}
 	err := c.writeReplies(out)
 	if popped != nil {
+		c.releaseReplies() // Its client could leave meanwhile.
 		c.followItems(popped, err)
 		popped.release()
 	}
@@ -393,8 +371,9 @@ func (c *conn) transmit(out []byte) error {
 }
 
 // canReply leaves a large reply where it is until the client reads: there it is no copy.
+// A pop's reply never joins a subscriber's backlog, from where it could not be given back.
 func (c *conn) canReply() bool {
-	if c.head == nil || !c.head.done || c.isHeld() || c.subscriber.HasBacklog() && c.subscriber.Behind() > replyBehindMax {
+	if c.head == nil || !c.head.done || c.subscriber.HasBacklog() && (c.subscriber.Behind() > replyBehindMax || c.head.holdsItems()) {
 		return false
 	}
 	if c.head.replyBytes > 0 || c.head.repeats > 0 {
@@ -413,81 +392,24 @@ func (c *conn) checkProgress() {
 	if c.writable || c.canReply() || mayHaveGrown || c.replies.HoldsReserve() {
 		c.loop.enqueue(c)
 	}
-	if c.loop.ticks-c.movedAt <= patienceTicks {
+	if c.loop.ticks-c.movedAt <= patienceTicks || c.isSparedByStop() {
 		return
 	}
 	switch unread := len(c.socket.Unsent()) > 0; {
 	case c.phase == lingering, (c.phase == finishing || c.refusing) && unread:
-		c.close()
+		c.end(dropped)
 	case unread && c.subscriber != nil:
 		c.subscriber.DropAsBehind()
 	case c.phase == finishing: // waits for the store
 	case unread:
-		c.refuseRest()
+		c.giveUpOnReader()
 	case (len(c.in) > 0 || c.parser.Partial()) && !c.paused:
 		c.fail(resp.Closing + " that was too slow to finish its command")
 	}
 }
 
-// fail ends the connection with an error, after the replies that it is owed.
-func (c *conn) fail(why string) {
-	c.loop.warn(c, why)
-	c.refuse(why)
-	c.finish()
-}
-
-func (c *conn) finish() {
-	if c.phase == serving {
-		c.phase, c.paused, c.shutOut, c.input, c.movedAt = finishing, false, 0, input{inAt: c.inAt}, c.loop.ticks
-		c.subscriber.End()
-		c.loop.enqueue(c)
-	}
-}
-
-func (c *conn) linger() {
-	if c.phase == finishing {
-		c.phase, c.movedAt = lingering, c.loop.ticks
-		if c.isSecure() {
-			c.secure.CloseWrite()
-		}
-		c.socket.CloseWrite()
-	}
-}
-
-// close leaves the calls that are not done in every account, and the connection with them, until
-// the store has answered them. Otherwise each new connection of its client would start afresh.
-func (c *conn) close() {
-	l := c.loop
-	c.phase, c.input, c.stream, c.shutOut = closed, input{}, nil, 0
-	c.secure, c.footprint = security.Conn{}, security.Footprint{}
-	c.endTransaction()
-	c.subscriber.Close()
-	c.checkWait()
-	c.giveBackUnsent()
-	for c.head != nil {
-		if k := c.pop(); k.done {
-			k.giveBack()
-			k.release()
-		}
-	}
-	c.leaveLoop()
-	c.leaveRule()
-	l.poller.Discard(c.socket)
-	l.server.connections.closed.Add(1)
-	c.leaveIfDone()
-}
-
-func (c *conn) leaveIfDone() {
-	if c.held[budget.Calls] == 0 {
-		c.pipeline.Lift() // This closes its last streams.
-		c.hold(budget.Sockets, -1)
-		c.server.connections.add(c.origin, -1)
-		c.server.connections.closed.Add(-1)
-	}
-}
-
 func (c *conn) push(k *call) {
-	k.opens = c.tail == nil
+	k.opens, c.pipelineWrote = c.tail == nil, c.pipelineWrote && !c.beginsPipeline()
 	c.insert(k, c.tail)
 	c.sentWrite = c.sentWrite || k.Flags()&(command.Write|command.Publishes) != 0
 	k.bytes = max(k.bytes+k.Bytes()+len(k.text), callBytesMin)

@@ -207,9 +207,9 @@ func clientKill(t task, args [][]byte) ([]byte, error) {
 func (t task) kill(f filter) (killed int64, err error) {
 	err = t.visit(f, func(c *conn) {
 		if killed++; c.session == t.session || c.waits() && t.isPlain() {
-			c.finish()
+			c.end(sentAway)
 		} else {
-			c.close()
+			c.end(dropped)
 		}
 	})
 	return killed, err

@@ -89,7 +89,7 @@ func (p push) end() {
 	switch {
 	case c.phase == closed: // It had to make room for one before it.
 	case p.err != nil:
-		c.closeAsBroken()
+		c.end(broken)
 	default:
 		c.settle()
 	}

@@ -3,7 +3,6 @@ package front
 import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
-	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -28,22 +27,12 @@ func (k *call) giveBack() {
 	}
 }
 
-// hasLeft reports whether the client of a pop has hung up. One whose end comes with its command may only have stopped sending.
-// It asks the kernel, since after a pause of the process the loop knows neither of the end, nor how long the command has lain unread.
-func (c *conn) hasLeft(k *call) bool {
-	now := c.loop.now
-	if now-c.rule.WaitsSince(k.arrived) >= retry.FirstChance {
-		return c.ended || c.socket.PeerHasEnded()
-	}
-	return c.ended && now-c.rule.WaitsSince(now-c.socket.QuietFor()) >= retry.FirstChance
-}
-
 // withholdItems is for a call whose reply is next. If that is given back, the commands that follow it never run.
 func (c *conn) withholdItems(k *call) {
-	if k.holdsItems() && !k.unshown.More() && c.hasLeft(k) {
+	if c.hasLeft(k) && k.holdsItems() && !k.unshown.More() {
 		k.giveBack()
 		k.Outcome, k.text = 0, k.text[:0]
-		c.finish()
+		c.end(inputEnded)
 	}
 }
 

@@ -24,8 +24,9 @@ type input struct {
 	ahead      [][]byte // It follows in. See readsAhead.
 	aheadBytes int
 
-	refusing bool // The client has not read for too long, so its commands are only counted.
-	refused  int  // So many of those are still owed their error.
+	refusing bool   // The connection is about to end, so its commands are only counted.
+	refused  int    // So many of those are still owed their error,
+	refusal  string // which is this.
 }
 
 const (
@@ -85,7 +86,7 @@ func (c *conn) receive(until time.Duration) {
 		}
 		if err != nil {
 			if c.ended = !errors.Is(err, unix.EAGAIN); c.ended {
-				c.noteLeaving(errors.Is(err, unix.ECONNRESET))
+				c.noteEndOfInput(errors.Is(err, unix.ECONNRESET))
 			}
 			c.readable = !c.ended && !c.socket.Emptied()
 			return
@@ -103,7 +104,7 @@ func (c *conn) receive(until time.Duration) {
 }
 
 func (c *conn) arrive(piece []byte, until time.Duration) {
-	if !c.paused || c.awaitsRest() {
+	if c.cameWhole = c.afterPause; !c.paused || c.awaitsRest() {
 		c.take(piece, until)
 		return
 	}
@@ -154,7 +155,7 @@ func (c *conn) takeCommands(in []byte, until time.Duration) (rest []byte) {
 			c.head.sent += used
 		}
 		if l.stopping && c.mustStop() {
-			c.finish()
+			c.end(sentAway)
 		}
 	}
 	clear(l.args) // Each would keep all of its input alive.
@@ -183,7 +184,7 @@ func (c *conn) takeCommand(in []byte) int {
 	case err != nil:
 		c.reject(nil, err)
 	case c.loop.stopping && c.stopsBefore(args):
-		c.finish()
+		c.end(sentAway)
 	case !c.hasRoom() || !c.accept(args, used):
 		c.paused = true
 		return 0
@@ -191,25 +192,35 @@ func (c *conn) takeCommand(in []byte) int {
 	return used
 }
 
-// refuseRest gives up on a client that does not read. Each further command gets the error, which takes no memory until the client
-// reads. A client that got fewer replies than it expects would not show the error, but send its whole pipeline again.
-func (c *conn) refuseRest() {
-	c.loop.warn(c, errUnread)
-	c.refuse(errUnread)
-	c.refusing, c.refused, c.shutOut, c.movedAt = true, -1, 0, c.loop.ticks // The first has just had its error.
+// refuseRest gives each further command an error, which takes no memory until the client reads.
+// A client that got fewer replies than it expects would not show the error, but send its whole pipeline again.
+func (c *conn) refuseRest(why string) {
+	c.refusing, c.refusal, c.shutOut, c.movedAt = true, why, 0, c.loop.ticks
 	c.loop.enqueue(c)
 }
 
-// answerRefused queues some of those errors, and ends the connection after the last.
+// giveUpOnReader is for a client that does not read.
+func (c *conn) giveUpOnReader() {
+	c.loop.warn(c, errUnread)
+	c.refuse(errUnread)
+	c.refuseRest(errUnread)
+	c.refused = -1 // The first has just had its error.
+}
+
+// answerRefused queues some of those errors, and ends the connection after the last. In a stop, finishAtRest chooses when that is.
 func (c *conn) answerRefused() {
-	if !c.refusing || c.head != nil || len(c.socket.Unsent()) > 0 {
-		return
+	switch {
+	case !c.refusing || c.head != nil || len(c.socket.Unsent()) > 0:
+	case c.refused > 0:
+		c.queueRefusals()
+	case !c.midInput() && !c.loop.stopping:
+		c.end(sentAway)
 	}
-	if c.refused <= 0 && !c.midInput() {
-		c.finish()
-	}
+}
+
+func (c *conn) queueRefusals() {
 	if c.refused > 0 {
-		c.refuse(errUnread)
+		c.refuse(c.refusal)
 		c.tail.repeats, c.refused = c.refused-1, 0
 	}
 }

@@ -149,13 +149,13 @@ func (c *conn) hangUp() {
 	if c.phase == serving {
 		c.loop.warn(c, "others need the memory for replies, and this client reads its own too slowly")
 	}
-	if c.finish(); c.hasCallUnderWay() {
+	if c.end(sentAway); c.hasCallUnderWay() {
 		return
 	}
 	c.subscriber.Close() // The client would take a message for the rest of a reply.
 	for c.head != nil {
 		c.loop.meter.count(c.head, c.loop.now-c.head.arrived)
-		c.pop().release()
+		c.pop().discard()
 	}
 	c.countBuffers()
 	c.loop.enqueue(c)

@@ -155,12 +155,16 @@ func (l *loop) openInbox() {
 		for c := range l.conns {
 			c.finishAtRest()
 			c.movedAt = 0
+			if c.cause == askedForJob {
+				l.enqueue(c)
+			}
 		}
 	}
 	if in.tick {
 		l.tick()
 	}
-	if l.stopping && len(l.conns) == 0 && !l.ended {
+	// The pop of a connection that is closed may yet have an item to give back.
+	if l.stopping && len(l.conns) == 0 && !l.ended && (l.server.blocked.Load() == 0 || l.isOverdue()) {
 		l.ended = true
 		close(l.stopped)
 	}
@@ -180,10 +184,9 @@ func (l *loop) tick() {
 		l.server.measure(l.now)
 	}
 	l.checkTrouble()
-	overdue := l.stopping && l.ticks > int(stopWaitMax/tickStopping)
 	for c := range l.conns {
-		if overdue {
-			c.close()
+		if l.isOverdue() {
+			c.end(dropped)
 			continue
 		}
 		c.finishAtRest()
@@ -195,6 +198,9 @@ func (l *loop) tick() {
 	l.shedLaggards()
 	l.forgetClients()
 }
+
+// isOverdue reports whether the loop has been stopping for as long as it may.
+func (l *loop) isOverdue() bool { return l.stopping && l.ticks > int(stopWaitMax/tickStopping) }
 
 // warnedMax is for so many reasons a tick.
 const warnedMax = 4

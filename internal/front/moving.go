@@ -69,7 +69,7 @@ func (c *conn) move() {
 		c.loop = from
 		from.population.Add(1)
 		c.enter()
-		c.finish()
+		c.end(sentAway)
 	}
 }
 

@@ -40,7 +40,7 @@ func (c *conn) checkCluster(cmd *row, args [][]byte) error {
 		return nil
 	case c.cluster != "":
 		c.loop.warn(c, errOtherCluster)
-		c.finish() // rueidis looks elsewhere sooner if the connection ends
+		c.end(sentAway) // rueidis looks elsewhere sooner if the connection ends
 		return errors.New(errOtherCluster)
 	case needsName:
 		return errors.New(errUnnamed)

@@ -40,6 +40,6 @@ func (c *conn) catchesUp() bool {
 func (c *conn) checkBar(answered *group.Request) {
 	if c.phase == serving && c.loop.ticks-c.toldAt >= barTicksMax && c.pipeline.ShutsOut(answered) {
 		c.loop.warn(c, "it has not paused since a command was turned away, so its order cannot be kept")
-		c.finish()
+		c.end(sentAway)
 	}
 }

@@ -38,7 +38,7 @@ func (s *Server) reportPanic(fault any) {
 func (c *conn) closeIfPanicked() {
 	if fault := recover(); fault != nil {
 		if c.server.reportPanic(fault); c.phase != closed {
-			c.close()
+			c.end(dropped)
 		}
 	}
 }

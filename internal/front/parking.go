@@ -23,24 +23,14 @@ const ignoresInput = -1
 
 // parks reports whether it has put off a call that is about to be forwarded.
 func (c *conn) parks(k *call, keys int) bool {
-	wait, hadBytes := drainTimeMax, 0
-	switch {
-	case !c.server.isPlain():
+	if !c.server.isPlain() {
 		return false
-	case k.asksForJobInDrain(): // Celery would reconnect at once, again and again.
-		if k.wasParked {
-			return false
-		}
-		k.wasParked = true
-	default:
-		switch k.judge(true) {
-		case patience.Wait:
-			wait, hadBytes = patience.RestWithin, len(c.following())
-		case patience.Hold:
-			wait, hadBytes = patience.TickEvery, ignoresInput
-		default:
-			return false
-		}
+	}
+	wait, hadBytes := patience.TickEvery, ignoresInput
+	if verdict := k.judge(true); verdict == patience.Wait {
+		wait, hadBytes = patience.RestWithin, len(c.following())
+	} else if verdict != patience.Hold {
+		return false
 	}
 	p := &parked{call: k, keys: keys, wasAlone: k.alone, hadBytes: hadBytes}
 	p.timer = c.after(wait, func() {

@@ -34,12 +34,10 @@ type connPatience struct {
 	bullSlots                  map[uint16]bool // It has used BullMQ's keys in these.
 	isWatched                  bool            // It is in loop.writing.
 	isFollowed                 bool            // It is in loop.followed.
-	holdsReplies               bool            // See finishAtRest.
 	isActive, isSlow, isPutOff bool            // See abreast.go.
 	wrote                      bool            // It has had a write forwarded, which its client may resend if the connection is closed.
 
-	leaving atomic.Bool // Its client has left, or is being sent away. Any goroutine may ask.
-	gaveUp  atomic.Bool // This is rule.GaveUp, for any goroutine.
+	gaveUp atomic.Bool // This is rule.GaveUp, for any goroutine.
 
 	arrival
 	parked *parked

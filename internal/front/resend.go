@@ -176,7 +176,6 @@ func (k *call) mayStillBlock() bool {
 // noteReply is for a call whose reply is being sent.
 func (c *conn) noteReply(k *call) {
 	if k.isJudged {
-		k.notePop()
 		c.step(patience.Event{Kind: patience.Reply, Write: k.write, Blocks: k.mayStillBlock(), Succeeded: k.succeeded(), WasCopy: bytes.Contains(k.text, []byte(ErrResent))})
 		if !c.isFollowed && c.rule.NeedsFollowing() {
 			c.isFollowed, c.loop.followed = true, append(c.loop.followed, c)

@@ -181,7 +181,7 @@ func (c *conn) admitFirst(p *command.Parsed) bool {
 func agree(_ *conn, _ [][]byte, b []byte) []byte { return append(b, ok...) }
 
 func quit(c *conn, _ [][]byte, b []byte) []byte {
-	c.finish()
+	c.end(sentAway)
 	return append(b, ok...)
 }
 

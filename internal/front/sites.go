@@ -17,7 +17,7 @@ func (s *Server) TurnAway(why string) {
 		l.soon(func() {
 			for c := range l.conns {
 				if c.clusterChecked {
-					c.finish()
+					c.end(sentAway)
 				}
 			}
 		})
@@ -42,6 +42,6 @@ func (c *conn) checkClosedSite(why string, cmd *row, args [][]byte) error {
 	if cmd.ofProcess || cmd.Name == "ping" || cmd.Name == "tappet" && !copies {
 		return nil
 	}
-	c.finish()
+	c.end(sentAway)
 	return errors.New("CLUSTERDOWN " + why + "; nothing was done")
 }

@@ -1,121 +1,120 @@
 package front
 
 import (
-	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/patience"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// A busy worker of RQ exits if it loses its server in the middle of a job, but reconnects if that happens while it asks for the next.
-// So a proxy that is told to stop first holds back its workers' new pops, while it goes on serving all else.
-
-const (
-	// lastJobTime is how long a worker is served after it has taken its last job.
-	lastJobTime = time.Second
-	// drainTimeMax bounds that, since a pop that was already waiting may still get a job.
-	drainTimeMax = 2 * time.Second
-)
-
-// draining is the state of that. Any goroutine may use it.
-type draining struct {
-	hasBegun atomic.Bool
-	poppedAt atomic.Int64 // It is when a blocking pop last succeeded, as a time.Duration since the server's start.
-}
-
-// Drain returns a context for Serve. That ends after the given one, once the workers of job queues have had time to finish their jobs.
-func (s *Server) Drain(ctx context.Context) context.Context {
-	drained, stop := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() {
-		defer stop()
-		d := &s.draining
-		d.hasBegun.Store(true)
-		isBusy := func() bool {
-			poppedAt := time.Duration(d.poppedAt.Load())
-			return poppedAt > 0 && time.Since(s.started) < poppedAt+lastJobTime
-		}
-		for end := time.Now().Add(drainTimeMax); isBusy() && time.Now().Before(end); {
-			time.Sleep(tickStopping)
-		}
-	})
-	return drained
-}
-
-// asksForJobInDrain is false of a pop in a pipeline, whose other writes the client would resend if it were hung up on.
-func (k *call) asksForJobInDrain() bool {
-	return k.conn.server.draining.hasBegun.Load() && k.Writes() && k.MayWait() && k.opens && !k.follows
-}
-
-// hangsUpInstead ends the connection of such a pop, which has been parked until now, and reports whether it did.
-func (k *call) hangsUpInstead() bool {
-	if !k.asksForJobInDrain() {
-		return false
-	}
-	k.conn.finish()
-	k.conn.checkWait()
-	return true
-}
-
-// notePop is for a call whose reply is being sent.
-func (k *call) notePop() {
-	if k.awaitsItem && k.succeeded() {
-		k.conn.server.draining.poppedAt.Store(int64(k.conn.loop.now))
-	}
-}
-
-// Once its loop is stopping, a plain address looks for a good moment to end each connection, and settles for a worse one as time passes.
+// Once its loop is stopping, a plain address looks for a good moment to end each connection, and settles for a worse one as time passes. See spec/ends.md.
 const (
 	// At first, a connection in a numbered database must have been quiet, or be about to run a script. Sidekiq takes
 	// each scheduled job with a script, and loses it if it is cut off before it has queued that.
 	quietTime, quietTicks = 300 * time.Millisecond, int(750 * time.Millisecond / tickStopping)
+	// A connection that has not written is then ended after any command,
+	pauseTicks = int(time.Second / tickStopping)
+	// though at first not within a transaction. ioredis calls a part of one aborted.
+	transactionTicks = int(1250 * time.Millisecond / tickStopping)
+
 	// A connection that has written gets no reply for up to so long, which is well within any timeout.
 	holdTimeMax = 500 * time.Millisecond
-	// Then any pause will do. go-redis resends all of a pipeline that is cut.
-	pauseTicks = int(time.Second / tickStopping)
-	// Then the end of a transaction will. ioredis calls a part of one aborted.
-	transactionTicks = int(1250 * time.Millisecond / tickStopping)
+	// If its pipeline has still not ended after so long, the rest of that is refused.
+	pipelineTicks = int(3 * time.Second / tickStopping)
+	// Its client has so long to read the reply to its last write. Node drops replies that have arrived if it writes to a socket that is closed.
+	lastReplyTime = 2 * time.Second
+
+	errStopping = "NOTDONE this address is stopping; nothing was done"
 )
+
+// connStop is what a connection keeps for the drain and the stop.
+type connStop struct {
+	tookJobAt time.Duration // It is 0 again once the client asks for the next.
+	heldFrom  time.Duration // The client has been waiting since then for replies that are held, or it is 0.
+	cameWhole bool          // Its latest input came after a pause, and in one piece.
+}
 
 // finishAtRest takes no more commands if the loop is stopping, and this is such a moment.
 func (c *conn) finishAtRest() {
 	l := c.loop
-	if !l.stopping {
+	if !l.stopping || c.phase != serving {
 		return
-	}
-	if c.holdsReplies && c.canReply() {
-		l.enqueue(c)
 	}
 	isQuiet := c.database == 0 || l.ticks >= quietTicks || c.head == nil && l.now-c.rule.WaitsSince(c.heardAt) >= quietTime
-	if !c.mustStop() && !c.waits() && (c.parked == nil || !c.parked.call.MayWait()) && (!isQuiet || c.midInput() || c.inMulti()) {
-		return
-	}
-	// A pause may lie within a pipeline, all of which its client would resend. One that waits for a reply shows that by sending nothing more.
-	if c.phase == serving && c.rule.MayBeBetweenPieces(l.now) {
-		if c.holdsReplies = !c.mustStop() && (c.head == nil || l.now-c.head.arrived < holdTimeMax); c.holdsReplies {
-			return
+	switch blocks := c.waits() || c.parked != nil && c.parked.call.MayWait(); {
+	case c.mayResendWrites():
+		if blocks || isQuiet || c.refusing {
+			c.finishAfterPipeline()
 		}
-		c.rule.CutShort()
+	case c.mustStop(), blocks, isQuiet && !c.midInput() && !c.inMulti():
+		c.end(sentAway)
 	}
-	c.holdsReplies = false
-	c.finish()
 }
 
-// isHeld reports whether the connection's replies wait for that.
-func (c *conn) isHeld() bool {
-	return c.holdsReplies && c.phase == serving && c.head != nil && c.loop.now-c.head.arrived < holdTimeMax
+// mayResendWrites reports whether the client may be in a pipeline of which some writes have run.
+func (c *conn) mayResendWrites() bool {
+	return c.wroteAt > 0 && (c.pipelineWrote && (c.isUnderWay() || c.refusing) || c.loop.now-c.wroteAt < patience.RestWithin || c.socket.IsCorked())
+}
+
+// finishAfterPipeline is for such a client. A pause may lie within its pipeline, so it is kept waiting for its replies, and shows
+// the end of that by sending nothing more. One that goes on sending whole commands has many callers, and resends only what is unanswered.
+func (c *conn) finishAfterPipeline() {
+	l := c.loop
+	isPause := !c.midInput() && (!c.inMulti() || c.refusing)
+	hasWaited := c.heldFrom > 0 && l.now-c.heldFrom >= holdTimeMax
+	switch {
+	case c.waits():
+		c.cutWait(resp.ErrRecalled)
+	case isPause && l.now-c.heardAt >= patience.RestWithin:
+		c.end(sentAway)
+		return
+	case isPause && c.cameWhole && (hasWaited || l.ticks >= transactionTicks):
+		c.end(stoppedMidway)
+		return
+	case l.ticks >= pipelineTicks && !c.refusing:
+		c.refuseRest(errStopping)
+	}
+	unsent := len(c.socket.Unsent())
+	if hasWaited || unsent >= writeBytesMax {
+		c.releaseReplies()
+	} else if unsent == 0 {
+		c.socket.Cork(true)
+	}
+	if c.socket.IsCorked() && c.heldFrom == 0 && (c.head != nil || unsent > 0) {
+		c.heldFrom = c.rule.WaitsSince(c.inAt)
+	}
+}
+
+// releaseReplies sends those that are held.
+func (c *conn) releaseReplies() {
+	if c.socket.IsCorked() {
+		c.socket.Cork(false)
+		c.heldFrom, c.writable = 0, true
+		c.loop.enqueue(c)
+	}
+}
+
+// isSparedByStop reports whether a slow client is waited for, although a stop has shortened every tick.
+func (c *conn) isSparedByStop() bool {
+	return c.loop.stopping && c.wroteAt > 0 && (c.loop.now-c.wroteAt < lastReplyTime || c.phase != lingering && (c.pipelineWrote || c.socket.IsCorked()))
 }
 
 // stopsBefore reports whether a stopping loop ends the connection rather than take its next command.
 func (c *conn) stopsBefore(args [][]byte) bool {
 	cmd := rowOf(args)
-	return c.database != 0 && c.head == nil && !c.follows && !c.inMulti() && cmd != nil && cmd.Flags&command.Scripted != 0 &&
+	return c.database != 0 && c.beginsPipeline() && !c.inMulti() && cmd != nil && cmd.Flags&command.Scripted != 0 &&
 		!slices.ContainsFunc(args, isBullKey) // On node-redis, BullMQ would record the job as failed.
+}
+
+// beginsPipeline reports whether the connection's next command has come by itself, after all the replies.
+func (c *conn) beginsPipeline() bool {
+	return c.head == nil && !c.follows && len(c.socket.Unsent()) == 0
 }
 
 // mustStop reports whether a stopping loop will wait no longer for a pause.
 func (c *conn) mustStop() bool {
 	ticks := c.loop.ticks
-	return !c.server.isPlain() || ticks >= transactionTicks || ticks >= pauseTicks && !c.inMulti()
+	return !c.server.isPlain() || !c.mayResendWrites() && (ticks >= transactionTicks || ticks >= pauseTicks && !c.inMulti())
 }

@@ -99,14 +99,14 @@ func (c *conn) mayKeepTopics(users *security.Users) bool {
 // checkLeaver closes a connection whose client has gone while it waits for an outage to end. Nothing is read from it meanwhile.
 func (c *conn) checkLeaver() {
 	if c.subscriber.IsLeaving() && c.head != nil && c.loop.now-c.head.arrived > group.Deadline && c.socket.PeerHasEnded() {
-		c.finish()
+		c.end(sentAway)
 	}
 }
 
 // leaveTroubledNode sends a subscriber elsewhere, once it has had what it is owed.
 func (c *conn) leaveTroubledNode() {
 	if s := c.subscriber; s.HasTopics() && !s.IsAtHub() && (c.head == nil || s.IsLeaving()) && !s.HasBacklog() {
-		c.close()
+		c.end(dropped)
 	}
 }
 

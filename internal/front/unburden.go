@@ -43,7 +43,7 @@ func (l *loop) shed() {
 			return
 		default:
 			l.warn(largest, "clients' buffers are full, and this one held the most")
-			largest.close()
+			largest.end(dropped)
 		}
 	}
 	if s.clients.holdBack.Load() && l.memory.Total(budget.Buffers) < l.limits.Buffers*7/8 {

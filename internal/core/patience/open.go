@@ -165,12 +165,7 @@ func (o *openWrites) settleEarlier(now time.Duration) {
 	o.earlier = nil
 }
 
-// MayBeBetweenPieces reports whether the client may still be sending a pipeline that has open writes. To close it could have those resent.
-func (c *Conn) MayBeBetweenPieces(now time.Duration) bool {
-	return (c.open.lot != nil || len(c.open.earlier) > 0) && !c.ended && now-c.inputAt < RestWithin
-}
-
-// CutShort is for a connection that is closed all the same, since its node is stopping. It leaves its pieces open.
+// CutShort is for a connection that is closed while its client may still be sending a pipeline, since its node is stopping. It leaves its pieces open.
 func (c *Conn) CutShort() { c.open.isCutShort = true }
 
 // Leave lets go of the open writes of a connection that is closed.

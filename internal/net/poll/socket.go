@@ -24,6 +24,7 @@ type Socket struct {
 	unsent    []byte // written, but not yet taken by the kernel
 	passed    int    // how much of its buffer lies before that
 	taken     uint64 // how much the kernel has taken in all
+	corked    bool
 	watched   Readiness
 	outbox    *outbox // It is set during Post.
 	letter    *letter // This is the last write, if that is still in an outbox.
@@ -55,6 +56,12 @@ func (s *Socket) Emptied() bool { return s.emptied }
 
 // Unsent is what the kernel has not yet taken.
 func (s *Socket) Unsent() []byte { return s.unsent }
+
+// Cork keeps all that is written among the Unsent. Once that is turned off, Drain sends it. It is not for use with Post.
+func (s *Socket) Cork(on bool) { s.corked = on }
+
+// IsCorked reports whether that is on.
+func (s *Socket) IsCorked() bool { return s.corked }
 
 // Taken is how many bytes the kernel has taken since the socket was detached.
 func (s *Socket) Taken() uint64 { return s.taken }
@@ -140,6 +147,9 @@ func (s *Socket) advance(sent int) {
 }
 
 func (s *Socket) send(p []byte) (int, error) {
+	if s.corked {
+		return 0, nil
+	}
 	n, err := write(s.fd, p)
 	if err == nil {
 		return n, nil

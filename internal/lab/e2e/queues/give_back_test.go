@@ -2,7 +2,10 @@ package queues
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // loseMajority kills one follower and pauses the other. So nobody can be elected without the leader's entries, and they must commit.
@@ -148,14 +152,26 @@ func TestAPausedNodeGivesNoItemToAClientThatLeftMeanwhile(t *testing.T) {
 	t.Parallel()
 	s := site{Cluster: e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Plain: true}), t: t}
 	node := s.Nodes[0]
-	workers := []sender{s.over(node.Addr), s.over(node.Plain)}
-	s.start(workers[0], "RPUSH {q} a")("1")
-	s.start(workers[1], "RPUSH {q} a")("2")
+	var workers []*resp.Conn
+	for i, addr := range []string{node.Addr, node.Plain} {
+		worker, err := resp.Dialer{}.Dial(t.Context(), addr)
+		e2e.NoError(t, err)
+		defer worker.Close()
+		if v, err := worker.Do(t.Context(), "RPUSH", "{q}", "a"); v.Int != int64(i+1) {
+			t.Fatal("the push got", v, err)
+		}
+		workers = append(workers, worker)
+	}
 	node.Pause()
 	for _, worker := range workers {
-		impatient, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-		worker(impatient, "BLPOP {q} 0")
-		cancel()
+		_, err := io.WriteString(worker, "BLPOP {q} 0\r\n")
+		e2e.NoError(t, err)
+		time.Sleep(300 * time.Millisecond)
+		worker.SetDeadline(time.Now().Add(10 * time.Millisecond))
+		if v, err := worker.Replies.Read(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("the node has not paused, and the pop got", v, err)
+		}
+		worker.Close()
 	}
 	node.Resume()
 	time.Sleep(500 * time.Millisecond) // The pops must have had their chance.

@@ -22,6 +22,23 @@ func requirePythonQueues(t *testing.T) {
 	}
 }
 
+// awaitTenJobs waits until a command that counts a library's jobs gives that many more.
+func awaitTenJobs(t *testing.T, store *redis.Client, library, count string) {
+	t.Helper()
+	command, key, _ := strings.Cut(count, " ")
+	wanted := -1
+	e2e.Eventually(t, func() error {
+		ran, err := store.Do(t.Context(), command, key).Int()
+		if err == nil && wanted < 0 {
+			wanted = ran + 10
+		}
+		if err == nil && ran < wanted {
+			err = fmt.Errorf("%s has run only %d jobs of %d", library, ran, wanted)
+		}
+		return err
+	})
+}
+
 // None of these libraries is told anything but a URL. No worker is started again, so one that exits stops its jobs.
 func TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker(t *testing.T) {
 	t.Parallel()
@@ -52,18 +69,7 @@ func TestLibrariesWithNoClusterModeLoseNoJobAndNoWorker(t *testing.T) {
 	}
 	awaitJobs := func() {
 		for _, l := range libraries {
-			command, key, _ := strings.Cut(l.count, " ")
-			wanted := -1
-			e2e.Eventually(t, func() error {
-				ran, err := l.store.Do(t.Context(), command, key).Int()
-				if err == nil && wanted < 0 {
-					wanted = ran + 10
-				}
-				if err == nil && ran < wanted {
-					err = fmt.Errorf("%s has run only %d jobs of %d", l.name, ran, wanted)
-				}
-				return err
-			})
+			awaitTenJobs(t, l.store, l.name, l.count)
 		}
 	}
 	awaitJobs()
@@ -114,16 +120,10 @@ func TestABusyWorkerAtAPlainAddressOutlastsARestartOfItsNode(t *testing.T) {
 	defer store.Close()
 	stop := e2e.StartProgram(t, "env", "EASED="+eased, "REDIS_URL=redis://"+node.Plain+"/1", "/usr/bin/python3", "-B", "testdata/jobs.py", "rq")
 	for range 2 {
-		wanted := store.SCard(t.Context(), "ran").Val() + 10
-		e2e.Eventually(t, func() error {
-			ran, err := store.SCard(t.Context(), "ran").Result()
-			if err == nil && ran < wanted {
-				err = fmt.Errorf("only %d jobs of %d have run", ran, wanted)
-			}
-			return err
-		})
+		awaitTenJobs(t, store, "RQ", "SCARD ran")
 		faults["stopped"](s, node)()
 	}
+	awaitTenJobs(t, store, "RQ", "SCARD ran")
 	if report := stop(); !strings.Contains(report, "and 0 never ran") {
 		t.Error(report)
 	}

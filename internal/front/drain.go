@@ -1,0 +1,91 @@
+package front
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+// A worker of RQ loses its job if it loses its server in the middle of that, but reconnects if that happens while it asks for the next.
+// So a plain address that is told to stop first hands out no more jobs, and serves all else until each worker has come back for one.
+
+const (
+	// lastJobTime is how long the drain lasts after any job was taken. Celery and Sidekiq do the work on other connections.
+	lastJobTime = time.Second
+	// drainTimeMax bounds the drain, and the age of a job that is waited for.
+	drainTimeMax = 5 * time.Second
+)
+
+// draining is the state of that. Any goroutine may use it.
+type draining struct {
+	hasBegun atomic.Bool
+	poppedAt atomicTime // A blocking pop last took a job then.
+}
+
+// Drain returns a context for Serve. That ends after the given one, once the workers of job queues have finished their jobs.
+func (s *Server) Drain(ctx context.Context) context.Context {
+	drained, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		defer stop()
+		s.draining.hasBegun.Store(true)
+		for end := time.Now().Add(drainTimeMax); s.recallWorkers() && time.Now().Before(end); {
+			time.Sleep(tickStopping)
+		}
+	})
+	return drained
+}
+
+// recallWorkers ends the waits for jobs, and reports whether any worker has a job or may yet get one.
+func (s *Server) recallWorkers() (areBusy bool) {
+	isWithin := func(span, since time.Duration) bool { return since > 0 && time.Since(s.started) < since+span }
+	for _, l := range s.loops {
+		l.await(func() {
+			for c := range l.conns {
+				if c.waits() && c.tail.asksForJob() {
+					c.cutWait(resp.ErrRecalled)
+					areBusy = true
+				}
+				areBusy = areBusy || c.phase == serving && isWithin(drainTimeMax, c.tookJobAt)
+			}
+		})
+	}
+	return areBusy || isWithin(lastJobTime, s.draining.poppedAt.get())
+}
+
+// asksForJob is false of a pop behind a write, which its client would resend if it were hung up on.
+func (k *call) asksForJob() bool { return k.awaitsItem && !k.conn.pipelineWrote }
+
+// hangsUpInstead is for a call that is being admitted. It reports whether that is a pop which the drain has turned away.
+func (k *call) hangsUpInstead() bool {
+	c := k.conn
+	if k.awaitsItem {
+		c.tookJobAt = 0
+	}
+	if !k.asksForJob() || !c.server.draining.hasBegun.Load() {
+		return false
+	}
+	if c.waits() {
+		c.cutWait(resp.ErrRecalled)
+	}
+	return true
+}
+
+func (k *call) tookItem() bool {
+	if k.Outcome != group.Done || k.Reply.Len() == 0 {
+		return false
+	}
+	kind := k.Reply.First().Kind
+	return kind != reply.Null && kind != reply.NullArray && kind != reply.Error
+}
+
+// noteJob is for a wait that has been answered. Pops that the drain cannot turn away must not keep it going.
+func (c *conn) noteJob(k *call) {
+	if d := &c.server.draining; k.awaitsItem && k.tookItem() && (k.asksForJob() || !d.hasBegun.Load()) {
+		c.tookJobAt = c.loop.now
+		d.poppedAt.raise(c.loop.now)
+	}
+}
