@@ -2,7 +2,6 @@ package front
 
 import (
 	"bytes"
-	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -55,8 +54,7 @@ type ending struct {
 	phase    phase
 	cause    cause // This is why it is no longer serving.
 	presence presence
-	ended    bool        // All of the client's input has been read.
-	leaving  atomic.Bool // Its client has left, or is being sent away. Any goroutine may ask.
+	ended    bool // All of the client's input has been read.
 
 	// These are about the writes that a forwarder would run again if they were resent.
 	pipelineWrote bool          // One has come since the client last had all its replies, and paused.

@@ -37,7 +37,8 @@ type connPatience struct {
 	isActive, isSlow, isPutOff bool            // See abreast.go.
 	wrote                      bool            // It has had a write forwarded, which its client may resend if the connection is closed.
 
-	gaveUp atomic.Bool // This is rule.GaveUp, for any goroutine.
+	leaving atomic.Bool // Its client has left, or is being sent away. Any goroutine may ask.
+	gaveUp  atomic.Bool // This is rule.GaveUp, for any goroutine.
 
 	arrival
 	parked *parked
