@@ -9,6 +9,6 @@ That also keeps a stop from cutting a short pipeline, all of which go-redis woul
 
 **What failed.** The first fix only waited for a pause. Sixteen callers on one connection never made one, and 7 transactions were still aborted in ten restarts.
 
-**Test.** `forward.TestAStoppingForwarderFinishesThePipelinesThatItHasBegun` and `TestAStoppingForwarderEndsABusyConnectionBetweenTwoTransactions`.
+**Test.** `forward.TestAStoppingForwarderFinishesThePipelinesThatItHasBegun` and `TestAStopEndsABusyConnectionBetweenTwoTransactions`. [B3022](3022-a-stop-repeated-a-pipeline.md) has since changed the rule for a connection that has written.
 
 **Cost.** A stop can take about a second longer.

@@ -18,4 +18,4 @@ We then gave two workers a backlog of 600 short jobs, and restarted their server
 
 **Cost.** Such a node takes up to 3 s longer to stop. In those runs it took 1.4 s, where it had taken 0.6 s.
 
-**What is left.** A job that runs for longer, and ends while its address is down, still ends its worker, as it does when Redis restarts.
+**What is left.** [B3027](3027-a-drain-went-by-a-timer.md) has replaced the timer. A job that outlasts the drain, and ends while its address is down, still ends its worker, as it does when Redis restarts.
