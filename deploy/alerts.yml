@@ -125,6 +125,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "One write in a hundred waits over {{ $value | humanizeDuration }}."}
 
+      - alert: TappetItemsUndelivered
+        expr: increase(tappet_pops_undelivered_total[6h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} could not give back a job that no worker got. Its log says whether that is lost, or kept under a key that begins with 'tappet:undelivered:'."}
+
       - alert: TappetMemoryNearLimit
         expr: tappet_data_bytes / (tappet_data_limit_bytes > 0) > 0.9
         for: 5m

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/dispatch"
@@ -40,13 +41,35 @@ func (s *address) GiveBack(who front.Credentials, pushes []command.Batch) {
 	}
 	s.startErrand(bytes, errandBytesMax, func() error {
 		for _, push := range pushes {
-			if err := s.logins.insist(who, &resp.Batch{Slot: push.Slot, Commands: push.Encoded(), Writes: true}); err != nil {
+			if err := s.pushBack(who, push); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 }
+
+// pushBack keeps the items under another key if theirs has got another type.
+func (s *address) pushBack(who front.Credentials, push command.Batch) error {
+	run := func(b command.Batch) error {
+		return s.logins.insist(who, &resp.Batch{Slot: b.Slot, Commands: b.Encoded(), Writes: true})
+	}
+	err := run(push)
+	if err == nil || err.Error() != command.ErrWrongType.Error() {
+		return err
+	}
+	aside, key := push.Aside()
+	if err = run(aside); err == nil {
+		s.undelivered.Add(1)
+		s.warnOfAside.Do(func() {
+			s.log.Warn("a blocking pop took an item that no client got, and its key has another type now; it is kept under another", "database", placement.DatabaseOf(aside.Slot), "key", key)
+		})
+	}
+	return err
+}
+
+// Undelivered is part of front.Relay.
+func (s *address) Undelivered() uint64 { return s.undelivered.Load() }
 
 // reclaim is for a stream whose batch is a pop that has ended in doubt.
 func (st *stream) reclaim() {
@@ -76,6 +99,7 @@ func (s *address) startErrand(bytes int, bytesMax int64, run func() error) {
 	held, charge := &s.logins.errandBytes, int64(errandBytes+2*bytes) // The client has a copy.
 	end := func(err error) {
 		if err != nil {
+			s.undelivered.Add(1)
 			s.warnOfLoss.Do(func() {
 				s.log.Warn("a blocking pop may have taken an item that no client got, and it could not be given back", "why", err)
 			})

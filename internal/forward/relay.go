@@ -25,7 +25,8 @@ func Relays(logins *Logins, log *slog.Logger) func(wake func()) front.Relay {
 
 func relays(logins *Logins, trouble func() string, tallying *front.Tallying, log *slog.Logger) func(wake func()) front.Relay {
 	shared := &address{
-		logins: logins, trouble: trouble, tallying: tallying, room: semaphore.NewWeighted(returnedBytesMax), log: log, warnOfLoss: rate.Sometimes{Interval: time.Second},
+		logins: logins, trouble: trouble, tallying: tallying, room: semaphore.NewWeighted(returnedBytesMax),
+		log: log, warnOfLoss: rate.Sometimes{Interval: time.Second}, warnOfAside: rate.Sometimes{Interval: time.Second},
 	}
 	return func(wake func()) front.Relay {
 		return &forwarder{address: shared, wake: wake, streams: map[streamID]*stream{}}

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -45,8 +46,9 @@ type address struct {
 	tallying *front.Tallying
 	room     *semaphore.Weighted // It counts returnedBytesMax.
 
-	log        *slog.Logger
-	warnOfLoss rate.Sometimes
+	log                     *slog.Logger
+	warnOfLoss, warnOfAside rate.Sometimes
+	undelivered             atomic.Uint64
 }
 
 // A forwarder sends the requests of one loop. Only that loop touches it, but for the fields below mu.

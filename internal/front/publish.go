@@ -25,6 +25,8 @@ type Relay interface {
 	Listen(who Credentials, to listen.Recipient, silenceMax time.Duration) *listen.Listener
 	// GiveBack runs the pushes that undo a pop whose reply no client got, however long that takes. It returns at once.
 	GiveBack(who Credentials, pushes []command.Batch)
+	// Undelivered counts the times that items could not go back to their keys, for all the loops of the address. Any goroutine may call it.
+	Undelivered() uint64
 }
 
 // A route is a way by which a connection's messages reach their leaders. Each keeps its own order.

@@ -17,6 +17,8 @@ func (heldRelays) Forward([]*group.Request) {}
 
 func (heldRelays) GiveBack(Credentials, []command.Batch) {}
 
+func (heldRelays) Undelivered() uint64 { return 0 }
+
 func (heldRelays) Listen(Credentials, listen.Recipient, time.Duration) *listen.Listener { return nil }
 
 func (heldRelays) Ask(Credentials, *resp.Batch, time.Time) error { panic("no test here asks") }

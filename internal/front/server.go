@@ -200,14 +200,19 @@ type Stats struct {
 	Slowed        uint64 // times that a turn ended with a connection still waiting
 	Dropped       uint64 // connections that were refused, or closed for their conduct
 	LoginsFailed  uint64
-	Reads, Writes Waits // whatever their outcome
+	Undelivered   uint64 // see Relay
+	Reads, Writes Waits  // whatever their outcome
 }
 
 // Stats may be called from any goroutine.
 func (s *Server) Stats() Stats {
 	s.waitsMu.Lock()
 	defer s.waitsMu.Unlock()
-	return Stats{s.connections.open(), s.commands(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), s.reads, s.writes}
+	var undelivered uint64
+	if relay := s.first().relay; relay != nil {
+		undelivered = relay.Undelivered()
+	}
+	return Stats{s.connections.open(), s.commands(), s.moved.Load(), s.failed.Load(), s.slowed.Load(), s.dropped.Load(), s.loginsFailed.Load(), undelivered, s.reads, s.writes}
 }
 
 func (s *Server) commands() (total uint64) {

@@ -60,6 +60,7 @@ func (n *node) sample() monitor.Sample {
 		s.Plain = n.plain.Stats()
 		s.Clients.Dropped += s.Plain.Dropped
 		s.Clients.LoginsFailed += s.Plain.LoginsFailed
+		s.Clients.Undelivered += s.Plain.Undelivered
 	}
 	if l := n.loop.Load(); l != nil {
 		s.Self, s.Cluster, s.Node = n.member.View().Self, *n.member.Overview(), *l.Status()

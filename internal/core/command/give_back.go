@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
 )
 
@@ -92,6 +93,21 @@ func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 		pushes, left = append(pushes, push), left[n:]
 	}
 	return pushes
+}
+
+// Aside is for one of those pushes, whose key has got another type. It returns the same push to a key that is kept for such items, and that key.
+func (b *Batch) Aside() (push Batch, key string) {
+	for _, args := range b.Commands(new([][]byte)) {
+		name, kind := string(args[0]), "list"
+		if name == "zadd" || name == PushBack && string(args[3]) == "zadd" {
+			kind = "zset"
+		}
+		key = "tappet:undelivered:" + kind + ":" + string(args[1])
+		key = key[:min(len(key), kv.KeyBytesMax)]
+		push = New(name, slices.Concat([][]byte{[]byte(key)}, args[2:])...)
+	}
+	push.Slot = placement.DatabaseOf(b.Slot).Slot([]byte(key))
+	return push, key
 }
 
 // Clone returns a copy of such a pop that outlasts the batch's buffers.

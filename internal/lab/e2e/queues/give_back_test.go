@@ -130,6 +130,35 @@ func TestAKeyThatIsGivenBackKeepsItsExpiry(t *testing.T) {
 	}
 }
 
+// B3016.
+func TestAnItemWhoseKeyHasGotAnotherTypeIsKeptAside(t *testing.T) {
+	t.Parallel()
+	s := site{Cluster: e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2, Plain: true}), t: t}
+	node, item := s.Nodes[0], strings.Repeat("j", 1_000_000)
+	for _, database := range []string{"0", "1"} {
+		admin := s.over(node.Plain)
+		s.start(admin, "SELECT "+database)("OK")
+		for _, kind := range [][3]string{{"RPUSH jobs ", "BLPOP jobs 0", "LLEN tappet:undelivered:list:jobs"}, {"ZADD jobs 1 ", "BZPOPMIN jobs 0", "ZCARD tappet:undelivered:zset:jobs"}} {
+			s.start(admin, kind[0]+item)("1")
+			worker := s.dialNarrowly(node.Plain)
+			_, err := fmt.Fprintf(worker, "SELECT %s\r\n%s\r\n", database, kind[1])
+			e2e.NoError(t, err)
+			s.eventually(admin, "EXISTS jobs", "0")
+			s.start(admin, "SET jobs closed")("OK")
+			worker.Close()
+			s.eventually(admin, kind[2], "1")
+			s.start(admin, "GETDEL jobs")("closed")
+		}
+	}
+	e2e.Eventually(t, func() error {
+		metrics, err := node.Fetch(t.Context(), "/metrics")
+		if err == nil && !strings.Contains(string(metrics), "\ntappet_pops_undelivered_total 4\n") {
+			err = errors.New("the metrics do not count four")
+		}
+		return err
+	})
+}
+
 func TestAPopThatCannotBlockLosesNoItem(t *testing.T) {
 	known.Bug(t, 2043, "the job is gone")
 	t.Parallel()
