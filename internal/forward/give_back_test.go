@@ -3,6 +3,7 @@ package forward
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,42 +94,41 @@ func TestAPopThatNeverRanIsNotSentForAClientThatHasLeft(t *testing.T) {
 	}
 }
 
-// jobLeader answers each pop with a job, and tells of each job that is given back. An INCR waits until it is let go.
-func jobLeader(letGo <-chan struct{}) (_ func(attempt) string, givenBack <-chan struct{}) {
-	pushed := make(chan struct{}, 100)
-	return func(a attempt) string {
-		switch {
-		case strings.Contains(a.commands, "blpop"):
-			return "*2\r\n" + bulk("q") + bulk("job")
-		case strings.Contains(a.commands, "lpush"):
-			pushed <- struct{}{}
-		case strings.Contains(a.commands, "incr"):
-			<-letGo
-		}
-		return ":1\r\n"
-	}, pushed
-}
-
-// B3018.
+// B3018. The INCR's group has no leader until the worker has left.
 func TestAPopBehindASlowCommandIsGivenBackIfItsClientHasLeft(t *testing.T) {
 	t.Parallel()
 	for _, stays := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(stays.String(), func(t *testing.T) {
 			t.Parallel()
-			letGo := make(chan struct{})
-			answer, givenBack := jobLeader(letGo)
-			worker := newRig(t, answer).send("PING")
-			worker.expect("PONG")
-			worker.send("INCR done", "BLPOP q 5")
+			var hasLeader atomic.Bool
+			ran := make(chan string, 100)
+			worker := newRig(t, func(a attempt) string {
+				switch {
+				case strings.Contains(a.commands, "blpop"):
+					ran <- "pop"
+					return "*2\r\n" + bulk("q") + bulk("job")
+				case strings.Contains(a.commands, "lpush"):
+					ran <- "push"
+				case strings.Contains(a.commands, "incr") && !hasLeader.Load():
+					return "-CLUSTERDOWN there is no leader\r\n"
+				}
+				return ":0\r\n"
+			}).send("INCR done", "BLPOP q 5")
+			await := func(want string) {
+				for got, end := "", time.After(20*time.Second); got != want; {
+					select {
+					case got = <-ran:
+					case <-end:
+						t.Fatal("the leader got no", want)
+					}
+				}
+			}
+			await("pop")
 			time.Sleep(stays)
 			worker.Close()
 			time.Sleep(200 * time.Millisecond)
-			close(letGo)
-			select {
-			case <-givenBack:
-			case <-time.After(20 * time.Second):
-				t.Fatal("the job is gone")
-			}
+			hasLeader.Store(true)
+			await("push")
 		})
 	}
 }

@@ -66,7 +66,7 @@ func (l *loop) checkTrouble() {
 // endWait is for the answer to such a call.
 func (c *conn) endWait(k *call) {
 	outlivedToken := k.WaitsOutTrouble() && !k.HasToken() && bytes.Contains(k.text, []byte(command.TokenTooOld.String()))
-	if (k.Interest.Err() != nil || c.phase != serving || outlivedToken) && k.Outcome != group.Done {
+	if (k.Interest.Err() != nil || c.phase != serving || k.isDrained() || outlivedToken) && k.Outcome != group.Done {
 		c.endWithout(k)
 	}
 	c.noteJob(k)

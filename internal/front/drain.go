@@ -45,7 +45,7 @@ func (s *Server) recallWorkers() (areBusy bool) {
 	for _, l := range s.loops {
 		l.await(func() {
 			for c := range l.conns {
-				if c.waits() && c.tail.asksForJob() {
+				if c.waits() && c.tail.isDrained() {
 					c.cutWait(resp.ErrRecalled)
 					areBusy = true
 				}
@@ -56,22 +56,9 @@ func (s *Server) recallWorkers() (areBusy bool) {
 	return areBusy || isWithin(lastJobTime, s.draining.poppedAt.get())
 }
 
-// asksForJob is false of a pop behind a write, which its client would resend if it were hung up on.
-func (k *call) asksForJob() bool { return k.awaitsItem && !k.conn.pipelineWrote }
-
-// hangsUpInstead is for a call that is being admitted. It reports whether that is a pop which the drain has turned away.
-func (k *call) hangsUpInstead() bool {
-	c := k.conn
-	if k.awaitsItem {
-		c.tookJobAt = 0
-	}
-	if !k.asksForJob() || !c.server.draining.hasBegun.Load() {
-		return false
-	}
-	if c.waits() {
-		c.cutWait(resp.ErrRecalled)
-	}
-	return true
+// isDrained reports whether the call is a pop that the drain turns away. One behind a write is not, since its client would resend that.
+func (k *call) isDrained() bool {
+	return k.awaitsItem && !k.conn.pipelineWrote && k.conn.server.draining.hasBegun.Load()
 }
 
 func (k *call) tookItem() bool {
@@ -84,8 +71,12 @@ func (k *call) tookItem() bool {
 
 // noteJob is for a wait that has been answered. Pops that the drain cannot turn away must not keep it going.
 func (c *conn) noteJob(k *call) {
-	if d := &c.server.draining; k.awaitsItem && k.tookItem() && (k.asksForJob() || !d.hasBegun.Load()) {
+	switch d := &c.server.draining; {
+	case !k.awaitsItem:
+	case k.tookItem() && (k.isDrained() || !d.hasBegun.Load()):
 		c.tookJobAt = c.loop.now
 		d.poppedAt.raise(c.loop.now)
+	default:
+		c.tookJobAt = 0
 	}
 }

@@ -103,7 +103,7 @@ func (k *call) admit() (refusal string) {
 	}
 	k.watchVolley()
 	k.awaitsItem = k.Writes() && k.MayWait()
-	if k.hangsUpInstead() {
+	if k.isDrained() {
 		return errOverdue
 	}
 	return k.refusalBy(k.due)

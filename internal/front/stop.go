@@ -31,7 +31,7 @@ const (
 
 // connStop is what a connection keeps for the drain and the stop.
 type connStop struct {
-	tookJobAt time.Duration // It is 0 again once the client asks for the next.
+	tookJobAt time.Duration // It is 0 if its last pop took none.
 	heldFrom  time.Duration // The client has been waiting since then for replies that are held, or it is 0.
 	cameWhole bool          // Its latest input came after a pause, and in one piece.
 }
@@ -110,7 +110,7 @@ func (c *conn) stopsBefore(args [][]byte) bool {
 
 // beginsPipeline reports whether the connection's next command has come by itself, after all the replies.
 func (c *conn) beginsPipeline() bool {
-	return c.head == nil && !c.follows && len(c.socket.Unsent()) == 0
+	return c.head == nil && !c.follows && !c.refusing && len(c.socket.Unsent()) == 0
 }
 
 // mustStop reports whether a stopping loop will wait no longer for a pause.

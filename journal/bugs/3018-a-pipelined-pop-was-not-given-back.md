@@ -13,3 +13,4 @@
 **Cost.** One more system call for each connection that its client ends. A client that closes its own half is not given items after a stall of 150 ms anywhere in its pipeline. They go back to their list.
 
 **Test.** `forward.TestAPopBehindASlowCommandIsGivenBackIfItsClientHasLeft`. It failed before the fix, and the tester's script now passes.
+Its first version failed once by its own fault. The scripted leader blocked on the `INCR`, and if that was sent first, it never ran the pop.
