@@ -10,7 +10,9 @@ A model that tested the archive grew a healthy cluster from five nodes to ten. T
 |---|---|
 | Keep a replica that has moved off until the archive has its entries. | The map no longer lists it, so it gets no polls about the group, and a node that is being removed would exit with them. |
 | Count a learner as caught up only once the archive has reached its snapshot. | Every repair of a dead node would wait for the place. |
-| **Keep the last old voter.** | Chosen. A move that keeps any old member never waits, nor does the removal of one that is down. |
+| **Keep the last old voter.** | Chosen. A move that keeps any old member never waits, so nor does a repair. |
+
+**What we got wrong.** At first the leader did not wait for a voter that seemed down. One seed in 40 then had a gap, and so did each seed that we tried once a restart in the scenario took a second. A voter that is restarting still has the entries, so the leader now waits for it too.
 
 **Cost.** A move to all new nodes waits for the archive to catch up, or for a minute while the place is down. Nothing changes on the path of requests.
 

@@ -61,11 +61,11 @@ func (r *Replica) Owes(reader Reader, index uint64) bool {
 const archivePatienceTicks = int(time.Minute / TickInterval)
 
 // strandsArchive reports whether a change would remove the last voter from before the move, while the archive
-// lacks entries from before this leader's log. That voter may have the last copy of them (A12 of spec/archive.md).
+// lacks entries from before this leader's log. That voter may have the last copy of them, even if it is just restarting (A12 of spec/archive.md).
 func (r *Replica) strandsArchive(change membership.Change) bool {
 	isFormer := func(id membership.ID) bool { return slices.Contains(r.wanted.Former, id.Node()) }
 	return r.Lacks(Archive, r.log.base.Index) && r.lead.ticks < archivePatienceTicks && isFormer(change.Remove) && r.config.Votes(change.Remove) &&
-		r.progress(change.Remove).Live && !slices.ContainsFunc(r.config.Voters, func(id membership.ID) bool { return id != change.Remove && isFormer(id) })
+		!slices.ContainsFunc(r.config.Voters, func(id membership.ID) bool { return id != change.Remove && isFormer(id) })
 }
 
 // makeRoomForTail trims what no reader needs, and returns how large the log may then be.

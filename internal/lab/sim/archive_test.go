@@ -43,6 +43,7 @@ func (a *archive) restartLeader(g placement.GroupID) {
 func (a *archive) restartInTurn(machines []*machine) {
 	for _, m := range machines {
 		m.kill()
+		a.wait(sec)
 		m.start()
 		a.wait(4 * sec)
 	}
