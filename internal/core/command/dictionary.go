@@ -128,6 +128,14 @@ func (d dictionary) discard(member, value []byte) {
 // all yields every member and its value, in the order of their hashes.
 func (d dictionary) all() pairs {
 	return func(yield func(member, value []byte) bool) {
+		if d.isMostlyLapsed() {
+			for _, f := range d.survivors() {
+				if !d.c.spend(1, len(f.Name)+len(f.Value)) || !yield(f.Name[cursorBytes:], f.Value) {
+					break
+				}
+			}
+			return
+		}
 		members, lapsed := d.members(), d.lapsedRanks()
 		rank := members.from
 		for name, value := range d.walk(members, kv.Ascending) {

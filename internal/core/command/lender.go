@@ -59,16 +59,23 @@ func lend(c *Call, _ [][]byte) error {
 	} else if c.Reply.Letter = c.objection(letter, l, t); c.Reply.Letter != nil || c.halt != OK {
 		return nil
 	}
+	if made == nil && letter.Kind == Lend && c.lagsInReaping(l.keys) { // It would be declined below, after all the work of showing it.
+		c.reapOwed(l.keys)
+		c.Reply.Letter = letter.Answer(Declined, nil)
+		return nil
+	}
 	var body []byte
-	var fits bool
-	show := func() { body, fits = c.show(l.keys, whole, t) }
+	var s showing
+	show := func() { body, s = c.show(l.keys, whole, t) }
 	if made != nil && c.Writable() {
 		c.HoldingFields(show)
 	} else {
 		show()
 	}
 	switch {
-	case !fits:
+	case s.tooSlow:
+		c.Reply.Letter = letter.Answer(Declined, nil)
+	case s.weight > lentBytesMax:
 		c.Reply.Letter = letter.Answer(Refused, []byte(errLendsTooMuch))
 	case letter.Kind == Peek:
 		c.Reply.Letter = letter.Answer(Shown, body)
@@ -171,11 +178,11 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 type showing struct {
 	version uint64 // After a Peek, this stays the same for as long as none of the keys changes.
 	full    bool
-	weight  int // This much counts towards lentBytesMax.
+	weight  int  // This much counts towards lentBytesMax.
+	tooSlow bool // A hash has so many lapsed fields that the others could not be found in time. It is not sent.
 }
 
-func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bool) {
-	var s showing
+func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, s showing) {
 	for i, k := range keys {
 		tx := c.In(k.slot)
 		v, _, present := tx.Get(k.key)
@@ -201,17 +208,19 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, fits bo
 		} else if present {
 			body = s.appendContent(body, tx, k.key, whole[i])
 		}
-		if s.weight > lentBytesMax {
+		if s.weight > lentBytesMax || s.tooSlow {
 			break
 		}
 	}
 	body = wire.AppendUints(body, uint64(kv.MillisUp(c.logTime)-c.wallToLog), uint64(c.timeToldIn(keys)))
 	c.upkeep += s.weight / bytesPerStep
 	s.full = t.reserved > 0 && c.hasRoom != nil && !c.hasRoom(c.loans.reserved+t.reserved)
-	return append(wire.AppendUints(nil, s.version, wire.Bit(s.full), uint64(s.weight)), body...), s.weight <= lentBytesMax
+	return append(wire.AppendUints(nil, s.version, wire.Bit(s.full), uint64(s.weight)), body...), s
 }
 
-func decodeShowing(d *wire.Decoder) showing { return showing{d.Uint(), d.Bool(), int(d.Uint())} }
+func decodeShowing(d *wire.Decoder) showing {
+	return showing{version: d.Uint(), full: d.Bool(), weight: int(d.Uint())}
+}
 
 // appendContent shows a string or a collection as empty, unless the whole of it is wanted.
 func (s *showing) appendContent(body []byte, tx kv.Tx, key []byte, whole bool) []byte {

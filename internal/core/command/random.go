@@ -71,6 +71,14 @@ func (d dictionary) sample(count int) pairs {
 // pick yields so many members. For the i'th, choose returns an index below n, the number of members.
 func (d dictionary) pick(count int, choose func(i, n int) int) pairs {
 	return func(yield func(member, value []byte) bool) {
+		if d.isMostlyLapsed() {
+			for i, live := 0, d.survivors(); i < count && len(live) > 0 && !d.c.failed(); i++ {
+				if f := live[choose(i, len(live))]; !d.c.spend(lookupSteps, len(f.Name)+len(f.Value)) || !yield(f.Name[cursorBytes:], f.Value) {
+					break
+				}
+			}
+			return
+		}
 		members, lapsed := d.members(), d.lapsedRanks()
 		for i, n := 0, members.len()-len(lapsed); i < count && n > 0; i++ {
 			rank := members.from + choose(i, n)

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -20,7 +21,7 @@ func (x collection) hasLapsed(name []byte) bool {
 	return lapsed
 }
 
-// lapsedRanks returns those of the stored fields that have expired, in order. They are few, unless reaping has fallen behind.
+// lapsedRanks returns those of the stored fields that have expired, in order. It is not for a hash that is mostly lapsed.
 func (x collection) lapsedRanks() (ranks []int) {
 	if !x.timed || x.c.failed() {
 		return nil
@@ -32,6 +33,23 @@ func (x collection) lapsedRanks() (ranks []int) {
 	}
 	slices.Sort(ranks)
 	return ranks
+}
+
+func (x collection) isMostlyLapsed() bool {
+	return x.timed && !x.c.failed() && x.fields().MostlyLapsed()
+}
+
+// survivors returns the other fields of a hash that is mostly lapsed.
+func (x collection) survivors() []kv.Field {
+	return x.fields().Live(func() bool { return x.c.spend(lookupSteps, 0) })
+}
+
+// storedFields yields every field that has not lapsed, and perhaps as many that have.
+func (x collection) storedFields() iter.Seq[kv.Field] {
+	if x.isMostlyLapsed() {
+		return slices.Values(x.survivors())
+	}
+	return x.fields().All()
 }
 
 // expiryOf is for a field that is present.
@@ -76,7 +94,7 @@ func (x collection) liveFields() (all []kv.Field) {
 	if k := x.c.borrowed(x.key); k != nil {
 		doubt = k.expiry.fieldDoubt
 	}
-	for f := range x.fields().All() {
+	for f := range x.storedFields() {
 		if !x.c.spend(lookupSteps+keepSteps, len(f.Name)+len(f.Value)) {
 			break
 		}
@@ -93,8 +111,20 @@ func (x collection) liveFields() (all []kv.Field) {
 // appendFields shows a hash as any collection, and then counts the fields that expire, and gives each with its life.
 func (c *Call) appendFields(body []byte, s *showing, fields kv.Fields) []byte {
 	var lives []byte
-	body, timed := wire.AppendUints(body, uint64(fields.Len())), 0
-	for f := range fields.All() {
+	count, stored := fields.Len(), fields.All()
+	if s.weight+count*lentItemBytes > lentBytesMax {
+		s.weight += count * lentItemBytes
+		return body
+	}
+	if fields.MostlyLapsed() {
+		stored = slices.Values(fields.Live(func() bool {
+			c.upkeep += lookupSteps
+			s.tooSlow = c.upkeep > stepsMax
+			return !s.tooSlow
+		}))
+	}
+	body, timed := wire.AppendUints(body, uint64(count)), 0
+	for f := range stored {
 		if f.Lapsed {
 			c.upkeep += lookupSteps
 			continue
@@ -125,6 +155,14 @@ func decodeFieldLives(d *wire.Decoder) (all []fieldLife) {
 
 // lentReapMax is how many lapsed fields a lender reaps for one attempt.
 const lentReapMax = 4096
+
+// lagsInReaping reports whether some hash among the keys has more lapsed fields than one attempt can reap.
+func (c *Call) lagsInReaping(keys []lentKey) bool {
+	return slices.ContainsFunc(keys, func(k lentKey) bool {
+		v, _, _ := c.In(k.slot).Get(k.key)
+		return v.Timed && c.In(k.slot).Fields(k.key).Lapsed() > lentReapMax
+	})
+}
 
 // reapFields comes before a hash is lent, so that the lender stores just what the home has seen. It reports whether none is left.
 func (c *Call) reapFields(tx kv.Tx, key []byte) (all bool) {

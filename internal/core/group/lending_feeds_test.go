@@ -144,3 +144,43 @@ func TestSlicesAreNotUndoneForALoanInTheirFeed(t *testing.T) {
 	w.C.ended(Done, clearing)
 	w.play("zcard {c}jobs", "0")
 }
+
+// B3200. The hash expires, with its only field, while the entry that lends it is uncommitted.
+func TestALentHashIsNotReaped(t *testing.T) {
+	for _, reaper := range []string{"time", "a write to its neighbour"} {
+		w := newTrio(t)
+		w.play("feed {c}feed prefix {c}s", "OK", "hsetex {c}s1 px 100 fields 1 4A held; pexpire {c}s1 100; set {c}s2 held px 100", "[1 1 OK]")
+		w.stalled = w.C
+		sale := w.send("incr b; persist {c}s1; hset {c}s1 4A sold")
+		if reaper == "time" {
+			w.pass(200 * time.Millisecond)
+		} else {
+			w.C.now += 200 * time.Millisecond
+			w.send("set {c}s2 held")
+		}
+		w.endsClean()
+		w.replied(sale, "[1 1 0]")
+		w.play("hget {c}s1 4A", "'sold'")
+	}
+}
+
+// B3201.
+func TestAHashWhoseFieldsLapseTogetherIsReadAtTheCostOfTheRest(t *testing.T) {
+	w := newTrio(t)
+	w.play("hset c lasting 1", "1", "hsetex c px 900000 fields 1 later 2", "1")
+	for from := 0; from < 140_000; from += 2000 {
+		text := []byte("hsetex c px 100 fields 2000")
+		for i := range 2000 {
+			text = fmt.Appendf(text, " %d 1", from+i)
+		}
+		w.play(string(text), "1")
+		w.forgetMessages()
+	}
+	w.pass(140 * time.Millisecond)
+	w.play("hlen c", "2", "hgetall c", "…", "hrandfield c", "'la…", "copy c {c}2", "1", "hmget {c}2 lasting later", "['1' '2']", "hlen {c}2", "2")
+	w.replied(w.send("hgetall c"), shown(&w.send("hgetall {c}2").Reply))
+
+	before := w.C.overran
+	w.play("get b; hget c lasting; hlen c", "[nil '1' 2]")
+	w.C.expect(w.C.overran-before < 10*time.Millisecond, "the lender worked for %v", w.C.overran-before)
+}

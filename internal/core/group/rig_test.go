@@ -27,6 +27,8 @@ var slotOfK = placement.Slot([]byte("k"))
 
 // A rig is the host of one group on node 1, with a disk that syncs at once. The test plays node 2, and node 3 is silent.
 type rig struct {
+	overran time.Duration // All that Overran has been told.
+
 	*Group
 	t      *testing.T
 	now    time.Duration
@@ -83,7 +85,6 @@ func (r *rig) DiscardSnapshots(placement.GroupID, uint64) {}
 func (r *rig) Aside(job func())                           { r.asides++; job() }
 func (r *rig) Ended(req *Request)                         { req.Deliver() }
 func (r *rig) AwaitAside()                                {}
-func (r *rig) Overran(took time.Duration) bool            { return took > time.Millisecond }
 func (r *rig) TooLarge(bytes int) bool                    { return r.thin && bytes > 1000 }
 func (r *rig) HasRoom(placement.GroupID, int64) bool      { return !r.full }
 func (r *rig) Full(placement.GroupID) (bool, int64)       { return r.full, 1000 }
@@ -232,4 +233,9 @@ func (r *rig) CanSendSnapshot(placement.GroupID, placement.NodeID, bool) bool { 
 
 func (r *rig) CouldCommit(placement.NodeID, *membership.Config, ...placement.NodeID) bool {
 	return true
+}
+
+func (r *rig) Overran(took time.Duration) bool {
+	r.overran += took
+	return took > time.Millisecond
 }

@@ -101,7 +101,7 @@ func (tx Tx) contentBeforeWrite(key []byte) Content {
 		return Content{}
 	}
 	if tx.allLapsed(h.value, h.delta) {
-		tx.reap(key)
+		tx.reapIfAllLapsed(key)
 		return Content{}
 	}
 	return contentOf(h.value, stored)

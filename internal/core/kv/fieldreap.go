@@ -131,12 +131,13 @@ var lapseNote = []byte{1}
 func (e Effect) IsLapse() bool { return (e.Kind == Remove || e.Kind == Deadline) && len(e.Value) > 0 }
 
 // Reap removes some of the lapsed fields, at most so many, and returns their number. A hash that has no others goes in one step.
+// The key must not be lent.
 func (f Fields) Reap(fieldsMax int) (reaped int) {
 	tx, key := f.elements.tx, f.elements.key
 	if tx.draft.over.find(tx.slot, key).value.Type != TimedHash {
 		return 0
 	}
-	if tx.reap(key) {
+	if tx.reap(key) || tx.reapIfAllLapsed(key) {
 		return 1
 	}
 	start := tx.Written()

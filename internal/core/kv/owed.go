@@ -91,7 +91,7 @@ func (tx Tx) ReapOwed(key []byte) {
 func (tx Tx) reapWithParty(key []byte, expiry int64) {
 	party := tx.partyOf(tx.draft.over.find(tx.slot, key).value, expiry)
 	if len(party) == partyKeysMax { // It may be the first few of thousands, each of which would go through it again.
-		if _, owed := tx.owed(party[partyKeysMax-1].key); !owed {
+		if !tx.owed(party[partyKeysMax-1].key) {
 			party = nil
 		}
 	}
@@ -148,21 +148,40 @@ func (tx Tx) partyOf(v Value, expiry int64) []record {
 	return parties[string(v.Small)]
 }
 
-// owed returns what a key holds, and reports whether its expiry is owed.
-func (tx Tx) owed(key []byte) (Value, bool) {
-	d := tx.draft
-	found, stored := d.over.lookUp(tx.slot, key)
-	h := *found
-	purged, _ := d.over.number(tx.slot, purgeKey)
-	return h.value, stored && (d.expired(h.expiry) || tx.allLapsed(h.value, h.delta)) && h.expiry >= int64(purged)
+// owed reports whether a key's own expiry is owed. That is never so of one that is lent, since a loan takes its expiry away.
+// Its fields may all lapse meanwhile, so only a caller that knows the key not to be lent may go by those.
+func (tx Tx) owed(key []byte) bool {
+	h, stored := tx.draft.over.lookUp(tx.slot, key)
+	return stored && tx.draft.expired(h.expiry) && !tx.isPurged(h.expiry)
+}
+
+func (tx Tx) isPurged(expiry int64) bool {
+	purged, _ := tx.draft.over.number(tx.slot, purgeKey)
+	return expiry < int64(purged)
 }
 
 // reap removes a key if its expiry is owed, and reports whether it was.
 func (tx Tx) reap(key []byte) bool {
-	value, owed := tx.owed(key)
-	if !owed {
-		return false
+	owed := tx.owed(key)
+	if owed {
+		tx.removeExpired(key)
 	}
+	return owed
+}
+
+// reapIfAllLapsed does the same for a hash that has no field left, and is not lent.
+func (tx Tx) reapIfAllLapsed(key []byte) bool {
+	found, stored := tx.draft.over.lookUp(tx.slot, key)
+	h := *found
+	owed := stored && tx.allLapsed(h.value, h.delta) && !tx.isPurged(h.expiry)
+	if owed {
+		tx.removeExpired(key)
+	}
+	return owed
+}
+
+func (tx Tx) removeExpired(key []byte) {
+	value := tx.draft.over.find(tx.slot, key).value
 	removal := Effect{Kind: Remove, Key: key}
 	if value.Type == TimedHash {
 		removal.Value = lapseNote
@@ -171,7 +190,6 @@ func (tx Tx) reap(key []byte) bool {
 	if tx.Declarations().cover(key) {
 		tx.draft.note(Edit{Slot: tx.slot, Key: key, Old: contentOf(value, true), Expired: true})
 	}
-	return true
 }
 
 // purgeKey is in the overlay's layer of slots. Keys that expire before the millisecond that it holds are about to be dropped.
