@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -54,12 +53,13 @@ func (c *Copy) End() {
 	}
 	if c.frozen != nil {
 		c.frozen.End()
+	} else {
+		c.disk.returnChain(c.files)
 	}
-	c.files.close()
 }
 
 // Unload reports whether the copy now does without its frozen state. It cannot while that
-// is being read, if its last checkpoint is not on the disk, or if most of it has changed since.
+// is being read, if its last checkpoint is not on the disk, if most of it has changed since, or if other copies have too many files open.
 func (d *Disk) Unload(c *Copy) bool {
 	if !c.mutex.TryLock() {
 		return false
@@ -78,7 +78,7 @@ func (d *Disk) Unload(c *Copy) bool {
 	}
 	size, fits := patch.Measure(patch.StateBytes()/patchParts, func() {})
 	if c.tooChanged = !fits; c.tooChanged {
-		files.close()
+		d.returnChain(files)
 		return false
 	}
 	written := bytes.NewBuffer(make([]byte, 0, size))
@@ -86,18 +86,6 @@ func (d *Disk) Unload(c *Copy) bool {
 	c.frozen.End()
 	c.frozen, c.disk, c.files, c.patch = nil, d, files, written.Bytes()
 	return true
-}
-
-func (d *Disk) borrowChain(group placement.GroupID, index uint64) (files openChain) {
-	for _, lent := range slices.Backward(d.snapshots.lend(group, index)) {
-		file, err := d.openCheckpoint(group, lent.index)
-		if err != nil {
-			files.close()
-			return nil
-		}
-		files = append(files, file)
-	}
-	return files
 }
 
 // WriteTo writes the state's snapshot. If a file turns out to be damaged, it fails, and the group's next Copy stays in memory.

@@ -126,3 +126,25 @@ func TestAPatchOnAnotherParentIsDamage(t *testing.T) {
 		t.Errorf("it gave %v", err)
 	}
 }
+
+// B3202.
+func TestChainsTakeOnlyAPartOfTheOpenFiles(t *testing.T) {
+	r := newChainRig(t)
+	r.disk.OpenFilesMax, r.disk.Loaders = 7*borrowedFilesParts, 32
+	open, copies := r.open, []*Copy{NewCopy(1, r.state.Freeze()), NewCopy(1, r.state.Freeze()), NewCopy(1, r.state.Freeze())}
+	for _, c := range copies {
+		defer c.End()
+		r.disk.Unload(c)
+	}
+	if r.open != open+6 {
+		t.Errorf("three copies of three files each have %d open, where 7 are allowed", r.open-open)
+	}
+	if copies[0].End(); !r.disk.Unload(copies[2]) {
+		t.Error("the files of a copy that has ended are not free")
+	}
+	for files, want := range map[int]int{100: 1, 1024: 4, 131072: 32} {
+		if r.disk.OpenFilesMax = files; r.disk.loadersMax() != want {
+			t.Errorf("with %d files, a start loads %d groups at once", files, r.disk.loadersMax())
+		}
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,8 +58,10 @@ type Config struct {
 	Sole         bool
 	VotersMin    int // that a group may have, unless the node is Sole
 	SegmentBytes int64
-	BlockBytes   int  // see wal.Config
-	Loaders      int  // groups loaded at once
+	BlockBytes   int // see wal.Config
+	Loaders      int // groups loaded at once
+	// OpenFilesMax is the process's limit on open files, or 0 for none. Chains of checkpoints are held open, and may take only a part of it.
+	OpenFilesMax int
 	Serial       bool // FS takes one call at a time, so a start's syncs follow one another
 	Random       func() uint64
 	Log          *slog.Logger
@@ -74,6 +77,8 @@ type Disk struct {
 	notes   notes
 	snapshots
 	appending
+
+	borrowedFiles atomic.Int64 // Copies hold so many open.
 
 	incomplete bool
 }

@@ -120,7 +120,7 @@ func (d *Disk) discard(path string, file checkpoint) error {
 func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error) {
 	groups := make([]*group.Stored, len(replicas))
 	var loaders errgroup.Group
-	loaders.SetLimit(d.Loaders)
+	loaders.SetLimit(d.loadersMax())
 	for i, s := range replicas {
 		loaders.Go(func() error {
 			state, err := d.loadSnapshot(s)

@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
+	"github.com/harrowgate/tappet/internal/net/lobby"
 )
 
 const witnessInterval = time.Second
@@ -26,11 +27,12 @@ func openDisk(c *Config) (*disk.Disk, []*group.Stored, error) {
 		return nil, nil, err
 	}
 	store := filepath.Join(c.Dir, "store")
+	files, _ := lobby.Files()
 	config := disk.Config{
 		FS: c.FS, Dir: store, FindHome: func() disk.Home { return homeOf(c, store, witnessDir) },
 		WitnessDir: witnessDir, WitnessMayRollBack: disk.WitnessMayRollBack(witnessDir, c.Dir), Boot: disk.BootID(),
 		Cluster: c.Map.Cluster, Node: c.Self, Groups: c.Map.GroupsOn(c.Self), Sole: c.Map.Sole(), VotersMin: placement.VotersMin,
-		SegmentBytes: c.LogBytesMin / 4, BlockBytes: wal.BlockBytes, Loaders: runtime.GOMAXPROCS(0), Random: rand.Uint64, Log: c.Log,
+		SegmentBytes: c.LogBytesMin / 4, BlockBytes: wal.BlockBytes, Loaders: runtime.GOMAXPROCS(0), OpenFilesMax: files, Random: rand.Uint64, Log: c.Log,
 	}
 	if config.WitnessMayRollBack {
 		c.Log.Warn("the witness could be rolled back together with the data, so it is treated as missing, and every restart counts as a reboot; "+
