@@ -16,16 +16,17 @@ type Call struct {
 	Reply *Reply
 
 	clock
-	watched  watchedKeys
-	voters   func() int
-	standing func() Standing
-	hasRoom  func(bytes int64) bool
-	export   export
-	original original
-	buffer   []byte   // A command may build a value here.
-	name     [64]byte // The name of an element is built here, if it fits.
-	draws    uint64   // The number of random numbers so far.
-	eval     *Eval    // Every script reuses this.
+	watched    watchedKeys
+	voters     func() int
+	standing   func() Standing
+	hasRoom    func(bytes int64) bool
+	hasWaiters func(key []byte) bool
+	export     export
+	original   original
+	buffer     []byte   // A command may build a value here.
+	name       [64]byte // The name of an element is built here, if it fits.
+	draws      uint64   // The number of random numbers so far.
+	eval       *Eval    // Every script reuses this.
 
 	tries     bool // See Runner.Try.
 	onlyReads bool // The running command does, so its lookups count.

@@ -115,21 +115,28 @@ func (x *Runner) HasEmbargoFrom(first, last time.Duration) bool {
 	return slices.ContainsFunc(x.call.loans.all, func(l *loan) bool { return l.isEmbargo() && !l.Ended() && first <= l.stamp && l.stamp <= last })
 }
 
-// A coverage is what a lender tells the home about the feeds of one key.
+// A coverage is what a lender tells the home about the feeds of one key, and the clients that are blocked on it.
 type coverage struct {
-	feeds  int
-	strict bool // One of them is not loose.
+	feeds   int
+	strict  bool // One of them is not loose.
+	awaited bool
 }
 
 // allLoose is set in an encoded coverage that has only loose feeds, which no cluster has before format.Level.HasLooseFeeds.
 const allLoose = 1 << 6
 
+// isAwaited is never set before format.Level.SharesLoans.
+const isAwaited = 1 << 7
+
 func coverageOf(d kv.Declarations, key []byte) coverage {
-	return coverage{d.Covering(key), slices.ContainsFunc(d.Feeds, func(f kv.Feed) bool { return !f.Loose && f.Covers(key) })}
+	return coverage{feeds: d.Covering(key), strict: slices.ContainsFunc(d.Feeds, func(f kv.Feed) bool { return !f.Loose && f.Covers(key) })}
 }
 
 func (c coverage) encode() uint64 {
-	return uint64(c.feeds) | allLoose*wire.Bit(c.feeds > 0 && !c.strict)
+	return uint64(c.feeds) | allLoose*wire.Bit(c.feeds > 0 && !c.strict) | isAwaited*wire.Bit(c.awaited)
 }
 
-func decodeCoverage(n uint64) coverage { return coverage{int(n &^ allLoose), n > 0 && n&allLoose == 0} }
+func decodeCoverage(n uint64) coverage {
+	feeds := int(n &^ (allLoose | isAwaited))
+	return coverage{feeds, feeds > 0 && n&allLoose == 0, n&isAwaited != 0}
+}

@@ -187,6 +187,7 @@ func (c *Call) show(keys []lentKey, whole []bool, t terms) (body []byte, s showi
 		tx := c.In(k.slot)
 		v, _, present := tx.Get(k.key)
 		covered := coverageOf(tx.Declarations(), k.key)
+		covered.awaited = c.hasWaiters != nil && c.level.SharesLoans() && c.hasWaiters(k.key)
 		s.weight += lentItemBytes + len(k.key) + covered.feeds*(feedEntryBytes+len(k.key)+len(v.Bytes()))
 		if t.watches {
 			c.watched.note(k.slot, k.key)

@@ -205,5 +205,5 @@ func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
 
 // Shed lets go of the buffers that batches reuse, and of the batches that those point into.
 func (x *Runner) Shed() {
-	*x = Runner{call: Call{clock: x.call.clock, watched: x.call.watched, voters: x.call.voters, standing: x.call.standing, hasRoom: x.call.hasRoom, export: x.call.export, lending: x.call.lending}}
+	*x = Runner{call: Call{clock: x.call.clock, watched: x.call.watched, voters: x.call.voters, standing: x.call.standing, hasRoom: x.call.hasRoom, hasWaiters: x.call.hasWaiters, export: x.call.export, lending: x.call.lending}}
 }

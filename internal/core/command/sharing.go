@@ -17,6 +17,9 @@ const (
 	cargoBytesMax = 1 << 20
 )
 
+// FindWaitersWith gives a lender the means to tell whether a client is blocked on a key.
+func (x *Runner) FindWaitersWith(hasWaiters func(key []byte) bool) { x.call.hasWaiters = hasWaiters }
+
 // A cargo is what a Borrowing asks for on behalf of others.
 type cargo struct {
 	keys     map[string]*wantedKey // They are in its parts too, but the batch itself cannot reach them.
@@ -99,10 +102,11 @@ func (b *Borrowing) Overloaded() bool {
 	return b.cargo != nil && (b.Refused() || slices.ContainsFunc(b.parts, func(p *part) bool { return p.full }))
 }
 
-// sharesCopies reports whether others may use the copies that have just been made. A feed would show them all as one step.
+// sharesCopies reports whether others may use the copies that have just been made. A feed would show them all as one step,
+// and a lender would wake its blocked clients only after the last of them.
 func (b *Borrowing) sharesCopies() bool {
 	return b.cargo != nil && !slices.ContainsFunc(b.parts, func(p *part) bool {
-		return p.full || slices.ContainsFunc(p.keys, func(k *wantedKey) bool { return k.feeds > 0 })
+		return p.full || slices.ContainsFunc(p.keys, func(k *wantedKey) bool { return k.feeds > 0 || k.awaited })
 	})
 }
 

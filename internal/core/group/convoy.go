@@ -57,7 +57,7 @@ func (r *reign) convoyKeys(a *attempt) (keys []uint64) {
 
 // setOut has an attempt ask for its keys, or follow one that wants some of the same.
 func (g *Group) setOut(a *attempt) {
-	if a.alone || !a.Borrowing.MayShare(&a.Batch) {
+	if a.alone || !g.host.Level().SharesLoans() || !a.Borrowing.MayShare(&a.Batch) {
 		g.beginAsking(a, asking)
 		return
 	}
@@ -177,6 +177,9 @@ func (g *Group) runRiders(front *attempt, outcome *command.Outcome) {
 	var took time.Duration
 	for _, a := range c.carried {
 		if took >= rideTimeMax || r.overlay.Open() >= entryBytesMax || front.Borrowing.Laden() {
+			break
+		}
+		if r.blocked.nextStirred(r.runner.Claimed) != nil { // Those that have been woken come first, so the rest take the next trip.
 			break
 		}
 		if !c.lacks(a) {

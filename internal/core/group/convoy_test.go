@@ -213,3 +213,21 @@ func TestAYoungerRequestLingersForAKeyInDemandButNotForLong(t *testing.T) {
 		w.replied(younger, "[1 1 OK]")
 	}
 }
+
+// B3203. In any order of these requests, the workers that have waited get both jobs.
+func TestAConvoyPassesNoBlockedClient(t *testing.T) {
+	for _, queue := range []string{"{b}jobs", "{c}jobs"} {
+		w := newTrio(t)
+		workers := []*Request{w.send("blpop " + queue + " 0"), w.send("blpop " + queue + " 0")}
+		w.waiting(workers...)
+		push, pop := "incr b; incr c; rpush "+queue+" job", "incr b; incr c; lpop "+queue
+		crowd := w.gather(batchOf(push), batchOf(pop), batchOf(push), batchOf(pop))
+		w.release()
+		w.pass(time.Second)
+		for _, worker := range workers {
+			w.replied(worker, "['"+queue+"' 'job']")
+		}
+		w.B.ended(Done, crowd...)
+		w.endsClean()
+	}
+}

@@ -355,6 +355,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	g.reign.runner.TellStandingWith(func() command.Standing {
 		return command.Standing{Term: termInEra(g.state, term), Stamp: g.state.Now(), Slots: g.host.Slots()}
 	})
+	g.reign.runner.FindWaitersWith(g.reign.blocked.awaits)
 	g.reign.runner.CheckRoomWith(func(bytes int64) bool { return g.host.HasRoom(g.replica.Group(), bytes) })
 }
 
