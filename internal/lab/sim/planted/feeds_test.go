@@ -11,7 +11,7 @@ func init() {
 			"core/kv/edits.go", "tx.reapWithParty(key, h.expiry)", "if !BUG { tx.reapWithParty(key, h.expiry) }",
 			"FeedsInARush", wrongFeed},
 		{"an expiry that is reported, and stays owed",
-			"core/kv/owed.go", "tx.writeUnnoted(Effect{Kind: Remove, Key: key})", "if !BUG || len(tx.draft.effects) > 0 { tx.writeUnnoted(Effect{Kind: Remove, Key: key}) }",
+			"core/kv/owed.go", "tx.writeUnnoted(removal)", "if !BUG || len(tx.draft.effects) > 0 { tx.writeUnnoted(removal) }",
 			"FeedsInARush", wrongFeed},
 	}...)
 }
