@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/ops/importer"
 	"github.com/harrowgate/tappet/internal/ops/replay"
@@ -80,7 +81,13 @@ func (f *matchFlags) putBack(ctx context.Context, addr string, from backup.Sourc
 	if !source.IsDated() {
 		fmt.Printf("The backup does not say when its groups were frozen, so keys that expire count their time from %s.\n", replay.FormatTime(source.Finished))
 	}
-	doubts := doubtsAbout(counts, selection.Changes, isCurrent)
+	var doubts []error
+	if isCurrent && !f.dryRun && counts.Fates[importer.Created] > 0 {
+		if isCurrent, err = checkAfterwards(ctx, cluster, archive, selection); err != nil {
+			doubts = append(doubts, err)
+		}
+	}
+	doubts = append(doubts, doubtsAbout(counts, selection.Changes, isCurrent)...)
 	if source.Unproven != "" {
 		doubts = append(doubts, fmt.Errorf("the backup is unproven: %s", source.Unproven))
 	}
@@ -102,13 +109,39 @@ func (f *matchFlags) readChanges(ctx context.Context, cluster *client.Client, ar
 	if err != nil {
 		return nil, false, err
 	}
-	if now, err := timeOf(ctx, cluster); err != nil {
-		operator().Progress(fmt.Sprintf("warning: the cluster does not tell its time: %v", err))
-	} else if archive, isCurrent, err = archive.Reaching(ctx, now, catchingUpMax); err != nil {
+	if archive, isCurrent, err = catchUp(ctx, cluster, archive); err != nil {
 		return nil, false, err
 	}
 	changes, err := archive.Changes(ctx, []byte(*f.pattern), from, until)
 	return changes, isCurrent, err
+}
+
+// checkAfterwards lists the keys that were refunded while the command ran, and reports whether the archive has caught up to show them all.
+func checkAfterwards(ctx context.Context, cluster *client.Client, archive *replay.Archive, s replay.Selection) (isCurrent bool, err error) {
+	var keys []importer.SavedKey
+	if archive, isCurrent, err = catchUp(ctx, cluster, archive); err == nil {
+		keys, err = s.Changes.Overtaken(ctx, archive)
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, key := range keys {
+		s.List(int(placement.DatabaseOf(key.Slot)), key.Name, "was written and deleted while this command ran, perhaps before it was put back")
+	}
+	if len(keys) > 0 {
+		err = fmt.Errorf("%s keys may have been put back after a later deletion, as listed above", humanize.Comma(int64(len(keys))))
+	}
+	return isCurrent, err
+}
+
+// catchUp waits until the archive has all that the cluster has acknowledged by now, and reports whether it does.
+func catchUp(ctx context.Context, cluster *client.Client, archive *replay.Archive) (*replay.Archive, bool, error) {
+	now, err := timeOf(ctx, cluster)
+	if err != nil {
+		operator().Progress(fmt.Sprintf("warning: the cluster does not tell its time: %v", err))
+		return archive, false, nil
+	}
+	return archive.Reaching(ctx, now, catchingUpMax)
 }
 
 // timeOf returns the time by which the cluster dates its archive, which need not be this machine's.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/base/glob"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/ops/importer"
 )
 
 // Changes says what became of some keys between two cuts, which is its window, and whether they changed later.
@@ -20,6 +21,7 @@ type Changes struct {
 	archive     *Archive
 	from, until *Cut
 	slots       map[uint16]*slotChanges
+	created     map[importer.SavedKey]bool // These were missing, and have been put back.
 }
 
 type slotChanges struct {
@@ -85,7 +87,7 @@ func (a *Archive) Changes(ctx context.Context, pattern []byte, from, until *Cut)
 	if !until.Until.After(from.Until) {
 		return nil, errors.New("--changed-until must be later than --at")
 	}
-	c := &Changes{archive: a, from: from, until: until, slots: map[uint16]*slotChanges{}}
+	c := &Changes{archive: a, from: from, until: until, slots: map[uint16]*slotChanges{}, created: map[importer.SavedKey]bool{}}
 	covered, err := a.Walk(ctx, Walk{
 		Times:  Times{From: from.Until},
 		Wants:  func(e kv.Effect) bool { return touches(e, func(key []byte) bool { return glob.Match(pattern, key) }) },
@@ -98,6 +100,46 @@ func (a *Archive) Changes(ctx context.Context, pattern []byte, from, until *Cut)
 	}
 	c.Known = covered.Until
 	return c, err
+}
+
+// Overtaken reads on in the archive as it is after the keys were put back. It returns those that had been written and deleted again just before,
+// which nothing could show at the time. One that was put back, deleted and written again looks the same.
+func (c *Changes) Overtaken(ctx context.Context, now *Archive) (keys []importer.SavedKey, _ error) {
+	type step uint8
+	const untouched, written, deleted, rewritten step = 0, 1, 2, 3
+	steps := map[importer.SavedKey]step{}
+	note := func(key importer.SavedKey, removes bool) {
+		switch was := steps[key]; {
+		case !c.created[key]:
+		case was == untouched && !removes, was == written && removes:
+			steps[key]++
+		case was == deleted && !removes:
+			steps[key], keys = rewritten, append(keys, key)
+		}
+	}
+	covered, err := now.Walk(ctx, Walk{
+		Times: Times{From: c.Known},
+		Wants: func(e kv.Effect) bool {
+			return touches(e, func(key []byte) bool { return c.created[importer.SavedKey{Slot: e.Slot, Name: string(key)}] })
+		},
+		Gap: func(from, to time.Time) { c.Gaps = append(c.Gaps, Times{from, to}) },
+		Change: func(change Change) {
+			for i, key := range keysOf(change.Effect) {
+				note(importer.SavedKey{Slot: change.Slot, Name: string(key)}, change.Kind == kv.Remove || change.Kind == kv.Rename && i == 0)
+			}
+			if change.Kind == kv.Flush {
+				for key := range steps {
+					if key.Slot == change.Slot {
+						note(key, true)
+					}
+				}
+			}
+		},
+	})
+	if err == nil {
+		c.Known = covered.Until
+	}
+	return keys, err
 }
 
 // keysOf returns those that an effect names.

@@ -129,6 +129,9 @@ func (r *putBack) pass(key importer.SavedKey, why passed) {
 func (r *putBack) tell(key importer.SavedKey, fate importer.Fate, refusal string) (written bool) {
 	r.Fates[fate]++
 	r.courseOf(key).settled = true
+	if fate == importer.Created && r.Changes != nil {
+		r.Changes.created[key] = true
+	}
 	switch fate {
 	case importer.Created, importer.Replaced:
 		if r.dryRun {

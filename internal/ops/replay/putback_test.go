@@ -190,3 +190,31 @@ func TestAFieldThatLapsesIsNoChange(t *testing.T) {
 		t.Errorf("it writes %q, and lists %q", written, listed)
 	}
 }
+
+// B3043.
+func TestARefundWhileKeysArePutBackIsFoundAfterwards(t *testing.T) {
+	r := newRig(t, 1)
+	keys := []string{"t:refunded", "t:quiet", "t:refunded-afterwards"}
+	for _, key := range keys {
+		r.set(1, key, "ann")
+	}
+	from := r.cut()
+	for _, key := range keys {
+		r.delete(1, key)
+	}
+	changes, err := r.changes(from, r.cut())
+	r.must(err)
+	r.set(1, "t:refunded", "bob")
+	r.delete(1, "t:refunded")
+	cluster := emptyCluster{keys: map[string]string{}}
+	_, err = Selection{Pattern: []byte("t:*"), Changes: changes}.PutBack(t.Context(), changes.from, cluster, false, nil)
+	r.must(err)
+	for key, value := range cluster.keys {
+		r.set(1, key, value)
+	}
+	r.delete(1, "t:refunded-afterwards")
+	r.cut()
+	if got, err := changes.Overtaken(t.Context(), r.open()); err != nil || len(got) != 1 || got[0].Name != "t:refunded" {
+		t.Errorf("it finds %v, %v", got, err)
+	}
+}
