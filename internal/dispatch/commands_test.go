@@ -161,6 +161,7 @@ func TestACallIsDoneOnlyOnceItsMessagesAreSettled(t *testing.T) {
 		"it is logged after a failover":     {relay: []string{noLeader, noLeader, noLeader, "+OK"}},
 		"it is refused, and a gap logged":   {relay: []string{full}, report: "+OK", reported: true},
 		"the gap is refused too":            {relay: []string{full}, report: "-NOPERM no", reported: true, err: ErrUnknown},
+		"its user has lost the channel":     {relay: []string{"-NOPERM no"}, report: "+OK", err: ErrUnknown},
 		"the channel has no leader in time": {relay: []string{noLeader}, report: "+OK", err: ErrUnknown},
 	} {
 		t.Run(what, func(t *testing.T) {

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,7 @@ func (c *Client) relay(outbox resp.Outbox, from *Call, deadline time.Time, done 
 			done(!unsettled.Load())
 		}
 	}
-	send := func(b *resp.Batch, ifNotLogged func()) {
+	send := func(b *resp.Batch, ifNotLogged func(error)) {
 		if b.Waiting = from.state.Waiting; b.Sender != nil {
 			b.Sender = committedSender{b.Sender}
 		}
@@ -53,7 +54,7 @@ func (c *Client) relay(outbox resp.Outbox, from *Call, deadline time.Time, done 
 			if sent.Outcome == Done && !hasError(&b.Reply) {
 				end()
 			} else {
-				ifNotLogged()
+				ifNotLogged(sent.Err)
 			}
 		}}
 		if now := time.Now(); c.begin(next, now) {
@@ -63,19 +64,25 @@ func (c *Client) relay(outbox resp.Outbox, from *Call, deadline time.Time, done 
 			c.start(next, now)
 		}
 	}
+	giveUp := func(error) {
+		unsettled.Store(true)
+		end()
+	}
 	hasRoom := c.outboxBytes.Add(bytes) <= outboxBytesMax
 	left.Store(int64(len(batches)) + 1)
 	for _, b := range batches {
-		reportLoss := func() { // If the time has run out, this fails at once, and closes no subscriber.
-			send(resp.LossReport(b.Slot), func() {
-				unsettled.Store(true)
-				end()
-			})
+		reportLoss := func(cause error) {
+			// A report covers only the channels that its user has now, so the group that keeps the messages must deliver them.
+			if said, _ := errors.AsType[resp.ServerError](cause); strings.HasPrefix(string(said), "NOPERM") {
+				giveUp(cause)
+			} else { // If the time has run out, this fails at once, and closes no subscriber.
+				send(resp.LossReport(b.Slot), giveUp)
+			}
 		}
 		if hasRoom {
 			send(b, reportLoss)
 		} else {
-			reportLoss()
+			reportLoss(nil)
 		}
 	}
 	end()

@@ -48,6 +48,9 @@ func (l Level) ExpiresFields() bool { return l >= Fourth }
 // StagesCatalogs reports whether a change of the functions may be staged in every group before any call runs it.
 func (l Level) StagesCatalogs() bool { return l >= Fourth }
 
+// ScopesLosses reports whether a loss of messages, and the messages that a group keeps for another, may say whose they are.
+func (l Level) ScopesLosses() bool { return l >= Fourth }
+
 // TellsGiving reports whether a node's burden may say that it has just given a group away.
 func (l Level) TellsGiving() bool { return l >= Fourth }
 

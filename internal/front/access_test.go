@@ -252,7 +252,7 @@ func TestALimitedUserCannotRecallAnothersReply(t *testing.T) {
 	g := newGuardedRig(t, Config{}, map[string]string{"crm": "read-write ~{t}a"})
 	once := fmt.Sprintf(`ONCE {t}a %08x-%04x-7000-8000-000000000001 EVAL "redis.call('set',KEYS[1],1) return redis.call('get','{t}b')" 1 {t}a`, g.wall>>16, g.wall&0xffff)
 	g.as("root").play("SET {t}b SECRET -> OK\n" + once + ` -> "SECRET"`)
-	g.as("crm").play(once + " -> ERR this token was used with other arguments…")
+	g.as("crm").play(once + " -> UNCERTAIN this token has run for a user with no limits…")
 }
 
 func TestNewLimitsHoldForWhatIsQueued(t *testing.T) {

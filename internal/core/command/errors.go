@@ -47,7 +47,8 @@ const (
 	ReplyForgotten Error = 4 // An earlier attempt took effect.
 	TokenReused    Error = 5
 	TokenTooNew    Error = 6
-	TokenTooOld    Error = 7 // An earlier attempt may have taken effect.
+	TokenTooOld    Error = 7  // An earlier attempt may have taken effect.
+	TokenUnowned   Error = 25 // An earlier attempt took effect, perhaps for another user.
 
 	Restoring Error = 9
 	// Only a restore's own commands get these three.
@@ -69,6 +70,7 @@ var errorTexts = map[Error]string{
 	TokenReused:    "ERR this token was used with other arguments; make a new token for each write",
 	TokenTooNew:    "ERR this token is over 30 s ahead of the cluster's clocks; check the client's clock",
 	TokenTooOld:    "UNCERTAIN this token is too old to be remembered; read the key to learn what happened, and check the client's and the nodes' clocks",
+	TokenUnowned:   "UNCERTAIN this token has run for a user with no limits, so its reply is not shown to one who has some; read the keys to learn what it did",
 	Restoring:      "LOADING the cluster is being restored from a backup, and serves once 'tappet restore' has finished; nothing was done",
 	NotEmpty:       "ERR the group has keys",
 	OtherBackup:    "ERR the group is not being restored from this backup",

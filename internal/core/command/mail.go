@@ -2,8 +2,10 @@ package command
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/format"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -16,16 +18,35 @@ type Dispatch struct {
 	ID     kv.Token // This is that of their Relay.
 	Slot   uint16
 	Bytes  int // This is the length of their text in the ledger, or 0 if that was not kept.
+	By     Publisher
 }
 
-// dispatchItem begins the name of a dispatch in the ledger. Its value is the ID, the slot and the text.
+// dispatchItem begins the name of a dispatch in the ledger. Its value is the ID, the slot, any Publisher, and the text.
 const dispatchItem, dispatchHeadBytes = 'm', len(kv.Token{}) + 2
+
+// hasPublisher is added to the slot, in the ledger and in an Inquiry, if a Publisher follows.
+const hasPublisher = 1 << 15
+
+// head returns the slot with that bit, and what then follows.
+func (d Dispatch) head() (slot uint16, publisher []byte) {
+	if d.By == (Publisher{}) {
+		return d.Slot, nil
+	}
+	return d.Slot | hasPublisher, d.By.append(nil)
+}
+
+func (d *Dispatch) decodeHead(slot uint16, rest *wire.Decoder) {
+	if d.Slot = slot &^ hasPublisher; d.Slot != slot {
+		d.By = decodePublisher(rest)
+	}
+}
 
 func (d Dispatch) name() []byte { return binary.BigEndian.AppendUint64([]byte{dispatchItem}, d.Number) }
 
 // Enter adds the dispatch to the ledger.
 func (d Dispatch) Enter(draft *kv.Draft, text []byte) {
-	draft.Enter(kv.LedgerItem{Name: d.name(), Value: append(binary.BigEndian.AppendUint16(d.ID[:], d.Slot), text...)})
+	slot, publisher := d.head()
+	draft.Enter(kv.LedgerItem{Name: d.name(), Value: slices.Concat(binary.BigEndian.AppendUint16(d.ID[:], slot), publisher, text)})
 }
 
 // Forget takes it out.
@@ -35,20 +56,32 @@ func (d Dispatch) Forget(draft *kv.Draft) { draft.Strike(d.name()) }
 func DispatchesIn(s *kv.State) (all []Dispatch) {
 	for _, item := range s.Ledger() {
 		if v := item.Value; item.Name[0] == dispatchItem {
-			all = append(all, Dispatch{binary.BigEndian.Uint64(item.Name[1:]), kv.Token(v), binary.BigEndian.Uint16(v[len(kv.Token{}):]), len(v) - dispatchHeadBytes})
+			d, rest := Dispatch{Number: binary.BigEndian.Uint64(item.Name[1:]), ID: kv.Token(v)}, wire.NewDecoder(v[dispatchHeadBytes:])
+			d.decodeHead(binary.BigEndian.Uint16(v[len(kv.Token{}):]), &rest)
+			d.Bytes = len(rest.Rest())
+			all = append(all, d)
 		}
 	}
 	return all
 }
 
 // Dispatches returns those of a reply's messages, with no numbers yet, and the text of each.
-func (r *Reply) Dispatches() (all []Dispatch, texts map[uint16][]byte) {
+func (r *Reply) Dispatches(sender *Policy, level format.Level) (all []Dispatch, texts map[uint16][]byte) {
 	texts = map[uint16][]byte{}
+	channels := map[uint16][][]byte{}
 	for _, m := range r.Messages {
 		if texts[m.Slot] == nil {
 			all = append(all, Dispatch{ID: relayID(r.Origin, m.Slot), Slot: m.Slot})
 		}
 		texts[m.Slot] = m.appendText(texts[m.Slot])
+		if sender.limits() != nil {
+			channels[m.Slot] = append(channels[m.Slot], m.Channel)
+		}
+	}
+	if sender != nil && level.ScopesLosses() {
+		for i, d := range all {
+			all[i].By = Publisher{sender.User, sender.Limits.ScopeOf(channels[d.Slot])}
+		}
 	}
 	return all, texts
 }
@@ -62,11 +95,12 @@ func StandInToken(wall int64, leadership, number uint64) (t kv.Token) {
 
 // AppendInquiry adds the dispatch to the body of an Inquiry. With deliver, its messages are published unless they have been, or else reported as lost.
 func (d Dispatch) AppendInquiry(body []byte, s *kv.State, deliver bool) []byte {
-	body = append(wire.AppendUints(body, d.Number, uint64(d.Slot), wire.Bit(deliver)), d.ID[:]...)
-	if deliver {
-		body = wire.AppendBytes(body, s.LedgerValue(d.name())[dispatchHeadBytes:])
+	if !deliver {
+		return append(wire.AppendUints(body, d.Number, uint64(d.Slot), 0), d.ID[:]...)
 	}
-	return body
+	slot, publisher := d.head()
+	body = append(append(wire.AppendUints(body, d.Number, uint64(slot), 1), d.ID[:]...), publisher...)
+	return wire.AppendBytes(body, s.LedgerValue(d.name())[dispatchHeadBytes+len(publisher):])
 }
 
 // Receipts yields the number of each dispatch that a Receipt names, and whether it is settled. Otherwise it has yet to come.
@@ -80,19 +114,20 @@ func answerInquiry(c *Call, _ [][]byte) error {
 	c.agreed = c.wall
 	var receipts []byte
 	for d := wire.NewDecoder(c.Batch.Letter.Body); d.More(); {
-		var id kv.Token
+		var m Dispatch
 		var text []byte
 		number, slot, deliver := d.Uint(), uint16(d.Uint()), d.Bool()
-		if copy(id[:], d.Take(uint64(len(id)))); deliver {
+		copy(m.ID[:], d.Take(uint64(len(m.ID))))
+		if m.decodeHead(slot, &d); deliver {
 			text = d.Bytes()
 		}
 		c.upkeep += readKeySteps + len(text)/bytesPerStep
-		if c.Tx = c.In(slot); !c.Serves() {
+		if c.Tx = c.In(m.Slot); !c.Serves() {
 			continue
 		}
-		_, seen := c.draft.Recall(id)
+		_, seen := c.draft.Recall(m.ID)
 		if deliver && !seen {
-			c.publishLate(id, text)
+			c.publishLate(m, text)
 		}
 		receipts = wire.AppendUints(receipts, number, wire.Bit(seen || deliver))
 	}
@@ -100,11 +135,11 @@ func answerInquiry(c *Call, _ [][]byte) error {
 	return nil
 }
 
-// publishLate logs a gap instead if a relay to the slot has lately failed. That may have been this one, whose client
+// publishLate logs a gap instead if a relay of the same user to the slot has lately failed. That may have been this one, whose client
 // was then told of success, and may have published more.
-func (c *Call) publishLate(id kv.Token, text []byte) {
-	if id == (kv.Token{}) || !c.spendRelayID(id) || len(text) == 0 || c.lossReportedSince(c.wall-kv.RetryWindowMillis) {
-		c.Announce(kv.Missed, nil, nil)
+func (c *Call) publishLate(of Dispatch, text []byte) {
+	if of.ID == (kv.Token{}) || !c.spendRelayID(of.ID) || len(text) == 0 || c.lossReportedSince(of.By, c.wall-kv.RetryWindowMillis) {
+		c.announceLoss(of.By)
 		return
 	}
 	for d := wire.NewDecoder(text); d.More(); {
@@ -112,29 +147,4 @@ func (c *Call) publishLate(id kv.Token, text []byte) {
 		m.decodeText(&d)
 		c.Announce(noticeKind(m.Sharded), m.Channel, m.Payload)
 	}
-}
-
-// A report of a loss leaves a retry record, so that it moves with its slot and is forgotten in time. A slot has one for each such period.
-const lossPeriodMillis = 1000
-
-func (c *Call) lossMark(wall int64) kv.Token {
-	return derivedToken(StandInToken(wall-wall%lossPeriodMillis, 0, 0), uint32(c.Slot()))
-}
-
-func (c *Call) noteReportedLoss() {
-	mark := c.lossMark(c.wall)
-	if _, noted := c.draft.Recall(mark); !noted {
-		c.draft.Remember(kv.Record{Token: mark, Slot: c.Slot(), Expiry: recordExpiry(c.draft, 0)})
-	}
-}
-
-// lossReportedSince may also count one from earlier in that time's period.
-func (c *Call) lossReportedSince(wall int64) bool {
-	for at := max(0, wall, c.wall-kv.RetryWindowMillis); at <= c.wall+2*lossPeriodMillis; at += lossPeriodMillis {
-		c.upkeep += readKeySteps
-		if _, noted := c.draft.Recall(c.lossMark(at)); noted {
-			return true
-		}
-	}
-	return false
 }

@@ -19,12 +19,12 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 	switch first, found := d.Recall(b.Token); {
 	case found:
 		x.call.heedOwnEmbargo()
-		if r.repeat(first, fingerprint); r.Err == OK {
+		if r.repeat(first, b, fingerprint); r.Err == OK {
 			r.Messages = recallMessages(d, b.Token)
 		}
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
 		x.call.heedOwnEmbargo()
-		r.repeatLate(d, b.Token, fingerprint)
+		r.repeatLate(d, b, fingerprint)
 	case made-kv.RetryWindowMillis > agreed:
 		r.Err = TokenTooNew
 	default:
@@ -85,8 +85,13 @@ type fingerprint [25 + 2 + 1]byte
 // another encoding of the command, so they cannot show whether a repeat is the same command.
 const formatAt, recordFormat = 8, 16
 
-func (b *Batch) fingerprint() (f fingerprint) {
-	sum := b.Policy.seal(sha256.Sum256(b.args[b.watchBytes:])) // A client that has lost its connection has lost its tickets too.
+func (b *Batch) fingerprint() fingerprint { return b.fingerprintIf(b.Policy.limits() != nil) }
+
+func (b *Batch) fingerprintIf(isLimited bool) (f fingerprint) {
+	sum := sha256.Sum256(b.args[b.watchBytes:]) // A client that has lost its connection has lost its tickets too.
+	if isLimited {
+		sum = b.Policy.seal(sum)
+	}
 	copy(f[:25], sum[:])
 	f[formatAt] = recordFormat
 	binary.BigEndian.PutUint16(f[25:], b.Slot)
@@ -111,8 +116,16 @@ func (x *Runner) encodeRecord(f fingerprint, r *Reply) kv.Value {
 
 // repeat answers a batch from the record of its token. A record that cannot be read may be of this very batch,
 // so the answer then leaves open whether it ran.
-func (r *Reply) repeat(record kv.Value, f fingerprint) {
+func (r *Reply) repeat(record kv.Value, b *Batch, f fingerprint) {
 	stored, same := bytes.CutPrefix(record.Small, f[:])
+	if !same && b.Policy != nil { // The user may have gained or lost its limits since.
+		isLimited := b.Policy.Limits != nil
+		f = b.fingerprintIf(!isLimited)
+		if stored, same = bytes.CutPrefix(record.Small, f[:]); same && isLimited {
+			r.refuse(TokenUnowned)
+			return
+		}
+	}
 	apart := kv.Value{Large: record.Large}.Bytes()
 	if len(stored) == 0 { // See storeLong.
 		stored, apart = apart, nil

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -50,6 +51,25 @@ func TestRepeatGetsFirstReply(t *testing.T) {
 	expect(t, s, hold("bob", 2), "'ann'")
 	expect(t, s, hold("eve", 2), TokenReused)
 	expect(t, s, cmd("get", "seat"), "nil")
+}
+
+// B3077.
+func TestARepeatIsNoReuseAfterItsUsersLimitsHaveChanged(t *testing.T) {
+	s := newLeader()
+	s.Advance(stamp{Agreed: today})
+	free, limited, other := &Policy{User: "app"}, &Policy{User: "app", Limits: new(access.Limits)}, &Policy{User: "crm", Limits: new(access.Limits)}
+	count := func(by *Policy, serial uint64, key string) Batch {
+		b := once(tokenAt(today, serial), cmd("incr", key))
+		b.Policy = by
+		return b
+	}
+	expect(t, s, count(free, 1, "{t}n"), 1)
+	expect(t, s, count(limited, 1, "{t}n"), TokenUnowned)
+	expect(t, s, count(limited, 1, "{t}m"), TokenReused)
+	expect(t, s, count(limited, 2, "{t}n"), 2)
+	expect(t, s, count(free, 2, "{t}n"), 2)
+	expect(t, s, count(other, 2, "{t}n"), TokenReused)
+	expect(t, s, cmd("get", "{t}n"), "'2'")
 }
 
 func TestOnlyTheRefusalOfAFirstAttemptIsForgotten(t *testing.T) {

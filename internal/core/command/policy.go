@@ -80,7 +80,7 @@ func (p *Policy) checkChannel(row *Row, channel []byte) *access.Denial {
 	return access.DenyName(row.Name, access.Channel, channel)
 }
 
-// checkRelay also keeps a user who cannot publish from reporting a loss, which closes other users' subscribers.
+// checkRelay also keeps a user who cannot publish from reporting a loss. For one who can, see Publisher.
 func (p *Policy) checkRelay(row *Row, messages [][]byte) *access.Denial {
 	if !p.Limits.AllowsAnyChannel() {
 		return access.DenyName(row.Name, access.Channel, nil)
@@ -129,9 +129,6 @@ func (p *Policy) report(row *Row, denial *access.Denial) {
 // seal ties the hash in a retry record to a user who has limits. Such a user must not get the reply that another had
 // for the same token and commands, since a script's or a scan's may hold keys that the commands do not name.
 func (p *Policy) seal(sum [sha256.Size]byte) [sha256.Size]byte {
-	if p.limits() == nil {
-		return sum
-	}
 	return sha256.Sum256(append(sum[:], p.User...))
 }
 

@@ -31,20 +31,21 @@ func relay(c *Call, args [][]byte) error {
 		return ErrSyntax
 	}
 	c.Reply.OK()
+	by := c.sender()
 	if len(id) > 0 {
 		if _, seen := c.draft.Recall(kv.Token(id)); seen {
 			return nil
 		}
 		if !c.spendRelayID(kv.Token(id)) { // It may never have come before, and its publisher is about to be told of success.
-			c.Announce(kv.Missed, nil, nil)
+			c.announceLoss(by)
 			return nil
 		}
 	}
 	if len(messages) == 0 {
-		c.noteReportedLoss()
-		c.Announce(kv.Missed, nil, nil)
-	} else if c.Batch.HasToken() && c.lossReportedSince(c.Batch.Token.UnixMilli()) { // Its sender may have given it up, and gone on to later ones.
-		c.Announce(kv.Missed, nil, nil)
+		c.noteReportedLoss(by)
+		c.announceLoss(by)
+	} else if c.Batch.HasToken() && c.lossReportedSince(by, c.Batch.Token.UnixMilli()) { // Its sender may have given it up, and gone on to later ones.
+		c.announceLoss(by)
 		return nil
 	}
 	for m := range slices.Chunk(messages, 3) {

@@ -34,11 +34,11 @@ func (c *Call) keepCopy(d *kv.Draft, record kv.Record) {
 }
 
 // repeatLate answers a batch whose token is too old to run, and has no retry record.
-func (r *Reply) repeatLate(d *kv.Draft, token kv.Token, f fingerprint) {
-	if record, found := d.Recall(unconfirmedToken(token)); found {
-		r.repeat(record, f)
-	} else if record, found := d.RecallAwaited(token); found {
-		r.repeat(record, f)
+func (r *Reply) repeatLate(d *kv.Draft, b *Batch, f fingerprint) {
+	if record, found := d.Recall(unconfirmedToken(b.Token)); found {
+		r.repeat(record, b, f)
+	} else if record, found := d.RecallAwaited(b.Token); found {
+		r.repeat(record, b, f)
 	} else {
 		r.Err = TokenTooOld
 	}

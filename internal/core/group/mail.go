@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -79,7 +80,7 @@ func (g *Group) keepMessages(req *Request, draft *kv.Draft) {
 	if isRepeat := req.HasToken() && !draft.Records(); isRepeat {
 		return
 	}
-	dispatches, texts := req.Reply.Dispatches()
+	dispatches, texts := req.Reply.Dispatches(req.Policy, g.host.Level())
 	bytes := 0
 	for _, d := range dispatches {
 		bytes += len(texts[d.Slot])
@@ -142,13 +143,21 @@ func (m *mail) forgetSettled(draft *kv.Draft) {
 
 // giveUpOldest replaces them with one for each of their slots, which has no id and so ends as a gap.
 func (m *mail) giveUpOldest(draft *kv.Draft) {
-	replaced := map[uint16]bool{}
+	var slots []uint16
+	scopes := map[uint16]access.Scope{}
 	for i := range len(m.dispatches) - dispatchesMax/2 {
 		d := m.dispatches[i]
-		if m.dispatches[i].settled = true; !d.settled && !replaced[d.Slot] {
-			replaced[d.Slot] = true
-			m.enter(draft, command.Dispatch{Slot: d.Slot}, nil)
+		if m.dispatches[i].settled = true; d.settled {
+			continue
 		}
+		if scope, found := scopes[d.Slot]; found {
+			scopes[d.Slot] = scope.Union(d.By.Scope)
+		} else {
+			slots, scopes[d.Slot] = append(slots, d.Slot), d.By.Scope
+		}
+	}
+	for _, slot := range slots {
+		m.enter(draft, command.Dispatch{Slot: slot, By: command.Publisher{Scope: scopes[slot]}}, nil)
 	}
 }
 

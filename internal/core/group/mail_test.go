@@ -2,11 +2,14 @@ package group
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -165,4 +168,79 @@ func TestMessagesForAGroupThatStaysAwayAreBounded(t *testing.T) {
 	w.pass(15 * time.Second)
 	w.endsDelivered()
 	w.published(w.C, strings.Repeat("ann ", dispatchesMax/2)+"gap")
+}
+
+func limitedTo(t *testing.T, user string, channels ...string) *command.Policy {
+	limits, err := access.NewLimits([]string{"*"}, channels)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &command.Policy{User: user, Limits: limits}
+}
+
+func (w *trio) sellAs(user *command.Policy, text string) *Request {
+	b := batchOf("set b sold; publish c " + text)
+	b.Policy = user
+	return w.sendBatch(b)
+}
+
+// B3079. The helper shows a gap as the start of its scope, if it has one.
+func TestEveryLossOfALimitedUserHasItsScope(t *testing.T) {
+	crm := limitedTo(t, "crm", "c", "d")
+	relayAs := func(w *trio, id string, messages ...string) {
+		b := command.New(command.Relay, append([]string{id}, messages...)...)
+		b.Slot, b.Policy = placement.Slot([]byte("c")), crm
+		w.C.ended(Done, w.sendBatch(b))
+	}
+	t.Run("a report, which holds back only its user's messages", func(t *testing.T) {
+		w := newTrio(t)
+		w.sellAs(crm, "ann")
+		w.sellAs(limitedTo(t, "shop", "c"), "bob")
+		w.sell("cy")
+		relayAs(w, "")
+		w.published(w.C, "c d")
+		w.pass(4 * time.Second)
+		w.published(w.C, "c  bob cy")
+	})
+	t.Run("a stale id", func(t *testing.T) {
+		w := newTrio(t)
+		relayAs(w, strings.Repeat("\x01", 16), "publish", "c", "ann")
+		w.published(w.C, "c d")
+	})
+	t.Run("a message that is too long to keep, through a failover", func(t *testing.T) {
+		w := newTrio(t)
+		w.sellAs(crm, "ann")
+		w.sellAs(crm, strings.Repeat("x", batchTextBytesMax))
+		w.succeed(w.B)
+		w.pass(32 * time.Second)
+		w.endsDelivered()
+		w.published(w.C, "ann c ")
+	})
+	t.Run("too many to keep", func(t *testing.T) {
+		w := newTrio(t)
+		w.keep(command.Inquiry)
+		for range dispatchesMax/1000 + 1 {
+			for range 1000 {
+				b := batchOf("set b sold; publish c ann")
+				b.Policy = crm
+				w.B.Submit(&Request{Batch: b, Caller: make(Signal, 1)})
+			}
+			w.forgetMessages()
+		}
+		w.pass(time.Second)
+		left := command.DispatchesIn(w.B.state)
+		last := left[len(left)-1]
+		w.B.expect(last.Bytes == 0 && last.By.Scope == "c ", "the oldest have become %+v", last)
+	})
+	t.Run("an id that passes for another user's report", func(t *testing.T) {
+		w := newTrio(t)
+		w.sell("bob")
+		now := w.C.AgreedWall()
+		mark := command.StandInToken(now-now%1000, 0, 0)
+		sum := sha256.Sum256(binary.BigEndian.AppendUint32(mark[:], uint32(placement.Slot([]byte("c")))))
+		copy(mark[6:], sum[:])
+		relayAs(w, string(mark[:]), "publish", "c", "ann")
+		w.pass(4 * time.Second)
+		w.published(w.C, "ann bob")
+	})
 }

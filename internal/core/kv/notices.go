@@ -26,7 +26,7 @@ type NoticeKind uint8
 const (
 	Published      NoticeKind = iota // A message was published.
 	ShardPublished                   // So was one for a shard channel.
-	Missed                           // A message for a channel of the slot has been lost on its way here.
+	Missed                           // A message for a channel of the slot has been lost on its way here. The Payload is its access.Scope.
 	Arrived                          // The group has taken the slot.
 	Departed                         // The group has given it away.
 )

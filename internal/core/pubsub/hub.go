@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -68,7 +69,7 @@ func (in *Inbox) Add(b group.Bulletin) (hasNews bool) {
 	}
 	for i := range b.Notices {
 		n := &b.Notices[i]
-		if in.bytes += len(n.Channel) + len(n.Payload); in.bytes > bulletinBytesMax && n.Kind < kv.Missed {
+		if in.bytes += len(n.Channel) + len(n.Payload); in.bytes > bulletinBytesMax && n.Kind <= kv.Missed {
 			n.Kind, n.Channel, n.Payload = kv.Missed, nil, nil
 		}
 	}
@@ -197,8 +198,14 @@ func (h *Hub) read(b group.Bulletin, now time.Duration, view *placement.View) {
 			h.announceGaps(gaps)
 			gaps = nil
 			h.move(s, n.Handoff, b.Group) // A recovery may have taken a handoff back.
-			h.announce(recentMessage{command.Message{Slot: n.Slot, Channel: n.Channel, Payload: n.Payload, Sharded: n.Kind == kv.ShardPublished}, at, now})
+			h.announce(recentMessage{command.Message{Slot: n.Slot, Channel: n.Channel, Payload: n.Payload, Sharded: n.Kind == kv.ShardPublished}, at, now, false})
 		case kv.Missed:
+			if access.Scope(n.Payload) != access.EveryChannel {
+				h.announceGaps(gaps)
+				gaps = nil
+				h.announceLoss(recentMessage{command.Message{Slot: n.Slot, Payload: n.Payload}, at, now, true})
+				continue
+			}
 			s.lack(at)
 			gaps = gaps.With(n.Slot, at)
 		case kv.Departed:

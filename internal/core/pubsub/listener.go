@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/shrink"
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -187,7 +188,9 @@ func (l *Listener) wanted() iter.Seq[uint16] {
 }
 
 // interrupt ends the confirmed subscriptions that may have missed a message of the slots.
-func (l *Listener) interrupt(slots []uint16) {
+func (l *Listener) interrupt(slots []uint16) { l.interruptWithin(access.EveryChannel, slots) }
+
+func (l *Listener) interruptWithin(scope access.Scope, slots []uint16) {
 	if len(slots) == 0 {
 		return
 	}
@@ -195,7 +198,7 @@ func (l *Listener) interrupt(slots []uint16) {
 	for _, slot := range slots {
 		topics = slices.AppendSeq(topics, l.topicsOf(slot))
 	}
-	l.interruptTopics(topics)
+	l.interruptTopics(slices.DeleteFunc(topics, func(t *topic) bool { return !t.mayHear(scope) }))
 }
 
 func (l *Listener) interruptTopics(topics []*topic) {
@@ -220,7 +223,11 @@ func (l *Listener) Hear(p *Tap, messages []Message) {
 	messages = slices.DeleteFunc(messages, func(m Message) bool {
 		switch m.Kind {
 		case Gap:
-			broken = l.appendBroken(broken, p, &m)
+			if scope := access.Scope(m.Channel); scope == access.EveryChannel {
+				broken = l.appendBroken(broken, p, &m)
+			} else {
+				l.interruptWithin(scope, l.appendBroken(nil, p, &m))
+			}
 		case Progress:
 			p.progress = m.Extents()
 		default:

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -33,6 +34,7 @@ const (
 // Among its messages, a hub tells a listener what those cover. Each of these is sent as a Message, whose payload has Extents.
 const (
 	// Gap says that the hub cannot send some messages, of which the last is at the place or before it.
+	// Its Channel is their access.Scope. If that is not every channel, it stands for the one loss at that place.
 	Gap = TopicKinds + iota
 	// Progress says that no more messages or gaps will come, up to the place.
 	Progress
@@ -49,6 +51,14 @@ func (t Topic) Slots() placement.SlotRange {
 	}
 	slot := placement.Slot([]byte(t.Name))
 	return placement.SlotRange{First: slot, Last: slot}
+}
+
+// mayHear is false only if no message of the scope can reach the topic.
+func (t Topic) mayHear(scope access.Scope) bool {
+	if t.Kind == Pattern {
+		return scope.Meets(t.Name)
+	}
+	return scope.Has(t.Name)
 }
 
 func compareTopics(a, b Topic) int {

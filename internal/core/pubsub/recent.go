@@ -26,6 +26,14 @@ type recentMessage struct {
 	command.Message
 	place Place
 	at    time.Duration
+	// A loss that concerns only some channels keeps its place among the messages, since Hub.lacked is for whole slots. The Payload is its scope.
+	isLoss bool
+}
+
+func (m *recentMessage) asGap() Message {
+	gap := Extents{}.With(m.Slot, m.place).As(Gap)
+	gap.Channel = string(m.Payload)
+	return gap
 }
 
 func (m *recentMessage) bytes() int { return 256 + len(m.Channel) + len(m.Payload) }
@@ -43,13 +51,24 @@ type announcement struct {
 // bulletinComparedMax bounds the matching of one bulletin's messages. Patterns that cost more are not allowed to hold up the node, or to fail a publisher.
 const bulletinComparedMax = 2 * command.ComparedMax
 
-func (h *Hub) announce(m recentMessage) {
-	r, a := &h.recent, &h.announcing
+func (h *Hub) keep(m recentMessage) {
+	r := &h.recent
 	if len(r.messages) == cap(r.messages) {
 		r.messages = slices.Grow(r.messages, 3*len(r.messages)) // Appending would copy each of a long queue four times.
 	}
 	r.messages, r.bytes = append(r.messages, m), r.bytes+m.bytes()
 	h.Trim(m.at)
+}
+
+func (h *Hub) announceLoss(m recentMessage) {
+	h.keep(m)
+	h.finishAnnouncing()
+	h.audience.SendGap(m.asGap(), false)
+}
+
+func (h *Hub) announce(m recentMessage) {
+	h.keep(m)
+	a := &h.announcing
 	left := min(max(0, bulletinComparedMax-a.compared), command.MessageComparedMax)
 	compared := h.audience.Match(m.Message, left, func(t Topic) {
 		if len(a.run) > 0 && t != a.run[0].Topic {
@@ -124,7 +143,7 @@ func (h *Hub) Repeat(repeats []Repeat, now time.Duration) (r Repetition) {
 	}
 	r.Scanned = len(h.recent.messages)
 	for i := 0; i < len(h.recent.messages) && !r.isFull(); i++ {
-		if m := &h.recent.messages[i]; now-m.at <= ageMax {
+		if m := &h.recent.messages[i]; now-m.at <= ageMax && !m.isLoss {
 			r.search(h.audience, m, now, func(t Topic) bool {
 				age, asked := ages[t]
 				return asked && now-m.at <= age
@@ -140,7 +159,14 @@ func (h *Hub) Replay(slots *SlotSet, wants func(Topic) bool, now time.Duration, 
 	leftOut := map[uint16]Place{}
 	for i := range h.recent.messages {
 		if m := &h.recent.messages[i]; slots.Has(m.Slot) {
-			if r.search(h.audience, m, now, wants); r.isFull() {
+			if !m.isLoss {
+				r.search(h.audience, m, now, wants)
+			} else if !r.isFull() {
+				gap := m.asGap()
+				gap.Replayed = true
+				r.Messages, r.bytes = append(r.Messages, gap), r.bytes+gap.Bytes()
+			}
+			if r.isFull() {
 				leftOut[m.Slot] = m.place
 			}
 		}
