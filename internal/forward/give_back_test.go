@@ -3,6 +3,7 @@ package forward
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,5 +91,44 @@ func TestAPopThatNeverRanIsNotSentForAClientThatHasLeft(t *testing.T) {
 	}
 	if len(again) > 0 {
 		t.Fatalf("the leader got %+v", <-again)
+	}
+}
+
+// B3018. The INCR's group has no leader until the worker has left.
+func TestAPopBehindASlowCommandIsGivenBackIfItsClientHasLeft(t *testing.T) {
+	t.Parallel()
+	for _, stays := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(stays.String(), func(t *testing.T) {
+			t.Parallel()
+			var hasLeader atomic.Bool
+			ran := make(chan string, 100)
+			worker := newRig(t, func(a attempt) string {
+				switch {
+				case strings.Contains(a.commands, "blpop"):
+					ran <- "pop"
+					return "*2\r\n" + bulk("q") + bulk("job")
+				case strings.Contains(a.commands, "lpush"):
+					ran <- "push"
+				case strings.Contains(a.commands, "incr") && !hasLeader.Load():
+					return "-CLUSTERDOWN there is no leader\r\n"
+				}
+				return ":0\r\n"
+			}).send("INCR done", "BLPOP q 5")
+			await := func(want string) {
+				for got, end := "", time.After(20*time.Second); got != want; {
+					select {
+					case got = <-ran:
+					case <-end:
+						t.Fatal("the leader got no", want)
+					}
+				}
+			}
+			await("pop")
+			time.Sleep(stays)
+			worker.Close()
+			time.Sleep(200 * time.Millisecond)
+			hasLeader.Store(true)
+			await("push")
+		})
 	}
 }

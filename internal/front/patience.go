@@ -34,7 +34,6 @@ type connPatience struct {
 	bullSlots                  map[uint16]bool // It has used BullMQ's keys in these.
 	isWatched                  bool            // It is in loop.writing.
 	isFollowed                 bool            // It is in loop.followed.
-	holdsReplies               bool            // See finishAtRest.
 	isActive, isSlow, isPutOff bool            // See abreast.go.
 	wrote                      bool            // It has had a write forwarded, which its client may resend if the connection is closed.
 
@@ -110,7 +109,7 @@ func (k *call) admit() (refusal string) {
 	}
 	k.watchVolley()
 	k.awaitsItem = k.Writes() && k.MayWait()
-	if k.hangsUpInstead() {
+	if k.isDrained() {
 		return errOverdue
 	}
 	return k.refusalBy(k.due)
