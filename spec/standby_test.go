@@ -26,6 +26,7 @@ func TestTheStandbyNeedsEachRule(t *testing.T) {
 			"FinalAfterFences":    both,
 			"NoCallOffAfterYield": both,
 			"FencesAtContact":     both,
+			"PromotionPassesDrop": both,
 		})
 	}
 	for rule, property := range cases {

@@ -204,7 +204,7 @@ func standbyStop() *cobra.Command {
 		Use:   "stop PRIMARY_URL",
 		Short: "Have a primary do without its standby",
 		Long: `Ends the pair, and turns standby-lag off. The standby stays closed, and is fenced once it hears of this.
-That would also end a standby that has been promoted, so if it cannot be reached, this needs --standby-is-gone.`,
+If it is promoted before it hears, it fences this site instead. So if it cannot be reached, this needs --standby-is-gone.`,
 		Args: needs(1, 1),
 		RunE: onSites(func(ctx context.Context, at ...*sites.Site) error {
 			if err := sites.Stop(ctx, at[0], isGone); err != nil {
@@ -214,7 +214,7 @@ That would also end a standby that has been promoted, so if it cannot be reached
 			return nil
 		}),
 	}
-	// This is the operator's word. It is off because it could fence the site that serves; give it once the other site is known not to. See journal/breaking-the-standby.md.
+	// This is the operator's word. It is off because the other site may serve; give it once that is known not to. See journal/breaking-the-standby.md.
 	cmd.Flags().BoolVar(&isGone, "standby-is-gone", false, "your word that the other site has not been promoted in place of this one")
 	return cmd
 }

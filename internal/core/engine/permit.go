@@ -12,9 +12,9 @@ import (
 
 // A Permit is what a node of a pair of sites knows beyond its map, about whether it may serve clients. See S8 and S9 of spec/standby.md.
 type Permit struct {
-	// Greeted says that the node has tried to reach the other site since it started.
+	// Greeted says that the node has tried to reach the other sites since it started.
 	Greeted bool
-	// Superseded is the latest era in which the other site has been heard to serve.
+	// Superseded is the latest era that another site has been heard to have.
 	Superseded uint64
 	// The standby has a cut that it was given after that monotonic time. Lag is what standby-lag was then.
 	Confirmed bool
@@ -26,7 +26,7 @@ type Permit struct {
 func (e *Engine) ServesUntil() time.Duration {
 	site, lag, p := &e.Map.Site, e.Map.Settings.StandbyLag, e.permit
 	switch {
-	case site.Role == placement.Alone:
+	case site.Turn == 0: // It was never in a pair.
 		return math.MaxInt64
 	case !site.Leads() || !p.Greeted || p.Superseded > site.Era || lag > 0 && !p.Confirmed:
 		return math.MinInt64

@@ -20,6 +20,7 @@ func TestWhenANodeOfAPairServes(t *testing.T) {
 		"before its first greeting":       {primary, 0, Permit{}, false},
 		"after it":                        {primary, 0, Permit{Greeted: true, Superseded: 1}, true},
 		"superseded, in any turn (B2080)": {primary, 0, Permit{Greeted: true, Superseded: 2}, false},
+		"alone, but superseded (B3229)":   {placement.Site{Turn: 2, Era: 1}, 0, Permit{Greeted: true, Superseded: 2}, false},
 		"at the standby":                  {placement.Site{Role: placement.Standby, Turn: 1}, 0, Permit{Greeted: true}, false},
 		"with no cut confirmed":           {primary, lag, Permit{Greeted: true}, false},
 		"with a recent one":               {primary, lag, Permit{Greeted: true, Confirmed: true, MarkedAt: now - lag + 1}, true},

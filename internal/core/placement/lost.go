@@ -52,7 +52,7 @@ func (m *Map) Abandon(loss Loss, v *View) error {
 	if len(given) > 0 {
 		m.Recovered = max(m.Recovered+1, loss.At)
 	}
-	if m.leaveLostHistory(); m.Site.Role != Alone {
+	if m.leaveLostHistory(); m.Site.Turn != 0 {
 		m.Site.Lineage++
 	}
 	for _, id := range given {

@@ -22,7 +22,7 @@ const (
 type Site struct {
 	Role Role   `json:"role,omitempty"`
 	Turn uint64 `json:"turn,omitempty"` // It rises with each change of role, and orders those for this site's groups.
-	// Era rises each time that a site begins to serve in place of another. A standby has that of the primary which it follows.
+	// Era rises each time that a site begins to serve in place of another, or without it. A standby has that of the primary which it follows.
 	Era uint64 `json:"era,omitempty"`
 	// Lineage counts the site's recoveries in that era. Logs of different lineages do not go on from each other.
 	Lineage uint64 `json:"lineage,omitempty"`
@@ -30,6 +30,8 @@ type Site struct {
 	Name  string `json:"name,omitempty"`  // Clients know both sites by this id, which is that of the first primary.
 	Other string `json:"other,omitempty"` // This is the other site's own id.
 	Addrs string `json:"addrs,omitempty"` // These are some of its peer addresses, with commas between them.
+	// Dropped has the sites that this one or an earlier primary has left behind, and that are not known to be fenced. Any of them might still serve.
+	Dropped Contacts `json:"dropped,omitzero"`
 
 	// Cut is the one at which the era began. It is 0 for a standby that was not the primary just before.
 	Cut Mark `json:"cut,omitempty"`
@@ -45,6 +47,31 @@ type Site struct {
 	Takeover Takeover `json:"takeover,omitzero"`
 }
 
+// A Contact is a site's own id, and some of its peer addresses.
+type Contact struct {
+	Cluster string `json:"cluster,omitempty"`
+	Addrs   string `json:"addrs,omitempty"`
+}
+
+// Contacts has the latest first, and then zero values. It is an array so that sites can be compared.
+type Contacts [4]Contact
+
+// With forgets the earliest if there is no room.
+func (c Contacts) With(latest Contact) (with Contacts) {
+	c, with[0] = c.Without(latest.Cluster), latest
+	copy(with[1:], c[:])
+	return with
+}
+
+// Without returns those of other clusters.
+func (c Contacts) Without(cluster string) (rest Contacts) {
+	copy(rest[:], slices.DeleteFunc(c[:], func(each Contact) bool { return each.Cluster == cluster }))
+	return rest
+}
+
+// Contact returns that of the other site, which is the zero value if there is none.
+func (s *Site) Contact() Contact { return Contact{s.Other, s.Addrs} }
+
 // A Promotion says why a standby may take it that its primary no longer serves.
 type Promotion string
 
@@ -57,8 +84,9 @@ const (
 type Takeover struct {
 	From string `json:"from"` // This cluster has lost what it had after the Cut.
 	Cut  Mark   `json:"cut"`
-	// Retired counts the groups that it had retired by then.
-	Retired int `json:"retired,omitempty"`
+	// Retired counts the groups that it had retired by then, and Lineage its recoveries.
+	Retired int    `json:"retired,omitempty"`
+	Lineage uint64 `json:"lineage,omitempty"`
 	// The cut has all that was acknowledged before Since, and the site opened At. Both are Unix milliseconds.
 	Since int64 `json:"since"`
 	At    int64 `json:"at"`

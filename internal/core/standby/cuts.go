@@ -107,7 +107,7 @@ func (n *Node) answerCut(q *Question, a *Answer) error {
 // yield makes this site the standby, which is never undone (S6).
 func (n *Node) yield(site placement.Site, a *Answer) error {
 	standby := placement.Site{Role: placement.Standby, Turn: site.Turn + 1, Era: site.Era + 1, Name: site.Name, Other: site.Other, Addrs: site.Addrs, Cut: site.Final}
-	standby.Since = n.host.Time()
+	standby.Since, standby.Dropped = n.host.Time(), site.Dropped
 	m, err := n.change(placement.SiteChange{From: site, To: standby})
 	if err == nil {
 		a.From = SpeakerOf(placement.NewView(m, 0))

@@ -11,12 +11,8 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-const (
-	// A node looks at its groups so often while it has mirrors or a role is changing, and otherwise so often.
-	busyRest, idleRest = 10 * time.Millisecond, 100 * time.Millisecond
-	// firstGreetingPatience is the longest that a primary which has just started goes without serving, if its standby is silent. A first call takes four round trips.
-	firstGreetingPatience = time.Second
-)
+// A node looks at its groups so often while it has mirrors or a role is changing, and otherwise so often.
+const busyRest, idleRest = 10 * time.Millisecond, 100 * time.Millisecond
 
 // A Node is one node's part in a pair of sites. All of its fields but the host are used only in turns of the engine.
 type Node struct {
@@ -41,11 +37,8 @@ func NewNode(host Host) *Node {
 
 // Run returns once the node is stopping.
 func (n *Node) Run() {
-	n.host.Go(func() {
-		n.Greet(n.host.View().Map.Site, firstGreetingPatience)
-		n.changePermit(func(p *engine.Permit) { p.Greeted = true })
-		n.steer()
-	})
+	n.host.Go(n.greetAtStart)
+	n.host.Go(n.steer)
 	for rest := busyRest; n.host.Sleep(rest); {
 		if rest = idleRest; n.host.View().Map.Site.Turn != 0 && n.tend() {
 			rest = busyRest
@@ -221,36 +214,6 @@ func (n *Node) passOn(q Question, addr string) Answer {
 		c.Answer.Error = c.Err.Error()
 	}
 	return c.Answer
-}
-
-// Greet calls every known node of the other site. It returns what one of them says, or else why none has answered.
-func (n *Node) Greet(site placement.Site, patience time.Duration) (Speaker, error) {
-	if site.Other == "" {
-		return Speaker{}, errors.New("there is no other site")
-	}
-	var calls []*Call
-	for addr := range strings.SplitSeq(site.Addrs, ",") {
-		calls = append(calls, &Call{Cluster: site.Other, Addr: addr, Patience: patience})
-	}
-	n.call(calls...)
-	c := calls[max(0, slices.IndexFunc(calls, func(c *Call) bool { return c.Err == nil }))]
-	return c.Answer.From, c.Err
-}
-
-// heed fences this site if the speaker's serves in its place (S9). The node stops at once, since the map may not be able to change yet.
-func (n *Node) heed(other Speaker) {
-	m := n.host.View().Map
-	site := m.Site
-	if other.Cluster == m.Cluster || site.Name == "" || other.Site.Name != site.Name || !other.Site.Leads() || other.Site.Era <= site.Era {
-		return
-	}
-	n.changePermit(func(p *engine.Permit) { p.Superseded = max(p.Superseded, other.Site.Era) })
-	fenced := placement.Site{
-		Role: placement.Fenced, Turn: site.Turn + 1, Era: site.Era, Name: site.Name, Other: other.Cluster, Addrs: other.Addrs, Takeover: other.Site.Takeover,
-	}
-	if site.Role != placement.Fenced {
-		_, _ = n.change(placement.SiteChange{From: site, To: fenced}) // The next contact tries again.
-	}
 }
 
 func (n *Node) change(c placement.SiteChange) (*placement.Map, error) {

@@ -26,6 +26,7 @@ func Paired(primary, standby Speaker) (placement.Site, error) {
 		return s, fmt.Errorf("the primary already has the standby %s; if that is gone for good, run 'tappet standby stop' first", s.Other)
 	}
 	s.Role, s.Turn, s.Name, s.Other, s.Addrs = placement.Primary, s.Turn+1, cmp.Or(s.Name, primary.Cluster), standby.Cluster, standby.Addrs
+	s.Dropped = s.Dropped.Without(standby.Cluster)
 	return s, nil
 }
 
@@ -54,7 +55,9 @@ func Following(standby, primary Speaker, erases bool) (placement.Site, error) {
 	case s.Turn != 0 && (s.Name != p.Name || s.Leads() || s.Era > p.Era || !erases):
 		return s, fmt.Errorf("the second cluster is %s; found a new one with 'tappet init'", describe(&s))
 	}
-	return placement.Site{Role: placement.Standby, Turn: s.Turn + 1, Era: p.Era, Name: p.Name, Other: primary.Cluster, Addrs: primary.Addrs, Erases: erases}, nil
+	return placement.Site{
+		Role: placement.Standby, Turn: s.Turn + 1, Era: p.Era, Name: p.Name, Other: primary.Cluster, Addrs: primary.Addrs, Dropped: p.Dropped, Erases: erases,
+	}, nil
 }
 
 // Yielding is for a primary that is to change places with its standby.
@@ -69,13 +72,14 @@ func CalledOff(s placement.Site) placement.Site {
 	return s
 }
 
-// Unpaired is for a primary that is to have no standby. Its era passes any that the standby could take, so that can never fence it.
+// Unpaired is for a primary that is to have no standby. Its new era fences the standby, unless that is promoted before it hears.
 func Unpaired(s placement.Site) (placement.Site, error) {
 	switch s.Role {
 	case placement.Alone:
 		return s, nil
 	case placement.Primary:
-		s.Role, s.Turn, s.Era, s.Other, s.Addrs = placement.Alone, s.Turn+1, s.Era+3, "", ""
+		s.Dropped = s.Dropped.With(s.Contact())
+		s.Role, s.Turn, s.Era, s.Other, s.Addrs = placement.Alone, s.Turn+1, s.Era+1, "", ""
 		return s, nil
 	case placement.Yielding:
 		return s, errors.New("a switch is under way; try again in a few seconds")

@@ -20,8 +20,8 @@ import (
 const (
 	// YieldMax is how long a primary stays stopped for a switch before it calls that off.
 	YieldMax = 3 * time.Second
-	// greetEvery is how often a site that follows none calls the other.
-	greetEvery = time.Second
+	// promotionEras is more than a primary could add, by dropping its standby and switching with others, before that standby is promoted unawares (S7).
+	promotionEras = 1000
 	// roundRest is how often a standby's steward polls while it awaits a cut.
 	roundRest = 25 * time.Millisecond
 	// recordKey is where a standby's group 0 keeps its record.
@@ -31,7 +31,7 @@ const (
 // A record is the cut up to which a standby's mirrors may apply. It changes only by compare-and-set, so two stewards make one line of them.
 type record struct {
 	Turn    uint64 `json:"turn"`
-	Lineage uint64 `json:"lineage,omitempty"` // This is the standby's own.
+	Lineage uint64 `json:"own_lineage,omitempty"` // This is the standby's, and the Cut has the primary's.
 	Cut
 	// Whole says that every mirror has the cut (S2). Until one is, there is nothing to protect, and a record only lets the inboxes drain.
 	Whole bool `json:"whole,omitempty"`
@@ -62,7 +62,7 @@ func (n *Node) steer() {
 	for rest := time.Duration(0); n.host.Sleep(rest); {
 		v := n.host.View()
 		site := v.Map.Site
-		if rest = idleRest; site.Other == "" || v.Leaders[placement.Meta] != v.Self {
+		if rest = idleRest; site.Turn == 0 || v.Leaders[placement.Meta] != v.Self {
 			s = nil
 			continue
 		}
@@ -77,25 +77,14 @@ func (n *Node) steer() {
 	}
 }
 
-// watch keeps in touch with the other site, so that whichever has been replaced learns of it. It also calls off a switch that takes too long.
+// watch keeps in touch with the other sites, so that whichever has been replaced learns of it. It also calls off a switch that takes too long.
 func (s *steward) watch(site placement.Site) {
 	now := s.host.Now()
 	if site.Role == placement.Yielding && now-s.beganAt >= YieldMax {
 		_, _ = s.change(placement.SiteChange{From: site, To: CalledOff(site)}) // The next round tries again.
 	} else if now >= s.askAt {
 		s.askAt = now + greetEvery
-		s.host.Go(func() {
-			if other, err := s.Greet(site, farPatience); err == nil {
-				s.noteAddrs(site, other)
-			}
-		})
-	}
-}
-
-func (n *Node) noteAddrs(site placement.Site, other Speaker) {
-	if moved := site; other.Cluster == site.Other && other.Addrs != site.Addrs && other.Addrs != "" {
-		moved.Addrs = other.Addrs
-		_, _ = n.change(placement.SiteChange{From: site, To: moved}) // The next answer has them too.
+		s.host.Go(func() { s.keepInTouch(site) })
 	}
 }
 
@@ -337,13 +326,17 @@ func (s *steward) promote(site placement.Site) error {
 	if lag := s.record.Shape.Lag; s.host.Now()-s.recordedAt < lag+lag/10 { // The two sites' clocks may run at different rates.
 		return nil
 	}
-	return s.open(site, site.Era+2, placement.Takeover{From: site.Other, Cut: s.record.Mark, Retired: s.record.Shape.Retired(), Since: s.record.Time, At: s.host.Time()})
+	cut := s.record.Cut
+	return s.open(site, site.Era+promotionEras, placement.Takeover{
+		From: site.Other, Cut: cut.Mark, Retired: cut.Shape.Retired(), Lineage: cut.Lineage, Since: cut.Time, At: s.host.Time(),
+	})
 }
 
 // open makes the site the primary, at the record's cut. No later one can be committed, since the record is the last or the primary has yielded.
 func (s *steward) open(site placement.Site, era uint64, takeover placement.Takeover) error {
 	primary := placement.Site{
-		Role: placement.Primary, Turn: site.Turn + 1, Era: era, Name: site.Name, Other: site.Other, Addrs: site.Addrs, Cut: s.record.Mark, Takeover: takeover,
+		Role: placement.Primary, Turn: site.Turn + 1, Era: era, Name: site.Name, Other: site.Other, Addrs: site.Addrs, Dropped: site.Dropped,
+		Cut: s.record.Mark, Takeover: takeover,
 	}
 	_, err := s.change(placement.SiteChange{From: site, To: primary, Groups: len(s.record.Shape.Groups), Shape: s.record.Shape})
 	return err

@@ -131,14 +131,14 @@ func (s *Site) awaitCaughtUp(ctx context.Context) error {
 	})
 }
 
-// Stop has a primary do without its standby. That is fenced for good, even if it has been promoted, so the operator must vouch for one that is out of reach.
+// Stop has a primary do without its standby. One that has been promoted would fence this site, so the operator must vouch for one that is out of reach.
 func Stop(ctx context.Context, primary *Site, isGone bool) error {
 	if own := primary.Site; own.Role == placement.Primary {
 		switch g, err := primary.greet(ctx, own.Other, own.Addrs); {
 		case err != nil:
 			return err
 		case g.Other == nil && !isGone:
-			return errors.New("the standby cannot be reached, and if it has been promoted, this site's older data would take its place; " +
+			return errors.New("the standby cannot be reached, and if it has been promoted, this site must not go on serving; " +
 				"make sure that it has not been, and then add --standby-is-gone" + unchanged)
 		case g.Other != nil && (g.Other.Site.Promotion != "" || g.Other.Site.Leads() && g.Other.Site.Era > own.Era):
 			return errors.New("the standby has been promoted; use 'tappet standby rejoin'" + unchanged)

@@ -72,6 +72,9 @@ func (r *Rejoining) list(ctx context.Context, w io.Writer) error {
 	} else if takeover.Retired < r.Old.Shape.Retired() {
 		r.Incomplete = append(r.Incomplete, "the old primary has merged some groups away since the cut")
 	}
+	if wasReplaced && takeover.Lineage != r.Old.Site.Lineage { // Its logs may have lost their ends, and nothing in them would show that.
+		r.Incomplete = append(r.Incomplete, "the old primary has been recovered since the cut")
+	}
 	for _, g := range groups {
 		loss, err := r.lossOf(ctx, g.ID, takeover.Cut)
 		if err != nil {
