@@ -77,6 +77,8 @@ is interrupted, run it again.`,
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "carry the plan out, although it can lose acknowledged writes")
 	cmd.Flags().StringArrayVar(&backups, "backup", nil, "the `place` of a backup, for the slots of which no log has a later copy; may be repeated")
 	cmd.Flags().StringSliceVar(&options.GiveUp, "give-up", nil, "the `names` of nodes that are gone for good, for which the command would wait")
+	// This lets the standby copy older data over its own. It is off because that may be the last copy; give it if this site's other groups have more to lose. See journal/bugs/3225-recover-erased-the-standbys-copy.md.
+	cmd.Flags().BoolVar(&options.OverwriteStandby, "overwrite-standby", false, "if the command asks: give up the writes that only the standby has")
 	cmd.Flags().IntSliceVar(&options.Refill, "refill", nil, "if the command asks: the `groups` whose logs are empty because they missed the cluster's restore")
 	cmd.Flags().IntSliceVar(&options.Keep, "keep-empty", nil, "if the command asks: the `groups` whose logs are empty because their keys were deleted")
 	cmd.Flags().StringVar(&archivePlace, "archive", "", "the `place` of the cluster's continuous archive, which is used like a backup of its last second")

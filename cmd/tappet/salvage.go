@@ -38,7 +38,7 @@ them the backup is made, but is called unproven.`,
 			if m.Unproven != "" {
 				fmt.Printf("The backup can be restored, but it is unproven: %s.\n", m.Unproven)
 			} else if options.Fenced {
-				fmt.Println("The backup has what this site had. It lacks the other site's later writes, and that of a standby may have some in half.")
+				fmt.Println("The backup has what this site had. It lacks the other site's later writes.")
 			} else {
 				fmt.Println("The backup has every write that was acknowledged before these nodes stopped, or their directories were copied.")
 			}

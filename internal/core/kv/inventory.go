@@ -15,6 +15,9 @@ type Inventory struct {
 	Keys        int                  `json:"keys"`
 	Now         time.Duration        `json:"now"`
 	Restoration Restoration          `json:"restoration"`
+	// Mark is the highest in the group's log, and Era is that of its Duty.
+	Mark placement.Mark `json:"mark,omitempty"`
+	Era  uint64         `json:"era,omitempty"`
 	// Crossed says that the group has taken part in a write across slots.
 	Crossed bool `json:"crossed,omitempty"`
 	// Ledger has those of the items that were asked for which exist.
@@ -31,7 +34,7 @@ type TenureRun struct {
 
 // Inventory describes the state, with the named items of its ledger.
 func (s *State) Inventory(names ...[]byte) Inventory {
-	in := Inventory{Keys: int(s.Keys()), Now: s.now, Restoration: s.restoration, Crossed: s.ledger.crossedAt != 0}
+	in := Inventory{Keys: int(s.Keys()), Now: s.now, Restoration: s.restoration, Mark: s.Mark(), Era: s.Duty().Era, Crossed: s.ledger.crossedAt != 0}
 	for _, name := range names {
 		if value := s.LedgerValue(name); value != nil {
 			in.Ledger = append(in.Ledger, LedgerItem{name, value})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -163,12 +164,16 @@ func (s Settings) FormerIDs() []string {
 	return strings.FieldsFunc(s.FormerID, func(r rune) bool { return r == ',' })
 }
 
-// RecordedIDs returns the former ids that backups and the archive are to list.
+// RecordedIDs returns the ids beside its own by which clients may name the cluster, for backups and the archive to list.
 func (m *Map) RecordedIDs() []string {
 	if !m.Level.HasFormerIDs() {
 		return nil
 	}
-	return m.Settings.FormerIDs()
+	ids := m.Settings.FormerIDs()
+	if name := m.Site.Name; name != "" && name != m.Cluster && !slices.Contains(ids, name) {
+		ids = append(ids, name)
+	}
+	return ids
 }
 
 func setFormerID(m *Map, value string) error {

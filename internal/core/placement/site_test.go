@@ -1,8 +1,11 @@
 package placement
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 func foundSite(t *testing.T, groups int) *Map {
@@ -67,5 +70,15 @@ func TestAShapeDoesNotHoldOnceStandbyLagHasChanged(t *testing.T) {
 	stale := m.Shape()
 	if m.Settings.StandbyLag = 4 * time.Second; stale.HoldsUntil(m) || !m.Shape().HoldsUntil(m) {
 		t.Error("only a shape that has the setting should hold")
+	}
+}
+
+// B3226
+func TestBackupsOfEitherSiteListThePairsName(t *testing.T) {
+	for cluster, want := range map[string]string{"first": "old", "second": "old,first"} {
+		m := &Map{Cluster: cluster, Level: format.Fourth, Site: Site{Name: "first"}, Settings: Settings{FormerID: "old"}}
+		if got := strings.Join(m.RecordedIDs(), ","); got != want {
+			t.Errorf("%s lists %q", cluster, got)
+		}
 	}
 }

@@ -57,7 +57,7 @@ func (n *Node) noteAddrs(site placement.Site, other Speaker) {
 
 // greetContacts returns the speaker of each answer, with those of the other site first. It waits for every node, since any one may have an old map.
 func (n *Node) greetContacts(site placement.Site) (speakers []Speaker) {
-	for _, c := range n.greet(greetingPatience, append([]placement.Contact{site.Contact()}, site.Dropped[:]...)...) {
+	for _, c := range n.callSites(Question{}, greetingPatience, append([]placement.Contact{site.Contact()}, site.Dropped[:]...)...) {
 		if c.Err == nil {
 			speakers = append(speakers, c.Answer.From)
 		}
@@ -67,7 +67,7 @@ func (n *Node) greetContacts(site placement.Site) (speakers []Speaker) {
 
 // Greet calls every known node of the other site. It returns what one of them says, or else why none has answered.
 func (n *Node) Greet(site placement.Site, patience time.Duration) (Speaker, error) {
-	calls := n.greet(patience, site.Contact())
+	calls := n.callSites(Question{}, patience, site.Contact())
 	if len(calls) == 0 {
 		return Speaker{}, errors.New("there is no other site")
 	}
@@ -75,13 +75,14 @@ func (n *Node) Greet(site placement.Site, patience time.Duration) (Speaker, erro
 	return c.Answer.From, c.Err
 }
 
-func (n *Node) greet(patience time.Duration, contacts ...placement.Contact) (calls []*Call) {
+// callSites asks every known node of each.
+func (n *Node) callSites(q Question, patience time.Duration, contacts ...placement.Contact) (calls []*Call) {
 	for _, to := range contacts {
 		if to.Cluster == "" {
 			continue
 		}
 		for addr := range strings.SplitSeq(to.Addrs, ",") {
-			calls = append(calls, &Call{Cluster: to.Cluster, Addr: addr, Patience: patience})
+			calls = append(calls, &Call{Cluster: to.Cluster, Addr: addr, Patience: patience, Question: q})
 		}
 	}
 	n.call(calls...)

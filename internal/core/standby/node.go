@@ -126,6 +126,8 @@ func (n *Node) Answer(q *Question) (a Answer) {
 		err = n.logMark(q.Marking, &a)
 	case q.Poll != nil:
 		a.Mirrors, err = n.answerPoll(q.Poll)
+	case q.Record:
+		a.Record, err = n.answerRecord()
 	}
 	if err != nil {
 		a.Error = err.Error()

@@ -63,6 +63,8 @@ type Question struct {
 	// A standby asks these of its primary.
 	Cut  *CutRequest `json:"cut,omitempty"`
 	Pull *Pull       `json:"pull,omitempty"`
+	// A primary that is to be recovered asks its standby for the Record.
+	Record bool `json:"record,omitempty"`
 	// A steward asks these of its own nodes.
 	Marking *Marking `json:"marking,omitempty"`
 	Poll    *Poll    `json:"poll,omitempty"`
@@ -79,6 +81,8 @@ type Answer struct {
 	Marked  []placement.GroupID `json:"marked,omitempty"`
 	Reading Reading             `json:"reading,omitzero"` // This comes with Marked.
 	Mirrors []MirrorReport      `json:"mirrors,omitempty"`
+	// Record is the cut at which the site could be promoted, or 0.
+	Record placement.Mark `json:"record,omitempty"`
 	// Data is that of the Batch. The host carries it apart, since it is large.
 	Data []byte `json:"-"`
 }

@@ -418,6 +418,14 @@ func TestSitesAccountForEverySaleAfterAPromotion(t *testing.T) {
 	}, "promoted", "lost sale listed", "list incomplete", "sale acknowledged", "slots handed over")
 }
 
+// awaitSameShape follows the end of the load.
+func (p *sitePair) awaitSameShape() {
+	p.wait(sec) // A handoff may have just been ordered.
+	p.await("the standby to have every group", 50*ms, func() bool {
+		return len(p.primary.plan.Handoffs) == 0 && p.standby.plan.Shape().Follows(p.primary.plan.Shape())
+	})
+}
+
 // inAgent returns once the work is done.
 func (p *sitePair) inAgent(m *machine, work func(*standby.Node)) {
 	a, done := m.sim.site.agents[m.process], false
@@ -451,8 +459,9 @@ func TestSitesListNothingFromAReplicaThatLags(t *testing.T) {
 	t.Parallel()
 	playSites(t, 1, func(p *sitePair) {
 		lagging := p.standby.machines[0]
+		p.selling = false  // The primary's tail may be too short for the load, and the switch would then be called off.
+		p.awaitSameShape() // A mirror can be founded only while all of its nodes are up (B3380).
 		p.standby.split(lagging)
-		p.selling = false // The primary's tail may be too short for the load, and the switch would then be called off.
 		p.wait(linkSilenceMax + 2*sec)
 		p.order(p.primary, func(own standby.Speaker) (placement.Site, error) { return standby.Yielding(own.Site), nil })
 		p.await("the standby to open", 20*ms, func() bool { return p.standby.plan.Site.Role == placement.Primary })

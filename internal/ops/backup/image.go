@@ -33,6 +33,8 @@ type Image struct {
 	loans    []command.Attempt
 	times    []time.Duration  // This has each group's log time, from group 1.
 	marks    []placement.Mark // Likewise, its last mark.
+	eras     []uint64         // Likewise, the era of its duty.
+	era      uint64           // This is the latest of those.
 	latest   *kv.LatestCopies
 	catalog  string // the newest that any group has
 	cover    *cover

@@ -63,6 +63,8 @@ func (r *Refill) Manifests() (all []Manifest) {
 type Moment struct {
 	Term uint64 // 0 if it is not known
 	Time time.Duration
+	// Era is that of the group's duty. It is 0 if the group has not been closed for another site since it was founded.
+	Era uint64
 }
 
 // after goes by terms first, since a leader that has been cut off goes on stamping entries while another is elected.
@@ -97,8 +99,10 @@ func (r *Refill) HasAsNew(c Copy) bool {
 
 func (a *Image) hasNewer(c Copy) bool {
 	switch saved := a.latest[c.Slot]; {
-	case a.Cluster != c.Cluster:
+	case a.Cluster != c.Cluster || a.era < c.At.Era: // An earlier era may have tenures that a promotion has given up, which can be the higher.
 		return false
+	case int(c.Group) <= len(a.eras) && a.eras[c.Group-1] > c.At.Era && a.Unproven == "":
+		return true
 	case saved != c.Tenure.Recency():
 		return saved > c.Tenure.Recency()
 	case c.Tenure.Stage == kv.Given || int(c.Group) > a.Groups: // A slot that is given changes no more.
@@ -110,7 +114,7 @@ func (a *Image) hasNewer(c Copy) bool {
 }
 
 func (a *Image) momentOf(g placement.GroupID) Moment {
-	at := Moment{Time: a.times[g-1]}
+	at := Moment{Time: a.times[g-1], Era: a.eras[g-1]}
 	if int(g) <= len(a.Terms) {
 		at.Term = a.Terms[g-1]
 	}

@@ -22,12 +22,12 @@ func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
 		log   Moment
 		newer bool
 	}{
-		{5, Moment{4, time.Hour}, true},
-		{5, Moment{5, time.Hour}, false},
-		{5, Moment{5, -1}, true},
-		{5, Moment{6, -1}, false},
-		{0, Moment{4, time.Hour}, false},
-		{0, Moment{4, -1}, true},
+		{5, Moment{Term: 4, Time: time.Hour}, true},
+		{5, Moment{Term: 5, Time: time.Hour}, false},
+		{5, Moment{Term: 5, Time: -1}, true},
+		{5, Moment{Term: 6, Time: -1}, false},
+		{0, Moment{Term: 4, Time: time.Hour}, false},
+		{0, Moment{Term: 4, Time: -1}, true},
 	} {
 		dir := t.TempDir()
 		if err := Write(t.Context(), At(dir), &Manifest{Cluster: "ours", Groups: 1}, func(w *Writer) error { return w.Add(1, kv.New().Freeze(), tc.saved) }); err != nil {
@@ -42,7 +42,7 @@ func TestALaterTermOutranksTheLastStampsOfALeaderThatWasCutOff(t *testing.T) {
 func TestABackupOfAGivenSlotIsAsNewAsAnyLogOfIt(t *testing.T) {
 	given, later := kv.Tenure{Stage: kv.Given, Version: 3}, kv.Tenure{Stage: kv.Given, Version: 5}
 	r := &Refill{backups: []*Image{{latest: &kv.LatestCopies{given.Recency()}}}}
-	if at := (Moment{1, time.Hour}); !r.HasAsNew(Copy{"", 0, 1, given, at}) || r.HasAsNew(Copy{"", 0, 1, later, at}) {
+	if at := (Moment{Term: 1, Time: time.Hour}); !r.HasAsNew(Copy{"", 0, 1, given, at}) || r.HasAsNew(Copy{"", 0, 1, later, at}) {
 		t.Error("it is misjudged")
 	}
 }

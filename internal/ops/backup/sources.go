@@ -154,11 +154,19 @@ func (c *choice) sourceOf(slot uint16) source {
 func (c *choice) newest(slot uint16, founder placement.GroupID) (newest *Image) {
 	var its Copy
 	for _, b := range c.own {
-		if saved, ok := b.copyOf(slot, founder); ok && !b.outdated[saved.Group-1] && (newest == nil || b.hasNewer(its) || b.goesOnFrom(newest, its, saved)) {
+		if saved, ok := b.copyOf(slot, founder); ok && !b.outdated[saved.Group-1] && (newest == nil || b.follows(newest, its, saved)) {
 			newest, its = b, saved
 		}
 	}
 	return newest
+}
+
+// follows reports whether the backup's copy of a slot is later than another's.
+func (a *Image) follows(other *Image, its, own Copy) bool {
+	if a.era != other.era {
+		return a.era > other.era
+	}
+	return a.hasNewer(its) || a.goesOnFrom(other, its, own)
 }
 
 // goesOnFrom orders two copies of one log time. A cut ends in the middle of an entry, whose later writes have the same stamp, but follow a mark.

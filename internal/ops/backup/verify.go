@@ -38,6 +38,7 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 	outcomes := make([][]*command.Outcome, backup.Groups)
 	loans := make([][]command.Attempt, backup.Groups)
 	backup.times, backup.marks = make([]time.Duration, backup.Groups), make([]placement.Mark, backup.Groups)
+	backup.eras = make([]uint64, backup.Groups)
 	catalogs := make([]string, 1+backup.Groups)
 	var slots cover
 	err = eachGroup(ctx, 1, backup.Groups, progress, "verified", func(ctx context.Context, group placement.GroupID) error {
@@ -52,6 +53,7 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 		ran[group-1], outcomes[group-1] = state.Tokens(), command.OutcomesIn(state)
 		backup.times[group-1], loans[group-1] = state.Now(), command.LoansIn(state)
 		catalogs[group], backup.marks[group-1] = state.Catalog(), state.Mark()
+		backup.eras[group-1] = state.Duty().Era
 		slots.note(group, state)
 		return nil
 	})
@@ -64,5 +66,8 @@ func verify(ctx context.Context, from Source, progress func(string)) (_ *Image, 
 	}
 	backup.cover, backup.latest, backup.outcomes = &slots, slots.Latest(), slices.Concat(append(outcomes, backup.Forgotten)...)
 	backup.loans, backup.catalog = slices.Concat(loans...), slices.Max(catalogs)
+	for _, era := range backup.eras {
+		backup.era = max(backup.era, era)
+	}
 	return backup, kv.Union(ran...), nil
 }

@@ -42,7 +42,7 @@ func (s *survey) prefers(backups reserve, a *allotment, slot uint16, t trace) bo
 			return true
 		}
 	}
-	at := backup.Moment{Term: s.source(t.holder).Replica.End.Term, Time: s.inventories[t.holder].Now}
+	at := backup.Moment{Term: s.source(t.holder).Replica.End.Term, Time: s.inventories[t.holder].Now, Era: s.inventories[t.holder].Era}
 	return backups.HasNewer(backup.Copy{Cluster: s.newest.Cluster, Slot: slot, Group: t.holder, Tenure: t.copy, At: at})
 }
 

@@ -44,7 +44,7 @@ func (p *Plan) hasBetterCopy(g placement.GroupID, log consensus.Survivor, in *kv
 		return false
 	}
 	beats := func(r placement.SlotRange, planned func(backup.Copy) bool) bool {
-		c := backup.Copy{Cluster: p.survey.newest.Cluster, Group: g, At: backup.Moment{Term: log.End.Term, Time: in.Now}}
+		c := backup.Copy{Cluster: p.survey.newest.Cluster, Group: g, At: backup.Moment{Term: log.End.Term, Time: in.Now, Era: in.Era}}
 		for c.Slot = r.First; c.Slot <= r.Last; c.Slot++ {
 			var whole bool
 			if c.Tenure, whole = copyIn(in, c.Slot); whole && !planned(c) {

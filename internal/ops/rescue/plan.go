@@ -15,6 +15,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/recovery"
 	"github.com/harrowgate/tappet/internal/ops/admin"
 	"github.com/harrowgate/tappet/internal/ops/backup"
+	"github.com/harrowgate/tappet/internal/ops/sites"
 )
 
 // A Plan is what a rescue would do. Making one changes nothing.
@@ -35,6 +36,8 @@ type Options struct {
 	Backups []backup.Source
 	// GiveUp names the nodes that may be given up although an unfinished recovery was counting on them, or they may have a later map.
 	GiveUp []string
+	// OverwriteStandby lets the plan go on although the standby may have writes that it lacks.
+	OverwriteStandby bool
 	EmptyLogs
 }
 
@@ -76,6 +79,11 @@ func MakePlan(ctx context.Context, a admin.Admin, addr string, o Options) (p *Pl
 	}
 	if err := p.checkNoHiddenCopy(ctx); err != nil {
 		return nil, err
+	}
+	if p.overwritesStandby() && !o.OverwriteStandby {
+		if err := p.checkStandby(sites.AskRecord(ctx, a, addr, p.survey.newest)); err != nil {
+			return nil, err
+		}
 	}
 	// This is a trial, so that a plan which cannot work is refused before it is shown.
 	next := p.survey.newest.Next()
@@ -347,6 +355,9 @@ func (p *Plan) Print(out io.Writer) {
 	if len(p.loss.Groups) > 0 {
 		fmt.Fprintln(out, "\nAny write that only the lost nodes had is lost, even if it was acknowledged. Its seat can then be sold again.")
 		fmt.Fprintln(out, "A write across groups may lose only its part in these, so check for journeys that are half sold.")
+	}
+	if p.overwritesStandby() {
+		fmt.Fprintf(out, "The standby, %s, will copy the result over what it has.\n", s.newest.Site.Other)
 	}
 	if p.backup != nil {
 		p.printBackups(out)

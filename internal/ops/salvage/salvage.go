@@ -122,7 +122,8 @@ func (s *survey) saveFrom(ctx context.Context, dir *directory, w *backup.Writer)
 			case state.Restoration().Closed:
 				return errors.New("the cluster's own restore had not finished, so use the backup that it was restored from")
 			}
-			g.saved = true
+			g.saved, g.mirror = true, state.Mode() == kv.Mirror
+			g.unseeded = g.mirror && !state.Duty().Seeded
 			frozen := state.Freeze()
 			defer frozen.End()
 			return w.Add(g.id, frozen, chosen.End.Term)

@@ -43,6 +43,8 @@ type group struct {
 	replicas   []*replica
 	findings   consensus.Findings // all that scrubbing has stored in any of them
 	saved      bool
+	mirror     bool // its saved state is a standby's
+	unseeded   bool // and is still being copied
 	lacksSlots bool // another group has handed it slots that are in no log at hand
 
 	comparedAt consensus.Position // where its replicas' digests were taken

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/recovery"
 )
 
@@ -25,9 +26,30 @@ func (s *survey) verdict() (unproven string, _ error) {
 		}
 		return err.Error(), nil
 	}
+	if unproven, err := s.verdictOnStandby(); unproven != "" || err != nil {
+		return unproven, err
+	}
 	if bare := byProof[consensus.NoSpare]; len(bare) > 0 {
 		return fmt.Sprintf("it has every acknowledged write only if none of the nodes' directories was an older copy or had lost the end of its log. "+
 			"In %d of %d groups, no witness and no further replica was there to check that", len(bare), len(s.groups)), nil
+	}
+	return "", nil
+}
+
+// verdictOnStandby never proves a standby's backup. Its groups may stand at different cuts, or in the middle of a copy, and have more in their inboxes.
+func (s *survey) verdictOnStandby() (unproven string, _ error) {
+	lacksCopy := func(g *group) bool { // A spare mirror has no slots, and gets no copy.
+		return g.unseeded && slices.ContainsFunc(s.layout.Slots.Ranges(), func(r placement.SlotRange) bool { return r.Group == g.id })
+	}
+	switch {
+	case slices.ContainsFunc(s.groups, lacksCopy):
+		err := fmt.Errorf("%w, as the site is a standby that had not finished copying its primary", ErrTooFew)
+		if !s.AcceptLoss {
+			return "", err
+		}
+		return err.Error(), nil
+	case s.layout.Site.Role == placement.Standby || slices.ContainsFunc(s.groups, func(g *group) bool { return g.mirror }):
+		return "it is of a standby, so it may have some writes in half, and may lack any key of a group that was being copied", nil
 	}
 	return "", nil
 }

@@ -108,6 +108,13 @@ func (s *Site) greet(ctx context.Context, cluster, addrs string) (g greeting, _ 
 	return g, err
 }
 
+// AskRecord has the node at an address ask its standby at which cut that could be promoted. The node's own site needs no majority.
+func AskRecord(ctx context.Context, a admin.Admin, addr string, m *placement.Map) (cut placement.Mark, _ error) {
+	a.Timeout = reachPatience + time.Second
+	err := a.Call(ctx, addr, "site-record", order{Cluster: m.Cluster, To: m.Site}, &cut)
+	return cut, err
+}
+
 // await watches the site until the judge is content, or fails. What that says meanwhile is shown now and then.
 func (s *Site) await(ctx context.Context, judge func() (progress string, done bool, _ error)) error {
 	said, saidAt := "", time.Now()

@@ -35,7 +35,7 @@ type Description struct {
 // An order is the argument of the other verbs.
 type order struct {
 	Cluster string `json:"cluster"`
-	// From and To are for "site-change". "site-greet" has the node call the other site that To names.
+	// From and To are for "site-change". "site-greet" and "site-record" have the node call the other site that To names.
 	From placement.Site `json:"from,omitzero"`
 	To   placement.Site `json:"to,omitzero"`
 	// Group and After are for "site-log".
@@ -56,6 +56,7 @@ func (a *Agent) Verbs() map[string]cluster.Verb {
 		"site-change":   ordered(a, (*host).changeSite),
 		"site-greet":    ordered(a, (*host).greet),
 		"site-has-keys": ordered(a, (*host).hasKeys),
+		"site-record":   ordered(a, (*host).askRecord),
 		"site-log":      ordered(a, (*host).readLog),
 	}
 }
@@ -106,6 +107,10 @@ func (h *host) greet(o order) (greeting, error) {
 		return greeting{Failure: err.Error()}, nil
 	}
 	return greeting{Other: &other}, nil
+}
+
+func (h *host) askRecord(o order) (placement.Mark, error) {
+	return h.node.AskRecord(o.To, reachPatience)
 }
 
 func (h *host) hasKeys(order) (has bool, _ error) {

@@ -116,7 +116,7 @@ func (p *pair) recoverFromOne(c *lab.Cluster) {
 		e2e.NoError(p, n.Start())
 	}
 	e2e.Eventually(p, func() error {
-		_, err := c.Tappet(p.Context(), "recover", "--accept-loss", c.URL(c.Nodes[0].Addr))
+		_, err := c.Tappet(p.Context(), "recover", "--accept-loss", "--overwrite-standby", c.URL(c.Nodes[0].Addr))
 		return err
 	})
 }
