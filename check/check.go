@@ -70,6 +70,7 @@ type checker struct {
 
 	mu         sync.Mutex
 	refutation *refutation
+	lateWrite  *LateWrite
 }
 
 func run(ctx context.Context, in *input, options Options) (Result, error) {
@@ -131,6 +132,7 @@ func run(ctx context.Context, in *input, options Options) (Result, error) {
 		result.Unfinished = []Unfinished{{Reason: whyUncounted}}
 	} else if len(unsettled) == 0 {
 		c.conclude(&result, parts...)
+		result.TakenAsWhole = result.Verdict == Valid && in.mayBeCut && slices.ContainsFunc(parts, func(p provenance) bool { return !p.marked() })
 	}
 	return result, nil
 }
@@ -140,7 +142,7 @@ func (c *checker) conclude(r *Result, parts ...provenance) {
 	if why := whyMiscounted(parts); why != "" {
 		r.Unfinished = []Unfinished{{Reason: why}}
 	} else if c.cut == nil {
-		r.Verdict, r.ValidUpTo = Valid, nil
+		r.Verdict, r.ValidUpTo, r.LateWrite = Valid, nil, c.lateWrite
 	} else {
 		r.Unfinished = []Unfinished{{Reason: whyUnended}}
 	}

@@ -33,7 +33,7 @@ type files struct {
 
 func newFiles(paths []string, o Options) *files {
 	in := &files{format: o.Format, memoryBytes: cmp.Or(o.MemoryBytesMax, DefaultMemoryBytesMax), copies: make([]*os.File, len(paths))}
-	in.names, in.read = paths, in.readPart
+	in.names, in.read, in.mayBeCut = paths, in.readPart, true
 	in.reading = jepsen.Options{Timed: o.ClockError != 0 || o.ClockRateError != 0 || o.UnknownWithin != 0, StrictCAS: o.StrictCAS}
 	if len(paths) > 1 {
 		in.prepare = in.readEpochs

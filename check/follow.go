@@ -130,7 +130,7 @@ func follow(ctx context.Context, name string, in io.Reader, options Options, pac
 // Where files were joined, those come after the lines that seemed to be at fault.
 func (f *follower) reconsider(ctx context.Context) error {
 	if f.end == nil {
-		f.end = f.stream.skim(ctx)
+		f.end = f.stream.skim(ctx, &f.provenance)
 	}
 	if errors.Is(f.end, errJoined) {
 		f.refutation = nil

@@ -38,8 +38,9 @@ var errEmpty = errors.New("the history is empty")
 
 // An input is a history in one or more parts. It is read again to quote a counterexample.
 type input struct {
-	names []string // of the parts
-	size  int64
+	mayBeCut bool     // It comes from files, which can lose their last lines.
+	names    []string // of the parts
+	size     int64
 	// read emits the chunks of a part in order, and counts its bytes.
 	read func(ctx context.Context, part int, bytes *atomic.Int64, emit func(chunk)) error
 	// prepare, if not nil, comes before any read.

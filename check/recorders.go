@@ -151,12 +151,16 @@ func countRotated(names []string, parts []provenance) (allCounted bool, _ error)
 	return allCounted, nil
 }
 
-// whyMiscounted returns why a recorder's only file is not all that it wrote, or "". That may be the last of several, or have been edited.
+// whyMiscounted returns why a recorder's only file is not what it wrote, or "". That may be the last of several, or have been edited.
 func whyMiscounted(parts []provenance) string {
 	for i, p := range parts {
 		isSibling := func(q provenance) bool { return p.recorder != "" && q.recorder == p.recorder }
-		if p.counted > p.ops && !slices.ContainsFunc(parts[:i], isSibling) && !slices.ContainsFunc(parts[i+1:], isSibling) {
+		switch {
+		case p.counted == 0 || slices.ContainsFunc(parts[:i], isSibling) || slices.ContainsFunc(parts[i+1:], isSibling):
+		case p.counted > p.ops:
 			return fmt.Sprintf(`the recorder wrote %d operations, but only %d are here; give all its files, or remove "ops" if some were left out on purpose`, p.counted, p.ops)
+		case p.counted < p.ops && p.latest.time == history.End:
+			return fmt.Sprintf(`the recorder wrote %d operations, but %d are here; remove the lines that were saved twice, or remove "ops" if some were added on purpose`, p.counted, p.ops)
 		}
 	}
 	return ""

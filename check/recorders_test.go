@@ -168,3 +168,48 @@ func TestTheRecordersOfOneProcessShareAClock(t *testing.T) {
 		}
 	}
 }
+
+// B3102.
+func TestAFileWithALineTooManyGetsNoVerdict(t *testing.T) {
+	const (
+		incr       = `{"op":"incr","keys":["k"],"call":1,"return":2,"outcome":"ok","saw":["1"]}` + "\n"
+		unanswered = `{"op":"incr","keys":["k"],"call":1,"outcome":"unknown"}` + "\n"
+		begins     = `{"recorder":"r","watermark":0}` + "\n"
+		ends       = `{"recorder":"r","watermark":9223372036854775807,"ops":2}` + "\n"
+	)
+	far := strings.Repeat(`{"recorder":"r","watermark":10}`+"\n", 200_000) // A follower finds the fault before it reads the count.
+	for i, lines := range []string{incr + incr + getAt(3, `"1"`), incr + incr + getAt(3, `"1"`) + far, unanswered + unanswered + getAt(3, `"2"`)} {
+		text := begins + lines + ends
+		for _, got := range []string{
+			said(check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", text)}, unhurried)),
+			said(check.Follow(t.Context(), "h", strings.NewReader(text), unhurried)),
+		} {
+			if !strings.HasPrefix(got, "inconclusive") || !strings.Contains(got, "wrote 2 operations, but 3 are here") {
+				t.Errorf("case %d: %s", i, got)
+			}
+		}
+	}
+}
+
+// B3100. Each of these may hide a stale read.
+func TestValidSaysWhatItRestsOn(t *testing.T) {
+	const minute, cut, late = int64(time.Minute), "taken to be whole", `write of "k" (line 2) takes effect 1h10m0s after`
+	sound := setAt(minute, "free") + setAt(70*minute, "ann")
+	excused := fileOf("r", "", `{"op":"set","keys":["k"],"values":["free"],"call":0,"outcome":"unknown"}`+"\n"+sound+getAt(80*minute, `"free"`))
+	file := func(text string) string {
+		return said(check.Files(t.Context(), []string{writeFile(t, t.TempDir(), "h", text)}, unhurried))
+	}
+	for _, c := range [][2]string{
+		{file(sound), cut},
+		{file(excused), late},
+		{said(check.Follow(t.Context(), "h", strings.NewReader(excused), unhurried)), late},
+		{file("0 :invoke :read nil\n" + strings.Repeat("\x00", 20) + "\n"), "h:2: the line has zero bytes"},
+	} {
+		if !strings.Contains(c[0], c[1]) {
+			t.Errorf("%q is missing from: %s", c[1], c[0])
+		}
+	}
+	if got := file(fileOf("r", "", sound)); got != "valid: one order explains all 2 operations on 1 key." {
+		t.Error(got)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/history"
 )
@@ -69,6 +70,13 @@ type Result struct {
 	Around   []Quote         `json:"around,omitempty"`  // a few more operations of its keys and time
 	Faults   []history.Fault `json:"faults,omitempty"`  // those in force during it, or else the last before
 
+	// These two say what a Valid rests on that may hide a fault.
+
+	// TakenAsWhole says that a file has no watermarks, so nothing would show if it had lost its last lines.
+	TakenAsWhole bool `json:"taken_as_whole,omitempty"`
+	// LateWrite is the unanswered write that the order takes longest after its call, if that is over 5 s and Options.UnknownWithin is not set.
+	LateWrite *LateWrite `json:"late_write,omitempty"`
+
 	// ValidUpTo, for a stream that is not valid, is a time before which all answers had an order.
 	ValidUpTo *int64 `json:"valid_up_to,omitempty"`
 
@@ -77,6 +85,13 @@ type Result struct {
 
 	untimed bool
 	initial Initial
+}
+
+// A LateWrite may rightly have taken effect so late, but it may also be the excuse for a stale read. Another order may have it earlier.
+type LateWrite struct {
+	Key   string        `json:"key"` // its first
+	Line  int           `json:"line,omitempty"`
+	After time.Duration `json:"after"`
 }
 
 // Unfinished is a reason, and the keys that were left undecided for it.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/harrowgate/tappet/check/internal/explain"
 	"github.com/harrowgate/tappet/check/internal/replay"
@@ -46,8 +48,11 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	if answer.Outcome == search.Ordered {
 		start := c.recorded(c.Initial.Value) // which is absent if keys may start with anything
 		initial := func(key string) replay.Key { return replay.Key{Value: cmp.Or(start, answer.Chosen[key])} }
-		err := replay.Verify(ctx, g.records, initial, answer.Order, c.clock())
-		if g.valid = err == nil; !g.valid && ctx.Err() == nil {
+		r := replay.New(g.records, initial, c.clock())
+		err := r.Verify(ctx, answer.Order)
+		if g.valid = err == nil; g.valid {
+			c.noteDelay(r.LongestDelay(), g.records)
+		} else if ctx.Err() == nil {
 			g.gaveUp = "internal error: the replayer rejected the order that the search found: " + err.Error()
 		}
 		return nil
@@ -73,6 +78,22 @@ func (c *checker) settle(ctx context.Context, g *group, limits search.Limits) *r
 	}
 	g.stuck = r.diagnose(answer.Clue)
 	return nil
+}
+
+// delayWorthTelling is longer than the usual request that times out and then runs.
+const delayWorthTelling = 5 * time.Second
+
+// noteDelay keeps the longest of an order that has been verified.
+func (c *checker) noteDelay(d replay.Delay, of *records) {
+	if d.By < delayWorthTelling || c.UnknownWithin > 0 {
+		return
+	}
+	op := of.Op(d.Op)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lateWrite == nil || d.By > c.lateWrite.After {
+		c.lateWrite = &LateWrite{Key: strings.Clone(op.Keys[0]), Line: op.Line, After: d.By}
+	}
 }
 
 func (r *refutation) lines() string {

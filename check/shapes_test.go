@@ -128,7 +128,7 @@ func TestTheSearchesForHardShapesAreRightOnSmallOnes(t *testing.T) {
 		answer, valid := problem.Solve(t.Context(), search.Limits{MemoryBytes: 1 << 20}), hasOrder(ops, check.Initial{})
 		var err error
 		if answer.Outcome == search.Ordered {
-			err = replay.Verify(t.Context(), opList(ops), func(string) replay.Key { return replay.Key{} }, answer.Order, replay.Clock{})
+			err = replay.New(opList(ops), func(string) replay.Key { return replay.Key{} }, replay.Clock{}).Verify(t.Context(), answer.Order)
 		} else if answer.Outcome == search.Impossible && valid {
 			err = errors.New("it has an order")
 		}

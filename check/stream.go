@@ -118,7 +118,8 @@ func startStream(ctx context.Context, name string, in io.Reader, options *Option
 
 // skim discards the lines that have already been written, and returns the error that ends them, if any. It takes
 // the parser to have caught up once that has mostly been waiting for a while, and gives up on a writer that is always ahead.
-func (s *stream) skim(ctx context.Context) error {
+// It brings the provenance up to date with them.
+func (s *stream) skim(ctx context.Context, all *provenance) error {
 	const sampleEvery, starvedSamples, skimTimeMax = 10 * time.Millisecond, 10, 10 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, skimTimeMax)
 	defer cancel()
@@ -127,7 +128,8 @@ func (s *stream) skim(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case b := <-s.batches:
-			if s.room.Release(b.bytes); b.err != nil {
+			s.room.Release(b.bytes)
+			if *all = b.provenance; b.err != nil {
 				return b.err
 			}
 		case <-sample:

@@ -42,7 +42,7 @@ func (r Result) summary() string {
 	case r.Verdict == Valid && r.Answered == 0:
 		return "one order explains all " + r.extent() + ". None of them was answered, so that shows nothing."
 	case r.Verdict == Valid:
-		return "one order explains all " + r.extent() + "."
+		return "one order explains all " + r.extent() + "." + r.assumptions()
 	}
 	var b strings.Builder
 	b.WriteString("no fault was proved, but the check did not finish.")
@@ -57,6 +57,20 @@ func (r Result) summary() string {
 		fmt.Fprintf(&b, "\n  It is valid up to %s.", explain.Elapsed(*r.ValidUpTo))
 	}
 	return b.String()
+}
+
+func (r Result) assumptions() (text string) {
+	if r.TakenAsWhole {
+		text = "\n  A file with no watermarks is taken to be whole, though it may have lost lines."
+	}
+	if w := r.LateWrite; w != nil {
+		text += fmt.Sprintf("\n  In that order, an unanswered write of %q", w.Key)
+		if w.Line > 0 {
+			text += fmt.Sprintf(" (line %d)", w.Line)
+		}
+		text += " takes effect " + explain.Elapsed(int64(w.After)) + " after its call. If the store allows no such delay, give --unknown-within."
+	}
+	return text
 }
 
 func (u Unfinished) String() string { return u.tell(false) }

@@ -203,6 +203,7 @@ func (s *windowSolver) replay(ctx context.Context, answer search.Answer) error {
 		return fmt.Errorf("the replayer rejected the order that the search found: %w", err)
 	}
 
+	s.noteDelay(r.LongestDelay(), s.records)
 	for _, o := range s.ops {
 		if o.standing == ordered {
 			o.standing = unchecked

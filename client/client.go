@@ -68,6 +68,7 @@ type Options struct {
 	PendingMax int
 
 	// Recorder, if set, is given every Get, Set, Del, Incr and Expire that is sent. Several clients may share one.
+	// It has the count of a Del only if that found all of its keys, or none.
 	// A history has no place for Other, Transaction and Eval, which may write. After one of those, it is incomplete, and the Recorder says so.
 	// That lets the checker judge the run; there is no gain to measure. It is off because the history
 	// grows with every call. Set it in tests and rehearsals. See journal/checker-live.md.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/harrowgate/tappet/history"
@@ -62,6 +63,16 @@ func (call *Call) answer() history.Op {
 		}
 	case call.Kind == Incr:
 		op.Saw = []history.Value{history.Some(strconv.FormatInt(call.N, 10))}
+	case call.Kind == Del && call.If == Always: // A history has no count, but can say that all the keys were there, or none.
+		switch keys := len(slices.Compact(slices.Sorted(slices.Values(call.Keys)))); {
+		case call.N >= int64(keys):
+			op.If = history.IfPresent
+		case call.N > 0:
+		case keys == 1:
+			op.If, op.Outcome = history.IfPresent, history.Refused
+		default:
+			op.If = history.IfAbsent
+		}
 	}
 	return op
 }

@@ -71,6 +71,29 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
+// B3101.
+func TestTheCountOfADelIsRecorded(t *testing.T) {
+	for _, c := range []struct {
+		keys, reply string
+		condition   history.Condition
+		outcome     history.Outcome
+	}{
+		{"a", ":1", history.IfPresent, history.OK},
+		{"a", ":0", history.IfPresent, history.Refused},
+		{"a a", ":1", history.IfPresent, history.OK},
+		{"a b", ":2", history.IfPresent, history.OK},
+		{"a b", ":1", history.Always, history.OK},
+		{"a b", ":0", history.IfAbsent, history.OK},
+		{"a", "-OOM x", history.Always, history.Failed},
+	} {
+		var recorder history.Recorder
+		dial(t, dispatch.StartFake(t, 1, dispatch.InTurn(c.reply)), Options{Timeout: time.Minute, Recorder: &recorder}).Do(t.Context(), Command{Kind: Del, Keys: strings.Fields(c.keys)})
+		if ops, _ := recorder.Ops(); len(ops) != 1 || ops[0].If != c.condition || ops[0].Outcome != c.outcome || ops[0].Validate() != nil {
+			t.Errorf("%+v is recorded as %+v", c, ops)
+		}
+	}
+}
+
 // liveAttempts returns the distinct commands that may have run, or of which a copy may: all but those that were marked and turned away.
 func liveAttempts(sent, answers []string) (live []string) {
 	for i, command := range sent {

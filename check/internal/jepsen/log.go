@@ -75,6 +75,8 @@ func (p *parser) refuseMangledAnswers(text string) error {
 func (p *parser) parseLine(line string) error {
 	match := logLine.FindStringSubmatch(line)
 	switch {
+	case strings.Contains(line, "\x00"):
+		return errors.New("the line has zero bytes, as a crash may leave in place of events; mend this line or remove it")
 	case !strings.HasSuffix(line, "\n") && strings.TrimSpace(line) != "":
 		// A value cut short is still a value, so only the newline shows that the line is whole.
 		return errors.New("the line is cut off; if it is whole, end it with a newline")

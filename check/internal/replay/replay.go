@@ -31,10 +31,9 @@ type Clock struct {
 	UnknownWithin time.Duration
 }
 
-// Verify returns nil if order is a linearization of h, from keys that start as initial says. Each step
+// Verify returns nil if order is a linearization of a new replay's whole history. Each step
 // is the number of an operation, or -1 and a key that expires.
-func Verify(ctx context.Context, h History, initial func(key string) Key, order iter.Seq2[int, string], clock Clock) error {
-	r := New(h, initial, clock)
+func (r *Replay) Verify(ctx context.Context, order iter.Seq2[int, string]) error {
 	for i, key := range order {
 		if err := cmp.Or(ctx.Err(), r.Step(i, key)); err != nil {
 			return err
@@ -66,9 +65,19 @@ type Replay struct {
 	keys    map[string]Key // that have been written
 	used    []bool
 	now     int64
+	latest  Delay
 }
 
-// New begins a replay, for a caller that needs the keys on the way.
+// A Delay is an unanswered write, and how long after its call an order takes it.
+type Delay struct {
+	Op int
+	By time.Duration
+}
+
+// LongestDelay returns that of the steps so far. No verdict depends on it.
+func (r *Replay) LongestDelay() Delay { return r.latest }
+
+// New begins a replay, from keys that start as initial says.
 func New(h History, initial func(key string) Key, clock Clock) *Replay {
 	return &Replay{h: h, clock: clock, initial: initial, keys: map[string]Key{}, used: make([]bool, h.Len()), now: math.MinInt64}
 }
@@ -96,6 +105,9 @@ func (r *Replay) Step(i int, key string) error {
 	r.used[i] = true
 	if err := r.apply(op); err != nil {
 		return fmt.Errorf("line %d: %w", op.Line, err)
+	}
+	if by := time.Duration(r.now - op.Call); !op.Answered() && by > r.latest.By {
+		r.latest = Delay{i, by}
 	}
 	return nil
 }

@@ -46,13 +46,13 @@ func TestWrongOrdersAreRejected(t *testing.T) {
 		{"0124a3", 0, "no expiry"},
 		{"0126a3", 0, "cannot be incremented"},
 	} {
-		err := Verify(t.Context(), h, func(string) Key { return Key{} }, func(yield func(int, string) bool) {
+		err := New(h, func(string) Key { return Key{} }, Clock{Error: c.clockError}).Verify(t.Context(), func(yield func(int, string) bool) {
 			for _, step := range c.order {
 				if step == 'a' && !yield(-1, "a") || step != 'a' && !yield(int(step-'0'), "") {
 					return
 				}
 			}
-		}, Clock{Error: c.clockError})
+		})
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want %q", c.order, err, c.want)
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -29,6 +30,8 @@ type stock struct {
 	dialect dialect
 	// believesErrors takes every error but UNCERTAIN to mean that a write was not done, as a forwarder promises.
 	believesErrors bool
+	// hadSpare is set once the server has sent a reply too many. No call may have been waiting then, so all later ones report it.
+	hadSpare *atomic.Bool
 }
 
 // dialStock connects rueidis to anything that speaks Redis, clustered or not.
@@ -36,6 +39,7 @@ func dialStock(job Job, dial Dial, access resp.Dialer, dialect dialect) (Store, 
 	if access.Username == resp.DefaultUser { // Redis 5 has no users.
 		access.Username = ""
 	}
+	hadSpare := new(atomic.Bool)
 	c, err := rueidis.NewClient(rueidis.ClientOption{
 		InitAddress: job.Addrs, Username: access.Username, Password: access.Password, TLSConfig: access.TLS,
 		DisableCache:      true,
@@ -47,20 +51,23 @@ func dialStock(job Job, dial Dial, access resp.Dialer, dialect dialect) (Store, 
 			ctx, cancel := context.WithTimeout(ctx, dialer.Timeout)
 			defer cancel()
 			conn, err := dial(ctx, addr)
-			if err != nil || config == nil {
-				return conn, err
+			if err != nil {
+				return nil, err
 			}
-			if config.ServerName == "" {
+			if config != nil && config.ServerName == "" {
 				config = config.Clone()
 				config.ServerName, _, _ = net.SplitHostPort(addr)
 			}
-			return tls.Client(conn, config), nil
+			if config != nil {
+				conn = tls.Client(conn, config)
+			}
+			return &countedConn{Conn: conn, hadSpare: hadSpare}, nil
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	return stock{c, dialect, job.Driver == PlainDriver}, nil
+	return stock{c, dialect, job.Driver == PlainDriver, hadSpare}, nil
 }
 
 // multiplex returns rueidis's way of saying up to so many connections a node: a power of two.
@@ -75,7 +82,9 @@ func (s stock) Go(call *client.Call) {
 	go func() {
 		ctx, cancel := context.WithDeadline(context.Background(), call.Deadline)
 		call.Result = client.Result{Saw: call.Saw[:0], Outcome: client.Done}
-		if call.Kind == client.Get {
+		if s.hadSpare.Load() {
+			call.Outcome, call.Err = client.NotDone, errSpareReply
+		} else if call.Kind == client.Get {
 			if call.Err = s.read(ctx, call); call.Err != nil {
 				call.Outcome = client.NotDone
 			}

@@ -66,6 +66,9 @@ func (f *file) place(r *check.Result) {
 			}
 		}
 	}
+	if r.LateWrite != nil && f.dropped {
+		r.LateWrite.Line = 0
+	}
 	for _, u := range r.Unfinished {
 		if u.Stuck != nil {
 			u.Stuck.Line = 0
