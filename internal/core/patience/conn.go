@@ -60,13 +60,12 @@ type Event struct {
 	Succeeded  bool // Reply
 	WasCopy    bool // Reply: it refuses the request as a possible copy.
 	Backlogged bool // Take, Tick: there is input that cannot be read yet, behind which the client may have closed.
+	Unheard    bool // Tick: the node is cut off, or has just stood still, so the others may have had no warning.
 
-	// Write is for Take and Reply. It is a hash of the client's host and login and of the request, if that
+	// Write is for Take and Reply. It is a hash of the client's login and of the request, which is the same at every node, if that
 	// would take effect again when resent. It is 0 for a read, a request that blocks, and one with a token.
 	// But a request that keeps the input behind it from being taken stands for the writes that may be there.
 	Write uint64
-	// Host is for Take. It is the host's part of that hash. The rest, which is Write^Host, is the same at every node.
-	Host uint64
 	// Since is for Take. It is the earliest time at which the request may have arrived.
 	Since time.Duration
 	// Unseen is for Take. The request arrived while the forwarder stood still for StalledAfter, so a copy may have come right behind it.
@@ -100,7 +99,6 @@ type Conn struct {
 	servedAt  time.Duration // When a request last succeeded, or the client made room for replies.
 	repliedAt time.Duration // The same, but an error counts too.
 	inputAt   time.Duration
-	host      uint64
 
 	volley   volley
 	pieces   pieces
@@ -136,6 +134,7 @@ type volley struct {
 
 	unsureUntil time.Duration // If the connection ends before then, the client may have missed a late reply.
 	hasCopy     bool
+	isUnheard   bool
 	taken       int           // These are all its requests.
 	replied     int           // So many of them have had replies.
 	streamsFrom time.Duration // See Warning.Streams.
@@ -205,6 +204,10 @@ func (c *Conn) WaitsSince(arrived time.Duration) time.Duration { return max(arri
 
 // GaveUp reports whether the client has left after a wait, so that nothing more may be sent for it.
 func (c *Conn) GaveUp() bool { return c.gaveUp }
+
+// IsUnheard reports whether the volley has stalled, and its client could have resent it at another node with no sign here and no warning there.
+// The copy may then run and be forgotten before the original reaches its leader.
+func (c *Conn) IsUnheard() bool { return c.volley.isUnheard }
 
 // WasSlow reports whether the last volley has had a reply so late, and so lately, that its client may have timed out and may still resend it.
 // Only then does it matter that a reply which was written may not have been read. So only then need the forwarder count
@@ -309,7 +312,7 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	if c.heldAt, c.hasUntaken = 0, len(e.Bytes) > 0; e.Write != 0 {
 		isFirst := v.first == 0
 		if isFirst {
-			v.first, c.host = e.Write, e.Host
+			v.first = e.Write
 			v.follow(e.Bytes)
 		}
 		c.writes = c.memory.Append(c.writes, write{e.Write, e.Since, v.bytes - len(e.Bytes), isFirst, false})
@@ -327,6 +330,7 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 		}
 	}
 	if e.Unseen || waited >= e.stalledAfter() { // Its copy may be waiting to be taken too.
+		v.isUnheard = v.isUnheard || v.first != 0 && (e.Unseen || e.Backlogged && c.hasUntaken)
 		c.mark(now, e.Since, shared)
 	}
 	return verdict
@@ -353,7 +357,7 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 			return Run, false
 		case m == nil || piece != nil && piece.requests >= m.requests:
 			m = piece
-		case e.CanWait && len(e.Bytes) == 0 && len(m.following) > 0: // Every push of Sidekiq's begins with the same write.
+		case e.CanWait && len(e.Bytes) < max(1, m.needs) && len(m.following) > 0: // Every push of Sidekiq's begins with the same write.
 			return Wait, false
 		}
 		*k = copying{m, cmp.Or(piece, m), m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.bytes - len(e.Bytes), m.lease.until, false}
@@ -382,6 +386,7 @@ func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {
 	case c.ended: // It closed too soon to have timed out, and may only have closed its own half.
 		c.gaveUp = c.gaveUp || silence >= Usual
 	case silence >= limit:
+		c.volley.isUnheard = c.volley.isUnheard || e.Backlogged || e.Unheard && c.HasWrite()
 		c.mark(now, now-limit, shared)
 	}
 	if e.Backlogged && !c.ended {
@@ -459,7 +464,9 @@ func (c *Conn) mark(now, arrivedBy time.Duration, shared Shared) {
 
 func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 	v, hasUnread := &c.volley, c.isBacklogged && !c.ended
-	if v.first != 0 && (c.ended || c.delivery.isCut || c.silence(now) > c.open.patience) { // Otherwise it will have an answer before it resends.
+	isOverdue := c.silence(now) > c.open.patience || c.open.patience == WhileHeard && v.isUnheard
+	if v.first != 0 && (c.ended || c.delivery.isCut || isOverdue) { // Otherwise it will have an answer before it resends.
+		c.open.retire(now, c.readWrites())
 		c.open.doubt()
 	}
 	if c.lease == nil {
@@ -472,7 +479,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 		}
 		v.mark = &mark{
 			lease: c.lease, count: 1, isVolley: true, following: bytes.Clone(v.following), requests: v.requests + max(0, c.copying.left),
-			goesOn: !c.gaveUp && len(v.following) > 0, bytes: v.bytes, hasUnread: hasUnread,
+			goesOn: !c.gaveUp && len(v.following) > 0, bytes: v.bytes, hasUnread: hasUnread, needs: c.copyNeeds(),
 		}
 		marks.add(v.first, v.mark)
 		c.share(marks)
