@@ -164,10 +164,13 @@ func (c *conn) policyFor(k *call) *command.Policy {
 	}
 	own, who, flushed := *c.policy, c.actor().onBehalfOf(k.relayedFor), new(atomic.Bool)
 	who.database, k.awaitsRecord = int(k.Database()), flushed.Load
-	own.Witness = func(row *command.Row, denial *access.Denial) {
-		if who.witness(row, denial); denial == nil {
+	flushed.Store(isAdmin && k.mayHaveRun()) // A repeat does not run again, and its first attempt may still lack its line.
+	own.Witness = func(row *command.Row, denial *access.Denial) error {
+		err := who.witness(row, denial)
+		if denial == nil && err == nil {
 			flushed.Store(true)
 		}
+		return err
 	}
 	return &own
 }

@@ -14,6 +14,8 @@ import (
 
 // This file tells the audit log what users do. An admin's action is acknowledged only once its line is on the disk.
 
+const errUnrecorded command.Failure = "ERR this process cannot write its audit log, so it empties no database and changes no setting; see its own log for why"
+
 // An actor is a user at an address, as the audit log shows it. Any goroutine may use one.
 type actor struct {
 	log     *auditlog.Log
@@ -43,8 +45,10 @@ func (a actor) refused(d *access.Denial, context string) {
 	a.record(auditlog.Event{Kind: auditlog.Refused, Command: d.Command, Reason: string(d.Reason), Context: context, Object: d.Object})
 }
 
-func (a actor) witness(row *command.Row, denial *access.Denial) {
+func (a actor) witness(row *command.Row, denial *access.Denial) error {
 	switch {
+	case denial == nil && a.log.IsFailing():
+		return errUnrecorded
 	case denial == nil:
 		a.record(auditlog.Event{Kind: auditlog.Flush, Command: row.Name, Database: a.database, Context: scriptContext})
 	case row == nil:
@@ -52,6 +56,7 @@ func (a actor) witness(row *command.Row, denial *access.Denial) {
 	default:
 		a.refused(denial, scriptContext)
 	}
+	return nil
 }
 
 const scriptContext = "lua"
@@ -68,7 +73,10 @@ func (c *conn) recordLogin(login security.Login, rights security.Rights) {
 }
 
 // recordFlush is for a batch that has an Admin command. All are flushes, but for the step that brings a catalog of functions.
-func (c *conn) recordFlush(k *call) {
+func (c *conn) recordFlush(k *call) error {
+	if c.server.config.Audit.IsFailing() && !k.mayHaveRun() {
+		return errUnrecorded
+	}
 	for _, row := range k.Rows() {
 		if row.Flags&command.Admin != 0 {
 			kind := auditlog.Flush
@@ -79,10 +87,14 @@ func (c *conn) recordFlush(k *call) {
 				k.awaitsRecord = func() bool { return true }
 			}
 			c.actor().onBehalfOf(k.relayedFor).record(auditlog.Event{Kind: kind, Command: row.Name, Database: int(k.Database())})
-			return
+			break
 		}
 	}
+	return nil
 }
+
+// mayHaveRun reports whether there may have been an earlier attempt, so that no error may say that nothing was done.
+func (k *call) mayHaveRun() bool { return k.HasToken() && !k.First }
 
 // awaitRecords blocks for at most as long as a write may take.
 func (a actor) awaitRecords() error {

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -50,9 +51,18 @@ func TestAFlushThatCannotBeRecordedIsNotAcknowledged(t *testing.T) {
 	must(t, log.Sync(t.Context()))
 	must(t, os.Remove(path))
 	must(t, os.Mkdir(path, 0o700))
-	for _, flush := range flushing {
-		if reply := root.askAll(flush)[0]; !strings.Contains(reply, "audit log") {
-			t.Errorf("%s got %s", flush, reply)
+	// B3401, B3402. A forwarder repeats what is UNCERTAIN, and passes an ERR on.
+	once := fmt.Sprintf("%08x-%04x-7000-8000-000000000001", g.wall>>16, g.wall&0xffff)
+	script := []string{"ONCE", "{t}", once, "EVAL", "redis.pcall('FLUSHDB') redis.call('SET', KEYS[1], 1)", "1", "{t}"}
+	for _, step := range []struct {
+		words []string
+		want  string
+	}{
+		{script, "UNCERTAIN"}, {script, "UNCERTAIN"}, {[]string{"FLUSHALL"}, "ERR"},
+		{[]string{"EVAL", "return redis.pcall('FLUSHDB')", "1", "{t}"}, "ERR"}, {forwarded("", "flushdb"), "ERR"},
+	} {
+		if reply := strings.TrimPrefix(root.askRaw(step.words), "-"); !strings.HasPrefix(reply, step.want) || !strings.Contains(reply, "audit log") {
+			t.Errorf("%q got %q", step.words, reply)
 		}
 	}
 	root.play("EVAL \"return 1\" 1 {t} -> 1")

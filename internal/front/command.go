@@ -227,7 +227,11 @@ func (c *conn) unsupported(name []byte) {
 // submit hands a call's batch, which names so many keys, to the store.
 func (c *conn) submit(k *call, keys int) {
 	if k.Policy = c.policyFor(k); k.Flags()&command.Admin != 0 {
-		c.recordFlush(k)
+		if err := c.recordFlush(k); err != nil {
+			c.refuse(err.Error())
+			k.release()
+			return
+		}
 	}
 	if k.Flags()&(command.Publishes|command.Scripted) != 0 {
 		keys = k.readyToPublish(keys)

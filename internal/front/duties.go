@@ -7,7 +7,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/security"
-	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // An admin's commands run off the loop. Some of them are open to users with a duty, if the arguments ask for no more than that.
@@ -46,7 +45,7 @@ func (t task) authorizeUse(cmd *row, args [][]byte) error {
 	}
 	t.actor.record(auditlog.Event{Kind: kind, Command: name, Object: use.Detail, Routine: use.Routine})
 	if !use.Routine && t.actor.awaitRecords() != nil {
-		return resp.ServerError("ERR this process cannot write its audit log, so nothing was done; see its own log for why")
+		return errUnrecorded
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func (t *transaction) watchFailed() bool {
 // appendAbort answers a watched EXEC that has not run. Its own error could have the client send the transaction again, with no WATCH.
 // A null says that it never ran, which is not known if an earlier attempt had the same token.
 func (k *call) appendAbort(b []byte, why string) []byte {
-	if k.HasToken() && !k.First {
+	if k.mayHaveRun() {
 		return resp.AppendError(b, execAbort(why))
 	}
 	return k.version.AppendItem(b, reply.Item{Kind: reply.NullArray})

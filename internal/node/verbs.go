@@ -22,6 +22,9 @@ func useOfVerb(verb string, argument []byte) front.VerbUse {
 		}
 		return use
 	}
+	if c := (cluster.Configure{}); verb == "config" && json.Unmarshal(argument, &c) == nil && c.Set == nil { // It only reads.
+		return front.VerbUse{Routine: true}
+	}
 	switch verb {
 	case "identify", "overview", "phases", "replicas", "scrub", "site", "top":
 		return front.VerbUse{Duty: security.Monitor, Routine: true}

@@ -33,7 +33,7 @@ func TestABackupUserCanSendNothingThatWrites(t *testing.T) {
 // B3078
 func TestNoSecretOfASettingReachesTheAuditLog(t *testing.T) {
 	for _, value := range []string{"s3://KEY:hunter2@bucket/a", "S3://KEY:a/b+hunter2@bucket", "https://KEY:hunter2@host:9000/bucket", "age1abc,AGE-SECRET-KEY-hunter2"} {
-		if use := useOfVerb("config", fmt.Appendf(nil, `{"name":"archive","value":%q}`, value)); strings.Contains(use.Detail, "hunter2") || !strings.Contains(use.Detail, "archive") {
+		if use := useOfVerb("config", fmt.Appendf(nil, `{"set":{"name":"archive","value":%q}}`, value)); strings.Contains(use.Detail, "hunter2") || !strings.Contains(use.Detail, "archive") {
 			t.Errorf("the log would have %s", use.Detail)
 		}
 	}

@@ -95,7 +95,9 @@ func (e *Eval) check(args [][]byte) error {
 		e.call.endTrial()
 		return e.call.PassedLimit()
 	case row.Flags&Admin != 0 && e.call.draft != nil:
-		policy.report(row, nil)
+		if err := policy.report(row, nil); err != nil {
+			return err
+		}
 	}
 	copy(args[0], row.Name) // Commands expect their names in lower case, as a batch has them.
 	if err := e.parsed.Parse(row, args); err != nil {

@@ -17,9 +17,9 @@ type Policy struct {
 	Denied Flags // The sender may run no command that has one of these.
 	Limits *access.Limits
 	// Witness, if set, is told of what a running command is refused, with a nil Denial for an Admin command that a script runs.
-	// The row is that of a script's command, and is nil for an option of SORT.
+	// The row is that of a script's command, and is nil for an option of SORT. An error keeps that Admin command from running.
 	// Any thread may call it, and does so again whenever the batch is run again.
-	Witness func(row *Row, _ *access.Denial)
+	Witness func(row *Row, _ *access.Denial) error
 }
 
 // Check returns why the sender may not send these arguments, which must fit the row's Arity, or nil. It does not go by the row's flags.
@@ -120,10 +120,11 @@ func (p *Policy) limits() *access.Limits {
 	return p.Limits
 }
 
-func (p *Policy) report(row *Row, denial *access.Denial) {
-	if p != nil && p.Witness != nil {
-		p.Witness(row, denial)
+func (p *Policy) report(row *Row, denial *access.Denial) error {
+	if p == nil || p.Witness == nil {
+		return nil
 	}
+	return p.Witness(row, denial)
 }
 
 // seal ties the hash in a retry record to a user who has limits. Such a user must not get the reply that another had

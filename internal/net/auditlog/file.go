@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -30,6 +31,7 @@ type file struct {
 	waiting  []line
 	lost     int64
 
+	failing   atomic.Bool
 	unwritten []byte // Only the writer uses these two.
 	failure   error
 
@@ -74,6 +76,9 @@ func (l *Log) Sync(ctx context.Context) error {
 		}
 	}
 }
+
+// IsFailing reports whether the last try to write the file has failed.
+func (l *Log) IsFailing() bool { return l.HasFile() && l.file.failing.Load() }
 
 func (f *file) add(e Event, now time.Time) {
 	f.mu.Lock()
@@ -131,7 +136,8 @@ func (f *file) write() {
 		if err != nil && f.failure == nil {
 			f.log.Error("cannot write the audit log; keeping its lines in memory", "reason", err)
 		}
-		if f.failure = err; err != nil {
+		f.failure = err
+		if f.failing.Store(err != nil); err != nil {
 			return
 		}
 	}

@@ -31,14 +31,14 @@ const (
 	lastLine  = "# end of users"
 )
 
-// wasCut can only see some cuts in a file that people or an earlier release have written.
+// wasCut can only see some cuts in lines that people or an earlier release have added.
 func wasCut(text string) bool {
 	lines := strings.Split(text, "\n")
 	has := func(wanted string) bool {
 		return slices.ContainsFunc(lines, func(line string) bool { return strings.TrimSpace(line) == wanted })
 	}
-	if has(firstLine) {
-		return !has(lastLine)
+	if has(firstLine) && !has(lastLine) {
+		return true
 	}
 	unended := strings.TrimSpace(lines[len(lines)-1])
 	fields, _ := splitLine(unended)

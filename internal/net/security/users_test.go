@@ -137,8 +137,10 @@ func TestAFileOfAnEarlierReleaseLoadsUnlessALimitedLineIsCut(t *testing.T) {
 		"#extended: crm read-write" + hash:              false,
 		"#extended: crm read-write" + hash + hash + " ": false,
 	} {
-		if err := new(Users).UnmarshalText([]byte("admin admin" + hash + "\n" + last)); (err == nil) != loads {
-			t.Errorf("a file that ends with %q gives %v", last, err)
+		for _, marks := range []string{"", firstLine + "\n" + lastLine + "\n"} { // B3403
+			if err := new(Users).UnmarshalText([]byte("admin admin" + hash + "\n" + marks + last)); (err == nil) != loads {
+				t.Errorf("a file that ends with %q gives %v", marks+last, err)
+			}
 		}
 	}
 }

@@ -1,0 +1,11 @@
+# B3402: a flush that could not be recorded was never answered
+
+A model that tried to break the fix of [B3083](3083-a-flush-had-no-audit-line.md) sent `FLUSHDB` through a proxy while the leader's audit log could not be written. The database was emptied, and no answer came in 30 s. No release had this.
+
+**Cause.** Every attempt got `UNCERTAIN`, and a forwarder repeats that without limit in a numbered database. `tappet config URL`, which only reads, was refused too.
+
+**Fix.** A first attempt gets `ERR` before it runs, if the log is known to be failing. We cannot say that of a repeat, whose first attempt may have run.
+
+**Cost.** If the flush's own line is the first that cannot be written, its forwarder still waits until the log is mended, or its patience ends.
+
+**Test.** `front.TestAFlushThatCannotBeRecordedIsNotAcknowledged`.
