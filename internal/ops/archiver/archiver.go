@@ -34,6 +34,7 @@ type Archiver struct {
 	Log            *slog.Logger
 
 	shipping atomic.Pointer[shipping] // It is nil while the archive is off.
+	errands  atomic.Int32             // These are being run for other nodes.
 }
 
 // RoomBytes bounds the spool, and likewise the log that the replicas keep for the archive. It gives way when the node is short of memory.
@@ -61,14 +62,14 @@ func (a *Archiver) write(ctx context.Context, store Store, m *placement.Map) {
 	s := newShipping(a, store, m)
 	a.shipping.Store(s)
 	defer a.shipping.Store(nil)
+	go s.ways.mend(writing)
 	go s.storePieces(writing)
 	go s.storeBases(writing)
 	go s.sealWhileLeading(writing)
 	for s.isCurrent() && s.awaitPoll(writing) {
 		s.collect(writing)
 	}
-	s.locked(func() { s.shipper.SetRoom(0) })                                          // A write that hangs would otherwise keep the spool.
-	_ = store.Visit(ctx, func(e *engine.Engine) { archiving.Release(e.Map, e.Group) }) // It fails only as the node stops.
+	s.locked(func() { s.shipper.SetRoom(0) }) // A write that hangs would otherwise keep the spool.
 }
 
 // Overview says how the archive stands, or returns nil while it is off.
