@@ -9,3 +9,10 @@ The drain has a file of its own, and no longer parks pops among the calls that m
 **What we did not do.** The simulator still has its own stand-in for this code, which reads sockets. So these rules are tested on real sockets, in package `forward`, with a scripted leader.
 
 We also thought of writing a pop's reply to a connection that has ended, and giving the item back if a reset comes before the acknowledgement. That would need no limit of 150 ms. But a load balancer acknowledges for a client that has gone, and a client that has read the reply may close before its kernel acknowledges it. The item would then have two owners.
+
+**What it costs.** Each request has a few more tests of flags, and no more allocations. `go test ./internal/front -run XXX -bench 'Pipeline$' -benchtime 2s` ran alternately on four cores of a busy machine, too busy to resolve a difference of this size. It uses a cluster address, and a plain one was not measured.
+
+| Time for a request | Before | After |
+|---|---|---|
+| Alone, in µs | 86.9, 84.9, 85.9 | 83.9, 81.2, 83.5 |
+| In pipelines of 100, in µs | 2.58, 2.87, 2.84 | 3.17, 2.82, 3.00 |
