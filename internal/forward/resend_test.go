@@ -354,22 +354,24 @@ func TestACopyThatComesFromAnotherAddressIsRefused(t *testing.T) {
 // B3243. ioredis resends only what is unanswered, which leaves the WATCH out.
 func TestTheCopyOfAWatchedTransactionIsRefused(t *testing.T) {
 	t.Parallel()
-	arrived := make(chan struct{}, 100)
-	r := newRigAt(t, &front.Plain{Patience: 20 * time.Second}, nil, func(a attempt) string {
-		if a.token == "" {
-			return bulk("ticket")
-		}
-		arrived <- struct{}{}
-		return silence
-	})
-	first := r.send("WATCH sales")
-	first.expect("OK")
-	first.send("MULTI", "INCR sales", "EXEC").expect("OK", "QUEUED")
-	<-arrived
-	time.Sleep(time.Second)
-	first.Conn.Conn.(*net.TCPConn).CloseWrite()
-	first.expect("UNCERTAIN")
-	r.send("MULTI", "INCR sales", "EXEC").expect("OK", "QUEUED", errResent)
+	for _, watched := range []string{"sales", "another-slot"} {
+		arrived := make(chan struct{}, 100)
+		r := newRigAt(t, &front.Plain{Patience: 20 * time.Second}, nil, func(a attempt) string {
+			if a.token == "" {
+				return bulk("ticket")
+			}
+			arrived <- struct{}{}
+			return silence
+		})
+		first := r.send("WATCH " + watched)
+		first.expect("OK")
+		first.send("MULTI", "INCR sales", "EXEC").expect("OK", "QUEUED")
+		<-arrived
+		time.Sleep(time.Second)
+		first.Conn.Conn.(*net.TCPConn).CloseWrite()
+		first.expect("UNCERTAIN")
+		r.send("MULTI", "INCR sales", "EXEC").expect("OK", "QUEUED", errResent)
+	}
 }
 
 // B3242. The node has an empty disk, and so learns only later that its cluster has tallies.

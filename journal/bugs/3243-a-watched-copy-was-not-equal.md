@@ -7,9 +7,8 @@
 **Cause.** The hash of a write included the tickets of its watches, which differ in each attempt.
 
 **Fix.** It leaves them out, as the fingerprint in a retry record always has. Both now take their bytes from `Batch.Unwatched`.
+A transaction also went to the slot of its first watched key, so a copy with no `WATCH` could go to another leader. At a plain address it now goes to the slot of its first command.
 
 **Cost.** Equal watched transactions at several nodes now take the second trip that other equal writes do.
-
-**What is left.** A transaction goes to the slot of its first watched key. If its first command has another slot, a copy with no `WATCH` goes to another leader, and by reading is not recognised.
 
 **Test.** `forward.TestTheCopyOfAWatchedTransactionIsRefused`.
