@@ -192,3 +192,14 @@ func TestALoginsFirstRequestWaitsOutAnOutage(t *testing.T) {
 	r.unheard.Unlock()
 	u.expect("OK", "done")
 }
+
+// B3029.
+func TestBullMQUnderATagWaitsForItsNodeToStart(t *testing.T) {
+	t.Parallel()
+	r := newRigAt(t, tallying(), nil, func(attempt) string { return "+done\r\n" })
+	r.cluster.Store("")
+	queue := r.send("EVAL return 1 {q}:stalled")
+	time.Sleep(time.Second)
+	r.cluster.Store("test")
+	queue.expect("done")
+}

@@ -36,7 +36,7 @@ func (c *conn) awaitsStart(k *call, keys int) bool {
 	case k.patience != 0:
 		_ = c.checkCluster(commands["get"], nil) // If that fails, the call is turned away, and the next command is told why.
 		return false
-	case c.database == 0 && c.patience(&k.Batch) != patience.Unlimited || k.admit() != "":
+	case c.database == 0 && c.patience(&k.Batch) < patience.WhileHeard || k.admit() != "":
 		return false
 	}
 	k.alone = true
