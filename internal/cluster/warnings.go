@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harrowgate/tappet/internal/cluster/gossip"
 	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -32,7 +30,8 @@ type warnings struct {
 	// next has a channel for each node that is being warned. That holds only the latest report, which replaces all earlier ones.
 	next map[placement.NodeID]chan []patience.Warning
 
-	isAsking, isUnheard atomic.Bool // See IsUnheard.
+	isAsking atomic.Bool // See Reach.
+	reach    atomic.Uint32
 }
 
 // AcceptWarnings must be called before Serve.
@@ -104,37 +103,49 @@ func (m *Member) keepWarning(to placement.NodeID, next chan []patience.Warning) 
 	}
 }
 
-// IsUnheard reports whether a machine of this node's cell was silent when it was last asked for a connection, and asks again.
+// Reach says which other machines of this node's cell answered when they were last asked for a connection, and asks again.
 // Gossip is slower, and cannot tell a cut from a node that has paused or died. Only behind a cut can clients be served by a node that has had no warning.
-func (m *Member) IsUnheard() bool {
+func (m *Member) Reach() patience.Reach {
 	v, w := m.View(), &m.warnings
 	if v != nil && w.isAsking.CompareAndSwap(false, true) {
 		go func() {
 			ctx, cancel := context.WithTimeout(m.streams.open, tally.WordWithin)
 			defer cancel()
-			var dials errgroup.Group
-			for _, n := range v.Map.Present() {
-				if n.ID != v.Self && n.Cell == v.Map.Node(v.Self).Cell {
-					dials.Go(func() error { return m.knock(ctx, v.Peer(n.ID).Peer) })
-				}
-			}
-			w.isUnheard.Store(dials.Wait() != nil)
+			w.reach.Store(uint32(m.knockAtCell(ctx, v)))
 			<-ctx.Done()
 			w.isAsking.Store(false)
 		}()
 	}
-	return w.isUnheard.Load()
+	return patience.Reach(w.reach.Load())
 }
 
-// knock fails unless the machine accepts a connection, or refuses it.
-func (m *Member) knock(ctx context.Context, addr string) error {
-	conn, err := m.config.Dial(ctx, addr)
-	if err == nil {
-		conn.Close()
-	} else if !errors.Is(err, syscall.ECONNREFUSED) {
-		return err
+// knockAtCell takes a refusal for an answer too.
+func (m *Member) knockAtCell(ctx context.Context, v *placement.View) patience.Reach {
+	var dials sync.WaitGroup
+	var someAnswer, someAreSilent atomic.Bool
+	for _, n := range v.Map.Present() {
+		if n.ID == v.Self || n.Cell != v.Map.Node(v.Self).Cell {
+			continue
+		}
+		dials.Go(func() {
+			conn, err := m.config.Dial(ctx, v.Peer(n.ID).Peer)
+			if err == nil {
+				conn.Close()
+			}
+			if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+				someAnswer.Store(true)
+			} else {
+				someAreSilent.Store(true)
+			}
+		})
 	}
-	return nil
+	switch dials.Wait(); {
+	case !someAreSilent.Load():
+		return patience.ToAll
+	case someAnswer.Load():
+		return patience.ToSome
+	}
+	return patience.ToNone
 }
 
 func (m *Member) serveWarnings(ctx context.Context, conn net.Conn, from placement.NodeID) {

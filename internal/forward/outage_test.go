@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	rule "github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/lab/known"
@@ -155,7 +156,7 @@ func TestAJobQueueAtANodeWaitsByDefault(t *testing.T) {
 func TestAJobQueuesWriteIsGivenUpOnceItsNodeCannotWarnOfIt(t *testing.T) {
 	t.Parallel()
 	plain := tallying()
-	plain.IsUnheard = func() bool { return true }
+	plain.Reach = func() rule.Reach { return rule.ToSome }
 	queue := newRigAt(t, plain, nil, outage(new(atomic.Bool))).send("SELECT 1")
 	queue.expect("OK")
 	began := time.Now()

@@ -36,8 +36,8 @@ type Plain struct {
 	IsProxy  bool
 	// Warn, if set, passes a report to the HearWarnings of the other nodes' plain addresses. It must not block.
 	Warn func([]patience.Warning)
-	// IsUnheard, if set, reports whether those may be out of reach. It must not block, and lags by a second after it has long gone unasked.
-	IsUnheard func() bool
+	// Reach, if set, says how many of those answer. It must not block, and says something new only 0.5 s after it has been asked.
+	Reach func() patience.Reach
 	// Tallying is nil at a proxy.
 	Tallying *Tallying
 

@@ -255,12 +255,10 @@ func (l *loop) watchWaiting() {
 		maps.Copy(l.waiting, l.conns)
 	}
 	l.watchedAt = l.now
-	isUnheard := l.server.config.Plain.IsUnheard
 	for c := range l.waiting {
 		switch k := c.head; {
 		case k != nil && !k.done && !k.mayStillBlock(), k == nil && c.shutOut > 0:
-			unheard := k != nil && k.whileHeard && (gap >= patience.GiveUpAfter || isUnheard != nil && isUnheard())
-			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged(), Unheard: unheard})
+			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged(), Reach: c.reach()})
 		case c.isBacklogged() && c.phase != closed:
 			c.step(patience.Event{Kind: patience.Tick, Backlogged: true, Blocks: true})
 		default:
@@ -269,6 +267,21 @@ func (l *loop) watchWaiting() {
 	}
 	l.checkActive()
 	l.warnOtherNodes()
+}
+
+// reach is for a Tick. Only a job queue's patience depends on it.
+func (c *conn) reach() (reach patience.Reach) {
+	l, k := c.loop, c.head
+	if k == nil || !k.whileHeard {
+		return patience.ToAll
+	}
+	if ask := l.server.config.Plain.Reach; ask != nil {
+		reach = ask()
+	}
+	if l.wokeAt == l.now {
+		return max(reach, patience.ToSome)
+	}
+	return reach
 }
 
 func (c *conn) isBacklogged() bool { return c.paused && c.readable && c.server.isPlain() }

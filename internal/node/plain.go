@@ -19,7 +19,7 @@ import (
 func (n *node) newPlain(config front.Config, ports *ports) (*forward.Server, error) {
 	config.Plain = &front.Plain{
 		Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience,
-		Warn: n.member.Warn, IsUnheard: n.member.IsUnheard,
+		Warn: n.member.Warn, Reach: n.member.Reach,
 		Tallying: &front.Tallying{Book: tally.NewBook(rand.Uint64(), new(sync.Mutex)), Node: n.tallyingID, Ask: n.member.AskRivals},
 	}
 	config.Beside, config.Keys = n.server, nil

@@ -19,16 +19,15 @@
 
 Whether a node is unheard is a fact that it can ask for. The machine of a paused node accepts a connection, that of a dead one refuses it, and only a cut or a loss of power is silent.
 
-**What is left.** Two things, which are the two sides of one choice.
+**What is left** is B3280. A job queue still gets an error if its own node is cut off for 1 s, or frozen for 2.7 s. So it does in a stall of 2.7 s while a machine of its cell has no power.
+Take a node that is cut off for 10 s, and a write that arrives meanwhile. In one history its client waits. In another it resends at a second node after 3 s, and leaves its connection open. The copy runs, and is forgotten 3 s later.
+When the cut heals, the node and the leader have the same state in both, so the write either fails the first client or runs twice for the second. `--patience unlimited` chooses the latter.
 
-- A job queue still gets an error after 2.7 s if its own node is cut off or frozen. Take a node that is cut off for 10 s, and a write that arrives meanwhile. In one history its client waits. In another it resends at a second node after 3 s, and leaves its connection open. The copy runs, and is forgotten 3 s later.
-  When the cut heals, the node and the leader have the same state in both, so the write either fails the first client or runs twice for the second. `--patience unlimited` chooses the latter.
-- A cut of under 2.7 s that parts a node from its clients too can hold a client's close back. If a write had reached the node and not yet its leader, it then runs beside its copy. The early error used to prevent that. It is [B2362](2362-an-original-arrives-after-a-cut.md) again, with a window of one round trip where that has the whole cut.
-  A client that stays open also gets through a cut which lies only between cells, or behind a relay that still accepts connections.
+The node asks only its own cell, and believes a relay that accepts connections. So a copy that the early error used to stop can still run if a cut lies only between cells, or behind such a relay, and the client's close does not arrive. That is by reasoning. [B3282](3282-a-cut-hid-a-queues-close.md) was a wider hole in our first version.
 
 **Measured.** With three nodes and packets really dropped, one node was cut off for 1.5, 3.2, 4 and 10 s. Six clients in database 1 had timeouts from 1 to 60 s, closed or did not, and resent at another node. No write ran twice. A client with no timeout had its reply after the other two nodes had paused for 12 s, and after they had been down for as long.
 
-**Cost.** A node opens a connection to each of its cell's nodes twice a second, while a job queue's write has waited for over a second or two. The guard has about 70 more lines.
+**Cost.** A node opens a connection to each of its cell's nodes twice a second, while a job queue's write is over 0.35 s old. The guard has about 120 more lines.
 
 **Tests.** `sim.TestAJobQueueAtAPlainAddressOutlastsAStall`, `forward.TestAJobQueueAtANodeWaitsByDefault` and `resends.TestAJobQueueGetsNoErrorWhenOtherNodesRestartOrPause`.
 That B1028 stays away is `sim.TestAJobQueuesWriteThatIsResentElsewhereRunsOnce`, with two planted bugs. The seeded runs now let a job queue's clients resend elsewhere too.

@@ -60,7 +60,8 @@ type Event struct {
 	Succeeded  bool // Reply
 	WasCopy    bool // Reply: it refuses the request as a possible copy.
 	Backlogged bool // Take, Tick: there is input that cannot be read yet, behind which the client may have closed.
-	Unheard    bool // Tick: the node is cut off, or has just stood still, so the others may have had no warning.
+
+	Reach Reach // Tick
 
 	// Write is for Take and Reply. It is a hash of the client's login and of the request, which is the same at every node, if that
 	// would take effect again when resent. It is 0 for a read, a request that blocks, and one with a token.
@@ -76,8 +77,17 @@ type Event struct {
 	Bytes []byte
 }
 
+// A Reach says how far a node gets through the network.
+type Reach uint8
+
+const (
+	ToAll  Reach = iota
+	ToSome       // Other nodes may have had no warning. The same goes for a node that has just stood still.
+	ToNone       // The cut may hide the ends of its clients' connections too.
+)
+
 func (e *Event) stalledAfter() time.Duration {
-	if e.Backlogged {
+	if e.Backlogged || e.Reach == ToNone {
 		return GiveUpAfter
 	}
 	return StalledAfter
@@ -386,7 +396,7 @@ func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {
 	case c.ended: // It closed too soon to have timed out, and may only have closed its own half.
 		c.gaveUp = c.gaveUp || silence >= Usual
 	case silence >= limit:
-		c.volley.isUnheard = c.volley.isUnheard || e.Backlogged || e.Unheard && c.HasWrite()
+		c.volley.isUnheard = c.volley.isUnheard || e.Backlogged || e.Reach != ToAll && c.HasWrite()
 		c.mark(now, now-limit, shared)
 	}
 	if e.Backlogged && !c.ended {

@@ -38,6 +38,7 @@ type forwarder struct {
 type forwarderSettings struct {
 	isPlain        bool          // It is no proxy.
 	hasNoTallies   bool          // A test can then show that the other rules work by themselves.
+	keepsSome      bool          // Some other machine still answers it in a cut, which is then none between it and its clients.
 	losesWarnings  bool          // A cut of what it sends drops these too.
 	setting        time.Duration // This is its patience, or 0 for the default.
 	window         int           // It takes no more of a connection's requests while so many are unanswered.
@@ -80,7 +81,7 @@ func (f *forwarder) tick() {
 	open := f.conns[:0]
 	for _, c := range f.conns {
 		if c.follow(); len(c.taken) > 0 && !c.taken[0].MayBlock() {
-			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged(), Unheard: f.knowsOfCut()})
+			c.step(patience.Event{Kind: patience.Tick, Backlogged: c.isBacklogged(), Reach: c.reach()})
 		}
 		if !c.leaving || c.isOwed() || c.isWatched {
 			open = append(open, c)

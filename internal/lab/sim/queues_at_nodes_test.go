@@ -43,12 +43,12 @@ func TestAJobQueueAtAPlainAddressOutlastsAStall(t *testing.T) {
 	}
 }
 
-// B3029. Nothing tells the node that it is the one which is cut off, and that its worker is still waiting.
-func TestAJobQueueOutlastsAShortCutOfItsNode(t *testing.T) {
+// B3029. Another machine has lost power, say, and the failover is slow.
+func TestAJobQueueOutlastsAShortCutFromSomeNodes(t *testing.T) {
 	t.Parallel()
 	scenario(t, three, func(c stage) {
 		f, at := c.balancedQueue(1000)
-		f.cut = cut{c.now, c.now + 2500*ms, true, true}
+		f.keepsSome, f.cut = true, cut{c.now, c.now + 2500*ms, true, true}
 		c.addApp(at, f, habits{distance: ms}).begin(at.sell("once"))
 		c.auditShops()
 		c.served(at.all...)
@@ -72,7 +72,7 @@ func TestAJobQueuesWriteThatIsResentElsewhereRunsOnce(t *testing.T) {
 				t.Parallel()
 				scenarios(t, 8, slowDisks, func(c stage) {
 					f, at := c.balancedQueue(2)
-					f.buffer = 4
+					f.buffer, f.keepsSome = 4, c.chance(0.7)
 					c.addApp(at, f, h).begin(at.sellMany(max(1, h.volleyMax))...)
 					c.wait(oneOf(c.dice, 0, 10*ms))
 					f.cut = cut{c.now, c.now + length, true, c.chance(0.5)}
@@ -81,5 +81,22 @@ func TestAJobQueuesWriteThatIsResentElsewhereRunsOnce(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// B3282. The write has reached its node, but not its leader. The cut then holds its client's close back too.
+func TestAJobQueuesWriteWhoseCloseIsLostToAShortCut(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{1100 * ms, 1500 * ms, 2500 * ms} {
+		scenario(t, three, func(c stage) {
+			f, at := c.balancedQueue(1000)
+			f.attemptTimeout, f.cut = 400*ms, cut{c.now, c.now + length, true, true}
+			a := c.addApp(at, f, roamer)
+			a.begin(at.sell("once"))
+			c.wait(10 * ms)
+			a.conn.isCut = true
+			c.wait(5 * sec)
+			c.auditShops()
+		})
 	}
 }

@@ -30,8 +30,16 @@ func (f *forwarder) warnOthers() {
 
 func (f *forwarder) isUnheard() bool { return f.losesWarnings && f.cut.sends && f.now < f.cut.until }
 
-// knowsOfCut stands in for front.Plain.IsUnheard, which lags.
-func (f *forwarder) knowsOfCut() bool { return f.now >= f.cut.since+2*sec && f.now < f.cut.until }
+// reach stands in for its namesake in package front, which learns of a cut 0.5 s after a request has been slow.
+func (c *plainConn) reach() patience.Reach {
+	switch r := c.taken[0]; {
+	case r.given != patience.WhileHeard || c.now >= c.cut.until || c.now < max(c.cut.since, r.arrived+patience.SlowAfter)+500*ms:
+		return patience.ToAll
+	case c.keepsSome:
+		return patience.ToSome
+	}
+	return patience.ToNone
+}
 
 // kill stands in for the kernel, which ends the clients' connections.
 func (f *forwarder) kill() {
