@@ -30,4 +30,4 @@ The node asks only its own cell, and believes a relay that accepts connections. 
 **Cost.** A node opens a connection to each of its cell's nodes twice a second, while a job queue's write is over 0.35 s old. The guard has about 120 more lines.
 
 **Tests.** `sim.TestAJobQueueAtAPlainAddressOutlastsAStall`, `forward.TestAJobQueueAtANodeWaitsByDefault` and `resends.TestAJobQueueGetsNoErrorWhenOtherNodesRestartOrPause`.
-That B1028 stays away is `sim.TestAJobQueuesWriteThatIsResentElsewhereRunsOnce`, with two planted bugs. The seeded runs now let a job queue's clients resend elsewhere too.
+That B1028 stays away is `sim.TestAJobQueuesWriteThatIsResentElsewhereRunsOnce`, with a planted bug. The seeded runs now let a job queue's clients resend elsewhere too.

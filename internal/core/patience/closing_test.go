@@ -62,3 +62,31 @@ func TestWritesWhoseRepliesWereReadAreCopiesOnlyWithTheRestOfTheirPipeline(t *te
 		}
 	}
 }
+
+// B3029.
+func TestWhenAStalledVolleyIsUnheard(t *testing.T) {
+	const never = time.Minute
+	for _, story := range []struct {
+		command string
+		tick    Event
+		from    time.Duration
+	}{
+		{"incr", Event{}, never},
+		{"incr", Event{Reach: ToSome}, StalledAfter},
+		{"incr", Event{Reach: ToNone}, 900 * ms},
+		{"get", Event{Reach: ToNone}, never},
+		{"get", Event{Backlogged: true}, 900 * ms},
+	} {
+		f := &forwarder{t: t}
+		c := f.connect().send(story.command, "R")
+		for story.tick.Kind = Tick; !c.IsUnheard() && f.now < never; c.step(story.tick) {
+			f.now += TickEvery
+		}
+		if f.now != story.from {
+			t.Errorf("%+v is unheard from %v", story, f.now)
+		}
+		if c.answer(1).send("other", "R"); c.IsUnheard() {
+			t.Errorf("after %+v, so is the next volley", story)
+		}
+	}
+}

@@ -67,18 +67,22 @@ func TestAJobQueuesWriteThatIsResentElsewhereRunsOnce(t *testing.T) {
 	}
 	for name, h := range clients {
 		h.distance, h.resendsMax, h.resendsAnswered, h.roams = ms, 1, true, true
-		for _, length := range []time.Duration{1200 * ms, 4 * sec, 20 * sec} {
+		for _, length := range []time.Duration{1200 * ms, 2400 * ms, 4 * sec, 20 * sec} {
 			t.Run(fmt.Sprint(name, "/", length), func(t *testing.T) {
 				t.Parallel()
-				scenarios(t, 8, slowDisks, func(c stage) {
-					f, at := c.balancedQueue(2)
-					f.buffer, f.keepsSome = 4, c.chance(0.7)
-					c.addApp(at, f, h).begin(at.sellMany(max(1, h.volleyMax))...)
-					c.wait(oneOf(c.dice, 0, 10*ms))
-					f.cut = cut{c.now, c.now + length, true, c.chance(0.5)}
-					c.wait(length)
-					c.auditShops()
-				})
+				for run := range 8 {
+					scenario(t, slowDisks, func(c stage) {
+						f, at := c.balancedQueue(2)
+						f.buffer, f.keepsSome, f.attemptTimeout = 4, run&1 != 0, 400*ms
+						c.addApp(at, f, h).begin(at.sellMany(max(1, h.volleyMax))...)
+						if run&2 != 0 {
+							c.wait(10 * ms)
+						}
+						f.cut = cut{c.now, c.now + length, true, run&4 != 0}
+						c.wait(length)
+						c.auditShops()
+					})
+				}
 			})
 		}
 	}
