@@ -25,7 +25,7 @@ When the cut heals, the node and the leader have the same state in both, so the 
 
 The node asks only its own cell, and believes a relay that accepts connections. So a copy that the early error used to stop can still run if a cut lies only between cells, or behind such a relay, and the client's close does not arrive. That is by reasoning. [B3282](3282-a-cut-hid-a-queues-close.md) was a wider hole in our first version.
 
-**Measured.** With three nodes and packets really dropped, one node was cut off for 1.5, 3.2, 4 and 10 s. Six clients in database 1 had timeouts from 1 to 60 s, closed or did not, and resent at another node. No write ran twice. A client with no timeout had its reply after the other two nodes had paused for 12 s, and after they had been down for as long.
+**Measured.** With three nodes and packets really dropped, one node was cut off for 1.5, 3.2, 4 and 10 s, and again for 1.5 and 4 s after B3282. Six clients in database 1 had timeouts from 1 to 60 s, closed or did not, and resent at another node. No write ran twice. A client with no timeout had its reply after the other two nodes had paused for 12 s, and after they had been down for as long.
 
 **Cost.** A node opens a connection to each of its cell's nodes twice a second, while a job queue's write is over 0.35 s old. The guard has about 120 more lines.
 
