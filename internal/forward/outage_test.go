@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	rule "github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/lab/known"
@@ -155,7 +156,7 @@ func TestAJobQueueAtANodeWaitsByDefault(t *testing.T) {
 func TestAJobQueuesWriteIsGivenUpOnceItsNodeCannotWarnOfIt(t *testing.T) {
 	t.Parallel()
 	plain := tallying()
-	plain.IsUnheard = func() bool { return true }
+	plain.Reach = func() rule.Reach { return rule.ToSome }
 	queue := newRigAt(t, plain, nil, outage(new(atomic.Bool))).send("SELECT 1")
 	queue.expect("OK")
 	began := time.Now()
@@ -191,4 +192,15 @@ func TestALoginsFirstRequestWaitsOutAnOutage(t *testing.T) {
 	time.Sleep(12 * time.Second)
 	r.unheard.Unlock()
 	u.expect("OK", "done")
+}
+
+// B3029.
+func TestBullMQUnderATagWaitsForItsNodeToStart(t *testing.T) {
+	t.Parallel()
+	r := newRigAt(t, tallying(), nil, func(attempt) string { return "+done\r\n" })
+	r.cluster.Store("")
+	queue := r.send("EVAL return 1 {q}:stalled")
+	time.Sleep(time.Second)
+	r.cluster.Store("test")
+	queue.expect("done")
 }
