@@ -163,8 +163,9 @@ func (c *conn) policyFor(k *call) *command.Policy {
 		return c.policy
 	}
 	own, who, flushed := *c.policy, c.actor().onBehalfOf(k.relayedFor), new(atomic.Bool)
-	who.database, k.awaitsRecord = int(k.Database()), flushed.Load
-	flushed.Store(isAdmin && k.mayHaveRun()) // A repeat does not run again, and its first attempt may still lack its line.
+	who.database = int(k.Database())
+	mayRepeatFlush := isAdmin && k.mayHaveRun() // A repeat does not run again, and its first attempt may still lack its line.
+	k.awaitsRecord = func() bool { return flushed.Load() || mayRepeatFlush && who.log.OwesFlush() }
 	own.Witness = func(row *command.Row, denial *access.Denial) error {
 		err := who.witness(row, denial)
 		if denial == nil && err == nil {

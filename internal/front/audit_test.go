@@ -81,3 +81,15 @@ func TestWhatTheStoreRefusesIsRecordedWithAForwardersClient(t *testing.T) {
 		}
 	}
 }
+
+// B3405
+func TestAScriptThatFlushesNothingDoesNotWaitForAFailingLog(t *testing.T) {
+	g, log, path := newAuditedRig(t, nil)
+	must(t, os.Remove(path))
+	must(t, os.Mkdir(path, 0o700))
+	root := g.as("root")
+	if log.Sync(t.Context()) == nil {
+		t.Fatal("the login's line was written")
+	}
+	root.play(fmt.Sprintf(`ONCE {t} %08x-%04x-7000-8000-000000000001 EVAL "return redis.call('INCR', KEYS[1])" 1 {t} -> 1`, g.wall>>16, g.wall&0xffff))
+}

@@ -30,6 +30,8 @@ type file struct {
 	throttle throttle
 	waiting  []line
 	lost     int64
+	// These count the flushes that have been recorded, taken for a write, and written.
+	flushes, flushesTaken, flushesWritten int
 
 	failing   atomic.Bool
 	unwritten []byte // Only the writer uses these two.
@@ -80,11 +82,21 @@ func (l *Log) Sync(ctx context.Context) error {
 // IsFailing reports whether the last try to write the file has failed.
 func (l *Log) IsFailing() bool { return l.HasFile() && l.file.failing.Load() }
 
+// OwesFlush reports whether the line of some flush is not yet on the disk. The log must have a file.
+func (l *Log) OwesFlush() bool {
+	l.file.mu.Lock()
+	defer l.file.mu.Unlock()
+	return l.file.flushesWritten < l.file.flushes
+}
+
 func (f *file) add(e Event, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.throttle.admit(e, now) {
 		f.enqueue(line{Time: now, Event: e})
+		if e.Kind == Flush && !e.Routine {
+			f.flushes++
+		}
 	}
 }
 
@@ -140,6 +152,9 @@ func (f *file) write() {
 		if f.failing.Store(err != nil); err != nil {
 			return
 		}
+		f.mu.Lock()
+		f.flushesWritten = f.flushesTaken
+		f.mu.Unlock()
 	}
 }
 
@@ -149,7 +164,7 @@ func (f *file) takeWaiting() []byte {
 	if f.lost > 0 {
 		lines = append(lines, line{time.Now(), Event{Kind: Lost}, f.lost})
 	}
-	f.waiting, f.lost = nil, 0
+	f.waiting, f.lost, f.flushesTaken = nil, 0, f.flushes
 	f.mu.Unlock()
 
 	var text bytes.Buffer

@@ -116,7 +116,8 @@ func (v survey) continues(earlier survey, who role) error {
 // A replica answers its master once a second, and INFO says for how many whole seconds it has not.
 const replicaSilenceMax = 2
 
-var replicaLine = regexp.MustCompile(`^slave\d+:ip=([^,]+),port=(\d+),.*\blag=(\d+)`)
+// A program that only downloads the data, such as valkey-cli --rdb, is listed with the port 0.
+var replicaLine = regexp.MustCompile(`^slave\d+:ip=([^,]+),port=([1-9]\d*),.*\blag=(\d+)`)
 
 // checkReplicas fails if a master has lost one. After a failover, that is all that shows until somebody tells the old master.
 func (s *side) checkReplicas() error {
