@@ -4,7 +4,7 @@ A model that tried to break the fix of [B3401](3401-a-repeat-hid-an-unrecorded-f
 
 **Cause.** That fix had every possible repeat wait for all of the log.
 
-**Fix.** A repeat waits only if the line of some flush is still unwritten.
+**Fix.** A repeat waits only if the line of a flush by some script is still unwritten.
 
 **Cost.** None.
 

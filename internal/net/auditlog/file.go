@@ -30,7 +30,7 @@ type file struct {
 	throttle throttle
 	waiting  []line
 	lost     int64
-	// These count the flushes that have been recorded, taken for a write, and written.
+	// These count the flushes by scripts that have been recorded, taken for a write, and written.
 	flushes, flushesTaken, flushesWritten int
 
 	failing   atomic.Bool
@@ -82,7 +82,7 @@ func (l *Log) Sync(ctx context.Context) error {
 // IsFailing reports whether the last try to write the file has failed.
 func (l *Log) IsFailing() bool { return l.HasFile() && l.file.failing.Load() }
 
-// OwesFlush reports whether the line of some flush is not yet on the disk. The log must have a file.
+// OwesFlush reports whether the line of a flush by some script is not yet on the disk. The log must have a file.
 func (l *Log) OwesFlush() bool {
 	l.file.mu.Lock()
 	defer l.file.mu.Unlock()
@@ -94,7 +94,7 @@ func (f *file) add(e Event, now time.Time) {
 	defer f.mu.Unlock()
 	if f.throttle.admit(e, now) {
 		f.enqueue(line{Time: now, Event: e})
-		if e.Kind == Flush && !e.Routine {
+		if e.Kind == Flush && e.Context != "" {
 			f.flushes++
 		}
 	}
