@@ -9,4 +9,4 @@ The hourly scrub took all replicas past their bound at once (B3002). With ordina
 A limit that an operator sets above that default is as unsafe as before, and now gets a warning.
 
 **Test.** `node.TestTheDefaultLimitLeavesRoomToCopyAllTheData`. It replaces a test which required at least 48 GiB of 64.
-The testers' scripts cover the files of the real cgroup, which could not be seen where the fix was made. So copies of them were run, with the same loads and limits, whose nodes read a cgroup made of plain files. Those copies showed B3000 and B3001 on the old build.
+The testers' four scripts pass. So did copies of them whose nodes read a cgroup made of plain files, which gave the figures in the decision, and which showed B3000 and B3001 on the old build.

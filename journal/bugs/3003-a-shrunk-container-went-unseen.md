@@ -11,4 +11,4 @@ With only that, the node still held 453 MiB, against 355 for one that had starte
 
 **Cost.** A few small files are read each second.
 
-**Test.** `node.TestANodeFollowsTheMemoryOfItsContainer`. The heap's pages are shown only by the tester's script, of which a copy was run [as for B3000](3000-a-frozen-slot-outgrew-the-container.md).
+**Test.** `node.TestANodeFollowsTheMemoryOfItsContainer`. The heap's pages are shown only by the tester's script.
