@@ -51,6 +51,9 @@ func (l Level) StagesCatalogs() bool { return l >= Fourth }
 // SharesLoans reports whether requests may ride on another's loan. That needs lenders to say which keys have blocked clients.
 func (l Level) SharesLoans() bool { return l >= Fourth }
 
+// ScopesLosses reports whether a loss of messages, and the messages that a group keeps for another, may say whose they are.
+func (l Level) ScopesLosses() bool { return l >= Fourth }
+
 // TellsGiving reports whether a node's burden may say that it has just given a group away.
 func (l Level) TellsGiving() bool { return l >= Fourth }
 
