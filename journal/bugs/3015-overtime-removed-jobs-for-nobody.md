@@ -17,7 +17,7 @@ Keeping the first caller waiting for six seconds would deliver the reply, but br
 **Cost.** B788 is back for senders that cannot fetch a reply: a script that needs over a second, such as BullMQ's for 60,000 finished jobs, fails at every try. It still runs where the forwarder's patience is unlimited, or with a token at a cluster address.
 A token that a client chose is also refused at a forwarder, since the leader cannot tell it from the forwarder's own.
 
-**Other paths.** A reply that is withheld for lack of room, or is over 16 MiB, already undoes its write. A request that ends within its second of slices still commits after a plain address has given up on it at 0.8 s, which the leader does not know.
+**Other paths.** A reply that is withheld for lack of room, or is over 16 MiB, already undoes its write. A request that ended within its second of slices could still outlast a plain address, which is [B3404](3404-slices-outlasted-a-plain-address.md).
 
 **Tests.** `group.TestThereIsOvertimeOnlyForASenderThatCanFetchTheReply` and `TestOvertimeRemovesNothingIfItsReplyIsTooLargeToFetch`. `TestOvertimeLeavesNoTraceIfItsLeaderGoes` now gives its request a token, without which it would have no overtime.
 A first version tested the fit by whether the stored reply was a large value, and so refused every short one. The test of B788 caught that.

@@ -29,10 +29,10 @@ func fitsRecord(r *Reply) bool {
 const errReplyNotKept Failure = "ERR this request takes over a second and its reply has over 4 MiB, so nothing was done; work on a part at a time"
 
 // SenderCanFetchReply reports whether the batch's sender can repeat it with its token, seconds after it has been told that the outcome is unknown.
-// A forwarder that has not marked its token gives up sooner, and its client may never have seen the token.
-func (b *Batch) SenderCanFetchReply() bool {
-	return b.HasToken() && (!b.Blocking.Confirms || retry.IsAwaited(b.Token))
-}
+func (b *Batch) SenderCanFetchReply() bool { return b.HasToken() && !b.SenderMayGiveUp() }
+
+// SenderMayGiveUp reports whether the batch is from a forwarder that has not marked its token. That waits only so long, and its client may never have seen the token.
+func (b *Batch) SenderMayGiveUp() bool { return b.Blocking.Confirms && !retry.IsAwaited(b.Token) }
 
 // CopyToBeFetched returns a Copy that is to run after such a sender has been answered. It fails unless its retry record can hold its reply.
 func (b *Batch) CopyToBeFetched() Batch {

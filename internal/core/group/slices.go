@@ -6,6 +6,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/patience"
 )
 
 // A request that has run out of work as it removed data runs again, a slice in each tick. See journal/bugs/788-stalled-jobs-stay-stuck.md.
@@ -24,6 +25,8 @@ const (
 	overtimeMax = 5 * time.Second
 	// slicedCommitTime is the part of its own Deadline that is left for its entry.
 	slicedCommitTime = 400 * time.Millisecond
+	// impatientTimeMax leaves time for the entry and the reply within the shortest patience that a forwarder has by default.
+	impatientTimeMax = patience.Brief - 250*time.Millisecond
 )
 
 // A Pausing function stops in the middle by calling pause. If that returns false, it should end soon.
@@ -69,6 +72,9 @@ type slicedRequest struct {
 	draft *kv.Draft
 }
 
+// sentAt is when the request came to its forwarder, as far as that has said.
+func (req *Request) sentAt() time.Duration { return req.deadline - Deadline - req.Blocking.Elapsed }
+
 // maySlice leaves out a request that stands in lines or has loans, which cannot wait. A forwarder divides a joined one, and sends it again.
 func (req *Request) maySlice() bool {
 	return req.Writes() && req.Flags()&command.Internal == 0 && !req.Joined && !req.Blocking.Woken && req.attempt == nil && req.errand == nil
@@ -90,6 +96,9 @@ func (g *Group) beginSlices(req *Request) {
 func (g *Group) runSlice() {
 	s, now := g.reign.sliced, g.host.Now()
 	switch {
+	case s.task != nil && s.SenderMayGiveUp() && now >= s.sentAt()+impatientTimeMax && g.replica.Serving():
+		s.task.Stop()
+		g.endSlices()
 	case s.task != nil && !s.overtime && now >= s.since+slicedTimeMax && g.replica.Serving():
 		if g.reign.runner.ClearsBacklog() && s.SenderCanFetchReply() {
 			g.beginOvertime(s)

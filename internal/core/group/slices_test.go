@@ -93,8 +93,10 @@ func TestABacklogThatWouldTakeOverASecondOneByOneIsCleared(t *testing.T) {
 }
 
 // drainingScript has a token, takes over a second to remove 100,000 members, and then runs some more commands.
-func drainingScript(more ...string) command.Batch {
-	commands := make([]string, 100_000)
+func drainingScript(more ...string) command.Batch { return drainingScriptOf(100_000, more...) }
+
+func drainingScriptOf(members int, more ...string) command.Batch {
+	commands := make([]string, members)
 	for i := range commands {
 		commands[i] = "zrem k " + strconv.Itoa(i)
 	}
@@ -343,5 +345,20 @@ func TestAHandoffGoesOnJustAfterSlices(t *testing.T) {
 		req := r.submit(step.Batch())
 		r.await(req)
 		r.expect(req.Reply.First().Int == int64(command.Agreed), "%s got the verdict %d", name, req.Reply.First().Int)
+	}
+}
+
+// B3404. This script needs about 0.9 s, and a plain address gives up on it after 0.8.
+func TestSlicesEndBeforeTheirForwarderGivesUp(t *testing.T) {
+	for _, forwarded := range []bool{false, true} {
+		r, b := withMembers(t, 100_000), drainingScriptOf(64_000)
+		b.Blocking.Confirms = forwarded
+		req := r.submit(b)
+		took := time.Duration(r.await(req)) * consensus.TickInterval
+		if forwarded {
+			r.expect(took < 800*time.Millisecond && r.members() == 100_000, "after %v, %d members are left", took, r.members())
+		} else {
+			r.expect(took > 800*time.Millisecond && req.Outcome == Done && r.members() < 100_000, "sent directly, it ended as %v after %v, and left %d", req.Outcome, took, r.members())
+		}
 	}
 }
