@@ -6,7 +6,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/patience"
 )
 
 // A request that has run out of work as it removed data runs again, a slice in each tick. See journal/bugs/788-stalled-jobs-stay-stuck.md.
@@ -25,8 +24,8 @@ const (
 	overtimeMax = 5 * time.Second
 	// slicedCommitTime is the part of its own Deadline that is left for its entry.
 	slicedCommitTime = 400 * time.Millisecond
-	// impatientTimeMax leaves time for the entry and the reply within the shortest patience that a forwarder has by default.
-	impatientTimeMax = patience.Brief - 250*time.Millisecond
+	// impatientTimeMax leaves time for the entry and the reply within patience.Brief, the shortest that a forwarder has by default.
+	impatientTimeMax = 550 * time.Millisecond
 )
 
 // A Pausing function stops in the middle by calling pause. If that returns false, it should end soon.

@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
@@ -356,9 +357,9 @@ func TestSlicesEndBeforeTheirForwarderGivesUp(t *testing.T) {
 		req := r.submit(b)
 		took := time.Duration(r.await(req)) * consensus.TickInterval
 		if forwarded {
-			r.expect(took < 800*time.Millisecond && r.members() == 100_000, "after %v, %d members are left", took, r.members())
+			r.expect(took < patience.Brief && r.members() == 100_000, "after %v, %d members are left", took, r.members())
 		} else {
-			r.expect(took > 800*time.Millisecond && req.Outcome == Done && r.members() < 100_000, "sent directly, it ended as %v after %v, and left %d", req.Outcome, took, r.members())
+			r.expect(took > patience.Brief && req.Outcome == Done && r.members() < 100_000, "sent directly, it ended as %v after %v, and left %d", req.Outcome, took, r.members())
 		}
 	}
 }
