@@ -17,19 +17,12 @@ type scrubbing struct {
 func (e *Engine) tickDigests(h *hosted) {
 	switch hashing := h.TickDigests(e.Map.Settings.ScrubPeriod()); {
 	case hashing == nil:
-	case e.hashings == hashingsMax || e.ShortOfMemory || e.isFrozenTooOften(h):
+	case e.hashings == hashingsMax || e.ShortOfMemory:
 		hashing.Abandon()
 	default:
 		e.hashings++
 		e.World.Hash(hashing)
 	}
-}
-
-// isFrozenTooOften reports whether a group has several frozen states, and the node could not hold a copy of its pages for each.
-// One is always allowed, or a node with a high limit would never compare its groups.
-func (e *Engine) isFrozenTooOften(h *hosted) bool {
-	frozen := int64(h.State().Holders() - 1)
-	return frozen > 1 && frozen*h.Bytes()*9/8 > e.spareBytes()
 }
 
 // Hashed ends what World.Hash began.

@@ -379,19 +379,3 @@ func TestASoleNodeReplacesEveryFile(t *testing.T) {
 		}
 	})
 }
-
-// B3340. The frozen state stands for a slow backup's.
-func TestANodeWithNoRoomForAnotherCopySitsOutAScrub(t *testing.T) {
-	t.Parallel()
-	scenario(t, three, func(c stage) {
-		c.set(c.n1, "a")
-		c.wait(sec)
-		c.n2.process.engine.RoomBytes, c.n3.process.engine.RoomBytes = 1, 1<<30
-		backups := []*kv.Frozen{c.n2.replica(0).State().Freeze(), c.n3.replica(0).State().Freeze()}
-		c.compareEverySecond()
-		c.expectVerdicts(group.Agrees, group.Uncompared, group.Agrees)
-		backups[0].End()
-		backups[1].End()
-		c.expectVerdicts(group.Agrees, group.Agrees, group.Agrees)
-	})
-}
