@@ -128,6 +128,20 @@ func TestAClientThatIsBusyAtAStopCanStillReadTheReplyToItsWrite(t *testing.T) {
 	u.expect("done")
 }
 
+// waitsForEver is a leader with an empty list, which tells of each pop that waits.
+func waitsForEver(waiting chan<- struct{}) func(attempt) string {
+	return func(a attempt) string {
+		if a.waits {
+			waiting <- struct{}{}
+			io.Copy(io.Discard, a.conn)
+		}
+		if strings.Contains(a.commands, "blpop") {
+			return pending(time.Hour)
+		}
+		return "+done\r\n"
+	}
+}
+
 // B3022. go-redis resends all of a pipeline unless each of its commands has a reply.
 func TestAWaitBehindAWriteIsRefusedAndNotHungUpOn(t *testing.T) {
 	t.Parallel()
@@ -138,16 +152,7 @@ func TestAWaitBehindAWriteIsRefusedAndNotHungUpOn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			waiting := make(chan struct{}, 100)
-			r := newRig(t, func(a attempt) string {
-				if a.waits {
-					waiting <- struct{}{}
-					io.Copy(io.Discard, a.conn)
-				}
-				if strings.Contains(a.commands, "blpop") {
-					return pending(time.Hour)
-				}
-				return "+done\r\n"
-			})
+			r := newRig(t, waitsForEver(waiting))
 			u := r.send("SELECT 1", "INCR sales", "BLPOP q 3600", "INCR jobs", "GET price")
 			<-waiting
 			disturb(r)
@@ -281,4 +286,19 @@ func TestAStoppingProxyWaitsForTheRestOfAPipelineOnASlowLink(t *testing.T) {
 	if all, err := io.ReadAll(replies); string(all) != "+done\r\n+done\r\n" {
 		t.Fatalf("it got %q, %v", all, err)
 	}
+}
+
+// B3261. A packet has ended between two commands, and all before it have been answered.
+func TestAPipelineThatTheProxyHasCaughtUpWithIsNotHungUpOn(t *testing.T) {
+	t.Parallel()
+	waiting := make(chan struct{}, 100)
+	r := newRig(t, waitsForEver(waiting))
+	began := time.Now()
+	u := r.send("INCR sales")
+	u.expect("done")
+	u.send("GET price", "BLPOP q 3600")
+	<-waiting
+	skipIfHeldUp(t, began, 200*time.Millisecond)
+	r.stop()
+	u.expect("done", "NOTDONE", "EOF")
 }

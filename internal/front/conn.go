@@ -414,7 +414,8 @@ func (c *conn) checkProgress() {
 }
 
 func (c *conn) push(k *call) {
-	k.opens, c.pipelineWrote = c.tail == nil, c.pipelineWrote && !c.beginsPipeline()
+	c.noteCall(k)
+	k.opens = c.tail == nil
 	c.insert(k, c.tail)
 	c.sentWrite = c.sentWrite || k.Flags()&(command.Write|command.Publishes) != 0
 	k.bytes = max(k.bytes+k.Bytes()+len(k.text), callBytesMin)

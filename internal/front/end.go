@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -57,7 +58,7 @@ type ending struct {
 	ended    bool // All of the client's input has been read.
 
 	// These are about the writes that a forwarder would run again if they were resent.
-	pipelineWrote bool          // One has come since the client last had all its replies, and paused.
+	pipelineWrote bool          // One may be in the pipeline that the client is sending.
 	wroteAt       time.Duration // One was last taken or answered then.
 
 	unsentItems unsentItems
@@ -114,6 +115,20 @@ func (c *conn) hasLeft(k *call) bool {
 func (c *conn) noteWrite(k *call) {
 	if c.server.isPlain() && k.Flags()&(command.Write|command.Publishes) != 0 && !k.HasToken() && (!k.MayWait() || k.tookItem()) {
 		c.pipelineWrote, c.wroteAt = true, c.loop.now
+	}
+}
+
+// noteRest is for each read. To have caught up with a pipeline is not to have seen its end, which only a silence shows.
+func (c *conn) noteRest() {
+	if c.afterPause && !c.wasOwed && c.inAt-c.heardAt >= patience.RestWithin {
+		c.pipelineWrote = false
+	}
+}
+
+// noteCall takes a wait that has come all alone for a worker's, which follows the reply to its last write at once.
+func (c *conn) noteCall(k *call) {
+	if c.pipelineWrote && k.MayWait() && c.comesAfterReplies() && len(c.following()) == 0 {
+		c.pipelineWrote = false
 	}
 }
 

@@ -70,6 +70,7 @@ func (c *conn) receive(until time.Duration) {
 	l := c.loop
 	c.inAt, c.readableAt = c.readableAt, l.now
 	if !c.paused { // Otherwise older input is yet to be taken.
+		c.noteRest()
 		c.noteArrival()
 	}
 	room := l.in

@@ -55,7 +55,7 @@ func (c *conn) finishAtRest() {
 
 // mayResendWrites reports whether the client may be in a pipeline of which some writes have run.
 func (c *conn) mayResendWrites() bool {
-	return c.wroteAt > 0 && (c.pipelineWrote && (c.isUnderWay() || c.refusing) || c.loop.now-c.wroteAt < patience.RestWithin || c.socket.IsCorked())
+	return c.socket.IsCorked() || c.pipelineWrote && (c.isUnderWay() || c.refusing || c.loop.now-c.heardAt < patience.RestWithin)
 }
 
 // finishAfterPipeline is for such a client. A pause may lie within its pipeline, so it is kept waiting for its replies, and shows
@@ -104,12 +104,12 @@ func (c *conn) isSparedByStop() bool {
 // stopsBefore reports whether a stopping loop ends the connection rather than take its next command.
 func (c *conn) stopsBefore(args [][]byte) bool {
 	cmd := rowOf(args)
-	return c.database != 0 && c.beginsPipeline() && !c.inMulti() && cmd != nil && cmd.Flags&command.Scripted != 0 &&
+	return c.database != 0 && c.comesAfterReplies() && !c.inMulti() && cmd != nil && cmd.Flags&command.Scripted != 0 &&
 		!slices.ContainsFunc(args, isBullKey) // On node-redis, BullMQ would record the job as failed.
 }
 
-// beginsPipeline reports whether the connection's next command has come by itself, after all the replies.
-func (c *conn) beginsPipeline() bool {
+// comesAfterReplies reports whether the connection's next command has come after all the replies were sent.
+func (c *conn) comesAfterReplies() bool {
 	return c.head == nil && !c.follows && !c.refusing && len(c.socket.Unsent()) == 0
 }
 
