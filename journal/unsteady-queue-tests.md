@@ -32,4 +32,4 @@ It failed in CI, and only the last lines of that run were kept, so we cannot say
 The test had two races of its own, which we found by reading. It ended its program before the node was back, and the program then read its results from a closed port. It also took a failed count for 0, and could then stop the node before the worker had returned.
 It now waits for ten more jobs after each restart, including the last, which asks more than before. Its patience is still the default.
 
-After these changes, each of the three passed 50 runs of 50, three runs at a time. That was before B3029's fix had been merged.
+After these changes, each of the three passed 50 runs of 50, three runs at a time. The third passed 50 more once B3029 and B3261 had been fixed.

@@ -11,3 +11,4 @@
 **Cost.** A busy connection that has written once is ended as a writer is, up to 0.5 s later.
 
 **Test.** `forward.TestAPipelineThatTheProxyHasCaughtUpWithIsNotHungUpOn`, which failed before the fix.
+With the tester's script, 4 of 23 writes ran twice before the fix, and none of 26 in each of three runs after it.
