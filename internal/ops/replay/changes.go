@@ -33,6 +33,7 @@ type slotChanges struct {
 type course struct {
 	inWindow, later bool
 	// These are about the window alone.
+	altered bool // It had a change that left it there, even if only to its expiry.
 	written bool // It was given data.
 	deleted bool // That was its last change. One that was renamed is not, since its data lives on.
 	gone    bool // It was deleted or renamed.
@@ -47,6 +48,7 @@ func (c *course) note(e kv.Effect, key []byte, later bool) {
 	}
 	c.inWindow, c.deleted = true, e.Kind == kv.Remove || e.Kind == kv.Flush && (c.deleted || !c.gone)
 	c.gone = c.deleted || e.Kind == kv.Flush || e.Kind == kv.Rename && slices.Equal(key, e.Key)
+	c.altered = c.altered || !c.gone
 	c.written = c.written || !c.gone && !e.Kind.OnlyTimes() && e.Kind != kv.RemoveElement && e.Kind != kv.RemoveRange
 }
 

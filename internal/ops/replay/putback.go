@@ -157,7 +157,7 @@ func (r *putBack) tellOfOld(key importer.SavedKey, fate importer.Fate, refusal s
 		return
 	}
 	// Nothing shows whether the write was a sale or a part of the damage.
-	if r.tell(key, fate, refusal) && c.written && c.gone {
+	if r.tell(key, fate, refusal) && c.altered && c.gone {
 		r.Doubtful++
 		r.list(key, "was written between the two times before it went, and comes back without that write")
 	}

@@ -115,6 +115,27 @@ func TestEveryKeyThatChangedInTheWindowIsPutBackOrListed(t *testing.T) {
 	}
 }
 
+// B3423
+func TestAKeyThatWasAlteredBeforeItWentIsListed(t *testing.T) {
+	r := newRig(t, 1)
+	r.hold(1, "t:sold", "ann", 60)
+	r.change(1, "t:free", func(tx kv.Tx, key []byte) {
+		tx.Create(key, kv.Set, kv.Never)
+		tx.Elements(key).Put([]byte("4A"), nil)
+		tx.Elements(key).Put([]byte("4B"), nil)
+	})
+	from := r.cut()
+	r.change(1, "t:sold", func(tx kv.Tx, key []byte) { tx.Expire(key, kv.Never) })
+	r.change(1, "t:free", func(tx kv.Tx, key []byte) { tx.Elements(key).Remove([]byte("4A")) })
+	r.delete(1, "t:sold")
+	r.delete(1, "t:free")
+	until := r.cut()
+	r.cut()
+	if _, listed, counts := r.undo(from, until); len(listed) != 2 || counts.Doubtful != 2 {
+		t.Errorf("it lists %q, and counts %+v", listed, counts)
+	}
+}
+
 func TestAWindowMustHaveNoGap(t *testing.T) {
 	r := newRig(t, 1)
 	from, until := r.cut(), r.cut()
