@@ -302,3 +302,18 @@ func TestAPipelineThatTheProxyHasCaughtUpWithIsNotHungUpOn(t *testing.T) {
 	r.stop()
 	u.expect("done", "NOTDONE", "EOF")
 }
+
+// B3262. The other worker never comes back, so the drain lasts for as long as it may.
+func TestADrainKeepsNoPopWaitingLongPastItsTimeout(t *testing.T) {
+	t.Parallel()
+	waiting := make(chan struct{}, 100)
+	r := newRig(t, waitsForEver(waiting))
+	r.send("BRPOP q 0").expect("done")
+	began := time.Now()
+	u := r.send("BLPOP q 0.1")
+	<-waiting
+	skipIfHeldUp(t, began, time.Second)
+	r.stop()
+	u.expect("EOF")
+	r.send("PING").expect("PONG")
+}

@@ -34,7 +34,7 @@ const (
 	inputEnded    cause = iota + 1 // The client has sent its last command, or has left.
 	sentAway                       // The server wants no more commands from it.
 	stoppedMidway                  // The address is stopping, and the client may be in the middle of a pipeline.
-	askedForJob                    // It is a worker that is to get no more jobs. It is told only once the drain is over.
+	askedForJob                    // It is a worker that is to get no more jobs. It is told once the drain is over, or its pop's answer is due.
 
 	// After these, it gets nothing more.
 	broken  // The client has reset it, or a write has failed.
@@ -165,6 +165,8 @@ func (c *conn) endWithout(k *call) {
 	}
 	if isDraining && k.WaitsForItem() && c.subscriber == nil {
 		c.end(askedForJob)
+		c.silentUntil = k.due - k.patience + UsualPatience
+		c.after(min(c.silentUntil-c.loop.now, drainTimeMax), func() { c.loop.enqueue(c) })
 	} else {
 		c.end(sentAway)
 	}
@@ -183,7 +185,7 @@ func (c *conn) closeIfDone() bool {
 	case c.ended:
 		c.close()
 		return true
-	case c.cause == askedForJob && !c.loop.stopping: // Celery would reconnect at once, again and again.
+	case c.cause == askedForJob && !c.loop.stopping && c.loop.now < c.silentUntil: // Celery would reconnect at once, again and again.
 	case c.phase == finishing:
 		c.phase, c.movedAt = lingering, c.loop.ticks
 		if c.isSecure() {

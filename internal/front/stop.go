@@ -31,9 +31,10 @@ const (
 
 // connStop is what a connection keeps for the drain and the stop.
 type connStop struct {
-	tookJobAt time.Duration // It is 0 if its last pop took none.
-	heldFrom  time.Duration // The client has been waiting since then for replies that are held, or it is 0.
-	cameWhole bool          // Its latest input came after a pause, and in one piece.
+	tookJobAt   time.Duration // It is 0 if its last pop took none.
+	silentUntil time.Duration // See askedForJob.
+	heldFrom    time.Duration // The client has been waiting since then for replies that are held, or it is 0.
+	cameWhole   bool          // Its latest input came after a pause, and in one piece.
 }
 
 // finishAtRest takes no more commands if the loop is stopping, and this is such a moment.
