@@ -36,6 +36,17 @@ func init() {
 
 func (t task) groups() survey.Groups { return survey.Groups{Host: surveyHost{t}} }
 
+// changeLibraries makes no edit for a client that has given up, since that may have made a later change elsewhere.
+// An edit counts only if the catalog is still the one that it was given, so no pause after this check can undo such a change.
+func (t task) changeLibraries(edit func(*command.Catalog) error) error {
+	return libraries.Change(t.groups(), func(c *command.Catalog) error {
+		if t.isAbandoned() {
+			return resp.ServerError(errOverdue)
+		}
+		return edit(c)
+	})
+}
+
 // A cluster client sends a change to every node. So a cluster address succeeds if it finds that the change has been made.
 
 func loadLibrary(t task, args [][]byte) ([]byte, error) {
@@ -54,14 +65,14 @@ func loadLibrary(t task, args [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return resp.AppendBulk(nil, library.Name), libraries.Change(t.groups(), func(c *command.Catalog) error {
+	return resp.AppendBulk(nil, library.Name), t.changeLibraries(func(c *command.Catalog) error {
 		return c.Load(library, len(options) > 0 || !t.isPlain() && c.Has(library))
 	})
 }
 
 func deleteLibrary(t task, args [][]byte) ([]byte, error) {
 	name := string(args[2])
-	return []byte(ok), libraries.Change(t.groups(), func(c *command.Catalog) error {
+	return []byte(ok), t.changeLibraries(func(c *command.Catalog) error {
 		if !t.isPlain() && slices.Contains(c.Deleted, name) {
 			return nil
 		}
@@ -75,7 +86,7 @@ func flushLibraries(t task, args [][]byte) ([]byte, error) {
 	} else if command.CheckFlush(args[1:]) != nil {
 		return nil, resp.ServerError("ERR FUNCTION FLUSH only supports SYNC|ASYNC option")
 	}
-	return []byte(ok), libraries.Change(t.groups(), func(c *command.Catalog) error {
+	return []byte(ok), t.changeLibraries(func(c *command.Catalog) error {
 		c.Libraries, c.Deleted = nil, nil
 		return nil
 	})

@@ -146,10 +146,14 @@ func needsPreparing(b *command.Batch, keys int) bool {
 
 // prepare compiles a call's scripts on a goroutine, while the connection runs nothing else. Scripts that declare no keys run
 // there too. If one then uses a key after all, it has done nothing yet, and starts again in that key's slot.
+// One that has only drawn a random number starts again in any slot.
 func (c *conn) prepare(k *call, keys int) {
 	k.alone, k.bytes = true, k.SourceBytes()
 	c.push(k)
 	batch, mayCompile := k.Batch, c.server.mayCompile()
+	if member := c.server.member.Load(); member != nil && keys == 0 && batch.Database() == 0 {
+		batch.Slot = slotLedHere(member.view())
+	}
 	go func() {
 		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || mayCompile && compilerFor(&batch).run(func() {
 			for _, s := range batch.Scripts() {

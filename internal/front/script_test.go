@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/script"
 )
 
@@ -40,6 +41,23 @@ func TestScriptsAreLoadedAndForgotten(t *testing.T) {
 		SCRIPT KILL -> NOTBUSY…`))
 	u.send(encode("EVAL", strings.Repeat(" ", 200<<10), "0"))
 	u.expect("ERR the script is too large…")
+}
+
+// B3087. An address cannot pass its seed on, so if its draws counted, one that leads to a key would have to win twice.
+func TestAScriptWithNoKeysHasFairOdds(t *testing.T) {
+	r := newRig(t, Config{})
+	u, key, taken := r.dial(), "", 0
+	for i := 0; placement.Slot([]byte(key)) != slotLedHere(r.view); i++ { // The rig's groups cannot borrow.
+		key = fmt.Sprint(i)
+	}
+	for range 600 {
+		if u.send(encode("EVAL", "if math.random() < 0.5 then redis.call('incr', ARGV[1]) return 1 end return 0", "0", key)); u.reply() == "1" {
+			taken++
+		}
+	}
+	if taken < 225 || taken > 375 {
+		t.Errorf("the branch was taken %d times in 600", taken)
+	}
 }
 
 func TestAScriptWithATokenRunsOnceHoweverItIsNamed(t *testing.T) {

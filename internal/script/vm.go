@@ -48,6 +48,9 @@ type running struct {
 
 func (m *vm) Libraries() *lib.State { return &m.libraries }
 
+// Seed is never called while a library is being loaded, which has no math.
+func (m *vm) Seed() uint64 { return m.eval.Random() }
+
 // machines keeps vms between runs, since making one takes as long as dozens of short scripts.
 var machines = sync.Pool{New: func() any {
 	m := new(vm)

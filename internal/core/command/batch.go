@@ -48,6 +48,11 @@ type Batch struct {
 	Letter    *Letter
 	firstRun  time.Duration // This is a log time. It is set only if the batch may wait for several loans.
 
+	// Every run of the batch begins from these. See Call.draw and Call.tell.
+	seed         uint64
+	firstCommand int32 // This is the place of its first in the Joined batch that it is a part of.
+	firstTold    int64
+
 	waitAge     Age // It is set once the batch has had to wait for a loan.
 	reservation *reservation
 	embargoes   []*loan // Its reply waits for these.

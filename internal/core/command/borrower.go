@@ -422,7 +422,7 @@ func (c *Call) shareOutEffects(b *Borrowing, r *Reply) bool {
 	}
 	for _, p := range b.parts {
 		if c.told && len(p.effects) > 0 {
-			p.effects = appendReturned(p.effects, kv.Effect{Kind: ranAt, N: uint64(c.micros)})
+			p.effects = appendReturned(p.effects, kv.Effect{Kind: ranAt, N: uint64(c.latestTold())})
 		}
 	}
 	if b.embargoed {

@@ -24,13 +24,13 @@ type Call struct {
 	original original
 	buffer   []byte   // A command may build a value here.
 	name     [64]byte // The name of an element is built here, if it fits.
-	draws    uint64   // The number of random numbers so far.
 	eval     *Eval    // Every script reuses this.
 
 	tries     bool // See Runner.Try.
 	onlyReads bool // The running command does, so its lookups count.
 	lookups   Lookups
 
+	chance
 	work
 	clearing
 	wish   wish

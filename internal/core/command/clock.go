@@ -12,6 +12,8 @@ type clock struct {
 	wall       int64
 	micros     int64 // This is what TIME says, in Unix microseconds.
 	told       bool  // The batch has asked for that.
+	firstTold  int64 // This is its first answer in this run.
+	heldBack   int64 // Its answers are so far behind micros.
 	unfollowed int64 // This is the latest TIME that is known to have been given, but was too far ahead to go on from.
 	agreed     int64 // See Clocks.
 	wallToLog  int64 // Log time less Unix time, in milliseconds.

@@ -57,7 +57,7 @@ const (
 	Restored    Error = 12
 
 	NoSuchScript Error = 13
-	NeedsSlot    Error = 14 // A script that was run with no store has used a key. The batch now has that key's Slot.
+	NeedsSlot    Error = 14 // A script that was run with no store has used a key, whose Slot the batch now has, or has drawn a number.
 
 	RunDivided Error = 16 // Part of a run of slots has left the group.
 )

@@ -15,7 +15,8 @@ const (
 	// A 1 follows at a format level that StagesCatalogs. With "released", which needs that level, it waits as FCALL does.
 	ShowCatalog = "slots-catalog"
 	// OfferCatalog takes a run of slots, a catalog, and perhaps a CatalogID. The group takes the catalog if it is newer than
-	// its own, unless its own is newer than that id. It replies as ShowCatalog would then do with "id".
+	// its own, unless its own is newer than that id. It replies as ShowCatalog would then do with "id", or with an empty id
+	// if it has refused for that reason. Another sender may have offered the very same catalog.
 	OfferCatalog = "slots-offer-catalog"
 	// FillCatalog takes the catalog of a backup.
 	FillCatalog = "restore-catalog"
@@ -126,11 +127,12 @@ func offerCatalog(c *Call, args [][]byte) error {
 		return err
 	}
 	own := IDOf(c.Catalog())
-	if len(args) < 4 || own <= CatalogID(args[3]) {
-		own, err = max(own, IDOf(string(args[2]))), c.takeCatalog(args[2])
+	if len(args) >= 4 && own > CatalogID(args[3]) {
+		c.replyWithCatalog(last, "")
+		return nil
 	}
-	c.replyWithCatalog(last, string(own))
-	return err
+	c.replyWithCatalog(last, string(max(own, IDOf(string(args[2])))))
+	return c.takeCatalog(args[2])
 }
 
 func (c *Call) takeCatalog(catalog []byte) error {

@@ -11,11 +11,14 @@ import (
 func (b *Batch) Requests() iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
 		var part *Batch
+		var place int32
 		var due int64 // So many more commands belong to the part.
 		for row, args := range b.Commands(new([][]byte)) {
 			if part == nil {
 				part = &Batch{Slot: b.Slot, Transaction: true, Joined: true, Policy: b.Policy, ScriptTime: b.ScriptTime, Audience: b.Audience, scripts: b.scripts}
+				part.seed, part.firstCommand = b.seed, place
 			}
+			place++
 			part.Add(row, args)
 			if due--; row.Name == Together {
 				due, _ = wire.ParseInt(args[1])

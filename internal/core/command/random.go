@@ -2,6 +2,7 @@ package command
 
 import (
 	"math"
+	"math/bits"
 	"sort"
 
 	"github.com/dchest/siphash"
@@ -9,11 +10,35 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
-// random returns a number below n. It comes from the leader's time, so a simulation can be replayed. It is no secret.
-func (c *Call) random(n int) int {
-	c.draws++
-	return int(siphash.Hash(uint64(c.logTime), c.draws, nil) % uint64(n))
+// Whether a run stands may depend on what it has drawn, as when that leads to a key of another group. If the next run drew anew, such a
+// choice would have to win twice. So a batch keeps one seed for all its runs, and each of its commands draws a series of its own from that.
+
+// chance is what a runner keeps for drawing.
+type chance struct {
+	seeds   uint64 // It has made so many.
+	command int32  // This is the place of the running one in its batch.
+	draws   uint32 // That has drawn so many numbers.
 }
+
+// draw returns random bits. They come from the leader's time, so a simulation can be replayed. They are no secret.
+func (c *Call) draw() uint64 {
+	b := c.Batch
+	if b.seed == 0 {
+		c.seeds++
+		b.seed = siphash.Hash(c.watched.leadership+c.seeds, uint64(c.logTime)+uint64(c.micros), nil) | 1
+	}
+	c.draws++
+	return siphash.Hash(b.seed, uint64(b.firstCommand+c.command)<<32|uint64(c.draws), nil)
+}
+
+// random returns a number below n. It scales the bits, so that a later run tends to pick the same member of a collection that has changed a little.
+func (c *Call) random(n int) int {
+	index, _ := bits.Mul64(c.draw(), uint64(n))
+	return int(index)
+}
+
+// Random returns bits from which a script can begin a series of its own.
+func (e *Eval) Random() uint64 { return e.call.draw() }
 
 // randomMembers is HRANDFIELD, SRANDMEMBER and ZRANDMEMBER, given the option that asks for values if the type has any.
 func randomMembers(kind kv.Type, valuesOption string) function {

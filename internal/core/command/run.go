@@ -75,9 +75,12 @@ func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 }
 
 // RunStateless answers a batch that looks at no data. It needs no leader.
+// A script that has drawn a number ends as NeedsSlot even if it has used no key. The seed cannot go with it, so no draw may count here.
 func (x *Runner) RunStateless(b *Batch, now time.Time, r *Reply) {
 	x.call = Call{Batch: b, clock: clock{wall: now.UnixMilli(), micros: now.UnixMicro(), disputed: x.call.disputed}}
-	x.run(r)
+	if x.run(r); b.seed != 0 {
+		r.refuse(NeedsSlot)
+	}
 }
 
 // begin reports whether the batch may run.
@@ -109,6 +112,9 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 func (x *Runner) run(r *Reply) {
 	c := &x.call
 	x.runGuarded(r)
+	if c.halt == Lacking && len(c.strays) > 0 && c.told { // It may have named those keys by the time.
+		c.Batch.firstTold = c.firstTold
+	}
 	if c.halt != Locked && c.halt != Lacking {
 		x.Unreserve(c.Batch)
 	}
@@ -145,7 +151,7 @@ func (x *Runner) runCommands(r *Reply) {
 		inStep = 0
 	}
 	for row, args := range c.Batch.afterWatches(&x.args) {
-		if x.spendOnKeys(row, args) {
+		if c.command, c.draws = int32(len(c.Batch.rows)-left), 0; x.spendOnKeys(row, args) {
 			c.Run(row, args, r)
 			c.mayPause()
 		}
@@ -205,5 +211,5 @@ func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
 
 // Shed lets go of the buffers that batches reuse, and of the batches that those point into.
 func (x *Runner) Shed() {
-	*x = Runner{call: Call{clock: x.call.clock, watched: x.call.watched, voters: x.call.voters, standing: x.call.standing, hasRoom: x.call.hasRoom, export: x.call.export, lending: x.call.lending}}
+	*x = Runner{call: Call{clock: x.call.clock, chance: x.call.chance, watched: x.call.watched, voters: x.call.voters, standing: x.call.standing, hasRoom: x.call.hasRoom, export: x.call.export, lending: x.call.lending}}
 }

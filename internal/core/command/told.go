@@ -7,7 +7,6 @@ import (
 	"github.com/dchest/siphash"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // Each slot keeps the TIME that its last writer was told, if that asked. So the next gets a later one, even from another leader or another group.
@@ -38,6 +37,7 @@ func (c *Call) timeToldIn(keys []lentKey) (micros int64) {
 }
 
 // tell returns the batch's TIME. If there is none to give, it fails the whole request.
+// A batch that runs again for the keys that it has found gets the same TIME as before, unless one of its slots has since kept a later one.
 func (c *Call) tell() (micros int64) {
 	if !c.told && (c.state != nil || c.draft != nil) {
 		latest := max(c.lendersTold, timeTold(c.Tx))
@@ -55,10 +55,16 @@ func (c *Call) tell() (micros int64) {
 		if c.micros = max(c.micros, latest+1); c.mayRepeatTime() {
 			c.sidestep()
 		}
+		if c.firstTold = c.Batch.firstTold; c.firstTold <= latest || c.firstTold > c.micros {
+			c.firstTold = c.micros
+		}
+		c.heldBack = c.micros - c.firstTold
 	}
 	c.told = true
-	return c.micros
+	return c.latestTold()
 }
+
+func (c *Call) latestTold() int64 { return c.micros - c.heldBack }
 
 // mayRepeatTime reports whether a TIME in this millisecond may have been given that the count has not gone on from.
 func (c *Call) mayRepeatTime() bool { return c.micros <= c.unfollowed }
@@ -75,7 +81,7 @@ func (c *Call) sidestep() {
 // keepTimeTold is for a batch that has run.
 func (c *Call) keepTimeTold() {
 	if c.told && c.draft != nil {
-		c.keepTime(c.micros)
+		c.keepTime(c.latestTold())
 	}
 }
 
@@ -96,7 +102,7 @@ func (c *Call) keepTime(micros int64) {
 
 func resetTime(c *Call, _ [][]byte) error {
 	var forgotten int64
-	for slot := range uint16(placement.Slots) {
+	for slot := range uint16(kv.Slots) {
 		if tx := c.In(slot); c.isFarAhead(timeTold(tx)+1) && tx.Serves() {
 			c.unfollowed = max(c.unfollowed, timeTold(tx))
 			tx.SetAttribute(kv.TimeTold, nil)

@@ -25,15 +25,19 @@ func (x *Runner) AllowsTrials(s *kv.State) bool {
 
 // Try is Read for a batch that MayBeTried, and reports whether the reply stands. It only reads the state. The runner must be one that does nothing else.
 func (x *Runner) Try(s *kv.State, b *Batch, now time.Duration, wall int64, r *Reply) bool {
-	c, allowed := &x.call, b.ScriptTime
-	c.state, c.tries, c.draws, b.ScriptTime = s, true, 0, min(allowed, trialTimeMax)
+	c, allowed, seed := &x.call, b.ScriptTime, b.seed
+	c.state, c.tries, b.ScriptTime = s, true, min(allowed, trialTimeMax)
 	c.advance(max(now, s.Now()), wall)
 	if x.begin(x.reader.Tx(s, b.Slot), b, r) {
 		x.run(r)
 	}
 	r.Lookups, b.ScriptTime = c.lookups, allowed
 	c.state, c.Tx, c.Batch = nil, kv.Tx{}, nil
-	return r.Err == OK && !r.Withheld && !c.ranOut && c.passed == nil && c.draws == 0
+	hasDrawn := b.seed != 0
+	if b.seed = seed; hasDrawn { // Runners that work side by side would make equal seeds.
+		return false
+	}
+	return r.Err == OK && !r.Withheld && !c.ranOut && c.passed == nil
 }
 
 // mayBeTried admits the commands that only read their keys.

@@ -52,6 +52,16 @@ func (f *timedFields) follow(original *timedFields) (follows bool, lateMillis in
 	return true, lateMillis
 }
 
+// endingBy returns the number of fields that may be gone by a time.
+func (f *timedFields) endingBy(millis int64) (n int) {
+	for _, end := range f.all() {
+		if end.earliest <= millis {
+			n++
+		}
+	}
+	return n
+}
+
 // lastEnd returns the earliest time at which the hash may have no field left, or 0.
 func (f *timedFields) lastEnd() (last int64) {
 	if f != nil && !f.areSome {

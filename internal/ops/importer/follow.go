@@ -300,7 +300,7 @@ func (f *follower) compareStreams(ctx context.Context, counts unseen) error {
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if err != nil || r.groups != f.streams[n] {
+		if err != nil || r.groups != f.streams[n] || !f.ledger.get(n).written.claims.follow(r.claims) {
 			f.owe(n, began)
 		}
 		return nil

@@ -106,6 +106,8 @@ func (j job) copy(g guard) (r reading, written bool, err error) {
 	}
 	if err == errPresent {
 		err = nil
+	} else if isDenied(err) && j.checkDrafts(r.kind) == errNoDrafts {
+		err = errNoDrafts
 	}
 	return r, written, err
 }
@@ -176,7 +178,7 @@ func (j job) verify() (original reading, _ error) {
 		case j.DryRun && copied.exists() && !j.Replace:
 			return original, errConflict
 		case j.DryRun:
-			return original, nil
+			return original, j.checkDrafts(original.kind)
 		case g.watch == nil && !j.Replace: // The watch must be older than the reading that is judged.
 			watch, end, err := j.to.watch(j)
 			if err != nil {

@@ -112,5 +112,6 @@ func (l *ledger) explains(n name, found summary) bool {
 	if e.wasPresent {
 		return false
 	}
+	found.claims = e.written.claims // A slow write or a step of the target's clocks changes those too.
 	return found.isCopyOf(e.written) || !found.exists() && e.written.mayHaveExpired()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,10 +16,18 @@ import (
 // silenceMax is how long a Redis may owe a reply.
 const silenceMax = 30 * time.Second
 
-// A lostError says that a connection to a Redis has failed. Another may succeed.
+// A lostError says that a connection to a Redis has failed, or that it cannot serve just now. Another try may succeed.
 type lostError struct{ error }
 
 func (e lostError) Unwrap() error { return e.error }
+
+// isRefusal reports whether a server has answered with an error that will not pass by itself.
+func isRefusal(err error) bool {
+	said, answered := errors.AsType[resp.ServerError](err)
+	code, _, _ := strings.Cut(string(said), " ")
+	passes := slices.Contains([]string{"BUSY", "LOADING", "CLUSTERDOWN", "TRYAGAIN"}, code) || strings.HasPrefix(string(said), "ERR max number of clients")
+	return answered && !passes
+}
 
 // A pipe is a connection to a Redis. The questions that many goroutines ask meanwhile go out together, as one bundle.
 type pipe struct {

@@ -45,6 +45,8 @@ func errorOf(text string) error {
 		return errChanged
 	case code == "MOVED" || code == "ASK":
 		return errResharded
+	case !isRefusal(resp.ServerError(text)):
+		return lostError{resp.ServerError(text)}
 	case code == "ERR" || code == "NOPERM":
 		return refusal(text)
 	}
@@ -65,6 +67,7 @@ type summary struct {
 	// If the key expires, it does so between these times of this process's clock, in milliseconds. Otherwise they are 0.
 	earliest, latest int64
 	fields           *timedFields // It is nil unless the key is a hash with fields that expire.
+	claims           *claims      // It is nil unless the key is a stream with pending entries.
 }
 
 var (
@@ -87,14 +90,14 @@ func (s summary) isCopyOf(original summary) bool {
 
 // follows reports whether the target's key has what the original has and loses none of it earlier, and by how much some is certainly later.
 func (s summary) follows(original summary) (follows bool, lateMillis int64) {
-	if s.digest != original.digest || (s.latest == 0) != (original.latest == 0) || s.latest < original.earliest-earlyMillisMax {
+	if s.digest != original.digest || (s.latest == 0) != (original.latest == 0) || s.latest < original.earliest-earlyMillisMax || !s.claims.follow(original.claims) {
 		return false, 0
 	}
 	follows, lateMillis = s.fields.follow(original.fields)
 	return follows, max(lateMillis, s.earliest-original.latest)
 }
 
-// hasValueOf is isCopyOf, but does not mind when the key expires, or that its fields do so later.
+// hasValueOf is isCopyOf, but does not mind when the key expires, that its fields do so later, or how long its entries have been pending.
 func (s summary) hasValueOf(original summary) bool {
 	follows, _ := s.fields.follow(original.fields)
 	return s.digest == original.digest && follows

@@ -131,7 +131,7 @@ func (r *redis) dial(ctx context.Context, at location) (*resp.Conn, error) {
 	}
 	if err != nil {
 		conn.Close()
-		if _, refused := errors.AsType[resp.ServerError](err); !refused {
+		if !isRefusal(err) {
 			return nil, r.lost(at.addr, err)
 		}
 		return nil, fmt.Errorf("%s at %s: %w", r.role, at.addr, err)

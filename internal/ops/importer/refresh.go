@@ -257,6 +257,11 @@ func (j job) replace() (original reading, _ summary, _ error) {
 	if err != nil || replies[0].Text == "none" { // That is usual, since each name is tried in every database.
 		return original, summary{}, err
 	}
+	if j.ledger.get(j.name).written.fields != nil { // Perhaps a field has only expired. The target's own expiries would then break every watch.
+		if original, copied, equal, err := j.compare(); equal && original.exists() {
+			return original, copied.summary, err
+		}
+	}
 	g := guard{replaces: true}
 	if !j.Replace {
 		watch, end, err := j.to.watch(j)

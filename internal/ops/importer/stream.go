@@ -79,7 +79,7 @@ func (r *reading) readStream() error {
 	return nil
 }
 
-// A groupState stands for all of a stream but its entries. That is the part which can change unseen by CLIENT TRACKING.
+// A groupState stands for all of a stream but its entries and its claims. With those claims, it is the part which can change unseen by CLIENT TRACKING.
 type groupState struct {
 	digest    uint64
 	hasGroups bool
@@ -136,12 +136,18 @@ func (r *reading) readGroups() (pending []delivery, places []words, _ error) {
 		if fieldOf(g, "pending").Int == 0 {
 			continue
 		}
-		err = r.walk(func(from, size string) words { return words{"XPENDING", r.key, name, from, "+", size} }, func(id entryID, v resp.Value) error {
+		var began int64
+		err = r.walk(func(from, size string) words {
+			began = nowMillis()
+			return words{"XPENDING", r.key, name, from, "+", size}
+		}, func(id entryID, v resp.Value) error {
 			if item(v, 1).Text == "" && !hasNameless {
 				return refusal("XNACK has left one of its entries pending with no consumer, which Tappet's cannot be; claim that entry first")
 			}
 			r.groups.digest += hashOf("delivery", id.String(), name, item(v, 1).Text, fmt.Sprint(item(v, 3).Int))
-			pending = append(pending, delivery{id, name, item(v, 1).Text, nowMillis() - item(v, 2).Int, item(v, 3).Int})
+			d := delivery{id, name, item(v, 1).Text, nowMillis() - item(v, 2).Int, item(v, 3).Int}
+			pending = append(pending, d)
+			r.noteClaim(d, began-item(v, 2).Int)
 			return nil
 		})
 		if err != nil {

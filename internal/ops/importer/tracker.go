@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -78,7 +77,7 @@ func (r *redis) track(ctx context.Context, addr string, to *changes) (*tracker, 
 	}
 	if err != nil {
 		conn.Close()
-		if _, refused := errors.AsType[resp.ServerError](err); refused {
+		if isRefusal(err) {
 			return nil, fmt.Errorf("--follow needs Redis 6 or later, and the ACL rules %s: %w", followerRules, err)
 		}
 		return nil, r.lost(addr, err)

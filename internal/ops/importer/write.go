@@ -48,6 +48,22 @@ func draftName(key string) string {
 	return draftPrefix + "{" + tag + "}" + strconv.FormatUint(rand.Uint64(), 36)
 }
 
+const errNoDrafts refusal = "it is a collection, which is put together under a name that begins with " + draftPrefix + ", and the target's user may not use that"
+
+// checkDrafts fails unless the target would let a key of that type be put together.
+func (j job) checkDrafts(kind string) error {
+	if kind == "string" {
+		return nil
+	}
+	_, err := ask(j.ctx, j.to, j.key, words{"EXISTS", draftName(j.key)})
+	if isDenied(err) {
+		return errNoDrafts
+	}
+	return err
+}
+
+func isDenied(err error) bool { return err != nil && strings.Contains(err.Error(), "NOPERM") }
+
 // add is a reading's build. The name may have a subcommand.
 func (d *draft) add(name string, args ...string) error {
 	if d.elements >= pieceElementsMax || len(d.piece) >= pieceCommandsMax || d.bytes >= pieceBytesMax {

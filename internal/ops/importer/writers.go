@@ -21,7 +21,8 @@ const (
 
 // A lookout has what a finishing follower knows of the keys that keep being named.
 type lookout struct {
-	// named counts how often the source has named each key since the last change that came before askedAt. It is nil until that has been heard.
+	// named counts how often the source has named each key since the last change that came before askedAt, less the times that
+	// expiries explain. It is nil until that change has been heard.
 	named map[string]int
 	// The rest is for a URL that names one database. Other databases may stay in use, and only WATCH tells whose key a name is.
 	watches   []suspects
@@ -40,28 +41,45 @@ func (l *lookout) hasLooked(now time.Time) bool {
 	return now.Sub(l.watchedAt) >= stillMin
 }
 
-// noteRepeats takes the names of one round. A key that nobody writes is named at most once for each database, when it expires there.
+// noteRepeats takes the names of one round. A key that is named twice more than its expiries explain has a writer.
 func (f *follower) noteRepeats(ctx context.Context, named map[string]int, now time.Time) error {
 	l := &f.lookout
 	if !f.isFinishing() {
 		return nil
 	}
-	if l.named == nil || len(l.named) > namedSinceMax {
+	begins := l.named == nil || len(l.named) > namedSinceMax
+	if begins {
 		l.named = map[string]int{}
-		return nil
 	}
 	for key, times := range named {
-		if l.named[key] += times; f.Database == nil && l.named[key] > max(len(f.databases), 1) {
+		if begins {
+			times = 0
+		}
+		_, isKnown := l.named[key]
+		if l.named[key] += times - f.expiriesOf(key, isKnown); f.Database == nil && l.named[key] > 1 {
 			f.lastWrite = write{key: key, heard: now}
 		}
 	}
-	if f.Database == nil {
+	if begins || f.Database == nil {
 		return nil
 	}
 	if err := f.endWatches(ctx, now); err != nil {
 		return err
 	}
 	return f.watchSuspects(ctx, now)
+}
+
+// expiriesOf returns how many more times a key may be named with no write. That is once for each field that expires about now.
+// The first time, it is also once for each database but one in which the key has an expiry, since the ledger forgets those as they go.
+func (f *follower) expiriesOf(key string, isKnown bool) (names int) {
+	keys := 0
+	for database := range f.databases {
+		e := f.ledger.get(f.Moves.placeOf(database, key))
+		if names += e.written.fields.endingBy(nowMillis() + lingerMillisMax); e.expires != 0 && !isKnown {
+			keys++
+		}
+	}
+	return names + max(keys-1, 0)
 }
 
 // endWatches notes a write if a suspect has had one.

@@ -59,7 +59,11 @@ type State struct {
 }
 
 // A Host keeps the State of its machine's run.
-type Host interface{ Libraries() *State }
+type Host interface {
+	Libraries() *State
+	// Seed is called at the first draw of a run that has set none.
+	Seed() uint64
+}
 
 func stateOf(c lua.Call) *State { return c.Host.(Host).Libraries() }
 

@@ -2,7 +2,6 @@ package lib
 
 import (
 	"math"
-	"math/rand/v2"
 
 	"github.com/harrowgate/tappet/internal/script/libm"
 	"github.com/harrowgate/tappet/internal/script/lua"
@@ -96,9 +95,6 @@ type generator struct {
 }
 
 func (g *generator) fraction() float64 {
-	if !g.seeded {
-		*g = generator{true, rand.Uint64()}
-	}
 	g.state = (g.state*0x5DEECE66D + 0xB) % (1 << 48)
 	return float64(g.state>>17%math.MaxInt32) / math.MaxInt32
 }
@@ -109,7 +105,11 @@ func randomSeed(c lua.Call) lua.Value {
 }
 
 func random(c lua.Call) lua.Value {
-	fraction, last, low := stateOf(c).random.fraction(), len(c.Args)-1, 1.0
+	g := &stateOf(c).random
+	if !g.seeded {
+		*g = generator{true, c.Host.(Host).Seed()}
+	}
+	fraction, last, low := g.fraction(), len(c.Args)-1, 1.0
 	switch {
 	case last < 0:
 		return lua.Number(fraction)

@@ -25,7 +25,9 @@ func TestAWriterIsNoticedEvenIfItsKeyEndsUpTheSame(t *testing.T) {
 			addr := e2e.StartRedisAs(t, valkey)
 			c, _ := startTarget(t, lab.Config{Nodes: 1})
 			writer := connect(t, resp.Dialer{}, addr)
-			writer.run("SET seat sold")
+			for database := 15; database >= 0; database-- { // B3075: a key could expire once in each.
+				writer.run(fmt.Sprintf("SELECT %d\nSET seat sold", database))
+			}
 			var stopped atomic.Bool
 			f := follow(t, c, stepping(t, addr, func(_ int, args []string) {
 				if args[0] == "PING" && !stopped.Load() {

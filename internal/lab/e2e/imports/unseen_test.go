@@ -181,3 +181,31 @@ func TestAWriterIsNoticedInTheDatabaseOfARedisCluster(t *testing.T) {
 	}
 	e2e.NoError(t, f.wait())
 }
+
+// B3072.
+func TestAnImportKeepsClaimsThatWereRenewedOrHandedBack(t *testing.T) {
+	t.Parallel()
+	addr := e2e.StartRedisAs(t, valkey)
+	source := connect(t, resp.Dialer{}, addr)
+	c, target := startTarget(t, lab.Config{Nodes: 1})
+	source.run("XADD jobs 1-1 job a\nXADD jobs 2-1 job b\nXGROUP CREATE jobs g 0\nXREADGROUP GROUP g w STREAMS jobs >")
+	handBack := func(id, renewed string) {
+		source.run("XCLAIM jobs g w 0 " + id + " IDLE 7200000 JUSTID\nXCLAIM jobs g w 0 " + renewed + " JUSTID")
+	}
+	wantIdle := func(id string) {
+		t.Helper()
+		if idle := target.do("XPENDING", "jobs", "g", "IDLE", "3600000", "-", "+", "9").Items; len(idle) != 1 || idle[0].Items[0].Text != id {
+			t.Errorf("only %s should be idle in the target, but it has %v", id, idle)
+		}
+	}
+	handBack("1-1", "2-1")
+	f := follow(t, c, addr)
+	handBack("2-1", "1-1")
+	e2e.NoError(t, f.finish())
+	wantIdle("2-1")
+
+	handBack("1-1", "2-1")
+	_, err := imports(t, c, addr, "--replace")
+	e2e.NoError(t, err)
+	wantIdle("1-1")
+}
