@@ -48,6 +48,9 @@ func (l Level) ExpiresFields() bool { return l >= Fourth }
 // StagesCatalogs reports whether a change of the functions may be staged in every group before any call runs it.
 func (l Level) StagesCatalogs() bool { return l >= Fourth }
 
+// SharesLoans reports whether requests may ride on another's loan. That needs lenders to say which keys have blocked clients.
+func (l Level) SharesLoans() bool { return l >= Fourth }
+
 // ScopesLosses reports whether a loss of messages, and the messages that a group keeps for another, may say whose they are.
 func (l Level) ScopesLosses() bool { return l >= Fourth }
 
@@ -62,3 +65,6 @@ func (l Level) DatesGroups() bool { return l >= Fourth }
 
 // ListsArchivers reports whether a manifest of the archive may list the addresses of the nodes that wrote it.
 func (l Level) ListsArchivers() bool { return l >= Fourth }
+
+// PoolsArchiveWork reports whether a node that cannot reach the archive's place may have others use it in its stead, and say how far the archive has got.
+func (l Level) PoolsArchiveWork() bool { return l >= Fourth }

@@ -17,16 +17,17 @@ type Socket struct {
 	// Ready is called from Wait, while a Poller watches the socket.
 	Ready func(Readiness)
 
-	fd        int // -1 until detached
-	allowance int // how many bytes may yet be read in this turn
-	emptied   bool
-	endIsDue  bool   // The end of the input has been reported Once, so a short read does not show that nothing is left.
-	unsent    []byte // written, but not yet taken by the kernel
-	passed    int    // how much of its buffer lies before that
-	taken     uint64 // how much the kernel has taken in all
-	watched   Readiness
-	outbox    *outbox // It is set during Post.
-	letter    *letter // This is the last write, if that is still in an outbox.
+	fd         int // -1 until detached
+	allowance  int // how many bytes may yet be read in this turn
+	emptied    bool
+	stopsShort bool   // The end of the input, or an urgent byte, has been reported Once, so a short read does not show that nothing is left.
+	unsent     []byte // written, but not yet taken by the kernel
+	passed     int    // how much of its buffer lies before that
+	taken      uint64 // how much the kernel has taken in all
+	corked     bool
+	watched    Readiness
+	outbox     *outbox // It is set during Post.
+	letter     *letter // This is the last write, if that is still in an outbox.
 }
 
 // Wrap returns conn as a Socket, to put TLS on top of.
@@ -55,6 +56,12 @@ func (s *Socket) Emptied() bool { return s.emptied }
 
 // Unsent is what the kernel has not yet taken.
 func (s *Socket) Unsent() []byte { return s.unsent }
+
+// Cork keeps all that is written among the Unsent. Once that is turned off, Drain sends it. It is not for use with Post.
+func (s *Socket) Cork(on bool) { s.corked = on }
+
+// IsCorked reports whether that is on.
+func (s *Socket) IsCorked() bool { return s.corked }
 
 // Taken is how many bytes the kernel has taken since the socket was detached.
 func (s *Socket) Taken() uint64 { return s.taken }
@@ -86,7 +93,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return 0, unix.EAGAIN
 	}
 	n, err := read(s.fd, p)
-	s.allowance, s.emptied = s.allowance-n, n < len(p) && (!s.endIsDue || n == 0)
+	s.allowance, s.emptied = s.allowance-n, n < len(p) && (!s.stopsShort || n == 0)
 	switch {
 	case err != nil:
 		return 0, err
@@ -140,6 +147,9 @@ func (s *Socket) advance(sent int) {
 }
 
 func (s *Socket) send(p []byte) (int, error) {
+	if s.corked {
+		return 0, nil
+	}
 	n, err := write(s.fd, p)
 	if err == nil {
 		return n, nil

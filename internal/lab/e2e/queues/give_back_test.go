@@ -2,7 +2,10 @@ package queues
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +14,7 @@ import (
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // loseMajority kills one follower and pauses the other. So nobody can be elected without the leader's entries, and they must commit.
@@ -126,6 +130,35 @@ func TestAKeyThatIsGivenBackKeepsItsExpiry(t *testing.T) {
 	}
 }
 
+// B3016.
+func TestAnItemWhoseKeyHasGotAnotherTypeIsKeptAside(t *testing.T) {
+	t.Parallel()
+	s := site{Cluster: e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2, Plain: true}), t: t}
+	node, item := s.Nodes[0], strings.Repeat("j", 1_000_000)
+	for _, database := range []string{"0", "1"} {
+		admin := s.over(node.Plain)
+		s.start(admin, "SELECT "+database)("OK")
+		for _, kind := range [][3]string{{"RPUSH jobs ", "BLPOP jobs 0", "LLEN tappet:undelivered:list:jobs"}, {"ZADD jobs 1 ", "BZPOPMIN jobs 0", "ZCARD tappet:undelivered:zset:jobs"}} {
+			s.start(admin, kind[0]+item)("1")
+			worker := s.dialNarrowly(node.Plain)
+			_, err := fmt.Fprintf(worker, "SELECT %s\r\n%s\r\n", database, kind[1])
+			e2e.NoError(t, err)
+			s.eventually(admin, "EXISTS jobs", "0")
+			s.start(admin, "SET jobs closed")("OK")
+			worker.Close()
+			s.eventually(admin, kind[2], "1")
+			s.start(admin, "GETDEL jobs")("closed")
+		}
+	}
+	e2e.Eventually(t, func() error {
+		metrics, err := node.Fetch(t.Context(), "/metrics")
+		if err == nil && !strings.Contains(string(metrics), "\ntappet_pops_undelivered_total 4\n") {
+			err = errors.New("the metrics do not count four")
+		}
+		return err
+	})
+}
+
 func TestAPopThatCannotBlockLosesNoItem(t *testing.T) {
 	known.Bug(t, 2043, "the job is gone")
 	t.Parallel()
@@ -148,14 +181,26 @@ func TestAPausedNodeGivesNoItemToAClientThatLeftMeanwhile(t *testing.T) {
 	t.Parallel()
 	s := site{Cluster: e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Plain: true}), t: t}
 	node := s.Nodes[0]
-	workers := []sender{s.over(node.Addr), s.over(node.Plain)}
-	s.start(workers[0], "RPUSH {q} a")("1")
-	s.start(workers[1], "RPUSH {q} a")("2")
+	var workers []*resp.Conn
+	for i, addr := range []string{node.Addr, node.Plain} {
+		worker, err := resp.Dialer{}.Dial(t.Context(), addr)
+		e2e.NoError(t, err)
+		defer worker.Close()
+		if v, err := worker.Do(t.Context(), "RPUSH", "{q}", "a"); v.Int != int64(i+1) {
+			t.Fatal("the push got", v, err)
+		}
+		workers = append(workers, worker)
+	}
 	node.Pause()
 	for _, worker := range workers {
-		impatient, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-		worker(impatient, "BLPOP {q} 0")
-		cancel()
+		_, err := io.WriteString(worker, "BLPOP {q} 0\r\n")
+		e2e.NoError(t, err)
+		time.Sleep(300 * time.Millisecond)
+		worker.SetDeadline(time.Now().Add(10 * time.Millisecond))
+		if v, err := worker.Replies.Read(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("the node has not paused, and the pop got", v, err)
+		}
+		worker.Close()
 	}
 	node.Resume()
 	time.Sleep(500 * time.Millisecond) // The pops must have had their chance.
