@@ -21,6 +21,6 @@ A report now covers only the channels that its user still has. So a relay that i
 **What is left.** A subscriber of `*` could have heard the user, so it is still closed. The test of two patterns is exact unless just one has a star, and then it errs towards closing.
 A flood that makes a group give up its oldest dispatches also gives up those of other users that are among them.
 
-**Cost.** A dispatch is longer by its user's name and one pattern, as a rule. Nothing changes for a lone `PUBLISH`, or in a cluster with no users.
+**Cost.** A dispatch is longer by its user's name and one pattern, as a rule. Nothing changes for a lone `PUBLISH`. That was not measured.
 
 **Tests.** `group.TestEveryLossOfALimitedUserHasItsScope`, `pubsub.TestALossClosesOnlyTheSubscribersOfItsScope`, `glob.TestPatternsOverlapIfSomeKeyFitsBoth`, and a case of `dispatch.TestACallIsDoneOnlyOnceItsMessagesAreSettled`.
