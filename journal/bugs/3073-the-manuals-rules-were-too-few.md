@@ -4,6 +4,6 @@
 
 **Cause.** The manual asked for `+select` only for a single server. For an export's target it left out reading and `INFO`, which the comparison needs.
 
-**Fix.** The manual has both lists in full. The code needs all of those rights, so it does not change. The script that found this has the old lists written into it, and its control has the new ones.
+**Fix.** The manual has both lists in full. The code needs all of those rights, so it does not change. The script that found this has the old lists written into it. A copy with the new ones passes.
 
 **Test.** `imports.TestTheManualsRulesAreEnough` makes its users from the manual's text. It uses single servers.

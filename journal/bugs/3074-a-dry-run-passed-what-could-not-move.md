@@ -7,6 +7,8 @@
 **Fix.** For each collection that it would copy, a dry run asks the target about such a name. Both kinds of run list the key with the cause, and go on.
 To judge the login's patterns at the start would have refused a source that has only strings.
 
+The first version of this fix missed the small collections that go in bulk. The script that found the bug passed with it, and the new test did not.
+
 **Cost.** A dry run makes one more read for each such collection.
 
 **Test.** `imports.TestACollectionIsListedIfItsLoginMayNotPutItTogether`.

@@ -87,7 +87,7 @@ func (b *bulk) step(of bulkStore, commandsFor func(*smallKey) []words, take func
 			k.isLeft = true
 			k.ledger.noteFailure(k.name, err)
 		}
-		if _, refused := err.(refusal); err != nil && !refused && !isWorthAnotherTry(err) {
+		if _, refused := err.(refusal); err != nil && !refused && !isWorthAnotherTry(err) && !isDenied(err) { // Its own job finds out what was denied.
 			failure = err
 		}
 	}
