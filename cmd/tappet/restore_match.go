@@ -100,7 +100,7 @@ func (f *matchFlags) putBack(ctx context.Context, addr string, from backup.Sourc
 	return nil
 }
 
-// catchingUpMax is how long the archive may take to reach the present. It is usually 1.5 s behind, and a failover adds some seconds.
+// catchingUpMax is how long the archive may stand still on its way to the present. It is longer than a failover takes.
 const catchingUpMax = 10 * time.Second
 
 // readChanges also reports whether the archive has all that was acknowledged before the command began. A refund leaves no other trace.

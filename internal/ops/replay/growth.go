@@ -27,12 +27,24 @@ func (a *Archive) watch(ctx context.Context, patience time.Duration, done func(*
 }
 
 // Reaching waits until the archive has every write that was acknowledged before a time of the cluster's, and reports whether it does.
-// Either way it returns the archive as it then is.
-func (a *Archive) Reaching(ctx context.Context, t time.Time, patience time.Duration) (*Archive, bool, error) {
-	return a.watch(ctx, patience, func(now *Archive) (bool, error) {
-		all := now.withCuts()
-		return len(all) > 0 && all[len(all)-1].Latest.Time.After(t), nil
-	})
+// It gives up if the archive gains no cut within the patience. Either way it returns the archive as it then is.
+func (a *Archive) Reaching(ctx context.Context, t time.Time, patience time.Duration) (_ *Archive, reached bool, err error) {
+	for advanced := true; advanced && !reached; {
+		was := a.through()
+		if a, advanced, err = a.watch(ctx, patience, func(now *Archive) (bool, error) { return now.through().After(was), nil }); err != nil {
+			return nil, false, err
+		}
+		reached = a.through().After(t)
+	}
+	return a, reached, nil
+}
+
+// through returns the Time of the last cut, or zero.
+func (a *Archive) through() (t time.Time) {
+	for _, newest := range a.withCuts() {
+		t = newest.Latest.Time
+	}
+	return t
 }
 
 // Grows reports whether anything is added to the archive within a time. It goes by no date, since no cut is made while a group is stopped.

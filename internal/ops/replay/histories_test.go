@@ -80,3 +80,15 @@ func TestAnArchiveGrowsThoughItGainsNoCut(t *testing.T) {
 		t.Errorf("a manifest goes unseen: %v", err)
 	}
 }
+
+func TestAWaitForTheArchiveEndsWhenThatStandsStill(t *testing.T) {
+	r := newRig(t, 1)
+	first := r.cut()
+	opened := r.open()
+	last := r.cut()
+	for at, want := range map[time.Time]bool{first: true, last: false} {
+		if now, reached, err := opened.Reaching(t.Context(), at, 0); err != nil || reached != want || !now.through().Equal(last) {
+			t.Errorf("that it reaches %v is %v: %v", at, reached, err)
+		}
+	}
+}
