@@ -62,7 +62,8 @@ type Batch struct {
 	flags       Flags // Those of all the rows together.
 	begun       bool  // It has been run before.
 	toBeFetched bool  // Its reply will reach its sender only through its retry record.
-	blocks      bool  // One of the commands asks to block.
+	judgment    judgment
+	blocks      bool // One of the commands asks to block.
 	rows        []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.

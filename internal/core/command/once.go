@@ -30,7 +30,8 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 	default:
 		whole := &x.whole // The record does not depend on what the Budget of r allows.
 		whole.RESP3 = r.RESP3
-		hasTallies := x.call.hasTallies(d)
+		b.judgment = x.call.judge(d, &x.args)
+		hasTallies := b.judgment != untallied
 		isPutOff := hasTallies && x.call.putsOff(d, agreed, whole)
 		if !isPutOff {
 			x.run(whole)
@@ -60,7 +61,7 @@ func (x *Runner) remember(d *kv.Draft, agreed int64, f fingerprint, r *Reply, re
 		x.call.keepCopy(d, record)
 	}
 	x.call.rememberMessages(d, record, r.Messages)
-	if x.call.hasTallies(d) {
+	if b.judgment != untallied {
 		x.call.enterTallies(d)
 	}
 }

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -42,10 +44,46 @@ func (b *Batch) cutTallies(encoded []byte) (commands []byte, ok bool) {
 	return d.Rest(), ok
 }
 
-// hasTallies reports whether the running batch has some that are yet to be logged.
-func (c *Call) hasTallies(d *kv.Draft) bool {
+// A judgment is what a leader makes of a batch's tallies before it runs that.
+type judgment uint8
+
+const (
+	untallied  judgment = iota // It has none that are yet to be logged.
+	tallied                    // Any of its writes may change something.
+	beginsIdle                 // The first would change nothing.
+)
+
+// judge is for the running batch. One that was put off is judged afresh if its idle write would now change something.
+func (c *Call) judge(d *kv.Draft, scratch *[][]byte) judgment {
 	t := c.Batch.Tallies
-	return t != nil && c.level.HasTallies() && !wasPutOff(d, t)
+	switch {
+	case t == nil || !c.level.HasTallies():
+		return untallied
+	case wasPutOff(d, t):
+		if t.WasIdle && !c.firstAddsNothing(scratch) {
+			return tallied
+		}
+		return untallied
+	case c.firstAddsNothing(scratch):
+		return beginsIdle
+	}
+	return tallied
+}
+
+// firstAddsNothing reports whether the batch's first tally is for one SADD alone, at its start, all of whose members are there.
+// It leaves out database 0. A long pipeline is spread over many batches there, and all of its start must be refused to stand for the rest.
+func (c *Call) firstAddsNothing(scratch *[][]byte) bool {
+	b := c.Batch
+	if b.Database() == 0 || len(b.rows) == 0 || b.rows[0].Name != "sadd" || len(b.Tallies.Tallies) != len(b.rows) {
+		return false
+	}
+	*scratch, _ = cutArgs(b.args, (*scratch)[:0])
+	key, members := (*scratch)[1], (*scratch)[2:]
+	v, _, present := c.Tx.Get(key)
+	return present && v.Type == kv.Set && !slices.ContainsFunc(members, func(member []byte) bool {
+		_, has := c.Tx.Elements(key).Get(dictionary{collection{c: c}}.nameOf(member))
+		return !has
+	})
 }
 
 // wasPutOff reports whether the log has the entry that put a report's batch off. A change of leader may have dropped that, and its rivals' words then count for nothing.
@@ -56,26 +94,35 @@ func wasPutOff(d *kv.Draft, r *tally.Report) (found bool) {
 	return found
 }
 
-// putsOff is for a batch that hasTallies. It reports whether that must not run yet, and if so gives it that reply.
+// putsOff is for a batch that is not untallied. It reports whether that must not run yet, and if so gives it that reply.
 func (c *Call) putsOff(d *kv.Draft, agreed int64, r *Reply) bool {
 	b := c.Batch
 	var rivals []tally.Contender
 	isPutOff := agreed-b.Tallies.SeenAt > tally.FreshFor.Milliseconds()
-	for _, t := range b.Tallies.Tallies {
-		isPutOff = c.loadTally(d, tally.Key{Slot: b.Slot, Hash: t.Hash}).Contests(b.Tallies.Of, &rivals) || isPutOff
+	for i, t := range b.Tallies.Tallies {
+		// The copy of a write that has added a member would add none, and its reply would say so.
+		if record := c.loadTally(d, tally.Key{Slot: b.Slot, Hash: t.Hash}); !b.isIdle(i) || !record.IsIdle() {
+			isPutOff = record.Contests(b.Tallies.Of, &rivals) || isPutOff
+		}
 	}
 	if isPutOff {
-		r.Fail(tally.PutOff(b.Tallies.Of, b.Token, rivals))
+		r.Fail(tally.PutOff(b.Tallies.Of, b.Token, b.isIdle(0), rivals))
 	}
 	return isPutOff
 }
 
+// isIdle takes the place of a tally.
+func (b *Batch) isIdle(i int) bool { return i == 0 && b.judgment == beginsIdle }
+
 // enterTallies is for such a batch even if it changes nothing, since its original may be yet to arrive.
 func (c *Call) enterTallies(d *kv.Draft) {
 	b := c.Batch
-	for _, t := range b.Tallies.Tallies {
+	for i, t := range b.Tallies.Tallies {
 		t.Slot = b.Slot
-		c.loadTally(d, t.Key).Enter(b.Tallies, t)
+		record := c.loadTally(d, t.Key)
+		if record.Enter(b.Tallies, t); !b.isIdle(i) {
+			record.NoteChange(b.Tallies, t)
+		}
 		c.storeTally(d, t.Key)
 	}
 }

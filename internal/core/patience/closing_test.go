@@ -90,3 +90,24 @@ func TestWhenAStalledVolleyIsUnheard(t *testing.T) {
 		}
 	}
 }
+
+// B3424. The forwarder wakes, and sees the end of a connection that is owed nothing before it reads the last piece.
+func TestPiecesAreMarkedIfTheLastIsTakenAfterItsClientHasGivenUp(t *testing.T) {
+	for _, wasReadInTime := range []bool{false, true} {
+		f := &forwarder{t: t}
+		c := f.connect().send("a", "R").answer(1).send("b", "R").answer(1)
+		last := Event{Kind: Input, Paused: true, Missed: !wasReadInTime, Bytes: []byte("c ")}
+		if wasReadInTime {
+			c.step(last)
+		}
+		f.now += 2 * time.Second
+		if c.close(false); !wasReadInTime {
+			c.step(last)
+		}
+		if got := c.step(Event{Kind: Take, Write: hashOf("c")}); got != Gone {
+			t.Fatalf("the last piece has the verdict %d", got)
+		}
+		f.connect().send("a", "R").answer(1)
+		f.connect().send("a b c", "CCR")
+	}
+}

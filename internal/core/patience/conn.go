@@ -194,7 +194,9 @@ func (k *copying) covers(m *mark) bool { return !m.goesOn || k.bytes <= 0 && !m.
 func (c *Conn) Step(now time.Duration, e Event, shared Shared) Verdict {
 	switch e.Kind {
 	case Input:
-		c.input(now, &e)
+		if c.input(now, &e); c.ended && e.Missed { // A quick reply to its first command must not pass for progress.
+			c.giveUp(now, shared)
+		}
 	case Take:
 		return c.take(now, &e, shared)
 	case Reply:
@@ -268,7 +270,6 @@ func (c *Conn) silence(now time.Duration) time.Duration {
 }
 
 func (c *Conn) input(now time.Duration, e *Event) {
-	c.gaveUp = c.gaveUp || c.ended && e.Missed // A quick reply to its first command must not pass for progress.
 	v, k := &c.volley, &c.copying
 	if c.hasUntaken, c.isQuiet = true, false; k.of != nil {
 		differs, continues := !agree(k.expected, e.Bytes), k.outlastsPause(now, now-c.inputAt)
@@ -298,9 +299,20 @@ func (v *volley) follow(more []byte) {
 	v.following = append(v.following, more[:min(len(more), followingBytesMax-len(v.following))]...)
 }
 
+// giveUp is for input that has waited too long, on a connection that has ended. That end may have seemed to be owed nothing, and so left no marks.
+func (c *Conn) giveUp(now time.Duration, shared Shared) {
+	isUnmarked := !c.gaveUp && c.lease == nil
+	if c.gaveUp = true; isUnmarked {
+		c.mark(now, now, shared)
+	}
+}
+
 func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 	v, waited := &c.volley, now-max(e.Since, c.repliedAt)
-	if c.gaveUp = c.gaveUp || c.ended && waited >= GiveUpAfter; c.gaveUp {
+	if c.ended && waited >= GiveUpAfter {
+		c.giveUp(now, shared)
+	}
+	if c.gaveUp {
 		return Gone
 	}
 	if !v.begun {

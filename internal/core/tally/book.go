@@ -28,11 +28,15 @@ type Entry struct {
 	open       uint64
 	pieces     uint64 // So many of those are pieces.
 	reportedIn uint64 // a serial
+
+	// No open write has a lot whose since is below this one. So many have one below next, which takes its place once those are settled.
+	since, next, older uint64
 }
 
 // A Lot is some writes of one connection, which are settled together. The zero value is empty.
 type Lot struct {
 	writes      []*Entry
+	since       uint64 // The book had reached this serial before any of them was opened.
 	stage, next Stage
 	movesAt     time.Duration
 	isMoving    bool
@@ -65,10 +69,16 @@ func (b *Book) Address(node uint64) Address { return Address{node, b.process} }
 func (b *Book) Open(l *Lot, key Key, login any) *Entry {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if len(l.writes) == 0 {
+		l.since = b.serial
+	}
 	e := b.current[key]
 	if e == nil {
-		e = &Entry{Login: login, key: key, era: b.era}
+		e = &Entry{Login: login, key: key, era: b.era, since: l.since, next: l.since}
 		b.current[key] = e
+	}
+	if e.since = min(e.since, l.since); l.since < e.next {
+		e.older++
 	}
 	e.open++
 	l.writes = append(l.writes, e)
@@ -80,7 +90,7 @@ func (l *Lot) Len() int { return len(l.writes) }
 
 // Split takes all but the first n writes from such a lot, and returns them as a new one.
 func (l *Lot) Split(n int) *Lot {
-	rest := &Lot{writes: slices.Clone(l.writes[n:])}
+	rest := &Lot{writes: slices.Clone(l.writes[n:]), since: l.since}
 	l.writes = l.writes[:n]
 	return rest
 }
@@ -97,7 +107,7 @@ func (b *Book) Move(l *Lot, to Stage, at time.Duration) {
 // Retire makes pieces of a lot that has not been moved, and says when they are to be settled.
 func (b *Book) Retire(l *Lot, at time.Duration) {
 	b.Move(l, Piece, 0)
-	b.Move(&Lot{writes: l.writes, stage: Piece}, Settled, at)
+	b.Move(&Lot{writes: l.writes, since: l.since, stage: Piece}, Settled, at)
 }
 
 // Doubt is for a lot whose client may have given up. The address no longer vouches for its writes, or for those that are counted with them.
@@ -132,7 +142,7 @@ func (b *Book) tallyOf(e *Entry) Tally {
 	if next := b.current[e.key]; e.open == 0 && next != nil && next.era == e.era {
 		e = next
 	}
-	return Tally{e.key, e.era, e.open - e.pieces, e.pieces}
+	return Tally{e.key, e.era, e.open - e.pieces, e.pieces, e.since}
 }
 
 // Settle is for each ReportEvery. It returns the entries that have changed, whose Report their groups are to be sent.
@@ -162,6 +172,12 @@ func (b *Book) advance(l *Lot) {
 			delete(b.current, e.key)
 		} else if e.open == 0 {
 			delete(b.doubted, Tally{Key: e.key, Era: e.era})
+		}
+		if l.since < e.next {
+			e.older--
+		}
+		if e.older == 0 {
+			e.since, e.next, e.older = e.next, b.serial+1, e.open
 		}
 	}
 	if l.stage = l.next; l.stage == Settled {

@@ -24,8 +24,9 @@ type Record struct {
 type row struct {
 	Rival
 	serial, count, pieces uint64
-	piecesUntil           int64 // It is an agreed time in milliseconds, since a slot takes its records to groups with other log times.
-	isPinned              bool  // Another rival's write may have been used up in place of one of these, so none becomes a piece.
+	piecesUntil           int64  // It is an agreed time in milliseconds, since a slot takes its records to groups with other log times.
+	isPinned              bool   // Another rival's write may have been used up in place of one of these, so none becomes a piece.
+	changedIn             uint64 // This is the serial of the latest batch in which one of these may have changed something, or 0 if all are idle.
 }
 
 func (r *row) isEmpty() bool { return r.count+r.pieces == 0 }
@@ -38,7 +39,11 @@ func (r *Record) Load(stored []byte, now int64) {
 	}
 	d := wire.NewDecoder(stored[1:])
 	for r.sole = d.Uint(); d.More(); {
-		w := row{Rival: Rival{Address{d.Uint(), d.Uint()}, d.Uint()}, serial: d.Uint(), count: d.Uint(), pieces: d.Uint(), isPinned: d.Uint() != 0}
+		w := row{Rival: Rival{Address{d.Uint(), d.Uint()}, d.Uint()}, serial: d.Uint(), count: d.Uint(), pieces: d.Uint()}
+		flags := d.Uint()
+		if w.isPinned = flags&1 != 0; flags > 1 {
+			w.changedIn = w.serial + 1 - flags>>1
+		}
 		if w.pieces > 0 {
 			if w.piecesUntil = int64(d.Uint()); w.piecesUntil < now || w.piecesUntil > now+2*PiecesFor.Milliseconds() { // The clocks may have been set back.
 				w.pieces = 0
@@ -57,7 +62,11 @@ func (r *Record) Append(b []byte) (_ []byte, life time.Duration) {
 	start, stage := len(b), Settled
 	b = wire.AppendUints(append(b, 0), r.sole)
 	for _, w := range r.rows {
-		if b = wire.AppendUints(b, w.Node, w.Process, w.Era, w.serial, w.count, w.pieces, wire.Bit(w.isPinned)); w.pieces > 0 {
+		flags := wire.Bit(w.isPinned)
+		if w.changedIn != 0 { // It is close to the serial, so the difference is short.
+			flags |= (w.serial + 1 - w.changedIn) << 1
+		}
+		if b = wire.AppendUints(b, w.Node, w.Process, w.Era, w.serial, w.count, w.pieces, flags); w.pieces > 0 {
 			b, stage = wire.AppendUints(b, uint64(w.piecesUntil)), min(stage, Piece)
 		}
 		if w.count > 0 {
@@ -84,6 +93,18 @@ func (r *Record) Contests(a Address, rivals *[]Contender) bool {
 	return r.exists && r.sole != a.Process
 }
 
+// IsIdle reports whether no write that is open has changed anything, or may yet do so without being judged again.
+func (r *Record) IsIdle() bool {
+	return !slices.ContainsFunc(r.rows, func(w row) bool { return w.changedIn != 0 })
+}
+
+// NoteChange comes after Enter, for a batch in which the tally's write is not idle.
+func (r *Record) NoteChange(from *Report, t Tally) {
+	if i := r.find(Rival{from.Of, t.Era}); i >= 0 {
+		r.rows[i].changedIn = max(r.rows[i].changedIn, from.Serial)
+	}
+}
+
 // Enter takes one tally of a report.
 func (r *Record) Enter(from *Report, t Tally) {
 	if !r.exists {
@@ -91,12 +112,15 @@ func (r *Record) Enter(from *Report, t Tally) {
 	} else if r.sole != from.Of.Process {
 		r.sole = 0
 	}
-	entered := row{Rival{from.Of, t.Era}, from.Serial, t.Count, t.Pieces, r.now + PiecesFor.Milliseconds(), false}
+	entered := row{Rival{from.Of, t.Era}, from.Serial, t.Count, t.Pieces, r.now + PiecesFor.Milliseconds(), false, 0}
 	if i := r.find(entered.Rival); i >= 0 && r.rows[i].serial > from.Serial {
 		return
 	} else if i >= 0 {
 		if r.rows[i].isPinned {
 			entered.count, entered.pieces, entered.isPinned = t.Count+t.Pieces, 0, true
+		}
+		if r.rows[i].changedIn > t.Since {
+			entered.changedIn = r.rows[i].changedIn
 		}
 		r.rows = slices.Delete(r.rows, i, i+1)
 	}
@@ -135,8 +159,8 @@ func putOffPrefix(a Address) []byte {
 }
 
 // PutOff returns the error with which a leader answers a batch that it has put off.
-func PutOff(a Address, token Token, rivals []Contender) string {
-	return string(AppendRivals(append(putOffPrefix(a), token[:]...), rivals))
+func PutOff(a Address, token Token, isIdle bool, rivals []Contender) string {
+	return string(AppendRivals(wire.AppendUints(append(putOffPrefix(a), token[:]...), wire.Bit(isIdle)), rivals))
 }
 
 // AppendRivals appends them as DecodeRivals takes them.
@@ -155,10 +179,12 @@ func DecodeRivals(b []byte) (rivals []Contender) {
 	return rivals
 }
 
-// HearPutOff reports whether an error is one that PutOff has made for the report's batch. If so, it sets After.
+// HearPutOff reports whether an error is one that PutOff has made for the report's batch. If so, it sets After and WasIdle.
 func (r *Report) HearPutOff(text []byte) (rivals []Contender, isPutOff bool) {
 	if rest, isPutOff := bytes.CutPrefix(text, putOffPrefix(r.Of)); isPutOff {
-		return DecodeRivals(rest[copy(r.After[:], rest):]), true
+		d := wire.NewDecoder(rest[copy(r.After[:], rest):])
+		r.WasIdle = d.Uint() != 0
+		return DecodeRivals(d.Rest()), true
 	}
 	return nil, false
 }

@@ -53,6 +53,8 @@ type Tally struct {
 	Era uint64
 	// Pieces are the open writes whose replies have arrived, which a client resends only as the start of a pipeline. Count has the others.
 	Count, Pieces uint64
+	// Since is a Serial. No report up to that one went with a write that is still open.
+	Since uint64
 }
 
 // A Report is some tallies of one address. Of two tallies with one key and era, the one with the higher Serial is the later.
@@ -65,6 +67,8 @@ type Report struct {
 	SeenAt int64
 	// After is set once their batch has been put off, to the token that it had then. The leader did not wait for that entry to commit.
 	After Token
+	// WasIdle goes with After. The batch's first write would then have changed nothing, and is not logged as one that may.
+	WasIdle bool
 }
 
 // A Token is that of a batch.
@@ -95,10 +99,10 @@ const (
 func (r Report) Append(b []byte) []byte {
 	b = wire.AppendUints(b, r.Of.Node, r.Of.Process, r.Serial, uint64(r.SeenAt), uint64(len(r.Tallies)))
 	for _, t := range r.Tallies {
-		b = binary.BigEndian.AppendUint64(wire.AppendUints(b, uint64(t.Slot), t.Era, t.Count, t.Pieces), t.Hash)
+		b = binary.BigEndian.AppendUint64(wire.AppendUints(b, uint64(t.Slot), t.Era, t.Count, t.Pieces, r.Serial-t.Since), t.Hash)
 	}
 	if r.After != (Token{}) {
-		b = append(b, r.After[:]...)
+		b = wire.AppendUints(append(b, r.After[:]...), wire.Bit(r.WasIdle))
 	}
 	return b
 }
@@ -110,13 +114,14 @@ func Decode(b []byte) (r Report, ok bool) {
 	r.Tallies = make([]Tally, d.Count())
 	for i := range r.Tallies {
 		t := &r.Tallies[i]
-		t.Slot, t.Era, t.Count, t.Pieces = uint16(d.Uint()), d.Uint(), d.Uint(), d.Uint()
+		t.Slot, t.Era, t.Count, t.Pieces, t.Since = uint16(d.Uint()), d.Uint(), d.Uint(), d.Uint(), r.Serial-d.Uint()
 		if hash := d.Take(8); d.Err() == nil {
 			t.Hash = binary.BigEndian.Uint64(hash)
 		}
 	}
 	if d.More() {
 		copy(r.After[:], d.Take(uint64(len(r.After))))
+		r.WasIdle = d.Uint() != 0
 	}
 	return r, d.Err() == nil && !d.More()
 }

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
@@ -181,7 +182,7 @@ func TestAnInquiryEndsWithAllWordsOrWithOneDoubt(t *testing.T) {
 }
 
 func TestWhatIsSentArrivesWholeOrNotAtAll(t *testing.T) {
-	sent := Report{Of: Address{1, 3}, Serial: 9, Tallies: []Tally{{sale, 2, 300, 4}}}
+	sent := Report{Of: Address{1, 3}, Serial: 9, Tallies: []Tally{{sale, 2, 300, 4, 5}}}
 	b := sent.Append(nil)
 	if got, ok := Decode(b); !ok || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %v", got)
@@ -192,7 +193,7 @@ func TestWhatIsSentArrivesWholeOrNotAtAll(t *testing.T) {
 		}
 	}
 	rivals := []Contender{{Rival{Address{2, 1 << 63}, 13}, true}}
-	text := []byte(PutOff(sent.Of, Token{7}, rivals))
+	text := []byte(PutOff(sent.Of, Token{7}, true, rivals))
 	if got, _ := sent.HearPutOff(text); !slices.Equal(got, rivals) {
 		t.Errorf("got %v", got)
 	}
@@ -201,5 +202,38 @@ func TestWhatIsSentArrivesWholeOrNotAtAll(t *testing.T) {
 	}
 	if _, isPutOff := (&Report{Of: Address{1, 5}}).HearPutOff(text); isPutOff {
 		t.Error("another address took the error for its own")
+	}
+}
+
+// A leader forgets that a write has changed something once a tally's Since has reached that write's batch.
+func TestSinceNeverReachesTheBatchOfAnOpenWrite(t *testing.T) {
+	type sent struct {
+		lot    *Lot
+		serial uint64 // of the first batch that has one of its writes
+	}
+	b, random := NewBook(2, new(sync.Mutex)), rand.New(rand.NewPCG(1, 2))
+	var lots []sent
+	for range 10_000 {
+		switch i := random.IntN(6); {
+		case i >= len(lots):
+			l, writes := open(b, 1)
+			lots = append(lots, sent{l, b.Report(1, writes).Serial})
+		case random.IntN(2) == 0:
+			b.Open(lots[i].lot, sale, nil)
+		default:
+			if random.IntN(2) == 0 {
+				b.Retire(lots[i].lot, 0)
+			} else {
+				b.Move(lots[i].lot, Settled, 0)
+			}
+			b.Settle(0)
+			lots = slices.Delete(lots, i, i+1)
+		}
+		if len(lots) > 0 {
+			r := b.Report(1, lots[0].lot.writes)
+			if since := r.Tallies[0].Since; since >= lots[0].serial || since+1000 < r.Serial {
+				t.Fatalf("at serial %d, it is %d, and the oldest open write went with %d", r.Serial, since, lots[0].serial)
+			}
+		}
 	}
 }
