@@ -110,3 +110,23 @@ The tests' wait for a steady cluster ended once each group had its preferred lea
 We founded 260 clusters, 16 at a time and with no flood, and asked each at once. Twenty were unready. The wait now also requires every group to commit, and then none of 260 was.
 
 With `-timeout 30m`, the simulator's tests passed on two cores in 15 minutes.
+
+## Building first, and leaving the strict tests alone
+
+Two whole runs in a row each failed one test, and a model that repeated 120 new tests saw three more fail. Each of the six had a cause of its own: see [the queues'](unsteady-queue-tests.md), and the pages of B3033, B3065 and B3320.
+But the script had made them harder to trace. It stopped at the first failure, lost the nodes' logs, linked tests while others were being timed, and ran the strict tests four at a time beside torture.
+
+It now builds every timed test in its first stage, keeps each step's output and the failed nodes' logs in `bin/ci`, goes on after a failure, and ends with a list of the failures. The strict packages run one at a time, after torture.
+
+| Stage | Seconds, on 32 cores |
+|---|--:|
+| Installing, and all that computes | 406 |
+| The race detector | 176 |
+| Torture, with the other timed tests beside it for its first seven minutes | 717 |
+| The strict packages | 397 |
+| The scripts of open bugs | 98 |
+
+That first run passed, in 30 minutes where it had been 24. Torture outlasted the tests beside it, so four of their packages now run at once in place of five.
+
+Our first version kept count of its jobs with `wait -n`. That can fail if a job has already ended, which would have skipped packages in silence, so it uses `xargs`.
+The testers' scripts for the bugs that are open from B3000 on need `-reported=true` as well as `-open=true`, and CI leaves them out. Several flood the machine for minutes, and a mark that allows either outcome would tell it nothing.

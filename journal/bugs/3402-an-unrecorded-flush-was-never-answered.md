@@ -6,6 +6,6 @@ A model that tried to break the fix of [B3083](3083-a-flush-had-no-audit-line.md
 
 **Fix.** A first attempt gets `ERR` before it runs, if the log is known to be failing. We cannot say that of a repeat, whose first attempt may have run.
 
-**Cost.** If the flush's own line is the first that cannot be written, its forwarder still waits until the log is mended, or its patience ends.
+**What is still open.** If the flush's own line is the first that cannot be written, its forwarder still waits until the log is mended, or its patience ends.
 
 **Test.** `front.TestAFlushThatCannotBeRecordedIsNotAcknowledged`.

@@ -1,0 +1,126 @@
+package open
+
+import (
+	"flag"
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
+
+// Several of these scripts need an idle machine for minutes, so CI leaves them out.
+var reported = flag.Bool("reported", false, "with -open, also run the scripts of reported_test.go")
+
+func beginReported(t *testing.T) {
+	if !*reported {
+		t.Skip("this needs -reported=true")
+	}
+	begin(t)
+}
+
+func TestForwarderUsesUpFiles(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3007, showed)
+	play(t, "forwarder-uses-up-files")
+}
+
+func TestSpareConnectionsFailRequests(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3009, showed)
+	play(t, "spare-connections-fail-requests")
+}
+
+func TestWarmPoolsTakenForAFlood(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3010, showed)
+	play(t, "warm-pools-taken-for-a-flood")
+}
+
+func TestRushOutlastsItsLoad(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3012, showed)
+	play(t, "rush-outlasts-its-load")
+}
+
+func TestHealedNodeRefusesClients(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3013, showed)
+	play(t, "healed-node-refuses-clients")
+}
+
+func TestDeletedKeyReturns(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3023, showed)
+	play(t, "deleted-key-returns")
+}
+
+func TestKilledProxyRepeatsWrite(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3024, showed)
+	play(t, "killed-proxy-repeats-write")
+}
+
+func TestClusterResendRunsTwice(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3025, showed)
+	play(t, "cluster-resend-runs-twice")
+}
+
+func TestLaterWriteWithoutEarlier(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3045, showed)
+	play(t, "later-write-without-earlier")
+}
+
+func TestBranchNotTakenFailsScript(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3089, showed)
+	play(t, "branch-not-taken-fails-script")
+}
+
+func TestKeylessFunctionBorrows(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3090, showed)
+	play(t, "keyless-function-borrows")
+}
+
+func TestUnlistedDifferences(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3092, showed)
+	play(t, "unlisted-differences")
+}
+
+func TestTwoReadersOutgrowTheBound(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3340, showed)
+	play(t, "two-readers-outgrow-the-bound")
+}
+
+func TestUpgradeStopsSales(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3400, showed)
+	play(t, "upgrade-stops-sales") // RELEASE must name a build of 1.2.0.
+}
+
+func TestUnrecordedFlush(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3402, showed)
+	play(t, "unrecorded-flush")
+}
+
+func TestPausedNodeLosesSidekiqJobs(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3420, showed)
+	play(t, "paused-node-loses-sidekiq-jobs")
+}
+
+func TestQueuePatienceRunsResendTwice(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3421, showed)
+	play(t, "queue-patience-runs-resend-twice")
+}
+
+func TestThawedNodeForgetsPieces(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3424, showed)
+	play(t, "thawed-node-forgets-pieces")
+}
