@@ -1,10 +1,153 @@
 # Every bug since release 1.0
 
-This table has the 36 bugs that are open, and the 486 that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
+This table has the bugs that are open, and those that were fixed after `0d1a02ad`. Many of the fixed ones were caused by other fixes, and were never in a release.
 The costs are the opening words of what each page says, and few were measured. [The cost of all the fixes together](cost-of-the-fixes.md) was. Several open bugs are partly fixed, and [the README](../README.md#known-issues) or [the manual](../docs/known-issues.md) says what is left of each.
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
+| [B3424](bugs/3424-a-thawed-node-forgets-pieces.md) | A node that pauses within a pipeline runs its start again | **Open** | See its page. |
+| [B3423](bugs/3423-an-altered-key-came-back-unlisted.md) | A sold seat came back as a hold, with no word | Fixed | If the deploy itself emptied a collection bit by bit, that is listed too, since nothing tells its removals from a sale's. |
+| [B3422](bugs/3422-a-stop-repeats-a-write-before-a-wait.md) | A planned stop repeats a write that a lone wait follows | **Open** | See its page. |
+| [B3421](bugs/3421-a-queues-patience-lets-a-resend-run.md) | The patience for job queues lets a resend run twice | **Open** | See its page. |
+| [B3420](bugs/3420-a-paused-node-loses-sidekiqs-jobs.md) | A pause of one node makes Sidekiq lose jobs at another | **Open** | See its page. |
+| [B3406](bugs/3406-a-backup-was-taken-for-a-replica.md) | A backup of an import's source was taken for a replica | Fixed | None. |
+| [B3405](bugs/3405-an-ordinary-script-waited-for-the-audit-log.md) | An admin's ordinary script waited for a failing audit log | Fixed | None. |
+| [B3404](bugs/3404-slices-outlasted-a-plain-address.md) | Slices outlasted a plain address | Fixed | The leader is not told a forwarder's patience, so it takes the shortest default. |
+| [B3403](bugs/3403-a-cut-line-behind-the-end.md) | A line behind the end of the file of users could still be cut | Fixed | None. |
+| [B3402](bugs/3402-an-unrecorded-flush-was-never-answered.md) | A flush that could not be recorded was never answered | **Open** | See its page. |
+| [B3401](bugs/3401-a-repeat-hid-an-unrecorded-flush.md) | A forwarder's repeat acknowledged a flush that had no audit line | Fixed | By reading, a line is still lost if the leader dies between a script's commit and the line's sync, since the next leader answers the repeat. |
+| [B3400](bugs/3400-an-upgrade-stops-sales.md) | The lower default on memory stops an upgraded node's writes | **Open** | See its page. |
+| [B3380](bugs/3380-a-standby-of-three-stalls-at-a-split.md) | A standby of three nodes stalls if its primary splits while one is down | **Open** | See its page. |
+| [B3340](bugs/3340-two-readers-of-one-slot.md) | Two readers of one large slot | **Open** | See its page. |
+| [B3321](bugs/3321-a-group-that-is-retired-in-a-gap-hides-its-changes.md) | The changes of a group that was retired in a gap were missed without a word | Fixed | `--changed-until` refuses a window with such a gap. |
+| [B3320](bugs/3320-a-recovery-prefers-the-cut-to-the-end-of-the-log.md) | A recovery could prefer the last cut to the end of the log | Fixed | None. |
+| [B3282](bugs/3282-a-cut-hid-a-queues-close.md) | # B3282. A short cut hid a client's close, and a job queue's write ran twice | Fixed | A job queue at a node that is cut off has its error after about a second, as in release 1.2.0. |
+| [B3262](bugs/3262-a-drain-outlasted-a-pops-timeout.md) | A drain left a pop silent for 5 s | Fixed | In a long drain, a worker with a short timeout reconnects more than once, which Celery 5.2 does not always survive. |
+| [B3261](bugs/3261-a-pipeline-on-a-slow-link-was-cut.md) | A stop still cut a pipeline that the proxy had once caught up with | Fixed | A busy connection that has written once is ended as a writer is, up to 0.5 s later. |
+| [B3260](bugs/3260-a-slow-start-ended-a-worker.md) | A node that started slowly ended RQ's worker | Fixed | A person who selects a database at such a node sees a closed connection, and not the reason. |
+| [B3247](bugs/3247-a-write-was-settled-before-its-reads.md) | # B3247. A write was settled while the reads behind it were still being answered | Fixed | A shared connection whose last reads take 0.25 s keeps its writes open for 3.5 s longer. |
+| [B3246](bugs/3246-a-restarted-node-was-taken-for-dead.md) | # B3246. A node that had restarted was taken for dead, and honest writes were refused | Fixed | None. |
+| [B3245](bugs/3245-two-equal-changes-both-succeeded.md) | Two equal changes of the libraries both succeeded | Fixed | See its page. |
+| [B3244](bugs/3244-a-copy-from-another-balancer.md) | # B3244. A copy ran twice if it reached its node from another address | Fixed | A needless `UNCERTAIN` can now fall on another host of the same login at the same forwarder, as it always could at other nodes. |
+| [B3243](bugs/3243-a-watched-copy-was-not-equal.md) | # B3243. The copy of a watched transaction did not equal its original | Fixed | Equal watched transactions at several nodes now take the second trip that other equal writes do. |
+| [B3242](bugs/3242-a-joining-node-sent-no-tallies.md) | # B3242. A node with an empty disk took writes without tallies | Fixed | None. |
+| [B3241](bugs/3241-a-thawed-node-sent-an-old-write.md) | # B3241. A node that woke from a pause sent a write that had long been resent | Fixed | Six bytes and two readings of the clock for each batch. |
+| [B3240](bugs/3240-a-woken-pipeline-had-no-tallies.md) | # B3240. A pipeline that woke a blocked client logged no tallies | Fixed | None. |
+| [B3229](bugs/3229-an-old-primary-fenced-its-successor.md) | An old primary fenced the standby that it had dropped, and that had been promoted | Fixed | The earlier rule protected a live site from a drill on a dropped standby that had never heard of the drop. |
+| [B3228](bugs/3228-a-far-old-primary-served-at-its-start.md) | A far old primary served before its greeting was answered | Fixed | A node that starts serves after up to 2 s if one of the other site's machines is silent, and 5 s if one is paused. |
+| [B3227](bugs/3227-recover-preferred-a-given-up-history.md) | `recover --backup` preferred a history that had been given up | Fixed | A node's inventory has two more fields. |
+| [B3226](bugs/3226-take-over-served-the-wrong-id.md) | `--take-over` refused the clients of a pair | Fixed | None. |
+| [B3225](bugs/3225-recover-erased-the-standbys-copy.md) | `recover` made the standby erase the last copy | Fixed | A recovery at a primary may need the flag, and waits up to 3 s for a silent standby. |
+| [B3224](bugs/3224-a-field-that-lapses-counts-as-a-change.md) | A field that had expired counted as a change | Fixed | One byte of log for each field that is reaped. |
+| [B3223](bugs/3223-expiring-fields-passed-for-a-writer.md) | Fields that expire passed for a writer | Fixed | Such a hash is read once more when it has really changed. |
+| [B3222](bugs/3222-an-empty-list-was-called-complete.md) | `rejoin` called an empty list complete | Fixed | After any recovery since the cut, `rejoin` needs `--erase`, even if the survivor had every write. |
+| [B3221](bugs/3221-half-a-copy-was-salvaged-as-whole.md) | Half a copy was salvaged as a whole backup | Fixed | `restore` exits with 3 for the backup of a standby, even of a whole one. |
+| [B3220](bugs/3220-an-old-primary-served-after-a-switch.md) | An old primary served again after its successor had switched | Fixed | While the other site is down, a primary's node serves 3 s after its start at the earliest. |
+| [B3203](bugs/3203-a-convoy-passed-blocked-clients.md) | A convoy passed blocked clients | Fixed | Requests across groups that feed a waiting worker get one loan each again, as in 1.2.0. |
+| [B3202](bugs/3202-chains-used-up-the-open-files.md) | Chains of patches used up the open files | Fixed | See its page. |
+| [B3201](bugs/3201-lapsed-fields-stalled-a-node.md) | Fields that lapsed together stalled a node | Fixed | See its page. |
+| [B3200](bugs/3200-a-lent-hash-was-reaped.md) | A lent hash was reaped | Fixed | See its page. |
+| [B3103](bugs/3103-bench-panicked-on-a-repeated-reply.md) | Bench panicked on a repeated reply | Fixed | Those drivers look at each line of RESP once more. |
+| [B3102](bugs/3102-a-repeated-line-got-a-verdict.md) | A file with a line too many got a verdict | Fixed | See its page. |
+| [B3101](bugs/3101-the-recorder-dropped-the-count-of-del.md) | The recorder left out what `Del` answered | Fixed | See its page. |
+| [B3100](bugs/3100-a-bare-valid-hid-a-stale-read.md) | A bare "valid" hid a stale read | Fixed | The replay makes one more comparison for each operation. |
+| [B3099](bugs/3099-lost-trains-went-unseen.md) | Lost trains went unseen | Fixed | The reading is outside the measured time. |
+| [B3098](bugs/3098-wrong-replies-were-thrown-away.md) | Wrong replies were thrown away | Fixed | None. |
+| [B3097](bugs/3097-a-dead-store-passed.md) | A store that had died was called valid | Fixed | Such a run ends 30 s later. |
+| [B3096](bugs/3096-a-late-write-was-blamed-on-the-store.md) | A late write was blamed on a sound store | Fixed | None. |
+| [B3095](bugs/3095-a-run-passed-without-reads.md) | A run passed though a kind of request never worked | Fixed | None. |
+| [B3094](bugs/3094-a-reset-of-the-time-skipped-databases.md) | `tappet time reset` skipped the numbered databases | Fixed | See its page. |
+| [B3093](bugs/3093-a-half-loaded-library-stayed.md) | A half-loaded library stayed | Fixed | See its page. |
+| [B3092](bugs/3092-unlisted-differences-in-lua.md) | Scripts lack some names that Valkey has | **Open** | See its page. |
+| [B3091](bugs/3091-a-key-named-by-chance-was-never-reached.md) | A key that was named by chance or by the time was never reached | Fixed | See its page. |
+| [B3090](bugs/3090-a-keyless-function-borrows.md) | A function with no declared key borrows its first | **Open** | See its page. |
+| [B3089](bugs/3089-a-branch-not-taken-fails-a-script.md) | A branch that is not taken fails a script | **Open** | See its page. |
+| [B3088](bugs/3088-an-abandoned-load-rolled-code-back.md) | An abandoned load replaced a later one | Fixed | See its page. |
+| [B3087](bugs/3087-random-draws-were-skewed.md) | A script's random draws were skewed | Fixed | A script that calls `math.random` without a seed of its own gains nothing from trials, and needs a leader even if it uses no key. |
+| [B3086](bugs/3086-a-listed-library-was-not-found.md) | A listed library could not be called | Fixed | See its page. |
+| [B3085](bugs/3085-refusals-that-could-not-be-traced.md) | Two kinds of refusal could not be traced | Fixed | With an audit log, each forwarded script takes three small allocations. |
+| [B3084](bugs/3084-a-cut-file-of-users.md) | A file of users that was cut short lifted limits | Fixed | A file that no command of this release has changed lacks the comments. |
+| [B3083](bugs/3083-a-flush-had-no-audit-line.md) | A flush was acknowledged before it had an audit line | Fixed | Each such command takes one more sync. |
+| [B3082](bugs/3082-a-second-login-kept-channels.md) | A second login kept the first one's channels | Fixed | None. |
+| [B3081](bugs/3081-a-change-of-role-lifted-limits.md) | A change of role and back lifted a user's limits | Fixed | A script that demotes an admin must now say which keys it is to have. |
+| [B3080](bugs/3080-changes-of-users-undid-each-other.md) | Changes of users that overlapped undid each other | Fixed | The set has one more file, `.lock`, outside the directory that is copied to the nodes. |
+| [B3079](bugs/3079-a-limited-user-closed-others-subscribers.md) | A limited user closed other users' subscribers | Fixed | A dispatch is longer by its user's name and one pattern, as a rule. |
+| [B3078](bugs/3078-a-secret-in-the-audit-log.md) | A bucket's secret reached the audit log | Fixed | None. |
+| [B3077](bugs/3077-a-repeat-after-a-change-of-limits.md) | A repeat was called a reuse after its user's limits had changed | Fixed | See its page. |
+| [B3076](bugs/3076-a-slow-script-ended-an-import.md) | A slow script at the source ended an import that follows | Fixed | See its page. |
+| [B3075](bugs/3075-an-import-missed-a-steady-writer.md) | An import missed a steady writer | Fixed | See its page. |
+| [B3074](bugs/3074-a-dry-run-passed-what-could-not-move.md) | A dry run passed what could not move | Fixed | A dry run makes one more read for each such collection. |
+| [B3073](bugs/3073-the-manuals-rules-were-too-few.md) | The manual's ACL rules were too few | Fixed | See its page. |
+| [B3072](bugs/3072-an-import-missed-renewed-claims.md) | An import missed claims that were renewed or handed back | Fixed | The import keeps two times and a hash for each pending entry. |
+| [B3071](bugs/3071-a-plain-address-hid-others-writes.md) | A plain address hid others' writes from an import | Fixed | At such an address the switch takes one more pass over all keys, unless `--shared-target` is given. |
+| [B3070](bugs/3070-an-import-missed-a-failover.md) | An import missed a failover by Sentinel | Fixed | An import fails if a replica is taken away for good while it runs, and must be run again. |
+| [B3069](bugs/3069-a-half-moved-slot-lost-keys.md) | An import missed the keys of a slot that was half moved | Fixed | The user at a Redis Cluster needs `+cluster/nodes`, which only `--follow` needed before. |
+| [B3068](bugs/3068-one-manifest-blocks-all.md) | One damaged manifest blocked every restore, and every new history | Fixed | The new history copies every group again. |
+| [B3067](bugs/3067-a-conflict-ended-a-backup.md) | One answer that asks for another try ended a backup | Fixed | None. |
+| [B3066](bugs/3066-a-second-take-over-drops-clients.md) | A second takeover turned away the clients of the first | Fixed | None. |
+| [B3065](bugs/3065-salvage-sees-a-false-tie.md) | Salvage saw a tie although two replicas of three agreed | Fixed | Salvage reads a directory's log once more if another replica needs its entries, and keeps those in memory for one node's groups at a time. |
+| [B3064](bugs/3064-a-lost-object-spoilt-later-times.md) | One lost manifest spoilt every later time, unnoticed | Fixed | About four more reads a second for the whole cluster. |
+| [B3063](bugs/3063-a-lost-answer-ended-a-backup.md) | One lost answer from S3 ended a backup | Fixed | One more request after a refused write. |
+| [B3062](bugs/3062-a-long-index-stopped-the-archive.md) | An archive that was a year old did not go on after an election | Fixed | An index of 1,000 to 26,000 names takes more requests than before, 28 at an election. |
+| [B3061](bugs/3061-killed-uploads-stayed.md) | The parts of a killed upload stayed for ever | Fixed | Two more requests for each folder. |
+| [B3060](bugs/3060-an-expired-token-was-hidden.md) | An expired token was reported as a timeout | Fixed | None. |
+| [B3059](bugs/3059-a-backup-tripped-over-its-own-file.md) | A backup found its own empty file, and blamed another writer | Fixed | None. |
+| [B3058](bugs/3058-an-old-history-blocks-a-restore.md) | An earlier history that could not be read blocked every restore | Fixed | None. |
+| [B3057](bugs/3057-no-checksum-for-a-locked-bucket.md) | A bucket with Object Lock refused every upload | Fixed | One more pass of MD5 over each upload. |
+| [B3056](bugs/3056-short-histories-were-never-pruned.md) | A key that changed often kept anything from being pruned | Fixed | Until the present history spans the period, each round of pruning reads the last manifest of the earlier ones. |
+| [B3055](bugs/3055-a-move-left-a-gap.md) | Adding nodes left a gap in the archive | Fixed | A move to all new nodes waits for the archive to catch up, or for a minute while the place is down. |
+| [B3054](bugs/3054-a-stalled-download-hung.md) | A stalled download held a restore for ever | Fixed | A service must begin to answer within 30 s, where it had 60. |
+| [B3053](bugs/3053-a-stale-cut-is-dated-after-an-outage.md) | A cut from early in an outage stood for its end | Fixed | None. |
+| [B3052](bugs/3052-salvage-skips-the-comparison.md) | A directory that lagged switched off the comparison in salvage | Fixed | None. |
+| [B3051](bugs/3051-one-slow-clock-shadows-the-past.md) | One slow clock made an old time restore a later state | Fixed | None. |
+| [B3050](bugs/3050-a-missing-index-hides-a-history.md) | One missing empty object hid a whole history | Fixed | One request for every 1,000 folders of a history, which is about one for each day that is kept. |
+| [B3049](bugs/3049-a-broken-download-passed-for-damage.md) | One reset connection ended a restore, and condemned a whole backup | Fixed | A script that expected status 1 for a wrong key now gets 2. |
+| [B3048](bugs/3048-take-over-of-a-live-cluster.md) | A takeover went ahead beside a cell that served | Fixed | A takeover from an archive always takes 10 s longer, and up to 10 s more for every 64 old addresses that drop packets. |
+| [B3047](bugs/3047-match-revives-expired-holds.md) | Putting keys back from a backup lengthened holds | Fixed | A few bytes a group. |
+| [B3046](bugs/3046-an-unproven-restore-exits-0.md) | The restore of a backup that lacked groups exited 0 | Fixed | A script that restores unproven backups on purpose must accept status 3. |
+| [B3045](bugs/3045-a-later-write-without-an-earlier.md) | A restored second has a later write without an earlier one | **Open** | See its page. |
+| [B3044](bugs/3044-history-time-has-the-change.md) | The time of a change during an election had that change | Fixed | None. |
+| [B3043](bugs/3043-match-undoes-a-refund.md) | Undoing a deploy brought back tickets that had just been refunded | Fixed | The command takes about three seconds longer. |
+| [B3042](bugs/3042-history-is-late-across-groups.md) | The history dated a write across groups too late | Fixed | The walk decodes every outcome, and keeps those that it wants. |
+| [B3041](bugs/3041-an-expiry-under-a-feed-counts-as-a-change.md) | An expiry that a feed reported counted as a deletion | Fixed | None beyond that of B3040. |
+| [B3040](bugs/3040-a-loan-counts-as-a-change.md) | A key that was only borrowed counted as changed | Fixed | The walk keeps the expiry of each matching key that has one. |
+| [B3039](bugs/3039-torn-writes-unlisted-without-group-0.md) | No torn write was listed if group 0 was lost | Fixed | The command reads up to 256 more pieces of each survivor. |
+| [B3038](bugs/3038-a-restart-dropped-what-the-archive-lacked.md) | A rolling restart dropped the writes that were held for the archive | Fixed | With the archive on, each checkpoint takes effect about 1.5 s later. |
+| [B3037](bugs/3037-one-node-stopped-the-archive.md) | One node without its mount stopped the whole archive | Fixed | A new message between nodes, at format level 13. |
+| [B3036](bugs/3036-off-dropped-the-last-writes.md) | Turning the archive off dropped writes, and exited 0 | Fixed | A script that turns off an archive which is behind now fails, and needs the flag. |
+| [B3035](bugs/3035-keys-that-cannot-be-mixed.md) | Two keys that cannot be used together ended the archive | Fixed | A change of key is refused while some node that is up cannot write to the place. |
+| [B3034](bugs/3034-the-label-expired.md) | A bucket's rule on old objects took the label | Fixed | One more small write about every 100 s, and as many more versions in a bucket that keeps them. |
+| [B3033](bugs/3033-keys-made-after-at-stay-lost.md) | Undoing a deploy left out the keys that were made after `--at` | Fixed | The window is read twice if it has such keys. |
+| [B3032](bugs/3032-a-first-request-did-not-wait.md) | # B3032. A login's first request did not wait out an outage | Fixed | None. |
+| [B3031](bugs/3031-unlimited-patience-ended.md) | # B3031. Unlimited patience ended after 25 s in a minority | Fixed | A client with unlimited patience and no timeout stays at a node that never rejoins, until that is stopped. |
+| [B3030](bugs/3030-a-paused-witness-blamed-the-node.md) | # B3030. Nodes that had paused took a running one for frozen | Fixed | That of the tallies. |
+| [B3029](bugs/3029-a-stall-ends-a-worker.md) | # B3029. A stall of a second ended RQ's workers at a plain address | Fixed | A node opens a connection to each of its cell's nodes twice a second, while a job queue's write is over 0.35 s old. |
+| [B3028](bugs/3028-a-restart-refused-others-writes.md) | # B3028. One node's restart made other nodes refuse honest writes | Fixed | That of the tallies. |
+| [B3027](bugs/3027-a-drain-went-by-a-timer.md) | A planned restart ended a worker whose job began late in the drain | Fixed | A stop can take up to 5 s longer, where it took up to 2 s longer, if a connection has just taken an item and does not ask again. |
+| [B3026](bugs/3026-a-worker-that-left-failed-another.md) | # B3026. A worker that left during its pop made another client's write fail | Fixed | An equal lone write waits for 0.25 s, for 3.5 s at a proxy. |
+| [B3025](bugs/3025-a-resend-at-a-cluster-address-runs-twice.md) | A resend at a cluster address runs twice | **Open** | See its page. |
+| [B3024](bugs/3024-a-killed-proxy-repeats-a-write.md) | A write runs twice if its proxy is killed | **Open** | See its page. |
+| [B3023](bugs/3023-a-deleted-key-returns.md) | An item that is given back creates its deleted list again | **Open** | See its page. |
+| [B3022](bugs/3022-a-stop-repeated-a-pipeline.md) | A planned stop made a pipeline run twice | Fixed | At a stop, a writer's last replies come up to 0.5 s late, and a bulk load keeps the process for up to 3 s. |
+| [B3021](bugs/3021-a-stop-dropped-replies.md) | A stopping proxy closed before a busy client had read its reply | Fixed | A proxy or node whose pooled clients have just written takes up to 2 s longer to exit, with its plain port closed. |
+| [B3020](bugs/3020-a-subscribers-pop-was-not-given-back.md) | A pop's reply was thrown away with a subscriber's messages | Fixed | None. |
+| [B3019](bugs/3019-a-message-fell-between-the-parts-of-a-round.md) | A message fell between the parts of a round | Fixed | See its page. |
+| [B3018](bugs/3018-a-pipelined-pop-was-not-given-back.md) | A pop behind a slow command was not given back | Fixed | One more system call for each connection that its client ends. |
+| [B3017](bugs/3017-a-late-lpop-loses-its-item.md) | An LPOP commits after its client has left | **Open** | See its page. |
+| [B3016](bugs/3016-an-item-had-nowhere-to-go.md) | An item was dropped because its key had got another type | Fixed | A key appears that no client wrote. |
+| [B3015](bugs/3015-overtime-removed-jobs-for-nobody.md) | Overtime removed jobs for nobody | Fixed | B788 is back for senders that cannot fetch a reply: a script that needs over a second, such as BullMQ's for 60,000 finished jobs, fails at every try. |
+| [B3014](bugs/3014-a-stop-handed-over-a-job-and-hung-up.md) | A stopping proxy handed over a job and hung up | Fixed | Idle workers take no jobs during the drain. |
+| [B3013](bugs/3013-a-healed-node-refuses-clients.md) | A node refuses clients after a cut has healed | **Open** | See its page. |
+| [B3012](bugs/3012-a-rush-outlasts-its-load.md) | A storm of handshakes outlasts its rush | **Open** | See its page. |
+| [B3011](bugs/3011-a-reply-waited-out-the-rush.md) | # B3011. In a rush, a committed sale's reply was held back for seconds | Fixed | A connection that pipelines now has separate goes for its replies and its input. |
+| [B3010](bugs/3010-warm-pools-are-taken-for-a-flood.md) | Warm pools are taken for a flood | **Open** | See its page. |
+| [B3009](bugs/3009-spare-connections-fail-requests.md) | Spare connections fail requests | **Open** | See its page. |
+| [B3008](bugs/3008-an-urgent-byte-stalled-a-connection.md) | A byte of urgent data stalled its connection | Fixed | None for other connections. |
+| [B3007](bugs/3007-a-forwarder-uses-up-files.md) | A plain address uses up its node's files | **Open** | See its page. |
+| [B3006](bugs/3006-a-rush-ran-a-resend-twice.md) | # B3006. In a rush, a write that was resent at the next node ran twice | Fixed | See B3011. |
+| [B3005](bugs/3005-shrunk-collections-kept-their-memory.md) | Collections that had shrunk kept their memory | Fixed | `go test ./internal/core/kv/tree -run xxx -bench Churn -benchmem` puts one element of 110 bytes and removes another. |
+| [B3003](bugs/3003-a-shrunk-container-went-unseen.md) | A container that had shrunk went unseen | Fixed | A few small files are read each second. |
+| [B3000](bugs/3000-a-frozen-slot-outgrew-the-container.md) | A frozen state outgrew the container | Fixed | See its page. |
 | [B2411](bugs/2411-a-takeover-ended-too-soon.md) | `restore --take-over` ended before all nodes served the old clients | Fixed | The command asks each node once more. |
 | [B2410](bugs/2410-dev-took-an-exported-login.md) | `tappet dev` failed in a shell that had exported a login | Fixed | None. |
 | [B2362](bugs/2362-an-original-arrives-after-a-cut.md) | A write that a cut has held up runs after its copy | **Open** | The forwarder has never seen it before. Probes of idle connections could cure the longer cuts, and are not built. |

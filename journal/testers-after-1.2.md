@@ -9,7 +9,7 @@ So three models that had written none of it tested it on real processes, each on
 | The standby, three sites, and copies of the new forms | 22 switches and 9 promotions under faults, and 63 full comparisons through backups, the archive, exports and salvage. It found no half-built feature. | 10: B3220 to B3229 |
 | A record against the promises, at all three kinds of address | 883,834 lines of record, 1.2 million calls with 2,250 resends, 1.26 million numbered requests, and 68,450 calls of functions. No acknowledged write was lost, and no read was stale. | 8: B3240 to B3247 |
 | The fixes of users, the import, verdicts and memory, and clusters mixed with 1.2.0 | 750,503 lines of record in mixed clusters, 20 restores across the two releases, and 1.15 million messages. | 7: B3400 to B3406 |
-| The fixes of planned stops, job queues, the archive and restores | Ten planned restarts under 5,416 pipelines, 21,679 calls of ioredis and three job queues, and the archive through restarts, a wipe, a split and new nodes. It did not try the fair queue, TLS or S3. | 6: B3420, B3421, B3423, B3424, and the two that are recorded as B3261 and B3262 |
+| The fixes of planned stops, job queues, the archive and restores | Ten planned restarts under 5,416 pipelines, 21,679 calls of ioredis and three job queues, and the archive through restarts, a wipe, a split and new nodes. It did not try the fair queue, TLS or S3. | 6: B3420 to B3424, and the one that is recorded as B3262 |
 
 One of the last two also read every test that had been changed or replaced. It found one weaker, `sim.TestSitesListNothingFromAReplicaThatLags`, which had been made to step round B3380. That bug now has its own marked test.
 

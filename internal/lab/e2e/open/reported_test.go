@@ -119,6 +119,12 @@ func TestQueuePatienceRunsResendTwice(t *testing.T) {
 	play(t, "queue-patience-runs-resend-twice")
 }
 
+func TestStopRepeatsAWriteBeforeAWait(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3422, showed)
+	play(t, "stop-repeats-a-write-before-a-wait")
+}
+
 func TestThawedNodeForgetsPieces(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3424, showed)
