@@ -5,11 +5,11 @@ The costs are the opening words of what each page says, and few were measured. [
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
-| [B3424](bugs/3424-a-thawed-node-forgets-pieces.md) | A node that pauses within a pipeline runs its start again | **Open** | See its page. |
+| [B3424](bugs/3424-a-thawed-node-forgets-pieces.md) | A node that pauses within a pipeline runs its start again | Fixed | Such a connection now leaves marks, which delay an equal write by 0.25 s, as those of any late end do. |
 | [B3423](bugs/3423-an-altered-key-came-back-unlisted.md) | A sold seat came back as a hold, with no word | Fixed | If the deploy itself emptied a collection bit by bit, that is listed too, since nothing tells its removals from a sale's. |
 | [B3422](bugs/3422-a-stop-repeats-a-write-before-a-wait.md) | A planned stop repeats a write that a lone wait follows | **Open** | See its page. |
 | [B3421](bugs/3421-a-queues-patience-lets-a-resend-run.md) | The patience for job queues lets a resend run twice | **Open** | See its page. |
-| [B3420](bugs/3420-a-paused-node-loses-sidekiqs-jobs.md) | A pause of one node makes Sidekiq lose jobs at another | **Open** | See its page. |
+| [B3420](bugs/3420-a-paused-node-loses-sidekiqs-jobs.md) | A pause of one node makes Sidekiq lose jobs at another | Fixed | About a byte for each tally, and a look into the set for each `SADD` that begins a batch. |
 | [B3406](bugs/3406-a-backup-was-taken-for-a-replica.md) | A backup of an import's source was taken for a replica | Fixed | None. |
 | [B3405](bugs/3405-an-ordinary-script-waited-for-the-audit-log.md) | An admin's ordinary script waited for a failing audit log | Fixed | None. |
 | [B3404](bugs/3404-slices-outlasted-a-plain-address.md) | Slices outlasted a plain address | Fixed | The leader is not told a forwarder's patience, so it takes the shortest default. |

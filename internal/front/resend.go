@@ -292,7 +292,7 @@ func (c *conn) checkPatience() {
 	case !c.server.isPlain():
 	case k != nil && c.loop.now-k.arrived >= patience.GiveUpAfter, c.shutOut > 0:
 		c.loop.waiting[c] = true
-	case k == nil && held > 0:
+	case k == nil && held > 0 && c.loop.now > c.loop.wokeAt+catchUpTime: // Until then, the next piece of its pipeline may lie unread.
 		c.rule.Shrink(c.loop.now)
 		c.countBuffers()
 	}

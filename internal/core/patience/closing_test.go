@@ -93,14 +93,14 @@ func TestWhenAStalledVolleyIsUnheard(t *testing.T) {
 
 // B3424. The forwarder wakes, and sees the end of a connection that is owed nothing before it reads the last piece.
 func TestPiecesAreMarkedIfTheLastIsTakenAfterItsClientHasGivenUp(t *testing.T) {
-	for _, wasReadInTime := range []bool{false, true} {
+	for gap, wasReadInTime := range map[time.Duration]bool{time.Second: true, 2 * time.Second: false, 5 * time.Second: false} {
 		f := &forwarder{t: t}
 		c := f.connect().send("a", "R").answer(1).send("b", "R").answer(1)
 		last := Event{Kind: Input, Paused: true, Missed: !wasReadInTime, Bytes: []byte("c ")}
 		if wasReadInTime {
 			c.step(last)
 		}
-		f.now += 2 * time.Second
+		f.now += gap
 		if c.close(false); !wasReadInTime {
 			c.step(last)
 		}

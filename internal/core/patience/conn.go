@@ -282,7 +282,7 @@ func (c *Conn) input(now time.Duration, e *Event) {
 		o.refused = 0
 	}
 	if e.Paused && !e.Owed && k.of == nil {
-		c.beginVolley(now, e.Bytes)
+		c.beginVolley(now, e)
 	}
 	if v.first != 0 {
 		v.follow(e.Bytes)

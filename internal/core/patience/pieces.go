@@ -87,11 +87,11 @@ func (ps *pieces) add(p piece) {
 }
 
 // beginVolley is for input that has come while the connection was owed nothing.
-func (c *Conn) beginVolley(now time.Duration, input []byte) {
-	if v := &c.volley; now-c.inputAt > ResendWithin {
+func (c *Conn) beginVolley(now time.Duration, e *Event) {
+	if v := &c.volley; now-c.inputAt > ResendWithin && !e.Missed { // Otherwise the pause was the forwarder's own.
 		c.pieces = pieces{all: c.pieces.all[:0]}
 	} else if v.first != 0 {
-		c.pieces.add(pieceOf(v, input))
+		c.pieces.add(pieceOf(v, e.Bytes))
 	}
 	c.open.endVolley(now, crossingTime) // Its last request may have been one that the rule is not told of.
 	c.delivery.isAwaited = c.delivery.isAwaited && c.open.book != nil

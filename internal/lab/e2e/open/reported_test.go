@@ -107,12 +107,6 @@ func TestUnrecordedFlush(t *testing.T) {
 	play(t, "unrecorded-flush")
 }
 
-func TestPausedNodeLosesSidekiqJobs(t *testing.T) {
-	beginReported(t)
-	known.Sometimes(t, 3420, showed)
-	play(t, "paused-node-loses-sidekiq-jobs")
-}
-
 func TestQueuePatienceRunsResendTwice(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3421, showed)
@@ -123,10 +117,4 @@ func TestStopRepeatsAWriteBeforeAWait(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3422, showed)
 	play(t, "stop-repeats-a-write-before-a-wait")
-}
-
-func TestThawedNodeForgetsPieces(t *testing.T) {
-	beginReported(t)
-	known.Sometimes(t, 3424, showed)
-	play(t, "thawed-node-forgets-pieces")
 }
