@@ -5,6 +5,7 @@ The costs are the opening words of what each page says, and few were measured. [
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
+| [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | **Open** | The leader cannot tell those pushes' `SADD` from a copy of the first. |
 | [B3424](bugs/3424-a-thawed-node-forgets-pieces.md) | A node that pauses within a pipeline runs its start again | Fixed | Such a connection now leaves marks, which delay an equal write by 0.25 s, as those of any late end do. |
 | [B3423](bugs/3423-an-altered-key-came-back-unlisted.md) | A sold seat came back as a hold, with no word | Fixed | If the deploy itself emptied a collection bit by bit, that is listed too, since nothing tells its removals from a sale's. |
 | [B3422](bugs/3422-a-stop-repeats-a-write-before-a-wait.md) | A planned stop repeats a write that a lone wait follows | **Open** | See its page. |

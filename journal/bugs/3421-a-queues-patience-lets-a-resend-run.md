@@ -6,4 +6,6 @@ This bug is open. We kept that fix. Without it, the same stall ends stock worker
 
 **Cause.** Since the fix of B3029, no error comes at 0.8 s in a numbered database. Nothing is marked before 2.7 s, and the address vouches that the first client still waits.
 
+**Why there is no small fix.** To mark such a volley after 0.85 s would stop the copy. But it would also refuse other workers' equal writes in each short stall, which job queues take as fatal. The cure of [B3420](3420-a-paused-node-loses-sidekiqs-jobs.md) spares only an `SADD`, and only at the leader. This was not built.
+
 **Test.** Its script is marked in [reported_test.go](../../internal/lab/e2e/open/reported_test.go).

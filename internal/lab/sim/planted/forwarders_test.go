@@ -28,7 +28,7 @@ func init() {
 			"core/patience/open.go", "if n > 0 {", "if n > 0 && !BUG {",
 			"AWorkerThatLeavesWhileItBlocksCostsALoneCallerNoError", "failed a request while all was well"},
 		{"a batch that runs apart and logs no tallies (B3240)",
-			"core/command/joined.go", "x.call.Batch, x.call.original.large = b, nil", "if BUG { b.Tallies = nil }\nx.call.Batch, x.call.original.large = b, nil",
+			"core/command/joined.go", "x.call.Batch, x.call.original.large = b, nil", "if BUG { b.judgment = untallied }\nx.call.Batch, x.call.original.large = b, nil",
 			"APipelineThatWakesAWorkerRunsOnce", tooManyRuns},
 		{"a job queue's write that waits although a cut may hide its client's close (B3282)",
 			"core/patience/conn.go", "e.Backlogged || e.Reach == ToNone", "e.Backlogged || e.Reach == ToNone && !BUG",
