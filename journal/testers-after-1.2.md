@@ -12,6 +12,12 @@ So three models that had written none of it tested it on real processes, each on
 | The fixes of planned stops, job queues, the archive and restores | Ten planned restarts under 5,416 pipelines, 21,679 calls of ioredis and three job queues, and the archive through restarts, a wipe, a split and new nodes. It did not try the fair queue, TLS or S3. | 6: B3420 to B3424, and the one that is recorded as B3262 |
 
 One of the last two also read every test that had been changed or replaced. It found one weaker, `sim.TestSitesListNothingFromAReplicaThatLags`, which had been made to step round B3380. That bug now has its own marked test.
+That reading ended at `49975dd1`, so nobody but their authors has judged the tests that were changed later.
+
+## The older scripts
+
+On `c8dabd96` we ran the scripts of 93 of the 107 bugs, leaving out those on memory and overload, and 74 passed. Nine of the other 19 were fixed after that, and each of those scripts then passed but B3073's, which has the manual's old rules written into it.
+The other ten are in the known issues. Those on memory were run by the model that fixed them. We did not run all of the scripts on the later work before the fixes began, so a page says so only where its author found a bug gone.
 
 ## What the fixes cost
 
