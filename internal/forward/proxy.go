@@ -67,7 +67,7 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	poll.NewFullSeats(len(s.pollers)).Give(s.pollers...)
+	poll.NewSeats(len(s.pollers)).Give(s.pollers...)
 	if p.Started != nil {
 		p.Started(s.Server)
 	}

@@ -156,6 +156,13 @@ func (p *Poller) keepWatchman() {
 	}
 }
 
+// StepDown is for a loop whose goroutine is about to end or to do something else. It gives up the seat and the thread.
+func (p *Poller) StepDown() {
+	if p.loadedAt = (time.Time{}); !p.seat.keep(time.Now(), p.loadedAt) {
+		keepThread(false)
+	}
+}
+
 // TurnBegan returns when the last Wait stopped waiting, and began to tell the sockets.
 func (p *Poller) TurnBegan() time.Time { return p.turnAt }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -56,6 +57,31 @@ func timeWithoutCore() (waited time.Duration, known bool) {
 	text, _ := os.ReadFile("/proc/thread-self/schedstat")
 	_, err := fmt.Sscan(string(text), &ran, &waited)
 	return waited, err == nil && ran > 0 // A kernel that does not count gives zeros.
+}
+
+// timeOfOthers returns the time for which the allowed cores have computed, less all of this process's. It is 0 if the system does not say.
+func timeOfOthers() time.Duration {
+	var stat procfs.Stat
+	files, err := procfs.NewDefaultFS()
+	if err == nil {
+		stat, err = files.Stat()
+	}
+	var own unix.Timespec
+	if err != nil || unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &own) != nil {
+		return 0
+	}
+	var seconds float64
+	for _, core := range allowedCores() {
+		its := stat.CPU[int64(core)]
+		seconds += its.User + its.Nice + its.System + its.IRQ + its.SoftIRQ
+	}
+	return time.Duration(seconds*float64(time.Second)) - time.Duration(own.Nano())
+}
+
+// readInterrupts counts none if the system does not say.
+func readInterrupts() interrupts {
+	text, _ := os.ReadFile("/proc/interrupts")
+	return parseInterrupts(string(text))
 }
 
 func yieldCore() { unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
