@@ -90,7 +90,7 @@ func (n *node) tendArena(ctx context.Context) {
 		if ahead < stepBytes/8 {
 			ahead = 0
 		}
-		arena.Prepare(ahead, ahead+ahead/2+min(8*ahead, stepBytes), touchAll)
+		arena.Prepare(ahead, ahead+ahead/2+min(8*ahead, stepBytes), n.pages.prepareArena)
 	}
 }
 

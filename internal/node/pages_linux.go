@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 const (
@@ -17,6 +19,7 @@ const (
 // heapPages are the addresses into which the heap will grow.
 type heapPages struct {
 	pieces []uintptr
+	seats  *poll.Seats
 	ready  int // So many have memory behind them.
 }
 
@@ -24,8 +27,8 @@ type heapPages struct {
 //
 // Go has no setting for that. But it never unmaps its heap, and it fills the lowest addresses first. So it is enough to
 // allocate the memory once, give the kernel the advice, and free it. None of it is touched, so none is really taken.
-func reserveHeap(bytes int64) *heapPages {
-	pages, held := new(heapPages), make([][]byte, min(bytes, hugePagesBytesMax)/pieceBytes)
+func reserveHeap(bytes int64, seats *poll.Seats) *heapPages {
+	pages, held := &heapPages{seats: seats}, make([][]byte, min(bytes, hugePagesBytesMax)/pieceBytes)
 	for i := range held {
 		held[i] = make([]byte, pieceBytes)
 		if i*pieceBytes >= smallPagesBytes {
@@ -44,9 +47,12 @@ func reserveHeap(bytes int64) *heapPages {
 func (p *heapPages) prepare(bytes uint64) {
 	wanted := min(max(int(bytes/pieceBytes)-smallPagesBytes/pieceBytes, 0), len(p.pieces))
 	for p.ready = min(p.ready, wanted); p.ready < wanted; p.ready++ {
-		touch(p.pieces[p.ready], pieceBytes)
+		p.supply(p.pieces[p.ready], pieceBytes)
 	}
 }
 
-// touchAll does the same for memory of the arena.
-func touchAll(b []byte) { touch(uintptr(unsafe.Pointer(&b[0])), uintptr(len(b))) }
+// prepareArena does the same for memory of the arena.
+func (p *heapPages) prepareArena(b []byte) { p.supply(uintptr(unsafe.Pointer(&b[0])), uintptr(len(b))) }
+
+// supply keeps off the busiest loops' cores, since the kernel takes no core from a thread that is waiting for a page.
+func (p *heapPages) supply(piece, bytes uintptr) { p.seats.OnLast(func() { touch(piece, bytes) }) }

@@ -20,7 +20,7 @@ const (
 // TendProxyHeap sets up the heap of a process that is only a proxy, and keeps huge pages ready for it until ctx ends.
 // Each request touches many places that its connection has not used for a while, and with small pages each costs a walk of the page tables.
 func TendProxyHeap(ctx context.Context) {
-	pages := reserveHeap(proxyHeapBytes)
+	pages := reserveHeap(proxyHeapBytes, nil)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(proxyHeapBytes)
 	}
