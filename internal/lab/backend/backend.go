@@ -79,15 +79,17 @@ func (b *Backend) connect(ctx context.Context, addrs []string) error {
 	rushing := min(max(1, threads*2/3), b.plan.RushConnections)
 	b.ordinary = max(1, min(threads-rushing, perNode))
 	threads = b.ordinary + rushing
+	seats := poll.NewSeats(threads) // Two threads on one core would send late, and that would count as the store's wait.
 	for i := range threads {
 		poolSize := (perNode + i) / b.ordinary
 		if i >= b.ordinary {
 			poolSize = (b.plan.RushConnections + i - b.ordinary) / rushing
 		}
-		poller, err := poll.New(0)
+		poller, err := poll.New(nap)
 		if err != nil {
 			return err
 		}
+		seats.Give(poller)
 		t := &thread{
 			backend: b, customers: newCustomers(&b.plan, i, b.ordinary, threads), poller: poller, poolSize: poolSize,
 			conns: map[*conn]bool{}, openings: make(chan opening, nodesMax*dialsMax), in: make([]byte, 4<<10),
@@ -135,7 +137,10 @@ func (b *Backend) book(ctx context.Context) error {
 func (b *Backend) eachThread(do func(*thread)) {
 	var running sync.WaitGroup
 	for _, t := range b.threads {
-		running.Go(func() { do(t) })
+		running.Go(func() {
+			defer t.poller.StepDown()
+			do(t)
+		})
 	}
 	running.Wait()
 }
