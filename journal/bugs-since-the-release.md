@@ -5,11 +5,12 @@ The costs are the opening words of what each page says, and few were measured. [
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
-| [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | **Open** | The leader cannot tell those pushes' `SADD` from a copy of the first. |
+| [B3560](bugs/3560-a-warning-took-another-job-for-a-copy.md) | A warning took another of Sidekiq's jobs for a copy | Fixed | A checksum in each warning of a volley over 256 bytes. |
+| [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | Fixed | The push's `SADD` still gets `UNCERTAIN`, but its job is queued. |
 | [B3424](bugs/3424-a-thawed-node-forgets-pieces.md) | A node that pauses within a pipeline runs its start again | Fixed | Such a connection now leaves marks, which delay an equal write by 0.25 s, as those of any late end do. |
 | [B3423](bugs/3423-an-altered-key-came-back-unlisted.md) | A sold seat came back as a hold, with no word | Fixed | If the deploy itself emptied a collection bit by bit, that is listed too, since nothing tells its removals from a sale's. |
-| [B3422](bugs/3422-a-stop-repeats-a-write-before-a-wait.md) | A planned stop repeats a write that a lone wait follows | **Open** | See its page. |
-| [B3421](bugs/3421-a-queues-patience-lets-a-resend-run.md) | The patience for job queues lets a resend run twice | **Open** | See its page. |
+| [B3422](bugs/3422-a-stop-repeats-a-write-before-a-wait.md) | A planned stop repeats a write that a lone wait follows | Mostly fixed | A worker that has just written gets `LOADING` in a stop, in place of a hang-up. |
+| [B3421](bugs/3421-a-queues-patience-lets-a-resend-run.md) | The patience for job queues lets a resend run twice | Mostly fixed | In a numbered database, each write that stalls for 0.85 s can cost an equal one an `UNCERTAIN`. That took 2.7 s before. |
 | [B3420](bugs/3420-a-paused-node-loses-sidekiqs-jobs.md) | A pause of one node makes Sidekiq lose jobs at another | Fixed | About a byte for each tally, and a look into the set for each `SADD` that begins a batch. |
 | [B3406](bugs/3406-a-backup-was-taken-for-a-replica.md) | A backup of an import's source was taken for a replica | Fixed | None. |
 | [B3405](bugs/3405-an-ordinary-script-waited-for-the-audit-log.md) | An admin's ordinary script waited for a failing audit log | Fixed | None. |

@@ -35,6 +35,9 @@ func (st *stream) settle(isCopy bool) {
 		st.reclaim()
 	}
 	ended, succeeded := st.Settle(fate), false
+	if st.sparesRest {
+		ended, st.sparesRest = 1, false
+	}
 	if why != "" {
 		st.refuse(ended, why)
 	} else if ended > 0 {

@@ -26,6 +26,7 @@ import (
 type rig struct {
 	t       *testing.T
 	addr    string
+	server  *Server
 	stop    func() // It only begins the stop.
 	trouble atomic.Value
 	cluster atomic.Value
@@ -83,6 +84,7 @@ func newRigAt(t *testing.T, plain *front.Plain, users func() *security.Users, an
 	if err != nil {
 		t.Fatal(err)
 	}
+	r.server = s
 	var serving sync.WaitGroup
 	serving.Go(func() { s.Serve(s.Drain(ctx), port) })
 	t.Cleanup(serving.Wait)

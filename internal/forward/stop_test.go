@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	rule "github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -71,8 +72,19 @@ func TestADrainLastsUntilItsWorkerAsksForTheNextJob(t *testing.T) {
 	r.stop()
 	time.Sleep(2100 * time.Millisecond)
 	r.send("SELECT 1", "HSET job status finished").expect("OK", "done")
-	worker.send("HSET worker state idle").expect("done")
-	worker.send("BLPOP q 0").expect("EOF")
+	worker.asksForAJobInVain()
+}
+
+// asksForAJobInVain is RQ's worker during a drain. If the machine holds it up, its wait no longer follows its write, and is hung up on.
+func (u user) asksForAJobInVain() {
+	u.t.Helper()
+	began := time.Now()
+	u.send("HSET worker state idle").expect("done")
+	v, err := u.send("BLPOP q 5").Replies.Read()
+	if isLate := time.Since(began) >= rule.RestWithin; !strings.HasPrefix(v.Text, "LOADING") && !(isLate && errors.Is(err, io.EOF)) {
+		u.t.Fatalf("it got %q, %v", v.Text, err)
+	}
+	u.expect("EOF")
 }
 
 // B3027.
@@ -316,4 +328,32 @@ func TestADrainKeepsNoPopWaitingLongPastItsTimeout(t *testing.T) {
 	r.stop()
 	u.expect("EOF")
 	r.send("PING").expect("PONG")
+}
+
+// B3422. The same bytes come from a worker of RQ, and from go-redis if a packet ends before the wait.
+func TestAWaitThatComesAloneBehindAWriteIsNotHungUpOn(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(*rig){
+		"a stop":     func(r *rig) { r.stop() },
+		"a minority": func(r *rig) { r.trouble.Store("CLUSTERDOWN this node is cut off") },
+	} {
+		for behind, want := range map[string][]string{"": {"LOADING", "EOF"}, "GET price": {"NOTDONE", "NOTDONE", "EOF"}} {
+			t.Run(name+"/"+behind, func(t *testing.T) {
+				t.Parallel()
+				waiting := make(chan struct{}, 100)
+				r := newRig(t, waitsForEver(waiting))
+				began := time.Now()
+				u := r.send("SELECT 1", "INCR sales")
+				u.expect("OK", "done")
+				u.send("BLPOP q 3600")
+				<-waiting
+				skipIfHeldUp(t, began, 200*time.Millisecond)
+				if behind != "" {
+					u.send(behind)
+				}
+				disturb(r)
+				u.expect(want...)
+			})
+		}
+	}
 }

@@ -36,6 +36,7 @@ type call struct {
 	cameRound   bool // likewise
 	usesScripts bool // see scriptsInUse
 	awaitsItem  bool // see WaitsForItem
+	cameAlone   bool // see noteCall
 	waitsOut    bool // see WaitsOutTrouble
 	whileHeard  bool // Its patience is patience.WhileHeard.
 	wasParked   bool // see parks
@@ -190,7 +191,7 @@ const segmentBytesMin = 400
 func (k *call) appendError(b []byte, why string) []byte {
 	code, _, _ := strings.Cut(why, " ")
 	refusal := reply.Refusals[code]
-	resent := code != "NOTDONE" && (refusal == reply.Busy || refusal == reply.Unavailable)
+	resent := code != "NOTDONE" && why != errComeBack && (refusal == reply.Busy || refusal == reply.Unavailable)
 	if k.watch == spendsTickets && (resent || refusal == reply.Moved) {
 		return k.appendAbort(b, why)
 	}

@@ -56,9 +56,9 @@ func (s *Server) recallWorkers() (areBusy bool) {
 	return areBusy || isWithin(lastJobTime, s.draining.poppedAt.get())
 }
 
-// isDrained reports whether the call is a pop that the drain turns away. One behind a write is not, since its client would resend that.
+// isDrained reports whether the call is a pop that the drain turns away. One that has come together with a write is not, since that would fail its pipeline.
 func (k *call) isDrained() bool {
-	return k.awaitsItem && !k.conn.pipelineWrote && k.conn.server.draining.hasBegun.Load()
+	return k.awaitsItem && (k.cameAlone || !k.conn.pipelineWrote) && k.conn.server.draining.hasBegun.Load()
 }
 
 func (k *call) tookItem() bool {

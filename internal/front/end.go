@@ -59,6 +59,7 @@ type ending struct {
 
 	// These are about the writes that a forwarder would run again if they were resent.
 	pipelineWrote bool          // One may be in the pipeline that the client is sending.
+	onlyPopped    bool          // All of those are waits that were served.
 	wroteAt       time.Duration // One was last taken or answered then.
 
 	unsentItems unsentItems
@@ -114,6 +115,7 @@ func (c *conn) hasLeft(k *call) bool {
 // noteWrite is for a call that is leaving for the store, and again once it is answered. A wait has written only if it was served.
 func (c *conn) noteWrite(k *call) {
 	if c.server.isPlain() && k.Flags()&(command.Write|command.Publishes) != 0 && !k.HasToken() && (!k.MayWait() || k.tookItem()) {
+		c.onlyPopped = k.MayWait() && (c.onlyPopped || !c.pipelineWrote)
 		c.pipelineWrote, c.wroteAt = true, c.loop.now
 	}
 }
@@ -125,10 +127,11 @@ func (c *conn) noteRest() {
 	}
 }
 
-// noteCall takes a wait that has come all alone for a worker's, which follows the reply to its last write at once.
+// noteCall looks for a wait that has come all alone. That is a worker's, which follows the reply to its last write at once, or else the last packet
+// of a pipeline. Only a connection that does nothing but pop is taken to be a worker's.
 func (c *conn) noteCall(k *call) {
 	if c.pipelineWrote && k.MayWait() && c.comesAfterReplies() && len(c.following()) == 0 {
-		c.pipelineWrote = false
+		k.cameAlone, c.pipelineWrote = true, !c.onlyPopped
 	}
 }
 
@@ -150,17 +153,21 @@ func (c *conn) checkWait() {
 // Workers exit after an error, but reconnect if they get no reply, which is also what Redis gives them.
 func (c *conn) endWithout(k *call) {
 	isDraining := c.server.draining.hasBegun.Load()
+	sendsAway := c.ended || c.phase != serving || c.loop.stopping || isDraining || k.WaitsOutTrouble() || k.Interest == nil
+	mayBeWorker, isUncertain := k.cameAlone && len(c.following())+len(c.ahead) == 0, bytes.HasPrefix(k.text, []byte("-UNCERTAIN"))
 	switch {
 	case !c.server.isPlain():
-	case c.pipelineWrote && !c.ended:
-		if c.loop.stopping && !bytes.HasPrefix(k.text, []byte("-UNCERTAIN")) {
+	case c.pipelineWrote && !c.ended && !(mayBeWorker && isUncertain):
+		if mayBeWorker && sendsAway {
+			k.text = resp.AppendError(k.text[:0], errComeBack)
+		} else if c.loop.stopping && !isUncertain {
 			k.text = resp.AppendError(k.text[:0], errStopping)
 		}
 		if c.phase == serving {
 			c.refuseRest(errBehindWait)
 		}
 		return
-	case c.ended || c.phase != serving || c.loop.stopping || isDraining || k.WaitsOutTrouble() || k.Interest == nil:
+	case sendsAway:
 		k.text = k.text[:0]
 	}
 	if isDraining && k.WaitsForItem() && c.subscriber == nil {
@@ -172,7 +179,11 @@ func (c *conn) endWithout(k *call) {
 	}
 }
 
-const errBehindWait = "NOTDONE an earlier command of this pipeline was given up, and the connection is closing; nothing was done"
+const (
+	errBehindWait = "NOTDONE an earlier command of this pipeline was given up, and the connection is closing; nothing was done"
+	// Workers outlast this error, since Redis gives it in each restart. To go-redis it is a reply, after which it resends no earlier command.
+	errComeBack = "LOADING this address is stopping or cut off, so connect again; nothing was done"
+)
 
 // closeIfDone is for the end of each go. It reports whether the connection is closed.
 func (c *conn) closeIfDone() bool {

@@ -27,7 +27,11 @@ func (c *conn) parks(k *call, keys int) bool {
 		return false
 	}
 	wait, hadBytes := patience.TickEvery, ignoresInput
-	if verdict := k.judge(true); verdict == patience.Wait {
+	verdict := patience.Hold
+	if !k.awaitsWarnings() {
+		verdict = k.judge(true)
+	}
+	if verdict == patience.Wait {
 		wait, hadBytes = patience.RestWithin, len(c.following())
 	} else if verdict != patience.Hold {
 		return false
@@ -42,6 +46,14 @@ func (c *conn) parks(k *call, keys int) bool {
 	})
 	c.parked, k.alone = p, true
 	return true
+}
+
+// awaitsWarnings reports whether the call is a job queue's write that may have come while the node stood still. Other nodes'
+// warnings lie unread then too, and the write may be the copy that one of those is about. After a longer gap it is not begun.
+func (k *call) awaitsWarnings() bool {
+	c, l := k.conn, k.conn.loop
+	return c.missed > 0 && c.missed < patience.StalledAfter && l.now < l.wokeAt+catchUpTime && !k.isJudged && !c.ended &&
+		k.Writes() && !k.MayBlock() && c.patience(&k.Batch) == patience.WhileHeard
 }
 
 // awaitsRest reports whether to read on, though the input that has come cannot be taken yet.

@@ -21,6 +21,6 @@ The first attempt logged an `SADD` as a change whenever it was contested. Each p
 
 **Cost.** A tally has one more number, which is mostly one byte, and a logged one keeps another beside a flag. The leader looks into the set once more for an `SADD` that begins a batch. The time was not measured. The forms belong to format level 13, which no release has had.
 
-**What is left.** The push that creates a queue does add a member, which is [B3440](3440-the-push-that-makes-a-queue.md).
+**What was left.** The push that creates a queue does add a member, which was [B3440](3440-the-push-that-makes-a-queue.md).
 
 **Tests.** `command.TestAnSaddIsPutOffOnlyIfItOrAnOpenRivalChangesSomething` and `tally.TestSinceNeverReachesTheBatchOfAnOpenWrite`.

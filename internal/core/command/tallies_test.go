@@ -12,7 +12,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A leader says that it has put a batch off before that is committed, so the next leader may know nothing of it.
@@ -202,12 +201,4 @@ func TestAnSaddIsPutOffOnlyIfItOrAnOpenRivalChangesSomething(t *testing.T) {
 	a.do(add)
 	a.open(add).send(runs)
 	b.open(add).send(isPutOff)
-}
-
-func TestThePushThatMakesAQueueHoldsUpNoOtherJob(t *testing.T) {
-	known.Bug(t, 3440, "PUTOFF")
-	a, b := newPushers(t, 1)
-	add := cmd("sadd", "{q}s", "default")
-	a.open(add, cmd("lpush", "{q}", 1)).send(false)
-	b.open(add, cmd("lpush", "{q}", 2)).send(false)
 }

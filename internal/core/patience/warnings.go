@@ -30,6 +30,8 @@ type Warning struct {
 	Bytes     int    `json:"bytes,omitempty"`
 	HasUnread bool   `json:"has_unread,omitempty"`
 	Following []byte `json:"following,omitempty"`
+	// Sum is the checksum of all that a mark has behind the write, if Following has only the start. Only a node that has tallies sends it.
+	Sum uint32 `json:"sum,omitempty"`
 	// Sums stands in for Following in the warning of a long piece. It has the checksums of headBytes and of followingBytesMax.
 	Sums *[2]uint32 `json:"sums,omitempty"`
 
@@ -84,6 +86,9 @@ func (c *Conn) describe(to []Warning, w Warning) []Warning {
 	v, ps := &c.volley, &c.pieces
 	w.Write, w.Requests, w.Bytes = v.first, v.requests, v.bytes
 	w.Following = bytes.Clone(v.following[:min(len(v.following), warnedBytesMax)])
+	if len(v.following) > warnedBytesMax && c.open.book != nil {
+		w.Sum = extend(0, v.following)
+	}
 	to = append(to, w)
 	for back := range min(len(ps.all), warnedPiecesMax) {
 		p := ps.all[(ps.oldest+len(ps.all)-1-back)%len(ps.all)]
@@ -91,7 +96,7 @@ func (c *Conn) describe(to []Warning, w Warning) []Warning {
 			break
 		}
 		w.Write, w.Requests, w.Following, w.Sums = p.first, w.Requests+int(p.requests), nil, &[2]uint32{p.sums[0], p.sums[1]}
-		w.HasUnread, w.Needs = true, 0 // Its length in bytes is not known.
+		w.HasUnread, w.Needs, w.Sum = true, 0, 0 // Its length in bytes is not known.
 		to = append(to, w)
 	}
 	return to
@@ -174,7 +179,8 @@ func (w *Warning) mark() mark {
 // fits reports whether some input may be what came behind the warning's write.
 func (w *Warning) fits(following []byte) bool {
 	if w.Sums == nil {
-		return agree(w.Following, following)
+		n := max(0, min(w.Bytes, followingBytesMax))
+		return agree(w.Following, following) && (w.Sum == 0 || len(following) < n || extend(0, following[:n]) == w.Sum)
 	}
 	p := piece{lengths: [...]uint16{headBytes, followingBytesMax, followingBytesMax}, sums: [...]uint32{w.Sums[0], w.Sums[1], w.Sums[1]}}
 	return len(following) >= headBytes && p.fit(following) != differs

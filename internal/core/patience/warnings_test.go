@@ -2,7 +2,10 @@ package patience
 
 import (
 	"strings"
+	"sync"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/tally"
 )
 
 // tell gives another node the report that a client's node would make now.
@@ -73,4 +76,16 @@ func TestOnlyAVolleyThatIsBehindHoldsUpALoneWrite(t *testing.T) {
 			t.Errorf("with answers %v, the verdict is %v, and not %v", answers, got, want)
 		}
 	}
+}
+
+// B3560. Each push of Sidekiq's begins with the same write, and a job's id may lie far into the next.
+func TestAWarningTellsVolleysApartThatBeginAlike(t *testing.T) {
+	here, there := &forwarder{t: t}, &forwarder{t: t}
+	push := "sadd " + strings.Repeat("x", 2*warnedBytesMax)
+	c := here.connect().send(push+"1", "RR")
+	c.Open(tally.NewBook(1, new(sync.Mutex)), 0, WhileHeard, nil)
+	here.wait(StalledAfter)
+	c.tell(there)
+	there.connect().send(push+"2", "RR")
+	there.connect().send(push+"1", "CC")
 }

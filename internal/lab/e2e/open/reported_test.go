@@ -106,15 +106,3 @@ func TestUnrecordedFlush(t *testing.T) {
 	known.Sometimes(t, 3402, showed)
 	play(t, "unrecorded-flush")
 }
-
-func TestQueuePatienceRunsResendTwice(t *testing.T) {
-	beginReported(t)
-	known.Sometimes(t, 3421, showed)
-	play(t, "queue-patience-runs-resend-twice")
-}
-
-func TestStopRepeatsAWriteBeforeAWait(t *testing.T) {
-	beginReported(t)
-	known.Sometimes(t, 3422, showed)
-	play(t, "stop-repeats-a-write-before-a-wait")
-}

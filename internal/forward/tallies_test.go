@@ -1,0 +1,95 @@
+package forward
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/command"
+	rule "github.com/harrowgate/tappet/internal/core/patience"
+	"github.com/harrowgate/tappet/internal/core/tally"
+	"github.com/harrowgate/tappet/internal/front"
+)
+
+// nodesPlain is a node's plain address, to which no other node ever vouches.
+func nodesPlain() *front.Plain {
+	return &front.Plain{Tallying: &front.Tallying{
+		Book: tally.NewBook(1, new(sync.Mutex)),
+		Node: func() uint64 { return 1 },
+		Ask: func(questions []tally.Report, _ time.Time) []tally.Word {
+			return slices.Repeat([]tally.Word{tally.Never}, len(questions))
+		},
+	}}
+}
+
+// B3440. A node has died with the push open that made the queue, which is that of job-one.
+func TestThePushThatMakesAQueueHoldsUpNoOtherJob(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		isIdle    bool
+		job, want string
+	}{
+		"another job":                     {true, "job-two", "done"},
+		"a copy":                          {true, "job-one", "UNCERTAIN"},
+		"an SADD that would add a member": {false, "job-two", "UNCERTAIN"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plain := nodesPlain()
+			own, dead := plain.Tallying.Book.Address(1), []tally.Contender{{Rival: tally.Rival{Address: tally.Address{Node: 2, Process: 3}}}}
+			r := newRigAt(t, plain, nil, func(a attempt) string {
+				adds := strings.Contains(a.commands, "sadd")
+				if !strings.Contains(a.commands, command.SpendTallies) && (adds || strings.Contains(a.commands, "job-one")) {
+					return "!" + bulk(tally.PutOff(own, tally.Token{7}, adds && c.isIdle, dead))[1:]
+				}
+				return "+done\r\n"
+			})
+			r.send("SELECT 1", "SADD queues new", "LPUSH queue:new "+c.job).expect("OK", "UNCERTAIN", c.want)
+		})
+	}
+}
+
+// B3421. The first connection stays open.
+func TestAJobQueuesWriteThatIsResentInAShortStallRunsOnce(t *testing.T) {
+	t.Parallel()
+	arrived, over, reports := make(chan struct{}, 100), make(chan struct{}), make(chan []rule.Warning, 1000)
+	plain := nodesPlain()
+	plain.Warn = func(report []rule.Warning) { reports <- report }
+	r := newRigAt(t, plain, nil, func(a attempt) string {
+		if strings.Contains(a.commands, "incr") {
+			arrived <- struct{}{}
+			<-over
+		}
+		return "+done\r\n"
+	})
+	began := time.Now()
+	first := r.send("SELECT 1", "INCR sales")
+	<-arrived
+	time.Sleep(1200 * time.Millisecond)
+	again := r.send("SELECT 1", "INCR sales")
+	time.AfterFunc(300*time.Millisecond, func() { close(over) })
+	again.expect("OK", "UNCERTAIN")
+	skipIfHeldUp(t, began, 2500*time.Millisecond)
+	first.expect("OK", "done")
+
+	// Another node wakes up, and reads the copy before it reads the warnings.
+	var marks []rule.Warning
+	for len(marks) == 0 {
+		select {
+		case report := <-reports:
+			marks = slices.DeleteFunc(report, func(w rule.Warning) bool { return w.Mark == 0 })
+		case <-time.After(time.Minute):
+			t.Fatal("no other node is told of the mark")
+		}
+	}
+	other := newRigAt(t, nodesPlain(), nil, done)
+	again = other.send("SELECT 1")
+	again.expect("OK")
+	other.standStill(1200*time.Millisecond, func() { again.send("INCR sales") })
+	woke := time.Now()
+	time.Sleep(100 * time.Millisecond)
+	other.server.HearWarnings(2, marks)
+	skipIfHeldUp(t, woke, 300*time.Millisecond)
+	again.expect("UNCERTAIN")
+}
