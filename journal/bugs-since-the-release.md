@@ -129,7 +129,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3026](bugs/3026-a-worker-that-left-failed-another.md) | # B3026. A worker that left during its pop made another client's write fail | Fixed | An equal lone write waits for 0.25 s, for 3.5 s at a proxy. |
 | [B3025](bugs/3025-a-resend-at-a-cluster-address-runs-twice.md) | A resend at a cluster address runs twice | **Open** | See its page. |
 | [B3024](bugs/3024-a-killed-proxy-repeats-a-write.md) | A write runs twice if its proxy is killed | **Open** | See its page. |
-| [B3023](bugs/3023-a-deleted-key-returns.md) | An item that is given back creates its deleted list again | **Open** | See its page. |
+| [B3023](bugs/3023-a-deleted-key-returns.md) | An item that is given back creates its deleted list again | Mostly fixed | Two small records a minute for each key that blocking pops take from, and a look for them in each `DEL` and `EXPIRE`. |
 | [B3022](bugs/3022-a-stop-repeated-a-pipeline.md) | A planned stop made a pipeline run twice | Fixed | At a stop, a writer's last replies come up to 0.5 s late, and a bulk load keeps the process for up to 3 s. |
 | [B3021](bugs/3021-a-stop-dropped-replies.md) | A stopping proxy closed before a busy client had read its reply | Fixed | A proxy or node whose pooled clients have just written takes up to 2 s longer to exit, with its plain port closed. |
 | [B3020](bugs/3020-a-subscribers-pop-was-not-given-back.md) | A pop's reply was thrown away with a subscriber's messages | Fixed | None. |

@@ -1,15 +1,25 @@
-# B3023: an item that is given back creates its deleted list again
-
-This bug is open. No fix has been built.
+# B3023: an item that was given back created its deleted list again
 
 **Who found it.** [The design](../pops-in-an-outage.md#what-it-costs-in-promises) admitted it, and a model that tested the proxy showed it.
 
-**How it shows.** A worker's `BLPOP` takes an item while the proxy pauses, and the worker hangs up. Another client gives the list an expiry, and deletes it. The list then comes back with that item, and with no expiry.
+**How it showed.** A worker's `BLPOP` took an item while the proxy paused, and the worker hung up. Another client gave the list an expiry, and deleted it. The list then came back with that item, and with no expiry.
 
-**Cause.** The push finds no key. That is the same whether the list was deleted, or other workers emptied it, and in the second case the item must come back.
+**Cause.** The push found no key. That is the same whether the list was deleted, or other workers emptied it, and in the second case the item must come back.
 
-| Idea | Why it was not built |
+**Fix.** A blocking pop leaves a replicated *trail* for its key and its slot, and a deletion, a flush or a new expiry leaves a number in that. The pop's reply has the latest number, so the push can tell what came after it. [The spec](../../spec/giving_back.md#the-rules) has the rule.
+Trails are stored as tallies' records are, so snapshots and moving slots needed no change. Whatever goes wrong with a trail, the item comes back as it did before, since only a later number drops one.
+
+| Other idea | Why it was not built |
 |---|---|
 | Push only to a key that exists, if the pop had left items in it | A busy queue is soon emptied by its other workers, so this would lose jobs. |
 | The leader remembers deletions in memory, as it does watches | A new leader would know none, and items are mostly given back after a change of leader. |
-| The group keeps a replicated record of each pop until its reply is confirmed, and a deletion or an expiry changes that record | This would cure it, and also the deaths of [B2043](2043-a-pop-takes-its-item-unseen.md). It needs a new stored form that is found by key, and a model first. A forwarder would have to confirm only once it has written the reply, and a `DEL` of an absent key would become a write. |
+| Each deletion of a list leaves a record | It misses the commonest case, in which the pop had emptied the list and `DEL` finds nothing. |
+| A record for each pop, until its reply is confirmed | It would last for as long as it is needed, but costs two records for each pop, and a forwarder would have to confirm only once it has written the reply. |
+
+**Cost.** Each key that blocking pops take from has a record of about 80 bytes for two minutes, which a busy queue logs once a minute. A pop's reply to a forwarder is about 25 bytes longer.
+Each `DEL` and `EXPIRE` looks for its slot's trail, and a `DEL` of an absent key that has a trail is now logged. The time was not measured.
+A program that empties a queue with `LRANGE` and `DEL`, while others take from it with `BLPOP`, now loses an item that was being given back, as it would on Redis.
+
+**What is left.** The list still comes back if the push comes after the trail has expired, which takes a minute or two. So it does if the pop or the `DEL` had borrowed the key from another group, since a lender sees only that its key was removed, and not why.
+
+**Test.** `command.TestAnItemThatIsGivenBackUndoesNoLaterDeletion`.

@@ -36,7 +36,7 @@ type Blocking struct {
 	KeepsToken bool
 	// Confirms says that the sender is a forwarder, which will send Confirm once it has the reply.
 	Confirms bool
-	// TellsLife asks a pop to say how long its key had to live, so that its items can be given back. See CutLife.
+	// TellsLife asks a pop to say what it knows of its key, such as how long that had to live, so that its items can be given back. See CutLife.
 	TellsLife bool
 	// Woken says that the batch has been Blocked at this leader.
 	Woken bool

@@ -167,7 +167,7 @@ func CheckFlush(args [][]byte) error {
 }
 
 func flushDatabase(c *Call, args [][]byte) error {
-	c.Flush()
+	c.flushForGood(c.Tx)
 	c.Reply.OK()
 	return CheckFlush(args)
 }

@@ -62,7 +62,7 @@ func expire(u unit) function {
 		_, expiry, present := c.Get(args[1])
 		allowed := present && options.allow(expiry, proposed)
 		if allowed {
-			c.Expire(args[1], proposed)
+			c.expireForGood(args[1], proposed)
 		}
 		c.Reply.Flag(allowed)
 		return nil
@@ -72,7 +72,7 @@ func expire(u unit) function {
 func persist(c *Call, args [][]byte) error {
 	_, expiry, _ := c.Get(args[1])
 	if expiry != kv.Never {
-		c.Expire(args[1], kv.Never)
+		c.expireForGood(args[1], kv.Never)
 	}
 	c.Reply.Flag(expiry != kv.Never)
 	return nil

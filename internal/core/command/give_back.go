@@ -8,6 +8,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
+	"github.com/harrowgate/tappet/internal/wire"
 )
 
 // If the reply to a blocking pop can reach no client, whoever holds it gives its items back. See spec/giving_back.md.
@@ -15,43 +16,64 @@ import (
 // pushItemsMax and pushBytesMax keep each push far within what a request may have, however much one pop took.
 const pushItemsMax, pushBytesMax = 1000, 1 << 20
 
-// PushBack takes a key, its life in milliseconds, and the name and the other arguments of a push. If the push creates the key, it gets that life.
+// PushBack takes a key, the two numbers of its pop's Popped, and the name and the other arguments of a push.
+// It does nothing if the key has been deleted since. If it creates the key, that gets the life which it was given last.
 const PushBack = "push-back"
 
+// A Popped is what a leader says of the key that it pops from.
+type Popped struct {
+	life     int64 // It is in milliseconds, or 0 if the key does not expire.
+	poppedAt int64 // See beginTrail.
+}
+
 func init() {
-	register(Row{Name: PushBack, Arity: -5, Flags: Write | Internal, Keys: oneKey, Run: pushBack})
+	register(Row{Name: PushBack, Arity: -6, Flags: Write | Internal, Keys: oneKey, Run: pushBack})
 }
 
 func pushBack(c *Call, args [][]byte) error {
-	key, name := args[1], string(args[3])
-	expiry, err := c.parseLife(args[0], milliseconds, args[2])
-	if err != nil || name != "lpush" && name != "rpush" && name != "zadd" {
+	key, name := args[1], string(args[4])
+	life, isLife := wire.ParseInt(args[2])
+	poppedAt, isNumber := wire.ParseInt(args[3])
+	if !isLife || !isNumber || min(life, poppedAt) < 0 || name != "lpush" && name != "rpush" && name != "zadd" {
 		return ErrSyntax
 	}
 	_, _, present := c.Get(key)
-	if err = table[name].Run(c, slices.Concat([][]byte{args[3], key}, args[4:])); err == nil && !present {
-		c.Expire(key, expiry)
+	isDeleted, life := c.sincePop(key, uint64(poppedAt), life)
+	if isDeleted {
+		c.Reply.Int(0)
+		return nil
+	}
+	err := table[name].Run(c, slices.Concat([][]byte{args[4], key}, args[5:]))
+	if err == nil && !present && life > 0 {
+		c.Expire(key, expiryAfter(kv.MillisUp(c.logTime), life))
 	}
 	return err
 }
 
-// tellLife comes before the reply of a pop from a key that expires. It makes that the second of two values, of which the first is the key's life.
+// tellLife comes before the reply of a pop. It makes that the last of three values, of which the others are its Popped.
 func (c *Call) tellLife(key []byte) {
-	if _, expiry, _ := c.Get(key); expiry != kv.Never && c.Batch.Blocking.TellsLife && c.Batch.MayBlock() && c.level.TellsLives() {
-		c.Reply.Array(2)
-		c.Reply.Int(max(1, c.showExpiry(expiry, milliseconds)))
+	if !c.Batch.Blocking.TellsLife || !c.Batch.MayBlock() || !c.level.TellsLives() {
+		return
 	}
+	life := int64(0)
+	if _, expiry, _ := c.Get(key); expiry != kv.Never {
+		life = max(1, c.showExpiry(expiry, milliseconds))
+	}
+	c.Reply.Array(3)
+	c.Reply.Int(life)
+	c.Reply.Int(int64(c.beginTrail(key)))
 }
 
-// CutLife returns the reply that the batch's client is to get, and the life that came before that, or 0.
-func (b *Batch) CutLife(values *reply.Values) (rest reply.Cursor, millis int64) {
-	if b.isPop() && values.Len() > 2 {
+// CutLife returns the reply that the batch's client is to get, and what came before that, if anything.
+func (b *Batch) CutLife(values *reply.Values) (rest reply.Cursor, _ Popped) {
+	if b.isPop() && values.Len() > 3 {
 		rest = values.Cursor()
 		if _, second := rest.Next(), rest.Next(); second.Kind == reply.Int {
-			return rest, second.Int
+			was := Popped{second.Int, rest.Next().Int}
+			return rest, was
 		}
 	}
-	return values.Cursor(), 0
+	return values.Cursor(), Popped{}
 }
 
 func (b *Batch) isPop() bool {
@@ -65,7 +87,7 @@ func (b *Batch) GivesBack() bool { return b.isPop() && !b.HasToken() }
 // There are none if it took nothing. They share no memory with the batch or the reply.
 func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 	var words [][]byte // The key comes first. An item of a sorted set is its member and then its score.
-	items, life := b.CutLife(popped)
+	items, was := b.CutLife(popped)
 	for items.More() {
 		if item := items.Next(); item.Kind == reply.Bulk || item.Kind == reply.Double {
 			words = append(words, item.Bytes)
@@ -80,8 +102,8 @@ func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 	if name == "zadd" {
 		head, step = append(head, []byte("nx")), 2 // A member that has been added again keeps its newer score.
 	}
-	if life > 0 {
-		name, head = PushBack, slices.Insert(head, 1, strconv.AppendInt(nil, life, 10), []byte(name))
+	if was != (Popped{}) {
+		name, head = PushBack, slices.Insert(head, 1, strconv.AppendInt(nil, was.life, 10), strconv.AppendInt(nil, was.poppedAt, 10), []byte(name))
 	}
 	for len(left) > 0 {
 		n := step
@@ -99,7 +121,7 @@ func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 func (b *Batch) Aside() (push Batch, key string) {
 	for _, args := range b.Commands(new([][]byte)) {
 		name, kind := string(args[0]), "list"
-		if name == "zadd" || name == PushBack && string(args[3]) == "zadd" {
+		if name == "zadd" || name == PushBack && string(args[4]) == "zadd" {
 			kind = "zset"
 		}
 		key = "tappet:undelivered:" + kind + ":" + string(args[1])

@@ -104,7 +104,7 @@ func (c *Call) contentsOf(from []byte) (store func(to []byte), present bool) {
 }
 
 func del(c *Call, args [][]byte) error {
-	c.Reply.Count(countIf(args[1:], c.Delete))
+	c.Reply.Count(countIf(args[1:], c.deleteForGood))
 	return nil
 }
 

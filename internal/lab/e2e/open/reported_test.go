@@ -47,12 +47,6 @@ func TestHealedNodeRefusesClients(t *testing.T) {
 	play(t, "healed-node-refuses-clients")
 }
 
-func TestDeletedKeyReturns(t *testing.T) {
-	beginReported(t)
-	known.Sometimes(t, 3023, showed)
-	play(t, "deleted-key-returns")
-}
-
 func TestKilledProxyRepeatsWrite(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3024, showed)
