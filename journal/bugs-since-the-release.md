@@ -107,7 +107,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3048](bugs/3048-take-over-of-a-live-cluster.md) | A takeover went ahead beside a cell that served | Fixed | A takeover from an archive always takes 10 s longer, and up to 10 s more for every 64 old addresses that drop packets. |
 | [B3047](bugs/3047-match-revives-expired-holds.md) | Putting keys back from a backup lengthened holds | Fixed | A few bytes a group. |
 | [B3046](bugs/3046-an-unproven-restore-exits-0.md) | The restore of a backup that lacked groups exited 0 | Fixed | A script that restores unproven backups on purpose must accept status 3. |
-| [B3045](bugs/3045-a-later-write-without-an-earlier.md) | A restored second has a later write without an earlier one | **Open** | See its page. |
+| [B3045](bugs/3045-a-later-write-without-an-earlier.md) | A restored second has a later write without an earlier one | **Open** | It is fixed at the proxy and at plain addresses, for 41 bytes in each batch while the archive is on. A cluster client carries nothing from one node to the next. |
 | [B3044](bugs/3044-history-time-has-the-change.md) | The time of a change during an election had that change | Fixed | None. |
 | [B3043](bugs/3043-match-undoes-a-refund.md) | Undoing a deploy brought back tickets that had just been refunded | Fixed | The command takes about three seconds longer. |
 | [B3042](bugs/3042-history-is-late-across-groups.md) | The history dated a write across groups too late | Fixed | The walk decodes every outcome, and keeps those that it wants. |

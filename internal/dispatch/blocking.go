@@ -76,6 +76,9 @@ func (c *Client) sendTry(conn *connection, call *Call) (r Reply, done func(), er
 	if _, err := readNumber(conn.from); err != nil {
 		return r, done, err
 	}
+	if err := c.seal.read(conn.from); err != nil {
+		return r, done, err
+	}
 	kind, err := conn.from.Peek(1)
 	switch {
 	case err != nil:

@@ -126,6 +126,7 @@ func (c *Client) prepare(call *Call) (err error) {
 	call.request.asReader = call.Batch == nil && c.role.readsOnly.Load() && call.Command.RunsScript()
 	if call.Batch != nil {
 		call.prepareBatch()
+		call.request.seal = c.seal.get()
 	} else if call.slot, call.state.Terms, err = call.Command.Prepare(&call.request); err != nil {
 		return err
 	} else {

@@ -69,6 +69,7 @@ type Client struct {
 	cluster string // set before any link is made
 	routes  routes
 	role    knownRole
+	seal    carriedSeal
 	budget  retryBudget
 	endings endings
 	refused atomic.Int64  // calls, ever, that an overloaded link did not take

@@ -340,6 +340,9 @@ func (l *link) read(from *bufio.Reader, in *intake) error {
 
 // readReply reads what follows a reply's number, with the outbox that may come first.
 func (l *link) readReply(r *Reply, number int64, from *bufio.Reader, in *intake) error {
+	if err := l.node.client.seal.read(from); err != nil {
+		return err
+	}
 	for outbox := resp.Outbox(nil); ; outbox = resp.Outbox(r.text) {
 		kind, err := from.Peek(1)
 		if err != nil {

@@ -26,6 +26,8 @@ type Request struct {
 	// For a resp.Batch, these say where its commands begin, and the time that follows them if there is one.
 	commandsAt, elapsedAt int
 	asReader              bool // See reader.go. A reset keeps it.
+
+	seal resp.Seal // It goes with a number.
 }
 
 func (r *Request) Reset() { *r = Request{body: r.body[:0], asReader: r.asReader} }
@@ -80,7 +82,11 @@ func (r *Request) appendTo(b []byte, ticket string, number int64) []byte {
 		b = resp.AppendBulk(resp.AppendBulk(b, "FIRST"), ticket)
 	}
 	if b = append(b, r.body...); number != 0 {
-		b = resp.AppendBulk(b, strconv.AppendInt(append(make([]byte, 0, 24), resp.NumberKind), number, 10))
+		word := strconv.AppendInt(append(make([]byte, 0, 64), resp.NumberKind), number, 10)
+		if r.seal != "" {
+			word = append(append(word, ' '), r.seal...)
+		}
+		b = resp.AppendBulk(b, word)
 	}
 	return b
 }

@@ -27,6 +27,9 @@ func (l Level) HasBurdens() bool { return l >= Third }
 // TellsLives reports whether the reply to a pop may have its key's expiry, which only a leader of this level can give back.
 func (l Level) TellsLives() bool { return l >= Fourth }
 
+// CarriesMarks reports whether a reply to a forwarder may have a signed mark, which that then takes to other nodes.
+func (l Level) CarriesMarks() bool { return l >= Fourth }
+
 // HasTallies reports whether a batch may have tallies, by which a leader knows a write that was resent at another node.
 func (l Level) HasTallies() bool { return l >= Fourth }
 

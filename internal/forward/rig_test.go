@@ -40,12 +40,15 @@ type leaderState struct {
 	heir    atomic.Int64 // If it is set, the table of slots names this port.
 	splits  atomic.Int64 // Each one doubles the ranges in its table of slots.
 
+	takesNumbers atomic.Bool // The test then begins each answer with its number.
+
 	confirmed atomic.Value // This is the latest command that has confirmed pops.
 }
 
 // An attempt is a batch as the leader gets it.
 type attempt struct {
 	token, commands string
+	number          string // This includes any seal.
 	first, waits    bool
 	conn            net.Conn
 }
@@ -130,7 +133,7 @@ func lead(conn net.Conn, answer func(attempt) string, state *leaderState) {
 				io.WriteString(conn, "-WRONGPASS there is no such user\r\n")
 				continue
 			}
-			conn.Write(resp.Greeting{Cluster: clusterID, Role: "admin", UnixMilli: time.Now().UnixMilli()}.Append(nil))
+			conn.Write(resp.Greeting{Cluster: clusterID, Role: "admin", UnixMilli: time.Now().UnixMilli(), TakesNumbers: state.takesNumbers.Load()}.Append(nil))
 		case "AUTH app", "AUTH jobs", "AUTH shop", "CLUSTER NODES", "CLIENT UNORDERED", "PING":
 			io.WriteString(conn, "$1\r\nx\r\n")
 		default:
@@ -153,6 +156,9 @@ func lead(conn net.Conn, answer func(attempt) string, state *leaderState) {
 func attemptOf(words []string) (a attempt) {
 	if words[0] == "CLUSTER" {
 		return attempt{commands: words[1]}
+	}
+	if last := len(words) - 1; strings.HasPrefix(words[last], "@") {
+		a.number, words = words[last], words[:last]
 	}
 	if a.first = words[0] == "FIRST"; a.first {
 		words = words[2:]

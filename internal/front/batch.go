@@ -24,7 +24,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	if !ok || n < 0 || n > int64(resp.BatchModeMax) {
 		return command.ErrSyntax
 	}
-	rest, number := cutNumber(p.Args[4:])
+	rest, number, seal := cutNumber(p.Args[4:])
 	blocking, ok := parseTry(resp.BatchMode(n), rest)
 	if !ok {
 		return command.ErrSyntax
@@ -63,6 +63,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 		return err
 	}
 	k.relayFor(label)
+	k.takeSeal(seal)
 	if more := k.Len() - 1; more > 0 {
 		c.loop.commands.Add(uint64(more))
 	}
@@ -72,14 +73,15 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	return nil
 }
 
-// cutNumber takes a batch's number, if it has one, from the end of its arguments.
-func cutNumber(args [][]byte) (rest [][]byte, number int64) {
+// cutNumber takes a batch's number and seal, if it has those, from the end of its arguments.
+func cutNumber(args [][]byte) (rest [][]byte, number int64, seal []byte) {
 	if last := len(args) - 1; last >= 0 && len(args[last]) > 0 && args[last][0] == resp.NumberKind {
-		if number, ok := resp.ParseInt(args[last][1:]); ok && number > 0 {
-			return args[:last], number
+		digits, seal, _ := bytes.Cut(args[last][1:], []byte(" "))
+		if number, ok := resp.ParseInt(digits); ok && number > 0 {
+			return args[:last], number, seal
 		}
 	}
-	return args, 0
+	return args, 0, nil
 }
 
 // session names the connection that the store holds a slow request against. For a forwarder's script, that is the connection of its client.

@@ -51,6 +51,8 @@ type call struct {
 	entry         *tally.Entry  // See open.
 	write         uint64        // See patience.Event.
 
+	carried placement.Mark // See takeSeal.
+
 	credentials  *Credentials // as they were when the command came
 	relayedFor   string       // see Label
 	awaitsRecord func() bool  // if it is set, reports whether the reply must wait for the audit log

@@ -51,6 +51,7 @@ type loop struct {
 	stopping, ended bool
 	stopped         chan struct{} // closed once it has no connections left
 	scriptsInUse    scriptsInUse
+	sealing         sealing
 
 	loopPatience
 	abreast

@@ -23,7 +23,7 @@ func (k *call) appendNumber(b []byte) []byte {
 	if k.number == 0 {
 		return b
 	}
-	return resp.AppendNumber(b, k.number)
+	return k.appendSeal(resp.AppendNumber(b, k.number))
 }
 
 // insert puts a call after another of the connection's, or first if that is nil.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A restored second has one client's later write, and lacks its earlier one.
 
-One connection to a plain address sets `paid` and, once that is acknowledged, `ticket`, in groups with different leaders. For half a second the
+A Redis Cluster client sets `paid` and, once that is acknowledged, `ticket`, in groups with different leaders. For half a second the
 ticket's leader does not hear the leader of group 0, so its mark comes late. With no such delay the window is about a millisecond.
 The script restores the cuts, and finds one in which the ticket is ahead. The cluster never had that state.
 
@@ -16,13 +16,13 @@ sealer = leading(nodes, status, status["groups"][0])
 entry, far = [n for n in nodes if n is not sealer]
 led_by = lambda node: next(g["id"] for g in status["groups"][1:] if leading([node], status, g))
 keys = key_in(status, led_by(entry), "paid"), key_in(status, led_by(entry if CONTROL else far), "ticket")
-c, count = Conn(entry.plain), itertools.count(1)
+till, desk, count = Conn(entry.addr), Conn((entry if CONTROL else far).addr), itertools.count(1)
 
 
 def sell(seconds):
     end = time.time() + seconds
     while time.time() < end and (n := next(count)):
-        c.do("SET", keys[0], n) == "OK" and c.do("SET", keys[1], n)
+        till.do("SET", keys[0], n) == "OK" and desk.do("SET", keys[1], n)
 
 
 for _ in range(4):
