@@ -24,6 +24,6 @@ func TestEachBatchCarriesTheHighestMarkOfTheRepliesBeforeIt(t *testing.T) {
 	for _, step := range [][2]string{
 		{"SET paid " + low, ""}, {"SET ticket " + high, low}, {"SET paid " + low, high}, {"BLPOP " + anew + " 1", high}, {"GET ticket", anew},
 	} {
-		r.send(step[0]).expect(step[1] + ".")
+		r.send("SELECT 1", step[0]).expect("OK", step[1]+".")
 	}
 }

@@ -342,9 +342,10 @@ func TestAWaitThatComesAloneBehindAWriteIsNotHungUpOn(t *testing.T) {
 				t.Parallel()
 				waiting := make(chan struct{}, 100)
 				r := newRig(t, waitsForEver(waiting))
-				began := time.Now()
-				u := r.send("SELECT 1", "INCR sales")
+				u := r.send("SELECT 1", "GET price")
 				u.expect("OK", "done")
+				began := time.Now()
+				u.send("INCR sales").expect("done")
 				u.send("BLPOP q 3600")
 				<-waiting
 				skipIfHeldUp(t, began, 200*time.Millisecond)

@@ -67,29 +67,32 @@ func TestAJobQueuesWriteThatIsResentInAShortStallRunsOnce(t *testing.T) {
 	first := r.send("SELECT 1", "INCR sales")
 	<-arrived
 	time.Sleep(1200 * time.Millisecond)
-	again := r.send("SELECT 1", "INCR sales")
-	time.AfterFunc(300*time.Millisecond, func() { close(over) })
-	again.expect("OK", "UNCERTAIN")
-	skipIfHeldUp(t, began, 2500*time.Millisecond)
-	first.expect("OK", "done")
-
-	// Another node wakes up, and reads the copy before it reads the warnings.
+	close(over)
+	first.expect("OK")
+	v, err := first.Replies.Read()
+	if skipIfHeldUp(t, began, 2500*time.Millisecond); v.Text != "done" {
+		t.Fatalf("the first got %q, %v", v.Text, err)
+	}
 	var marks []rule.Warning
 	for len(marks) == 0 {
 		select {
 		case report := <-reports:
 			marks = slices.DeleteFunc(report, func(w rule.Warning) bool { return w.Mark == 0 })
 		case <-time.After(time.Minute):
-			t.Fatal("no other node is told of the mark")
+			t.Fatal("no other node is told of a mark")
 		}
 	}
+	r.send("SELECT 1", "INCR sales").expect("OK", "UNCERTAIN")
+
+	// Another node wakes up, and reads the copy before it reads the warnings.
 	other := newRigAt(t, nodesPlain(), nil, done)
-	again = other.send("SELECT 1")
+	again := other.send("SELECT 1")
 	again.expect("OK")
-	other.standStill(1200*time.Millisecond, func() { again.send("INCR sales") })
-	woke := time.Now()
+	const pause = 1800 * time.Millisecond
+	began = time.Now()
+	other.standStill(pause, func() { again.send("INCR sales") })
 	time.Sleep(100 * time.Millisecond)
 	other.server.HearWarnings(2, marks)
-	skipIfHeldUp(t, woke, 300*time.Millisecond)
+	skipIfHeldUp(t, began, pause+300*time.Millisecond)
 	again.expect("UNCERTAIN")
 }

@@ -9,6 +9,8 @@
 **Fix.** A blocking pop leaves a replicated *trail* for its key and its slot, and a deletion, a flush or a new expiry leaves a number in that. The pop's reply has the latest number, so the push can tell what came after it. [The spec](../../spec/giving_back.md#the-rules) has the rule.
 Trails are stored as tallies' records are, so snapshots and moving slots needed no change. Whatever goes wrong with a trail, the item comes back as it did before, since only a later number drops one.
 
+Our first version missed a flush of database 0 if the pop had taken its slot's last key, since a flush passes over empty slots.
+
 | Other idea | Why it was not built |
 |---|---|
 | Push only to a key that exists, if the pop had left items in it | A busy queue is soon emptied by its other workers, so this would lose jobs. |

@@ -167,7 +167,8 @@ func CheckFlush(args [][]byte) error {
 }
 
 func flushDatabase(c *Call, args [][]byte) error {
-	c.flushForGood(c.Tx)
+	c.Flush()
+	c.noteFlush(c.Slot())
 	c.Reply.OK()
 	return CheckFlush(args)
 }

@@ -103,13 +103,14 @@ func (c *Call) expireForGood(key []byte, expiry int64) {
 	})
 }
 
-// flushForGood is the same for Flush.
-func (c *Call) flushForGood(tx kv.Tx) {
-	tx.Flush()
-	if all, found := c.loadTrail(slotsTrail(tx.Slot())); found {
-		all.latest++
-		all.deleted = all.latest
-		c.storeTrail(tx.Slot(), slotsTrail(tx.Slot()), all)
+// noteFlush is for the slots from the batch's own up to the given one, including those that a pop has left with no keys.
+func (c *Call) noteFlush(last uint16) {
+	for slot := c.Slot(); slot <= last; slot++ {
+		if all, found := c.loadTrail(slotsTrail(slot)); found {
+			all.latest++
+			all.deleted = all.latest
+			c.storeTrail(slot, slotsTrail(slot), all)
+		}
 	}
 }
 

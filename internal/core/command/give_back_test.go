@@ -65,7 +65,8 @@ func TestAnItemThatIsGivenBackUndoesNoLaterDeletion(t *testing.T) {
 		{nil, nil, back},
 		{nil, []string{"del q"}, gone},
 		{nil, []string{"flushdb"}, gone},
-		{nil, []string{"del other"}, back},
+		{nil, []string{FlushSlots + " " + strconv.Itoa(int(placement.Slot([]byte("q"))))}, gone},
+		{nil, []string{"del {q}other"}, back},
 		{nil, []string{"wait", "del q", "wait", "snapshot"}, gone},
 		{[]string{"rpush q b"}, []string{"unlink q"}, gone},
 		{[]string{"rpush q b"}, []string{"expire q 600", "del q"}, gone},
@@ -96,6 +97,9 @@ func TestAnItemThatIsGivenBackUndoesNoLaterDeletion(t *testing.T) {
 				default:
 					last, r = New(words[0], words[1:]...), Reply{}
 					last.Slot, last.Blocking.TellsLife = placement.Database(1).Slot(nil), true
+					if len(c.since) == 1 && strings.HasPrefix(c.since[0], FlushSlots) { // That is how database 0 is flushed.
+						last.Slot = placement.Slot([]byte("q"))
+					}
 					s.runner.WriteAt(format.Fourth)
 					s.Apply(last, &r)
 				}

@@ -60,7 +60,9 @@ func countSlots(c *Call, args [][]byte) error {
 func flushSlots(c *Call, args [][]byte) error {
 	run, err := c.parseRun(args[1])
 	if err == nil && c.drained(run) {
-		c.tallySlots(run, c.flushForGood)
+		if c.tallySlots(run, kv.Tx.Flush); c.Reply.Err == OK {
+			c.noteFlush(run.Last)
+		}
 	}
 	return err
 }
