@@ -69,7 +69,10 @@ func (n *node) linkFor(call *Call, now time.Time) *link {
 		i += n.client.options.linksOfAKind()
 	}
 	usual := n.link(i)
-	return cmp.Or(usual.laneFor(call, now), usual)
+	if lane := usual.laneFor(call, now); lane != nil {
+		return lane
+	}
+	return usual.twinFor(call.Loop)
 }
 
 func (n *node) link(i int) *link {
@@ -79,13 +82,15 @@ func (n *node) link(i int) *link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.links[i].Load() == nil {
-		n.links[i].Store(n.newLink(n.lanesOf(i), false))
+		n.links[i].Store(n.newLink(&link{lanes: n.lanesOf(i)}))
 	}
 	return n.links[i].Load()
 }
 
-func (n *node) newLink(s *lanes, isLane bool) *link {
-	c, l := n.client, &link{node: n, lanes: s, isLane: isLane, wake: make(chan struct{}, 1)}
+// newLink completes a link, and shows it to the patrol.
+func (n *node) newLink(l *link) *link {
+	c := n.client
+	l.node, l.wake = n, make(chan struct{}, 1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.links = append(c.links, l)

@@ -1,13 +1,14 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
-// This file says when a link writes, and who does it. Each connection has a goroutine for that. But to wake it
-// takes longer than the write does, so a forwarder's loop writes by itself when it has only a few calls there.
-// A crowd's are left to the goroutine, which then seldom sleeps, and writes fuller packets. See journal/a-faster-proxy.md.
+// This file says when a link writes, and who does it. Each connection has a goroutine for that. But to wake it takes longer than
+// the write does, so a forwarder's loop writes to its own twins by itself. It does so on a link that it shares only while that has few calls.
+// A crowd's are left to the goroutine there, which then seldom sleeps, and writes fuller packets. See journal/a-faster-proxy.md.
 
 const (
 	batchBytesMax = 128 << 10
@@ -23,12 +24,27 @@ const (
 	crowdMin    = 16
 	gapPerCall  = 8 * time.Microsecond
 	crowdGapMax = 400 * time.Microsecond
+	packetCalls = 32 // So many share the cost of a packet well enough, so a twin holds back no more.
 )
 
 // sendSoon is queue, but may write before it returns.
 func (l *link) sendSoon(calls []*Call) {
-	long := len(calls) < crowdMin && slices.ContainsFunc(calls, func(call *Call) bool { return len(call.request.body) > batchBytesMax })
-	if conn, backlog := l.add(calls); conn == nil || long || backlog >= crowdMin || !l.writeAtOnce(conn) {
+	switch {
+	case l.loop != nil:
+		l.hold(calls)
+	case l.add(calls) >= crowdMin || l.gather(time.Now()) > 0:
+		signal(l.wake)
+	default:
+		l.writeOrWake()
+	}
+}
+
+// writeOrWake writes what it can without waiting, and leaves the rest to the connection's writer.
+func (l *link) writeOrWake() {
+	l.mu.Lock()
+	conn := l.conn
+	l.mu.Unlock()
+	if conn == nil || !l.writeAtOnce(conn) {
 		signal(l.wake)
 	}
 }
@@ -39,15 +55,16 @@ func (l *link) writeAtOnce(conn *connection) bool {
 		return false
 	}
 	defer conn.writing.Unlock()
-	if now := time.Now(); conn.outlet.IsClogged() || l.gather(now) > 0 || conn.ticket.isAhead(now) {
+	now := time.Now()
+	if conn.outlet.IsClogged() || conn.ticket.isAhead(now) {
 		return false
 	}
-	conn.batch = l.takeBatch(conn.batch[:0], &conn.ticket)
+	left := l.takeBatch(conn, batchBytesMax)
 	if _, err := conn.Write(conn.batch); err != nil {
 		conn.Close()
 	}
-	l.keepTime(&conn.ticket, time.Now())
-	return len(conn.batch) < batchBytesMax && !conn.outlet.IsClogged()
+	l.keepTime(&conn.ticket, now)
+	return left == 0 && !conn.outlet.IsClogged()
 }
 
 // write is the connection's writer. It returns once the connection is of no more use.
@@ -55,13 +72,13 @@ func (l *link) write(conn *connection, readDone <-chan struct{}) {
 	idle := time.NewTicker(idleMax)
 	defer idle.Stop()
 	for sent := 0; ; {
-		if sent < batchBytesMax {
+		if sent < batchBytesMax && conn.tap == nil {
 			time.Sleep(l.gather(time.Now()))
 		}
 		var usable bool
 		if sent, usable = l.writeBatch(conn); !usable {
 			return
-		} else if sent > 0 {
+		} else if sent >= batchBytesMax || sent > 0 && conn.tap == nil { // A twin's later calls are its loop's to send.
 			continue
 		}
 		select {
@@ -89,7 +106,7 @@ func (l *link) writeBatch(conn *connection) (sent int, usable bool) {
 	if conn.outlet.Drain() != nil || conn.ticket.isAhead(time.Now()) {
 		return 0, false
 	}
-	conn.batch = l.takeBatch(conn.batch[:0], &conn.ticket)
+	l.takeBatch(conn, math.MaxInt)
 	for piece := range slices.Chunk(conn.batch, 2*batchBytesMax) {
 		if _, err := conn.Write(piece); err != nil || conn.outlet.Drain() != nil {
 			return 0, false
@@ -114,7 +131,14 @@ func (l *link) keepTime(t *ticket, now time.Time) {
 func (l *link) gather(now time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if crowd := l.sent.unanswered(); l.takesNumbers && crowd >= crowdMin {
+	crowd := l.sent.unanswered()
+	if l.loop != nil { // The other loops' twins are owed about as much.
+		crowd *= l.loop.Count
+	}
+	if l.takesNumbers && crowd >= crowdMin {
+		if l.loop != nil && l.unsent.len() >= packetCalls {
+			return 0
+		}
 		return min(time.Duration(crowd)*gapPerCall, crowdGapMax) - now.Sub(l.usedAt)
 	}
 	gap := min(time.Duration(l.node.client.busyLinks.Load())*gapPerBusyLink, gapMax)
@@ -126,16 +150,16 @@ func (l *link) gather(now time.Time) time.Duration {
 	return min(gap-now.Sub(newest), now.Sub(oldest)/2)
 }
 
-// takeBatch moves calls from unsent to sent, and returns their bytes.
-func (l *link) takeBatch(batch []byte, ticket *ticket) []byte {
+// takeBatch moves calls from unsent to sent, up to one that is longer than given, and puts their bytes in conn.batch. It returns how many are left.
+func (l *link) takeBatch(conn *connection, callBytesMax int) (left int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.unsent.len() == 0 {
-		return batch
+	if conn.batch = conn.batch[:0]; l.unsent.len() == 0 {
+		return 0
 	}
-	now := time.Now()
-	batch = l.checkStale(batch, now)
-	for l.unsent.len() > 0 && len(batch) < batchBytesMax {
+	now, ticket := time.Now(), &conn.ticket
+	batch := l.checkStale(conn.batch, now)
+	for l.unsent.len() > 0 && len(batch) < batchBytesMax && len(l.unsent.all()[0].request.body) <= callBytesMax {
 		warmAhead(l.unsent.all(), 0)
 		call := l.unsent.pop()
 		var number int64
@@ -145,5 +169,6 @@ func (l *link) takeBatch(batch []byte, ticket *ticket) []byte {
 		batch = call.appendAttempt(batch, ticket, number, now, l.node.client.options.Recorder)
 		l.sent.push(attempt{call: call, slot: call.slot, large: call.request.isLarge(), batch: call.Batch != nil, at: now})
 	}
-	return batch
+	conn.batch = batch
+	return l.unsent.len()
 }

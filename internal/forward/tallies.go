@@ -76,7 +76,7 @@ func (st *stream) inquires() bool {
 		for began := time.Now(); st.inquiry.Hear(st.askRivals(began)); {
 			time.Sleep(tally.AskEvery)
 		}
-		st.server.giveBack(st)
+		st.server.giveBack(st, false)
 	}()
 	return true
 }
