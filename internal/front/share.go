@@ -78,7 +78,8 @@ func (l *loop) serve(part time.Duration) {
 			c.move()
 		}
 	}
-	if l.fanOut(); l.hasWork() {
+	l.fanOut()
+	if l.isBehind = l.hasWork(); l.isBehind {
 		l.server.slowed.Add(1)
 	}
 }
