@@ -68,9 +68,6 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	poll.NewFullSeats(len(s.pollers)).Give(s.pollers...)
-	if poll.XHelps() {
-		s.pollers.HelpEachOther()
-	}
 	if p.Started != nil {
 		p.Started(s.Server)
 	}

@@ -353,7 +353,7 @@ func (c *conn) reply() error {
 // mayPost reports whether another thread may send the replies. Others must be waiting, and nothing may depend on just when these leave.
 func (c *conn) mayPost() bool {
 	const waitingMin = 4
-	return c.parent.len()+c.loop.len() > waitingMin && c.subscriber == nil && !c.pipeline.Told() && (!c.server.isPlain() || c.loop.isBehind && !c.isFollowed && !c.rule.WasSlow(c.loop.now))
+	return c.parent.len()+c.loop.len() > waitingMin && c.subscriber == nil && !c.pipeline.Told() && !c.server.isPlain()
 }
 
 func (c *conn) write(out []byte) error {

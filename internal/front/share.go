@@ -78,8 +78,7 @@ func (l *loop) serve(part time.Duration) {
 			c.move()
 		}
 	}
-	l.fanOut()
-	if l.isBehind = l.hasWork(); l.isBehind {
+	if l.fanOut(); l.hasWork() {
 		l.server.slowed.Add(1)
 	}
 }

@@ -2,7 +2,6 @@ package poll
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -43,28 +42,11 @@ type letter struct {
 // Post calls write, whose small write to the socket may be left to another thread. Until Recall, Unsent and Taken may then leave that out.
 // If the kernel does not take it all, the socket is reported as Writable, and has the rest among its Unsent.
 func (p *Poller) Post(s *Socket, write func() error) error {
-	if p.outbox.sender.Load() != nil || len(p.fellows) > 0 {
+	if p.outbox.sender.Load() != nil {
 		s.outbox = &p.outbox
 		defer func() { s.outbox = nil }()
 	}
 	return write()
-}
-
-// HelpEachOther is for loops that have yet to begin. Each then sends the letters of the others, whenever it has no work of its own left.
-func (all Pollers) HelpEachOther() {
-	for i, p := range all {
-		p.fellows = slices.Concat(all[i+1:], all[:i])
-	}
-}
-
-// help sends only a few, since new work may have come meanwhile.
-func (p *Poller) help() {
-	left := xHelp
-	for _, other := range p.fellows {
-		for left > 0 && other.outbox.sendNext() {
-			left--
-		}
-	}
 }
 
 // Recall returns once the socket has nothing in an outbox. Whatever writes to it or closes it does this first.

@@ -52,7 +52,6 @@ type Poller struct {
 	state   atomic.Int32
 	closer
 	outbox outbox
-	fellows Pollers // See HelpEachOther.
 
 	seat     seat
 	loadedAt time.Time // Its turns were last long enough for a seat then.
@@ -109,9 +108,7 @@ func (p *Poller) WakeOn(fd int) error { return p.set.watch(fd, Unwatched, Readab
 // Wait begins the next turn. It returns once it has told some sockets that they
 // are ready, after a Wake, or at the latest after about the timeout.
 func (p *Poller) Wait(timeout time.Duration) {
-	if p.outbox.flush(); timeout > 0 {
-		p.help()
-	}
+	p.outbox.flush()
 	p.closeDiscarded()
 	now := time.Now()
 	if p.idleTime < p.pace && p.turnTime > p.pace/4 {

@@ -67,8 +67,6 @@ type seat struct {
 	of     *Seats
 	number int
 
-	epoch int
-	cores []int
 	taken    bool
 	alone    bool          // The last review found that nothing else wanted its cores.
 	reviewAt time.Time     // If it is not taken, it is not tried before this.
@@ -88,12 +86,6 @@ func (s *seat) keep(now, busyAt time.Time) bool {
 	if !s.taken && wanted && !now.Before(s.reviewAt) {
 		s.take(now)
 	}
-	if xRot > 0 && s.taken {
-		if e := int(now.UnixMilli()) / xRot; e != s.epoch {
-			s.epoch = e
-			keepTo(s.of.share((s.number+e)%s.of.count, s.cores))
-		}
-	}
 	return s.taken
 }
 
@@ -101,9 +93,7 @@ func (s *seat) take(now time.Time) {
 	keepThread(true)
 	var known bool
 	s.waited, known = timeWithoutCore()
-	s.cores = allowedCores()
-	cores := s.of.share(s.number, s.cores)
-	s.epoch = 0
+	cores := s.of.share(s.number, allowedCores())
 	s.taken, s.takenAt, s.reviewAt = known && len(cores) > 0 && keepTo(cores), now, now.Add(seatReviewTime)
 	if !s.taken {
 		runtime.UnlockOSThread()
