@@ -24,12 +24,15 @@ type testLoop struct {
 	owed   atomic.Int64
 }
 
-// newTestLoop has a leader that answers each batch with a string. The batch's commands are its length.
+// newTestLoop has a leader that answers each batch with a string. The batch's commands are its length, or -1 for a reply with an outbox.
 func newTestLoop(t *testing.T, connsPerNode int) *testLoop {
 	f := startFake(t, 1, func(_ int, command string) string {
 		length, err := strconv.Atoi(strings.Fields(command)[3])
 		if err != nil {
 			return hangUp
+		}
+		if length < 0 {
+			return string(resp.OutboxKind) + "0\r\n\r\n+OK"
 		}
 		return strings.TrimSuffix(string(resp.AppendBulk(nil, strings.Repeat("v", length))), "\r\n")
 	})
@@ -109,6 +112,28 @@ func TestCallsEndWhileTheirLoopIsHeldUp(t *testing.T) {
 	for _, length := range []int{10, 1 << 20} {
 		l.start(1, length, 0)
 		l.finish(func() { time.Sleep(time.Millisecond) })
+	}
+}
+
+// A forwarder's Finished may wait for the loop, unless it is told that it runs there.
+func TestACallThatPassesMessagesOnDoesNotEndInsideItsLoop(t *testing.T) {
+	t.Parallel()
+	l := newTestLoop(t, 1)
+	turned := make(chan struct{})
+	for range 20 {
+		l.owed.Add(1)
+		l.client.GoAll([]*Call{{Batch: &resp.Batch{Commands: []byte("-1")}, Loop: &l.Loop, Finished: func(call *Call) {
+			defer l.owed.Add(-1)
+			select {
+			case <-turned:
+			case <-time.After(20 * time.Second):
+				t.Error("it has held up the loop")
+			}
+		}}})
+		l.finish(func() { l.turn(); signal(turned) })
+		if t.Failed() {
+			return
+		}
 	}
 }
 
