@@ -128,18 +128,23 @@ func (l *link) keepTime(t *ticket, now time.Time) {
 
 // gather returns how much longer to let calls gather. Unless there is a crowd, a call
 // waits only behind earlier ones, and for at most half as long as they have.
-func (l *link) gather(now time.Time) time.Duration {
+func (l *link) gather(now time.Time) time.Duration { return l.gatherOnLoop(now, false) }
+
+func (l *link) gatherOnLoop(now time.Time, isBehind bool) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	crowd := l.sent.unanswered()
-	if l.loop != nil { // The other loops' twins are owed about as much.
+	if l.loop != nil && !xShared { // The other loops' twins are owed about as much.
 		crowd *= l.loop.Count
 	}
 	if l.takesNumbers && crowd >= crowdMin {
 		if l.loop != nil && l.unsent.len() >= packetCalls {
 			return 0
 		}
-		return min(time.Duration(crowd)*gapPerCall, crowdGapMax) - now.Sub(l.usedAt)
+		if isBehind && xBehind > 0 {
+			return xBehind - now.Sub(l.usedAt)
+		}
+		return xg*min(time.Duration(crowd)*gapPerCall, crowdGapMax) - now.Sub(l.usedAt)
 	}
 	gap := min(time.Duration(l.node.client.busyLinks.Load())*gapPerBusyLink, gapMax)
 	if gap < gapMin || l.unsent.len() == 0 || l.sent.len() == 0 {

@@ -46,7 +46,7 @@ func (s *forwarder) useLines(lines *poll.Lines, index, count int) {
 }
 
 // Forward is part of front.Relay.
-func (s *forwarder) Forward(requests []*group.Request) (holds bool) {
+func (s *forwarder) Forward(requests []*group.Request, isBehind bool) (holds bool) {
 	if s.loop != nil {
 		if s.lines.Tend(); s.loop.Read() {
 			s.wake()
@@ -55,7 +55,7 @@ func (s *forwarder) Forward(requests []*group.Request) (holds bool) {
 	if len(requests)+len(s.streams) > 0 {
 		s.turn(requests)
 	}
-	return s.loop != nil && s.loop.Write()
+	return s.loop != nil && s.loop.Write(isBehind)
 }
 
 // PassOn is part of front.Relay.

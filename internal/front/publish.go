@@ -17,7 +17,7 @@ import (
 type Relay interface {
 	// Forward sends requests to their leaders, and answers earlier ones. Its loop calls it in every turn.
 	// At a plain address it may hold some back to share a packet, and then needs another turn within holdPause.
-	Forward([]*group.Request) (holds bool)
+	Forward(_ []*group.Request, isBehind bool) (holds bool)
 	// PassOn publishes the messages of a request that has run. It calls done from any goroutine. They are settled if each slot has logged them, or a gap.
 	PassOn(who Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool))
 	// Ask is Plain.Forward for a cluster address. Any goroutine may call it.
@@ -147,7 +147,7 @@ func (c *conn) endRelays(n int, settled bool) {
 func (l *loop) tradeWithRelay() {
 	if l.relay != nil && !l.server.isPlain() {
 		noteSenders(l.relayed)
-		l.relay.Forward(l.relayed)
+		l.relay.Forward(l.relayed, false)
 		clear(l.relayed)
 		l.relayed = l.relayed[:0]
 	}

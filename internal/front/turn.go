@@ -24,7 +24,7 @@ type trade func(l *loop, requests []*group.Request) (hasRoom bool)
 // RunWithRelays runs the loops of a plain address until end is called. Each gives all its requests to its own Relay.
 func (s *Server) RunWithRelays() (end func()) {
 	return s.run(func(l *loop, requests []*group.Request) bool {
-		l.relayHolds = l.relay.Forward(requests)
+		l.relayHolds = l.relay.Forward(requests, l.hasWork())
 		return true
 	})
 }
