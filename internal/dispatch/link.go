@@ -36,7 +36,7 @@ type link struct {
 	twins     [LoopsMax]atomic.Pointer[link]
 	loop      *Loop       // It is set if this is a twin.
 	hasPlace  atomic.Bool // It counts in Loop.twins.
-	isHolding [LoopsMax]bool        // It is in Loop.holding. Only the loop uses this.
+	isHolding bool        // It is in Loop.holding. Only the loop uses this.
 
 	mu           sync.Mutex
 	running      bool        // a goroutine is dialling or writing
@@ -353,7 +353,7 @@ func (l *link) readOne(r *Reply, from *bufio.Reader, in *intake, onLoop bool) er
 	}
 	l.mu.Unlock()
 	if call != nil {
-		r.onLoop = onLoop && call.Loop == l.loop
+		r.onLoop = onLoop
 		l.node.client.answered(call, l.node, r)
 	}
 	return nil

@@ -47,14 +47,6 @@ func (l *link) twinFor(loop *Loop) *link {
 		return l
 	}
 	place := &l.twins[loop.Index]
-	if xShared {
-		if place = &l.twins[0]; place.Load() != nil {
-			return place.Load()
-		} else if int(xNext.Load())%loop.Count != loop.Index {
-			return l
-		}
-		xNext.Add(1)
-	}
 	if place.Load() == nil {
 		l.node.mu.Lock()
 		if place.Load() == nil {
@@ -83,9 +75,8 @@ func (l *link) leavePlace() {
 
 // hold is queue for a twin's own loop.
 func (l *link) hold(calls []*Call) {
-	loop := calls[0].Loop
-	if l.add(calls); !l.isHolding[loop.Index] {
-		l.isHolding[loop.Index], loop.holding = true, append(loop.holding, l)
+	if l.add(calls); !l.isHolding {
+		l.isHolding, l.loop.holding = true, append(l.loop.holding, l)
 	}
 }
 
@@ -99,13 +90,13 @@ func (loop *Loop) Read() (more bool) {
 }
 
 // Write sends the calls that have gathered for long enough. If it holds others back, the loop must take another turn within about a millisecond.
+// One that is behind has left other work for its next turn.
 func (loop *Loop) Write(isBehind bool) (holds bool) {
 	loop.holding = slices.DeleteFunc(loop.holding, func(l *link) bool {
-		holds := l.gatherOnLoop(time.Now(), isBehind) > 0
-		if l.isHolding[loop.Index] = holds; !holds {
+		if l.isHolding = l.gather(time.Now(), isBehind) > 0; !l.isHolding {
 			l.writeOrWake()
 		}
-		return !holds
+		return !l.isHolding
 	})
 	return len(loop.holding) > 0
 }

@@ -68,7 +68,7 @@ func (l *testLoop) start(caller, length, padding int) *Call {
 func (l *testLoop) turn() {
 	l.lines.Tend()
 	l.Read()
-	l.Write()
+	l.Write(false)
 	l.poller.Wait(time.Millisecond)
 }
 

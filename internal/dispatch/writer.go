@@ -25,6 +25,8 @@ const (
 	gapPerCall  = 8 * time.Microsecond
 	crowdGapMax = 400 * time.Microsecond
 	packetCalls = 32 // So many share the cost of a packet well enough, so a twin holds back no more.
+	// A packet costs a loop as much as a whole request does. So one that is behind lets fuller ones gather, and catches up sooner.
+	behindGap = 4 * crowdGapMax
 )
 
 // sendSoon is queue, but may write before it returns.
@@ -32,7 +34,7 @@ func (l *link) sendSoon(calls []*Call) {
 	switch {
 	case l.loop != nil:
 		l.hold(calls)
-	case l.add(calls) >= crowdMin || l.gather(time.Now()) > 0:
+	case l.add(calls) >= crowdMin || l.gather(time.Now(), false) > 0:
 		signal(l.wake)
 	default:
 		l.writeOrWake()
@@ -73,7 +75,7 @@ func (l *link) write(conn *connection, readDone <-chan struct{}) {
 	defer idle.Stop()
 	for sent := 0; ; {
 		if sent < batchBytesMax && conn.tap == nil {
-			time.Sleep(l.gather(time.Now()))
+			time.Sleep(l.gather(time.Now(), false))
 		}
 		var usable bool
 		if sent, usable = l.writeBatch(conn); !usable {
@@ -128,23 +130,21 @@ func (l *link) keepTime(t *ticket, now time.Time) {
 
 // gather returns how much longer to let calls gather. Unless there is a crowd, a call
 // waits only behind earlier ones, and for at most half as long as they have.
-func (l *link) gather(now time.Time) time.Duration { return l.gatherOnLoop(now, false) }
-
-func (l *link) gatherOnLoop(now time.Time, isBehind bool) time.Duration {
+func (l *link) gather(now time.Time, loopIsBehind bool) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	crowd := l.sent.unanswered()
-	if l.loop != nil && !xShared { // The other loops' twins are owed about as much.
+	if l.loop != nil { // The other loops' twins are owed about as much.
 		crowd *= l.loop.Count
 	}
 	if l.takesNumbers && crowd >= crowdMin {
 		if l.loop != nil && l.unsent.len() >= packetCalls {
 			return 0
 		}
-		if isBehind && xBehind > 0 {
-			return xBehind - now.Sub(l.usedAt)
+		if loopIsBehind {
+			return behindGap - now.Sub(l.usedAt)
 		}
-		return xg*min(time.Duration(crowd)*gapPerCall, crowdGapMax) - now.Sub(l.usedAt)
+		return min(time.Duration(crowd)*gapPerCall, crowdGapMax) - now.Sub(l.usedAt)
 	}
 	gap := min(time.Duration(l.node.client.busyLinks.Load())*gapPerBusyLink, gapMax)
 	if gap < gapMin || l.unsent.len() == 0 || l.sent.len() == 0 {

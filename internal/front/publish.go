@@ -16,7 +16,7 @@ import (
 // A Relay is the part of a forwarder that publishing, blocking pops and FUNCTION need. Every loop has one, since any node takes any channel.
 type Relay interface {
 	// Forward sends requests to their leaders, and answers earlier ones. Its loop calls it in every turn.
-	// At a plain address it may hold some back to share a packet, and then needs another turn within holdPause.
+	// At a plain address it may hold some back to share a packet, and then needs another turn within holdPause. It holds them longer if the loop has work left.
 	Forward(_ []*group.Request, isBehind bool) (holds bool)
 	// PassOn publishes the messages of a request that has run. It calls done from any goroutine. They are settled if each slot has logged them, or a gap.
 	PassOn(who Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool))

@@ -14,7 +14,7 @@ import (
 // heldRelays is a Relay whose test says what becomes of each outbox.
 type heldRelays chan func(settled bool)
 
-func (heldRelays) Forward([]*group.Request) bool { return false }
+func (heldRelays) Forward([]*group.Request, bool) bool { return false }
 
 func (heldRelays) GiveBack(Credentials, []command.Batch) {}
 
