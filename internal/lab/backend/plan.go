@@ -5,6 +5,7 @@ package backend
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -28,12 +29,24 @@ type Plan struct {
 	// Readers, if above 0, gives each train a change feed, which only Tappet has. So many more connections follow those.
 	Readers int `json:"readers,omitempty"`
 	// Threads, if above 0, is the most that the generator may use.
-	Threads int `json:"threads,omitempty"`
+	Threads int    `json:"threads,omitempty"`
+	Redial  Redial `json:"redial,omitempty"`
 }
+
+// A Redial is how a pool replaces the connections that it has lost. The zero value is Steady.
+type Redial string
+
+// The first two dial in the background. The others wait for requests, but for one connection that shows whether the node is back.
+const (
+	Steady   Redial = "steady" // It opens a few at a time.
+	Eager    Redial = "eager"  // It opens all at once.
+	OnDemand Redial = "demand" // A request that finds none idle opens one, and takes the first that is free, as in go-redis.
+	Each     Redial = "each"   // Each is a process of its own, whose next request opens it and waits for that.
+)
 
 // Default returns the plan of the published figures, which has two million seats.
 func Default() Plan {
-	return Plan{Connections: 10_000, Trains: 4_000, Railways: 1, Skew: 1.1, MoveEvery: 10 * time.Second, Scripts: 0.2, Timeout: 2 * time.Second, Seed: 1}
+	return Plan{Connections: 10_000, Trains: 4_000, Railways: 1, Skew: 1.1, MoveEvery: 10 * time.Second, Scripts: 0.2, Timeout: 2 * time.Second, Seed: 1, Redial: Steady}
 }
 
 const (
@@ -69,6 +82,8 @@ func (p *Plan) Validate() error {
 		return errors.New("a rush may have at most 100,000 connections to each node")
 	case p.Readers < 0 || p.Readers > 1e6:
 		return errors.New("there may be at most a million readers")
+	case !slices.Contains([]Redial{"", Steady, Eager, OnDemand, Each}, p.Redial):
+		return errors.New("the ways to redial are steady, eager, demand and each")
 	case p.ReadTimeout < 0:
 		return errors.New("the read timeout must not be below 0")
 	case p.MoveEvery <= 0 || p.Timeout <= 0:

@@ -60,21 +60,42 @@ type conn struct {
 // An opening is the result of a dial, which runs on a goroutine of its own.
 type opening struct {
 	*conn
-	err error
+	owner *request
+	err   error
 }
 
-// fill begins to open the connections that the pool lacks.
-func (p *pool) fill() {
-	t := p.thread
-	for ; p.open+p.dialing < t.poolSize && p.dialing < dialsMax; p.dialing++ {
-		c, waits := &conn{pool: p}, p.down
-		go func() {
-			if waits {
-				pause.For(t.backend.life, redialPause)
-			}
-			t.openings <- opening{c, c.dial()}
-		}()
+// fill begins to open the connections that the pool should have by itself.
+func (p *pool) fill(way Redial) {
+	size, atOnce := p.thread.poolSize, dialsMax
+	switch way {
+	case Eager:
+		atOnce = size
+	case OnDemand, Each:
+		size = 1
 	}
+	for p.open+p.dialing < size && p.dialing < atOnce {
+		p.dialFor(nil)
+	}
+}
+
+// refill is fill during a run.
+func (p *pool) refill() { p.fill(p.thread.backend.plan.Redial) }
+
+// dialsBy reports whether a request should open a connection in that way.
+func (p *pool) dialsBy(way Redial) bool {
+	return p.thread.backend.plan.Redial == way && !p.down && p.open+p.dialing < p.thread.poolSize
+}
+
+// dialFor begins to open a connection, which is kept for the request if there is one.
+func (p *pool) dialFor(r *request) {
+	t, c, waits := p.thread, &conn{pool: p}, p.down
+	p.dialing++
+	go func() {
+		if waits {
+			pause.For(t.backend.life, redialPause)
+		}
+		t.openings <- opening{c, r, c.dial()}
+	}()
 }
 
 func (c *conn) dial() (err error) {
@@ -102,7 +123,9 @@ func (b *Backend) dial(addr string) (*poll.Socket, io.ReadWriter, error) {
 
 // adopt takes the result of a dial.
 func (p *pool) adopt(o opening) error {
-	p.dialing--
+	if p.dialing--; o.owner != nil {
+		p.waiting.push(o.owner)
+	}
 	if p.down = o.err != nil; p.down {
 		p.turnAwayWaiting()
 		return o.err
@@ -125,12 +148,16 @@ func (p *pool) turnAwayWaiting() {
 
 func (p *pool) submit(r *request) {
 	switch {
+	case p.dialsBy(Each):
+		p.dialFor(r)
 	case len(p.idle.items) > 0:
 		p.idle.pop().send(r, false)
 	case p.down:
 		p.thread.tryElsewhere(r, p)
 	default:
-		p.waiting.push(r)
+		if p.waiting.push(r); p.dialsBy(OnDemand) {
+			p.dialFor(nil)
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func (t *thread) placeOf(addr string) uint16 {
 func (t *thread) connect() error {
 	for {
 		for _, p := range t.pools {
-			p.fill()
+			p.fill(Steady)
 		}
 		if len(t.conns) == t.poolSize*len(t.pools) {
 			return nil
@@ -123,7 +123,7 @@ func (t *thread) turn() {
 	for len(t.openings) > 0 {
 		o := <-t.openings
 		_ = o.pool.adopt(o) // The pool tries again.
-		o.pool.fill()
+		o.pool.refill()
 	}
 	now := t.now()
 	if now < t.retryAt {
@@ -131,7 +131,7 @@ func (t *thread) turn() {
 	}
 	t.retryAt = now + retryEvery
 	for _, p := range t.pools {
-		p.fill()
+		p.refill()
 		p.dropOverdue()
 	}
 	t.readers.connect()

@@ -24,6 +24,9 @@ func (o *Options) ValidateBackend(rates ...float64) error {
 	if o.Event != "" && !o.Event.needsProcesses() {
 		return fmt.Errorf("the backend load has only the events that strike nodes, and %q does not", o.Event)
 	}
+	if o.EventAt < 0 || o.Outage < 0 || o.Event != "" && o.eventEnds() > o.Plan.Duration {
+		return errors.New("the event must begin and end within the run")
+	}
 	stretch := o.stretchOf(&o.Plan)
 	for _, stretch.Rate = range append(rates, o.Plan.Rate) {
 		if err := stretch.Validate(); err != nil {
@@ -35,7 +38,7 @@ func (o *Options) ValidateBackend(rates ...float64) error {
 
 // RunBackend measures the target under the backend load, at the rate and for the times of the options' plan, and checks every answer.
 func RunBackend(ctx context.Context, target *Target, b *backend.Backend, options Options) (*Result, error) {
-	plan, event := &options.Plan, options.Event
+	plan := &options.Plan
 	if err := options.ValidateBackend(); err != nil {
 		return nil, Misuse{err}
 	}
@@ -49,7 +52,7 @@ func RunBackend(ctx context.Context, target *Target, b *backend.Backend, options
 	result.Job.Backend, result.Job.Check = new(b.Plan()), true
 
 	var watching errgroup.Group
-	watching.Go(func() error { return event.happen(ctx, target, plan, start, newDisplay(options.Progress, 1).say) })
+	watching.Go(func() error { return options.happen(ctx, target, start, newDisplay(options.Progress, 1).say) })
 	watching.Go(func() error {
 		pause.Until(ctx, start)
 		before := lab.UsageOf(os.Getpid()).CPU

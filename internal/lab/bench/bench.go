@@ -21,18 +21,21 @@ import (
 
 // A Job is the work of one generator.
 type Job struct {
-	Plan            load.Plan `json:"plan"`
-	Addrs           []string  `json:"addrs"`
-	Driver          string    `json:"driver"`             // which client library carries the load
-	Connections     int       `json:"connections"`        // to each node
-	Tokens          bool      `json:"tokens,omitempty"`   // on the lean driver's writes
-	WaitFor         int       `json:"wait_for,omitempty"` // replicas, by WAIT after the lean driver's writes
-	Cores           int       `json:"cores,omitempty"`    // the most that it takes during the load; 0 for all
-	Event           Event     `json:"event,omitempty"`
-	Check           bool      `json:"check"`                      // check the history, and sweep and audit afterwards
-	CheckAfterwards bool      `json:"check_afterwards,omitempty"` // and not as it is made, when a wrong answer ends the run
-	History         string    `json:"history,omitempty"`          // a file in which to keep it
-	Page            string    `json:"page,omitempty"`             // a file for the checker's page
+	Plan        load.Plan `json:"plan"`
+	Addrs       []string  `json:"addrs"`
+	Driver      string    `json:"driver"`             // which client library carries the load
+	Connections int       `json:"connections"`        // to each node
+	Tokens      bool      `json:"tokens,omitempty"`   // on the lean driver's writes
+	WaitFor     int       `json:"wait_for,omitempty"` // replicas, by WAIT after the lean driver's writes
+	Cores       int       `json:"cores,omitempty"`    // the most that it takes during the load; 0 for all
+	Event       Event     `json:"event,omitempty"`
+	// EventAt and Outage, if above 0, are when the event strikes its nodes, and for how long. They are for the backend load.
+	EventAt         time.Duration `json:"event_at,omitempty"`
+	Outage          time.Duration `json:"outage,omitempty"`
+	Check           bool          `json:"check"`                      // check the history, and sweep and audit afterwards
+	CheckAfterwards bool          `json:"check_afterwards,omitempty"` // and not as it is made, when a wrong answer ends the run
+	History         string        `json:"history,omitempty"`          // a file in which to keep it
+	Page            string        `json:"page,omitempty"`             // a file for the checker's page
 
 	// Backend is set if the load was that one. Of Plan, only the rate and the times then count.
 	Backend *backend.Plan `json:"backend,omitempty"`
@@ -147,7 +150,7 @@ func run(ctx context.Context, target *Target, options Options, prepare preparer)
 			return err
 		}
 		result.Start, start = start, monotonic(start)
-		group.Go(func() error { return options.Event.happen(ctx, target, plan, start, show.say) })
+		group.Go(func() error { return options.happen(ctx, target, start, show.say) })
 		result.Servers = meter(ctx, target, start, plan.Duration)
 		return nil
 	})

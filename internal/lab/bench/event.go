@@ -14,10 +14,9 @@ import (
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/fault"
-	"github.com/harrowgate/tappet/internal/lab/load"
 )
 
-// An Event happens a third of the way through a run. Nodes come back at two thirds.
+// An Event happens a third of the way through a run. Nodes come back at two thirds. A Job may choose other times.
 type Event string
 
 // The events. Those that pick on nodes take the ones that have used the most CPU.
@@ -66,18 +65,21 @@ func (e Event) describe() string {
 	return string(e)
 }
 
-// end returns when the event is over, from the start.
-func (e Event) end(plan *load.Plan) time.Duration {
-	if e.needsProcesses() && e != Restart {
-		return plan.Third(2)
+// eventBegins returns when the event happens, from the start.
+func (j *Job) eventBegins() time.Duration { return cmp.Or(j.EventAt, j.Plan.Third(1)) }
+
+// eventEnds returns when it is over.
+func (j *Job) eventEnds() time.Duration {
+	if j.Event.needsProcesses() && j.Event != Restart {
+		return j.eventBegins() + cmp.Or(j.Outage, j.Plan.Third(1))
 	}
-	return plan.Third(1)
+	return j.eventBegins()
 }
 
 // disturbance returns the time from which the job's recovery is measured, if it has one.
 func (j *Job) disturbance() (at time.Duration, disturbed bool) {
 	if j.Event != "" {
-		return j.Plan.Third(1), true
+		return j.eventBegins(), true
 	}
 	return j.Plan.Third(2), j.Plan.SurgeRate > 0
 }
@@ -90,12 +92,13 @@ func (e Event) Prepare(n *lab.Node) {
 }
 
 // happen does what the event does to the target's processes, and later undoes it.
-func (e Event) happen(ctx context.Context, t *Target, plan *load.Plan, start time.Time, say func(string, ...any)) error {
+func (j *Job) happen(ctx context.Context, t *Target, start time.Time, say func(string, ...any)) error {
+	e := j.Event
 	if !e.needsProcesses() || !pause.Until(ctx, start) {
 		return nil
 	}
 	const choosingTime = 100 * time.Millisecond
-	victims := busiest(ctx, t.Processes, start.Add(plan.Third(1)-choosingTime))
+	victims := busiest(ctx, t.Processes, start.Add(j.eventBegins()-choosingTime))
 	switch e {
 	case Restart:
 	case KillTwo, PauseTwo:
@@ -103,12 +106,12 @@ func (e Event) happen(ctx context.Context, t *Target, plan *load.Plan, start tim
 	default:
 		victims = victims[:1]
 	}
-	if !pause.Until(ctx, start.Add(plan.Third(1))) {
+	if !pause.Until(ctx, start.Add(j.eventBegins())) {
 		return nil
 	}
 	if e == Cut && t.Cut != nil {
 		defer t.Cut(victims[0])()
-		pause.Until(ctx, start.Add(e.end(plan)))
+		pause.Until(ctx, start.Add(j.eventEnds()))
 		return nil
 	}
 	var harming errgroup.Group
@@ -120,7 +123,7 @@ func (e Event) happen(ctx context.Context, t *Target, plan *load.Plan, start tim
 	say("%s: %s", e, strings.Join(names, ", "))
 	errs := []error{harming.Wait()}
 
-	pause.Until(ctx, start.Add(e.end(plan)))
+	pause.Until(ctx, start.Add(j.eventEnds()))
 	if symptom, injected := symptoms[e]; injected && ctx.Err() == nil && !victims[0].Felt(symptom) {
 		errs = append(errs, fmt.Errorf("the event %s never touched %s, so the run shows nothing", e, names[0]))
 	}

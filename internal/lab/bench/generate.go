@@ -69,7 +69,7 @@ func generate(ctx context.Context, job Job, connect Connect, prepare preparer, h
 	runtime.GOMAXPROCS(job.processors(cores))
 	start = monotonic(start)
 	if job.Event != "" {
-		run.NoteFault(job.Event.describe(), start.Add(job.Plan.Third(1)), start.Add(job.Event.end(&job.Plan)))
+		run.NoteFault(job.Event.describe(), start.Add(job.eventBegins()), start.Add(job.eventEnds()))
 	}
 	driving, stop := context.WithCancel(ctx)
 	defer stop()
