@@ -54,7 +54,7 @@ func (l Level) SharesLoans() bool { return l >= Fourth }
 // ScopesLosses reports whether a loss of messages, and the messages that a group keeps for another, may say whose they are.
 func (l Level) ScopesLosses() bool { return l >= Fourth }
 
-// TellsGiving reports whether a node's burden may say that it has just given a group away.
+// TellsGiving reports whether a node's burden may say that it has just given a group away, or that many clients are connecting to it.
 func (l Level) TellsGiving() bool { return l >= Fourth }
 
 // HasFormerIDs reports whether the map may name several clusters that this one has taken over, and whether backups and the archive list them.

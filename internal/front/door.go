@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -25,11 +26,12 @@ const (
 
 // A census counts the connections that have logged in. The door keeps it, so that to be refused costs the loop nothing.
 type census struct {
-	all    atomic.Int64
-	closed atomic.Int64 // of those, the ones that count only until their calls are answered
-	waits  atomic.Int64 // of those, the ones whose command may wait at a leader, on a connection of its own
-	mu     sync.Mutex
-	of     map[origin]int
+	all               atomic.Int64
+	closed            atomic.Int64  // of those, the ones that count only until their calls are answered
+	waits             atomic.Int64  // of those, the ones whose command may wait at a leader, on a connection of its own
+	admitted, refused atomic.Uint64 // since the start
+	mu                sync.Mutex
+	of                map[origin]int
 }
 
 func (c *census) open() int { return int(max(0, c.all.Load()-c.closed.Load())) }
@@ -41,6 +43,11 @@ func (c *census) add(from origin, n int) (all, own int) {
 		delete(c.of, from)
 	}
 	return int(c.all.Add(int64(n))), c.of[from]
+}
+
+// Door counts the clients who have logged in at any of the process's addresses. Strangers have no say in who leads, so it leaves them out.
+func (s *Server) Door() leading.Door {
+	return leading.Door{Admitted: s.connections.admitted.Load(), Refused: s.connections.refused.Load()}
 }
 
 // greet takes a new client as far as a loop, which it reaches only once it has logged in.
@@ -76,10 +83,12 @@ func (s *Server) greet(guest *lobby.Guest) {
 	most := s.connectionsAllowed()
 	if all, own := s.connections.add(c.origin, 1); most-all < min(own-1, most/connectionParts) {
 		s.dropped.Add(1)
+		s.connections.refused.Add(1)
 		guest.SetDeadline(time.Now().Add(s.config.tick))
 		c.stream.Write(resp.AppendError(nil, "ERR max number of clients reached"))
 		guest.Close()
 	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.emptiest().adopt(c) {
+		s.connections.admitted.Add(1)
 		return
 	}
 	s.connections.add(c.origin, -1)

@@ -118,6 +118,8 @@ type Config struct {
 	ParallelWorkMin time.Duration
 	// CoreTime returns the CPU time that the process has used, divided by its cores. Without it, the node does not balance leaders by their cost.
 	CoreTime func() time.Duration
+	// Door, if set, returns how many clients have come. The node's peers then give it groups no faster than it can greet those.
+	Door func() leading.Door
 	// Announce, if set, is given what the replicas apply. It is called from jobs and tasks too, without the Lock.
 	Announce func(group.Bulletin)
 	// Watch, if set, is shown each message as it is made, which may be well before it is sent.

@@ -86,6 +86,9 @@ func (e *Engine) tickPolicy() {
 		c.TellsGiving = e.Map.Level.TellsGiving()
 		c.Busy, c.Queued = e.busyness.lap(e.CoreTime()), e.queued
 	}
+	if e.Door != nil {
+		c.Door = e.Door()
+	}
 	if len(e.unsynced) > 0 {
 		c.Unsynced = c.Now - e.unsynced[0].since
 	}

@@ -202,7 +202,7 @@ func (p *Policy) bestMove(replicas []Replica, fair float64) (best Replica, taker
 // couldTake turns down a peer that has little to do only because it is small, slow or far away.
 func (p *Policy) couldTake(peer *peer, r Replica) bool {
 	slower := worse(peer.estimate(peer.id, r.Config()), p.own.estimate(p.self, r.Config()))
-	return p.sharesWith(peer) && peer.steady() && peer.busy < min(p.own.busy, fullMin) && !slower
+	return p.sharesWith(peer) && peer.steady() && peer.busy < min(p.own.busy, fullMin) && !slower && !p.isTooCold(peer, r.Group())
 }
 
 // pass hands a group over, and counts its cost as the taker's until that has said so itself.

@@ -109,7 +109,7 @@ func (m *market) run(length time.Duration) {
 				replicas = append(replicas, stall{m, n, g})
 			}
 			p := m.policies[n]
-			p.Tick(Circumstances{Now: m.now, Balances: true, TellsGiving: true, Busy: time.Duration(float64(work[n]) / m.cores[n]), Unsynced: m.states[n].Unsynced, Queued: queued[n]}, replicas)
+			p.Tick(Circumstances{Now: m.now, Balances: true, TellsGiving: true, Busy: time.Duration(float64(work[n]) / m.cores[n]), Unsynced: m.states[n].Unsynced, Queued: queued[n], Door: m.states[n].Door}, replicas)
 			p.Probed(time.Millisecond)
 			for _, to := range (stall{m, n, 0}).Successors() {
 				d := wire.NewDecoder(p.HeaderFor(to, m.now).Append(nil))

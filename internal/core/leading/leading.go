@@ -14,6 +14,7 @@
 //  5. Otherwise a group goes to the node that the map prefers, once that has been willing for a while.
 //  6. But a node that is short of CPU, and whose groups cost clearly more than its share, gives some to peers that have less.
 //     They stay away for as long as their return would undo that (balance.go).
+//  7. A node that has been away gets its groups no faster than their clients can connect to it (returning.go).
 //
 // It can only have a replica hand over or resign, and say who is willing to lead, which
 // sets the order in an election. So no answer's correctness rests on it. It has no I/O and no clock.
@@ -109,9 +110,10 @@ type Circumstances struct {
 	MapIsOld       bool               // a peer has a newer one
 
 	Balances    bool          // The node takes part in rule 6. It knows how busy it is, and its peers can read that.
-	TellsGiving bool          // They can also read that it has just given a group away.
+	TellsGiving bool          // They can also read that it has just given a group away, or is crowded.
 	Busy        time.Duration // This is for how long its CPU has been in use since the last tick.
 	Queued      time.Duration // Requests have lately waited so long for the node to have time for them.
+	Door        Door
 }
 
 // A Policy is one node's.
@@ -123,6 +125,7 @@ type Policy struct {
 	links
 	loads
 	balance
+	crowd
 
 	reason        string        // for standing aside; "" if it is willing to lead
 	outdoneUntil  time.Duration // so that a noisy measure does not make that flicker
@@ -172,6 +175,7 @@ func (p *Policy) Tick(c Circumstances, replicas []Replica) {
 	p.tickLinks()
 	p.tickLoad(replicas)
 	p.tickMeasure(replicas)
+	p.tickDoor()
 
 	earned := p.earnedRest() // as of the last tick, when it still led
 	outdone := p.outdone(replicas)
@@ -387,7 +391,7 @@ func (p *Policy) handOver(r Replica, s *seat, sheds bool) bool {
 	}
 	for _, node := range r.Successors() {
 		peer := p.peer(node)
-		welcome := node == r.Preferred() && peer.welcomes(r.Group()) && !p.staysAway(peer, r.Group())
+		welcome := node == r.Preferred() && peer.welcomes(r.Group()) && !p.staysAway(peer, r.Group()) && !p.isTooCold(peer, r.Group())
 		if peer.willing() && (going || peer.steady() && (sheds || welcome)) {
 			p.pass(r, peer)
 			return true

@@ -3,6 +3,7 @@ package leading
 import (
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -18,6 +19,7 @@ const (
 type report struct {
 	willing       bool // to lead
 	roomy         bool
+	crowded       bool          // See returning.go.
 	reversed      bool          // the order in which it takes its groups back
 	rest          time.Duration // what is left of it, and of the probation
 	local         time.Duration // the wait for its own turn and disk
@@ -53,7 +55,12 @@ const (
 	noReport      reportKind = iota
 	bareReport               // It has no burden.
 	weighedReport            // It ends with a burden, which needs a format level that HasBurdens.
-	givingReport             // So does this, whose sender has just given a group away. It needs a level that TellsGiving.
+)
+
+// These are added to weighedReport. They need a level that TellsGiving.
+const (
+	ofGiver reportKind = 1 << iota
+	ofCrowded
 )
 
 func (r *report) kind() reportKind {
@@ -62,10 +69,8 @@ func (r *report) kind() reportKind {
 		return noReport
 	case !r.weighed:
 		return bareReport
-	case !r.gives:
-		return weighedReport
 	}
-	return givingReport
+	return weighedReport + ofGiver*reportKind(wire.Bit(r.gives)) + ofCrowded*reportKind(wire.Bit(r.crowded))
 }
 
 // Append appends the encoding of h to b.
@@ -99,7 +104,9 @@ func DecodeHeader(d *wire.Decoder) Header {
 			h.report.links[i] = link{placement.NodeID(d.Uint()), duration(), int(d.Uint() << 10)}
 		}
 		if follows >= weighedReport {
-			h.report.burden = burden{true, float64(d.Uint()) / burdenParts, float64(d.Uint()) / burdenParts, follows == givingReport}
+			flags := follows - weighedReport
+			h.report.burden = burden{true, float64(d.Uint()) / burdenParts, float64(d.Uint()) / burdenParts, flags&ofGiver != 0}
+			h.report.crowded = flags&ofCrowded != 0
 		}
 	}
 	return h
@@ -116,6 +123,8 @@ type peer struct {
 	deaf                      bool          // to this node
 	quietTicks, unlinkedTicks int
 	willingSince              time.Duration // it has been heard, and willing, from then until heardAt
+	wasAway                   bool          // before that; otherwise it is this node that had just started
+	crowdedAt                 time.Duration
 
 	owed  bool // a report
 	trips series[time.Duration]
@@ -175,11 +184,14 @@ func (p *Policy) HeaderFor(node placement.NodeID, now time.Duration) Header {
 func (p *Policy) Hear(from placement.NodeID, h Header, now time.Duration) (trip, transit time.Duration, timed bool) {
 	peer := p.peer(from)
 	if !peer.heard() || !peer.report.willing || peer.heardAt == 0 {
-		peer.willingSince = now
+		peer.willingSince, peer.wasAway = now, time.Duration(p.ticks)*consensus.TickInterval > steadyTime
 	}
 	peer.overtaken = h.Overtaken
 	if h.report != nil {
 		peer.report = *h.report
+	}
+	if peer.crowded {
+		peer.crowdedAt = now
 	}
 	peer.sent, peer.heardAt, peer.quietTicks, peer.deaf, peer.trip = h.sent, now, 0, h.deaf, 0
 	if h.echo != 0 {

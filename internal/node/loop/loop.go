@@ -21,6 +21,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
@@ -70,6 +71,7 @@ type Config struct {
 
 	// Greeted, if set, returns the time that has gone to strangers since the last call; see Engine.Greeted.
 	Greeted        func() time.Duration
+	Door           func() leading.Door  // see engine.Config
 	LeadersChanged func()               // Status has news of them; it must not block
 	Announce       func(group.Bulletin) // see engine.Config
 	// LatestMap returns a map that is no older than any that was committed before the call.
@@ -143,7 +145,7 @@ func Open(c Config) (*Loop, error) {
 	l.roomBytes.Store(c.Memory.RoomBytes)
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
-		SparesRetired: true, Announce: c.Announce, CoreTime: coreTime,
+		SparesRetired: true, Announce: c.Announce, CoreTime: coreTime, Door: c.Door,
 		Found: c.Found, Late: c.Late, Leases: c.Leases, LogBytesMin: c.LogBytesMin, RushLogBytes: rushLogBytes, BlockBytes: wal.BlockBytes,
 		MemoryBytesMax: c.Memory.DataBytesMax, RoomBytes: c.Memory.RoomBytes, ParallelWorkMin: parallelWorkMin * time.Duration(min(c.Helpers, 1)), Random: rand.Uint64, Log: c.Log,
 	}, c.Clock())
