@@ -2,6 +2,7 @@ package front
 
 import (
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,16 @@ func (s *Server) Door() leading.Door {
 	return leading.Door{Admitted: s.connections.admitted.Load(), Refused: s.connections.refused.Load()}
 }
 
+// probesFor says how the kernel finds out that the client of an idle connection has gone, as it may during a cut (B3013). All who have
+// gone may come again at once, and two thirds of the room is enough for that. So those beyond the first third get less time.
+// A connection is not idle until its replies are acknowledged, so none of those is lost in this way.
+func probesFor(open, most int) net.KeepAliveConfig {
+	if open > most/3 {
+		return net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 5}
+	}
+	return net.KeepAliveConfig{Enable: true, Idle: 8 * time.Second, Interval: 2 * time.Second, Count: 7}
+}
+
 // greet takes a new client as far as a loop, which it reaches only once it has logged in.
 func (s *Server) greet(guest *lobby.Guest) {
 	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, connLogin: connLogin{credentials: new(Credentials)}, session: s.sessions.Add(1)}
@@ -81,7 +92,9 @@ func (s *Server) greet(guest *lobby.Guest) {
 	guest.Admit()
 	c.origin = origin{tcp.Source(guest), c.login}
 	most := s.connectionsAllowed()
-	if all, own := s.connections.add(c.origin, 1); most-all < min(own-1, most/connectionParts) {
+	all, own := s.connections.add(c.origin, 1)
+	_ = guest.SetKeepAliveConfig(probesFor(all, most)) // It fails only for a connection that has ended.
+	if most-all < min(own-1, most/connectionParts) {
 		s.dropped.Add(1)
 		s.connections.refused.Add(1)
 		guest.SetDeadline(time.Now().Add(s.config.tick))

@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 func TestTheClusterIsNotAskedAboutAStrangerWhoseConnectionHasEnded(t *testing.T) {
@@ -23,4 +25,16 @@ func TestTheClusterIsNotAskedAboutAStrangerWhoseConnectionHasEnded(t *testing.T)
 	if asked != 1 {
 		t.Errorf("it was asked %d times", asked)
 	}
+}
+
+func TestTheDoorCountsThoseWhoHaveLoggedIn(t *testing.T) {
+	var users security.Users
+	ann := resp.Dialer{Username: "ann", Password: users.Add("ann", security.ReadOnly)}
+	r := newRig(t, Config{Users: func() *security.Users { return &users }, ConnectionsMax: 1})
+	r.dial().play("PING -> NOAUTH…")
+	r.dialWith(ann).play("PING -> PONG")
+	last := r.dial()
+	last.send(encode("AUTH", ann.Username, ann.Password))
+	last.expect("ERR max number of clients reached", "EOF")
+	await(t, "one is admitted and one refused", func() bool { return r.Door() == leading.Door{Admitted: 1, Refused: 1} })
 }

@@ -103,6 +103,11 @@ func (s *socket) RemoteAddr() net.Addr { return s.remote }
 // CloseWrite ends the stream in one direction.
 func (s *socket) CloseWrite() error { return s.current().(*net.TCPConn).CloseWrite() }
 
+// SetKeepAliveConfig is for a guest that has been admitted.
+func (s *socket) SetKeepAliveConfig(config net.KeepAliveConfig) error {
+	return s.current().(*net.TCPConn).SetKeepAliveConfig(config)
+}
+
 // SyscallConn lets an admitted guest's descriptor be taken over.
 func (s *socket) SyscallConn() (syscall.RawConn, error) {
 	return s.current().(*net.TCPConn).SyscallConn()

@@ -41,9 +41,9 @@ func TestRushOutlastsItsLoad(t *testing.T) {
 	play(t, "rush-outlasts-its-load")
 }
 
+// B3013.
 func TestHealedNodeRefusesClients(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3013, showed)
 	play(t, "healed-node-refuses-clients")
 }
 

@@ -1,0 +1,36 @@
+package front
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// deafen has the kernel drop all that comes for a connection, as a cut would.
+func deafen(t *testing.T, conn *net.TCPConn) {
+	raw, err := conn.SyscallConn()
+	must(t, err)
+	must(t, raw.Control(func(fd uintptr) {
+		// It must not owe an acknowledgement, or the server would resend and not probe.
+		must(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1))
+		must(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}))
+	}))
+}
+
+// B3013.
+func TestClientsThatWereCutOffFindRoomWhenTheyComeAgain(t *testing.T) {
+	const clients = 4
+	r := newRig(t, Config{ConnectionsMax: 32})
+	idle := r.dial()
+	for range 15 {
+		r.dial().play("PING -> PONG")
+	}
+	for range clients {
+		u := r.dial()
+		u.play("PING -> PONG")
+		deafen(t, u.Conn.Conn.(*net.TCPConn))
+	}
+	await(t, "only those who can be reached count", func() bool { return r.Stats().Connections == 16 })
+	idle.play("PING -> PONG")
+}
