@@ -23,6 +23,8 @@ const (
 	connectionParts = 16
 	// A client must have logged in within so many bytes of commands.
 	strangerBytesMax = 4 << 10
+	// A loop that leaves a request unread for so long has more than it can do.
+	queuedLong = 100 * time.Millisecond
 )
 
 // A census counts the connections that have logged in. The door keeps it, so that to be refused costs the loop nothing.
@@ -106,6 +108,13 @@ func (s *Server) greet(guest *lobby.Guest) {
 	}
 	s.connections.add(c.origin, -1)
 	c.socket.Release()
+}
+
+// checkWaitForGo has newcomers wait if this connection's request has. One that has other calls under way may only be waiting for those.
+func (c *conn) checkWaitForGo() {
+	if c.loop.now-c.readableAt >= queuedLong && c.readable && c.head == nil && !c.paused {
+		c.server.config.Lobby.Yield()
+	}
 }
 
 // awaitLogin answers a stranger until it has logged in or has had its chance. It returns

@@ -4,8 +4,11 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -37,4 +40,27 @@ func TestTheDoorCountsThoseWhoHaveLoggedIn(t *testing.T) {
 	last.send(encode("AUTH", ann.Username, ann.Password))
 	last.expect("ERR max number of clients reached", "EOF")
 	await(t, "one is admitted and one refused", func() bool { return r.Door() == leading.Door{Admitted: 1, Refused: 1} })
+}
+
+// B3012.
+func TestNewcomersWaitWhileRequestsDo(t *testing.T) {
+	var isFull atomic.Bool
+	r := newRigRunBy(t, Config{}, func(r *rig) func() {
+		return r.run(func(l *loop, requests []*group.Request) bool { return r.turn(l, requests) && !isFull.Load() })
+	})
+	u := r.dial()
+	u.play("PING -> PONG")
+	await(t, "the lobby yields", func() bool { // It does so only for a moment, which a slow machine may miss.
+		isFull.Store(true)
+		u.send("PING\r\n")
+		time.Sleep(2 * queuedLong)
+		isFull.Store(false)
+		r.config.Pollers.Wake()
+		u.expect("PONG")
+		return r.config.Lobby.Yields()
+	})
+	await(t, "it has stopped", func() bool {
+		u.play("PING -> PONG")
+		return !r.config.Lobby.Yields()
+	})
 }

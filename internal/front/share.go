@@ -66,6 +66,7 @@ func (l *loop) serve(part time.Duration) {
 	for end := l.spent() + max(part, goTime); l.now+l.owed < end && l.hasWork() && !l.awaitsShedding; {
 		c := l.next()
 		l.warmNext(c.parent)
+		c.checkWaitForGo()
 		if c.onlyPushes() {
 			c.joinFanOut()
 			continue

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
 // A guest may send a TLS handshake and the largest record. Each read counts for at least readBytesMin,
@@ -65,8 +67,10 @@ func (g *Guest) visit(ctx context.Context, p Port) {
 	defer context.AfterFunc(ctx, dismiss)()
 	g.SetDeadline(time.Now().Add(p.Patience))
 	_ = g.awaitInput() // the greeting's first Read fails likewise
+
+	spokeAt := time.Now().Add(-tcp.QuietFor(g.current())) // It may have spent seconds in the kernel's queue.
 	g.lobby.mu.Lock()
-	g.since = time.Now()
+	g.since = spokeAt
 	g.lobby.mu.Unlock()
 	giveUp := time.AfterFunc(p.Patience, dismiss)
 	err := g.takeTurn()

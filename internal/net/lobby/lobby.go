@@ -53,7 +53,7 @@ func New(log *slog.Logger) *Lobby {
 	l := &Lobby{
 		log: log, complaints: rate.Sometimes{Interval: 10 * time.Second}, accepts: cores * acceptsPerCore,
 		leastBytes: lobbyBytesMax / files, strangers: room{free: strangersBytesMax},
-		turns: turns{free: max(1, cores/2), share: float64(cores) / timeParts, credit: creditMax, earnedAt: time.Now()},
+		turns: turns{free: max(1, cores/2), share: float64(cores) / timeParts, credit: creditMax, earnedAt: time.Now(), began: time.Now()},
 	}
 	l.users = l.newPort(&room{free: usersBytesMax})
 	l.alarm = time.AfterFunc(time.Hour, func() {

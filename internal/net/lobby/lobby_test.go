@@ -484,3 +484,30 @@ func TestTheFirstInLineIsEvictedOnlyIfItIsSlow(t *testing.T) {
 		})
 	}
 }
+
+// B3012.
+func TestHonestGuestsKeepToTheStrangersShareWhileRequestsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const guests, work = 3000, 3000 * handshake
+		l := newLobby()
+		port, drained := l.newPort(&l.strangers), make(chan struct{})
+		go func() {
+			for {
+				l.Yield()
+				select {
+				case <-drained:
+					return
+				case <-time.After(yieldTime / 2):
+				}
+			}
+		}()
+		if took, least := l.rush(t, port, guests, 50), 4*(work-creditMax); took < least || took > 2*least {
+			t.Errorf("while requests queued, %v of work took %v", work, took)
+		}
+		close(drained)
+		time.Sleep(time.Second)
+		if took := l.rush(t, port, guests, 50); took > work*3/2 {
+			t.Errorf("afterwards, %v of work took %v", work, took)
+		}
+	})
+}

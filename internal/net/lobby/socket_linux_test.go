@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
 // polled reports whether any epoll set of this process has the socket, so that a packet would wake a thread.
@@ -56,5 +60,35 @@ func TestWhatAGuestSendsOutOfTurnWakesNobody(t *testing.T) {
 				t.Errorf("afterwards: %v", err)
 			}
 		})
+	}
+}
+
+// A paused node finds thousands of these when it wakes.
+func TestNoTimeIsSpentOnAGuestWhoGaveUpInTheKernelsQueue(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for name, leaves := range map[string]bool{"one who has left": true, "one who still waits": false} {
+		client, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		if client.Write([]byte("hello")); leaves {
+			client.Close()
+		}
+		time.Sleep(promptWithin + 100*time.Millisecond)
+		conn, err := listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		l, greeted := newLobby(), false
+		g := l.newGuest(conn, tcp.Source(conn))
+		g.enter(l.newPort(&l.strangers), 0)
+		if g.visit(t.Context(), Port{Greet: func(*Guest) { greeted = true }, Patience: time.Hour}); greeted == leaves {
+			t.Errorf("%s was greeted: %v", name, greeted)
+		}
 	}
 }

@@ -12,19 +12,31 @@ const (
 	wakeTime = 20 * time.Microsecond
 	// A turn that lasts this long is over: its guest is stuck, or the process was paused.
 	turnMax = 100 * time.Millisecond
+	// yieldTime is for how long a call of Yield holds.
+	yieldTime = 100 * time.Millisecond
 )
 
 // Turns share out time. Only a few guests run at once, so they never queue for the processors ahead of
 // the node's own work. The time that each really takes comes out of a credit, which grows at the strangers'
 // share and is refunded when a guest is admitted: so only time spent in vain is rationed.
 type turns struct {
-	free     int
-	share    float64 // of one core
-	credit   time.Duration
-	earnedAt time.Time
-	alarm    *time.Timer  // for when there is credit again
-	taken    atomic.Int64 // See TakeSpent.
+	free        int
+	share       float64 // of one core
+	credit      time.Duration
+	earnedAt    time.Time
+	alarm       *time.Timer  // for when there is credit again
+	taken       atomic.Int64 // See TakeSpent.
+	yieldsUntil atomic.Int64 // This counts from began.
+	began       time.Time
 }
+
+// Yield says that requests are queueing on the connections that are open. More connections would lengthen that queue, and their handshakes
+// would slow it, until clients time out and connect again (B3012). So for a while logins refund nothing, and all guests keep to the strangers' share.
+// It takes no lock.
+func (l *Lobby) Yield() { l.yieldsUntil.Store(int64(time.Since(l.began) + yieldTime)) }
+
+// Yields reports whether that holds now.
+func (l *Lobby) Yields() bool { return time.Since(l.began) < time.Duration(l.yieldsUntil.Load()) }
 
 // TakeSpent returns the time that guests' turns have taken since the last call. It takes no lock.
 func (l *Lobby) TakeSpent() time.Duration { return time.Duration(l.taken.Swap(0)) }
@@ -96,6 +108,8 @@ func (l *Lobby) refund(g *Guest) {
 		g.port.byStage[stage].saved += g.self.spent
 	}
 	g.port.saved += g.self.spent
-	l.credit += g.self.spent
+	if !l.Yields() {
+		l.credit += g.self.spent
+	}
 	l.grant()
 }

@@ -79,7 +79,8 @@ func (l *Rationed) Accept() (net.Conn, error) {
 
 func (l *Rationed) spend(refusals int) { time.Sleep(l.ration.ReserveN(time.Now(), refusals).Delay()) }
 
-// Trust says that someone has logged in from the address.
+// Trust says that someone has logged in from the address. That refunds its arrival, so only those who come in vain use the ration up.
+// Once most of it is back, the address is heard again.
 func (l *Rationed) Trust(source netip.Prefix) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -89,6 +90,11 @@ func (l *Rationed) Trust(source netip.Prefix) {
 	l.trusted[source], l.grace = true, min(l.grace+gracePerLogin, graceMax)
 	if c := l.callers[source]; c != nil {
 		c.excess, c.secondsLeft = 0, 0
+	}
+	l.ration.ReserveN(time.Now(), -refusalsPer)
+	if i := slices.Index(l.ignored, source); i >= 0 && l.ration.Tokens() >= float64(l.ration.Burst())*3/4 {
+		l.ignored, l.callers[source].arrivals = slices.Delete(l.ignored, i, i+1), 0
+		ignore(l.Listener, l.ignored)
 	}
 }
 

@@ -192,3 +192,40 @@ func TestALongRushThatLogsInIsNotBarred(t *testing.T) {
 		time.Sleep(2 * barSeconds * time.Second)
 	})
 }
+
+// B3012.
+func TestArrivalsThatLogInUseNoRation(t *testing.T) {
+	const rush = 10_000
+	port := listen(t)
+	synctest.Test(t, func(t *testing.T) {
+		l, start := Ration(&backlog{port.(*net.TCPListener), slices.Repeat([]string{"10.0.0.1"}, rush)}, 1250), time.Now()
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			l.Trust(Source(conn))
+		}
+		l.mu.Lock()
+		if took := time.Since(start); took > 0 || len(l.ignored) > 0 {
+			t.Errorf("they took %v, and %v are ignored", took, l.ignored)
+		}
+		l.mu.Unlock()
+		time.Sleep(2 * barSeconds * time.Second)
+	})
+}
+
+func TestAnIgnoredAddressIsHeardAgainOnceItsArrivalsHaveLoggedIn(t *testing.T) {
+	const rush = 1000
+	port := listen(t)
+	synctest.Test(t, func(t *testing.T) {
+		l := Ration(&backlog{port.(*net.TCPListener), slices.Repeat([]string{"10.0.0.1"}, rush)}, 1250)
+		drain(l)
+		for _, ignored := range []int{1, 1, 0} { // The first half of the logins are too few.
+			if l.mu.Lock(); len(l.ignored) != ignored {
+				t.Errorf("%v are ignored", l.ignored)
+			}
+			l.mu.Unlock()
+			for range rush / 2 {
+				l.Trust(netip.MustParsePrefix("10.0.0.1/32"))
+			}
+		}
+		time.Sleep(2 * barSeconds * time.Second)
+	})
+}

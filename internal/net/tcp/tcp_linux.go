@@ -32,6 +32,16 @@ func EndWhenSilent(conn net.Conn, limit time.Duration) {
 	})
 }
 
+// QuietFor returns how long ago the connection's latest input came, or 0 if the kernel does not say.
+func QuietFor(conn net.Conn) (quiet time.Duration) {
+	control(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			quiet = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return quiet
+}
+
 // control does nothing for a connection that has no descriptor, or is closed.
 func control(conn net.Conn, use func(fd int)) {
 	if c, ok := conn.(syscall.Conn); ok {

@@ -35,9 +35,9 @@ func TestWarmPoolsTakenForAFlood(t *testing.T) {
 	play(t, "warm-pools-taken-for-a-flood")
 }
 
+// B3012.
 func TestRushOutlastsItsLoad(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3012, showed)
 	play(t, "rush-outlasts-its-load")
 }
 
