@@ -2,6 +2,9 @@ package front
 
 import (
 	"net"
+	"os"
+	"regexp"
+	"strconv"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -33,4 +36,14 @@ func TestClientsThatWereCutOffFindRoomWhenTheyComeAgain(t *testing.T) {
 	}
 	await(t, "only those who can be reached count", func() bool { return r.Stats().Connections == 16 })
 	idle.play("PING -> PONG")
+}
+
+func TestTheKernelHasRoomForAllConnectionsBeforeTheyCome(t *testing.T) {
+	r := newRig(t, Config{})
+	r.dial().play("PING -> PONG")
+	status, err := os.ReadFile("/proc/self/status")
+	must(t, err)
+	if room, _ := strconv.Atoi(string(regexp.MustCompile(`FDSize:\s*(\d+)`).FindSubmatch(status)[1])); room < r.config.ConnectionsMax {
+		t.Errorf("it has room for %d of %d", room, r.config.ConnectionsMax)
+	}
 }

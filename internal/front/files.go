@@ -1,6 +1,10 @@
 package front
 
-import "github.com/harrowgate/tappet/internal/net/lobby"
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/harrowgate/tappet/internal/net/lobby"
+)
 
 // Each connection takes an open file. A command that waits through a plain address takes a second, for its connection to the leader.
 
@@ -15,6 +19,14 @@ const (
 func filesForClients() int {
 	files, forGuests := lobby.Files()
 	return files - forGuests - min(files/4, filesReserved)
+}
+
+// widenFileTable has the kernel make room for so many descriptors at once. Linux would otherwise double its table as they come,
+// and each time hold up every new connection for about 30 ms.
+func widenFileTable(files int) {
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, files); err == nil {
+		unix.Close(fd)
+	}
 }
 
 // connectionsAllowed is ConnectionsMax, or less while waits have the files.

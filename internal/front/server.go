@@ -185,6 +185,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.tasks, s.addr = ctx, listener.Addr().String()
 	defer listener.Close()
 
+	widenFileTable(s.config.ConnectionsMax - 1)
 	running.Go(func() { s.keepTime(ctx) })
 	return s.config.Lobby.Serve(ctx, lobby.Port{
 		Listener: listener, Greet: s.greet, Patience: patienceTicks * s.config.tick, Open: s.config.Users == nil && s.config.TLS == nil,
