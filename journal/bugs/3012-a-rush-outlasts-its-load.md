@@ -1,9 +1,12 @@
-# B3012: a storm of handshakes outlasts its rush
+# B3012: a storm of handshakes outlasted its rush
 
-This bug is open. No fix has been tried. Its script needs an idle machine, and a rate that is tuned to it.
+**How it showed.** A model that tested overload showed it on release 1.2.0. After 10 s of overload, plain addresses stayed in a storm of timeouts and TLS handshakes, at a load that they had just served in milliseconds. In about two runs of three it was still going half a minute later, with a tenth to a quarter of all requests lost.
 
-**How it shows.** A model that tested overload showed it on release 1.2.0. After 10 s of overload, plain addresses stay in a storm of timeouts and TLS handshakes, at a load that they had just served in milliseconds. In about two runs of three it was still going half a minute later, with a tenth to a quarter of all requests lost.
+**Cause.** Once a node's clients had timed out, it had 5,000 dead connections queued in its loop, and it went on admitting new ones. A new connection got one answer, and its second request waited behind the dead until it timed out too. The ration of arrivals also counted those that logged in, so only 650 a second came back.
 
-**Cause.** Timeouts cause new handshakes, which take the time that requests on open connections need.
+**Fix.** While a request has waited 100 ms to be read, handshakes get only the strangers' share of time. A login refunds its arrival. No handshake is begun for a client that has left while it was in the kernel's queue. [The journal](../a-node-returns-under-load.md#timeouts-that-cause-handshakes) has the trace and every run.
 
-**Test.** Its script is marked in [reported_test.go](../../internal/lab/e2e/open/reported_test.go).
+**Cost.** At a node that is overloaded, new connections come in more slowly: 130 to 370 a second at one core, where it was 550 to 900.
+
+**Tests.** `front.TestNewcomersWaitWhileRequestsDo`, `lobby.TestHonestGuestsKeepToTheStrangersShareWhileRequestsQueue`, `lobby.TestNoTimeIsSpentOnAGuestWhoGaveUpInTheKernelsQueue`, `tcp.TestArrivalsThatLogInUseNoRation` and `tcp.TestAnIgnoredAddressIsHeardAgainOnceItsArrivalsHaveLoggedIn`.
+The tester's script is `open.TestRushOutlastsItsLoad`. We ran a copy of it with one rush and shorter phases, and not the script itself.
