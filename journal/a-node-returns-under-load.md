@@ -58,7 +58,7 @@ So the worst second is 17 to 120 times better with `each`, and 7 times with `dem
 The 45.1 and the 15.7 fell in the second in which the hot trains changed, and all nodes were slow then. In the 16.9, it was the returning node's answers that were slow.
 
 **The table of files.** Linux doubles a process's table of descriptors as they come, and waits for every core each time. In a small program, opening 9,000 stood still six times, for 19 to 38 ms each, in all of three runs.
-With the table widened at the start, which took 18 to 31 ms once, none took over 1 ms. A server now does that. The one run of a cluster with it had too much steal time to show a gain.
+With the table widened at the start, which took 18 to 31 ms once, none took 2 ms. A server now does that. The one run of a cluster with it had too much steal time to show a gain.
 
 **Cost.** The other nodes carry the returning one's load for 2 to 6 s longer, and for up to 30 s if its clients never stop connecting. The report between nodes has a new flag, from format level 13, and is no longer than before.
 
