@@ -35,15 +35,15 @@ func TestWarmPoolsTakenForAFlood(t *testing.T) {
 	play(t, "warm-pools-taken-for-a-flood")
 }
 
+// B3012.
 func TestRushOutlastsItsLoad(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3012, showed)
 	play(t, "rush-outlasts-its-load")
 }
 
+// B3013.
 func TestHealedNodeRefusesClients(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3013, showed)
 	play(t, "healed-node-refuses-clients")
 }
 
