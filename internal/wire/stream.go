@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 )
 
 // A checked stream is a run of chunks, each behind its length and the running
@@ -28,7 +29,9 @@ func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagn
 // WriteChecked writes the source to w as a checked stream. Only a reader that
 // gives the same label can verify it.
 func WriteChecked(w io.Writer, label string, source io.WriterTo) error {
-	c := &checkedWriter{w: w, sum: Checksum(0, []byte(label)), chunk: make([]byte, chunkHeaderBytes)}
+	room := chunks.Get().(*chunkRoom)
+	defer chunks.Put(room)
+	c := &checkedWriter{w: w, sum: Checksum(0, []byte(label)), chunk: room[:chunkHeaderBytes]}
 	if _, err := source.WriteTo(c); err != nil {
 		return err
 	}
@@ -40,6 +43,11 @@ func WriteChecked(w io.Writer, label string, source io.WriterTo) error {
 	return c.flush()
 }
 
+type chunkRoom [chunkHeaderBytes + chunkBytesMax]byte
+
+// A busy node writes several checkpoints a second, and a chunk for each would be a tenth of its garbage.
+var chunks = sync.Pool{New: func() any { return new(chunkRoom) }}
+
 type checkedWriter struct {
 	w     io.Writer
 	sum   uint32
@@ -49,9 +57,6 @@ type checkedWriter struct {
 func (c *checkedWriter) Write(p []byte) (n int, err error) {
 	for n < len(p) && err == nil {
 		part := p[n:min(len(p), n+chunkHeaderBytes+chunkBytesMax-len(c.chunk))]
-		if len(c.chunk)+len(part) > chunkBytesMax/8 { // To grow step by step would make five times the garbage.
-			c.chunk = slices.Grow(c.chunk, chunkHeaderBytes+chunkBytesMax-len(c.chunk))
-		}
 		c.chunk, n = append(c.chunk, part...), n+len(part)
 		if len(c.chunk) == chunkHeaderBytes+chunkBytesMax {
 			err = c.flush()

@@ -13,6 +13,7 @@ type chunks struct {
 	open     chunk
 	filled   []chunk // The oldest is first.
 	finished uint64  // The machine has finished with the entries up to this index.
+	lent     []entry // The Entries that it has been given since then lie here.
 }
 
 type chunk struct {
@@ -69,4 +70,7 @@ func (l *log) forgetChunks(oldest int) {
 }
 
 // Finished says that the machine keeps none of the Entries that it has been given.
-func (r *Replica) Finished() { r.log.finished = r.applied.Index }
+func (r *Replica) Finished() {
+	clear(r.log.lent)
+	r.log.finished, r.log.lent = r.applied.Index, r.log.lent[:0]
+}

@@ -145,11 +145,14 @@ func (m machine) Apply(entries consensus.Entries) {
 // jobBytes of entries take some tens of microseconds to apply. A thread that does so can then soon turn to what is more urgent.
 const jobBytes = 3 << 10
 
+// A job has room on its stack for so many entries, which is enough unless nearly all of them are empty.
+const jobEntriesUsual = 64
+
 func (g *Group) applyAside(entries consensus.Entries) {
 	host, id, state, replayed := g.host, g.replica.Group(), g.state, g.replayed
 	g.aside = true
 	host.Aside(func() {
-		var fresh [][]byte // These are all of one term.
+		fresh := make([][]byte, 0, jobEntriesUsual) // These are all of one term.
 		var term uint64
 		applyFresh := func() {
 			if len(fresh) > 0 {
@@ -159,7 +162,7 @@ func (g *Group) applyAside(entries consensus.Entries) {
 		for at, entry := range entries.All() {
 			if at.Term != term {
 				applyFresh()
-				fresh, term = nil, at.Term
+				fresh, term = fresh[:0], at.Term
 			}
 			if at.Index > replayed {
 				fresh = append(fresh, entry)

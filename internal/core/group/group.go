@@ -64,8 +64,8 @@ type Group struct {
 	triedEarly bool   // to begin one, in this leadership
 
 	tickedAt     consensus.Position // where the log ended at the last tick
-	busyTicks    int                // in a row, in each of which it grew
-	restingTicks int                // in a row, in which it did not, and nobody lagged
+	restingTicks int                // in a row, in which it did not grow, and nobody lagged
+	warmth       warmth
 
 	waiting   queue // for a leader that can serve them
 	decided   queue // in order; they outlast the reign that decided them
@@ -268,25 +268,6 @@ func (g *Group) Tick() {
 	g.expireRequests()
 	g.trimLog()
 	g.shed()
-}
-
-// shedTicks is how long a busy group keeps its buffers.
-const shedTicks = 50
-
-// shed lets go of buffers. A node may have thousands of groups, so one that is not busy keeps none for longer than a tick.
-func (g *Group) shed() {
-	if end := g.replica.LogEnd(); end != g.tickedAt {
-		g.tickedAt, g.busyTicks = end, g.busyTicks+1
-	} else {
-		g.busyTicks = 0
-	}
-	if g.busyTicks%shedTicks > 1 {
-		return
-	}
-	if g.replica.Shed(); g.reign != nil && !g.slicing() {
-		g.reign.runner.Shed()
-		g.reign.overlay.Shed()
-	}
 }
 
 // HandOver begins to pass the leadership on.

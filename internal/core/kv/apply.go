@@ -176,7 +176,11 @@ func (s *State) editRun(effects []Effect) (left []Effect) {
 			slot.keys.listTimed(e.Key, v)
 		}
 	} else {
+		buffer := s.borrowed
 		edited := s.collection(v.Type, elements)
+		if v.Large != nil { // This tree was never in the buffer.
+			s.borrowed = buffer
+		}
 		if slot.keys.update(rank, e.Key, edited, expiry); edited.Large == nil {
 			return left
 		}

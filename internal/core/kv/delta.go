@@ -23,6 +23,10 @@ type delta struct {
 	committed bool
 	start     *tree.Tree // Until then, these stand in for them, if a RemoveRange or a CopyCollection has made the delta.
 
+	// holder is the number of the latest change to a key that has had this delta. The last of its elements' changes is committed no later.
+	// If that change is undone, a later one has the number, so the delta is only ever retired by one that has it.
+	holder int
+
 	changes  int // The number that are uncommitted.
 	removals int // So many of those remove an element.
 
@@ -48,8 +52,26 @@ var (
 func (d *delta) ordered() bool { return d.ordering != &noOrdering }
 
 func (o *Overlay) newDelta(slot uint16) *delta {
+	var d *delta
+	if last := len(o.spare) - 1; last >= 0 {
+		d, o.spare = o.spare[last], o.spare[:last]
+	} else {
+		d = new(delta)
+	}
 	o.deltas++
-	return &delta{over: o, space: o.deltas, slot: slot, ordering: &noOrdering}
+	*d = delta{over: o, space: o.deltas, slot: slot, home: d.home[:0], ordering: &noOrdering}
+	return d
+}
+
+// So many deltas are kept for use again, if their keys were no longer than this.
+const spareDeltasMax, spareKeyBytesMax = 256, 256
+
+// retire is for a delta to which no change refers any more.
+func (o *Overlay) retire(d *delta) {
+	if len(o.spare) < spareDeltasMax && cap(d.home) <= spareKeyBytesMax {
+		d.start, d.ordering = nil, &noOrdering
+		o.spare = append(o.spare, d)
+	}
 }
 
 // commitAt notes that the committed state has the collection at a key.

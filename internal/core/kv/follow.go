@@ -74,7 +74,9 @@ func (o *Overlay) carry(slot uint16, key []byte) holding {
 }
 
 func (o *Overlay) set(slot uint16, key []byte, h holding, at clock) {
-	o.keys.add(space(slot), key, h, at, chargeFor(key, h.value.Small))
+	if o.keys.add(space(slot), key, h, at, chargeFor(key, h.value.Small)); h.delta != nil {
+		h.delta.holder = o.keys.last()
+	}
 }
 
 func (o *Overlay) stamp(e Effect, _ clock) {

@@ -22,7 +22,8 @@ type Overlay struct {
 
 	deadlines int // The number that fields have been given.
 
-	deltas space  // The number of deltas made so far.
+	deltas space    // The number of deltas made so far.
+	spare  []*delta // These are no longer in use.
 	secret uint64 // The seeds of new slots come from this.
 
 	declared bool // It has shown a change to the feeds of some slot.
@@ -145,11 +146,16 @@ func (o *Overlay) rebase() {
 			d.index(name, nil)
 		}
 	}
+	for i := range keys {
+		if c := &keys[i]; c.delta != nil && c.delta.holder == c.number {
+			o.retire(c.delta)
+		}
+	}
 }
 
 // Shed lets go of the memory that a burst has left. There must be no draft.
 func (o *Overlay) Shed() {
-	o.draft, o.buffer, o.crowds, o.recent = Draft{}, nil, nil, recentKey{}
+	o.draft, o.buffer, o.crowds, o.spare, o.recent = Draft{}, nil, nil, nil, recentKey{}
 	if len(o.entry) == 0 {
 		o.entry = nil
 	}

@@ -113,7 +113,7 @@ func (l leaf) splice(p place, e *edit, shared bool) leaf {
 	end := p.start + len(lengths) + len(name) + len(e.value)
 	size, spliced := end+len(l)-p.end, l
 	if shared || size > cap(l) {
-		spliced = append(slices.Grow(leaf(nil), size+min(size, leafBytesMax)/8), l[:p.start]...)
+		spliced = append(slices.Grow(leaf(nil), size+min(size, leafBytesMax)/16), l[:p.start]...)
 	}
 	spliced = spliced[:size]
 	copy(spliced[end:], l[p.end:])
