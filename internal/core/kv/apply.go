@@ -15,9 +15,6 @@ import (
 const errNewerEffect = "the log holds a kind of write that this version of Tappet does not know, so this node stops; " +
 	"its data is sound: start it with the newer version that the other nodes run"
 
-// windowMax bounds the effects that are decoded ahead, while their keys are fetched into the cache.
-const windowMax = prefetchMax
-
 // Apply applies committed entries. It never refuses, but panics if only a later version could have made one.
 func (s *State) Apply(entries ...[]byte) {
 	for _, entry := range entries {
@@ -38,42 +35,6 @@ func (s *State) Apply(entries ...[]byte) {
 	s.reckon()
 	s.keys.shed()
 	s.tidy(applyTidiesMax)
-}
-
-// prefetchWindow also gives the effects the ranks of their keys.
-func (s *State) prefetchWindow() {
-	var keyed [windowMax]uint8
-	for i := range s.window {
-		e := &s.window[i]
-		if i > 0 && e.continues(&s.window[i-1]) {
-			continue
-		}
-		if changes := kinds[e.Kind].changes; changes == oneKey || changes == oneElement {
-			keyed[len(s.prefetcher.probes)] = uint8(i)
-			s.prefetcher.Fetch(s.Tx(e.Slot), e.Key)
-		} else if e.Kind == Remember {
-			s.retries.prefetch(e.Key)
-		}
-	}
-	s.prefetcher.load()
-	for i, k := range s.prefetcher.probes {
-		s.window[keyed[i]].rank = k.rank
-	}
-	s.prefetcher.forget()
-}
-
-func (s *State) applyWindow() {
-	s.prefetchWindow()
-	for rest := s.window; len(rest) > 0; {
-		if e := &rest[0]; kinds[e.Kind].changes == oneElement {
-			rest = s.editRun(rest)
-		} else {
-			kinds[e.Kind].apply(s, e)
-			rest = rest[1:]
-		}
-	}
-	clear(s.window)
-	s.window = s.window[:0]
 }
 
 // rankIn returns the rank of the effect's key, without hashing that again if Apply already has.
@@ -135,16 +96,10 @@ func (s *State) create(e *Effect) {
 	s.openSlot(e.Slot).put(e.Key, Value{Type: Type(e.Value[0])}, s.expiryAfter(e.N))
 }
 
-// continues reports whether both effects edit the same collection.
-func (e *Effect) continues(last *Effect) bool {
-	return kinds[e.Kind].changes == oneElement && kinds[last.Kind].changes == oneElement && e.Slot == last.Slot && bytes.Equal(e.Key, last.Key)
-}
-
-// editRun applies the first effect, which puts an element or removes some, and returns those that are left.
+// editRun applies an effect that puts an element or removes some, and returns the first of its run that is left, if any is.
 // A small collection is copied out of its page and back again, so the edits that follow share that for as long as it keeps its form.
 // The result is the same as if each had been applied by itself.
-func (s *State) editRun(effects []Effect) (left []Effect) {
-	e := &effects[0]
+func (s *State) editRun(e *Effect) (left *Effect) {
 	slot := s.openSlot(e.Slot)
 	rank := e.rankIn(slot)
 	v, expiry, found := slot.keys.get(rank, e.Key)
@@ -161,8 +116,8 @@ func (s *State) editRun(effects []Effect) (left []Effect) {
 	staysInPlace := func() bool { return inPlace && elements.Size() > smallBytesMax/2 }
 	staysSmall := func() bool { return found && v.Type != String && v.Large == nil && elements.Packs(smallBytesMax) }
 	e.editIn(&elements)
-	for left = effects[1:]; len(left) > 0 && left[0].continues(e) && (staysInPlace() || staysSmall()); left = left[1:] {
-		left[0].editIn(&elements)
+	for left = s.window.after(e); left != nil && (staysInPlace() || staysSmall()); left = s.window.after(left) {
+		left.editIn(&elements)
 	}
 	if staysInPlace() {
 		grown := elements.Size() - v.Large.tree.Size()
@@ -186,7 +141,7 @@ func (s *State) editRun(effects []Effect) (left []Effect) {
 		}
 	}
 	if v.Large != nil && v.Type != String && !s.expired(expiry) {
-		slot.keys.changed.markEdits(e.Key, effects[:len(effects)-len(left)], elements.Size())
+		slot.keys.changed.markEdits(e.Key, s.window.run(e, left), elements.Size())
 	} else {
 		slot.keys.changed.markLarge(e.Key, nil)
 	}

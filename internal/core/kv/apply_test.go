@@ -74,3 +74,57 @@ func BenchmarkApplyEdits(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(entries)), "ns/entry")
 }
+
+// Several collections are edited in turn, while their keys are also replaced, renamed, flushed and left to expire.
+func TestEditsThatPassOtherEffectsGiveWhatTheyWouldInOrder(t *testing.T) {
+	together, apart, dice := New(), New(), rand.New(rand.NewPCG(3, 4))
+	defer together.Close()
+	defer apart.Close()
+	o := NewOverlay(apart)
+	var entries [][]byte
+	for n := range 40_000 {
+		now := time.Duration(n+1) * time.Millisecond
+		d := o.Draft(now)
+		tx, key := d.Tx(uint16(dice.IntN(2))), fmt.Append(nil, "{train}:leg:", dice.IntN(4))
+		switch field, draw := fmt.Append(nil, dice.IntN(200)), dice.IntN(400); {
+		case tx.typeOf(key) == String:
+			tx.Create(key, Hash, Never)
+		case draw == 0:
+			tx.Flush()
+		case draw < 3:
+			tx.Rename(key, fmt.Append(nil, "{train}:leg:", dice.IntN(4)))
+		case draw < 5:
+			tx.Put(key, field, Never)
+		case draw < 7:
+			tx.Delete(key)
+		case draw < 20:
+			tx.Expire(key, now.Milliseconds()+int64(dice.IntN(500)))
+		case draw < 100:
+			tx.Elements(key).Remove(field)
+		default:
+			tx.Elements(key).Put(field, fmt.Append(nil, "a booking with the long number ", n))
+		}
+		d.Admit()
+		o.Stamp(now)
+		entries = append(entries, slices.Clone(o.Seal()))
+		apart.Apply(entries[len(entries)-1])
+		if o.Trim(); dice.IntN(60) > 0 {
+			continue
+		}
+		if together.Apply(entries...); together.Digest() != apart.Digest() || together.Misfits() > 0 {
+			t.Fatalf("the states differ after entry %d", n)
+		}
+		entries = nil
+	}
+}
+
+func TestAWindowJoinsTheEditsOfEachCollection(t *testing.T) {
+	edit := func(key string) Effect { return Effect{Kind: PutElement, Key: []byte(key)} }
+	w := window{
+		edit("a"), edit("b"), {Kind: Stamp}, edit("a"), {Kind: Put, Key: []byte("c")}, edit("b"),
+		{Kind: Renew, Key: []byte("a")}, edit("a"), edit("b"), {Kind: Flush}, edit("b"),
+	}
+	if firsts, want := w.link(nil), []uint8{0, 1, 2, 4, 6, 7, 9, 10}; !slices.Equal(firsts, want) || w[0].next != 3 || w[1].next != 5 || w[5].next != 8 {
+		t.Errorf("runs begin at %v, and not at %v", firsts, want)
+	}
+}

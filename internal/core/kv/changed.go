@@ -108,14 +108,13 @@ func (c *tableChanges) markLarge(key, edits []byte) {
 }
 
 // markEdits notes the effects that have been applied to a key's large collection, which now has so many bytes.
-func (c *tableChanges) markEdits(key []byte, effects []Effect, size int) {
+func (c *tableChanges) markEdits(key []byte, effects iter.Seq[*Effect], size int) {
 	edits, changed := c.larges[string(key)]
 	if c.whole || changed && edits == nil {
 		return
 	}
-	for _, e := range effects {
-		e.Key = nil
-		edits = e.append(edits)
+	for e := range effects {
+		edits = Effect{Kind: e.Kind, Slot: e.Slot, Name: e.Name, Value: e.Value, N: e.N}.append(edits)
 	}
 	if len(edits) > size/editsParts {
 		edits = nil

@@ -12,6 +12,7 @@ import (
 // Each is stored as its kind, its slot and name if the kind has them, and its key, value and number.
 type Effect struct {
 	Kind       Kind
+	next       uint8 // This is the place in its window of the next edit of its run, or 0. It is not stored.
 	Slot       uint16
 	rank       uint32 // This is Key's rank in its slot, or 0 if that is not known. It is not stored.
 	Key, Value []byte

@@ -24,7 +24,7 @@ type Overlay struct {
 
 	deltas space    // The number of deltas made so far.
 	spare  []*delta // These are no longer in use.
-	secret uint64 // The seeds of new slots come from this.
+	secret uint64   // The seeds of new slots come from this.
 
 	declared bool // It has shown a change to the feeds of some slot.
 

@@ -42,8 +42,8 @@ type State struct {
 
 	// Apply reuses these.
 	borrowed, packed []byte
-	window           []Effect
-	innerWindow      []Effect // This is for an item of the inbox.
+	window           window
+	innerWindow      window // This is for an item of the inbox.
 	prefetcher       Prefetcher
 
 	unseen *Large // A Splice has made this during the present call of Apply, and only its key refers to it. So it may still change.
