@@ -91,7 +91,14 @@ func (d *Decoder) Int() int64 {
 }
 
 // Bytes reads what AppendBytes wrote.
-func (d *Decoder) Bytes() []byte { return d.Take(d.Uint()) }
+func (d *Decoder) Bytes() []byte {
+	if rest := d.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) { // as most are
+		end := 1 + int(rest[0])
+		d.rest = rest[end:]
+		return rest[1:end:end]
+	}
+	return d.Take(d.Uint())
+}
 
 // Take reads the next n bytes.
 func (d *Decoder) Take(n uint64) []byte {

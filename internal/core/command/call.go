@@ -25,6 +25,7 @@ type Call struct {
 	original   original
 	buffer     []byte   // A command may build a value here.
 	name       [64]byte // The name of an element is built here, if it fits.
+	named      lastName // That of a dictionary's member is built here instead.
 	eval       *Eval    // Every script reuses this.
 
 	tries     bool // See Runner.Try.

@@ -77,10 +77,12 @@ func (x collection) put(name, value []byte) {
 	if !x.c.spend(changeSteps, len(x.key)+len(name)+len(value)) {
 		return
 	}
-	if !x.c.has(x.key) {
-		x.c.Create(x.key, x.kind, kv.Never)
+	if !x.c.Elements(x.key).TryPut(name, value) {
+		if !x.c.has(x.key) {
+			x.c.Create(x.key, x.kind, kv.Never)
+		}
+		x.c.Elements(x.key).Put(name, value)
 	}
-	x.c.Elements(x.key).Put(name, value)
 	x.c.shrunk--
 }
 

@@ -26,7 +26,21 @@ func (c *Call) dictionary(key []byte, kind kv.Type) dictionary {
 
 // nameOf returns the name of a member's element, which is valid until the next name is made.
 func (d dictionary) nameOf(member []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(d.c.name[:0], cursorOf(member)), member...)
+	last := &d.c.named
+	if last.bytes == cursorBytes+len(member) && string(last.room[cursorBytes:last.bytes]) == string(member) {
+		return last.room[:last.bytes]
+	}
+	name := append(binary.BigEndian.AppendUint32(last.room[:0], cursorOf(member)), member...)
+	if last.bytes = 0; len(name) <= len(last.room) {
+		last.bytes = len(name)
+	}
+	return name
+}
+
+// A lastName keeps the latest name of a member, if that fits. A write needs it at least twice, and would hash the member each time.
+type lastName struct {
+	room  [64]byte
+	bytes int
 }
 
 // To forge one member with a given cursor takes some 2³¹ tries.

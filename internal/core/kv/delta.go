@@ -23,6 +23,10 @@ type delta struct {
 	committed bool
 	start     *tree.Tree // Until then, these stand in for them, if a RemoveRange or a CopyCollection has made the delta.
 
+	// This is what home held after so many trims. The state changes only before a trim, so a busy key is searched for once for each commit.
+	found   Value
+	foundAt int
+
 	// holder is the number of the latest change to a key that has had this delta. The last of its elements' changes is committed no later.
 	// If that change is undone, a later one has the number, so the delta is only ever retired by one that has it.
 	holder int
@@ -69,13 +73,15 @@ const spareDeltasMax, spareKeyBytesMax = 256, 256
 // retire is for a delta to which no change refers any more.
 func (o *Overlay) retire(d *delta) {
 	if len(o.spare) < spareDeltasMax && cap(d.home) <= spareKeyBytesMax {
-		d.start, d.ordering = nil, &noOrdering
+		d.start, d.found, d.ordering = nil, Value{}, &noOrdering
 		o.spare = append(o.spare, d)
 	}
 }
 
 // commitAt notes that the committed state has the collection at a key.
-func (d *delta) commitAt(key []byte) { d.home, d.committed = append(d.home[:0], key...), true }
+func (d *delta) commitAt(key []byte) {
+	d.home, d.committed, d.foundAt = append(d.home[:0], key...), true, d.over.trims-1
+}
 
 func (d *delta) base() tree.Tree {
 	switch {
@@ -88,8 +94,11 @@ func (d *delta) base() tree.Tree {
 }
 
 func (d *delta) stored() Value {
-	h, _ := d.over.committed(d.slot, d.home)
-	return h.value
+	if o := d.over; d.foundAt != o.trims {
+		d.found, _, _ = o.state.slots.at(d.slot).get(d.home)
+		d.foundAt = o.trims
+	}
+	return d.found
 }
 
 // latest returns the last uncommitted change to an element, or nil.

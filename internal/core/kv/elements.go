@@ -94,8 +94,19 @@ func (e Elements) All() iter.Seq2[[]byte, []byte] { return e.Range(0, math.MaxIn
 
 // Put adds or replaces an element. The key must hold a collection, which Tx.Create makes.
 func (e Elements) Put(name, value []byte) {
+	if !e.TryPut(name, value) {
+		panic(errNoCollection)
+	}
+}
+
+// TryPut is Put for a key that may hold no collection, and reports whether it does.
+func (e Elements) TryPut(name, value []byte) bool {
+	if e.tx.typeOf(e.key) == String {
+		return false
+	}
 	e.tx.draft.adds = true
-	e.write(Effect{Kind: PutElement, Key: e.key, Name: name, Value: value})
+	e.tx.write(Effect{Kind: PutElement, Key: e.key, Name: name, Value: value})
+	return true
 }
 
 // Remove takes an element out of a collection, and logs that even if it was not there. The key stays when its last element goes.
@@ -110,9 +121,11 @@ func (tx Tx) WithoutGrowth(write func()) {
 	d.adds, d.withoutGrowth = adds, nested
 }
 
+const errNoCollection = "kv: an element was changed where there is no collection"
+
 func (e Elements) write(edit Effect) {
 	if e.tx.typeOf(e.key) == String {
-		panic("kv: an element was changed where there is no collection")
+		panic(errNoCollection)
 	}
 	e.tx.write(edit)
 }

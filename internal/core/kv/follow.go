@@ -52,7 +52,7 @@ func (o *Overlay) lookUp(slot uint16, key []byte) (h *holding, stored bool) {
 	if flushed {
 		return &nothing, false
 	}
-	return o.committed(slot, key)
+	return o.recent.committedIn(o.state)
 }
 
 var nothing holding
@@ -67,8 +67,9 @@ func (o *Overlay) changedIn(slot uint16) iter.Seq[*change] {
 func (o *Overlay) carry(slot uint16, key []byte) holding {
 	h := *o.find(slot, key)
 	if h.value.Type != String && h.delta == nil {
-		h.value, h.delta = Value{Type: h.value.Type}, o.newDelta(slot)
+		h.delta = o.newDelta(slot)
 		h.delta.commitAt(key)
+		h.value, h.delta.found, h.delta.foundAt = Value{Type: h.value.Type}, h.value, o.trims
 	}
 	return h
 }

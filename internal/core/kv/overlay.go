@@ -30,6 +30,7 @@ type Overlay struct {
 
 	crowds map[instant]crowd // See partyOf.
 
+	trims  int // So many times Trim has been called.
 	recent recentKey
 	draft  Draft
 	buffer []byte
@@ -117,7 +118,7 @@ func (o *Overlay) Seal() (entry []byte) {
 
 // Trim lets go of what the state has applied. It must be called between an Apply and the next draft.
 func (o *Overlay) Trim() {
-	o.crowds = nil
+	o.crowds, o.trims = nil, o.trims+1
 	o.recent.forget()
 	if o.deltas > 0 {
 		o.rebase()

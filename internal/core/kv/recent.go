@@ -46,11 +46,10 @@ func (r *recentKey) turnTo(slot uint16, key []byte) {
 	}
 }
 
-// committed returns a key's value in the state, even if that has expired. The pointer is valid until the next lookup.
-func (o *Overlay) committed(slot uint16, key []byte) (_ *holding, found bool) {
-	r := &o.recent
-	if r.turnTo(slot, key); !r.knowsCommitted {
-		r.committed.value, r.committed.expiry, r.found = o.state.slots.at(slot).get(key)
+// committedIn returns the key's value in the state, even if that has expired. The pointer is valid until the next lookup.
+func (r *recentKey) committedIn(s *State) (_ *holding, found bool) {
+	if !r.knowsCommitted {
+		r.committed.value, r.committed.expiry, r.found = s.slots.at(r.slot).get(r.key)
 		r.knowsCommitted = true
 	}
 	return &r.committed, r.found

@@ -228,11 +228,9 @@ func (w *snapshotWriter) large(l *Large) {
 
 func (w *snapshotWriter) collection(v Value) {
 	elements := v.elements()
-	cursor := elements.Cursor()
 	w.numbers(uint64(elements.Len()))
-	for rank := range elements.Len() {
-		name, value, _ := cursor.At(rank)
-		w.bytes(name)
+	for name, value := range elements.All() {
+		w.buffer = wire.AppendBytes(w.buffer, name)
 		w.bytes(value)
 	}
 }

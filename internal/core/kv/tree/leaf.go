@@ -40,15 +40,16 @@ func (p place) found() bool { return p.start < p.end }
 // skip passes over the elements whose first eight bytes show that they come before a name. Names that begin with a hash need nothing more.
 // The bytes that follow a shorter name can only make it seem later, and so end the skip.
 func (l leaf) skip(name []byte, from mark) mark {
-	head := headOf(name)
-	for from.offset+10 <= len(l) {
-		next := (*[10]byte)(l[from.offset:])
-		if next[0]|next[1] >= 0x80 || binary.BigEndian.Uint64(next[2:]) >= head {
+	head, offset, rank := headOf(name), uint(from.offset), from.rank
+	for l = l[:len(l):len(l)]; offset+10 <= uint(len(l)); rank++ {
+		next := l[offset : offset+10 : offset+10] // With an open end, Go would make each step wait for a test that it is not empty.
+		nameBytes, valueBytes := uint(next[0]), uint(next[1])
+		if nameBytes|valueBytes >= 0x80 || binary.BigEndian.Uint64(next[2:]) >= head {
 			break
 		}
-		from = mark{from.offset + 2 + int(next[0]) + int(next[1]), from.rank + 1}
+		offset += 2 + nameBytes + valueBytes
 	}
-	return from
+	return mark{int(offset), rank}
 }
 
 // skim passes over the elements before a name, several at a time, since a step costs much less than a comparison. It may stop a few short.

@@ -36,6 +36,22 @@ func (n *node) isLeaf() bool { return n.children == nil }
 // search finds the place of a name in n's leaf.
 func (n *node) search(name []byte) place { return n.leaf.search(name, n.marks.before(n.leaf, name)) }
 
+// each yields the elements below n, and reports whether it got to the end.
+func (n *node) each(yield func(name, value []byte) bool) bool {
+	for i := range n.children {
+		if !n.children[i].each(yield) {
+			return false
+		}
+	}
+	for start := 0; start < len(n.leaf); {
+		name, value, end := n.leaf.element(start)
+		if start = end; !yield(name, value) {
+			return false
+		}
+	}
+	return true
+}
+
 // childFor returns the index of the child whose range holds the name.
 func (n *node) childFor(name []byte) int {
 	head := headOf(name)

@@ -7,6 +7,7 @@ package tree
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/harrowgate/tappet/internal/base/prefetch"
 )
@@ -55,6 +56,11 @@ func (t *Tree) Rank(name []byte) (rank int) {
 		n = &n.children[i]
 	}
 	return rank + n.search(name).rank
+}
+
+// All yields the elements in order.
+func (t *Tree) All() iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) { t.root.each(yield) }
 }
 
 // Put adds or replaces an element. It copies its arguments, which must not point into the tree.
