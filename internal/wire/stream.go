@@ -29,8 +29,8 @@ func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagn
 // WriteChecked writes the source to w as a checked stream. Only a reader that
 // gives the same label can verify it.
 func WriteChecked(w io.Writer, label string, source io.WriterTo) error {
-	room := chunks.Get().(*chunkRoom)
-	defer chunks.Put(room)
+	room := TakeRoom()
+	defer room.GiveBack()
 	c := &checkedWriter{w: w, sum: Checksum(0, []byte(label)), chunk: room[:chunkHeaderBytes]}
 	if _, err := source.WriteTo(c); err != nil {
 		return err
@@ -43,10 +43,16 @@ func WriteChecked(w io.Writer, label string, source io.WriterTo) error {
 	return c.flush()
 }
 
-type chunkRoom [chunkHeaderBytes + chunkBytesMax]byte
+// A Room is a buffer for writing one stream. A busy node writes several checkpoints a second, and new buffers for each would be a ninth of its garbage.
+type Room [chunkHeaderBytes + chunkBytesMax]byte
 
-// A busy node writes several checkpoints a second, and a chunk for each would be a tenth of its garbage.
-var chunks = sync.Pool{New: func() any { return new(chunkRoom) }}
+var rooms = sync.Pool{New: func() any { return new(Room) }}
+
+// TakeRoom returns one with any contents.
+func TakeRoom() *Room { return rooms.Get().(*Room) }
+
+// GiveBack is for a room that nothing refers to any more.
+func (r *Room) GiveBack() { rooms.Put(r) }
 
 type checkedWriter struct {
 	w     io.Writer

@@ -116,8 +116,8 @@ func zadd(defaults zaddOptions) function {
 		}
 		z := c.sortedSet(args[1])
 		counted := 0
-		for pair := range slices.Chunk(rest, 2) {
-			score, outcome := z.add(pair[1], c.float(pair[0], errNotFloat), o)
+		for ; len(rest) > 0; rest = rest[2:] { // In a function like this one, a loop over an iterator would make garbage.
+			score, outcome := z.add(rest[1], c.float(rest[0], errNotFloat), o)
 			switch {
 			case o.incr && outcome == skipped:
 				c.Reply.Null()

@@ -3,8 +3,9 @@ package group
 // A node may have thousands of groups, so one that is seldom used keeps no buffer for longer than a tick.
 // But a group that has work in many of its ticks would only make its buffers again, and that was a ninth of a node's garbage.
 const (
-	// A tick with work adds so much warmth, and any other takes 1 away. So work in one tick out of five keeps a group warm.
-	warmthOfWork, warmthMax = 4, 25
+	// A tick with work adds so much warmth, and any other takes 1 away. So it takes four such ticks to
+	// make a group warm, one out of five keeps it so, and it is cold at most half a second after the last.
+	warmthOfWork, warmthNeeded, warmthMax = 4, 13, 37
 	// A warm group sheds after so many ticks, since a burst may have swollen its buffers.
 	shedTicks = 250
 )
@@ -17,13 +18,12 @@ type warmth struct {
 
 // tick reports whether the group is to let go of its buffers.
 func (w *warmth) tick(logged bool, ops uint64) (sheds bool) {
-	cold := w.level == 0
 	if logged || ops != w.ops {
 		w.level, w.ops = min(w.level+warmthOfWork, warmthMax), ops
-	} else if !cold {
-		w.level--
+	} else {
+		w.level = max(w.level-1, 0)
 	}
-	if w.ticks++; cold || w.ticks == shedTicks {
+	if w.ticks++; w.level < warmthNeeded || w.ticks == shedTicks {
 		w.ticks = 0
 	}
 	return w.ticks == 0

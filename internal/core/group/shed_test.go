@@ -45,3 +45,25 @@ func TestAnIdleGroupKeepsNothingOfItsLastWrite(t *testing.T) {
 func manyTimes(times, bytes int) command.Batch {
 	return command.New("mset", append(slices.Repeat([][]byte{[]byte("k"), make([]byte, bytes)}, times), []byte("k"), nil)...)
 }
+
+func TestOnlyAGroupWithSteadyWorkKeepsItsBuffers(t *testing.T) {
+	const ticks = 4 * shedTicks
+	for every, want := range map[int]struct{ least, most int }{1: {4, 8}, 4: {4, 50}, 10: {ticks, ticks}} {
+		var w warmth
+		shed := 0
+		for tick := range ticks {
+			if w.tick(false, uint64(tick/every)) {
+				shed++
+			}
+		}
+		if shed < want.least || shed > want.most {
+			t.Errorf("with a request in every %d ticks, it shed in %d of %d", every, shed, ticks)
+		}
+		for range warmthMax - warmthNeeded {
+			w.tick(false, w.ops)
+		}
+		if !w.tick(false, w.ops) {
+			t.Errorf("with a request in every %d ticks, it is still warm long after the last", every)
+		}
+	}
+}

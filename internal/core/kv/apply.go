@@ -25,7 +25,7 @@ func (s *State) Apply(entries ...[]byte) {
 			if e.Kind == 0 {
 				panic(errNewerEffect)
 			}
-			if len(s.window) == windowMax || e.Kind == Seed || e.Kind >= Advance && e.Kind <= Install { // The ranks of later keys depend on the seeds, which these can change.
+			if len(s.window) >= s.windowLength() || e.Kind == Seed || e.Kind >= Advance && e.Kind <= Install { // The ranks of later keys depend on the seeds, which these can change.
 				s.applyWindow()
 			}
 		}

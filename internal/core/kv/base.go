@@ -88,7 +88,7 @@ func (f *Frozen) part(number uint64, write func(*snapshotWriter)) Effect {
 	var value bytes.Buffer
 	w := f.newWriter(&value)
 	write(w)
-	w.flush()
+	w.close()
 	return Effect{Kind: Install, N: number, Value: value.Bytes()}
 }
 

@@ -36,6 +36,7 @@ type delta struct {
 
 	// Most writes are never followed by a question about order, so this is noOrdering until one is asked, or the changes are many.
 	*ordering
+	spare *ordering // This is the last that it has made for a few changes, or nil.
 
 	stamp time.Duration // No element was changed later.
 	walks int           // The number of walks that are under way.
@@ -63,7 +64,7 @@ func (o *Overlay) newDelta(slot uint16) *delta {
 		d = new(delta)
 	}
 	o.deltas++
-	*d = delta{over: o, space: o.deltas, slot: slot, home: d.home[:0], ordering: &noOrdering}
+	*d = delta{over: o, space: o.deltas, slot: slot, home: d.home[:0], ordering: &noOrdering, spare: d.spare}
 	return d
 }
 
@@ -74,6 +75,9 @@ const spareDeltasMax, spareKeyBytesMax = 256, 256
 func (o *Overlay) retire(d *delta) {
 	if len(o.spare) < spareDeltasMax && cap(d.home) <= spareKeyBytesMax {
 		d.start, d.found, d.ordering = nil, Value{}, &noOrdering
+		if d.spare != nil {
+			d.spare.clear()
+		}
 		o.spare = append(o.spare, d)
 	}
 }
@@ -120,6 +124,29 @@ func (d *delta) order() {
 	if d.ordered() || d.changes == 0 {
 		return
 	}
+	if d.changes > fewChangesMax {
+		d.orderMany()
+		return
+	}
+	if d.spare == nil {
+		d.spare = new(ordering)
+	}
+	d.ordering = d.spare
+	d.ordering.clear()
+	for c := range d.over.elements.all(d.space, 0) {
+		d.index(c.key, c)
+	}
+}
+
+// fewChangesMax is how many changes it is quicker to put in order one at a time, which also makes no garbage.
+const fewChangesMax = 32
+
+func (o *ordering) clear() {
+	o.added.Clear()
+	o.hidden.Clear()
+}
+
+func (d *delta) orderMany() {
 	latest, base := slices.AppendSeq(make([]*change, 0, d.changes), d.over.elements.all(d.space, 0)), d.base()
 	slices.SortFunc(latest, func(a, b *change) int { return bytes.Compare(a.key, b.key) })
 	d.ordering = new(ordering)

@@ -231,33 +231,52 @@ func (tx Tx) hasFields(v Value, changes *delta) bool {
 	return recent.hasFields
 }
 
-// expand calls edit with each change that a Deadline makes to a hash's elements. Its bytes are valid until the next.
-func (e *Effect) expand(in *collection, edit func(Effect)) {
-	step := func(kind Kind, name, value []byte) {
-		edit(Effect{Kind: kind, Slot: e.Slot, Key: e.Key, Name: name, Value: value})
-	}
-	named := append(append(make([]byte, 0, 2*(1+len(e.Name))+deadlineBytes), byName), e.Name...)
-	spare := named[len(named):]
+// A step is a change that a Deadline makes to one of a hash's elements.
+type step struct {
+	kind        Kind
+	name, value []byte
+}
+
+// expand returns a Deadline's steps, of which the last may have no kind. It appends their bytes to a buffer.
+func (e *Effect) expand(in *collection, buffer []byte) (steps [3]step, grown []byte) {
+	buffer = append(append(buffer, byName), e.Name...)
+	named, n := buffer, 0
 	if old := deadlineIn(in, e.Name); old != 0 {
-		step(RemoveElement, appendDeadlineName(spare, old, e.Name), nil)
+		buffer = appendDeadlineName(buffer, old, e.Name)
+		steps[0], n = step{kind: RemoveElement, name: buffer[len(named):]}, 1
 	}
 	if e.N == 0 {
-		step(RemoveElement, named, nil)
-		return
+		steps[n] = step{kind: RemoveElement, name: named}
+		return steps, buffer
 	}
-	indexed := appendDeadlineName(spare, e.N, e.Name)
-	step(PutElement, indexed, nil)
-	step(PutElement, named, indexed[1:1+deadlineBytes])
+	start := len(buffer)
+	buffer = appendDeadlineName(buffer, e.N, e.Name)
+	steps[n], steps[n+1] = step{PutElement, buffer[start:], nil}, step{PutElement, named, buffer[start+1:][:deadlineBytes]}
+	return steps, buffer
 }
 
 func (e *Effect) setDeadline(elements *tree.Tree) {
-	e.expand(&collection{*elements, &unchanged}, func(edit Effect) { edit.editIn(elements) })
+	steps, _ := e.expand(&collection{*elements, &unchanged}, make([]byte, 0, 192))
+	for _, s := range steps {
+		switch s.kind {
+		case PutElement:
+			elements.Put(s.name, s.value)
+		case RemoveElement:
+			elements.Remove(s.name)
+		}
+	}
 }
 
 func (o *Overlay) deadline(e Effect, at clock) {
 	h := o.find(e.Slot, e.Key)
 	c := collectionOf(h.value, h.delta)
-	e.expand(&c, func(edit Effect) { o.edit(edit, at) })
+	var steps [3]step
+	steps, o.buffer = e.expand(&c, o.buffer[:0])
+	for _, s := range steps {
+		if s.kind != 0 {
+			o.edit(Effect{Kind: s.kind, Slot: e.Slot, Key: e.Key, Name: s.name, Value: s.value}, at)
+		}
+	}
 	if e.N != 0 {
 		o.deadlines++
 	}

@@ -101,8 +101,8 @@ func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 }
 
 func (f *Frozen) newWriter(out io.Writer) *snapshotWriter {
-	const lastRecordBytes = 8 << 10 // A piece ends after the record that fills it.
-	return &snapshotWriter{out: out, clock: f.clock, buffer: make([]byte, 0, snapshotPieceBytes+lastRecordBytes), larges: map[*Large]uint64{}}
+	room := wire.TakeRoom()
+	return &snapshotWriter{out: out, clock: f.clock, room: room, buffer: room[:0], larges: map[*Large]uint64{}}
 }
 
 // head writes all that comes before the slots.
@@ -114,15 +114,21 @@ func (w *snapshotWriter) head(f *Frozen) {
 	w.inbox(f)
 }
 
-// finish writes all that comes after them.
+// finish writes all that comes after them, and closes the writer.
 func (w *snapshotWriter) finish(f *Frozen, retries retryView) (written int64, err error) {
 	w.records(retries.all(), false)
 	w.numbers(0)
 	if f.notes.vouches() {
 		w.awaited(&f.awaited)
 	}
-	w.flush()
+	w.close()
 	return w.written, w.err
+}
+
+// close is the last that is done with a writer.
+func (w *snapshotWriter) close() {
+	w.flush()
+	w.room.GiveBack()
 }
 
 func (spans Spans) append(b []byte) []byte {
@@ -138,6 +144,7 @@ type snapshotWriter struct {
 	out io.Writer
 	clock
 	larges  map[*Large]uint64
+	room    *wire.Room // The buffer begins there.
 	buffer  []byte
 	written int64
 	err     error

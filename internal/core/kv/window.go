@@ -13,6 +13,14 @@ type window []Effect
 
 const windowMax = 128
 
+// windowLength is less for a small state. It keeps its window, and a node may have thousands.
+func (s *State) windowLength() int {
+	if s.keys.bytes < 128<<10 {
+		return windowMax / 2
+	}
+	return windowMax
+}
+
 // after returns the next edit of a run, or nil.
 func (w window) after(e *Effect) *Effect {
 	if e.next == 0 {

@@ -100,6 +100,15 @@ func (t *Tree) lower() {
 // Refit gives up the spare room of a tree that has shrunk and is one leaf. Edits do not, since an unpacked tree is to stay in its buffer.
 func (t *Tree) Refit() { t.root.leaf = refitted(t.root.leaf) }
 
+// Clear takes out all elements. A short tree keeps its memory, unless a fork shares that.
+func (t *Tree) Clear() {
+	kept := t.root.leaf[:0]
+	if t.root.shared || cap(kept) > leafBytesMax {
+		kept = nil
+	}
+	t.root = node{leaf: kept}
+}
+
 // Fork returns a tree with the same elements that can be changed without disturbing t's readers.
 // After that, t itself must not be changed.
 func (t *Tree) Fork() Tree {
