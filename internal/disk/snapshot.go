@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harrowgate/tappet/internal/base/arena"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -65,7 +66,9 @@ func (d *Disk) save(group placement.GroupID, file checkpoint, contents io.Writer
 				return err
 			}
 		}
-		return wire.WriteChecked(meteredWriter{w, &file.bytes}, name, pacedSource{contents, pace})
+		room := arena.TakeRoom()
+		defer room.GiveBack()
+		return wire.WriteCheckedIn(room[:], meteredWriter{w, &file.bytes}, name, pacedSource{contents, pace})
 	})
 	if err == nil && d.snapshots.damaged.Load() { // What it replaces is about to be given up.
 		err = d.rereader(name)(wal.AtOnce)

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"sync"
 )
 
 // A checked stream is a run of chunks, each behind its length and the running
@@ -29,9 +28,12 @@ func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagn
 // WriteChecked writes the source to w as a checked stream. Only a reader that
 // gives the same label can verify it.
 func WriteChecked(w io.Writer, label string, source io.WriterTo) error {
-	room := TakeRoom()
-	defer room.GiveBack()
-	c := &checkedWriter{w: w, sum: Checksum(0, []byte(label)), chunk: room[:chunkHeaderBytes]}
+	return WriteCheckedIn(nil, w, label, source)
+}
+
+// WriteCheckedIn builds the chunks in a buffer, for as long as they fit. The largest has a little over 256 KiB.
+func WriteCheckedIn(buffer []byte, w io.Writer, label string, source io.WriterTo) error {
+	c := &checkedWriter{w: w, sum: Checksum(0, []byte(label)), chunk: append(buffer[:0], make([]byte, chunkHeaderBytes)...)}
 	if _, err := source.WriteTo(c); err != nil {
 		return err
 	}
@@ -43,17 +45,6 @@ func WriteChecked(w io.Writer, label string, source io.WriterTo) error {
 	return c.flush()
 }
 
-// A Room is a buffer for writing one stream. A busy node writes several checkpoints a second, and new buffers for each would be a ninth of its garbage.
-type Room [chunkHeaderBytes + chunkBytesMax]byte
-
-var rooms = sync.Pool{New: func() any { return new(Room) }}
-
-// TakeRoom returns one with any contents.
-func TakeRoom() *Room { return rooms.Get().(*Room) }
-
-// GiveBack is for a room that nothing refers to any more.
-func (r *Room) GiveBack() { rooms.Put(r) }
-
 type checkedWriter struct {
 	w     io.Writer
 	sum   uint32
@@ -63,6 +54,9 @@ type checkedWriter struct {
 func (c *checkedWriter) Write(p []byte) (n int, err error) {
 	for n < len(p) && err == nil {
 		part := p[n:min(len(p), n+chunkHeaderBytes+chunkBytesMax-len(c.chunk))]
+		if len(c.chunk)+len(part) > chunkBytesMax/8 { // To grow step by step would make five times the garbage.
+			c.chunk = slices.Grow(c.chunk, chunkHeaderBytes+chunkBytesMax-len(c.chunk))
+		}
 		c.chunk, n = append(c.chunk, part...), n+len(part)
 		if len(c.chunk) == chunkHeaderBytes+chunkBytesMax {
 			err = c.flush()

@@ -101,7 +101,7 @@ func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 }
 
 func (f *Frozen) newWriter(out io.Writer) *snapshotWriter {
-	room := wire.TakeRoom()
+	room := arena.TakeRoom()
 	return &snapshotWriter{out: out, clock: f.clock, room: room, buffer: room[:0], larges: map[*Large]uint64{}}
 }
 
@@ -144,7 +144,7 @@ type snapshotWriter struct {
 	out io.Writer
 	clock
 	larges  map[*Large]uint64
-	room    *wire.Room // The buffer begins there.
+	room    *arena.Room // The buffer begins there.
 	buffer  []byte
 	written int64
 	err     error
