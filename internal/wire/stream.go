@@ -28,7 +28,12 @@ func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagn
 // WriteChecked writes the source to w as a checked stream. Only a reader that
 // gives the same label can verify it.
 func WriteChecked(w io.Writer, label string, source io.WriterTo) error {
-	c := &checkedWriter{w: w, sum: Checksum(0, []byte(label)), chunk: make([]byte, chunkHeaderBytes)}
+	return WriteCheckedIn(nil, w, label, source)
+}
+
+// WriteCheckedIn builds the chunks in a buffer, for as long as they fit. The largest has a little over 256 KiB.
+func WriteCheckedIn(buffer []byte, w io.Writer, label string, source io.WriterTo) error {
+	c := &checkedWriter{w: w, sum: Checksum(0, []byte(label)), chunk: append(buffer[:0], make([]byte, chunkHeaderBytes)...)}
 	if _, err := source.WriteTo(c); err != nil {
 		return err
 	}
