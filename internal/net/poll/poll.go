@@ -53,7 +53,6 @@ type Poller struct {
 	closer
 	outbox outbox
 
-	Chore atomic.Pointer[func() bool]
 	seat     seat
 	loadedAt time.Time // Its turns were last long enough for a seat then.
 
@@ -112,7 +111,7 @@ func (p *Poller) Wait(timeout time.Duration) {
 	p.outbox.flush()
 	p.closeDiscarded()
 	now := time.Now()
-	if p.idleTime < p.pace && (p.turnTime > p.pace/4 || xKeep > 0) {
+	if p.idleTime < p.pace && p.turnTime > p.pace/4 {
 		p.loadedAt = now
 	}
 	if !p.seat.keep(now, p.loadedAt) {
@@ -125,15 +124,7 @@ func (p *Poller) Wait(timeout time.Duration) {
 	}
 	p.turnTime += (min(took, p.pace) - p.turnTime) / 8
 	if rest := min(p.restAfter(took, now), timeout) - timerSlack; rest > 0 {
-		if c := p.Chore.Load(); c != nil {
-			end := now.Add(rest)
-			for rest > 0 && (*c)() {
-				rest = time.Until(end)
-			}
-		}
-		if rest > 0 {
-			doze(rest)
-		}
+		doze(rest)
 		now = time.Now()
 	}
 	p.await(due)
@@ -172,7 +163,7 @@ func (p *Poller) TurnBegan() time.Time { return p.turnAt }
 // take each new one for nearly idle, and crowd others onto its core. A loop that parks is cheaper to wake untied.
 // So a loop must keep no coroutine, such as that of iter.Pull, from one turn to the next: Go would end the process (B620).
 func keepThread(busy bool) {
-	if runtime.UnlockOSThread(); busy && xFollow == 0 {
+	if runtime.UnlockOSThread(); busy {
 		runtime.LockOSThread()
 	}
 }

@@ -67,8 +67,6 @@ type seat struct {
 	of     *Seats
 	number int
 
-	tid int
-	cores []int
 	taken    bool
 	alone    bool          // The last review found that nothing else wanted its cores.
 	reviewAt time.Time     // If it is not taken, it is not tried before this.
@@ -80,9 +78,6 @@ type seat struct {
 func (s *seat) keep(now, busyAt time.Time) bool {
 	if s.of == nil {
 		return false
-	}
-	if xFollow > 0 && s.taken {
-		xFollowSeat(s)
 	}
 	wanted := now.Sub(busyAt) < seatIdleMax
 	if s.taken && (!wanted || now.After(s.reviewAt)) {
@@ -96,27 +91,24 @@ func (s *seat) keep(now, busyAt time.Time) bool {
 
 func (s *seat) take(now time.Time) {
 	keepThread(true)
-	xTake(s)
 	var known bool
 	s.waited, known = timeWithoutCore()
 	cores := s.of.share(s.number, allowedCores())
-	s.cores = cores
 	s.taken, s.takenAt, s.reviewAt = known && len(cores) > 0 && keepTo(cores), now, now.Add(seatReviewTime)
 	if !s.taken {
 		runtime.UnlockOSThread()
 	} else if s.alone {
-		setSlice(time.Duration(xSlice) * time.Microsecond)
+		setSlice(seatSlice)
 	}
 }
 
 // leave reports whether the loop has seldom had to wait for its cores.
 func (s *seat) leave(now time.Time) (alone bool) {
 	waited, _ := timeWithoutCore()
-	if alone = waited-s.waited <= max(now.Sub(s.takenAt), seatReviewTime)/s.of.waitParts || xKeep > 0; !alone {
+	if alone = waited-s.waited <= max(now.Sub(s.takenAt), seatReviewTime)/s.of.waitParts; !alone {
 		s.reviewAt = now.Add(seatRestTime)
 	}
 	setSlice(0)
-	xLeave()
 	if s.taken = !keepTo(allowedCores()); !s.taken { // No other goroutine may get a thread that is still confined.
 		runtime.UnlockOSThread()
 	}
