@@ -1,14 +1,13 @@
 package node
 
 import "github.com/harrowgate/tappet/internal/front"
-import "github.com/harrowgate/tappet/internal/net/poll"
 
 // cpus says how many cores the machine has, and how many of them the process is allowed.
 // The second is Go's own count at the start, which heeds a container's limit and $GOMAXPROCS.
 type cpus struct{ machine, allowed int }
 
 // clientLoops is for each of the node's addresses.
-func (c cpus) clientLoops() int { return poll.X("LOOPS", front.LoopsFor(c.allowed)) }
+func (c cpus) clientLoops() int { return front.LoopsFor(c.allowed) }
 
 // processors counts Go's processors by what needs one, not by cores. Each loop keeps its own while it
 // dozes, as does the log's writer while it syncs; and with one for each of many cores, a collection
@@ -30,8 +29,5 @@ func (c cpus) processors(hasPlain bool) int {
 // leave, since a turn waits for its slowest helper. Between turns they apply followers' entries.
 func (c cpus) helpers() int {
 	const needed, helpersMax = 3, 4
-	if poll.X("LOOPS", 0) > 0 {
-		return 0
-	}
 	return max(0, min(c.allowed-needed, max(2, c.allowed-1-c.clientLoops()), helpersMax))
 }

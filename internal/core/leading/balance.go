@@ -2,7 +2,6 @@ package leading
 
 import (
 	"math"
-	"os"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -33,9 +32,10 @@ const (
 
 	// A node acts once its cost above the limit adds up to a fair share of evidenceTime, and to evidenceRequests.
 	// So a large excess is acted on within a few ticks, and a small one only if it lasts.
+	evidenceTime     = 30 * time.Millisecond
 	evidenceRequests = 300
 	// Costs are means over the time in which evidenceRequests come, within these bounds.
-	memoryMax = 2 * time.Second
+	memoryMin, memoryMax = 60 * time.Millisecond, 2 * time.Second
 
 	// A load may shift too fast to be followed. So a node makes only so many moves at once, and earns each back in moveTime.
 	// It gets that many for every movesGroups replicas that it has.
@@ -230,10 +230,3 @@ func (p *Policy) staysAway(preferred *peer, group placement.GroupID) bool {
 	}
 	return p.Now < max(p.settledAt, s.unwelcomeAt+steadyTime+momentIn(steadyTime, group))
 }
-
-var evidenceTime, memoryMin = func() (time.Duration, time.Duration) {
-	if os.Getenv("X_QUICK") != "" {
-		return 10 * time.Millisecond, 15 * time.Millisecond
-	}
-	return 30 * time.Millisecond, 60 * time.Millisecond
-}()

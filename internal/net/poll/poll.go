@@ -53,7 +53,6 @@ type Poller struct {
 	closer
 	outbox outbox
 
-	Chore atomic.Pointer[func() bool]
 	seat     seat
 	loadedAt time.Time // Its turns were last long enough for a seat then.
 
@@ -125,15 +124,7 @@ func (p *Poller) Wait(timeout time.Duration) {
 	}
 	p.turnTime += (min(took, p.pace) - p.turnTime) / 8
 	if rest := min(p.restAfter(took, now), timeout) - timerSlack; rest > 0 {
-		if c := p.Chore.Load(); c != nil {
-			end := now.Add(rest)
-			for rest > 0 && (*c)() {
-				rest = time.Until(end)
-			}
-		}
-		if rest > 0 {
-			doze(rest)
-		}
+		doze(rest)
 		now = time.Now()
 	}
 	p.await(due)

@@ -9,7 +9,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/net/poll"
 )
 
 // asideJobsMax is about 20 ms of work. The loop does any more itself.
@@ -100,9 +99,7 @@ func (a *aside) runNext(b *backlog) {
 
 func (w world) Aside(jobs []engine.Job) {
 	w.aside.add(jobs)
-	if !xChores || w.aside.pending.Load() > 256 {
-		w.crew.ring()
-	}
+	w.crew.ring()
 	if w.aside.pending.Load() <= asideJobsMax {
 		return
 	}
@@ -123,5 +120,3 @@ func (w world) AwaitAside(id placement.GroupID) {
 func (w world) BusyAside() bool { return w.aside.pending.Load() > 0 }
 
 func (world) NewTask(run group.Pausing) group.Task { return inturn.New(run) }
-
-var xChores = poll.X("LOOPS", 0) > 0

@@ -74,11 +74,6 @@ func (l *Loop) startCrew() error {
 		bell.TakeSeat(l.config.Seats)
 		l.crew.helpers = append(l.crew.helpers, bell)
 	}
-	if xChores {
-		for _, p := range l.config.ClientLoops {
-			p.Chore.Store(new(l.aside.runOne))
-		}
-	}
 	if l.config.Helpers > 0 {
 		l.crew.helpers.SendFor(l.config.ClientLoops)
 	}
