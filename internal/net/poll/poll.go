@@ -257,3 +257,5 @@ func (all Pollers) Close() {
 		p.Close()
 	}
 }
+
+func (p *Poller) SetPace(d time.Duration) { p.pace = d }
