@@ -353,7 +353,6 @@ func (c *conn) reply() error {
 // mayPost reports whether another thread may send the replies. Others must be waiting, and nothing may depend on just when these leave.
 func (c *conn) mayPost() bool {
 	const waitingMin = 4
- if c.loop.xLate && c.loop.now-c.loop.turnBegan < 150*time.Microsecond && !c.loop.xBehind { return false }
 	return c.parent.len()+c.loop.len() > waitingMin && c.subscriber == nil && !c.pipeline.Told() && !c.server.isPlain()
 }
 

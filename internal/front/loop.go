@@ -31,7 +31,6 @@ type loop struct {
 	population atomic.Int64 // So many connections are in it, or on their way.
 
 	branch
-	xLate, xBehind bool
 	onlyReplies bool // The present go is for a connection that has been answered, and takes no input.
 
 	clients map[origin]*clientPart

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/group"
 )
 
@@ -38,9 +37,6 @@ func (s *Server) run(store trade) (end func()) {
 		running.Go(func() {
 			for mayServe := true; !ended.Load(); {
 				l.pollBegan = l.now
-pace := 400*time.Microsecond
- if pause.X("c") { pace = 200*time.Microsecond }
- l.poller.SetPace(pace)
 				l.poller.Wait(l.timeout(mayServe))
 				if mayServe = l.beginTurn() && l.turn(store); l.needsOthers {
 					l.showProgress(l.pollBegan)
@@ -74,7 +70,6 @@ func (l *loop) timeout(mayServe bool) time.Duration {
 func (l *loop) beginTurn() bool {
 	l.readClock()
 	l.turnBegan = l.now
-	l.xLate, l.xBehind = pause.X("p"), l.hasWork()
 	l.hearPoller()
 	may := !l.needsOthers || l.keepsAbreast()
 	if l.watchWaiting(); may {

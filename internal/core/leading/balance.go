@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -106,9 +105,7 @@ func (p *Policy) tickBalance(replicas []Replica) {
 func (p *Policy) weigh(replicas []Replica, elapsed time.Duration) (spent float64) {
 	p.memory = memoryMax
 	if rate := p.usualRequests.rate(); rate*memoryMax.Seconds() > evidenceRequests {
-		least := memoryMin
- if pause.X("q") { least /= 3 }
- p.memory = max(least, time.Duration(evidenceRequests/rate*float64(time.Second)))
+		p.memory = max(memoryMin, time.Duration(evidenceRequests/rate*float64(time.Second)))
 	}
 	p.busy.add(min(p.Busy, elapsed).Seconds(), elapsed, p.memory)
 	behind := p.behind()
@@ -158,7 +155,6 @@ func (p *Policy) fairCost() float64 {
 // gatherEvidence keeps a cumulative sum of the work above the limit, and reports whether that is now too much to be chance.
 func (p *Policy) gatherEvidence(spent, fair float64, elapsed time.Duration) (proven bool) {
 	enough := fair * evidenceTime.Seconds()
- if pause.X("q") { enough /= 3 }
 	if requests := p.usualRequests.rate(); requests > 0 {
 		enough = max(enough, evidenceRequests*p.usualCost.rate()/requests)
 	}

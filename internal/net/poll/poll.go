@@ -257,5 +257,3 @@ func (all Pollers) Close() {
 		p.Close()
 	}
 }
-
-func (p *Poller) SetPace(d time.Duration) { p.pace = d }

@@ -1,9 +1,6 @@
 package loop
 
-import (
-"time"
-	"github.com/harrowgate/tappet/internal/base/pause"
-)
+import "time"
 
 // Requests gather during any stall. Were they all run in one turn, each would wait for several turns of that length on its way
 // to a majority and back, and their replies would be a burst that stalls the next loop. See journal/the-slowest-writes.md.
@@ -38,9 +35,7 @@ func (p *portions) next(waiting int, queued time.Duration) int {
 	if waiting <= portionMin || p.took <= 0 {
 		return waiting
 	}
-	parts := time.Duration(queuedParts)
-	if pause.X("l") { parts = 1 }
-	most := max(portionMin, int(max(portionTime, queued/parts)*time.Duration(p.requests)/p.took))
+	most := max(portionMin, int(max(portionTime, queued/queuedParts)*time.Duration(p.requests)/p.took))
 	turns := (waiting + most - 1) / most
 	return (waiting + turns - 1) / turns
 }

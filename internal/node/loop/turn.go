@@ -3,7 +3,6 @@ package loop
 import (
 	"time"
 
-	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/pace"
 	"github.com/harrowgate/tappet/internal/net/peer"
@@ -42,7 +41,7 @@ func (l *Loop) takeTurns() {
 		l.inbox.moveTo(&l.posted)
 
 		l.beginTurn()
-		ownTurn := !pause.X("o") && len(arrived) > 0 && e.DeservesOwnTurn(work)
+		ownTurn := len(arrived) > 0 && e.DeservesOwnTurn(work)
 		if !ownTurn { // Otherwise the helpers would spin all through that.
 			l.expect(e.WorthSharing(work))
 		}
@@ -91,9 +90,6 @@ func (l *Loop) wait() {
 		timeout = 0
 	}
 	l.stopwatch.begin(resting)
-	pace := TurnPace
- if pause.X("e") { pace = 700*time.Microsecond }
- l.config.Poller.SetPace(pace)
 	l.config.Poller.Wait(timeout)
 	l.stopwatch.beginAt(receiving, l.config.Poller.TurnBegan())
 }
