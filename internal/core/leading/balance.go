@@ -41,6 +41,8 @@ const (
 	// It gets that many for every movesGroups replicas that it has.
 	movesMax, movesGroups = 6, 20
 	moveTime              = 2 * time.Second
+	// A group may move again so soon. After the next shift, the best one to move is often one that has just come.
+	tenureMin = 500 * time.Millisecond
 )
 
 // Served is what a group has answered since its replica was started.
@@ -185,7 +187,7 @@ func (p *Policy) bestMove(replicas []Replica, fair float64) (best Replica, taker
 	for _, r := range replicas {
 		s := &p.seats[r.Group()]
 		cost := s.cost.rate()
-		if cost < costMin || p.handsOver(s) || p.Now < max(s.since, s.idleAt)+steadyTime {
+		if cost < costMin || p.handsOver(s) || p.Now < max(s.since, s.idleAt)+tenureMin {
 			continue
 		}
 		for _, node := range r.Successors() {
@@ -209,7 +211,7 @@ func (p *Policy) couldTake(peer *peer, r Replica) bool {
 func (p *Policy) pass(r Replica, taker *peer) {
 	s := &p.seats[r.Group()]
 	if cost := s.cost.rate(); cost >= costMin {
-		p.own.cost, taker.cost, p.settledAt = p.own.cost-cost, taker.cost+cost, p.Now+2*p.memory
+		p.own.cost, taker.cost, p.settledAt = p.own.cost-cost, taker.cost+cost, p.Now+p.memory
 		p.own.gives = p.TellsGiving
 	}
 	s.triedAt = p.Now

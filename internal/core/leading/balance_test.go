@@ -14,16 +14,11 @@ import (
 
 const marketGroups = 20
 
-// A market is a cell whose groups have customers, who come at random. The map has node 1 lead the first four groups, and so on.
+// A market is a cell whose groups have customers, who come at random. The map has node 1 lead the first fifth of the groups, and so on.
 type market struct {
 	*cell
-	random *rand.Rand
-	groups [marketGroups]struct {
-		leader placement.NodeID
-		rate   float64 // requests a second
-		queued uint64
-		served [6]Served
-	}
+	random        *rand.Rand
+	groups        []marketGroup
 	took          time.Duration // by each request
 	cores         [6]float64
 	capacity      float64          // If it is set, a node serves only so many requests a second.
@@ -34,6 +29,13 @@ type market struct {
 	departures    int // These moves were not to the node that the map prefers.
 }
 
+type marketGroup struct {
+	leader placement.NodeID
+	rate   float64 // requests a second
+	queued uint64
+	served [6]Served
+}
+
 // A stall is one node's replica of a market's group.
 type stall struct {
 	*market
@@ -41,11 +43,13 @@ type stall struct {
 	group placement.GroupID
 }
 
-func home(group placement.GroupID) placement.NodeID { return placement.NodeID(1 + group/4) }
+func (m *market) home(group placement.GroupID) placement.NodeID {
+	return placement.NodeID(1 + int(group)*len(all)/len(m.groups))
+}
 
 func (s stall) Group() placement.GroupID    { return s.group }
 func (s stall) Leads() bool                 { return s.groups[s.group].leader == s.node }
-func (s stall) Preferred() placement.NodeID { return home(s.group) }
+func (s stall) Preferred() placement.NodeID { return s.home(s.group) }
 func (s stall) Served() Served              { return s.groups[s.group].served[s.node] }
 
 func (s stall) Successors() []placement.NodeID {
@@ -55,7 +59,7 @@ func (s stall) Successors() []placement.NodeID {
 func (s stall) HandOver(to placement.NodeID) {
 	s.groups[s.group].leader = to
 	s.moves++
-	s.departures += int(wire.Bit(to != home(s.group)))
+	s.departures += int(wire.Bit(to != s.home(s.group)))
 }
 
 func (m *market) LeaderRank(node placement.NodeID) int {
@@ -66,14 +70,16 @@ func (m *market) LeaderRank(node placement.NodeID) int {
 }
 
 // newMarket has had an even load for some seconds. A node of four cores is full at 80,000 small requests a second.
-func newMarket(rate float64) *market {
-	m := &market{cell: newCell(), random: rand.New(rand.NewPCG(1, 2)), cores: [6]float64{0, 4, 4, 4, 4, 4}}
+func newMarket(rate float64) *market { return newMarketOf(marketGroups, rate) }
+
+func newMarketOf(groups int, rate float64) *market {
+	m := &market{cell: newCell(), groups: make([]marketGroup, groups), random: rand.New(rand.NewPCG(1, 2)), cores: [6]float64{0, 4, 4, 4, 4, 4}}
 	for _, n := range all {
 		m.policies[n].host = m
-		m.policies[n].SetGroups(marketGroups)
+		m.policies[n].SetGroups(groups)
 	}
 	for g := range m.groups {
-		m.groups[g].leader = home(placement.GroupID(g))
+		m.groups[g].leader = m.home(placement.GroupID(g))
 	}
 	m.rush(rate, 0, 0)
 	m.run(3 * time.Second)
@@ -83,7 +89,7 @@ func newMarket(rate float64) *market {
 // rush spreads a rate evenly over the groups, and adds another to one of them.
 func (m *market) rush(rate float64, group placement.GroupID, more float64) {
 	for g := range m.groups {
-		m.groups[g].rate = rate / marketGroups
+		m.groups[g].rate = rate / float64(len(m.groups))
 	}
 	m.groups[group].rate += more
 }
@@ -105,7 +111,7 @@ func (m *market) run(length time.Duration) {
 		}
 		for _, n := range all {
 			var replicas []Replica
-			for g := range placement.GroupID(marketGroups) {
+			for g := range placement.GroupID(len(m.groups)) {
 				replicas = append(replicas, stall{m, n, g})
 			}
 			p := m.policies[n]
@@ -178,7 +184,7 @@ func TestARushIsSpreadAtOnceAndStaysSo(t *testing.T) {
 	m.rush(20_000, 0, 0)
 	m.run(5 * time.Second)
 	for g := range placement.GroupID(marketGroups) {
-		if leader := m.groups[g].leader; leader != home(g) {
+		if leader := m.groups[g].leader; leader != m.home(g) {
 			t.Errorf("with the rush over, node %d still leads group %d", leader, g)
 		}
 	}
@@ -194,6 +200,28 @@ func TestAFullNodeGivesGroupsAwayBeforeManyRequestsAreLate(t *testing.T) {
 	}
 	if share := m.late / m.arrived; share > 0.005 {
 		t.Errorf("%.2f%% of the requests were late", 100*share)
+	}
+}
+
+// The busiest of 4,000 trains has a sixth of the requests, and a node is full at 1.4 times its share.
+func TestTheNodesKeepUpWithTrainsThatChangeEveryTwoSeconds(t *testing.T) {
+	const trains, shifts, rate = 4000, 60, 300_000
+	m := newMarketOf(60, 2_500)
+	m.capacity, m.cores = 85_000, [6]float64{0, 4.5, 4.5, 4.5, 4.5, 4.5}
+	demand, all := make([]float64, trains), 0.0
+	for rank := range demand {
+		demand[rank] = math.Pow(float64(rank+1), -1.1)
+		all += demand[rank]
+	}
+	for range shifts {
+		m.rush(0, 0, 0)
+		for _, its := range demand {
+			m.groups[m.random.IntN(len(m.groups))].rate += rate * its / all
+		}
+		m.run(2 * time.Second)
+	}
+	if share := m.late / m.arrived; share > 0.013 || m.moves > 8*shifts {
+		t.Errorf("%.2f%% of the requests were late, after %d moves", 100*share, m.moves)
 	}
 }
 
