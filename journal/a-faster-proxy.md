@@ -1,5 +1,7 @@
 # A faster proxy, for a crowd and for one worker
 
+[A later page](the-proxy-within-10-ms.md) goes on from here.
+
 **The problem.** [Numbered batches](numbered-batches.md) left two targets unmet. A proxy of four cores should serve 150,000 requests a second of the backend load at a write p99 of 10 ms.
 And BullMQ through a proxy should do as many jobs as on a Valkey that syncs every write. Both are nearer now, and **neither is met.**
 
