@@ -5,11 +5,12 @@ The costs are the opening words of what each page says, and few were measured. [
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
-| [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | **Open** | The leader cannot tell those pushes' `SADD` from a copy of the first. |
+| [B3560](bugs/3560-a-warning-took-another-job-for-a-copy.md) | A warning took another of Sidekiq's jobs for a copy | Fixed | A checksum in each warning of a volley over 256 bytes. |
+| [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | Fixed | The push's `SADD` still gets `UNCERTAIN`, but its job is queued. |
 | [B3424](bugs/3424-a-thawed-node-forgets-pieces.md) | A node that pauses within a pipeline runs its start again | Fixed | Such a connection now leaves marks, which delay an equal write by 0.25 s, as those of any late end do. |
 | [B3423](bugs/3423-an-altered-key-came-back-unlisted.md) | A sold seat came back as a hold, with no word | Fixed | If the deploy itself emptied a collection bit by bit, that is listed too, since nothing tells its removals from a sale's. |
-| [B3422](bugs/3422-a-stop-repeats-a-write-before-a-wait.md) | A planned stop repeats a write that a lone wait follows | **Open** | See its page. |
-| [B3421](bugs/3421-a-queues-patience-lets-a-resend-run.md) | The patience for job queues lets a resend run twice | **Open** | See its page. |
+| [B3422](bugs/3422-a-stop-repeats-a-write-before-a-wait.md) | A planned stop repeats a write that a lone wait follows | Mostly fixed | A worker that has just written gets `LOADING` in a stop, in place of a hang-up. |
+| [B3421](bugs/3421-a-queues-patience-lets-a-resend-run.md) | The patience for job queues lets a resend run twice | Mostly fixed | In a numbered database, each write that stalls for 0.85 s can cost an equal one an `UNCERTAIN`. That took 2.7 s before. |
 | [B3420](bugs/3420-a-paused-node-loses-sidekiqs-jobs.md) | A pause of one node makes Sidekiq lose jobs at another | Fixed | About a byte for each tally, and a look into the set for each `SADD` that begins a batch. |
 | [B3406](bugs/3406-a-backup-was-taken-for-a-replica.md) | A backup of an import's source was taken for a replica | Fixed | None. |
 | [B3405](bugs/3405-an-ordinary-script-waited-for-the-audit-log.md) | An admin's ordinary script waited for a failing audit log | Fixed | None. |
@@ -106,7 +107,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3048](bugs/3048-take-over-of-a-live-cluster.md) | A takeover went ahead beside a cell that served | Fixed | A takeover from an archive always takes 10 s longer, and up to 10 s more for every 64 old addresses that drop packets. |
 | [B3047](bugs/3047-match-revives-expired-holds.md) | Putting keys back from a backup lengthened holds | Fixed | A few bytes a group. |
 | [B3046](bugs/3046-an-unproven-restore-exits-0.md) | The restore of a backup that lacked groups exited 0 | Fixed | A script that restores unproven backups on purpose must accept status 3. |
-| [B3045](bugs/3045-a-later-write-without-an-earlier.md) | A restored second has a later write without an earlier one | **Open** | See its page. |
+| [B3045](bugs/3045-a-later-write-without-an-earlier.md) | A restored second has a later write without an earlier one | **Open** | It is fixed at the proxy and at plain addresses, for 41 bytes in each batch while the archive is on. A cluster client carries nothing from one node to the next. |
 | [B3044](bugs/3044-history-time-has-the-change.md) | The time of a change during an election had that change | Fixed | None. |
 | [B3043](bugs/3043-match-undoes-a-refund.md) | Undoing a deploy brought back tickets that had just been refunded | Fixed | The command takes about three seconds longer. |
 | [B3042](bugs/3042-history-is-late-across-groups.md) | The history dated a write across groups too late | Fixed | The walk decodes every outcome, and keeps those that it wants. |
@@ -128,7 +129,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3026](bugs/3026-a-worker-that-left-failed-another.md) | # B3026. A worker that left during its pop made another client's write fail | Fixed | An equal lone write waits for 0.25 s, for 3.5 s at a proxy. |
 | [B3025](bugs/3025-a-resend-at-a-cluster-address-runs-twice.md) | A resend at a cluster address runs twice | **Open** | See its page. |
 | [B3024](bugs/3024-a-killed-proxy-repeats-a-write.md) | A write runs twice if its proxy is killed | **Open** | See its page. |
-| [B3023](bugs/3023-a-deleted-key-returns.md) | An item that is given back creates its deleted list again | **Open** | See its page. |
+| [B3023](bugs/3023-a-deleted-key-returns.md) | An item that is given back creates its deleted list again | Mostly fixed | Two small records a minute for each key that blocking pops take from, and a look for them in each `DEL` and `EXPIRE`. |
 | [B3022](bugs/3022-a-stop-repeated-a-pipeline.md) | A planned stop made a pipeline run twice | Fixed | At a stop, a writer's last replies come up to 0.5 s late, and a bulk load keeps the process for up to 3 s. |
 | [B3021](bugs/3021-a-stop-dropped-replies.md) | A stopping proxy closed before a busy client had read its reply | Fixed | A proxy or node whose pooled clients have just written takes up to 2 s longer to exit, with its plain port closed. |
 | [B3020](bugs/3020-a-subscribers-pop-was-not-given-back.md) | A pop's reply was thrown away with a subscriber's messages | Fixed | None. |

@@ -27,6 +27,9 @@ func (l Level) HasBurdens() bool { return l >= Third }
 // TellsLives reports whether the reply to a pop may have its key's expiry, which only a leader of this level can give back.
 func (l Level) TellsLives() bool { return l >= Fourth }
 
+// CarriesMarks reports whether a reply to a forwarder may have a signed mark, which that then takes to other nodes.
+func (l Level) CarriesMarks() bool { return l >= Fourth }
+
 // HasTallies reports whether a batch may have tallies, by which a leader knows a write that was resent at another node.
 func (l Level) HasTallies() bool { return l >= Fourth }
 
@@ -54,7 +57,7 @@ func (l Level) SharesLoans() bool { return l >= Fourth }
 // ScopesLosses reports whether a loss of messages, and the messages that a group keeps for another, may say whose they are.
 func (l Level) ScopesLosses() bool { return l >= Fourth }
 
-// TellsGiving reports whether a node's burden may say that it has just given a group away.
+// TellsGiving reports whether a node's burden may say that it has just given a group away, or that many clients are connecting to it.
 func (l Level) TellsGiving() bool { return l >= Fourth }
 
 // HasFormerIDs reports whether the map may name several clusters that this one has taken over, and whether backups and the archive list them.

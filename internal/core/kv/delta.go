@@ -23,11 +23,20 @@ type delta struct {
 	committed bool
 	start     *tree.Tree // Until then, these stand in for them, if a RemoveRange or a CopyCollection has made the delta.
 
+	// This is what home held after so many trims. The state changes only before a trim, so a busy key is searched for once for each commit.
+	found   Value
+	foundAt int
+
+	// holder is the number of the latest change to a key that has had this delta. The last of its elements' changes is committed no later.
+	// If that change is undone, a later one has the number, so the delta is only ever retired by one that has it.
+	holder int
+
 	changes  int // The number that are uncommitted.
 	removals int // So many of those remove an element.
 
 	// Most writes are never followed by a question about order, so this is noOrdering until one is asked, or the changes are many.
 	*ordering
+	spare *ordering // This is the last that it has made for a few changes, or nil.
 
 	stamp time.Duration // No element was changed later.
 	walks int           // The number of walks that are under way.
@@ -48,12 +57,35 @@ var (
 func (d *delta) ordered() bool { return d.ordering != &noOrdering }
 
 func (o *Overlay) newDelta(slot uint16) *delta {
+	var d *delta
+	if last := len(o.spare) - 1; last >= 0 {
+		d, o.spare = o.spare[last], o.spare[:last]
+	} else {
+		d = new(delta)
+	}
 	o.deltas++
-	return &delta{over: o, space: o.deltas, slot: slot, ordering: &noOrdering}
+	*d = delta{over: o, space: o.deltas, slot: slot, home: d.home[:0], ordering: &noOrdering, spare: d.spare}
+	return d
+}
+
+// So many deltas are kept for use again, if their keys were no longer than this.
+const spareDeltasMax, spareKeyBytesMax = 256, 256
+
+// retire is for a delta to which no change refers any more.
+func (o *Overlay) retire(d *delta) {
+	if len(o.spare) < spareDeltasMax && cap(d.home) <= spareKeyBytesMax {
+		d.start, d.found, d.ordering = nil, Value{}, &noOrdering
+		if d.spare != nil {
+			d.spare.clear()
+		}
+		o.spare = append(o.spare, d)
+	}
 }
 
 // commitAt notes that the committed state has the collection at a key.
-func (d *delta) commitAt(key []byte) { d.home, d.committed = append(d.home[:0], key...), true }
+func (d *delta) commitAt(key []byte) {
+	d.home, d.committed, d.foundAt = append(d.home[:0], key...), true, d.over.trims-1
+}
 
 func (d *delta) base() tree.Tree {
 	switch {
@@ -66,8 +98,11 @@ func (d *delta) base() tree.Tree {
 }
 
 func (d *delta) stored() Value {
-	h, _ := d.over.committed(d.slot, d.home)
-	return h.value
+	if o := d.over; d.foundAt != o.trims {
+		d.found, _, _ = o.state.slots.at(d.slot).get(d.home)
+		d.foundAt = o.trims
+	}
+	return d.found
 }
 
 // latest returns the last uncommitted change to an element, or nil.
@@ -89,6 +124,29 @@ func (d *delta) order() {
 	if d.ordered() || d.changes == 0 {
 		return
 	}
+	if d.changes > fewChangesMax {
+		d.orderMany()
+		return
+	}
+	if d.spare == nil {
+		d.spare = new(ordering)
+	}
+	d.ordering = d.spare
+	d.ordering.clear()
+	for c := range d.over.elements.all(d.space, 0) {
+		d.index(c.key, c)
+	}
+}
+
+// fewChangesMax is how many changes it is quicker to put in order one at a time, which also makes no garbage.
+const fewChangesMax = 32
+
+func (o *ordering) clear() {
+	o.added.Clear()
+	o.hidden.Clear()
+}
+
+func (d *delta) orderMany() {
 	latest, base := slices.AppendSeq(make([]*change, 0, d.changes), d.over.elements.all(d.space, 0)), d.base()
 	slices.SortFunc(latest, func(a, b *change) int { return bytes.Compare(a.key, b.key) })
 	d.ordering = new(ordering)

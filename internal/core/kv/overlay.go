@@ -22,13 +22,15 @@ type Overlay struct {
 
 	deadlines int // The number that fields have been given.
 
-	deltas space  // The number of deltas made so far.
-	secret uint64 // The seeds of new slots come from this.
+	deltas space    // The number of deltas made so far.
+	spare  []*delta // These are no longer in use.
+	secret uint64   // The seeds of new slots come from this.
 
 	declared bool // It has shown a change to the feeds of some slot.
 
 	crowds map[instant]crowd // See partyOf.
 
+	trims  int // So many times Trim has been called.
 	recent recentKey
 	draft  Draft
 	buffer []byte
@@ -116,7 +118,7 @@ func (o *Overlay) Seal() (entry []byte) {
 
 // Trim lets go of what the state has applied. It must be called between an Apply and the next draft.
 func (o *Overlay) Trim() {
-	o.crowds = nil
+	o.crowds, o.trims = nil, o.trims+1
 	o.recent.forget()
 	if o.deltas > 0 {
 		o.rebase()
@@ -145,11 +147,16 @@ func (o *Overlay) rebase() {
 			d.index(name, nil)
 		}
 	}
+	for i := range keys {
+		if c := &keys[i]; c.delta != nil && c.delta.holder == c.number {
+			o.retire(c.delta)
+		}
+	}
 }
 
 // Shed lets go of the memory that a burst has left. There must be no draft.
 func (o *Overlay) Shed() {
-	o.draft, o.buffer, o.crowds, o.recent = Draft{}, nil, nil, recentKey{}
+	o.draft, o.buffer, o.crowds, o.spare, o.recent = Draft{}, nil, nil, nil, recentKey{}
 	if len(o.entry) == 0 {
 		o.entry = nil
 	}

@@ -7,6 +7,7 @@ package tree
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/harrowgate/tappet/internal/base/prefetch"
 )
@@ -57,6 +58,11 @@ func (t *Tree) Rank(name []byte) (rank int) {
 	return rank + n.search(name).rank
 }
 
+// All yields the elements in order.
+func (t *Tree) All() iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) { t.root.each(yield) }
+}
+
 // Put adds or replaces an element. It copies its arguments, which must not point into the tree.
 func (t *Tree) Put(name, value []byte) { t.change(&edit{name: name, value: value}) }
 
@@ -93,6 +99,15 @@ func (t *Tree) lower() {
 
 // Refit gives up the spare room of a tree that has shrunk and is one leaf. Edits do not, since an unpacked tree is to stay in its buffer.
 func (t *Tree) Refit() { t.root.leaf = refitted(t.root.leaf) }
+
+// Clear takes out all elements. A short tree keeps its memory, unless a fork shares that.
+func (t *Tree) Clear() {
+	kept := t.root.leaf[:0]
+	if t.root.shared || cap(kept) > leafBytesMax {
+		kept = nil
+	}
+	t.root = node{leaf: kept}
+}
 
 // Fork returns a tree with the same elements that can be changed without disturbing t's readers.
 // After that, t itself must not be changed.

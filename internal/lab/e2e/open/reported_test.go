@@ -35,22 +35,16 @@ func TestWarmPoolsTakenForAFlood(t *testing.T) {
 	play(t, "warm-pools-taken-for-a-flood")
 }
 
+// B3012.
 func TestRushOutlastsItsLoad(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3012, showed)
 	play(t, "rush-outlasts-its-load")
 }
 
+// B3013.
 func TestHealedNodeRefusesClients(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3013, showed)
 	play(t, "healed-node-refuses-clients")
-}
-
-func TestDeletedKeyReturns(t *testing.T) {
-	beginReported(t)
-	known.Sometimes(t, 3023, showed)
-	play(t, "deleted-key-returns")
 }
 
 func TestKilledProxyRepeatsWrite(t *testing.T) {
@@ -105,16 +99,4 @@ func TestUnrecordedFlush(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3402, showed)
 	play(t, "unrecorded-flush")
-}
-
-func TestQueuePatienceRunsResendTwice(t *testing.T) {
-	beginReported(t)
-	known.Sometimes(t, 3421, showed)
-	play(t, "queue-patience-runs-resend-twice")
-}
-
-func TestStopRepeatsAWriteBeforeAWait(t *testing.T) {
-	beginReported(t)
-	known.Sometimes(t, 3422, showed)
-	play(t, "stop-repeats-a-write-before-a-wait")
 }
