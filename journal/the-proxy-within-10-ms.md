@@ -101,6 +101,11 @@ One deep pipeline may have lost something, since its loop now also does the work
 
 **A node's own plain address gains too.** We sent 60,000 requests a second, without TLS, to one of three nodes. The write p50 and p99 were 6.6 and 45 ms before (0.7%), and 3.2 and 18 with twins alone (1.0%, under `perf`).
 
+**One test failed three times, and we explained only one of those.** `TestRedisCLILoadsTwoMillionSeatsThroughOneAddress` ran its five nodes on three cores at idle priority, and on a disk that other loads shared. It passed four runs of seven with twins, and all four without.
+We kept the logs of the last failure, in which all five nodes said at the same moment that their disks had stopped. A compiler was using the same cores during the first, and the second's logs were not kept.
+We then ran the two builds side by side on those cores. The test took 55.8 and 55.9 s. An endless pipeline of the same writes ran twice for 30 s: with twins it made 5% and 7% more progress, and its longest silences were 0.65 and 0.40 s, against 0.67 and 0.44.
+Both builds gave errors in the first of those runs, 6,561 with twins and 1,000 without, and neither did in the second. So the old build fails there too, and we found no stall that twins add.
+
 ## What lost
 
 | Option | Result |
