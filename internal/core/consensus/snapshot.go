@@ -70,11 +70,13 @@ func (r *Replica) restOn(c *Checkpoint) {
 
 // TrimLog forgets the oldest applied entries until the rest fit. A follower that needs them gets a snapshot.
 func (r *Replica) TrimLog(bytesMax int64) {
-	r.endSteady() // the library has yet to read what it has not applied
 	r.process()
-	index := r.applied.Index // or less, if a base is to come that needs them
+	index := r.applied.Index // or less, if a base is to come that needs them, or the library has yet to read them
 	if r.provisional() {
 		index = r.snapshot.Index
+	}
+	if r.steady.on {
+		index = min(index, r.steady.applied)
 	}
 	needed := r.neededToCatchUp(index)
 	bytesMax = r.makeRoomForTail(needed, bytesMax)

@@ -13,7 +13,7 @@ import (
 
 // This is the leader's side of follow.go. Nearly all that a leader does is to send its next entry to followers that have the one
 // before, and to commit what a majority has acknowledged. For each entry the library makes a dozen messages, all of them garbage.
-// So between ticks, a steady leader does that much itself. Before the library is shown anything else, it is shown those
+// So between heartbeats, a steady leader does that much itself. Before the library is shown anything else, it is shown those
 // entries as one proposal, and each member's last acknowledgement. It then commits the same entries, which store checks.
 
 // steady is what the library has yet to be shown. It is the zero value unless the replica leads.
@@ -24,6 +24,7 @@ type steady struct {
 	own     flow   // This is the leader's own disk.
 	news    bool   // An acknowledgement has come since the last look at what is committed.
 	latest  []*pb.Entry
+	applied uint64 // The library has applied the log up to this index, and may yet read the rest.
 }
 
 // A flow is one member's part in a steady leadership.
@@ -60,8 +61,14 @@ func (r *Replica) beginSteady() bool {
 		open := membership.ID(id) == r.id || p.State == tracker.StateReplicate && !p.MsgAppFlowPaused && p.Next == last+1
 		*r.flowOf(membership.ID(id)) = flow{open: open, acked: p.Match, after: last, sent: last}
 	})
-	r.steady.on = true
+	r.steady.on, r.steady.applied = true, r.applied.Index
 	return true
+}
+
+// putsOffTick reports whether the leader stays steady through this tick. The library has nothing to do before
+// its next heartbeat, and to bring it up to date at every tick was a seventh of a node's garbage.
+func (r *Replica) putsOffTick() bool {
+	return r.steady.on && r.host.Ticks()%heartbeatTicks != 0 && r.lead.owedTicks < heartbeatTicks-1
 }
 
 // proposeSteadily reports whether it has taken the entry.

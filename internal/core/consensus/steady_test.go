@@ -86,12 +86,25 @@ func TestASteadyLeaderSendsEachEntryOnce(t *testing.T) {
 		r.commitWith(r.config.Voters[1:3]...)
 	}
 	r.expect(r.steady.entries == 3 && r.Idle(), "the library has yet to see %d entries, and %v is applied", r.steady.entries, r.applied)
-	r.tick(1)
+	r.tick(heartbeatTicks)
 	entries := 0
 	for _, m := range r.take(Append) {
 		entries += len(m.Entries)
 	}
 	r.expect(entries == 3*4 && r.raft.BasicStatus().GetCommit() == r.commit, "it sent %d entries, or the library has not caught up", entries)
+}
+
+func TestALeaderStaysSteadyUntilEachHeartbeat(t *testing.T) {
+	r := newSteadyRig(t)
+	for range 3 * electionTicks {
+		r.propose()
+		r.commitWith(r.config.Voters[1:]...)
+		r.tick(1)
+		r.TrimLog(0)
+		due, beats := r.ticks%heartbeatTicks == 0, len(r.take(Heartbeat))
+		r.expect(r.Leads() && due == (beats == 4) && due == (r.steady.entries == 0), "at tick %d it sent %d heartbeats, and the library has yet to see %d entries", r.ticks, beats, r.steady.entries)
+		r.expect(r.log.base.Index == r.raft.BasicStatus().Applied, "at tick %d the log begins after %d", r.ticks, r.log.base.Index)
+	}
 }
 
 func TestASteadyLeaderSendsASilentFollowerOnlySoMuch(t *testing.T) {
