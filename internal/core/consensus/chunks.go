@@ -13,7 +13,13 @@ type chunks struct {
 	open     chunk
 	filled   []chunk // The oldest is first.
 	finished uint64  // The machine has finished with the entries up to this index.
-	lent     []entry // The Entries that it has been given since then lie here.
+	lent     lent
+}
+
+// lent has the lists of the Entries that the machine has been given since it last finished.
+type lent struct {
+	entries []logged
+	pieces  [][]byte
 }
 
 type chunk struct {
@@ -21,8 +27,8 @@ type chunk struct {
 	last uint64 // This is the index of its latest entry. Any with a higher one has been replaced.
 }
 
-// keep returns a copy of an entry's data, which lasts until the entry has been both trimmed and finished with.
-func (l *log) keep(index uint64, data []byte) []byte {
+// keep copies an entry's data to the end of a buffer. The copy lasts until the entry has been both trimmed and finished with.
+func (l *log) keep(index uint64, data []byte) (buffer []byte) {
 	open := &l.open
 	if len(data) > chunkBytesMax {
 		return slices.Clone(data)
@@ -31,11 +37,11 @@ func (l *log) keep(index uint64, data []byte) []byte {
 		l.replaceChunk(len(data))
 	}
 	open.data, open.last = append(open.data, data...), index
-	kept := open.data[len(open.data)-len(data):]
+	buffer = open.data
 	if len(open.data) == cap(open.data) { // Otherwise it would outlast its entries.
 		l.closeChunk()
 	}
-	return kept
+	return buffer
 }
 
 func (l *log) closeChunk() {
@@ -71,6 +77,7 @@ func (l *log) forgetChunks(oldest int) {
 
 // Finished says that the machine keeps none of the Entries that it has been given.
 func (r *Replica) Finished() {
-	clear(r.log.lent)
-	r.log.finished, r.log.lent = r.applied.Index, r.log.lent[:0]
+	l := &r.log
+	clear(l.lent.pieces)
+	l.finished, l.lent = r.applied.Index, lent{l.lent.entries[:0], l.lent.pieces[:0]}
 }

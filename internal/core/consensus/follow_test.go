@@ -16,7 +16,7 @@ import (
 // onDisk describes what a restart would find.
 func (r *rig) onDisk(t *rapid.T) string {
 	s, changeBefore := r.replay()[7], uint64(0)
-	for i, e := range s.log.entries {
+	for i, e := range s.log.opened() {
 		if e.kind == pb.EntryNormal {
 			continue
 		}
@@ -25,7 +25,7 @@ func (r *rig) onDisk(t *rapid.T) string {
 		}
 		changeBefore = s.log.base.Index + 1 + uint64(i)
 	}
-	return fmt.Sprint(s.term, s.vote, s.log.entries)
+	return fmt.Sprint(s.term, s.vote, s.log.opened())
 }
 
 // A pretender says what some leader of its term might. Its log starts after the founding position.

@@ -35,8 +35,9 @@ func (e entry) size() int64 { return int64(len(e.data)) + entryBytesOverhead }
 // only at a restart.
 type log struct {
 	base    Position // of the entry before entries[0]
-	entries []entry
-	memory  fifo.Memory[entry]
+	entries []logged
+	memory  fifo.Memory[logged]
+	pieces  pieces
 	bytes   int64
 	chunks
 }
@@ -47,6 +48,9 @@ func (l *log) last() Position {
 	}
 	return l.base
 }
+
+// at returns an entry that the log has.
+func (l *log) at(index uint64) entry { return l.pieces.open(l.entries[index-l.base.Index-1]) }
 
 // termAt returns 0 for an index that is outside the log and its base.
 func (l *log) termAt(index uint64) uint64 {
@@ -72,10 +76,12 @@ func (l *log) append(entries []*pb.Entry) error {
 	for _, e := range l.entries[kept:] {
 		l.bytes -= e.size()
 	}
-	clear(l.entries[kept:])
-	l.entries = l.entries[:kept]
+	if kept < uint64(len(l.entries)) {
+		l.entries = l.entries[:kept]
+		l.pieces.fit(l.entries)
+	}
 	for _, e := range entries {
-		added := entry{e.GetTerm(), e.GetType(), l.keep(e.GetIndex(), e.Data)}
+		added := l.pieces.add(e, l.keep(e.GetIndex(), e.Data))
 		l.entries, l.bytes = l.memory.Append(l.entries, added), l.bytes+added.size()
 	}
 	return nil
@@ -86,9 +92,9 @@ func (l *log) trim(index uint64, bytesMax int64) {
 	l.shedChunks()
 	for l.bytes > bytesMax && l.base.Index < index {
 		l.base, l.bytes = Position{l.entries[0].term, l.base.Index + 1}, l.bytes-l.entries[0].size()
-		l.entries[0] = entry{}
 		l.entries = l.entries[1:]
 	}
+	l.pieces.fit(l.entries)
 }
 
 // bytesIn is the size of the entries of (lo, hi].
@@ -109,11 +115,11 @@ func (l *log) sliceIn(b *boxes, lo, hi, bytesMax uint64) []*pb.Entry {
 	n := 0
 	for bytes := uint64(0); n < len(entries); n++ {
 		// A term's first entry is empty, and goes along with a large probe instead of waiting a round trip for its answer.
-		if bytes += uint64(entries[n].size()); bytes > bytesMax && n > 0 && len(entries[n].data) > 0 {
+		if bytes += uint64(entries[n].size()); bytes > bytesMax && n > 0 && entries[n].bytes > 0 {
 			break
 		}
 	}
-	return b.pack(lo, n, func(i int) entry { return entries[i] })
+	return b.pack(lo, n, func(i int) entry { return l.pieces.open(entries[i]) })
 }
 
 // storage shows a replica to the library.

@@ -154,7 +154,8 @@ func convert[To, From ~uint64](from []From) (to []To) {
 // LatestVoters returns the voters as they will be if all of the log is committed.
 func (s *Stored) LatestVoters() []membership.ID {
 	voters := slices.Clone(s.config.Voters)
-	for _, e := range s.log.entries {
+	for _, kept := range s.log.entries {
+		e := s.log.pieces.open(kept)
 		if e.kind == pb.EntryNormal {
 			continue
 		}

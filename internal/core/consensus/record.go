@@ -84,8 +84,8 @@ func (s *Stored) Proposed() iter.Seq2[uint64, []byte] { return s.proposedUpTo(s.
 
 func (s *Stored) proposedUpTo(index uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		for i, e := range s.log.entries[:index-s.log.base.Index] {
-			if e.kind == pb.EntryNormal && !yield(s.log.base.Index+1+uint64(i), e.data) {
+		for at := s.log.base.Index + 1; at <= index; at++ {
+			if e := s.log.at(at); e.kind == pb.EntryNormal && !yield(at, e.data) {
 				return
 			}
 		}

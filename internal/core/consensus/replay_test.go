@@ -74,7 +74,7 @@ func TestALogSaysTheSameWhereverItBegins(t *testing.T) {
 			for _, s := range []*Stored{r.replayBut(i, -1), r.replayBut(0, i)} {
 				r.expect(s != nil || uint64(i+1) >= r.BaseBatch(), "it needs record %d, from before its base", i)
 				same := s == nil || s.holding() == whole.holding() && s.commit == whole.commit &&
-					slices.EqualFunc(s.log.entries, whole.log.entries, func(a, b entry) bool { return a.term == b.term && slices.Equal(a.data, b.data) })
+					slices.EqualFunc(s.log.opened(), whole.log.opened(), func(a, b entry) bool { return a.term == b.term && slices.Equal(a.data, b.data) })
 				r.expect(same, "without record %d, it is another replica", i)
 			}
 		}

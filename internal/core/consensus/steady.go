@@ -83,7 +83,7 @@ func (r *Replica) proposeSteadily(data []byte) bool {
 	last, e := r.log.last(), s.latest[0]
 	*e.Term, *e.Index, e.Data = r.term, last.Index+1, data
 	must(r.log.append(s.latest))
-	e.Data = r.log.entries[len(r.log.entries)-1].data
+	e.Data = r.log.at(*e.Index).data
 	r.writeEntries(s.latest)
 	s.entries, s.bytes = s.entries+1, s.bytes+bytes
 

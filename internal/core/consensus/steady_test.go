@@ -133,7 +133,7 @@ func TestAChunkIsUsedAgainOnlyOnceTrimmedAndFinishedWith(t *testing.T) {
 		l := log{chunks: chunks{finished: 1}}
 		add := func(fill byte) []byte {
 			must(l.append(raftEntries(l.last().Index+1, 1, func(int) entry { return entry{data: bytes.Repeat([]byte{fill}, chunkBytesMax)} })))
-			return l.entries[len(l.entries)-1].data
+			return l.at(l.last().Index).data
 		}
 		add(1)
 		add(2)

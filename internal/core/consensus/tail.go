@@ -96,7 +96,7 @@ func (r *Replica) Tail(after uint64) Entries {
 	if after == foundingPosition.Index && r.log.termAt(after) != foundingPosition.Term { // It was founded again, and its reader would take its state for empty.
 		after = min(after+1, r.applied.Index)
 	}
-	return Entries{after, r.log.entries[after-r.log.base.Index : r.applied.Index-r.log.base.Index]}
+	return Entries{after, r.log.entries[after-r.log.base.Index : r.applied.Index-r.log.base.Index], r.log.pieces}
 }
 
 // HasTail reports whether Tail would yield some entries, and leave none out.
