@@ -23,7 +23,18 @@ func remembered(s *group.Stored) string {
 	v := reflect.ValueOf(s.Stored).Elem()
 	log := v.FieldByName("log")
 	return fmt.Sprint(s.ID(), v.FieldByName("term"), v.FieldByName("vote"), v.FieldByName("commit"),
-		log.FieldByName("base"), log.FieldByName("entries"), s.State.Digest())
+		log.FieldByName("base"), entriesOf(log), s.State.Digest())
+}
+
+// entriesOf returns the term, the kind and the data of each. Where in memory that data lies depends on how the log was read.
+func entriesOf(log reflect.Value) (all []any) {
+	pieces := log.FieldByName("pieces")
+	for _, e := range log.FieldByName("entries").Seq2() {
+		piece := pieces.FieldByName("all").Index(int(e.FieldByName("piece").Int() - pieces.FieldByName("first").Int()))
+		data := piece.Bytes()[e.FieldByName("start").Uint():][:e.FieldByName("bytes").Uint()]
+		all = append(all, e.FieldByName("term").Uint(), e.FieldByName("kind").Uint(), data)
+	}
+	return all
 }
 
 // harm damages one file of the store: a bit, a block, its end or all of it; by zeros, by another block, or by its own past.
