@@ -234,6 +234,9 @@ func (m *Map) adopt(s *Shape) {
 		switch g := &m.Groups[id]; {
 		case id < len(s.Groups) && s.Groups[id].State != Retired:
 			g.State, g.Gave, g.Took = s.Groups[id].State, s.Groups[id].Gave, s.Groups[id].Took
+			if !s.Groups[id].Founding { // Its mirror has committed the cut. It may now have slots, and this site's own cuts must have it (S2).
+				g.Founding = nil
+			}
 		case id < len(s.Groups) || m.Site.Open():
 			*g = Group{State: Retired, Epoch: g.Epoch}
 		}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,21 @@ func TestAStandbyKeepsItsSpareGroupsUntilItOpens(t *testing.T) {
 	}
 	if m.Version <= primary.Version || m.FirstMark() <= m.Site.Cut {
 		t.Errorf("it goes on from version %d and mark %d", m.Version, m.FirstMark())
+	}
+}
+
+// B3540
+func TestAMirrorThatIsInAWholeCutIsInTheSitesOwnCuts(t *testing.T) {
+	primary, m := foundSite(t, 4), foundSite(t, 4)
+	primary.Groups[4].Founding = &Founding{}
+	for id := 3; id <= 4; id++ { // The controller has yet to see that these commit.
+		m.Groups[id].Founding = &Founding{Voters: []ReplicaID{1, 2, 3}}
+	}
+	if err := m.ChangeSite(SiteChange{To: Site{Role: Primary}, Shape: primary.Shape()}, NewView(m, 0)); err != nil {
+		t.Fatal(err)
+	}
+	if listed := m.Shape().Listed(); !slices.Equal(listed, []GroupID{1, 2, 3}) {
+		t.Errorf("its cuts would have the groups %v", listed)
 	}
 }
 
