@@ -2,12 +2,14 @@ package front
 
 import (
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/leading"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/net/security"
@@ -21,15 +23,18 @@ const (
 	connectionParts = 16
 	// A client must have logged in within so many bytes of commands.
 	strangerBytesMax = 4 << 10
+	// A loop that leaves a request unread for so long has more than it can do.
+	queuedLong = 100 * time.Millisecond
 )
 
 // A census counts the connections that have logged in. The door keeps it, so that to be refused costs the loop nothing.
 type census struct {
-	all    atomic.Int64
-	closed atomic.Int64 // of those, the ones that count only until their calls are answered
-	waits  atomic.Int64 // of those, the ones whose command may wait at a leader, on a connection of its own
-	mu     sync.Mutex
-	of     map[origin]int
+	all               atomic.Int64
+	closed            atomic.Int64  // of those, the ones that count only until their calls are answered
+	waits             atomic.Int64  // of those, the ones whose command may wait at a leader, on a connection of its own
+	admitted, refused atomic.Uint64 // since the start
+	mu                sync.Mutex
+	of                map[origin]int
 }
 
 func (c *census) open() int { return int(max(0, c.all.Load()-c.closed.Load())) }
@@ -41,6 +46,21 @@ func (c *census) add(from origin, n int) (all, own int) {
 		delete(c.of, from)
 	}
 	return int(c.all.Add(int64(n))), c.of[from]
+}
+
+// Door counts the clients who have logged in at any of the process's addresses. Strangers have no say in who leads, so it leaves them out.
+func (s *Server) Door() leading.Door {
+	return leading.Door{Admitted: s.connections.admitted.Load(), Refused: s.connections.refused.Load()}
+}
+
+// probesFor says how the kernel finds out that the client of an idle connection has gone, as it may during a cut (B3013). All who have
+// gone may come again at once, and two thirds of the room is enough for that. So those beyond the first third get less time.
+// A connection is not idle until its replies are acknowledged, so none of those is lost in this way.
+func probesFor(open, most int) net.KeepAliveConfig {
+	if open > most/3 {
+		return net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 5}
+	}
+	return net.KeepAliveConfig{Enable: true, Idle: 8 * time.Second, Interval: 2 * time.Second, Count: 7}
 }
 
 // greet takes a new client as far as a loop, which it reaches only once it has logged in.
@@ -74,16 +94,27 @@ func (s *Server) greet(guest *lobby.Guest) {
 	guest.Admit()
 	c.origin = origin{tcp.Source(guest), c.login}
 	most := s.connectionsAllowed()
-	if all, own := s.connections.add(c.origin, 1); most-all < min(own-1, most/connectionParts) {
+	all, own := s.connections.add(c.origin, 1)
+	_ = guest.SetKeepAliveConfig(probesFor(all, most)) // It fails only for a connection that has ended.
+	if most-all < min(own-1, most/connectionParts) {
 		s.dropped.Add(1)
+		s.connections.refused.Add(1)
 		guest.SetDeadline(time.Now().Add(s.config.tick))
 		c.stream.Write(resp.AppendError(nil, "ERR max number of clients reached"))
 		guest.Close()
 	} else if c.socket.Detach() == nil && c.send(replies) == nil && s.emptiest().adopt(c) {
+		s.connections.admitted.Add(1)
 		return
 	}
 	s.connections.add(c.origin, -1)
 	c.socket.Release()
+}
+
+// checkWaitForGo has newcomers wait if this connection's request has. One that has other calls under way may only be waiting for those.
+func (c *conn) checkWaitForGo() {
+	if c.loop.now-c.readableAt >= queuedLong && c.readable && c.head == nil && !c.paused {
+		c.server.config.Lobby.Yield()
+	}
 }
 
 // awaitLogin answers a stranger until it has logged in or has had its chance. It returns

@@ -168,6 +168,7 @@ func CheckFlush(args [][]byte) error {
 
 func flushDatabase(c *Call, args [][]byte) error {
 	c.Flush()
+	c.noteFlush(c.Slot())
 	c.Reply.OK()
 	return CheckFlush(args)
 }
