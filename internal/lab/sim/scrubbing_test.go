@@ -307,7 +307,7 @@ func (m *machine) strayValue() string {
 func TestAReplicaGoesWrongAmidRestarts(t *testing.T) {
 	t.Parallel()
 	var named int
-	scenarios(t, 4, with(five, func(s *settings) { s.logBytes = 2 << 10 }), func(c stage) {
+	scenarios(t, 16, with(five, func(s *settings) { s.logBytes = 2 << 10 }), func(c stage) {
 		each(func(m *machine) { m.diverged = true }, c.machines...) // A snapshot may spread what no round has found yet.
 		c.compareEverySecond()
 		var value string
