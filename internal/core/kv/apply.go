@@ -141,7 +141,7 @@ func (s *State) editRun(e *Effect) (left *Effect) {
 		}
 	}
 	if v.Large != nil && v.Type != String && !s.expired(expiry) {
-		slot.keys.changed.markEdits(e.Key, s.window.run(e, left), elements.Size())
+		slot.keys.changed.markEdits(e.Key, s.window, e, left, elements.Size())
 	} else {
 		slot.keys.changed.markLarge(e.Key, nil)
 	}

@@ -107,13 +107,13 @@ func (c *tableChanges) markLarge(key, edits []byte) {
 	c.larges[string(key)] = edits
 }
 
-// markEdits notes the effects that have been applied to a key's large collection, which now has so many bytes.
-func (c *tableChanges) markEdits(key []byte, effects iter.Seq[*Effect], size int) {
+// markEdits notes the part of a run that has been applied to a key's large collection, which now has so many bytes.
+func (c *tableChanges) markEdits(key []byte, w window, from, until *Effect, size int) {
 	edits, changed := c.larges[string(key)]
 	if c.whole || changed && edits == nil {
 		return
 	}
-	for e := range effects {
+	for e := from; e != until; e = w.after(e) {
 		edits = Effect{Kind: e.Kind, Slot: e.Slot, Name: e.Name, Value: e.Value, N: e.N}.append(edits)
 	}
 	if len(edits) > size/editsParts {

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
 )
 
 // A window is the effects that have been decoded ahead. Their keys are fetched into the cache together, and all the edits of
@@ -27,14 +26,6 @@ func (w window) after(e *Effect) *Effect {
 		return nil
 	}
 	return &w[e.next]
-}
-
-// run yields the edits from one on, up to another or nil.
-func (w window) run(from, until *Effect) iter.Seq[*Effect] {
-	return func(yield func(*Effect) bool) {
-		for e := from; e != until && yield(e); e = w.after(e) {
-		}
-	}
 }
 
 // link joins edits into runs, and appends the places of the effects that begin one or stand alone.
