@@ -75,6 +75,7 @@ One train was offered 200,000 a second, with `--nodes 3 --cores-per-node 4 --gro
 | Steal time | 1.0% | 0.6% | 3.8% | 5.1% | 1.5% | 0.3% |
 
 That rate is at the edge: once a backlog forms, holds pile up, the train sells out, and the run does not recover. The results follow the host's speed, but three pairs cannot rule out a loss, and we had no time to trace one.
+In one more pair, at 150,000, the new build had a write p99 of 7.5 ms with 2.1% steal time, and the old one 226 ms with 10.3%. An earlier run of the old one had 19 ms with 1.1%.
 
 ## What we left out
 
