@@ -42,7 +42,7 @@ func (c *Client) answered(call *Call, from *node, r *Reply) {
 		}
 		c.budget.earn(replyBytes)
 		c.acknowledge(call, replyBytes)
-		call.Outcome, call.answeredBy, call.EndsOnLoop = Done, from, r.onLoop && call.outbox == nil
+		call.Outcome, call.answeredBy = Done, from
 		c.end(call)
 		return
 	}

@@ -58,11 +58,9 @@ type Call struct {
 
 	Caller   int         // Unless it is 0, it chooses the connection.
 	Deadline time.Time   // If it is zero, Options.Timeout applies.
-	Finished func(*Call) // It is called once, on a goroutine of the client or in Loop.Read, and must not block.
-	Loop     *Loop       // If it is set, only that loop may give the call to GoAll.
+	Finished func(*Call) // It is called once, on a goroutine of the client, and must not block.
 
 	Result
-	EndsOnLoop bool // It is done, and Finished is called by its own loop's Read.
 
 	// At any moment a call is in one place: a link's queue, the resting list, or
 	// the hands of one goroutine. Whoever holds it there owns these fields.
@@ -105,7 +103,7 @@ func (c *Client) begin(call *Call, now time.Time) bool {
 }
 
 func (call *Call) reset(now time.Time, timeout time.Duration) {
-	call.Result, call.cause, call.guess, call.EndsOnLoop = Result{}, nil, nil, false
+	call.Result, call.cause, call.guess = Result{}, nil, nil
 	if call.Deadline.IsZero() {
 		call.state.Begin(now, now.Add(timeout))
 	} else {

@@ -215,27 +215,7 @@ func TestCallsGatherOnlyBehindEarlierOnes(t *testing.T) {
 		for _, ago := range c.unanswered {
 			l.sent.push(attempt{at: now.Add(-ago)})
 		}
-		if got := max(0, l.gather(now, false)); got != c.want {
-			t.Errorf("%s: gathers for %v, not %v", name, got, c.want)
-		}
-	}
-}
-
-func TestATwinGathersLongerWhileItsLoopIsBehind(t *testing.T) {
-	for name, c := range map[string]struct {
-		owed, unsent int
-		isBehind     bool
-		want         time.Duration
-	}{
-		"a few callers":       {crowdMin/4 - 1, 1, true, 0},
-		"its part of a crowd": {crowdMin / 4, 1, false, crowdMin * gapPerCall},
-		"a loop that is full": {crowdMin / 4, 1, true, behindGap},
-		"a full packet":       {1000, packetCalls, true, 0},
-	} {
-		now := time.Now()
-		l := &link{node: &node{client: new(Client)}, loop: &Loop{Count: 4}, takesNumbers: true, usedAt: now}
-		l.sent.items, l.unsent.items = make([]attempt, c.owed), make([]*Call, c.unsent)
-		if got := l.gather(now, c.isBehind); got != c.want {
+		if got := max(0, l.gather(now)); got != c.want {
 			t.Errorf("%s: gathers for %v, not %v", name, got, c.want)
 		}
 	}

@@ -100,7 +100,7 @@ func (l *link) openLane(slot uint16, known pace, now time.Time) {
 	n.mu.Lock()
 	if s.byGroup[group] == nil {
 		if len(s.links) < lanesMax {
-			s.links = append(s.links, n.newLink(&link{lanes: s, isLane: true}))
+			s.links = append(s.links, n.newLink(s, true))
 		}
 		s.byGroup[group] = s.links[len(s.byGroup)%lanesMax]
 	}

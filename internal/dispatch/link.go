@@ -33,11 +33,6 @@ type link struct {
 	connected atomic.Bool // conn is set
 	receiving atomic.Bool // part of a reply has come
 
-	twins     [LoopsMax]atomic.Pointer[link]
-	loop      *Loop       // It is set if this is a twin.
-	hasPlace  atomic.Bool // It counts in Loop.twins.
-	isHolding bool        // It is in Loop.holding. Only the loop uses this.
-
 	mu           sync.Mutex
 	running      bool        // a goroutine is dialling or writing
 	conn         *connection // nil between connections
@@ -63,8 +58,8 @@ func (l *link) queue(calls ...*Call) {
 	signal(l.wake)
 }
 
-// add is queue without waking the writer.
-func (l *link) add(calls []*Call) (backlog int) {
+// add is queue without waking the writer. It returns the present connection, if there is one.
+func (l *link) add(calls []*Call) (_ *connection, backlog int) {
 	c := l.node.client
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -80,7 +75,7 @@ func (l *link) add(calls []*Call) (backlog int) {
 		l.running = true
 		go l.run()
 	}
-	return l.backlog()
+	return l.conn, l.backlog()
 }
 
 // ask queues a question of the client's own.
@@ -101,7 +96,6 @@ func (l *link) run() {
 		l.mu.Lock()
 		if l.unsent.len() == 0 || c.ctx.Err() != nil { // A question may be queued just after the patrol has ended.
 			l.running = false
-			l.leavePlace()
 			l.mu.Unlock()
 			return
 		}
@@ -111,9 +105,6 @@ func (l *link) run() {
 		conn, err := c.connect(c.ctx, l.node.addr, c.cluster)
 		if err == nil && l.lanes.spanning {
 			err = conn.waiveOrder(max(c.options.AttemptTimeout, time.Second))
-		}
-		if err == nil && l.loop != nil {
-			err = l.attach(conn)
 		}
 		if err == nil {
 			l.serve(conn)
@@ -132,7 +123,6 @@ type connection struct {
 	net.Conn
 	intake  intake
 	from    *bufio.Reader
-	tap     *tap   // It is set if a loop reads the connection.
 	cluster string // the mark of the node's
 	isPlain bool
 	isProxy bool
@@ -291,7 +281,7 @@ func (l *link) serve(conn *connection) {
 	readDone := make(chan struct{})
 	go func() {
 		defer close(readDone)
-		cause = l.read(conn)
+		cause = l.read(conn.from, &conn.intake)
 		conn.Close()
 	}()
 	l.write(conn, readDone)
@@ -317,46 +307,35 @@ func (l *link) serve(conn *connection) {
 	}
 }
 
-// read returns why the connection has ended.
-func (l *link) read(conn *connection) (err error) {
-	if conn.tap != nil {
-		return conn.tap.keepReading()
-	}
-	for r := new(Reply); err == nil; {
-		err = l.readOne(r, conn.from, &conn.intake, false)
-	}
-	return err
-}
-
-// readOne reads a reply, and acts on it.
-func (l *link) readOne(r *Reply, from *bufio.Reader, in *intake, onLoop bool) error {
+func (l *link) read(from *bufio.Reader, in *intake) error {
 	defer in.endReply()
-	number, err := readNumber(from)
-	if err == nil {
-		l.receiving.Store(true)
-		err = l.readReply(r, number, from, in)
-		l.receiving.Store(false)
-	}
-	if err != nil {
-		return err
-	}
-	l.mu.Lock()
-	call, wasOldest, found := l.sent.answer(number)
-	if !found {
+	var r Reply
+	for ; ; in.endReply() {
+		number, err := readNumber(from)
+		if err == nil {
+			l.receiving.Store(true)
+			err = l.readReply(&r, number, from, in)
+			l.receiving.Store(false)
+		}
+		if err != nil {
+			return err
+		}
+		l.mu.Lock()
+		call, wasOldest, found := l.sent.answer(number)
+		if !found {
+			l.mu.Unlock()
+			return fmt.Errorf("a reply to no request: %s", r.text)
+		}
+		l.replies++
+		l.answered = l.answered || wasOldest && r.kind != '-' // The other groups' replies must not hide one that has stalled.
+		if r.kind == '-' && tellsOfAnElection(r.text) {
+			l.load.noteElection()
+		}
 		l.mu.Unlock()
-		return fmt.Errorf("a reply to no request: %s", r.text)
+		if call != nil {
+			l.node.client.answered(call, l.node, &r)
+		}
 	}
-	l.replies++
-	l.answered = l.answered || wasOldest && r.kind != '-' // The other groups' replies must not hide one that has stalled.
-	if r.kind == '-' && tellsOfAnElection(r.text) {
-		l.load.noteElection()
-	}
-	l.mu.Unlock()
-	if call != nil {
-		r.onLoop = onLoop
-		l.node.client.answered(call, l.node, r)
-	}
-	return nil
 }
 
 // readReply reads what follows a reply's number, with the outbox that may come first.

@@ -35,7 +35,7 @@ func (c *Client) PassOn(outbox resp.Outbox, deadline time.Time, done func(settle
 	c.relay(outbox, new(Call), deadline, done)
 }
 
-// relay has as much time as the call that brought the outbox. It never calls done itself, since a loop may call it, and done may wait for that loop.
+// relay has as much time as the call that brought the outbox.
 func (c *Client) relay(outbox resp.Outbox, from *Call, deadline time.Time, done func(settled bool)) {
 	var left atomic.Int64
 	var unsettled atomic.Bool
@@ -69,9 +69,7 @@ func (c *Client) relay(outbox resp.Outbox, from *Call, deadline time.Time, done 
 		end()
 	}
 	hasRoom := c.outboxBytes.Add(bytes) <= outboxBytesMax
-	if left.Store(int64(max(len(batches), 1))); len(batches) == 0 {
-		c.endings.add(end)
-	}
+	left.Store(int64(len(batches)) + 1)
 	for _, b := range batches {
 		reportLoss := func(cause error) {
 			// A report covers only the channels that its user has now, so the group that keeps the messages must deliver them.
@@ -87,6 +85,7 @@ func (c *Client) relay(outbox resp.Outbox, from *Call, deadline time.Time, done 
 			reportLoss(nil)
 		}
 	}
+	end()
 }
 
 // A committedSender is that of a request which has run. Its messages are still worth sending once it has left.

@@ -114,7 +114,6 @@ func (l *link) inspect(now time.Time, unmet int, withdrawn []*Call) (_ []*Call, 
 		l.mu.Unlock()
 		return withdrawn, false
 	}
-	l.checkNeglect(now)
 	trouble := l.trouble(now)
 	var hungUp *connection
 	if l.sent.len() > 0 && now.Sub(owedSince) > c.options.AttemptTimeout && now.Sub(l.heardAt) > c.options.AttemptTimeout {

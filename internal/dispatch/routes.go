@@ -69,10 +69,7 @@ func (n *node) linkFor(call *Call, now time.Time) *link {
 		i += n.client.options.linksOfAKind()
 	}
 	usual := n.link(i)
-	if lane := usual.laneFor(call, now); lane != nil {
-		return lane
-	}
-	return usual.twinFor(call.Loop)
+	return cmp.Or(usual.laneFor(call, now), usual)
 }
 
 func (n *node) link(i int) *link {
@@ -82,15 +79,13 @@ func (n *node) link(i int) *link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.links[i].Load() == nil {
-		n.links[i].Store(n.newLink(&link{lanes: n.lanesOf(i)}))
+		n.links[i].Store(n.newLink(n.lanesOf(i), false))
 	}
 	return n.links[i].Load()
 }
 
-// newLink completes a link, and shows it to the patrol.
-func (n *node) newLink(l *link) *link {
-	c := n.client
-	l.node, l.wake = n, make(chan struct{}, 1)
+func (n *node) newLink(s *lanes, isLane bool) *link {
+	c, l := n.client, &link{node: n, lanes: s, isLane: isLane, wake: make(chan struct{}, 1)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.links = append(c.links, l)

@@ -116,7 +116,6 @@ type Reply struct {
 	items  []Reply
 	flat   *typed.Values // See readFlat.
 	outbox resp.Outbox   // It came just before the reply.
-	onLoop bool          // The loop of its call has read it.
 }
 
 const (

@@ -1,14 +1,13 @@
 package dispatch
 
 import (
-	"math"
 	"slices"
 	"time"
 )
 
-// This file says when a link writes, and who does it. Each connection has a goroutine for that. But to wake it takes longer than
-// the write does, so a forwarder's loop writes to its own twins by itself. It does so on a link that it shares only while that has few calls.
-// A crowd's are left to the goroutine there, which then seldom sleeps, and writes fuller packets. See journal/a-faster-proxy.md.
+// This file says when a link writes, and who does it. Each connection has a goroutine for that. But to wake it
+// takes longer than the write does, so a forwarder's loop writes by itself when it has only a few calls there.
+// A crowd's are left to the goroutine, which then seldom sleeps, and writes fuller packets. See journal/a-faster-proxy.md.
 
 const (
 	batchBytesMax = 128 << 10
@@ -24,29 +23,12 @@ const (
 	crowdMin    = 16
 	gapPerCall  = 8 * time.Microsecond
 	crowdGapMax = 400 * time.Microsecond
-	packetCalls = 32 // So many share the cost of a packet well enough, so a twin holds back no more.
-	// A packet costs a loop as much as a whole request does. So one that is behind lets fuller ones gather, and catches up sooner.
-	behindGap = 4 * crowdGapMax
 )
 
 // sendSoon is queue, but may write before it returns.
 func (l *link) sendSoon(calls []*Call) {
-	switch {
-	case l.loop != nil:
-		l.hold(calls)
-	case l.add(calls) >= crowdMin || l.gather(time.Now(), false) > 0:
-		signal(l.wake)
-	default:
-		l.writeOrWake()
-	}
-}
-
-// writeOrWake writes what it can without waiting, and leaves the rest to the connection's writer.
-func (l *link) writeOrWake() {
-	l.mu.Lock()
-	conn := l.conn
-	l.mu.Unlock()
-	if conn == nil || !l.writeAtOnce(conn) {
+	long := len(calls) < crowdMin && slices.ContainsFunc(calls, func(call *Call) bool { return len(call.request.body) > batchBytesMax })
+	if conn, backlog := l.add(calls); conn == nil || long || backlog >= crowdMin || !l.writeAtOnce(conn) {
 		signal(l.wake)
 	}
 }
@@ -57,16 +39,15 @@ func (l *link) writeAtOnce(conn *connection) bool {
 		return false
 	}
 	defer conn.writing.Unlock()
-	now := time.Now()
-	if conn.outlet.IsClogged() || conn.ticket.isAhead(now) {
+	if now := time.Now(); conn.outlet.IsClogged() || l.gather(now) > 0 || conn.ticket.isAhead(now) {
 		return false
 	}
-	left := l.takeBatch(conn, batchBytesMax)
+	conn.batch = l.takeBatch(conn.batch[:0], &conn.ticket)
 	if _, err := conn.Write(conn.batch); err != nil {
 		conn.Close()
 	}
-	l.keepTime(&conn.ticket, now)
-	return left == 0 && !conn.outlet.IsClogged()
+	l.keepTime(&conn.ticket, time.Now())
+	return len(conn.batch) < batchBytesMax && !conn.outlet.IsClogged()
 }
 
 // write is the connection's writer. It returns once the connection is of no more use.
@@ -74,13 +55,13 @@ func (l *link) write(conn *connection, readDone <-chan struct{}) {
 	idle := time.NewTicker(idleMax)
 	defer idle.Stop()
 	for sent := 0; ; {
-		if sent < batchBytesMax && conn.tap == nil {
-			time.Sleep(l.gather(time.Now(), false))
+		if sent < batchBytesMax {
+			time.Sleep(l.gather(time.Now()))
 		}
 		var usable bool
 		if sent, usable = l.writeBatch(conn); !usable {
 			return
-		} else if sent >= batchBytesMax || sent > 0 && conn.tap == nil { // A twin's later calls are its loop's to send.
+		} else if sent > 0 {
 			continue
 		}
 		select {
@@ -108,7 +89,7 @@ func (l *link) writeBatch(conn *connection) (sent int, usable bool) {
 	if conn.outlet.Drain() != nil || conn.ticket.isAhead(time.Now()) {
 		return 0, false
 	}
-	l.takeBatch(conn, math.MaxInt)
+	conn.batch = l.takeBatch(conn.batch[:0], &conn.ticket)
 	for piece := range slices.Chunk(conn.batch, 2*batchBytesMax) {
 		if _, err := conn.Write(piece); err != nil || conn.outlet.Drain() != nil {
 			return 0, false
@@ -130,20 +111,10 @@ func (l *link) keepTime(t *ticket, now time.Time) {
 
 // gather returns how much longer to let calls gather. Unless there is a crowd, a call
 // waits only behind earlier ones, and for at most half as long as they have.
-func (l *link) gather(now time.Time, loopIsBehind bool) time.Duration {
+func (l *link) gather(now time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	crowd := l.sent.unanswered()
-	if l.loop != nil { // The other loops' twins are owed about as much.
-		crowd *= l.loop.Count
-	}
-	if l.takesNumbers && crowd >= crowdMin {
-		if l.loop != nil && l.unsent.len() >= packetCalls {
-			return 0
-		}
-		if loopIsBehind {
-			return behindGap - now.Sub(l.usedAt)
-		}
+	if crowd := l.sent.unanswered(); l.takesNumbers && crowd >= crowdMin {
 		return min(time.Duration(crowd)*gapPerCall, crowdGapMax) - now.Sub(l.usedAt)
 	}
 	gap := min(time.Duration(l.node.client.busyLinks.Load())*gapPerBusyLink, gapMax)
@@ -155,16 +126,16 @@ func (l *link) gather(now time.Time, loopIsBehind bool) time.Duration {
 	return min(gap-now.Sub(newest), now.Sub(oldest)/2)
 }
 
-// takeBatch moves calls from unsent to sent, up to one that is longer than given, and puts their bytes in conn.batch. It returns how many are left.
-func (l *link) takeBatch(conn *connection, callBytesMax int) (left int) {
+// takeBatch moves calls from unsent to sent, and returns their bytes.
+func (l *link) takeBatch(batch []byte, ticket *ticket) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if conn.batch = conn.batch[:0]; l.unsent.len() == 0 {
-		return 0
+	if l.unsent.len() == 0 {
+		return batch
 	}
-	now, ticket := time.Now(), &conn.ticket
-	batch := l.checkStale(conn.batch, now)
-	for l.unsent.len() > 0 && len(batch) < batchBytesMax && len(l.unsent.all()[0].request.body) <= callBytesMax {
+	now := time.Now()
+	batch = l.checkStale(batch, now)
+	for l.unsent.len() > 0 && len(batch) < batchBytesMax {
 		warmAhead(l.unsent.all(), 0)
 		call := l.unsent.pop()
 		var number int64
@@ -174,6 +145,5 @@ func (l *link) takeBatch(conn *connection, callBytesMax int) (left int) {
 		batch = call.appendAttempt(batch, ticket, number, now, l.node.client.options.Recorder)
 		l.sent.push(attempt{call: call, slot: call.slot, large: call.request.isLarge(), batch: call.Batch != nil, at: now})
 	}
-	conn.batch = batch
-	return l.unsent.len()
+	return batch
 }

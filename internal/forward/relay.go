@@ -15,47 +15,29 @@ import (
 	"github.com/harrowgate/tappet/internal/dispatch"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/listen"
-	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // Relays returns front.Config.NewRelay for a cluster address.
-func Relays(logins *Logins, log *slog.Logger) func(*poll.Poller) front.Relay {
-	shared := newAddress(logins, func() string { return "" }, nil, log)
-	return func(p *poll.Poller) front.Relay { return shared.newForwarder(p) }
+func Relays(logins *Logins, log *slog.Logger) func(wake func()) front.Relay {
+	return relays(logins, func() string { return "" }, nil, log)
 }
 
-func newAddress(logins *Logins, trouble func() string, tallying *front.Tallying, log *slog.Logger) *address {
-	return &address{
+func relays(logins *Logins, trouble func() string, tallying *front.Tallying, log *slog.Logger) func(wake func()) front.Relay {
+	shared := &address{
 		logins: logins, trouble: trouble, tallying: tallying, room: semaphore.NewWeighted(returnedBytesMax),
 		log: log, warnOfLoss: rate.Sometimes{Interval: time.Second}, warnOfAside: rate.Sometimes{Interval: time.Second},
 	}
-}
-
-func (a *address) newForwarder(p *poll.Poller) *forwarder {
-	return &forwarder{address: a, wake: p.Wake, streams: map[streamID]*stream{}}
-}
-
-const _ = uint(dispatch.LoopsMax - front.LoopsMax) // Each loop needs a place for its twins.
-
-// useLines has the loop read and write its own connections to the leaders. It is one of so many.
-func (s *forwarder) useLines(lines *poll.Lines, index, count int) {
-	s.lines, s.loop = lines, &dispatch.Loop{Index: index, Count: count, Watch: func(conn net.Conn, ready func()) (dispatch.Line, error) {
-		return lines.Take(conn, ready)
-	}}
+	return func(wake func()) front.Relay {
+		return &forwarder{address: shared, wake: wake, streams: map[streamID]*stream{}}
+	}
 }
 
 // Forward is part of front.Relay.
-func (s *forwarder) Forward(requests []*group.Request, isBehind bool) (holds bool) {
-	if s.loop != nil {
-		if s.lines.Tend(); s.loop.Read() {
-			s.wake()
-		}
-	}
+func (s *forwarder) Forward(requests []*group.Request) {
 	if len(requests)+len(s.streams) > 0 {
 		s.turn(requests)
 	}
-	return s.loop != nil && s.loop.Write(isBehind)
 }
 
 // PassOn is part of front.Relay.

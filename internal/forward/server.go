@@ -35,7 +35,6 @@ const returnedBytesMax = 32 << 20
 type Server struct {
 	*front.Server
 	pollers  poll.Pollers
-	lines    []*poll.Lines
 	logins   *Logins
 	tallying *front.Tallying
 }
@@ -57,10 +56,6 @@ type forwarder struct {
 	*address
 	wake func() // It asks for a turn.
 
-	// These are nil at a cluster address, which forwards little.
-	lines *poll.Lines
-	loop  *dispatch.Loop
-
 	streams      map[streamID]*stream // Each has a batch on its way.
 	unordered    streamID             // This is the last id given to a request that minds no order.
 	spare, ready []*stream            // Every turn reuses these.
@@ -78,25 +73,14 @@ func New(config front.Config, loops int, logins *Logins) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{pollers: pollers, logins: logins, tallying: config.Plain.Tallying}
-	shared := newAddress(logins, config.Plain.Trouble, s.tallying, cmp.Or(config.Log, slog.Default()))
-	config.Pollers, config.NewRelay = pollers, func(p *poll.Poller) front.Relay {
-		relay := shared.newForwarder(p)
-		relay.useLines(poll.NewLines(p), len(s.lines), loops)
-		s.lines = append(s.lines, relay.lines)
-		return relay
-	}
+	config.Pollers, config.NewRelay = pollers, relays(logins, config.Plain.Trouble, config.Plain.Tallying, cmp.Or(config.Log, slog.Default()))
 	config.Plain.Forward, config.Plain.AskLeaders = logins.forward, logins.askLeaders
-	s.Server = front.New(config)
-	return s, nil
+	return &Server{front.New(config), pollers, logins, config.Plain.Tallying}, nil
 }
 
 // Serve serves a TCP listener until ctx ends. It then answers the commands that it has taken, and closes the logins.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.pollers.Close()
-	for _, lines := range s.lines {
-		defer lines.End()
-	}
 	defer s.RunWithRelays()()
 	defer s.logins.Close()
 	if s.tallying != nil {
@@ -178,13 +162,13 @@ func (s *forwarder) flush() {
 	}
 }
 
-// giveBack hands the loop a stream whose batch has ended. It is for any goroutine, and for the loop itself just before its turn.
-func (s *forwarder) giveBack(st *stream, isOnLoop bool) {
+// giveBack hands the loop a stream whose batch has ended. It may be called from any goroutine.
+func (s *forwarder) giveBack(st *stream) {
 	s.mu.Lock()
 	s.returned = append(s.returned, st)
 	first := len(s.returned) == 1
 	s.mu.Unlock()
-	if first && !isOnLoop {
+	if first {
 		s.wake()
 	}
 }

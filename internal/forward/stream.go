@@ -79,7 +79,7 @@ var streamPool = sync.Pool{New: func() any {
 
 func (s *forwarder) open(id streamID) *stream {
 	st := streamPool.Get().(*stream)
-	st.server, st.call.Loop, st.id, st.servedAt = s, s.loop, id, time.Time{}
+	st.server, st.id, st.servedAt = s, id, time.Time{}
 	s.streams[id] = st
 	return st
 }
@@ -123,14 +123,14 @@ func (st *stream) connectionFor(caller int) int {
 	return first
 }
 
-// finished waits for room on a goroutine of the client, which keeps that from reading further replies. The loop reads only a turn's worth anyway.
-func (st *stream) finished(call *dispatch.Call) {
+// finished runs on a goroutine of the client. To wait for room there is what keeps it from reading further replies.
+func (st *stream) finished(*dispatch.Call) {
 	if st.roomBytes = 0; st.inquires() {
 		return
 	}
-	if held := st.batch.Reply.HeldBytes(); held > 2*reply.FreeBytes && !call.EndsOnLoop {
+	if held := st.batch.Reply.HeldBytes(); held > 2*reply.FreeBytes {
 		st.roomBytes = min(int64(held), returnedBytesMax)
 		_ = st.server.room.Acquire(context.Background(), st.roomBytes) // It fails only when its context ends.
 	}
-	st.server.giveBack(st, call.EndsOnLoop)
+	st.server.giveBack(st)
 }

@@ -77,7 +77,7 @@ func (st *stream) inquires() bool {
 		for began := time.Now(); st.inquiry.Hear(st.askRivals(began)); {
 			time.Sleep(tally.AskEvery)
 		}
-		st.server.giveBack(st, false)
+		st.server.giveBack(st)
 	}()
 	return true
 }

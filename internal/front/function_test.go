@@ -10,7 +10,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
-	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/resp"
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -59,7 +58,7 @@ func TestNoLibraryIsLoadedForAClientThatHasGivenUp(t *testing.T) {
 		}
 		time.Sleep(UsualPatience)
 	})}
-	r := newRig(t, Config{NewRelay: func(*poll.Poller) Relay { return cluster }})
+	r := newRig(t, Config{NewRelay: func(func()) Relay { return cluster }})
 	load := encode("FUNCTION", "LOAD", "#!lua name=app\nredis.register_function('f', function() end)")
 	u := r.dial()
 	u.send(load)

@@ -90,7 +90,7 @@ func newLoop(s *Server, index int, poller *poll.Poller) *loop {
 	}
 	l.usage.Store(new(Usage))
 	if s.config.NewRelay != nil {
-		l.relay = s.config.NewRelay(poller)
+		l.relay = s.config.NewRelay(poller.Wake)
 	}
 	if index == 0 {
 		l.openRoom()

@@ -16,8 +16,7 @@ import (
 // A Relay is the part of a forwarder that publishing, blocking pops and FUNCTION need. Every loop has one, since any node takes any channel.
 type Relay interface {
 	// Forward sends requests to their leaders, and answers earlier ones. Its loop calls it in every turn.
-	// At a plain address it may hold some back to share a packet, and then needs another turn within holdPause. It holds them longer if the loop has work left.
-	Forward(_ []*group.Request, isBehind bool) (holds bool)
+	Forward([]*group.Request)
 	// PassOn publishes the messages of a request that has run. It calls done from any goroutine. They are settled if each slot has logged them, or a gap.
 	PassOn(who Credentials, outbox resp.Outbox, deadline time.Time, done func(settled bool))
 	// Ask is Plain.Forward for a cluster address. Any goroutine may call it.
@@ -147,7 +146,7 @@ func (c *conn) endRelays(n int, settled bool) {
 func (l *loop) tradeWithRelay() {
 	if l.relay != nil && !l.server.isPlain() {
 		noteSenders(l.relayed)
-		l.relay.Forward(l.relayed, false)
+		l.relay.Forward(l.relayed)
 		clear(l.relayed)
 		l.relayed = l.relayed[:0]
 	}
@@ -170,7 +169,6 @@ type loopPublishing struct {
 	room         *audience.Room // Only the first loop has one.
 	fanning      []*conn        // See joinFanOut.
 	relay        Relay
-	relayHolds   bool             // See Relay.Forward.
 	relayed      []*group.Request // These are for the Relay.
 	knowsCluster bool             // See checkEarlySubscribers.
 }

@@ -7,14 +7,13 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/listen"
-	"github.com/harrowgate/tappet/internal/net/poll"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // heldRelays is a Relay whose test says what becomes of each outbox.
 type heldRelays chan func(settled bool)
 
-func (heldRelays) Forward([]*group.Request, bool) bool { return false }
+func (heldRelays) Forward([]*group.Request) {}
 
 func (heldRelays) GiveBack(Credentials, []command.Batch) {}
 
@@ -29,7 +28,7 @@ func (r heldRelays) PassOn(_ Credentials, _ resp.Outbox, _ time.Time, done func(
 // B1303.
 func TestAReplyWaitsForItsMessages(t *testing.T) {
 	relays := make(heldRelays, 2)
-	u := newRig(t, Config{NewRelay: func(*poll.Poller) Relay { return relays }}).dial()
+	u := newRig(t, Config{NewRelay: func(func()) Relay { return relays }}).dial()
 	const sell = "EVAL \"redis.call('SET', KEYS[1], 'ann') redis.call('PUBLISH', 'sales', 'ann') return 7\" 1 k\r\n"
 	u.send(sell)
 	first := <-relays

@@ -67,8 +67,8 @@ type Config struct {
 	PlainAddr string
 	// Plain is set if this server is itself a plain address.
 	Plain *Plain
-	// NewRelay makes the Relay of one loop, given its poller. It is needed for publishing and subscribing.
-	NewRelay func(*poll.Poller) Relay
+	// NewRelay makes the Relay of one loop, which takes a turn after each call of wake. It is needed for publishing and subscribing.
+	NewRelay func(wake func()) Relay
 	// SubscriberSilence is how long a slot's messages may be out of reach before its subscribers are closed. With 0, they never are for that.
 	SubscriberSilence time.Duration
 	// Beside is another server of the process, if there is one. The two then share ConnectionsMax, and the pools of memory.

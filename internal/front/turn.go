@@ -13,8 +13,6 @@ const (
 	TurnPace = 200 * time.Microsecond
 	// turnTimeMax is how long a loop serves connections before it passes their requests on.
 	turnTimeMax = 2 * goTime
-	// holdPause is just long enough for the poller to doze, which costs far less than to park.
-	holdPause = 1100 * time.Microsecond
 )
 
 // A trade gives the store the requests that a loop has taken since its last trade, and delivers answers to that loop. Each loop
@@ -24,7 +22,7 @@ type trade func(l *loop, requests []*group.Request) (hasRoom bool)
 // RunWithRelays runs the loops of a plain address until end is called. Each gives all its requests to its own Relay.
 func (s *Server) RunWithRelays() (end func()) {
 	return s.run(func(l *loop, requests []*group.Request) bool {
-		l.relayHolds = l.relay.Forward(requests, l.hasWork())
+		l.relay.Forward(requests)
 		return true
 	})
 }
@@ -58,8 +56,6 @@ func (l *loop) timeout(mayServe bool) time.Duration {
 		return shedPause
 	case mayServe && l.hasWork():
 		return 0
-	case l.relayHolds:
-		return holdPause
 	case l.server.isPlain():
 		return l.followEvery()
 	}

@@ -18,10 +18,7 @@ type Outlet struct {
 
 // Unblock reports false if that is not possible, as on a connection that is no socket. Nothing else may use the outlet during the call.
 func (o *Outlet) Unblock() bool {
-	switch conn := o.Conn.(type) {
-	case interface{ WriteAtOnce([]byte) (sent int) }:
-		o.writeAtOnce = conn.WriteAtOnce
-	case syscall.Conn:
+	if conn, ok := o.Conn.(syscall.Conn); ok {
 		if raw, err := conn.SyscallConn(); err == nil {
 			o.writeAtOnce = hastyWriter(raw)
 		}
