@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,7 +21,17 @@ func LoopsFor(cores int) int { return min((cores+1)/2, LoopsMax) }
 
 // emptiest returns the loop for a new connection.
 func (s *Server) emptiest() *loop {
-	return slices.MinFunc(s.loops, func(a, b *loop) int { return int(a.population.Load() - b.population.Load()) })
+	return slices.MinFunc(s.loops, func(a, b *loop) int { return cmp.Compare(a.fullness(), b.fullness()) })
+}
+
+// fullness gives the last loop of a small proxy three connections for five of another's. Such a proxy has a loop on every core,
+// so one must leave time for the links to the leaders, and for interrupts. See journal/the-proxy-within-10-ms.md.
+func (l *loop) fullness() int64 {
+	s := l.server
+	if s.isPlain() && s.config.Plain.IsProxy && l.index == len(s.loops)-1 && len(s.loops) < LoopsMax {
+		return 5 * l.population.Load()
+	}
+	return 3 * l.population.Load()
 }
 
 // adopt gives the loop a connection, unless it is stopping.
