@@ -101,6 +101,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [outside-suites.md](outside-suites.md) | what Valkey's tests and real libraries still fail |
 | [five-machines.md](five-machines.md) | Tappet and Redis Cluster on five separate machines |
 | [real-machines.md](real-machines.md) | the backend load on 5 to 45 machines, and across sites |
+| [forty-thousand-connections.md](forty-thousand-connections.md) | 40,000 connections on five starved machines, with a node that returns or is paused |
 | [features.md](features.md) | every feature beside Redis, a second thread for the forwarder, and a Lua interpreter that lost |
 | [release-figures.md](release-figures.md) | the figures in the manual, checked runs at 2.5M, quicker backups, and a tuning of scripts that lost |
 | [load-generator.md](load-generator.md) | the generator behind every figure |
