@@ -62,6 +62,7 @@ type Batch struct {
 	flags       Flags // Those of all the rows together.
 	begun       bool  // It has been run before.
 	toBeFetched bool  // Its reply will reach its sender only through its retry record.
+	leftTrail   bool  // See RecordsOnlyTrails.
 	judgment    judgment
 	blocks      bool // One of the commands asks to block.
 	rows        []*Row

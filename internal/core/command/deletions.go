@@ -13,7 +13,7 @@ import (
 
 // A trail is stored as the record of an owed tally is, and so lasts as long, is in snapshots, and moves with its slot.
 type trail struct {
-	writtenAt int64  // It is an agreed time, in milliseconds.
+	writtenAt int64  // It is by the wall clock, since only a batch with a token is given Clocks.Agreed.
 	latest    uint64 // This is for a slot's. It numbers the changes to all of that slot's trails.
 	deleted   uint64 // This is the number of the latest deletion, or for a slot of the latest flush.
 	timed     uint64 // This is that of the latest change to the key's expiry,
@@ -38,9 +38,13 @@ func (c *Call) loadTrail(token kv.Token) (t trail, found bool) {
 }
 
 func (c *Call) storeTrail(slot uint16, token kv.Token, t trail) {
-	stored := wire.AppendUints([]byte{byte(tally.Owed)}, uint64(c.agreed), t.latest, t.deleted, t.timed, uint64(t.life))
+	c.Batch.leftTrail = true
+	stored := wire.AppendUints([]byte{byte(tally.Owed)}, uint64(c.wall), t.latest, t.deleted, t.timed, uint64(t.life))
 	c.draft.Remember(kv.Record{Token: token, Slot: slot, Expiry: kv.MillisUp(c.draft.Now() + trailLife), Reply: kv.Value{Small: stored}})
 }
+
+// RecordsOnlyTrails reports whether the batch has run, and has made no records but those.
+func (b *Batch) RecordsOnlyTrails() bool { return b.leftTrail && !b.HasToken() }
 
 // beginTrail is for a pop whose items may be given back. It returns a number that all later changes exceed, or 0 for a borrowed key, which has no trail here.
 // A busy queue logs its trail only once in half of trailLife.
@@ -52,10 +56,10 @@ func (c *Call) beginTrail(key []byte) (poppedAt uint64) {
 	token := keysTrail(slot, key)
 	all, hasSlot := c.loadTrail(slotsTrail(slot))
 	if !hasSlot { // Pops from before it expired have lower numbers.
-		all.latest = 1 + uint64(max(0, c.agreed))*1000
+		all.latest = 1 + uint64(c.wall)*1000
 	}
 	own, hasKey := c.loadTrail(token)
-	if age := c.agreed - own.writtenAt; !hasSlot || !hasKey || max(age, -age) > trailLife.Milliseconds()/2 {
+	if age := c.wall - own.writtenAt; !hasSlot || !hasKey || max(age, -age) > trailLife.Milliseconds()/2 {
 		c.storeTrail(slot, slotsTrail(slot), all)
 		c.storeTrail(slot, token, own)
 	}

@@ -48,7 +48,7 @@ func (g *Group) settle(req *Request, draft *kv.Draft) {
 		g.postpone(req)
 		return
 	}
-	if req.Reply.Err == command.LenderFull || g.lacksRoomFor(draft) && !req.ReportsLoss() {
+	if req.Reply.Err == command.LenderFull || g.lacksRoomFor(req, draft) && !req.ReportsLoss() {
 		draft.Discard()
 		g.answer(req, Full)
 		return
@@ -140,9 +140,10 @@ func (g *Group) backedUp() Outcome {
 }
 
 // lacksRoomFor lets a full node go on deleting, and refusing, while their retry records are few.
-func (g *Group) lacksRoomFor(draft *kv.Draft) bool {
+// Trails do not count, since a new one comes only with a pop, and the node's lists bound those.
+func (g *Group) lacksRoomFor(req *Request, draft *kv.Draft) bool {
 	full, recordBytesMax := g.host.Full(g.replica.Group())
-	grows := draft.Adds() || draft.Records() && g.reign.overlay.RecordBytes() > recordBytesMax
+	grows := draft.Adds() || draft.Records() && !req.RecordsOnlyTrails() && g.reign.overlay.RecordBytes() > recordBytesMax
 	return full && grows && g.replica.Group() != placement.Meta
 }
 
