@@ -35,7 +35,7 @@ func (st *stream) settle(isCopy bool) {
 		st.reclaim()
 	}
 	ended, succeeded := st.Settle(fate), false
-	if st.sparesRest {
+	if st.wasSpared = st.sparesRest && len(st.Queue) > 1; st.sparesRest {
 		ended, st.sparesRest = 1, false
 	}
 	if why != "" {

@@ -34,6 +34,7 @@ type tallied struct {
 	report     *tally.Report  // It is nil if the batch has none.
 	inquiry    *tally.Inquiry // It is set from when the batch is put off until the loop has seen the outcome.
 	sparesRest bool           // Only the batch's first write is refused, since that would have changed nothing.
+	wasSpared  bool           // The batch is such a rest. It is refused whole, or a pipeline of SADDs would take an inquiry for each.
 }
 
 // tally is for a batch that has been chosen, and is yet to be encoded.
@@ -111,7 +112,7 @@ func (st *stream) resumes() bool {
 	case sender.IsAbandoned(time.Now()): // This may be the original, whose copy has run.
 		return false
 	case !q.Clears(st.firstWrite().IsFollowed()):
-		if st.sparesRest = st.report.WasIdle; st.sparesRest { // The set is as if it had run, so the rest goes again, and is judged by itself.
+		if st.sparesRest = st.report.WasIdle && !st.wasSpared; st.sparesRest { // The set is as if it had run, so the rest goes again, and is judged by itself.
 			st.entries = st.entries[:1]
 		}
 		st.server.send(who, reportCall(command.SpendTallies, st.report.Spending(st.entries), tally.AppendRivals(nil, q.Rivals)))

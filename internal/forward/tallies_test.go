@@ -1,9 +1,11 @@
 package forward
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,4 +97,32 @@ func TestAJobQueuesWriteThatIsResentInAShortStallRunsOnce(t *testing.T) {
 	other.server.HearWarnings(2, marks)
 	skipIfHeldUp(t, began, pause+300*time.Millisecond)
 	again.expect("UNCERTAIN")
+}
+
+// B3592. The original has added every member, so each SADD of the copy would add nothing.
+func TestTheCopyOfALongPipelineOfSaddsIsNotRefusedOneAtATime(t *testing.T) {
+	t.Parallel()
+	const count = 200
+	var attempts atomic.Int64
+	plain, sent := nodesPlain(), make(chan struct{})
+	own, dead := plain.Tallying.Book.Address(1), []tally.Contender{{Rival: tally.Rival{Address: tally.Address{Node: 2, Process: 3}}}}
+	r := newRigAt(t, plain, nil, func(a attempt) string {
+		if !strings.Contains(a.commands, "sadd") {
+			return "+done\r\n"
+		}
+		attempts.Add(1)
+		<-sent
+		return "!" + bulk(tally.PutOff(own, tally.Token{7}, true, dead))[1:]
+	})
+	commands := []string{"SELECT 1"}
+	for i := range count {
+		commands = append(commands, fmt.Sprint("SADD seen ", i))
+	}
+	u := r.send(commands...)
+	close(sent)
+	u.expect("OK")
+	u.expect(slices.Repeat([]string{"UNCERTAIN"}, count)...)
+	if n := attempts.Load(); n > count/4 {
+		t.Errorf("%d writes took %d batches", count, n)
+	}
 }
