@@ -67,6 +67,10 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [cores.md](cores.md) | a thread for the clients, groups side by side, and huge pages |
 | [engine-on-every-core.md](engine-on-every-core.md) | where the time of a request goes, why the slowest were slow, seats for the loops, and what stands in the way |
 | [the-slowest-writes.md](the-slowest-writes.md) | why syncs stalled for 4 ms, short turns after a stall, and what is left of the slowest writes |
+| [the-bad-seconds.md](the-bad-seconds.md) | loops that lost their cores, the core of the disk's interrupts, and what a shift of the load costs |
+| [less-garbage-and-cheaper-writes.md](less-garbage-and-cheaper-writes.md) | where a node's garbage came from, and edits that are applied in runs |
+| [a-node-returns-under-load.md](a-node-returns-under-load.md) | giving groups back no faster than clients connect, and storms of handshakes |
+| [the-proxy-within-10-ms.md](the-proxy-within-10-ms.md) | loops with their own connections to the leaders, which lost, and a lighter last loop |
 | [engine-under-a-backend.md](engine-under-a-backend.md) | scripts on the helpers, a bounded intake, the pace of turns, and scripts over several groups |
 | [tail.md](tail.md) | where the last milliseconds are: threads, cache misses, and wrong guesses |
 | [sharing.md](sharing.md) | sharing that loop without throttling anyone |

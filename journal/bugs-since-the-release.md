@@ -6,6 +6,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
 | [B3560](bugs/3560-a-warning-took-another-job-for-a-copy.md) | A warning took another of Sidekiq's jobs for a copy | Fixed | A checksum in each warning of a volley over 256 bytes. |
+| [B3540](bugs/3540-a-switch-left-out-a-new-group.md) | A planned switch of sites left out a new group, and lost its writes | Fixed | Nothing. |
 | [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | Fixed | The push's `SADD` still gets `UNCERTAIN`, but its job is queued. |
 | [B3424](bugs/3424-a-thawed-node-forgets-pieces.md) | A node that pauses within a pipeline runs its start again | Fixed | Such a connection now leaves marks, which delay an equal write by 0.25 s, as those of any late end do. |
 | [B3423](bugs/3423-an-altered-key-came-back-unlisted.md) | A sold seat came back as a hold, with no word | Fixed | If the deploy itself emptied a collection bit by bit, that is listed too, since nothing tells its removals from a sale's. |
@@ -139,8 +140,8 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3016](bugs/3016-an-item-had-nowhere-to-go.md) | An item was dropped because its key had got another type | Fixed | A key appears that no client wrote. |
 | [B3015](bugs/3015-overtime-removed-jobs-for-nobody.md) | Overtime removed jobs for nobody | Fixed | B788 is back for senders that cannot fetch a reply: a script that needs over a second, such as BullMQ's for 60,000 finished jobs, fails at every try. |
 | [B3014](bugs/3014-a-stop-handed-over-a-job-and-hung-up.md) | A stopping proxy handed over a job and hung up | Fixed | Idle workers take no jobs during the drain. |
-| [B3013](bugs/3013-a-healed-node-refuses-clients.md) | A node refuses clients after a cut has healed | **Open** | See its page. |
-| [B3012](bugs/3012-a-rush-outlasts-its-load.md) | A storm of handshakes outlasts its rush | **Open** | See its page. |
+| [B3013](bugs/3013-a-healed-node-refuses-clients.md) | A node refuses clients after a cut has healed | Fixed | An idle connection ends once its machine has been silent for 5 to 22 s. |
+| [B3012](bugs/3012-a-rush-outlasts-its-load.md) | A storm of handshakes outlasts its rush | Fixed | An overloaded node admits new connections more slowly. |
 | [B3011](bugs/3011-a-reply-waited-out-the-rush.md) | # B3011. In a rush, a committed sale's reply was held back for seconds | Fixed | A connection that pipelines now has separate goes for its replies and its input. |
 | [B3010](bugs/3010-warm-pools-are-taken-for-a-flood.md) | Warm pools are taken for a flood | **Open** | See its page. |
 | [B3009](bugs/3009-spare-connections-fail-requests.md) | Spare connections fail requests | **Open** | See its page. |

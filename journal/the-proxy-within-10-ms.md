@@ -1,8 +1,8 @@
 # The proxy within 10 ms
 
 **The problem.** One proxy of four cores should serve 150,000 requests a second of [the backend load](backend-load.md) at a write p99 of 10 ms. After [the last attempt](a-faster-proxy.md) it kept up with that rate, at a p99 of 20 to 50 ms.
-**The target is still not met reliably.** The proxy now holds it when the host is quiet and none of its cores takes the disk's interrupts, which the old build never did. The final build did so in one of three runs without that core, with 6.9, 11.8 and 53 ms.
-Its own waits have fallen, and its CPU for a request has not.
+**The target is not met.** We gave each loop its own connections to the leaders, which we call twins. Before three nodes that shortened the waits. [Before five it lost](#with-five-nodes), so we took it out again.
+What is left is that the last loop gets fewer connections.
 
 Unless it says otherwise, a figure is from one run of 5 or 6 s on a virtual AMD EPYC that others were using:
 
@@ -47,12 +47,12 @@ These leads came to nothing.
 - **Other system calls.** For each request there is one `recvfrom` and one `sendto`, and an eighth of a poll. All the rest were the links'.
 - **The guard against resent writes.** A proxy has no tallies, and no function of the guard stands out there. At a node's plain address, all that is named for patience or tallies had 5.6% of that node's samples, and 4.6% of the other nodes'. We left it as it is.
 
-## What we chose
+## The twins
 
 **Each loop has a *twin* of every link that it uses, and reads and writes that itself** (`2a628808`). [Numbered batches](numbered-batches.md) had rejected this unbuilt, for its small packets and for the second reader that it needs.
 
-- The socket leaves Go's poller for the loop's ([`poll.Line`](../internal/net/poll/line.go)), so a packet wakes no other thread.
-- There is still one parser. [A tap](../internal/dispatch/tap.go) finds where each reply ends, and gives the parser only whole ones, so that never waits.
+- The socket leaves Go's poller for the loop's (`poll.Line`), so a packet wakes no other thread.
+- There is still one parser. A *tap* finds where each reply ends, and gives the parser only whole ones, so that never waits.
 - The twin's goroutines do all that must wait: connecting, a request or reply of over 128 KiB, and a node that is slow to read. They also step in once a loop has left its twin alone for 50 ms. So a loop that is held up does not make its leaders look dead, or leave an answered write in doubt.
 - A loop has at most 32 twins, and shares the old links beyond that. So a process needs at most 192 more files. Calls across slots, and what a cluster address relays, go as before.
 
@@ -79,7 +79,7 @@ At 120,000 with the disk's core, twins alone had 6.0 and 42 (3.0%), and the old 
 The second change's own gain is not cleanly shown, since the runs without it had more steal time. It rests on those rows, and on a full proxy's CPU as a multiple of its sending to clients, which the host's speed hardly changes.
 That was 2.61 for the old build and 2.68 for twins alone. It was 2.53 with this change and gaps of twice the usual length, in a run that fell behind.
 
-## What it costs
+## What the twins cost
 
 **The nodes get four times as many connections from a proxy, and smaller packets.** In four profiles they used 3.6 to 4.1 cores with twins, and in one 3.5 without. All four processes together took 47 to 56 µs a request, where they had taken 44 to 52.
 
@@ -120,7 +120,34 @@ Both builds gave errors in the first of those runs, 6,561 with twins and 1,000 w
 Our first profiles showed a proxy that was half idle, because they covered the warm-up, whose rate is lower.
 And our first version could end a call that passes messages on inside its own loop, where the forwarder may wait for room that only that loop frees. We found that by reading, and `TestACallThatPassesMessagesOnDoesNotEndInsideItsLoop` shows it.
 
+## With five nodes
+
+All of the above was measured with three nodes, to leave cores for other work. A loop writes to each node, so five nodes mean more and smaller packets. These runs of 6 s at 110,000 a second took turns on two otherwise idle machines, with under 0.5% steal time and 1,000 trains.
+
+| | Write p99, ms | µs of CPU a request, for the proxy and the nodes |
+|---|---|---|
+| The old build, on the first machine | 30, 317, 25 | 74, 79, 77 |
+| With twins | 602, 75, 139 | 92, 90, 88 |
+| The old build, on the second | 106, 37, 166 | 80, 78, 78 |
+| With twins | 55, 369, 983 | 87, 85, 99 |
+| The same build without them | 39, 56, 43 | 77, 77, 79 |
+
+**So twins cost a sixth more CPU, and the proxy fell behind sooner.** `2a628808` and `c42bff99` have them, and `21b0dc46` removes them. Our mistake was to judge a design that depends on the number of nodes with fewer than a cell has.
+
+**The last loop gets three connections for five of another's** (`7f3c7dfc`). [Its seat](the-bad-seconds.md) has the core of the interrupts, and the links' threads go wherever there is idle time. These are write p99s in ms at 100,000 a second for 5 s, on a third idle machine.
+
+| The last loop's share | First | Second | Third |
+|---|---|---|---|
+| The same as the others' | 676 (17%) | 40 (0.1%) | 283 (0.3%) |
+| **0.6** | 387 (11%) | 28 (0.1%) | 46 (0.3%) |
+| 0.3 | 260 (9%) | 23 (0.1%) | 148 (0.2%) |
+| None | 578 (5%) | 688 (0.1%) | 463 (0.2%) |
+
+The same change, with the share taken from the environment, made these runs. We did not time a proxy that has no core with interrupts, where it may cost up to a tenth of the capacity.
+
 ## What stands in the way
+
+These were measured with twins, before three nodes.
 
 - **The proxy needs 3.4 to 3.9 of its four cores at this rate.** Over half of that is in the kernel, and no function of ours has over 2%. So a host that is a sixth slower fills it, and so do 10,000 connections.
 - **Each loop has a fixed quarter of the connections, so the slowest core sets the tail.** The nodes' syncs took 20% of the last core. Its loop was idle for 0.5% of the time, while two others were idle for a quarter. The slowest 1% of requests then waited 10 ms just to be read. A network card's interrupts would do the same.

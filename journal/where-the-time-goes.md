@@ -1,8 +1,85 @@
 # Where the time goes
 
-This is the main job at full size, beside what the hardware allows: [a backend's load](backend-load.md) on five nodes of four cores. Measure it again after each large change, with `tappet bench backend --cores-per-node 4 --rate R --phases`.
+This is the main job beside what the hardware allows: [a backend's load](backend-load.md) on five nodes of four cores, with 60 groups and popular trains that change every 2 s.
+Measure it again after each large change, with `tappet bench backend --cores-per-node 4 --groups 60 --move-every 2s --rate R --phases`.
 
 ## The table
+
+These are two runs of 20 s at 280,000 requests a second, one after the other on a virtual AMD EPYC of 32 cores. *Before* is `6f75d9aa`, with 8.5% steal time, and *now* is `1a762450`, with 4.4%. So part of the difference is the host's.
+They had 19,000 connections, which is as many as one generator could open. [Separate machines had 40,000](forty-thousand-connections.md). The job is a stream of single requests, so the table has the typical one and the slowest 1%, in ms.
+
+| | The limit, and how we counted it | Typical, now | The slowest 1%, now | Typical, before | The slowest 1%, before |
+|---|---|--:|--:|--:|--:|
+| **A write, as its client saw it** | 0.5: one sync, and two trips over loopback | 3.7 | over 12.9 | 5.4 | over 44 |
+| From the socket to the engine | | 0.16 | 2.4 | 0.23 | 15.2 |
+| Waiting for the engine's turn | | 0.26 | 2.7 | 0.34 | 3.5 |
+| The turn in which it runs | about 0.02 for its own script | 0.39 | 3.6 | 0.52 | 4.3 |
+| Waiting for a majority | 0.42, which is a typical sync | 1.37 | 3.5 | 2.19 | 4.4 |
+| Applying | | 0.16 | 1.2 | 0.25 | 2.0 |
+| Back to the socket | | 0.28 | 4.6 | 0.47 | 16.9 |
+| **A read, as its client saw it** | 0.1: one round trip to the followers | 2.9 | over 10.6 | 3.7 | over 42 |
+| **CPU for a request** | 11 to 13 µs, which an echo server with TLS took on another machine | 46 µs | | 48 µs | |
+| **Requests a second** | 1.5 to 1.8M, which is 20 cores at that cost | about 250,000 within 10 ms | | | |
+
+| What the machines did | Computing | Hearing and sending to peers | Submitting writes to the disk | Waiting |
+|---|--:|--:|--:|--:|
+| The engines' threads, by their mean turn | 50% | 21% | 7% | 22% for work, and under 1% for other threads |
+| The nodes' 20 cores | 64% in all | | | 36%, idle |
+
+These are the shares of the nodes' CPU, from a profile of `6f75d9aa` at 250,000 a second. It had 33% steal time, and a quiet profile of a later build had the three kinds of thread at 37, 31 and 20%, against 45, 27 and 18.
+
+| Work | Share |
+|---|--:|
+| The kernel sends replies, and on loopback also receives them for the client | 25% |
+| The kernel reads requests, and polls | 8% |
+| The rest of the client loops: TLS, parsing, the fair queue and fetching connections into the cache | 19% |
+| Running scripts and reads | 13% |
+| Applying, at five replicas | 8% |
+| Raft, and the peers' sockets | 11% |
+| The log and checkpoints | 5% |
+| Go's scheduler, idle helpers, new pages and the rest | 11% |
+
+**Why the last were last.** Before, they waited for a client loop that had lost its core. Now they meet a node that is past its capacity, in the tenth of a second after another train has become popular, or a core that the host has taken. [The bad seconds](the-bad-seconds.md) has the traces.
+
+## The capacity, beside release 1.2.0 and Valkey
+
+These are write p99s in ms, with the steal time in brackets. The systems took turns on an otherwise idle EPYC, with one generator and 10,000 connections. Tappet's runs lasted 14 s.
+Valkey 9.1 has two replicas and three I/O threads, and syncs every write. Its runs lasted 8 s, within which the popular trains did not change.
+
+| | Requests a second | Three runs | The median second's p99 | The worst second's | µs of CPU a request |
+|---|--:|---|---|---|--:|
+| Tappet, `7f3c7dfc` | 175,000 | 7.7 (2.7%), 59 (24%), 156 (43%) | 6, 15, 112 | 20, 109, 239 | 64 to 65 |
+| | 250,000 | 11.6 (0.2%), 8.5 (0.4%), 7.0 (0%) | 8, 8, 6 | 28, 17, 18 | 51 to 52 |
+| Release 1.2.0 | 175,000 | 39,108 failed (38%), 34 (14%), 9.6 (0.1%) | 39, 14, 8 | failed, 54, 25 | 56 to 62 |
+| | 250,000 | 34 (1.1%), 18 (0%), 53 (2.1%) | 22, 15, 26 | 59, 39, 82 | 46 to 51 |
+| Valkey | 45,000 | 71 (31%), 7.7 (0.2%), 8.6 (0.2%) | | 90, 11, 10 | 281 to 298 |
+| | 65,000 | 77 (40%), 14 (0.4%), 13 (0.3%) | | 94, 26, 30 | 196 to 215 |
+
+So on a quiet host this build holds about 250,000, release 1.2.0 about 175,000, and Valkey between 45,000 and 65,000. That is **3.8 to 5.5 times Valkey,** whose other settings we did not try again.
+At 230,000 on another such machine, which was a tenth slower, the write p99s were 13.9, 14.1 and 9.0 ms. So 250,000 is at the edge.
+
+| Target | Result |
+|---|---|
+| 450,000 a second within 10 ms | Missed: about 250,000 on the EPYC. We had no Xeon this time. |
+| 26 µs of CPU a request | Missed. It is 51 µs there, which is up to a tenth more than in release 1.2.0, and 15% more at 175,000. |
+| The worst second's p99 is at most twice the median second's, at 70% of the capacity | Missed in the one quiet run: 20 ms against 6. |
+| 150,000 through one proxy | [Missed](the-proxy-within-10-ms.md#with-five-nodes): 100,000 has a p99 of 28 ms or more. |
+| 200,000 on one train | Missed: 130,000 has a p99 of about 10 ms, and some runs fall behind. |
+| A node's return at most doubles the p99 | [Mostly missed](a-node-returns-under-load.md), but the worst second fell from about 750 ms to between 8 and 45. |
+| A pause is over within 1 s of the election | [Met on one machine](a-node-returns-under-load.md), for a client that tries another node after 0.5 s. It was before, too. |
+
+## What stands in the way
+
+- **A client's socket costs more than the target allows for the whole request.** The client loops and the helpers' sending take 23 µs a request on the EPYC, and two thirds of that is in the kernel. The generator, which does little but send and receive, takes 22 to 25.
+- **A node must take 36% of the load for 60 to 90 ms after each shift,** and is full at 75,000 to 110,000 a second. That allows 210,000 to 300,000 in all, although a third of the cores are idle. Quicker rules for moving leaders [also moved them for no gain](the-bad-seconds.md#a-shift-of-the-load).
+- **The fixed cost is 0.87 of a core for each node,** or 17 µs a request at 250,000. Fewer turns save a part of that, and [lengthen every request](the-bad-seconds.md#what-lost).
+- **Steal time of over a tenth still costs the limit.** A write passes through at least five threads on three nodes, and each waits whenever its core is taken.
+
+## On the Xeon, with 20 groups
+
+These are earlier figures, with popular trains that changed every 10 s.
+
+### The table
 
 This is one run of `8c6e7b01` for 20 s at 420,000 requests a second, on the 32-core Xeon with 0.3% steal time. The job is a stream of single requests, so the table has the typical one and the slowest 1%.
 The last column is the typical request of [the earlier table](#before-the-last-speed-work), at the same rate.
@@ -31,7 +108,7 @@ About 5% of that rise is [the helpers' sending](idle-threads-send.md). Some is t
 **Why the last were last.** They no longer wait for the disk: the slowest 1% of writes spent 0.5 ms on their majority. They spent 6.5 ms before and in the engine's turn, and slow reads look the same.
 So they met a node that had more work than it could do. [Traces](the-slowest-writes.md) put most such seconds at a collection of garbage, or at the moment when another train became popular.
 
-## The capacity, beside Valkey
+### The capacity, beside Valkey
 
 These are write p99s in ms of runs of 60 s, with the systems in turn, and with the steal time in brackets. Valkey 9.1 has two replicas and three I/O threads, and syncs every write. No request failed unless the table says so.
 
@@ -57,7 +134,7 @@ An earlier comparison on an EPYC, of `84316d0d`, was spoiled by 5 to 60% steal t
 
 [The pipelined load](request-path.md) still takes 23% more CPU than in release 1.1.0.
 
-## What stands in the way
+### What stands in the way
 
 - **The engine's thread is full.** It rests for 6% of the time on average, and the most popular train's group, which has a fifth of the load, runs on one such thread. Moving that group's reads to a helper should gain about a tenth.
 - **A write has little to spare.** Its median is 3.8 ms, as it waits for five turns of about 0.5 ms and a sync. So any stall of 6 ms is too long, and a collection or a shift of the load is one.

@@ -9,4 +9,4 @@
 **Cost.** At a node that is overloaded, new connections come in more slowly: 130 to 370 a second at one core, where it was 550 to 900.
 
 **Tests.** `front.TestNewcomersWaitWhileRequestsDo`, `lobby.TestHonestGuestsKeepToTheStrangersShareWhileRequestsQueue`, `lobby.TestNoTimeIsSpentOnAGuestWhoGaveUpInTheKernelsQueue`, `tcp.TestArrivalsThatLogInUseNoRation` and `tcp.TestAnIgnoredAddressIsHeardAgainOnceItsArrivalsHaveLoggedIn`.
-The tester's script is `open.TestRushOutlastsItsLoad`. We ran a copy of it with one rush and shorter phases, and not the script itself.
+The tester's script is `open.TestRushOutlastsItsLoad`. We worked with a copy of it that had one rush and shorter phases. The script itself then passed in its one run.
