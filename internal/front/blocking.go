@@ -20,6 +20,7 @@ func (c *conn) beginWait(k *call) {
 	k.alone, k.Blocking.TellsLife = true, k.Blocking.TellsLife || k.version != resp.Exact
 	k.Interest, c.cutWait = context.WithCancelCause(context.Background())
 	c.server.countWaits(1)
+	c.socket.ProbePatiently()
 
 	bytes := k.CountKeys() * wantBytes
 	k.bytes += bytes

@@ -56,6 +56,7 @@ func (s *Server) Door() leading.Door {
 // probesFor says how the kernel finds out that the client of an idle connection has gone, as it may during a cut (B3013). All who have
 // gone may come again at once, and two thirds of the room is enough for that. So those beyond the first third get less time.
 // A connection is not idle until its replies are acknowledged, so none of those is lost in this way.
+// One that subscribes or waits is probed for far longer, since its client sends nothing, and so would never learn of the end (B3593).
 func probesFor(open, most int) net.KeepAliveConfig {
 	if open > most/3 {
 		return net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 5}

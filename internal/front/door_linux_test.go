@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,6 +37,27 @@ func TestClientsThatWereCutOffFindRoomWhenTheyComeAgain(t *testing.T) {
 	}
 	await(t, "only those who can be reached count", func() bool { return r.Stats().Connections == 16 })
 	idle.play("PING -> PONG")
+}
+
+// B3593. It sends nothing, so it would never learn that its connection had ended during the cut.
+func TestASubscriberOutlastsACutThatEndsAnIdleConnection(t *testing.T) {
+	r := newRig(t, Config{ConnectionsMax: 32})
+	for range 16 {
+		r.dial().play("PING -> PONG")
+	}
+	subscriber, idle := r.dial(), r.dial()
+	subscriber.play("HELLO 3 -> {…")
+	subscriber.listen("0", "sales", "1")
+	conn := subscriber.Conn.Conn.(*net.TCPConn)
+	deafen(t, conn)
+	time.Sleep(time.Second) // With the same probes, it would be the first to end.
+	idle.play("PING -> PONG")
+	deafen(t, idle.Conn.Conn.(*net.TCPConn))
+	await(t, "one of the two has ended", func() bool { return r.Stats().Connections < 18 })
+	raw, err := conn.SyscallConn()
+	must(t, err)
+	must(t, raw.Control(func(fd uintptr) { must(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)) }))
+	subscriber.play("PING -> PONG")
 }
 
 func TestTheKernelHasRoomForAllConnectionsBeforeTheyCome(t *testing.T) {

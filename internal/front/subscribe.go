@@ -61,6 +61,7 @@ func searchRow(name string, arity int, run func(audience.Search, [][]byte) ([]by
 func (c *conn) asSubscriber() *audience.Subscriber {
 	if c.subscriber == nil {
 		c.subscriber = c.loop.room.Admit(subscribed{c})
+		c.socket.ProbePatiently()
 	}
 	if !c.subscriber.HasTopics() {
 		c.subscribedAs = c.login

@@ -25,6 +25,7 @@ type Socket struct {
 	passed     int    // how much of its buffer lies before that
 	taken      uint64 // how much the kernel has taken in all
 	corked     bool
+	isPatient  bool // See ProbePatiently.
 	watched    Readiness
 	outbox     *outbox // It is set during Post.
 	letter     *letter // This is the last write, if that is still in an outbox.
@@ -164,6 +165,15 @@ func (s *Socket) send(p []byte) (int, error) {
 func (s *Socket) CloseWrite() {
 	s.Recall()
 	unix.Shutdown(s.fd, unix.SHUT_WR)
+}
+
+// ProbePatiently has the kernel send as many probes as it can before it takes a silent peer for gone, which is some minutes' worth.
+func (s *Socket) ProbePatiently() {
+	const probesMax = 127
+	if !s.isPatient {
+		s.isPatient = true
+		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_KEEPCNT, probesMax) // It fails only for a connection that has ended.
+	}
 }
 
 // Abandon has Release, or the end of the process, reset the connection, so that the kernel sends nothing more of it.
