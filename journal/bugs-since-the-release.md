@@ -5,6 +5,11 @@ The costs are the opening words of what each page says, and few were measured. [
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
+| [B3594](bugs/3594-a-long-job-was-taken-for-a-copy.md) | After a short stall, a long job was taken for the copy of another | Mostly fixed | B3421 is back for pipelines of over 4 KiB. |
+| [B3593](bugs/3593-a-subscriber-hung-after-a-cut.md) | A subscriber or a waiting worker hung after a cut | Fixed | Such connections count for two minutes after their clients have gone. |
+| [B3592](bugs/3592-a-copy-was-refused-one-sadd-at-a-time.md) | The copy of a long pipeline was refused one `SADD` at a time | Fixed | See its page. |
+| [B3591](bugs/3591-a-full-node-refused-pops-and-deletes.md) | A full node refused pops and deletes | Fixed | See its page. |
+| [B3590](bugs/3590-a-trail-was-not-renewed.md) | A deleted list came back, since its trail was not renewed | Fixed | See its page. |
 | [B3560](bugs/3560-a-warning-took-another-job-for-a-copy.md) | A warning took another of Sidekiq's jobs for a copy | Fixed | A checksum in each warning of a volley over 256 bytes. |
 | [B3540](bugs/3540-a-switch-left-out-a-new-group.md) | A planned switch of sites left out a new group, and lost its writes | Fixed | Nothing. |
 | [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | Fixed | The push's `SADD` still gets `UNCERTAIN`, but its job is queued. |

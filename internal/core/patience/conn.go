@@ -410,6 +410,7 @@ func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {
 	case silence >= limit:
 		c.volley.isUnheard = c.volley.isUnheard || e.Backlogged || e.Reach != ToAll && c.HasWrite()
 		c.mark(now, now-limit, shared)
+	case c.volley.bytes > followingBytesMax: // Its mark would also fit another job that only begins alike.
 	case silence >= GiveUpAfter && c.HasWrite() && c.open.patience == WhileHeard: // The marks stand in for the error that Brief would have given.
 		c.mark(now, now-GiveUpAfter, shared)
 	}

@@ -89,3 +89,11 @@ func TestAWarningTellsVolleysApartThatBeginAlike(t *testing.T) {
 	there.connect().send(push+"2", "RR")
 	there.connect().send(push+"1", "CC")
 }
+
+// B3594.
+func TestAShortStallLeavesNoMarkThatWouldFitAnotherLongJob(t *testing.T) {
+	here, push := &forwarder{t: t}, "sadd "+strings.Repeat("x", 2*followingBytesMax)
+	here.connect().send(push+"1", "RR").Open(tally.NewBook(1, new(sync.Mutex)), 0, WhileHeard, nil)
+	here.wait(2 * GiveUpAfter)
+	here.connect().send(push+"2", "RR")
+}
