@@ -19,7 +19,7 @@ They had 19,000 connections, which is as many as one generator could open. [Sepa
 | Back to the socket | | 0.28 | 4.6 | 0.47 | 16.9 |
 | **A read, as its client saw it** | 0.1: one round trip to the followers | 2.9 | over 10.6 | 3.7 | over 42 |
 | **CPU for a request** | 11 to 13 µs, which an echo server with TLS took on another machine | 46 µs | | 48 µs | |
-| **Requests a second** | 1.5 to 1.8M, which is 20 cores at that cost | about 250,000 within 10 ms | | | |
+| **Requests a second** | 1.5 to 1.8M, which is 20 cores at that cost | about 240,000 within 10 ms | | | |
 
 | What the machines did | Computing | Hearing and sending to peers | Submitting writes to the disk | Waiting |
 |---|--:|--:|--:|--:|
@@ -55,17 +55,43 @@ Valkey 9.1 has two replicas and three I/O threads, and syncs every write. Its ru
 | Valkey | 45,000 | 71 (31%), 7.7 (0.2%), 8.6 (0.2%) | | 90, 11, 10 | 281 to 298 |
 | | 65,000 | 77 (40%), 14 (0.4%), 13 (0.3%) | | 94, 26, 30 | 196 to 215 |
 
-So on a quiet host this build holds about 250,000, release 1.2.0 about 175,000, and Valkey between 45,000 and 65,000. That is **3.8 to 5.5 times Valkey,** whose other settings we did not try again.
-At 230,000 on another such machine, which was a tenth slower, the write p99s were 13.9, 14.1 and 9.0 ms. So 250,000 is at the edge.
+At 230,000 on another such machine, which was a tenth slower, the write p99s were 13.9, 14.1 and 9.0 ms. So 250,000 is at the edge, and we ran a later build, `ce3b1192`, for longer and beside more of Valkey's settings.
+These runs took turns with release 1.2.0 on a third machine.
+
+| Write p99, ms | This build | Release 1.2.0 |
+|---|---|---|
+| The main job at 240,000, for 60 s | 9.3 (0.8%), 13.3 (3.8%), 10.0 (0.1%) | 54 (3.6%), 102 (0.2%), 58 (0.1%) |
+| Its µs of CPU a request | 54, 55, 53 | 51, 49, 50 |
+| One train at 120,000, for 6 s | 23, 21, 27 | It fell behind in all three. |
+| One proxy at 70,000, for 6 s | 15, 17, 16 | 21, 23, 12 |
+| The pipelined load at 1.5M, for 8 s | 10.0 (1.8%), 8.8 (0.3%), 11.1 (1.6%) | 8.7 (0.2%), 12.2 (5.1%), 45 (0.1%) |
+| Its µs of CPU a request | 8.4, 8.3, 8.7 | 7.7, 8.2, 7.5 |
+
+These took turns with Valkey on a fourth.
+
+| Write p99, ms | Requests a second | Three runs |
+|---|--:|---|
+| Tappet, for 30 s | 170,000 | 65 (38%), 5.7 (0.3%), 10.6 (18%) |
+| Tappet, for 14 s | 240,000 | 786 (34%), 8.1 (0.1%), 7.8 (0.4%) |
+| Tappet, on one train | 100,000 | 13.0 (12%), 4.3 (0.1%), 8.5 (2.8%) |
+| Tappet, through one proxy | 50,000 | 23 (37%), 8.1 (0.1%), 11.9 (0.1%) |
+| Valkey with two I/O threads | 50,000 | 14.3 (6.7%), 6.6 (0.1%), 6.8 (0.2%) |
+| | 60,000 | 13.2 (4.8%), 8.0 (0.1%), 10.4 (0.4%) |
+| With three | 50,000 | 9.2 (2.5%), 15.4 (19%), 8.6 (0.3%) |
+| | 60,000 | 12.9 (2.9%), 17.8 (19%), 11.5 (0.1%) |
+| With four | 50,000 | 112, 344, 107 |
+
+So on a quiet host **this build holds about 240,000, release 1.2.0 about 175,000, and Valkey about 60,000,** for which two I/O threads are best on the EPYC. That is about four times Valkey, though we did not try that above 60,000 with two threads.
 
 | Target | Result |
 |---|---|
-| 450,000 a second within 10 ms | Missed: about 250,000 on the EPYC. We had no Xeon this time. |
+| 450,000 a second within 10 ms | Missed: about 240,000 on the EPYC. We had no Xeon this time. |
+| Four times Valkey | Just about met, in short runs on a quiet host. |
 | 26 µs of CPU a request | Missed. It is 51 µs there, which is up to a tenth more than in release 1.2.0, and 15% more at 175,000. |
-| The worst second's p99 is at most twice the median second's, at 70% of the capacity | Missed in the one quiet run: 20 ms against 6. |
-| 150,000 through one proxy | [Missed](the-proxy-within-10-ms.md#with-five-nodes): 100,000 has a p99 of 28 ms or more. |
-| 200,000 on one train | Missed: 130,000 has a p99 of about 10 ms, and some runs fall behind. |
-| A node's return at most doubles the p99 | [Mostly missed](a-node-returns-under-load.md), but the worst second fell from about 750 ms to between 8 and 45. |
+| The worst second's p99 is at most twice the median second's, at 70% of the capacity | Missed in both quiet runs: 20 ms against 6, and 17 against 6. In the second, 29 seconds of 30 had 7 ms or less. |
+| 150,000 through one proxy | [Missed](the-proxy-within-10-ms.md#with-five-nodes): it holds about 50,000, and is nearly full at 100,000. |
+| 200,000 on one train | Missed: it holds 100,000. At 120,000 to 130,000 most runs have 10 to 27 ms, and some fall behind. |
+| A node's return at most doubles the p99 | [Mostly missed](a-node-returns-under-load.md), but the worst second fell from about 750 ms to between 8 and 45. On [separate machines](forty-thousand-connections.md) it still had bad seconds, and failures. |
 | A pause is over within 1 s of the election | [Met on one machine](a-node-returns-under-load.md), for a client that tries another node after 0.5 s. It was before, too. |
 
 ## What stands in the way
@@ -73,7 +99,7 @@ At 230,000 on another such machine, which was a tenth slower, the write p99s wer
 - **A client's socket costs more than the target allows for the whole request.** The client loops and the helpers' sending take 23 µs a request on the EPYC, and two thirds of that is in the kernel. The generator, which does little but send and receive, takes 22 to 25.
 - **A node must take 36% of the load for 60 to 90 ms after each shift,** and is full at 75,000 to 110,000 a second. That allows 210,000 to 300,000 in all, although a third of the cores are idle. Quicker rules for moving leaders [also moved them for no gain](the-bad-seconds.md#a-shift-of-the-load).
 - **The fixed cost is 0.87 of a core for each node,** or 17 µs a request at 250,000. Fewer turns save a part of that, and [lengthen every request](the-bad-seconds.md#what-lost).
-- **Steal time of over a tenth still costs the limit.** A write passes through at least five threads on three nodes, and each waits whenever its core is taken.
+- **Steal time still costs the limit.** At 170,000 the p99 was 10.6 ms with 18% of it, and 65 ms with 38%. A write passes through at least five threads on three nodes, and each waits whenever its core is taken.
 
 ## On the Xeon, with 20 groups
 
