@@ -2,7 +2,7 @@
 
 **The problem.** With half of the cores idle, a few seconds of each run had a write p99 of 15 to 35 ms, and those set the capacity. Nobody had traced them.
 
-**The result.** There were four causes, and three were about which thread had which core. At 280,000 requests a second, the median second's p99 fell from 19 to 30 ms to 9 to 14.
+**The result.** There were four causes, and three were about which thread had which core. At 280,000 requests a second, the median second's p99 fell from between 19 and 30 ms to between 9 and 13.
 The cause that is left is the first tenth of a second after other trains become popular. The CPU for a request did not change.
 
 Unless it says otherwise, a figure is from this command on a virtual AMD EPYC, with the steal time in brackets. Every history was valid.
@@ -17,7 +17,7 @@ A request cost about a fifth more on those, so figures compare only within one t
 ## Finding the causes
 
 A profile hides all of this, because the stalls are a hundredth of the time. We recorded `cpu-clock` and `sched:sched_switch` on the nodes' cores, and drew each core as a line with one letter for each millisecond.
-Here E is the engine's loop, C a client loop, H the helper, and P the thread that has the kernel supply new pages. A dot is an idle core.
+Here E is the engine's loop, C a client loop, H the helper, and P the thread that has the kernel supply new pages. A dot is an idle core. These two pieces have been tidied of other threads and of missing samples.
 
 ```text
 H..HHH.HH..K..KKk.........C..C...CC.C..C.....................
@@ -30,7 +30,7 @@ PPPPEEEEPPPPEEEEEEEEPPPPEEEEPPPPEEEEPPPPEEEEPPPPEEEEEEPPPPPPE    the engine has 
 
 | Cause | What showed it | Cure |
 |---|---|---|
-| Loops left their [seats](engine-on-every-core.md#seats-c1104991), and the kernel then put them on one another's cores | In 7 s at 240,000, the engine and the client loops of five nodes waited for other loops for 620 ms, in waits of over 1 ms. | They leave only for another program. |
+| Loops left their [seats](engine-on-every-core.md#seats-c1104991), and the kernel then put them on one another's cores | In 7 s at 240,000, the engine and the client loops of five nodes waited for other loops for 530 ms, in waits of over 1 ms. | They leave only for another program. |
 | A new huge page holds a core for up to 4 ms | They waited for P for another 200 ms, in bursts of 40 to 100 ms. | P runs on the helper's core. |
 | One core takes the disk's interrupts, which cost 28% of it | With a client loop there, that node's slowest answer was over 70 ms in nearly every second. | The helper has that core. |
 | A collection took 100 ms of CPU | A log of every 10 ms showed one episode of 30 to 80 ms at each node in 10 s, with all phases long. | [Less garbage, and less to mark](less-garbage-and-cheaper-writes.md). |
@@ -55,7 +55,7 @@ We did not time the two apart. Our first cure for the pages was to rest after ea
 
 ### The helper has the core of the interrupts (also `86c76da7`)
 
-Keeping the seats made this cause worse, since a loop could no longer flee from that core. On an idle machine with no steal time, nearly every second at 260,000 had a p99 of 15 to 40 ms, but one run in twelve had 5 to 6.
+Keeping the seats made this cause worse, since a loop could no longer flee from that core. On an idle machine with no steal time, nearly every second at 260,000 had a p99 of 15 to 40 ms, but one run in twelve had mostly 5 to 6.
 Each node chose its seats at random, so we fixed the choice, in runs of 8 s at 260,000.
 
 | On the core of the interrupts | Write p99, ms | That node's slowest answer in its median second, ms |
@@ -84,7 +84,7 @@ These are thousands of requests a second at the five nodes, from a run at 250,00
 | 130 | 62, 48, 72, 50, 76 | 10 |
 | 190 | 62, 49, 54, 48, 39 | 0 |
 
-**A wrong guess** was that moving a leader is what costs. In six runs, about 290 handovers each took 1 to 9 ms, and half took 4 or less. The cost is the 60 to 90 ms before the first one, during which a node is past its capacity.
+**A wrong guess** was that moving a leader is what costs. In six runs, about 300 handovers each took 1 to 9 ms, and half took 4 or less. The cost is the 60 to 90 ms before the first one, during which a node is past its capacity.
 In five of those six runs, the worst shift was at the node that has the disk's interrupts, which is full at about 75,000 a second. In the other, a node was behind for 200 ms before it gave anything away, and we did not find out why.
 
 We tried these rules in the unit tests' model, with 150 shifts at 300,000 a second. The figures are the share of requests that met a queue of over 10 ms.

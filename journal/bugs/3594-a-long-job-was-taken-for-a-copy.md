@@ -8,4 +8,4 @@
 
 **What is left.** B3421 is back for such volleys, and this bug remains after a stall of 2.7 s. A checksum of the whole volley would cure both, but a write would then have to wait until all that follows it had come. We have not tried that.
 
-**Test.** `patience.TestAShortStallLeavesNoMarkThatWouldFitAnotherLongJob` fails without the fix.
+**Test.** `patience.TestAShortStallLeavesNoMarkThatWouldFitAnotherLongJob` fails without the fix. The tester's script passed in one run.
