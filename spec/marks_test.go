@@ -39,3 +39,12 @@ func TestMarksNeedEachRule(t *testing.T) {
 		t.Run(rule, func(t *testing.T) { marks.fails(t, rule+"=false", property) })
 	}
 }
+
+var order = model{"order"}
+
+func TestMarksKeepTheOrderOfAllWrites(t *testing.T) {
+	order.passes(t, "")
+	for _, rule := range []string{"DueComesFirst", "RepliesWait", "OnlyKeptCounts"} {
+		t.Run(rule, func(t *testing.T) { order.fails(t, rule+"=false", "an ordered cut has no write without an earlier one") })
+	}
+}

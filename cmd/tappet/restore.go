@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,8 @@ one by one, and nothing that it has is replaced without --replace.
 
 With --verify the exit status is 0 if the backup is whole, 1 if it is damaged, and 3 if it is
 unproven: undamaged, but not known to have every key. An unproven backup can be restored, and the
-status is then 3 too. So it is if --match has done its work, but some keys need checking.`,
+status is then 3 too. So it is if --match has done its work, but some keys need checking, or if the
+archive could not keep the order of the last writes before the time.`,
 		Example: `  tappet restore "$NEW" /backups/monday
   tappet restore --at latest --key-file secret.key "$NEW" s3://bucket/archive
   tappet restore --at 2027-01-09T14:02:59Z --changed-until 2027-01-09T14:04:00Z --match 'ticket:*' "$URL" /mnt/archive`,
@@ -103,7 +105,7 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 		fmt.Printf("Verified %s pieces and bases, which take %s.\n", humanize.Comma(int64(objects)), humanize.IBytes(uint64(bytes)))
 		fallthrough
 	case f.verifyOnly:
-		return verifyBackup(ctx, from)
+		return cmp.Or(verifyBackup(ctx, from), checkOrder(cut))
 	case f.pattern != nil:
 		return f.putBack(ctx, addr, from, archive, cut)
 	case f.takeOver && archive != nil:
@@ -113,6 +115,10 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 	}
 	if cut != nil { // The archive may grow meanwhile, and then the same flag would name another cut.
 		operator().Progress(fmt.Sprintf("restoring the state of %s; if this is interrupted, give that time to --at", cut.Name()))
+	}
+	loose := checkOrder(cut)
+	if loose != nil {
+		operator().Progress("warning: " + loose.Error())
 	}
 	m, err := backup.Restore(ctx, operator(), addr, from)
 	if err != nil {
@@ -127,9 +133,18 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 	case m.Unproven != "":
 		return exitError{3, fmt.Errorf("that is all that the backup holds, but it is unproven: %s", m.Unproven)}
 	case f.takeOver:
-		return takeOver(ctx, addr, oldIDs)
+		return cmp.Or(takeOver(ctx, addr, oldIDs), loose)
 	}
-	return nil
+	return loose
+}
+
+// checkOrder takes nil for a backup.
+func checkOrder(cut *replay.Cut) error {
+	if cut == nil || !cut.Loose {
+		return nil
+	}
+	return exitError{3, fmt.Errorf("the state of %s is loose, since a node was slow then: of two writes to different groups between %s and %s, "+
+		"it may have only the later one; check those, or restore a time a second or two away", cut.Name(), replay.FormatTime(cut.Time), replay.FormatTime(cut.Until))}
 }
 
 // silenceBeforeTakeOver is longer than a failover keeps an archive from growing.

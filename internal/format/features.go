@@ -71,3 +71,6 @@ func (l Level) ListsArchivers() bool { return l >= Fourth }
 
 // PoolsArchiveWork reports whether a node that cannot reach the archive's place may have others use it in its stead, and say how far the archive has got.
 func (l Level) PoolsArchiveWork() bool { return l >= Fourth }
+
+// OrdersCuts reports whether marks may fall due at one instant in all groups, and whether cuts may say that theirs did not.
+func (l Level) OrdersCuts() bool { return l >= Fourth }

@@ -115,7 +115,7 @@ func TestFindingTheCutOfATime(t *testing.T) {
 			if !last.Latest.Serves(at(s)) {
 				last.Since, last.Earlier = at(s), last.LatestIn
 			}
-			last.Latest, last.LatestIn = Moment{placement.Mark(s), at(s), at(s)}, last.Number
+			last.Latest, last.LatestIn = Moment{Mark: placement.Mark(s), Time: at(s), Until: at(s)}, last.Number
 			last.Cuts = append(last.Cuts, Cut{Moment: last.Latest})
 		}
 		c.Shelf.(shelf)[last.History.Folder(last.Number).Index()], c.Shelf.(shelf)[last.History.Manifest(last.Number)] = nil, last.Sign(signer)

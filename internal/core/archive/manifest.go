@@ -106,6 +106,8 @@ type Moment struct {
 	Mark  placement.Mark `json:"mark"`
 	Time  time.Time      `json:"time"`  // The cut has every write that was acknowledged before this.
 	Until time.Time      `json:"until"` // It has no write that was sent after this.
+	// Loose means that it may have a write to one group, and lack an earlier one to another. Before format level 13 that was so of all cuts, and none says so.
+	Loose bool `json:"loose,omitempty"`
 }
 
 // Serves reports whether the cut can stand for the state at a time.

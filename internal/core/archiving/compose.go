@@ -106,7 +106,7 @@ func (c *Composition) addBase(b archive.Base) {
 // seal adds the cuts that can be read, in order. One that cannot is passed over only for the sake of a later one that can.
 func (s *Sealer) seal(c *Composition, now time.Duration) {
 	var waits bool // for a cut that may yet become readable
-	ceiling := c.ceiling(s.pending)
+	ceiling := belowLoose(s.pending, c.ceiling(s.pending))
 	for _, cut := range s.pending {
 		if cut.Until.IsZero() || cut.Mark > ceiling || len(c.Cuts) == manifestCutsMax {
 			break
@@ -130,6 +130,16 @@ func (c *Composition) ceiling(pending []archive.Cut) placement.Mark {
 			if _, fromTheFirst := slices.BinarySearch(pending[0].Groups, g); fromTheFirst { // Then every cut lists it.
 				ceiling = min(ceiling, c.logs.of(g).reached())
 			}
+		}
+	}
+	return ceiling
+}
+
+// belowLoose lowers a ceiling, so that a loose cut does not stand for its time while the later one that shares it is still on its way.
+func belowLoose(pending []archive.Cut, ceiling placement.Mark) placement.Mark {
+	for i := len(pending) - 1; i > 0; i-- {
+		if cut, next := pending[i-1], pending[i]; cut.Loose && next.Mark > ceiling && next.Until.Equal(cut.Until) {
+			ceiling = min(ceiling, cut.Mark-1)
 		}
 	}
 	return ceiling

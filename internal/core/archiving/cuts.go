@@ -36,8 +36,13 @@ func (s *Sealer) Progress(now time.Time) marks.Progress {
 			p.Marked = append(p.Marked, g)
 		}
 	}
-	if all.mark != 0 {
-		p.Reached, p.ReachedAt = all.mark, all.at
+	if all.mark > s.undated.mark {
+		s.undated = all
+	}
+	if all = s.undated; all.mark > s.reached {
+		if ordered := s.isOrdered(all.mark); ordered || !s.waitsForOrder(time.UnixMilli(all.at), now) {
+			p.Reached, p.ReachedAt, p.Ordered = all.mark, all.at, ordered
+		}
 	}
 	return p
 }
@@ -68,8 +73,11 @@ func (s *Sealer) addCut(cut marks.Cut) {
 	}
 	s.read, s.reached = cut.Mark, max(s.reached, cut.Reached)
 	for i := len(s.pending) - 1; i >= 0 && s.pending[i].Until.IsZero(); i-- {
-		if s.pending[i].Mark <= cut.Reached {
-			s.pending[i].Until = time.UnixMilli(cut.ReachedAt).UTC()
+		if m := &s.pending[i].Moment; m.Mark <= cut.Reached {
+			m.Until, m.Loose = time.UnixMilli(cut.ReachedAt).UTC(), s.plan.Level.OrdersCuts() && !(cut.Ordered && m.Mark == cut.Reached)
+			if m.Mark > s.dated.Mark {
+				s.dated = *m
+			}
 		}
 	}
 	groups := dataGroups(cut)

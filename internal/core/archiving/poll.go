@@ -7,8 +7,11 @@
 package archiving
 
 import (
+	"time"
+
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/marks"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -21,6 +24,12 @@ type Poll struct {
 	Next   archive.Number `json:"next,omitempty"`
 	Listed []string       `json:"listed,omitempty"` // The node need not report these objects again.
 	Status Status         `json:"status"`
+
+	// Asked is when it was sent, by the sealer's monotonic clock. It is 0 if the report is to have no Timing.
+	Asked time.Duration `json:"asked,omitempty"`
+	// Window says when the mark falls due, by the clock of that Process. Without one, the mark is logged at once.
+	Window  marks.Window `json:"window,omitzero"`
+	Process uint64       `json:"process,omitempty"`
 }
 
 // A Need is what the archive lacks of a group, by the manifests before Poll.Next.
@@ -49,6 +58,9 @@ type Report struct {
 	History archive.History `json:"history"`
 	// Marked has the highest mark that the node has seen each of the poll's groups commit.
 	Marked map[placement.GroupID]placement.Mark `json:"marked,omitempty"`
+	// Kept has the latest few whose windows each has kept.
+	Kept   map[placement.GroupID][]placement.Mark `json:"kept,omitempty"`
+	Timing Timing                                 `json:"timing,omitzero"`
 	// Resumes answers a poll with no Next. So a node that restarts while the place is down learns from the others what it need not keep.
 	Resumes map[placement.GroupID]uint64 `json:"resumes,omitempty"`
 	// These are stored, and no manifest is known to list them.

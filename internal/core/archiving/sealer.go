@@ -25,6 +25,14 @@ type Sealer struct {
 	acks    map[placement.GroupID]ack
 	reached placement.Mark // All groups have committed it.
 
+	// See windows.go for these.
+	dueAt     time.Duration // of the mark that was issued last
+	offsets   map[placement.NodeID]offset
+	kept      map[placement.GroupID]recentMarks
+	undated   ack            // All groups have committed this mark.
+	dated     archive.Moment // This is the latest cut that has an Until.
+	looseFrom placement.Mark // A loose cut has waited since this was issued.
+
 	read    placement.Mark // This is the latest cut of which it has heard.
 	pending []archive.Cut  // Those that not all groups are known to have reached lack their Until.
 
@@ -52,6 +60,7 @@ func NewSealer(m *placement.Map) *Sealer {
 	return &Sealer{
 		History: archive.History(m.Archive.History), count: m.Archive.Count, plan: m,
 		acks: map[placement.GroupID]ack{}, nodes: map[placement.NodeID]*reporter{}, resumes: map[placement.GroupID]uint64{},
+		offsets: map[placement.NodeID]offset{}, kept: map[placement.GroupID]recentMarks{},
 	}
 }
 
@@ -86,16 +95,17 @@ const (
 func (s *Sealer) Broken() Break { return s.broken }
 
 // Issued takes in a cut that this node has issued, a map that is at least as new, and the pages if it lacks any.
-// It returns the nodes that are to be polled.
-func (s *Sealer) Issued(cut marks.Cut, pages marks.Pages, m *placement.Map) (nodes []placement.NodeID) {
+// It returns the nodes that are to be polled. Here and below, a Duration is a time by the node's monotonic clock.
+func (s *Sealer) Issued(cut marks.Cut, pages marks.Pages, m *placement.Map, now time.Duration) (nodes []placement.NodeID) {
 	if cut.Mark.History() != s.count || cut.Mark <= s.issued.Mark {
 		return nil
 	}
+	s.plan, s.dueAt = m, now+marks.Lead
 	for _, c := range append(pages.Cuts(), cut.Recent()...) {
 		s.addCut(c)
 	}
 	s.dropSealed()
-	s.plan, s.issued = m, archive.Cut{Moment: archive.Moment{Mark: cut.Mark}, Groups: dataGroups(cut)}
+	s.issued = archive.Cut{Moment: archive.Moment{Mark: cut.Mark}, Groups: dataGroups(cut)}
 	s.holders, s.status = map[placement.NodeID][]placement.GroupID{}, s.describe()
 	for _, g := range s.issued.Groups {
 		for _, node := range m.Groups[g].Holders() {
@@ -109,8 +119,12 @@ func (s *Sealer) Issued(cut marks.Cut, pages marks.Pages, m *placement.Map) (nod
 }
 
 // Poll returns the one for a node. The host adds any trouble of its own to the status.
-func (s *Sealer) Poll(node placement.NodeID) *Poll {
+func (s *Sealer) Poll(node placement.NodeID, now time.Duration) *Poll {
 	p := &Poll{History: s.History, Mark: s.issued.Mark, Status: s.status}
+	if s.plan.Level.OrdersCuts() {
+		p.Asked = now
+		s.addWindow(p, node)
+	}
 	if r := s.nodes[node]; r != nil {
 		p.Listed = slices.Clone(r.listed)
 	}
@@ -137,16 +151,20 @@ func (ls logs) of(g placement.GroupID) *log {
 }
 
 // Hear takes in a node's report, at the agreed time.
-func (s *Sealer) Hear(node placement.NodeID, report *Report, now time.Time) {
+func (s *Sealer) Hear(node placement.NodeID, report *Report, agreed time.Time, now time.Duration) {
 	if report.History != s.History {
 		return
+	}
+	if report.Timing.Process != 0 {
+		s.noteTiming(node, report.Timing, now)
+		s.noteKept(node, report.Kept)
 	}
 	if report.Forked {
 		s.broken = WentBack
 	}
 	for g, mark := range report.Marked {
 		if mark > s.acks[g].mark {
-			s.acks[g] = ack{mark, now.UnixMilli() + 1}
+			s.acks[g] = ack{mark, agreed.UnixMilli() + 1}
 		}
 	}
 	for g, resume := range report.Resumes {

@@ -30,6 +30,7 @@ type Replicas func(placement.GroupID) *group.Group
 // A Shipper is one node's part in one history. It is for one goroutine at a time.
 type Shipper struct {
 	History archive.History
+	Process uint64 // This names the node's monotonic clock, and is never 0.
 	// bytesMax bounds the spool. The node's replicas together also keep so much more of their logs, at most.
 	bytesMax int64
 
@@ -54,6 +55,9 @@ type shipment struct {
 	need   Need
 	asked  placement.Mark // This is the mark of the poll that brought the need.
 	marked placement.Mark
+	// The group has kept the windows of these marks, and may be about to keep one more.
+	kept    recentMarks
+	keeping keeping
 	// proven is an index that was in the archive before this node last committed a mark. So its log must have that.
 	proven uint64
 
@@ -62,9 +66,9 @@ type shipment struct {
 	fromFounding bool
 }
 
-// NewShipper returns one that has heard nothing.
-func NewShipper(h archive.History, bytesMax int64) *Shipper {
-	return &Shipper{History: h, bytesMax: bytesMax, groups: map[placement.GroupID]*shipment{}}
+// NewShipper returns one that has heard nothing. The host draws its process at random.
+func NewShipper(h archive.History, process uint64, bytesMax int64) *Shipper {
+	return &Shipper{History: h, Process: process | 1, bytesMax: bytesMax, groups: map[placement.GroupID]*shipment{}}
 }
 
 func (s *Shipper) shipment(g placement.GroupID) *shipment {
@@ -108,18 +112,24 @@ func (s *Shipper) Marked(p *Poll, req *group.Request) {
 		return
 	}
 	sh := s.shipment(req.Group)
+	if term, _, _ := req.Logged(); term != 0 && sh.keeping == (keeping{p.Mark, term}) {
+		sh.kept = sh.kept.with(p.Mark)
+	}
 	if sh.marked = max(sh.marked, p.Mark); sh.asked == p.Mark {
 		sh.proven = sh.need.Index
 	}
 }
 
-// Report answers a poll, once its requests have ended or have taken long. The host should then Collect.
-func (s *Shipper) Report(p *Poll) *Report {
+// Report answers a poll that had come by heardAt, once its requests have ended or have taken long. The host should then Collect.
+func (s *Shipper) Report(p *Poll, heardAt, now time.Duration) *Report {
 	r := &Report{History: s.History, Pieces: slices.Clone(s.pieces), Bases: slices.Clone(s.bases), Forked: s.forked, Marked: map[placement.GroupID]placement.Mark{}}
 	if p.History != s.History {
 		return r
 	}
 	s.heard = max(s.heard, p.Mark)
+	if p.Asked != 0 {
+		r.Timing, r.Kept = Timing{s.Process, p.Asked, heardAt, now}, map[placement.GroupID][]placement.Mark{}
+	}
 	if p.Next == 0 && s.level.PoolsArchiveWork() {
 		r.Resumes = map[placement.GroupID]uint64{}
 	}
@@ -127,6 +137,9 @@ func (s *Shipper) Report(p *Poll) *Report {
 		sh := s.shipment(need.Group)
 		if sh.marked != 0 {
 			r.Marked[need.Group] = sh.marked
+		}
+		if sh.kept != nil && r.Kept != nil {
+			r.Kept[need.Group] = sh.kept
 		}
 		if r.Resumes != nil {
 			r.Resumes[need.Group] = sh.need.Resume

@@ -19,14 +19,16 @@ func (g *Group) restDeclined(a *attempt) {
 // Due returns the time from which Flush has something to do even with no input, apart from what a Tick brings.
 func (g *Group) Due() time.Duration {
 	if g.reign == nil {
-		return never
+		return g.window.due()
 	}
-	return min(cmp.Or(g.reign.retryAt, never), cmp.Or(g.reign.judgeAt, never))
+	return min(g.window.due(), cmp.Or(g.reign.retryAt, never), cmp.Or(g.reign.judgeAt, never))
 }
 
 // doWhatIsDue is for a Flush that is Due.
 func (g *Group) doWhatIsDue() {
-	if r := g.reign; r.retryAt != 0 && r.retryAt <= g.host.Now() {
+	if g.window.due() <= g.host.Now() {
+		g.deliverHeld()
+	} else if r := g.reign; r.retryAt != 0 && r.retryAt <= g.host.Now() {
 		g.retryDeclined()
 	} else {
 		g.releaseHeld()

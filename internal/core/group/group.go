@@ -79,7 +79,8 @@ type Group struct {
 
 	mayRelease bool // Some held requests may wait only for a request or a lock that has ended.
 
-	mark placement.Mark // See marks.go.
+	mark   placement.Mark // See marks.go.
+	window window
 
 	directed    uint64        // This is the index of this leadership's latest directive, or 0.
 	servesUntil time.Duration // See ServeUntil.
@@ -152,6 +153,7 @@ func (g *Group) Submit(req *Request) {
 	g.unanswered++
 	g.hearMark(req.Mark)
 	now := g.host.Now()
+	g.noteArrival(req, now)
 	if req.deadline = now + Deadline - req.Waited; now >= g.servesUntil && req.Flags()&command.HandsOff == 0 {
 		g.answer(req, Unavailable)
 		return
@@ -308,6 +310,7 @@ func (g *Group) Close() {
 	g.giveUp(never)
 	g.answerAll(&g.bounced, Busy)
 	g.answerAll(&g.waiting, Busy)
+	g.deliverHeld()
 	if g.digests.toHash != nil {
 		g.digests.toHash.Abandon()
 	}
@@ -326,6 +329,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
 	g.reign.runner.Lead(leadership)
 	g.raiseMark(g.mark)
+	g.inheritWindow()
 	g.followEarlierLeaders()
 	for _, o := range g.reign.runner.Inherit(g.state) {
 		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o})

@@ -3,9 +3,11 @@ package group
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/marks"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
@@ -74,4 +76,71 @@ func TestAConnectionCarriesItsMarkToAnotherGroup(t *testing.T) {
 		w.replied(req, "OK")
 	}
 	w.C.expect(w.C.state.Mark() == 9, "the second group has mark %d", w.C.state.Mark())
+}
+
+// These are C7.
+
+func (r *rig) windowIn(mark placement.Mark, from, until time.Duration) marks.Window {
+	return marks.Window{Mark: mark, From: r.now + from, Until: r.now + until}
+}
+
+func TestAReplyFromAfterAMarkWaitsUntilItsWindowHasClosed(t *testing.T) {
+	r := newRig(t, false)
+	w := r.windowIn(5, 10*time.Millisecond, 20*time.Millisecond)
+	r.Expect(w)
+	before := r.add(1)
+	r.Flush()
+	r.now = w.From
+	r.acknowledge()
+	r.ended(Done, before)
+	r.expect(r.state.Mark() == 0 && len(before.Caller.(Signal)) == 1, "a write from before the window is after the mark, or is held")
+
+	after := r.add(1)
+	r.Flush()
+	r.acknowledge()
+	read := r.get()
+	r.Flush()
+	r.confirm()
+	r.expect(r.state.Mark() == 5, "the log has mark %d", r.state.Mark())
+	for _, req := range []*Request{after, read} {
+		r.expect(req.Outcome == Done && len(req.Caller.(Signal)) == 0, "a reply with outcome %d was given before the window had closed", req.Outcome)
+	}
+	r.expect(r.Due() == w.Until && r.Kept(w) == 0, "the group is due at %v, and has kept the window in term %d", r.Due(), r.Kept(w))
+	r.now = w.Until
+	r.Flush()
+	r.expect(len(after.Caller.(Signal))+len(read.Caller.(Signal)) == 2 && r.Kept(w) == r.term(), "the replies are still held, or the window was not kept")
+}
+
+func TestAWindowIsKeptOnlyIfNothingHasCrossedIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		story func(*rig, marks.Window)
+		kept  bool
+	}{
+		"it comes late to an idle group": {func(r *rig, w marks.Window) { r.add(1); r.now = w.Until; r.Expect(w) }, true},
+		"it comes after a write":         {func(r *rig, w marks.Window) { r.now = w.From; r.add(1); r.Expect(w) }, false},
+		"its mark has come before it":    {func(r *rig, w marks.Window) { r.submit(marked("set k 1", w.Mark)); r.Expect(w) }, false},
+		"the leader is deposed":          {func(r *rig, w marks.Window) { r.Expect(w); r.depose() }, false},
+		"a new leader comes before it":   {func(r *rig, w marks.Window) { r.depose(); r.Expect(w); r.elect(); r.acknowledge() }, true},
+		"a new leader comes in it":       {func(r *rig, w marks.Window) { r.depose(); r.Expect(w); r.now = w.From; r.elect(); r.acknowledge() }, false},
+		"it comes late to a new leader":  {func(r *rig, w marks.Window) { r.depose(); r.now = w.From; r.elect(); r.acknowledge(); r.Expect(w) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, false)
+			w := r.windowIn(5, time.Minute, time.Minute+time.Millisecond)
+			c.story(r, w)
+			r.now = max(r.now, w.Until)
+			r.expect(r.Kept(w) != 0 == c.kept, "it is kept in term %d", r.Kept(w))
+		})
+	}
+}
+
+func TestTheNextWindowDoesNotPutOffAMarkThatIsDue(t *testing.T) {
+	r := newRig(t, false)
+	r.Expect(r.windowIn(5, time.Millisecond, 2*time.Millisecond))
+	r.now += 3 * time.Millisecond
+	r.Expect(r.windowIn(6, time.Second, time.Second))
+	r.add(1)
+	r.Flush()
+	r.acknowledge()
+	r.expect(r.state.Mark() == 5, "the write is after mark %d", r.state.Mark())
 }

@@ -101,11 +101,12 @@ func (g *Group) end(req *Request, outcome Outcome, leader placement.NodeID) {
 func (g *Group) giveBack(req *Request) {
 	g.unanswered--
 	req.Mark = g.mark
+	early := g.showsTooMuch(req)
 	g.endAttempt(req)
 	g.unreserve(req)
 	if req.errand != nil {
 		g.endLetter(req)
 	} else {
-		g.host.Ended(req)
+		g.deliver(req, early)
 	}
 }

@@ -32,7 +32,11 @@ type Dates struct {
 	// Every group had committed the earlier mark Reached by the time ReachedAt. Both are 0 if the cutter knows of no such mark.
 	Reached   placement.Mark
 	ReachedAt int64
+	Ordered   bool // Every group had kept that mark's Window.
 }
+
+// orderedBit is stored with ReachedAt.
+const orderedBit = 1 << 62
 
 // Progress is what the cutter is told with each cut, about those before it.
 type Progress struct {
@@ -72,7 +76,7 @@ func (c Cut) IsAhead(m *placement.Map) bool {
 func (c Cut) Encode() []byte {
 	b := wire.AppendUints(nil, uint64(c.Mark), c.MapVersion, c.Page, uint64(len(c.Earlier)))
 	for _, d := range append(slices.Clone(c.Earlier), c.Dates) {
-		b = wire.AppendUints(b, uint64(d.Time), uint64(d.Reached), uint64(d.ReachedAt))
+		b = wire.AppendUints(b, uint64(d.Time), uint64(d.Reached), uint64(d.ReachedAt)|wire.Bit(d.Ordered)*orderedBit)
 	}
 	for _, g := range c.Groups {
 		b = wire.AppendUints(b, uint64(g))
@@ -84,7 +88,10 @@ func (c Cut) Encode() []byte {
 func Decode(b []byte) (Cut, error) {
 	d := wire.NewDecoder(b)
 	c := Cut{Mark: placement.Mark(d.Uint()), MapVersion: d.Uint(), Page: d.Uint()}
-	dates := func() Dates { return Dates{int64(d.Uint()), placement.Mark(d.Uint()), int64(d.Uint())} }
+	dates := func() Dates {
+		time, reached, at := d.Uint(), d.Uint(), d.Uint()
+		return Dates{int64(time), placement.Mark(reached), int64(at &^ orderedBit), at&orderedBit != 0}
+	}
 	for range d.Count() {
 		c.Earlier = append(c.Earlier, dates())
 	}

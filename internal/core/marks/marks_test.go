@@ -32,7 +32,7 @@ func logOf(marks ...placement.Mark) (entries [][]byte) {
 }
 
 func TestACutsRecord(t *testing.T) {
-	cut := Cut{Mark: 300, MapVersion: 7, Groups: []placement.GroupID{0, 1, 200}, Dates: Dates{1e12, 298, 1e12 - 9}, Page: 4, Earlier: []Dates{{5, 6, 7}}}
+	cut := Cut{Mark: 300, MapVersion: 7, Groups: []placement.GroupID{0, 1, 200}, Dates: Dates{1e12, 298, 1e12 - 9, true}, Page: 4, Earlier: []Dates{{5, 6, 7, false}}}
 	record := cut.Encode()
 	if got, err := Decode(record); err != nil || !reflect.DeepEqual(got, cut) {
 		t.Errorf("got %+v, %v", got, err)

@@ -139,6 +139,7 @@ func (n *Node) nextMark(m *placement.Map) placement.Mark {
 		var stored []byte
 		if stored, err = n.read(marks.Key); err == nil && !bytes.Equal(stored, before) {
 			cut, _ := marks.Decode(stored) // One that is damaged has no mark.
+			n.host.Sleep(marks.Lead)       // A group that logged it before it is due would make the archive's cut loose.
 			return cut.Mark
 		}
 	}

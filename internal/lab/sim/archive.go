@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	layout "github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/archiving"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/marks"
 	"github.com/harrowgate/tappet/internal/core/placement"
 )
@@ -21,11 +22,13 @@ import (
 // the shipped ones. This file stands in for package archiver, with a place in memory. cuts.go has the audits.
 type archive struct {
 	*simulation
+	timed     bool                // Polls have windows, for which cuts must not come too often.
 	delayMax  time.Duration       // A mark may take so long to get from a node's poll to its group.
 	unreached []placement.GroupID // None reaches these.
 
 	objects    shelf
 	names      int
+	processes  int
 	down       bool          // The place refuses everything.
 	latency    time.Duration // Each of its calls takes so much longer.
 	spoolBytes int64         // of each node
@@ -77,7 +80,7 @@ func (a *archive) date() time.Time { return time.Unix(1e9, int64(a.now)).UTC() }
 
 // startCutting needs the slots to be roaming, and more than one node.
 func (s *simulation) startCutting(every, delayMax time.Duration) *archive {
-	a := &archive{simulation: s, delayMax: delayMax, objects: shelf{}, spoolBytes: 32 << 20, archivers: map[*process]*archiver{}}
+	a := &archive{simulation: s, timed: every >= controller.CutEvery, delayMax: delayMax, objects: shelf{}, spoolBytes: 32 << 20, archivers: map[*process]*archiver{}}
 	s.every(every, func() {
 		if s.plan.Settings.Archive == "" {
 			s.edit(func(next *placement.Map) {
@@ -107,13 +110,16 @@ func (a *archive) round() {
 // archiverOf returns nil until the process has heard of the archive.
 func (a *archive) archiverOf(p *process) *archiver {
 	if p.controller != nil && p.view.Map.IssuesMarks() && a.archivers[p] == nil {
-		a.archivers[p] = &archiver{archive: a, p: p, shipper: archiving.NewShipper(layout.History(p.view.Map.Archive.History), a.spoolBytes)}
+		a.archivers[p] = &archiver{archive: a, p: p, shipper: archiving.NewShipper(layout.History(p.view.Map.Archive.History), 2*uint64(a.processes), a.spoolBytes)}
+		a.processes++
 	}
 	return a.archivers[p]
 }
 
+func (n *archiver) monotonic() time.Duration { return n.p.clock.read(n.now).Monotonic }
+
 // uptime is never 0.
-func (n *archiver) uptime() time.Duration { return 1 + n.p.clock.read(n.now).Monotonic }
+func (n *archiver) uptime() time.Duration { return 1 + n.monotonic() }
 
 // inPlace does something in the place, which takes time. It may be done even though the process hears that it has failed.
 func (n *archiver) inPlace(do func() bool, then func(done bool)) {
@@ -214,10 +220,12 @@ func (n *archiver) issue(sealer *archiving.Sealer, i *controller.Issue) {
 	if sealer.LacksPages(i.Cut) {
 		pages = archiving.PagesOf(p.engine.Group)
 	}
-	for _, id := range sealer.Issued(i.Cut, pages, p.News().Map) {
-		if poll, to := sealer.Poll(id), n.machineOf(id); to != nil {
+	for _, id := range sealer.Issued(i.Cut, pages, p.News().Map, n.monotonic()) {
+		if poll, to := sealer.Poll(id, n.monotonic()), n.machineOf(id); to != nil {
 			n.carry(p.machine, to, func(q *process) {
-				n.answer(q, poll, func(r *archiving.Report) { n.carry(to, p.machine, func(*process) { sealer.Hear(id, r, n.date()) }) })
+				n.answer(q, poll, func(r *archiving.Report) {
+					n.carry(to, p.machine, func(*process) { sealer.Hear(id, r, n.date(), n.monotonic()) })
+				})
 			})
 		}
 	}
@@ -235,6 +243,27 @@ func (a *archive) answer(p *process, poll *archiving.Poll, send func(*archiving.
 	if n == nil {
 		return
 	}
+	heardAt := n.monotonic()
+	reached := func(id placement.GroupID) *group.Group {
+		if slices.Contains(a.unreached, id) {
+			return nil
+		}
+		return p.engine.Group(id)
+	}
+	if !a.timed || !n.shipper.Expect(poll, heardAt, reached) {
+		n.logMarks(poll, heardAt, send)
+		return
+	}
+	a.after(max(0, poll.Window.Until-heardAt)*101/100, func() {
+		p.input(func() {
+			n.shipper.Attest(poll, reached)
+			n.logMarks(poll, heardAt, send)
+		})
+	})
+}
+
+func (n *archiver) logMarks(poll *archiving.Poll, heardAt time.Duration, send func(*archiving.Report)) {
+	a, p := n.archive, n.p
 	leads := func(id placement.GroupID) bool {
 		return p.engine.Group(id) != nil && p.engine.Group(id).Replica().Leads() && !slices.Contains(a.unreached, id)
 	}
@@ -242,7 +271,7 @@ func (a *archive) answer(p *process, poll *archiving.Poll, send func(*archiving.
 		req.Caller = answered(func() { n.shipper.Marked(poll, req) })
 		a.after(a.upTo(oneOf(a.dice, a.hop, a.delayMax)), func() { p.input(func() { p.engine.Submit(req) }) })
 	}
-	a.after(4*(a.sync+a.hop), func() { p.input(func() { send(n.shipper.Report(poll)) }) })
+	a.after(4*(a.sync+a.hop), func() { p.input(func() { send(n.shipper.Report(poll, heardAt, n.monotonic())) }) })
 }
 
 func (n *archiver) seal(sealer *archiving.Sealer) {

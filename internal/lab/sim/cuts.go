@@ -27,8 +27,9 @@ type cutAudit struct {
 	copies   map[placement.GroupID]*groupCopy
 	latest   layout.Cut // It has been read.
 
-	steps  []step
-	sentAt time.Time // The step that has yet to be acknowledged was first sent then.
+	forgetful bool // The client that steps carries no mark, as one that talks to each leader itself.
+	steps     []step
+	sentAt    time.Time // The step that has yet to be acknowledged was first sent then.
 
 	// These are what the audit has found in the log of group 0.
 	metaIndex uint64
@@ -70,7 +71,9 @@ func (a *archive) keepStepping() {
 		a.probe(batch, func(req *group.Request) {
 			if len(a.steps) == n {
 				a.catchUp()
-				a.steps, seen, a.sentAt = append(a.steps, step{tag, a.issued, a.sentAt, a.date()}), req.Mark, time.Time{}
+				if a.steps, a.sentAt = append(a.steps, step{tag, a.issued, a.sentAt, a.date()}), (time.Time{}); !a.forgetful {
+					seen = req.Mark
+				}
 			}
 		})
 	})
@@ -244,7 +247,9 @@ func (a *archive) read(cut layout.Cut, stateOf func(placement.GroupID) *kv.State
 	}
 	a.auditAtomic(cut, get)
 	a.auditSteps(cut, get)
-	a.marks["cut read"]++
+	if a.marks["cut read"]++; !cut.Loose {
+		a.marks["ordered cut read"]++
+	}
 }
 
 // auditOwners requires that no roaming slot is served by two groups. Group 1 was founded with them.
@@ -300,7 +305,7 @@ func (a *archive) auditSteps(cut layout.Cut, get func(string) history.Value) {
 		case latest[s.tag] >= n && s.sentAt.After(cut.Until):
 			a.violated("a cut is misdated: cut %d has step %d, which was sent after its time", cut.Mark, n)
 		case latest[s.tag] >= n:
-		case n < last:
+		case n < last && !(a.forgetful && cut.Loose):
 			a.violated("a cut is torn: %s, and has the same client's step %d", what, last)
 		case s.before < cut.Mark:
 			a.violated("a cut is torn: %s, which was acknowledged before it was issued", what)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
+	layout "github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -171,4 +172,68 @@ func TestCutsAreWholeThoughALenderIsMergedAway(t *testing.T) {
 		s.auditCuts()
 		s.await("the retirement", func() bool { return s.ledgers[lender].retired })
 	})
+}
+
+// orderScenario has a client that takes no mark from one group to the next. Marks take up to 100 ms longer to reach some groups than others.
+func orderScenario(t *testing.T, story func(*archive)) {
+	t.Parallel()
+	s := newSimulation(newDice(*first), settings{nodes: 5, groups: newGroup, logBytes: 1 << 20, hop: ms, sync: 5 * ms, drift: 0.0004}, audience())
+	if err := s.play(func() {
+		s.found(s.spreadGroups())
+		s.roaming, s.mergesFrom = roamingTags, newGroup
+		archive := s.startCutting(controller.CutEvery, 100*ms)
+		s.wait(3 * sec)
+		archive.split()
+		archive.await("the split", archive.hasSplit)
+		archive.forgetful = true
+		archive.keepStepping()
+		story(archive)
+		archive.auditCuts()
+		archive.expectEveryCut()
+		if n := s.marks["ordered cut read"]; n < 40 {
+			s.violated("that tests too little: only %d of %d cuts are ordered", n, s.marks["cut read"])
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// B3045.
+func TestCutsKeepTheOrderOfAClientThatCarriesNoMark(t *testing.T) {
+	orderScenario(t, func(s *archive) {
+		for range 12 {
+			s.wait(3 * sec)
+			m := s.victim()
+			m.kill()
+			m.start()
+		}
+	})
+}
+
+// The node that leads one of the client's groups hears nothing from the sealer, again and again. The cuts that it spoils must be known for loose.
+func TestCutsThatANodeHearsOfLateAreLoose(t *testing.T) {
+	orderScenario(t, func(s *archive) {
+		for i := range 20 {
+			s.wait(2 * sec)
+			s.unreached = []placement.GroupID{homeGroup + placement.GroupID(i%2)*(newGroup-homeGroup)}
+			s.wait(600 * ms)
+			s.unreached = nil
+		}
+		s.auditCuts()
+		if s.marks["ordered cut read"] > s.marks["cut read"]-20 {
+			s.violated("that tests too little: %d of %d cuts are ordered", s.marks["ordered cut read"], s.marks["cut read"])
+		}
+		s.expectOrderedTimes()
+	})
+}
+
+// expectOrderedTimes requires that no time since the first step names a loose cut.
+func (a *archive) expectOrderedTimes() {
+	newest, err := a.catalog().Newest(layout.History(a.plan.Archive.History))
+	a.mustRead(err)
+	for t := a.steps[0].ackedAt.Add(sec); t.Before(newest.Latest.Until); t = t.Add(100 * ms) {
+		if cut, _, err := a.catalog().Find(newest, t); err != nil || cut.Loose {
+			a.violated("a cut is loose: %v names %+v, %v", t, cut, err)
+		}
+	}
 }

@@ -62,6 +62,9 @@ func (l *Loop) Status() *engine.Status {
 // AgreedTime returns the time by which the node's groups run commands.
 func (l *Loop) AgreedTime() time.Time { return l.status.Load().Offsets.Agreed.After(l.config.Clock()) }
 
+// Monotonic reads the clock by which the engine runs.
+func (l *Loop) Monotonic() time.Duration { return l.config.Clock().Monotonic }
+
 // TokenTime returns the time by which forwarders should date the tokens that they send here.
 func (l *Loop) TokenTime() time.Time { return l.status.Load().Offsets.Token.After(l.config.Clock()) }
 

@@ -24,6 +24,7 @@ type Store interface {
 	Status() *engine.Status
 	Visit(context.Context, func(*engine.Engine)) error
 	AgreedTime() time.Time
+	Monotonic() time.Duration // This is the clock by which the engine runs.
 }
 
 // An Archiver is one node's part in the archive.

@@ -108,7 +108,7 @@ func (a *Archiver) Serve(ctx context.Context, conn net.Conn) {
 func (a *Archiver) respond(ctx context.Context, q question) (reply answer) {
 	if s := a.shipping.Load(); q.Poll != nil && s != nil {
 		v := a.Member.View()
-		reply.Report, reply.From = s.answer(q.Poll), addressOf(v, v.Self)
+		reply.Report, reply.From = s.answer(ctx, q.Poll), addressOf(v, v.Self)
 	} else if q.Trial != nil {
 		if err := a.siteFor(q.Trial).try(ctx, trialTimeout); err != nil {
 			reply.Error = err.Error()

@@ -92,7 +92,7 @@ func (s *sealing) cut(ctx context.Context) {
 		return
 	}
 	var nodes []placement.NodeID
-	s.withSealer(func(sealer *archiving.Sealer) { nodes = sealer.Issued(cut, pages, m) })
+	s.withSealer(func(sealer *archiving.Sealer) { nodes = sealer.Issued(cut, pages, m, s.store.Monotonic()) })
 	for _, id := range nodes {
 		if s.pollers[id] == nil {
 			s.pollers[id] = newWake()
@@ -121,7 +121,7 @@ func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
 	defer l.line.HangUp()
 	for due.await(ctx) {
 		var p *archiving.Poll
-		s.withSealer(func(sealer *archiving.Sealer) { p = sealer.Poll(id) })
+		s.withSealer(func(sealer *archiving.Sealer) { p = sealer.Poll(id, s.store.Monotonic()) })
 		if own := cmp.Or(s.manifestTrouble.text(), s.pruneTrouble.text()); own != "" {
 			v := s.Member.View()
 			p.Status.Trouble = v.Map.Node(v.Self).Name + ": " + own
@@ -130,7 +130,7 @@ func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
 		s.withSealer(func(sealer *archiving.Sealer) {
 			if err == nil && a.Report != nil {
 				s.heardAt.Store(a.From, true)
-				sealer.Hear(id, a.Report, s.now())
+				sealer.Hear(id, a.Report, s.now(), s.store.Monotonic())
 			} else {
 				sealer.Silent(id)
 			}

@@ -6,12 +6,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster/controller"
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/archiving"
@@ -23,7 +25,7 @@ import (
 
 const (
 	// markPatience is how long a report waits for its groups to commit the mark. Those that take longer are in a later report.
-	markPatience = 150 * time.Millisecond
+	markPatience = 120 * time.Millisecond
 	// silenceMax is how long the node goes without a poll before it takes group 0 for the cause.
 	silenceMax = 3 * time.Second
 	// routineBytesPerSecond keeps a base that no cut waits for to a fraction of a core.
@@ -52,7 +54,7 @@ func newShipping(a *Archiver, store Store, m *placement.Map) *shipping {
 	h := historyOf(m)
 	return &shipping{
 		Archiver: a, store: store, ways: a.openWays(m), history: h, began: time.Now(), statusAt: time.Now(),
-		polled: newWake(), spooled: newWake(), baseWanted: newWake(), shipper: archiving.NewShipper(h, a.RoomBytes()),
+		polled: newWake(), spooled: newWake(), baseWanted: newWake(), shipper: archiving.NewShipper(h, rand.Uint64(), a.RoomBytes()),
 	}
 }
 
@@ -68,7 +70,11 @@ func (s *shipping) locked(do func()) {
 }
 
 // answer has the node's groups log a poll's mark.
-func (s *shipping) answer(p *archiving.Poll) (report *archiving.Report) {
+func (s *shipping) answer(ctx context.Context, p *archiving.Poll) (report *archiving.Report) {
+	heardAt := s.store.Monotonic()
+	if p.Window.Mark != 0 {
+		s.keepWindow(ctx, p)
+	}
 	status, self := s.store.Status(), s.Member.View().Self
 	mayLead := func(id placement.GroupID) bool { // During an election, the request waits for its outcome.
 		i, hosted := slices.BinarySearchFunc(status.Groups, id, func(g group.Status, id placement.GroupID) int { return cmp.Compare(g.Group, id) })
@@ -84,10 +90,21 @@ func (s *shipping) answer(p *archiving.Poll) (report *archiving.Report) {
 	case <-s.submit(p, requests):
 	case <-time.After(markPatience):
 	}
-	s.locked(func() { report = s.shipper.Report(p) })
+	s.locked(func() { report = s.shipper.Report(p, heardAt, s.store.Monotonic()) })
 	report.Trouble = cmp.Or(s.ways.trouble.text(), s.pieceTrouble.text(), s.baseTrouble.text())
 	s.polled.signal()
 	return report
+}
+
+// keepWindow returns once the poll's window has closed. If the engine is too slow for that, the cut is only loose.
+func (s *shipping) keepWindow(ctx context.Context, p *archiving.Poll) {
+	ctx, cancel := context.WithTimeout(ctx, controller.CutEvery)
+	defer cancel()
+	expected := make(chan bool, 1)
+	err := s.store.Visit(ctx, func(e *engine.Engine) { s.locked(func() { expected <- s.shipper.Expect(p, e.Monotonic(), e.Group) }) })
+	if err == nil && <-expected && pause.For(ctx, p.Window.Until-s.store.Monotonic()) {
+		_ = s.store.Visit(ctx, func(e *engine.Engine) { s.locked(func() { s.shipper.Attest(p, e.Group) }) })
+	}
 }
 
 // noteStatus keeps the later times, since a new sealer may not have read the archive yet.

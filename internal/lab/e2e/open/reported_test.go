@@ -59,9 +59,9 @@ func TestClusterResendRunsTwice(t *testing.T) {
 	play(t, "cluster-resend-runs-twice")
 }
 
+// B3045.
 func TestLaterWriteWithoutEarlier(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3045, showed)
 	play(t, "later-write-without-earlier")
 }
 

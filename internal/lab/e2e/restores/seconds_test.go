@@ -172,7 +172,7 @@ func TestEverySecondIsOneThatTheClientsCouldHaveSeen(t *testing.T) {
 	archive, err := c.open(place.SecretKeys{})
 	e2e.NoError(t, err)
 	var seconds []time.Time
-	gaps := 0
+	gaps, loose := 0, map[time.Time]bool{}
 	for at := began.Truncate(time.Second).Add(time.Second); at.Before(ended); at = at.Add(time.Second) {
 		cut, err := archive.At(t.Context(), at)
 		if err != nil && strings.Contains(err.Error(), "lies in a gap") {
@@ -181,6 +181,7 @@ func TestEverySecondIsOneThatTheClientsCouldHaveSeen(t *testing.T) {
 		}
 		e2e.NoError(t, err)
 		keys := map[string]string{}
+		loose[at] = cut.Loose
 		e2e.NoError(t, backup.Read(t.Context(), cut, func(item kv.Item) { keys[string(item.Key)] = string(item.Value) }))
 		if seconds = append(seconds, at); r.judge(keys, at) != nil {
 			t.Fatalf("at %s: %v", replay.FormatTime(at), r.judge(keys, at))
@@ -198,7 +199,11 @@ func TestEverySecondIsOneThatTheClientsCouldHaveSeen(t *testing.T) {
 		t.Run(replay.FormatTime(seconds[i]), func(t *testing.T) {
 			fresh := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1 + rand.N(groups)})
 			_, err := fresh.Tappet(t.Context(), "restore", "--at", replay.FormatTime(seconds[i]), fresh.Nodes[0].Addr, c.place)
-			e2e.NoError(t, err)
+			if loose[seconds[i]] {
+				e2e.FailWith(t, err, "exit status 3")
+			} else {
+				e2e.NoError(t, err)
+			}
 			e2e.NoError(t, r.judge(stringsOf(t, fresh, "*"), seconds[i]))
 		})
 	}

@@ -21,6 +21,10 @@ func init() {
 			"core/placement/merge.go", "!s.AwaitsCut", "(BUG || !s.AwaitsCut)", "CutsAreWholeThoughALenderIsMergedAway", torn},
 		{"a reply with no mark",
 			"core/group/wait.go", "req.Mark = g.mark", "if !BUG || req.Slot == 0 { req.Mark = g.mark }", handoffs, "the same client's step"},
+		{"a mark that waits for its request",
+			"core/group/window.go", "now >= g.window.From", "!BUG && now >= g.window.From", "CutsKeepTheOrderOfAClientThatCarriesNoMark", "the same client's step"},
+		{"a cut that is called ordered without all groups",
+			"core/archiving/cuts.go", "s.isOrdered(all.mark)", "BUG || s.isOrdered(all.mark)", "CutsThatANodeHearsOfLateAreLoose", "the same client's step"},
 		{"an idle group that logs no mark",
 			"core/command/marks.go", "c.draft.LogMark()", "if !BUG { c.draft.LogMark() }", "CutsAreWholeThoughALenderIsMergedAway", "was never sealed"},
 	}...)

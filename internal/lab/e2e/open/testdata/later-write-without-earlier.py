@@ -5,7 +5,7 @@ A Redis Cluster client sets `paid` and, once that is acknowledged, `ticket`, in 
 ticket's leader does not hear the leader of group 0, so its mark comes late. With no such delay the window is about a millisecond.
 The script restores the cuts, and finds one in which the ticket is ahead. The cluster never had that state.
 
-docs/archive.md admits this. With CONTROL=1, both keys are in one group.
+A time that the restore calls loose is passed over, but most must not be. With CONTROL=1, both keys are in one group.
 """
 from archive_kit import *
 
@@ -28,7 +28,13 @@ def sell(seconds):
 for _ in range(4):
     deafen(far, sealer), sell(0.5), heal(), sell(1.5)
 archived()
+loose = 0
 for when in sorted({seconds_of(when) for when, _ in history(keys[0])})[1:20]:
-    paid, ticket = (int(n or 0) for n in state_at(stamp(when + 0.0004), *keys))
+    status, said, values = restored(lambda node: many(node.plain, [("GET", k) for k in keys]), "--at", stamp(when + 0.0004), PLACE)
+    if status == 3 and "is loose" in said:
+        loose += 1
+        continue
+    paid, ticket = (int(n or 0) for n in values)
     ticket > paid and finish([f"a restore has payment {paid} and ticket {ticket}"])
-finish([])
+print(loose, "times are loose")
+finish([f"{loose} times are loose"] * (loose > 4))
