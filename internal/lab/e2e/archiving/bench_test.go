@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/bench"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/ops/admin"
+	"github.com/harrowgate/tappet/internal/ops/place"
 	"github.com/harrowgate/tappet/internal/ops/place/placetest"
+	"github.com/harrowgate/tappet/internal/ops/replay"
 )
 
 var (
@@ -37,11 +40,32 @@ func BenchmarkArchiveCost(b *testing.B) {
 			c := e2e.StartCluster(b, config)
 			public, _ := placetest.NewKeys(b)
 			set(b, c, "archive-key", public)
-			set(b, c, "archive", b.TempDir())
+			dir := b.TempDir()
+			set(b, c, "archive", dir)
 			awaitArchived(b, c)
 			runPeak(b, c)
+			reportLoose(b, place.Directory(dir))
 		})
 	}
+}
+
+// reportLoose counts the cuts that some time names, which are four a second if all are ordered, and the loose ones among them.
+func reportLoose(b *testing.B, dir place.Directory) {
+	a, err := replay.Open(b.Context(), dir, place.SecretKeys{}, func(string) {})
+	e2e.NoError(b, err)
+	latest, err := a.Latest(b.Context())
+	e2e.NoError(b, err)
+	named, loose := map[placement.Mark]bool{}, 0
+	for ago := time.Duration(0); ago < *duration; ago += 50 * time.Millisecond {
+		cut, err := a.At(b.Context(), latest.Until.Add(-ago))
+		e2e.NoError(b, err)
+		if !named[cut.Mark] && cut.Loose {
+			loose++
+		}
+		named[cut.Mark] = true
+	}
+	b.ReportMetric(float64(len(named))/duration.Seconds(), "named-cuts/s")
+	b.ReportMetric(float64(loose), "named-loose")
 }
 
 func runPeak(b *testing.B, c *lab.Cluster) {
