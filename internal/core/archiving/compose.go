@@ -106,7 +106,7 @@ func (c *Composition) addBase(b archive.Base) {
 // seal adds the cuts that can be read, in order. One that cannot is passed over only for the sake of a later one that can.
 func (s *Sealer) seal(c *Composition, now time.Duration) {
 	var waits bool // for a cut that may yet become readable
-	ceiling := belowLoose(s.pending, c.ceiling(s.pending))
+	ceiling := c.belowLoose(s.pending, c.ceiling(s.pending))
 	for _, cut := range s.pending {
 		if cut.Until.IsZero() || cut.Mark > ceiling || len(c.Cuts) == manifestCutsMax {
 			break
@@ -135,14 +135,23 @@ func (c *Composition) ceiling(pending []archive.Cut) placement.Mark {
 	return ceiling
 }
 
-// belowLoose lowers a ceiling, so that a loose cut does not stand for its time while the later one that shares it is still on its way.
-func belowLoose(pending []archive.Cut, ceiling placement.Mark) placement.Mark {
-	for i := len(pending) - 1; i > 0; i-- {
-		if cut, next := pending[i-1], pending[i]; cut.Loose && next.Mark > ceiling && next.Until.Equal(cut.Until) {
-			ceiling = min(ceiling, cut.Mark-1)
+// belowLoose lowers a ceiling, so that a loose cut is the archive's latest only if the one that is named before it is loose too.
+// One that only bridges a failover is listed together with the next.
+func (c *Composition) belowLoose(pending []archive.Cut, ceiling placement.Mark) (lower placement.Mark) {
+	afterLoose := c.Latest.Loose
+	for i, cut := range pending {
+		if cut.Until.IsZero() || cut.Mark > ceiling {
+			break
 		}
+		if cut.Loose && i+1 < len(pending) && pending[i+1].Until.Equal(cut.Until) { // No time names it.
+			continue
+		}
+		if !cut.Loose || afterLoose {
+			lower = cut.Mark
+		}
+		afterLoose = cut.Loose
 	}
-	return ceiling
+	return lower
 }
 
 func (s *Sealer) hasWaited(now time.Duration) bool {

@@ -74,7 +74,11 @@ func (s *Sealer) addCut(cut marks.Cut) {
 	s.read, s.reached = cut.Mark, max(s.reached, cut.Reached)
 	for i := len(s.pending) - 1; i >= 0 && s.pending[i].Until.IsZero(); i-- {
 		if m := &s.pending[i].Moment; m.Mark <= cut.Reached {
-			m.Until, m.Loose = time.UnixMilli(cut.ReachedAt).UTC(), s.plan.Level.OrdersCuts() && !(cut.Ordered && m.Mark == cut.Reached)
+			if m.Until = time.UnixMilli(cut.ReachedAt).UTC(); cut.Ordered && m.Mark == cut.Reached {
+				m.Time = m.Time.Add(marks.Lead) // Nothing that it lacks was answered before its mark fell due.
+			} else {
+				m.Loose = s.plan.Level.OrdersCuts()
+			}
 			if m.Mark > s.dated.Mark {
 				s.dated = *m
 			}

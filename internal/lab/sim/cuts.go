@@ -299,6 +299,10 @@ func (a *archive) auditSteps(cut layout.Cut, get func(string) history.Value) {
 		}
 	}
 	last := slices.Max(slices.Collect(maps.Values(latest)))
+	sure := cut.Time
+	if a.timed && !cut.Loose && a.drift > 0.0005 { // The mark may have fallen due early, since the clocks break what C7 assumes.
+		sure = sure.Add(-marks.Lead)
+	}
 	for n, s := range a.steps {
 		what := fmt.Sprintf("cut %d lacks step %d", cut.Mark, n)
 		switch {
@@ -309,7 +313,7 @@ func (a *archive) auditSteps(cut layout.Cut, get func(string) history.Value) {
 			a.violated("a cut is torn: %s, and has the same client's step %d", what, last)
 		case s.before < cut.Mark:
 			a.violated("a cut is torn: %s, which was acknowledged before it was issued", what)
-		case s.ackedAt.Before(cut.Time):
+		case s.ackedAt.Before(sure):
 			a.violated("a cut is misdated: %s, which was acknowledged before its time", what)
 		}
 	}
