@@ -111,8 +111,9 @@ func TestAFullAddressLeavesTheOtherHalfOfThePoolOfReplies(t *testing.T) {
 	}
 }
 
-func TestTwoAddressesShareThePoolsOfBuffersAndMessages(t *testing.T) {
-	loops, megabyte := twoAddresses(t), make([]byte, 1<<20)
+// fillBuffersAndMessages has clients at each address ask for far more than the pools have.
+func fillBuffersAndMessages(loops [2]*loop) {
+	megabyte := make([]byte, 1<<20)
 	for _, l := range loops {
 		for host := range 200 {
 			writer, reader := l.logIn("app", host), l.logIn("reader", host)
@@ -123,29 +124,58 @@ func TestTwoAddressesShareThePoolsOfBuffersAndMessages(t *testing.T) {
 			loops[0].turn(func(*loop, []*group.Request) bool { return false })
 		}
 	}
+}
+
+func expectEvenParts(t *testing.T, loops [2]*loop, bufferBytes, messageBytes int) {
+	t.Helper()
 	for _, l := range loops {
-		if held := l.memory.Held()[budget.Buffers]; held > budget.BufferBytes/2+2<<20 || held < budget.BufferBytes/2-4<<20 {
+		if held := l.memory.Held()[budget.Buffers]; held > bufferBytes/2+2<<20 || held < bufferBytes/2-4<<20 {
 			t.Errorf("an address has %d MiB of buffers", held>>20)
 		}
-		if held := l.room.ParcelBytes; held > budget.MessageBytes/2+2<<20 || held < budget.MessageBytes/2-4<<20 {
+		if held := l.room.ParcelBytes; held > messageBytes/2+2<<20 || held < messageBytes/2-4<<20 {
 			t.Errorf("an address has %d MiB of messages", held>>20)
 		}
 	}
 }
 
-func TestAnOverdraftIsTakenFromTheOtherPools(t *testing.T) {
+func TestTwoAddressesShareThePoolsOfBuffersAndMessages(t *testing.T) {
 	loops := twoAddresses(t)
-	room := func() (bytes int) {
-		for _, l := range []*loop{loops[1], loops[0]} {
-			l.shed()
-			bytes += l.limits.Buffers + l.room.ParcelBytesMax
-		}
-		return bytes
+	fillBuffersAndMessages(loops)
+	expectEvenParts(t, loops, budget.BufferBytes, budget.MessageBytes)
+}
+
+// B3680. Each address takes what the other gives up, so only full pools show what has really been freed.
+func TestAnOverdraftIsTakenFromTheOtherPools(t *testing.T) {
+	for _, overdraft := range []int{budget.OverdraftBytes / 2, budget.OverdraftBytes} {
+		loops := twoAddresses(t)
+		loops[1].logIn("slow", 0).replies.Hold(budget.ReplyBytes + budget.ReserveBytes + overdraft)
+		fillBuffersAndMessages(loops)
+		expectEvenParts(t, loops, budget.BufferBytes-overdraft/2, budget.MessageBytes-overdraft/2)
 	}
-	before := room()
-	loops[1].logIn("slow", 0).replies.Hold(budget.ReplyBytes + budget.ReserveBytes + budget.OverdraftBytes/2)
-	if freed := before - room(); freed != budget.OverdraftBytes/2 {
-		t.Errorf("the pools have shrunk by %d MiB", freed>>20)
+}
+
+func TestBuffersPassTheirPoolOnlyByWhatANodesOtherPoolsLeave(t *testing.T) {
+	loops := twoAddresses(t)
+	plain, beyond := loops[1].server.memory, budget.BufferBytes+budget.ReplyBytes
+	if plain.IsDire(beyond) {
+		t.Error("writers are closed while the other pools are empty")
+	}
+	fillBuffersAndMessages(loops)
+	if !plain.IsDire(beyond) {
+		t.Error("they are spared while the other pools are full")
+	}
+}
+
+func TestALargeCommandMakesLittleGarbageAsItArrives(t *testing.T) {
+	c, piece, garbage := twoAddresses(t)[0].logIn("app", 0), make([]byte, readBytesMax), 0
+	for c.take([]byte("*2\r\n$4\r\nECHO\r\n$8000000\r\n"), 0); len(c.in) < 7<<20; {
+		before := cap(c.in)
+		if c.take(piece, 0); cap(c.in) != before {
+			garbage += before
+		}
+	}
+	if garbage > 2*len(c.in) {
+		t.Errorf("%d MiB of a command have left %d MiB of garbage", len(c.in)>>20, garbage>>20)
 	}
 }
 

@@ -118,6 +118,9 @@ func (c *conn) take(arrived []byte, until time.Duration) {
 	c.noteInput(arrived)
 	in := arrived
 	if len(c.in) > 0 {
+		if len(c.in)+len(arrived) > cap(c.in) { // Left to itself, a large command would make garbage of four times its size.
+			c.in = append(make([]byte, 0, 2*len(c.in)+len(arrived)), c.in...)
+		}
 		c.in = append(c.in, arrived...)
 		in = c.in
 	} else {

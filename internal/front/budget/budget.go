@@ -32,6 +32,9 @@ const (
 	MessageBytes = 96 << 20
 )
 
+// NodeBytes is the most that the clients of both of a node's addresses hold together.
+const NodeBytes = BufferBytes + MessageBytes + ReplyBytes + ReserveBytes
+
 // StepBytes bounds how far the other loops' view of a Part can be out of date.
 const StepBytes = 256 << 10
 
@@ -137,11 +140,11 @@ func (a *Address) Limits() Limits {
 	if len(a.all()) == 1 {
 		return Limits{CallBytes, BufferBytes, MessageBytes}
 	}
-	// Replies that have passed their pool cannot be taken back. So the buffers and messages of all addresses make room for those, in even parts.
-	excess, parts := max(0, replies-ReplyBytes-ReserveBytes), 2*len(a.all())
-	buffers = a.taken(buffers, BufferBytes) + min(excess, BufferBytes)/parts
-	messages = a.taken(messages, MessageBytes) + min(excess, MessageBytes)/parts
-	return Limits{CallBytes - buffers/2, BufferBytes - buffers, MessageBytes - messages} // Calls alone must not fill the buffers.
+	// Replies that have passed their pool cannot be taken back. So the pools of buffers and messages each shrink by half of that, before they are shared.
+	excess := min(max(0, replies-ReplyBytes-ReserveBytes), OverdraftBytes)
+	left := func(held, poolBytes int) int { return poolBytes - a.taken(held, poolBytes) }
+	buffers, messages = left(buffers, BufferBytes-excess/2), left(messages, MessageBytes-excess/2)
+	return Limits{buffers / 2, buffers, messages} // Calls alone must not fill the buffers.
 }
 
 // WakeOverfull wakes the other addresses that must now give way. It is for after a Part of this one has been shown.

@@ -69,10 +69,19 @@ func (a *Address) WantReplies() { a.process.wants.add(1) }
 func (a *Address) RepliesWanted() int { return a.process.wants.get() }
 
 // IsDire reports whether so many bytes of buffers and the address's replies are more than the two may ever hold together.
-// Replies move into the buffers as they are written, so those may pass their own pool.
+// Replies move into the buffers as they are written, so those may pass their own pool. In a node, they may pass it only by what the other pools have left.
 func (a *Address) IsDire(bufferBytes int) bool {
 	const beyondBuffers = ReplyBytes + ReserveBytes + OverdraftBytes
-	return bufferBytes+min(a.replies.get(), beyondBuffers-reply.BytesMax) > BufferBytes+beyondBuffers
+	held := bufferBytes + min(a.replies.get(), beyondBuffers-reply.BytesMax)
+	if len(a.all()) == 1 {
+		return held > BufferBytes+beyondBuffers
+	}
+	for _, each := range a.all() {
+		if held += each.Shown(Messages); each != a {
+			held += each.Shown(Buffers) + each.replies.get()
+		}
+	}
+	return held > NodeBytes
 }
 
 // Replies counts the large replies of one connection. The store changes it, so its methods are for any goroutine unless they say otherwise.
