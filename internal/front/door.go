@@ -23,6 +23,8 @@ const (
 	connectionParts = 16
 	// A client must have logged in within so many bytes of commands.
 	strangerBytesMax = 4 << 10
+	// A connection that has shaken hands holds so much until its first command.
+	spareBytes = 14 << 10
 	// A loop that leaves a request unread for so long has more than it can do.
 	queuedLong = 100 * time.Millisecond
 )
@@ -68,12 +70,17 @@ func probesFor(open, most int) net.KeepAliveConfig {
 func (s *Server) greet(guest *lobby.Guest) {
 	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, connLogin: connLogin{credentials: new(Credentials)}, session: s.sessions.Add(1)}
 	var err error
-	if c.stream, err = s.config.TLS.Secure(c.socket); err != nil {
+	var handshake sync.WaitGroup // Its deep stack is not to outlast it.
+	handshake.Go(func() { c.stream, err = s.config.TLS.Secure(c.socket) })
+	if handshake.Wait(); err != nil {
 		s.dropped.Add(1)
 		return
 	}
 	if secure, ok := c.stream.(security.Conn); ok {
 		c.stream, c.secure, c.footprint = secure.Conn, secure, secure.Footprint()
+		if s.config.Users != nil && secure.IsEmpty() {
+			guest.AwaitUse(spareBytes+secure.Shed(), patienceTicks*s.config.tick)
+		}
 	}
 	var replies []byte
 	if s.config.Users == nil {

@@ -97,6 +97,20 @@ func (g *Guest) Admit() {
 	}
 }
 
+// AwaitUse is for a guest that has shaken hands, and now holds only so many bytes. A pool opens connections ahead of need, and logs in
+// on each at its first use (B3009). So this waits for input with no deadline, though such a guest is the first to go when room is short.
+func (g *Guest) AwaitUse(bytes int, patience time.Duration) {
+	needed := g.needs
+	g.Hold(bytes - needed)
+	g.SetDeadline(time.Time{})
+	_ = g.awaitInput() // the next Read fails likewise
+	g.SetDeadline(time.Now().Add(patience))
+	g.lobby.mu.Lock()
+	g.since = time.Now()
+	g.lobby.mu.Unlock()
+	g.Hold(needed - bytes)
+}
+
 // Recognize is for a guest that has proved itself, but whose work nothing else would bound.
 // It starts afresh, with room and time that no stranger can take.
 func (g *Guest) Recognize() {
