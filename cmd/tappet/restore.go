@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -19,10 +18,12 @@ import (
 
 // restoreFlags say what to restore, and how.
 type restoreFlags struct {
-	from       backup.Location
-	at         moment
-	verifyOnly bool
-	takeOver   bool
+	from         backup.Location
+	at           moment
+	verifyOnly   bool
+	takeOver     bool
+	oldIsStopped bool
+	history      string
 	matchFlags
 }
 
@@ -56,6 +57,9 @@ archive could not keep the order of the last writes before the time.`,
 			if f.takeOver && (f.verifyOnly || f.pattern != nil) {
 				return exitError{2, errors.New("--take-over is only for a restore into a new cluster")}
 			}
+			if f.oldIsStopped && !f.takeOver || f.history != "" && !f.at.given {
+				return exitError{2, errors.New("--old-is-stopped needs --take-over, and --history needs --at")}
+			}
 			if err := f.checkMatch(); err != nil {
 				return exitError{2, err}
 			}
@@ -74,6 +78,9 @@ archive could not keep the order of the last writes before the time.`,
 	// This spares every program a new URL after a disaster. It is off because the old cluster would serve the same clients, if it still ran.
 	// Turn it on once the old nodes are wiped or powered off for good. See journal/restoring.md.
 	cmd.Flags().BoolVar(&f.takeOver, "take-over", false, "also serve the clients that name the old cluster, which must be gone for good")
+	// This is the operator's word. It is off because nothing else keeps two clusters from serving; give it once the old nodes are powered off. See journal/bugs/3647-a-takeover-that-could-not-check.md.
+	cmd.Flags().BoolVar(&f.oldIsStopped, "old-is-stopped", false, "with --take-over, if it asks: your word that no node of the old cluster or its standby is running")
+	cmd.Flags().StringVar(&f.history, "history", "", "if the command asks: the `name` of the archive's history in which to look for the time")
 	addKeyFileFlag(cmd, &f.from.Keys)
 	f.matchFlags.add(cmd)
 	root.AddCommand(cmd)
@@ -90,6 +97,11 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 		var err error
 		if archive, err = openArchive(ctx, f.from.Where, f.from.Keys); err != nil {
 			return err
+		}
+		if f.history != "" {
+			if err := archive.Choose(f.history); err != nil {
+				return err
+			}
 		}
 		if cut, err = f.at.in(ctx, archive); err != nil {
 			return err
@@ -108,8 +120,8 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 		return cmp.Or(verifyBackup(ctx, from), checkOrder(cut))
 	case f.pattern != nil:
 		return f.putBack(ctx, addr, from, archive, cut)
-	case f.takeOver && archive != nil:
-		if err := checkGone(ctx, archive); err != nil {
+	case f.takeOver:
+		if err := checkGone(ctx, archive, f.oldIsStopped); err != nil {
 			return fmt.Errorf("%w (nothing was changed)", err)
 		}
 	}
@@ -145,32 +157,6 @@ func checkOrder(cut *replay.Cut) error {
 	}
 	return exitError{3, fmt.Errorf("the state of %s is loose, since a node was slow then: of two writes to different groups between %s and %s, "+
 		"it may have only the later one; check those, or restore a time a second or two away", cut.Name(), replay.FormatTime(cut.Time), replay.FormatTime(cut.Until))}
-}
-
-// silenceBeforeTakeOver is longer than a failover keeps an archive from growing.
-const silenceBeforeTakeOver = 10 * time.Second
-
-// checkGone fails if a node of the archive's cluster answers, or if the archive grows. Either can be true alone, as of a cell without group 0.
-func checkGone(ctx context.Context, archive *replay.Archive) error {
-	const advice = "so it may be serving; power its nodes off or wipe them, and run this again"
-	if at := operator().Find(ctx, archive.Cluster, archive.Writers()); at != "" {
-		return fmt.Errorf("the old cluster answers at %s, %s", at, advice)
-	}
-	operator().Progress(fmt.Sprintf("watching the archive for %v, to see that the old cluster has stopped", silenceBeforeTakeOver))
-	grows, err := archive.Grows(ctx, silenceBeforeTakeOver)
-	if err == nil && grows {
-		return fmt.Errorf("the old cluster is still writing its archive, %s", advice)
-	}
-	return err
-}
-
-// takeOver comes last, so that the old clients never see the cluster empty.
-func takeOver(ctx context.Context, addr, oldIDs string) error {
-	if err := operator().TakeOver(ctx, addr, oldIDs); err != nil {
-		return fmt.Errorf("the data is restored, but the old cluster's clients are not yet served: %w; run 'tappet config URL %s %s'", err, placement.FormerIDSetting, oldIDs)
-	}
-	fmt.Printf("The cluster now also serves the clients that name cluster %s. Never start that one's nodes again.\n", oldIDs)
-	return nil
 }
 
 func verifyBackup(ctx context.Context, from backup.Source) error {

@@ -78,10 +78,11 @@ func (f *matchFlags) putBack(ctx context.Context, addr string, from backup.Sourc
 		fmt.Printf("Put back %s keys, one by one. If a command wrote several keys, only some of them may be back.\n", humanize.Comma(written))
 	}
 	printCounts(counts)
-	if !source.IsDated() {
-		fmt.Printf("The backup does not say when its groups were frozen, so keys that expire count their time from %s.\n", replay.FormatTime(source.Finished))
-	}
 	var doubts []error
+	if counts.Undated > 0 {
+		doubts = append(doubts, fmt.Errorf("the backup does not say when its groups were frozen, so %s keys that expire count their time from %s, as listed above; "+
+			"some may have expired before", humanize.Comma(counts.Undated), replay.FormatTime(source.Finished)))
+	}
 	if isCurrent && !f.dryRun && counts.Fates[importer.Created] > 0 {
 		if isCurrent, err = checkAfterwards(ctx, cluster, archive, selection); err != nil {
 			doubts = append(doubts, err)
@@ -195,6 +196,10 @@ func printCounts(c replay.Counts) {
 func doubtsAbout(c replay.Counts, changes *replay.Changes, isCurrent bool) (doubts []error) {
 	if c.Doubtful > 0 {
 		doubts = append(doubts, fmt.Errorf("%s keys lack what was written to them between the two times, as listed above; 'tappet archive history' shows that", humanize.Comma(c.Doubtful)))
+	}
+	if c.OnEdge > 0 {
+		doubts = append(doubts, fmt.Errorf("%s keys changed too close to --changed-until to tell on which side, and stay as they are, as listed above; "+
+			"to put them back, give a time that is 2 s later", humanize.Comma(c.OnEdge)))
 	}
 	if changes == nil || c.Fates[importer.Created] == 0 {
 		return doubts

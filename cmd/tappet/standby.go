@@ -104,7 +104,8 @@ func standbyStatus() *cobra.Command {
 }
 
 func standbySwitch() *cobra.Command {
-	return &cobra.Command{
+	var dropsArchive bool
+	cmd := &cobra.Command{
 		Use:   "switch PRIMARY_URL STANDBY_URL",
 		Short: "Have the primary and its standby change places, with no loss",
 		Long: `Stops the primary, gives the standby its last writes, and opens that. The old primary becomes the standby,
@@ -113,7 +114,7 @@ with no copy. If the standby does not have those writes within 3 s, the primary 
 The sites finish by themselves if this command is interrupted. It is safe to run again.`,
 		Args: needs(2, 2),
 		RunE: onSites(func(ctx context.Context, at ...*sites.Site) error {
-			switched, err := sites.Switch(ctx, at[0], at[1])
+			switched, err := sites.Switch(ctx, at[0], at[1], dropsArchive)
 			if err != nil {
 				return err
 			} else if !switched {
@@ -123,6 +124,9 @@ The sites finish by themselves if this command is interrupted. It is safe to run
 			return nil
 		}),
 	}
+	// This lets a switch go ahead while the archive's place is down. It is off because the times that the archive lacks can then never be restored. See journal/bugs/3641-a-switch-dropped-what-the-archive-lacked.md.
+	cmd.Flags().BoolVar(&dropsArchive, "accept-archive-gap", false, "switch although the primary's archive is behind, and will never get the rest")
+	return cmd
 }
 
 func standbyPromote() *cobra.Command {

@@ -146,6 +146,8 @@ type Manifest struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Clients are their addresses for clients, at which a takeover asks whether they are gone.
 	Clients []string `json:"clients,omitempty"`
+	// OtherSite is the id of the cluster's standby, which may come to serve the same clients.
+	OtherSite string `json:"other_site,omitempty"`
 
 	Pieces []Piece `json:"pieces,omitempty"`
 	Bases  []Base  `json:"bases,omitempty"`

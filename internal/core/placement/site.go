@@ -177,6 +177,16 @@ func (s *Shape) CanFollow(primary *Shape) error {
 	return nil
 }
 
+// CanFollowSplits is CanFollow for all that the primary may become. A retired group's number is never used again.
+func (s *Shape) CanFollowSplits(primary *Shape) error {
+	for id := len(primary.Groups); id < len(s.Groups); id++ {
+		if s.Groups[id].State == Retired {
+			return fmt.Errorf("the standby has merged its group %d away, so it could not follow once the primary splits; found the standby afresh", id)
+		}
+	}
+	return s.CanFollow(primary)
+}
+
 // Follows reports whether a standby's shape is the primary's already, but for its spare groups.
 func (s *Shape) Follows(primary *Shape) bool {
 	same := func(own, theirs GroupShape) bool { own.Founding = theirs.Founding; return own == theirs }

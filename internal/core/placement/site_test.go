@@ -98,3 +98,14 @@ func TestBackupsOfEitherSiteListThePairsName(t *testing.T) {
 		}
 	}
 }
+
+// B3644.
+func TestAStandbyThatHasRetiredASpareGroupCannotFollowSplits(t *testing.T) {
+	standby, primary := foundSite(t, 3).Shape(), foundSite(t, 2).Shape()
+	if err := standby.CanFollowSplits(primary); err != nil {
+		t.Fatal(err)
+	}
+	if standby.Groups[3].State = Retired; standby.CanFollow(primary) != nil || standby.CanFollowSplits(primary) == nil {
+		t.Error("it must be refused, although it could follow for now")
+	}
+}

@@ -89,6 +89,7 @@ func (n *Node) answerCut(q *Question, a *Answer) error {
 	a.Sources = sourcesOf(v)
 	cut := &Cut{Mark: site.Final, Shape: m.Shape(), Lineage: site.Lineage, Final: site.Role == placement.Yielding}
 	if !cut.Final {
+		cut.Issued = n.host.Time()
 		if cut.Mark = n.nextMark(m); cut.Mark == 0 {
 			return errors.New("the primary's group 0 has no settled leader")
 		}

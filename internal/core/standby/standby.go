@@ -106,6 +106,8 @@ type Cut struct {
 	Final bool `json:"final,omitempty"`
 	// Time is the Unix millisecond, by the standby's clocks, at which it was asked for. It has all that was acknowledged by then.
 	Time int64 `json:"time"`
+	// Issued is such a time by the primary's clocks, or 0.
+	Issued int64 `json:"issued,omitempty"`
 }
 
 const (

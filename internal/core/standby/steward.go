@@ -327,8 +327,9 @@ func (s *steward) promote(site placement.Site) error {
 		return nil
 	}
 	cut := s.record.Cut
+	since := min(cut.Time, cmp.Or(cut.Issued, cut.Time)) // That holds if either site's clocks are right.
 	return s.open(site, site.Era+promotionEras, placement.Takeover{
-		From: site.Other, Cut: cut.Mark, Retired: cut.Shape.Retired(), Lineage: cut.Lineage, Since: cut.Time, At: s.host.Time(),
+		From: site.Other, Cut: cut.Mark, Retired: cut.Shape.Retired(), Lineage: cut.Lineage, Since: since, At: s.host.Time(),
 	})
 }
 

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/cluster"
@@ -56,24 +58,31 @@ func (a Admin) TakeOver(ctx context.Context, addr, oldIDs string) error {
 }
 
 // Find returns one of the addresses at which a node of the cluster with that id answers, or "". It asks with the same credentials.
-func (a Admin) Find(ctx context.Context, id string, addrs []string) string {
+// It fails if it finds none, and some address neither refuses connections nor belongs to another cluster.
+func (a Admin) Find(ctx context.Context, id string, addrs []string) (at string, _ error) {
 	_, secret := clusterid.Split(a.Dialer.Password)
 	a.Dialer.Password = clusterid.Password(id, secret)
-	answers := make([]bool, len(addrs))
+	answers, doubts := make([]bool, len(addrs)), make([]error, len(addrs))
 	_ = each(len(addrs), func(i int) error {
 		o, err := a.Overview(ctx, addrs[i])
-		answers[i] = err == nil && o.Cluster == id
+		if answers[i] = err == nil && o.Cluster == id; !errors.Is(err, syscall.ECONNREFUSED) && !namesAnother(err) {
+			doubts[i] = err
+		}
 		return nil
 	})
 	if i := slices.Index(answers, true); i >= 0 {
-		return addrs[i]
+		return addrs[i], nil
 	}
-	return ""
+	return "", cmp.Or(doubts...)
 }
 
 // isTurnedAway reports whether a node refuses the login for naming another cluster.
 func (a Admin) isTurnedAway(ctx context.Context, addr string) bool {
 	_, err := a.Overview(ctx, addr)
+	return namesAnother(err)
+}
+
+func namesAnother(err error) bool {
 	var refusal resp.ServerError
 	return errors.As(err, &refusal) && strings.HasPrefix(string(refusal), "READONLY")
 }

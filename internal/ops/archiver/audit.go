@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
 // Every later cut rests on all the manifests since the oldest base, and on their objects. This file finds those that the place has lost (A14).
@@ -32,8 +34,8 @@ type audit struct {
 }
 
 // step returns errLost if it finds that the cuts after the newest manifest could not be restored.
-func (a *audit) step(c archive.Catalog, newest *archive.Manifest) error {
-	listings := map[string][]string{}
+func (a *audit) step(c archive.Catalog, list func(prefix string) ([]place.Object, error), newest *archive.Manifest) error {
+	listings := map[string][]place.Object{}
 	check := func(n archive.Number) error {
 		if n < newest.From || n > newest.Number {
 			return nil
@@ -51,15 +53,18 @@ func (a *audit) step(c archive.Catalog, newest *archive.Manifest) error {
 		} else if n+settledAfter > newest.Number {
 			return nil
 		}
-		for _, name := range neededOf(m, newest.From) {
-			folder := path.Dir(name) + "/"
+		for _, o := range neededOf(m, newest.From) {
+			folder := path.Dir(o.Name) + "/"
 			if listings[folder] == nil {
-				if listings[folder], err = c.Names(folder); err != nil {
+				if listings[folder], err = list(folder); err != nil {
 					return err
 				}
 			}
-			if _, found := slices.BinarySearch(listings[folder], name); !found {
-				return fmt.Errorf("%w: %s", errLost, name)
+			i, found := slices.BinarySearchFunc(listings[folder], o.Name, func(listed place.Object, name string) int { return cmp.Compare(listed.Name, name) })
+			if !found {
+				return fmt.Errorf("%w: %s", errLost, o.Name)
+			} else if has := listings[folder][i].Bytes; has != o.Bytes {
+				return fmt.Errorf("%w: %s has %d bytes, and not %d", errLost, o.Name, has, o.Bytes)
 			}
 		}
 		return nil
@@ -85,17 +90,17 @@ func (a *audit) step(c archive.Catalog, newest *archive.Manifest) error {
 	return nil
 }
 
-// neededOf names a manifest's objects, but for bases that later ones have replaced, which may have been pruned.
-func neededOf(m *archive.Manifest, from archive.Number) (names []string) {
+// neededOf returns a manifest's objects, but for bases that later ones have replaced, which may have been pruned.
+func neededOf(m *archive.Manifest, from archive.Number) (all []archive.Object) {
 	for _, p := range m.Pieces {
-		names = append(names, p.Name)
+		all = append(all, p.Object)
 	}
 	for _, b := range m.Bases {
 		if b.Name != "" && b.From >= from {
-			names = append(names, b.Name)
+			all = append(all, b.Object)
 		}
 	}
-	return names
+	return all
 }
 
 func (s *sealing) watchObjects(ctx context.Context) {
@@ -114,7 +119,7 @@ func (s *sealing) auditOnce(ctx context.Context, a *audit) error {
 	if err != nil {
 		return err
 	}
-	lost := a.step(site.catalog(ctx), newest)
+	lost := a.step(site.catalog(ctx), func(prefix string) ([]place.Object, error) { return site.place.List(ctx, prefix) }, newest)
 	if !errors.Is(lost, errLost) {
 		return lost
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/ops/place"
 )
 
 type shelf struct {
@@ -25,11 +26,16 @@ func (s shelf) Read(name string) ([]byte, error) {
 	return s.objects[name], nil
 }
 
-func (s shelf) Names(prefix string) ([]string, error) {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.objects)), func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
+func (s shelf) list(prefix string) (all []place.Object, _ error) {
+	for _, name := range slices.Sorted(maps.Keys(s.objects)) {
+		if strings.HasPrefix(name, prefix) {
+			all = append(all, place.Object{Name: name, Bytes: int64(len(s.objects[name]))})
+		}
+	}
+	return all, nil
 }
 
-// B3064.
+// B3064, and B3643 for an object of another size.
 func TestAnAuditFindsWhatLaterCutsWouldLack(t *testing.T) {
 	const h, from, last = archive.History("h"), 120, 400
 	key, whole := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), map[string][]byte{}
@@ -47,16 +53,20 @@ func TestAnAuditFindsWhatLaterCutsWouldLack(t *testing.T) {
 		h.Manifest(last): 1, h.Manifest(from): 1, h.Manifest(200): 6, object(290, "piece"): 1, object(140, "piece"): 2, object(from, "base"): 1,
 		h.Manifest(from - 1): never, object(from-1, "base"): never, object(last, "piece"): never,
 	} {
-		c := archive.Catalog{Shelf: shelf{objects: maps.Clone(whole)}, Label: archive.LabelOf("c", key)}
-		delete(c.Shelf.(shelf).objects, lost)
-		var a audit
-		var err error
-		steps := 0
-		for ; err == nil && steps < never; steps++ {
-			err = a.step(c, newest)
-		}
-		if steps != wantSteps || errors.Is(err, errLost) != (steps < never) {
-			t.Errorf("without %s, step %d gave %v", lost, steps, err)
+		for _, isGone := range []bool{true, false} {
+			s := shelf{objects: maps.Clone(whole)}
+			if s.objects[lost] = []byte("?"); isGone {
+				delete(s.objects, lost)
+			}
+			var a audit
+			var err error
+			steps := 0
+			for ; err == nil && steps < never; steps++ {
+				err = a.step(archive.Catalog{Shelf: s, Label: archive.LabelOf("c", key)}, s.list, newest)
+			}
+			if steps != wantSteps || errors.Is(err, errLost) != (steps < never) {
+				t.Errorf("with %s spoilt (gone: %v), step %d gave %v", lost, isGone, steps, err)
+			}
 		}
 	}
 }

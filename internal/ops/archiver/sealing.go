@@ -210,7 +210,7 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	}
 	next.Sealer, next.FormerIDs = s.id, s.Member.View().Map.RecordedIDs()
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
-		next.Nodes = addressesIn(v)
+		next.Nodes, next.OtherSite = addressesIn(v), v.Map.Site.Other
 		for _, n := range v.Map.Present() {
 			next.Clients = append(next.Clients, v.Peer(n.ID).Client)
 		}

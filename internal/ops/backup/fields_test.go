@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,9 +37,14 @@ func TestFieldsAreRestoredWithTheTimeThatTheyHadLeft(t *testing.T) {
 		run(old, "hsetex", "{t}train", "ex", i, "fields", 1, fmt.Sprint("seat", i), "held")
 	}
 	advance(old, time.Hour+10*time.Second)
-	if err := Write(t.Context(), At(dir), &Manifest{Cluster: "old", Groups: 1}, func(w *Writer) error { return w.Add(1, old.Freeze(), 0) }); err != nil {
+	if err := Write(t.Context(), At(dir), &Manifest{Cluster: "old", Level: levels.Fourth, Groups: 1}, func(w *Writer) error { return w.Add(1, old.Freeze(), 0) }); err != nil {
 		t.Fatal(err)
 	}
+	n.level = levels.Third
+	if _, err := Restore(t.Context(), admin.Admin{}, n.addr, At(dir)); err == nil || !strings.Contains(err.Error(), "'tappet upgrade finish' (nothing was changed)") {
+		t.Fatalf("a cluster at level 12 gives %v", err)
+	}
+	n.level = levels.Fourth
 	for g := 1; g <= 2; g++ {
 		n.runners[g].WriteAt(levels.Fourth)
 		advance(n.states[g], time.Minute)

@@ -12,9 +12,10 @@ import (
 
 // A Group is a copy of one, with its loans settled.
 type Group struct {
-	State  *kv.State
-	Time   time.Time // This is when the group had this state.
-	latest *kv.LatestCopies
+	State   *kv.State
+	Time    time.Time // This is when the group had this state. Unless it IsDated, that may have been earlier.
+	IsDated bool
+	latest  *kv.LatestCopies
 }
 
 // Items yields the keys that a restore takes from the group. It may also have older copies of other groups' slots.
@@ -48,7 +49,7 @@ func ReadGroups(ctx context.Context, from Source, progress func(string), visit f
 		defer state.Close()
 		visiting.Lock()
 		defer visiting.Unlock()
-		return visit(Group{state, image.timeOf(group), image.latest})
+		return visit(Group{state, image.timeOf(group), image.IsDated(), image.latest})
 	})
 }
 

@@ -37,6 +37,9 @@ func Restore(ctx context.Context, a admin.Admin, addr string, from Source) (*Man
 		t.catalog, err = t.chooseCatalog()
 	}
 	if err == nil {
+		err = t.checkLevel(ctx)
+	}
+	if err == nil {
 		err = t.checkEmpty(ctx)
 	}
 	if errors.Is(err, refusal(command.Restored)) || errors.Is(err, refusal(command.OtherBackup)) {
@@ -69,6 +72,26 @@ func Restore(ctx context.Context, a admin.Admin, addr string, from Source) (*Man
 		return nil, fmt.Errorf("the restore is unfinished: %w; run this command again to go on with it", err)
 	}
 	return &backup.Manifest, nil
+}
+
+// checkLevel fails if the backup has keys that the cluster cannot store yet. It would otherwise find that out when it is closed.
+func (t *target) checkLevel(ctx context.Context) error {
+	if t.level.ExpiresFields() || !t.backup.Level.ExpiresFields() {
+		return nil
+	}
+	return eachGroup(ctx, 1, t.backup.Groups, t.admin.Progress, "checked", func(ctx context.Context, group placement.GroupID) error {
+		state, err := t.backup.settled(ctx, group)
+		if err != nil {
+			return err
+		}
+		defer state.Close()
+		for item := range state.All() {
+			if item.Type == kv.TimedHash && item.MillisLeft >= 0 {
+				return fmt.Errorf("the fields of %.200q expire, and the cluster cannot store that yet; upgrade every node, and run 'tappet upgrade finish'", item.Key)
+			}
+		}
+		return nil
+	})
 }
 
 // checkEmpty keeps a restore that was aimed at the wrong cluster from closing those of its groups that are empty.

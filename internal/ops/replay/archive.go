@@ -27,7 +27,8 @@ type Archive struct {
 	place     place.Place
 	keys      place.SecretKeys
 	progress  func(string)
-	histories []history // The latest is last.
+	histories []history       // The latest is last.
+	chosen    archive.History // If it is set, At and Latest look in no other.
 }
 
 // IsAt reports whether a place can be seen to hold an archive.
@@ -109,20 +110,54 @@ func ParseTime(text string) (time.Time, error) {
 	return t, errors.New("a time has the form of RFC 3339, with seconds and a zone, such as 2027-01-09T14:02:59Z")
 }
 
-// At returns the cut that stands for a time. If two histories have one, the later history counts.
-func (a *Archive) At(ctx context.Context, t time.Time) (*Cut, error) {
+// Choose names the history in which At and Latest look.
+func (a *Archive) Choose(name string) error {
+	var names []string
+	for _, h := range a.histories {
+		names = append(names, string(h.name))
+	}
+	if a.chosen = archive.History(name); !slices.Contains(names, name) {
+		return fmt.Errorf("the archive has no %q, but only %s", name, strings.Join(names, ", "))
+	}
+	return nil
+}
+
+// candidates returns the histories in which to look, the latest first.
+func (a *Archive) candidates() (all []history) {
 	for _, h := range slices.Backward(a.histories) {
-		if !h.hasCuts() || h.flaw != nil && t.After(h.newest.Latest.Until) {
+		if a.chosen == "" || h.name == a.chosen {
+			all = append(all, h)
+		}
+	}
+	return all
+}
+
+// At returns the cut that stands for a time. Where one history ends as the next begins, the later counts.
+// It fails if an earlier one went on for longer than a cut reaches, since the time has then come twice.
+func (a *Archive) At(ctx context.Context, t time.Time) (found *Cut, _ error) {
+	for _, h := range a.candidates() {
+		if !h.hasCuts() || h.flaw != nil && t.After(h.newest.Latest.Until) || found != nil && !h.newest.Latest.Until.After(t.Add(archive.Reach)) {
 			continue
 		}
-		if c, err := a.find(ctx, h.newest, t); !errors.Is(err, archive.ErrNoCut) && (err != nil || !c.IsStale()) {
-			return c, err
+		switch c, err := a.find(ctx, h.newest, t); {
+		case errors.Is(err, archive.ErrNoCut) || err == nil && c.IsStale():
+		case err != nil:
+			return nil, err
+		case found != nil:
+			return nil, fmt.Errorf("%s came twice, as when clocks are set back; give --history %s for the first time, or --history %s for the second",
+				FormatTime(t), h.name, found.listedIn.History)
+		default:
+			found = c
 		}
+	}
+	if found != nil {
+		return found, nil
 	}
 	spans, err := a.Spans(ctx)
 	if err != nil {
 		return nil, err
 	}
+	spans = slices.DeleteFunc(spans, func(s Span) bool { return a.chosen != "" && s.newest.History != a.chosen })
 	return nil, errors.Join(a.Flaws(), a.whyNot(t, spans))
 }
 
@@ -131,7 +166,7 @@ func (a *Archive) find(ctx context.Context, newest *archive.Manifest, t time.Tim
 	if err != nil {
 		return nil, a.explain(err)
 	}
-	return &Cut{Cut: cut, archive: a, listedIn: m}, nil
+	return &Cut{Cut: cut, archive: a, listedIn: m, standsFor: t}, nil
 }
 
 // whyNot names the nearest times that can be restored.
@@ -164,7 +199,7 @@ func (a *Archive) errEmpty() error {
 // Latest returns the last whole cut. It fails if what cannot be read may have a later one.
 func (a *Archive) Latest(ctx context.Context) (*Cut, error) {
 	var flaws error
-	for _, h := range slices.Backward(a.histories) {
+	for _, h := range a.candidates() {
 		if flaws = errors.Join(flaws, h.flaw); h.hasCuts() && flaws != nil {
 			return nil, fmt.Errorf("%w\nso the latest state is not known; the last time that can be restored is %s", flaws, FormatTime(h.newest.Latest.Until))
 		} else if h.hasCuts() {

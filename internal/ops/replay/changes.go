@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/glob"
+	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/ops/importer"
 )
@@ -32,8 +33,11 @@ type slotChanges struct {
 // A course is what has happened to a key since the window began.
 type course struct {
 	inWindow, later bool
+	onEdge          bool // A change that counts as later may have come before the time that the user gave for the window's end.
 	// These are about the window alone.
 	altered bool // It had a change that left it there, even if only to its expiry.
+	edited  bool // It had such a change to its value.
+	retimed bool // Its expiry was changed after that.
 	written bool // It was given data.
 	deleted bool // That was its last change. One that was renamed is not, since its data lives on.
 	gone    bool // It was deleted or renamed.
@@ -41,14 +45,25 @@ type course struct {
 	settled bool // It has been put back, or its user has been told why not.
 }
 
-func (c *course) note(e kv.Effect, key []byte, later bool) {
-	if later {
-		c.later = true
+// A side says when a change was made.
+type side uint8
+
+const (
+	inWindow side = iota
+	onEdge
+	afterWindow
+)
+
+func (c *course) note(e kv.Effect, key []byte, when side) {
+	if when != inWindow {
+		c.later, c.onEdge = true, when == onEdge // A change after that settles it.
 		return
 	}
 	c.inWindow, c.deleted = true, e.Kind == kv.Remove || e.Kind == kv.Flush && (c.deleted || !c.gone)
 	c.gone = c.deleted || e.Kind == kv.Flush || e.Kind == kv.Rename && slices.Equal(key, e.Key)
 	c.altered = c.altered || !c.gone
+	c.retimed = c.retimed || c.edited && e.Kind.OnlyTimes()
+	c.edited = c.edited || !c.gone && !e.Kind.OnlyTimes()
 	c.written = c.written || !c.gone && !e.Kind.OnlyTimes() && e.Kind != kv.RemoveElement && e.Kind != kv.RemoveRange
 }
 
@@ -64,23 +79,34 @@ func (c *Changes) of(slot uint16, key string) *course {
 	return s.keys[key]
 }
 
+// sideOf allows for the window's last cut being up to 2 s older than the time that it stands for. A change is dated no later than it was made.
+func (c *Changes) sideOf(change Change) side {
+	switch {
+	case !change.After.After(c.until.Until):
+		return inWindow
+	case c.until.standsFor.After(c.until.Until) && !change.At.After(c.until.standsFor):
+		return onEdge
+	}
+	return afterWindow
+}
+
 func (c *Changes) note(change Change) {
-	s, later := c.slots[change.Slot], change.After.After(c.until.Until)
+	s, when := c.slots[change.Slot], c.sideOf(change)
 	if s == nil {
 		s = &slotChanges{keys: map[string]*course{}}
 		c.slots[change.Slot] = s
 	}
 	if change.Kind == kv.Flush {
-		s.others.note(change.Effect, nil, later)
+		s.others.note(change.Effect, nil, when)
 		for _, each := range s.keys {
-			each.note(change.Effect, nil, later)
+			each.note(change.Effect, nil, when)
 		}
 	}
 	for _, key := range keysOf(change.Effect) {
 		if s.keys[string(key)] == nil {
 			s.keys[string(key)] = new(s.others)
 		}
-		s.keys[string(key)].note(change.Effect, key, later)
+		s.keys[string(key)].note(change.Effect, key, when)
 	}
 }
 
@@ -96,6 +122,9 @@ func (a *Archive) Changes(ctx context.Context, pattern []byte, from, until *Cut)
 		Gap:    func(from, to time.Time) { c.Gaps = append(c.Gaps, Times{from, to}) },
 		Change: c.note,
 	})
+	if err == nil && slices.ContainsFunc(c.Gaps, func(gap Times) bool { return gap.From.After(gap.Until.Add(archive.Reach)) }) {
+		err = errors.New("some times since --at have come twice, as when clocks are set back, so they cannot tell which changes came later; leave out --changed-until")
+	}
 	if i := slices.IndexFunc(c.Gaps, func(gap Times) bool { return gap.From.Before(until.Until) }); err == nil && i >= 0 {
 		err = fmt.Errorf("the archive lacks changes from %s to %s, so it cannot tell which keys changed between your two times; "+
 			"choose times on one side of that, or leave out --changed-until", FormatTime(c.Gaps[i].From), FormatTime(c.Gaps[i].Until))

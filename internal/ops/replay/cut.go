@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -19,8 +20,9 @@ import (
 // A Cut is the state of the whole cluster at one moment. It is a backup.Source.
 type Cut struct {
 	archive.Cut
-	archive  *Archive
-	listedIn *archive.Manifest
+	archive   *Archive
+	listedIn  *archive.Manifest
+	standsFor time.Time // It was found for this.
 }
 
 // Name returns what --at takes for the cut. No time stands for a stale one, which can only have been found as the latest.

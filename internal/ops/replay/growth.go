@@ -73,12 +73,12 @@ func (a *Archive) extent(ctx context.Context) (string, error) {
 	return fmt.Sprint(h.name, n, len(pieces)), err
 }
 
-// Writers returns the client addresses that the cluster's nodes had when they last wrote, if the archive has them.
-func (a *Archive) Writers() (addrs []string) {
+// Writers returns the client addresses that the cluster's nodes had when they last wrote, if the archive has them, and the id of its standby, if it had one.
+func (a *Archive) Writers() (addrs []string, otherSite string) {
 	for _, h := range a.histories {
 		if h.newest != nil {
-			addrs = h.newest.Clients
+			addrs, otherSite = h.newest.Clients, h.newest.OtherSite
 		}
 	}
-	return addrs
+	return addrs, otherSite
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/kv"
 )
 
 // newHistory goes on in another, from the states that the groups have.
@@ -89,6 +90,33 @@ func TestAWaitForTheArchiveEndsWhenThatStandsStill(t *testing.T) {
 	for at, want := range map[time.Time]bool{first: true, last: false} {
 		if now, reached, err := opened.Reaching(t.Context(), at, 0); err != nil || reached != want || !now.through().Equal(last) {
 			t.Errorf("that it reaches %v is %v: %v", at, reached, err)
+		}
+	}
+}
+
+func TestATimeThatCameTwiceMustBeChosen(t *testing.T) {
+	r := newRig(t, 1)
+	r.set(1, "t:a", "first")
+	for range 20 {
+		r.cut()
+	}
+	r.now, r.groups[1].state = 5, kv.New()
+	r.set(1, "t:a", "second")
+	r.newHistory("history-2")
+	for range 20 {
+		r.cut()
+	}
+	r.requireAt(second(4), "t:a=first")
+	r.requireAt(second(18), "t:a=second")
+	_, err := r.keysAt(second(10))
+	r.fails(err, "give --history history-1 for the first time, or --history history-2")
+	_, err = r.changes(second(1), second(3))
+	r.fails(err, "have come twice")
+	for _, name := range []archive.History{"history-1", "history-2"} {
+		a := r.open()
+		r.must(a.Choose(string(name)))
+		if cut, err := a.At(t.Context(), second(10)); err != nil || cut.listedIn.History != name {
+			t.Errorf("in %s it finds %+v, %v", name, cut, err)
 		}
 	}
 }

@@ -31,6 +31,10 @@ type Counts struct {
 	New       int64 // These were made in the window, and not deleted in it.
 	// Doubtful keys were written and then deleted in the window, and do not come back with what was written. Some are also among the Fates.
 	Doubtful int64
+	// OnEdge are those among the Fates that stay as they are, although their last change may have come just before the window's end.
+	OnEdge int64
+	// Undated keys are put back with an expiry that may be too late, since the backup does not say when it had them.
+	Undated int64
 }
 
 // A Writer is an importer.PutBack.
@@ -43,11 +47,15 @@ type Writer interface {
 func (s Selection) PutBack(ctx context.Context, from backup.Source, w Writer, dryRun bool, progress func(string)) (Counts, error) {
 	r := &putBack{Selection: s, dryRun: dryRun}
 	if s.Changes != nil {
-		if err := s.each(ctx, s.Changes.until, progress, func(importer.SavedKey, passed) {}, w.Expect); err != nil {
+		expect := func(ctx context.Context, _ backup.Group, saved importer.Saved) error { return w.Expect(ctx, saved) }
+		if err := s.each(ctx, s.Changes.until, progress, func(importer.SavedKey, passed) {}, expect); err != nil {
 			return Counts{}, err
 		}
 	}
-	err := s.each(ctx, from, progress, r.pass, func(ctx context.Context, saved importer.Saved) error { return w.Write(ctx, saved, r.tellOfOld) })
+	err := s.each(ctx, from, progress, r.pass, func(ctx context.Context, g backup.Group, saved importer.Saved) error {
+		r.noteUndated(g, saved.Keys)
+		return w.Write(ctx, saved, r.tellOfOld)
+	})
 	if err == nil && s.Changes != nil {
 		err = r.putBackNew(ctx, w)
 	}
@@ -63,7 +71,7 @@ const (
 	changedLater
 )
 
-func (s Selection) each(ctx context.Context, from backup.Source, progress func(string), pass func(importer.SavedKey, passed), use func(context.Context, importer.Saved) error) error {
+func (s Selection) each(ctx context.Context, from backup.Source, progress func(string), pass func(importer.SavedKey, passed), use func(context.Context, backup.Group, importer.Saved) error) error {
 	return backup.ReadGroups(ctx, from, progress, func(g backup.Group) error {
 		saved := importer.Saved{State: g.State, Time: g.Time}
 		for item := range g.Items() {
@@ -83,7 +91,7 @@ func (s Selection) each(ctx context.Context, from backup.Source, progress func(s
 				saved.Keys = append(saved.Keys, key)
 			}
 		}
-		return use(ctx, saved)
+		return use(ctx, g, saved)
 	})
 }
 
@@ -98,7 +106,20 @@ func (s Selection) courseOf(key importer.SavedKey) *course {
 type putBack struct {
 	Selection
 	Counts
-	dryRun bool
+	dryRun  bool
+	undated map[importer.SavedKey]bool // These are of the group that is being written.
+}
+
+func (r *putBack) noteUndated(g backup.Group, keys []importer.SavedKey) {
+	if r.undated = nil; g.IsDated {
+		return
+	}
+	r.undated = map[importer.SavedKey]bool{}
+	for _, key := range keys {
+		if v, expiry, _ := g.State.Tx(key.Slot).Get([]byte(key.Name)); expiry != kv.Never || v.Type == kv.TimedHash {
+			r.undated[key] = true
+		}
+	}
 }
 
 func (r *putBack) list(key importer.SavedKey, what string) {
@@ -108,7 +129,7 @@ func (r *putBack) list(key importer.SavedKey, what string) {
 // leave lists a key that is not put back, if it changed in the window.
 func (r *putBack) leave(key importer.SavedKey, why string) {
 	c := r.courseOf(key)
-	if c.settled = true; c.inWindow {
+	if c.settled = true; c.inWindow || c.onEdge {
 		r.list(key, why)
 	}
 }
@@ -141,7 +162,12 @@ func (r *putBack) tell(key importer.SavedKey, fate importer.Fate, refusal string
 	case importer.Differs:
 		r.leave(key, "has another value in the cluster, which stays")
 	case importer.ChangedLater:
-		r.leave(key, "changed again later, and stays as it is")
+		if r.courseOf(key).onEdge {
+			r.OnEdge++
+			r.leave(key, "changed at about the second time, perhaps just before it, and stays as it is")
+		} else {
+			r.leave(key, "changed again later, and stays as it is")
+		}
 	case importer.Expired:
 		r.leave(key, "would have expired by now")
 	case importer.Refused:
@@ -157,9 +183,14 @@ func (r *putBack) tellOfOld(key importer.SavedKey, fate importer.Fate, refusal s
 		return
 	}
 	// Nothing shows whether the write was a sale or a part of the damage.
-	if r.tell(key, fate, refusal) && c.altered && c.gone {
+	written, hasExpired := r.tell(key, fate, refusal), fate == importer.Created && !c.gone
+	if written && (c.altered && c.gone || (c.written || c.retimed) && hasExpired) {
 		r.Doubtful++
 		r.list(key, "was written between the two times before it went, and comes back without that write")
+	}
+	if written && r.undated[key] {
+		r.Undated++
+		r.list(key, "has an expiry that may be too late, and may have ended already")
 	}
 }
 

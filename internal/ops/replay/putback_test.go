@@ -10,6 +10,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/ops/backup"
 	"github.com/harrowgate/tappet/internal/ops/importer"
 )
 
@@ -237,5 +238,53 @@ func TestARefundWhileKeysArePutBackIsFoundAfterwards(t *testing.T) {
 	r.cut()
 	if got, err := changes.Overtaken(t.Context(), r.open()); err != nil || len(got) != 1 || got[0].Name != "t:refunded" {
 		t.Errorf("it finds %v, %v", got, err)
+	}
+}
+
+// B3640. The deploy gives both tickets an expiry, which ends.
+func TestAKeyThatWasResoldBeforeItExpiredIsListed(t *testing.T) {
+	r := newRig(t, 1)
+	r.set(1, "t:resold", "ann")
+	r.set(1, "t:kept", "cy")
+	from := r.cut()
+	r.set(1, "t:resold", "bob")
+	for _, key := range []string{"t:resold", "t:kept"} {
+		r.change(1, key, func(tx kv.Tx, key []byte) { tx.Expire(key, 1500) })
+	}
+	r.cut()
+	if written, listed, counts := r.undo(from, r.cut()); len(written) != 2 || len(listed) != 1 || listed["t:resold"] == "" || counts.Doubtful != 1 {
+		t.Errorf("it writes %q, lists %q, and counts %+v", written, listed, counts)
+	}
+}
+
+// B3645. Both keys are deleted after the cut that stands for the second time.
+func TestAKeyThatWentJustBeforeTheSecondTimeIsListed(t *testing.T) {
+	r := newRig(t, 1)
+	r.set(1, "t:deleted", "ann")
+	r.set(1, "t:refunded", "bob")
+	from, last := r.cut(), r.cut()
+	r.now--
+	r.delete(1, "t:deleted")
+	r.now++
+	r.delete(1, "t:refunded")
+	r.cut()
+	if written, listed, counts := r.undo(from, last.Add(time.Second/2)); len(written) != 0 || len(listed) != 1 || listed["t:deleted"] == "" || counts.OnEdge != 1 {
+		t.Errorf("it writes %q, lists %q, and counts %+v", written, listed, counts)
+	}
+	if _, listed, _ := r.undo(from, last); len(listed) != 0 {
+		t.Errorf("for the cut's own time it lists %q", listed)
+	}
+}
+
+func TestAKeyThatExpiresIsListedIfItsBackupHasNoDates(t *testing.T) {
+	r, dir := newRig(t, 1), backup.At(t.TempDir())
+	r.set(1, "t:sold", "ann")
+	r.hold(1, "t:held", "bob", 60)
+	r.must(backup.Write(t.Context(), dir, &backup.Manifest{Cluster: "old", Groups: 1}, func(w *backup.Writer) error { return w.Add(1, r.groups[1].state.Freeze(), 0) }))
+	var listed []string
+	s := Selection{Pattern: []byte("t:*"), List: func(_ int, key, _ string) { listed = append(listed, key) }}
+	counts, err := s.PutBack(t.Context(), dir, emptyCluster{keys: map[string]string{}}, false, nil)
+	if err != nil || counts.Fates[importer.Created] != 2 || counts.Undated != 1 || !slices.Equal(listed, []string{"t:held"}) {
+		t.Errorf("it lists %q, and counts %+v: %v", listed, counts, err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/core/archiving"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/standby"
 	"github.com/harrowgate/tappet/internal/ops/admin"
@@ -17,6 +18,8 @@ import (
 const (
 	// caughtUp is how close a standby must be for a switch to begin, or a start to end.
 	caughtUp = 1500 * time.Millisecond
+	// archivedWithin is a second more than a healthy archive is behind.
+	archivedWithin = 2500 * time.Millisecond
 	// switchTriesMax is how often a switch is begun, if the primary keeps calling it off.
 	switchTriesMax = 3
 )
@@ -63,7 +66,7 @@ func checkPair(ctx context.Context, primary, second *Site, erases bool) error {
 	case second.Level < primary.Level:
 		err = errors.New("the standby is at an earlier format level than the primary; upgrade it first")
 	default:
-		err = errors.Join(second.Shape.CanFollow(primary.Shape), checkRoom(ctx, primary, second))
+		err = errors.Join(second.Shape.CanFollowSplits(primary.Shape), checkRoom(ctx, primary, second))
 	}
 	for _, sites := range [][2]*Site{{second, primary}, {primary, second}} {
 		if err == nil {
@@ -148,7 +151,8 @@ func Stop(ctx context.Context, primary *Site, isGone bool) error {
 }
 
 // Switch has a primary and its standby change places, and returns once the second serves. It reports false if they had already.
-func Switch(ctx context.Context, first, second *Site) (switched bool, _ error) {
+// With dropsArchive, it does not wait for the primary's archive.
+func Switch(ctx context.Context, first, second *Site, dropsArchive bool) (switched bool, _ error) {
 	for tries := 0; ; tries++ {
 		if err := errors.Join(first.refresh(ctx), second.refresh(ctx)); err != nil {
 			return false, err
@@ -165,6 +169,11 @@ func Switch(ctx context.Context, first, second *Site) (switched bool, _ error) {
 		case from.Role == placement.Primary && tries >= switchTriesMax:
 			return false, errors.New("the standby did not get the last writes in time, so the switch was called off, and the primary serves again; see 'tappet standby status'")
 		case from.Role == placement.Primary:
+			if !dropsArchive {
+				if err := first.awaitArchived(ctx); err != nil {
+					return false, err
+				}
+			}
 			if err := beginSwitch(ctx, first, second); err != nil {
 				return false, err
 			}
@@ -182,6 +191,27 @@ func Switch(ctx context.Context, first, second *Site) (switched bool, _ error) {
 			return false, fmt.Errorf("%w; neither site serves until the standby opens, and if that is lost, run 'tappet standby promote' on the old primary", err)
 		}
 	}
+}
+
+// awaitArchived returns once the site's archive is close behind, if it has one. Its history ends with a switch, and the nodes drop what they hold for it.
+func (s *Site) awaitArchived(ctx context.Context) error {
+	began := time.Now()
+	return s.await(ctx, func() (string, bool, error) {
+		var a *archiving.Overview
+		err := s.insist(ctx, func(addr string) error {
+			o, err := s.Admin.Overview(ctx, addr)
+			a = o.Archive
+			return err
+		})
+		switch {
+		case err != nil, a == nil, !a.Through.IsZero() && a.Behind < archivedWithin:
+			return "", true, err
+		case time.Since(began) < patience:
+			return "waiting for the primary's archive to catch up", false, nil
+		}
+		return "", false, fmt.Errorf("the primary's archive is behind, and would never get the rest after a switch. %v "+
+			"Try again once it has caught up, or give --accept-archive-gap%s", a, unchanged)
+	})
 }
 
 // beginSwitch stops the primary only if the standby is close behind.

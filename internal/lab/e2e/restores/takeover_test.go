@@ -79,8 +79,32 @@ func TestEachTakeOverKeepsTheClientsOfTheOnesBefore(t *testing.T) {
 	third, fourth, saved := e2e.StartCluster(t, config), e2e.StartCluster(t, config), t.TempDir()
 	second.run("restore", "--take-over", "--at", "latest", third.URL(third.Nodes[0].Addr), second.place)
 	second.run("backup", third.URL(third.Nodes[0].Addr), saved)
-	second.run("restore", "--take-over", fourth.URL(fourth.Nodes[0].Addr), saved)
+	e2e.Refuses(t, fourth, "add --old-is-stopped", "restore", "--take-over", fourth.URL(fourth.Nodes[0].Addr), saved)
+	second.run("restore", "--take-over", "--old-is-stopped", fourth.URL(fourth.Nodes[0].Addr), saved)
 	for _, c := range []*lab.Cluster{first, second.Cluster, third} {
 		e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{Password: c.Login.Password}, fourth.Nodes[0].Addr, "PING"))
+	}
+}
+
+// B3647.
+func TestNoClusterIsTakenOverThatCannotBeSeenToBeGone(t *testing.T) {
+	t.Parallel()
+	config := lab.Config{Nodes: 1, Groups: 1, MustBeNamed: true}
+	for why, lose := range map[string]func(*testing.T, *archived){
+		"it cannot be checked": func(_ *testing.T, old *archived) { old.Nodes[0].Pause() },
+		"it had the standby": func(t *testing.T, old *archived) {
+			other := e2e.StartCluster(t, config)
+			old.run("standby", "start", old.url, other.URL(other.Nodes[0].Addr))
+			old.awaitArchived()
+			old.run("standby", "switch", old.url, other.URL(other.Nodes[0].Addr))
+			old.Nodes[0].Kill()
+		},
+	} {
+		t.Run(why, func(t *testing.T) {
+			t.Parallel()
+			old, fresh := startArchived(t, config, t.TempDir(), ""), e2e.StartCluster(t, config)
+			lose(t, old)
+			e2e.Refuses(t, fresh, why, "restore", "--take-over", "--at", "latest", fresh.URL(fresh.Nodes[0].Addr), old.place)
+		})
 	}
 }

@@ -6,10 +6,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/fault"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 func startSingle(t *testing.T, flags ...string) *lab.Cluster {
@@ -167,4 +171,32 @@ func TestSitesWithCredentialsAndArchives(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// B3641.
+func TestASwitchWaitsForThePrimarysArchive(t *testing.T) {
+	t.Parallel()
+	p, place := pairOf(t, startSingle(t), startSingle(t)), t.TempDir()
+	_, err := p.primary.Tappet(t.Context(), "config", urlOf(p.primary), "archive", place)
+	e2e.NoError(t, err)
+	p.start()
+	e2e.Hide(t, filepath.Join(place, archive.LabelName))
+	e2e.AwaitStatus(t, p.primary.Nodes[0], func(s *admin.Status) bool { return s.Archive != nil && s.Archive.Behind > 3*time.Second })
+	p.refuses("the primary's archive is behind", "switch", urlOf(p.primary), urlOf(p.standby))
+	p.run("switch", "--accept-archive-gap", urlOf(p.primary), urlOf(p.standby))
+}
+
+// B3642.
+func TestAPromotionIsNotDatedByTheStandbysFastClock(t *testing.T) {
+	t.Parallel()
+	p := pairOf(t, startSingle(t), startSingle(t))
+	e2e.NoError(t, p.standby.Nodes[0].Suffer(fault.Conditions{WallStep: 20 * time.Second}))
+	p.start()
+	kill(p.primary)
+	lostAt := time.Now()
+	_, said, _ := strings.Cut(p.run("promote", "--primary-is-stopped", urlOf(p.standby)), "acknowledged before ")
+	said, _, _ = strings.Cut(said, ",")
+	if since, err := time.Parse(time.RFC3339, said); err != nil || since.After(lostAt) {
+		t.Errorf("the primary was lost at %v, and the standby claims all before %q: %v", lostAt, said, err)
+	}
 }
