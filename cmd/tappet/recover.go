@@ -56,8 +56,9 @@ is interrupted, run it again.`,
 			if err != nil {
 				return fmt.Errorf("%w (nothing was changed)", err)
 			}
+			var doubt error
 			if plan.Print(os.Stdout); remains != nil {
-				printTorn(remains.Torn(plan.Lost()))
+				doubt = printTorn(remains, plan)
 			}
 			if !acceptLoss {
 				return errors.New("nothing was changed; to do this, run the command again with --accept-loss")
@@ -67,10 +68,10 @@ is interrupted, run it again.`,
 			}
 			if plan.AwaitsRestore() {
 				fmt.Println("The groups have a majority again, but the cluster's restore is unfinished. Run 'tappet restore' again, with the same backup.")
-				return nil
+				return doubt
 			}
 			fmt.Println("The groups serve again. The cluster now rebuilds their other replicas; see 'tappet status'.")
-			return nil
+			return doubt
 		},
 	}
 	// This is what makes the command act. It is off because acknowledged writes can be lost. Give it once you have read the plan. See journal/recover.md.
@@ -101,16 +102,24 @@ func readRemains(ctx context.Context, addr, where string, keys place.SecretKeys)
 	return a.Remains(ctx, func() []archive.Unlisted {
 		all, err := rescue.AskUnlisted(ctx, operator(), o)
 		if err != nil {
-			fmt.Printf("A node has not said what it last stored, so if group 0 is lost, the list of writes that are left in half may lack some: %v\n", err)
+			fmt.Printf("A node has not said what it last stored: %v\n", err)
 		}
 		return all
 	})
 }
 
-func printTorn(lines []string) {
+// printTorn returns an error if the list may lack some. While group 0 serves, the manifests show all that the survivors store.
+func printTorn(remains *replay.Remains, plan *rescue.Plan) error {
+	lines := remains.Torn(plan.Lost())
 	fmt.Printf("\nThe archive shows %d parts of writes across groups that are left in half.\n", len(lines))
-	fmt.Println("If group 0 was lost too, and a surviving node has restarted since, the list lacks most of those that the node had led.")
 	for _, line := range lines {
 		fmt.Println("  " + line)
 	}
+	unread := remains.Unread(plan.Lost())
+	if !plan.LosesMap() || len(unread) == 0 {
+		return nil
+	}
+	doubt := fmt.Errorf("the archive lacks the logs of groups %v since the loss, so the list of writes that are left in half may lack some of theirs", unread)
+	fmt.Printf("Warning: %v.\n", doubt)
+	return exitError{3, doubt}
 }

@@ -192,7 +192,7 @@ func printCounts(c replay.Counts) {
 	}
 }
 
-// doubtsAbout returns what the operator must check. A key that was replaced needs no doubt, since the cluster still had its value from the window.
+// doubtsAbout returns what the operator must check. A key that was replaced after one write needs no doubt, since that write was the damage.
 func doubtsAbout(c replay.Counts, changes *replay.Changes, isCurrent bool) (doubts []error) {
 	if c.Doubtful > 0 {
 		doubts = append(doubts, fmt.Errorf("%s keys lack what was written to them between the two times, as listed above; 'tappet archive history' shows that", humanize.Comma(c.Doubtful)))

@@ -2,17 +2,21 @@ package disk
 
 import (
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strings"
 )
 
-// hardware lists the addresses with which a machine's network cards were made, with spaces between them. No image brings those along.
+// Hardware lists the addresses with which a machine's network cards were made, with spaces between them. No image brings those along.
 // It is empty where there are none to see, as in most containers, and on macOS.
-type hardware string
+type Hardware string
+
+// OwnHardware returns that of this machine.
+func OwnHardware() Hardware { return hardwareIn(os.DirFS("/sys/class/net")) }
 
 // hardwareIn reads Linux's /sys/class/net.
-func hardwareIn(interfaces fs.FS) hardware {
+func hardwareIn(interfaces fs.FS) Hardware {
 	read := func(card, name string) string {
 		text, _ := fs.ReadFile(interfaces, path.Join(card, name))
 		return strings.TrimSpace(string(text))
@@ -25,11 +29,11 @@ func hardwareIn(interfaces fs.FS) hardware {
 			addresses = append(addresses, strings.Fields(read(card.Name(), "address"))...)
 		}
 	}
-	return hardware(strings.Join(addresses, " "))
+	return Hardware(strings.Join(addresses, " "))
 }
 
-// differs reports whether both machines show cards, and share none.
-func (h hardware) differs(other hardware) bool {
+// Differs reports whether both machines show cards, and share none.
+func (h Hardware) Differs(other Hardware) bool {
 	ours, theirs := strings.Fields(string(h)), strings.Fields(string(other))
 	return len(ours) > 0 && len(theirs) > 0 && !slices.ContainsFunc(ours, func(card string) bool { return slices.Contains(theirs, card) })
 }

@@ -23,7 +23,7 @@ type Home struct {
 	// Place stays behind, for a directory that is put there instead. That is a rollback at worst, which the witness judges.
 	Place string `json:"place,omitempty"`
 	// Hardware tells machines apart that have one Place, because they have one image and one name.
-	Hardware hardware `json:"hardware,omitempty"`
+	Hardware Hardware `json:"hardware,omitempty"`
 	// Lock stands in where two homes have no Directory that can be compared.
 	Lock fileStamp `json:"lock,omitzero"`
 }
@@ -68,7 +68,7 @@ func (h Home) replaces(other Home) bool {
 
 // same is also true of homes that cannot be compared, as when a new kernel shows a time of birth that the old one did not.
 func (h Home) same(other Home) bool {
-	return !h.comparable(other) || h.Directory == other.Directory || h.Place != "" && h.Place == other.Place && !h.Hardware.differs(other.Hardware)
+	return !h.comparable(other) || h.Directory == other.Directory || h.Place != "" && h.Place == other.Place && !h.Hardware.Differs(other.Hardware)
 }
 
 // HomeOf gives no Directory if the file system cannot tell a store from its copy. It goes by the store because the node
@@ -84,7 +84,7 @@ func HomeOf(store, witnessDir string) Home {
 	machine, _ := os.ReadFile("/etc/machine-id")
 	host, _ := os.Hostname()
 	place := sha256.Sum256(fmt.Appendln(nil, machine, host, directoryID(lastingParent(store)), store, witnessDir))
-	return Home{Directory: id, Place: fmt.Sprintf("%x", place[:16]), Hardware: hardwareIn(os.DirFS("/sys/class/net")), Lock: lock}
+	return Home{Directory: id, Place: fmt.Sprintf("%x", place[:16]), Hardware: OwnHardware(), Lock: lock}
 }
 
 // lastingParent returns a directory that stays when the store, or the node's whole directory, is put back.

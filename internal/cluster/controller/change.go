@@ -34,6 +34,8 @@ type Change struct {
 	Leave *placement.HistoryEnd `json:"leave,omitempty"`
 	// Seal notes who writes the archive's manifests.
 	Seal *placement.SealerTurn `json:"seal,omitempty"`
+	// Fleet notes on which machines the archive's cluster runs.
+	Fleet *placement.FleetChange `json:"fleet,omitempty"`
 	// Site changes the cluster's part in a pair of sites.
 	Site *placement.SiteChange `json:"site,omitempty"`
 	// Read changes nothing, but is answered from the meta group and not from gossip.
@@ -66,6 +68,10 @@ func (c Change) apply(v *placement.View, heard *news.News, next *placement.Map) 
 	}
 	if c.Seal != nil {
 		next.Archive.TakeTurn(*c.Seal)
+		return nil
+	}
+	if c.Fleet != nil {
+		next.Archive.ChangeFleet(*c.Fleet)
 		return nil
 	}
 	if c.Site != nil {

@@ -71,6 +71,8 @@ type Piece struct {
 type Unlisted struct {
 	History History `json:"history"`
 	Pieces  []Piece `json:"pieces,omitempty"`
+	// Led are the groups whose logs the node ships.
+	Led []placement.GroupID `json:"led,omitempty"`
 }
 
 // A Run is the entries of one group that follow the index After, up to and including Last. Runs may overlap.
@@ -144,6 +146,8 @@ type Manifest struct {
 	Sealer placement.SealerID `json:"sealer,omitempty"`
 	// Nodes are the addresses that the cluster's nodes had. They serve the same end.
 	Nodes []string `json:"nodes,omitempty"`
+	// Fleet is the id of the machines that they ran on.
+	Fleet uint64 `json:"fleet,omitempty"`
 	// Clients are their addresses for clients, at which a takeover asks whether they are gone.
 	Clients []string `json:"clients,omitempty"`
 	// OtherSite is the id of the cluster's standby, which may come to serve the same clients.

@@ -61,6 +61,14 @@ func (c *Contents) PathTo(g placement.GroupID, mark placement.Mark) (Path, error
 	return Path{}, fmt.Errorf("the archive has no base and entries that lead group %d to cut %d", g, mark)
 }
 
+// End returns the index to which the path leads.
+func (p Path) End() uint64 {
+	if len(p.Steps) == 0 {
+		return p.Base.Index
+	}
+	return p.Steps[len(p.Steps)-1].Of().Last
+}
+
 // PathToEnd returns the way to the latest state of a group that the contents have, whether or not any cut has got that far.
 func (c *Contents) PathToEnd(g placement.GroupID) (Path, error) {
 	if bases := c.latestFirst(g); len(bases) > 0 {

@@ -2,6 +2,7 @@ package archiving
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -271,7 +272,20 @@ func (s *Shipper) Unlisted() archive.Unlisted {
 	for _, stored := range s.pieces {
 		u.Pieces = append(u.Pieces, stored.Piece)
 	}
+	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
+		if s.groups[id].cursor != 0 {
+			u.Led = append(u.Led, id)
+		}
+	}
 	return u
+}
+
+// IsPolled reports whether a sealer has said where pieces belong. Until then they only wait in the spool.
+func (s *Shipper) IsPolled() bool { return s.next != 0 }
+
+// Held returns how many pieces have been begun and not yet stored, and how many are stored and not listed.
+func (s *Shipper) Held() (unstored, unlisted int) {
+	return len(s.spool) + min(s.open.bytes, 1), len(s.pieces)
 }
 
 // A Freezing is a base that is to be written, in the folder of its From. The host ends its state.

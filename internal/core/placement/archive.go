@@ -18,6 +18,35 @@ type Archive struct {
 	Count   uint32 `json:"count,omitempty"`   // It rises with each history.
 	// Sealers are those that this cluster has last let write the history, the latest first. A clone of the cluster comes to have others.
 	Sealers [16]SealerID `json:"sealers,omitzero"`
+	Fleet   Fleet        `json:"fleet,omitzero"`
+}
+
+// A Fleet stands for the machines that a cluster runs on. It keeps its id while they are replaced one by one, so a clone on others has to make a new one.
+type Fleet struct {
+	ID       uint64                    `json:"id,omitempty"`
+	Machines [FleetMachinesMax]Machine `json:"machines,omitzero"` // These are some of the present ones, and then zero values.
+}
+
+// FleetMachinesMax bounds the map. A cluster that loses all of those at once is judged by its addresses alone.
+const FleetMachinesMax = 16
+
+// A Machine is where a node runs.
+type Machine struct {
+	Address string `json:"address,omitempty"`
+	Cards   string `json:"cards,omitempty"` // These are the addresses of its network cards, if it has any.
+}
+
+// A FleetChange replaces the archive's Fleet, unless that has changed since its maker saw it.
+type FleetChange struct {
+	From Fleet `json:"from"`
+	To   Fleet `json:"to"`
+}
+
+// ChangeFleet carries one out.
+func (a *Archive) ChangeFleet(c FleetChange) {
+	if a.Fleet == c.From {
+		a.Fleet = c.To
+	}
 }
 
 // A SealerID is drawn at random each time that a node begins to write manifests. It is never 0.

@@ -55,6 +55,8 @@ type Map struct {
 	Recovered int64 `json:"recovered,omitempty"`
 	// Archive is what the nodes need to write the archive that the settings name.
 	Archive Archive `json:"archive,omitzero"`
+	// FurtherNodes are those of a standby's latest primary that its Site does not list. They are kept apart from that, which every call between the sites carries.
+	FurtherNodes Contact `json:"further_nodes,omitzero"`
 	// Site is where the cluster stands with its standby, or its primary.
 	Site Site `json:"site,omitzero"`
 	// Level is the format that every node writes. A node saves a map before it acts on it,

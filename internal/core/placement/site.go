@@ -200,6 +200,8 @@ type SiteChange struct {
 	To   Site `json:"to"`
 	// Groups has a standby add mirrors until it has so many groups, counting group 0.
 	Groups int `json:"groups,omitempty"`
+	// FurtherNodes, if it is set, replaces the map's.
+	FurtherNodes *Contact `json:"further_nodes,omitempty"`
 	// Shape is that of a cut which all of a standby's mirrors have.
 	Shape *Shape `json:"shape,omitempty"`
 }
@@ -218,6 +220,9 @@ func (m *Map) ChangeSite(c SiteChange, v *View) error {
 	}
 	if missing := c.Groups - len(m.Groups); missing > 0 {
 		m.addGroups(m.DataGroups()+missing, 0, v)
+	}
+	if c.FurtherNodes != nil {
+		m.FurtherNodes = *c.FurtherNodes
 	}
 	if m.Site = c.To; c.Shape != nil {
 		m.adopt(c.Shape)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
@@ -86,7 +87,8 @@ func (n *Node) answerCut(q *Question, a *Answer) error {
 	if site.Role == placement.Yielding && q.Cut.Confirmed == site.Final {
 		return n.yield(site, a)
 	}
-	a.Sources = sourcesOf(v)
+	_, further := addrsOf(m)
+	a.Sources, a.FurtherNodes = sourcesOf(v), strings.Join(further, ",")
 	cut := &Cut{Mark: site.Final, Shape: m.Shape(), Lineage: site.Lineage, Final: site.Role == placement.Yielding}
 	if !cut.Final {
 		cut.Issued = n.host.Time()

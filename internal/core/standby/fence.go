@@ -35,6 +35,9 @@ func (n *Node) greetAtStart() {
 
 // keepInTouch is one round of a steward's greetings. A dropped site is forgotten once it is fenced, since only a rejoin ends that.
 func (n *Node) keepInTouch(site placement.Site) {
+	if further := n.host.View().Map.FurtherNodes; site.Takeover.From == further.Cluster && further.Cluster != "" { // A cell without group 0 hears from nobody else.
+		n.host.Go(func() { n.callSites(Question{}, greetingPatience, further) })
+	}
 	speakers, rest := n.greetContacts(site), site
 	for _, s := range speakers {
 		if s.Site.Role == placement.Fenced {
@@ -55,6 +58,16 @@ func (n *Node) noteAddrs(site placement.Site, other Speaker) {
 	}
 }
 
+func (n *Node) noteFurtherNodes(site placement.Site, addrs string) {
+	var further placement.Contact
+	if addrs != "" {
+		further = placement.Contact{Cluster: site.Other, Addrs: addrs}
+	}
+	if further != n.host.View().Map.FurtherNodes {
+		_, _ = n.change(placement.SiteChange{From: site, To: site, FurtherNodes: &further}) // The next answer has them too.
+	}
+}
+
 // greetContacts returns the speaker of each answer, with those of the other site first. It waits for every node, since any one may have an old map.
 func (n *Node) greetContacts(site placement.Site) (speakers []Speaker) {
 	for _, c := range n.callSites(Question{}, greetingPatience, append([]placement.Contact{site.Contact()}, site.Dropped[:]...)...) {
@@ -67,7 +80,11 @@ func (n *Node) greetContacts(site placement.Site) (speakers []Speaker) {
 
 // Greet calls every known node of the other site. It returns what one of them says, or else why none has answered.
 func (n *Node) Greet(site placement.Site, patience time.Duration) (Speaker, error) {
-	calls := n.callSites(Question{}, patience, site.Contact())
+	contacts := []placement.Contact{site.Contact()}
+	if further := n.host.View().Map.FurtherNodes; further.Cluster == site.Other {
+		contacts = append(contacts, further)
+	}
+	calls := n.callSites(Question{}, patience, contacts...)
 	if len(calls) == 0 {
 		return Speaker{}, errors.New("there is no other site")
 	}

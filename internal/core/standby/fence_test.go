@@ -2,6 +2,7 @@ package standby
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,9 +21,10 @@ type world struct {
 	began     time.Time
 	threads   sync.WaitGroup
 
-	mu    sync.Mutex
-	sites map[string]placement.Site
-	up    map[string]*process
+	mu      sync.Mutex
+	sites   map[string]placement.Site
+	up      map[string]*process
+	further placement.Contact // Every site's map has it.
 }
 
 // A process is the Host of a site's node.
@@ -126,7 +128,7 @@ func (p *process) wantServing() {
 
 func (p *process) View() *placement.View {
 	nodes := []placement.Node{{ID: 1, Addrs: placement.Addrs{Peer: p.id}}}
-	return &placement.View{Self: 1, Leaders: []placement.NodeID{1}, Map: &placement.Map{Cluster: p.id, Site: p.speaker(p.id).Site, Nodes: nodes}}
+	return &placement.View{Self: 1, Leaders: []placement.NodeID{1}, Map: &placement.Map{Cluster: p.id, Site: p.speaker(p.id).Site, Nodes: nodes, FurtherNodes: p.further}}
 }
 
 func (p *process) Now() time.Duration            { return time.Since(p.began) }
@@ -241,6 +243,34 @@ func TestAPrimaryServesWithoutItsStandbyAndForgetsOneThatIsFenced(t *testing.T) 
 		w.wantFenced("b")
 		if a.wantServing(); w.speaker("a").Site.Dropped != (placement.Contacts{}) {
 			t.Fatal("it still greets", w.speaker("a").Site.Dropped)
+		}
+	})
+}
+
+// B3650. The standby knows the one node that is left only as a further one.
+func TestANodeBeyondTheFirstNineIsFoundAndFenced(t *testing.T) {
+	m := new(placement.Map)
+	for id := range placement.NodeID(addrsMax + 1) {
+		m.Nodes = append(m.Nodes, placement.Node{ID: id + 1, Addrs: placement.Addrs{Peer: "gone"}})
+	}
+	m.Nodes[addrsMax].Peer = "a"
+	first, further := addrsOf(m)
+	playWorld(t, func(w *world) {
+		w.pair("a", "b")
+		site := w.speaker("b").Site
+		site.Addrs, w.further = strings.Join(first, ","), placement.Contact{Cluster: "a", Addrs: strings.Join(further, ",")}
+		w.set("b")(site, nil)
+		a := &process{world: w, id: "a"} // Without group 0, it has no steward.
+		a.node = NewNode(a)
+		w.locked(func() { w.up["a"] = a })
+		if other, err := w.stewardOf("b").Greet(site, time.Second); err != nil || other.Cluster != "a" {
+			t.Fatalf("the standby finds %+v: %v", other, err)
+		}
+		w.promote("b")
+		w.start("b")
+		time.Sleep(successorWait)
+		if s := w.speaker("a").Site; s.Role != placement.Fenced {
+			t.Fatalf("a is %+v", s)
 		}
 	})
 }

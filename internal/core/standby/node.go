@@ -140,13 +140,20 @@ func (n *Node) Answer(q *Question) (a Answer) {
 
 // SpeakerOf returns what a node with that view says of its site.
 func SpeakerOf(v *placement.View) Speaker {
-	var addrs []string
-	for _, node := range v.Map.Present() {
-		if len(addrs) < addrsMax && !node.Dead {
-			addrs = append(addrs, node.Peer)
+	first, _ := addrsOf(v.Map)
+	return Speaker{v.Map.Cluster, v.Map.Site, strings.Join(first, ",")}
+}
+
+// addrsOf returns the peer addresses that a Speaker has, and all the rest.
+func addrsOf(m *placement.Map) (first, further []string) {
+	for _, node := range m.Present() {
+		if len(first) == addrsMax {
+			further = append(further, node.Peer)
+		} else if !node.Dead {
+			first = append(first, node.Peer)
 		}
 	}
-	return Speaker{v.Map.Cluster, v.Map.Site, strings.Join(addrs, ",")}
+	return first, further
 }
 
 // call fills in the speaker of each, and heeds that of its answer and any Reading. An answer's Error becomes its Err.

@@ -75,12 +75,14 @@ type Answer struct {
 	From  Speaker `json:"from"`
 	Error string  `json:"error,omitempty"`
 
-	Cut     *Cut                `json:"cut,omitempty"`
-	Sources Sources             `json:"sources,omitempty"` // These come with each answer about a cut.
-	Batch   *Batch              `json:"batch,omitempty"`
-	Marked  []placement.GroupID `json:"marked,omitempty"`
-	Reading Reading             `json:"reading,omitzero"` // This comes with Marked.
-	Mirrors []MirrorReport      `json:"mirrors,omitempty"`
+	Cut     *Cut    `json:"cut,omitempty"`
+	Sources Sources `json:"sources,omitempty"` // These come with each answer about a cut.
+	// FurtherNodes come with those. They are the addresses for which the Speaker has no room.
+	FurtherNodes string              `json:"further_nodes,omitempty"`
+	Batch        *Batch              `json:"batch,omitempty"`
+	Marked       []placement.GroupID `json:"marked,omitempty"`
+	Reading      Reading             `json:"reading,omitzero"` // This comes with Marked.
+	Mirrors      []MirrorReport      `json:"mirrors,omitempty"`
 	// Record is the cut at which the site could be promoted, or 0.
 	Record placement.Mark `json:"record,omitempty"`
 	// Data is that of the Batch. The host carries it apart, since it is large.

@@ -183,6 +183,7 @@ func (s *steward) ask(site placement.Site) (yielded bool) {
 	}
 	if a.Sources != nil {
 		s.leaders = a.Sources
+		s.noteFurtherNodes(site, a.FurtherNodes)
 	}
 	if a.Cut != nil && a.Cut.Mark > s.latest().Mark {
 		if s.trouble = s.host.View().Map.Shape().CanFollow(a.Cut.Shape); s.trouble == nil {

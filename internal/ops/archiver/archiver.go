@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 )
 
 // A Store is the node's replicas.
@@ -32,6 +33,7 @@ type Archiver struct {
 	Member         *cluster.Member
 	MemoryBytesMax int64 // This is the node's limit on data.
 	ShortOfMemory  func() bool
+	Hardware       disk.Hardware
 	Log            *slog.Logger
 
 	shipping atomic.Pointer[shipping] // It is nil while the archive is off.
@@ -48,6 +50,7 @@ func (a *Archiver) RoomBytes() int64 {
 
 // Run writes one history after another, as the map says, until ctx ends.
 func (a *Archiver) Run(ctx context.Context, store Store) {
+	go a.followFleet(ctx)
 	for pause.Until(ctx, pause.Beat(controller.CutEvery)) {
 		if m := a.Member.View().Map; m.IssuesMarks() {
 			a.write(ctx, store, m)

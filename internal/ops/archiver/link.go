@@ -22,17 +22,19 @@ const (
 
 // A question goes from one node's archiver to another's.
 type question struct {
-	Poll   *archiving.Poll `json:"poll,omitempty"`
-	Trial  *trial          `json:"trial,omitempty"`
-	Errand *errand         `json:"errand,omitempty"`
+	Poll    *archiving.Poll `json:"poll,omitempty"`
+	Trial   *trial          `json:"trial,omitempty"`
+	Errand  *errand         `json:"errand,omitempty"`
+	Machine bool            `json:"machine,omitempty"`
 	// For asks the receiver to pass it on, since the asker could not reach that node itself.
 	For placement.NodeID `json:"for,omitempty"`
 }
 
 type answer struct {
-	Report *archiving.Report `json:"report,omitempty"`
-	Error  string            `json:"error,omitempty"`
-	From   string            `json:"from,omitempty"` // This is the address of the node that has answered a poll.
+	Report  *archiving.Report `json:"report,omitempty"`
+	Error   string            `json:"error,omitempty"`
+	From    string            `json:"from,omitempty"` // This is the address of the node that has answered a poll.
+	Machine placement.Machine `json:"machine,omitzero"`
 }
 
 var errDown = errors.New("the node is down")
@@ -109,6 +111,9 @@ func (a *Archiver) respond(ctx context.Context, q question) (reply answer) {
 	if s := a.shipping.Load(); q.Poll != nil && s != nil {
 		v := a.Member.View()
 		reply.Report, reply.From = s.answer(ctx, q.Poll), addressOf(v, v.Self)
+	} else if q.Machine {
+		v := a.Member.View()
+		reply.Machine = placement.Machine{Address: addressOf(v, v.Self), Cards: string(a.Hardware)}
 	} else if q.Trial != nil {
 		if err := a.siteFor(q.Trial).try(ctx, trialTimeout); err != nil {
 			reply.Error = err.Error()

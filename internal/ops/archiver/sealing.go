@@ -25,6 +25,7 @@ const leadCheckEvery = 50 * time.Millisecond
 type sealing struct {
 	*shipping
 	id       placement.SealerID
+	fleet    uint64       // Only the goroutine that writes manifests uses it.
 	cutAt    atomic.Int64 // This is the last cut's Time.
 	pollers  map[placement.NodeID]wake
 	reported wake
@@ -185,7 +186,7 @@ func (s *sealing) resume(ctx context.Context) error {
 			return err
 		}
 	}
-	elsewhere := s.checkAddresses(last)
+	elsewhere := s.checkFleet(ctx, last)
 	if elsewhere == nil {
 		s.withSealer(func(sealer *archiving.Sealer) { sealer.Resume(newest) })
 	}
@@ -210,7 +211,7 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	}
 	next.Sealer, next.FormerIDs = s.id, s.Member.View().Map.RecordedIDs()
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
-		next.Nodes, next.OtherSite = addressesIn(v), v.Map.Site.Other
+		next.Nodes, next.Fleet, next.OtherSite = addressesIn(v), s.fleet, v.Map.Site.Other
 		for _, n := range v.Map.Present() {
 			next.Clients = append(next.Clients, v.Peer(n.ID).Client)
 		}

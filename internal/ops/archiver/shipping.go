@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,6 +42,8 @@ type shipping struct {
 	began   time.Time
 
 	polled, spooled, baseWanted wake
+	unpolled                    atomic.Bool // See storeUnpolled.
+	collecting                  sync.Mutex  // A draft that is closed is in the spool before the next is.
 
 	mu       sync.Mutex // The engine's loop takes it too, so nothing slow is done under it.
 	shipper  *archiving.Shipper
@@ -145,6 +148,8 @@ func (s *shipping) awaitPoll(ctx context.Context) bool {
 
 // collect moves what the logs have gained towards the spool.
 func (s *shipping) collect(ctx context.Context) {
+	s.collecting.Lock()
+	defer s.collecting.Unlock()
 	s.locked(func() { s.shipper.SetRoom(s.RoomBytes()) })
 	for more := true; more; {
 		if s.store.Visit(ctx, func(e *engine.Engine) { s.locked(func() { more = s.shipper.Collect(e.Map, e.Group) }) }) != nil {

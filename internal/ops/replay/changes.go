@@ -35,12 +35,14 @@ type course struct {
 	inWindow, later bool
 	onEdge          bool // A change that counts as later may have come before the time that the user gave for the window's end.
 	// These are about the window alone.
-	altered bool // It had a change that left it there, even if only to its expiry.
-	edited  bool // It had such a change to its value.
-	retimed bool // Its expiry was changed after that.
-	written bool // It was given data.
-	deleted bool // That was its last change. One that was renamed is not, since its data lives on.
-	gone    bool // It was deleted or renamed.
+	altered   bool // It had a change that left it there, even if only to its expiry.
+	edited    bool // It had such a change to its value.
+	rewritten bool // It had a later one too.
+	editedAt  time.Time
+	retimed   bool // Its expiry was changed after that.
+	written   bool // It was given data.
+	deleted   bool // That was its last change. One that was renamed is not, since its data lives on.
+	gone      bool // It was deleted or renamed.
 
 	settled bool // It has been put back, or its user has been told why not.
 }
@@ -54,7 +56,8 @@ const (
 	afterWindow
 )
 
-func (c *course) note(e kv.Effect, key []byte, when side) {
+func (c *course) note(change Change, key []byte, when side) {
+	e := change.Effect
 	if when != inWindow {
 		c.later, c.onEdge = true, when == onEdge // A change after that settles it.
 		return
@@ -63,7 +66,10 @@ func (c *course) note(e kv.Effect, key []byte, when side) {
 	c.gone = c.deleted || e.Kind == kv.Flush || e.Kind == kv.Rename && slices.Equal(key, e.Key)
 	c.altered = c.altered || !c.gone
 	c.retimed = c.retimed || c.edited && e.Kind.OnlyTimes()
-	c.edited = c.edited || !c.gone && !e.Kind.OnlyTimes()
+	if !c.gone && !e.Kind.OnlyTimes() { // One command may have many effects on a collection.
+		c.rewritten = c.rewritten || c.edited && (e.Kind == kv.Put || !change.At.Equal(c.editedAt))
+		c.edited, c.editedAt = true, change.At
+	}
 	c.written = c.written || !c.gone && !e.Kind.OnlyTimes() && e.Kind != kv.RemoveElement && e.Kind != kv.RemoveRange
 }
 
@@ -97,16 +103,16 @@ func (c *Changes) note(change Change) {
 		c.slots[change.Slot] = s
 	}
 	if change.Kind == kv.Flush {
-		s.others.note(change.Effect, nil, when)
+		s.others.note(change, nil, when)
 		for _, each := range s.keys {
-			each.note(change.Effect, nil, when)
+			each.note(change, nil, when)
 		}
 	}
 	for _, key := range keysOf(change.Effect) {
 		if s.keys[string(key)] == nil {
 			s.keys[string(key)] = new(s.others)
 		}
-		s.keys[string(key)].note(change.Effect, key, when)
+		s.keys[string(key)].note(change, key, when)
 	}
 }
 

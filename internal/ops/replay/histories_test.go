@@ -3,12 +3,14 @@ package replay
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // newHistory goes on in another, from the states that the groups have.
@@ -118,5 +120,20 @@ func TestATimeThatCameTwiceMustBeChosen(t *testing.T) {
 		if cut, err := a.At(t.Context(), second(10)); err != nil || cut.listedIn.History != name {
 			t.Errorf("in %s it finds %+v, %v", name, cut, err)
 		}
+	}
+}
+
+// B3039. Group 1 is lost, 2 is idle, 3 has shipped its log, 4 has a hole, and no node has spoken for 5.
+func TestASurvivorsLogThatTheArchiveLacksIsNamed(t *testing.T) {
+	run := func(g placement.GroupID, after uint64) archive.Piece {
+		return archive.Piece{Runs: []archive.Run{{Group: g, After: after, Last: after + 1}}}
+	}
+	onward := paths{3: {Base: archive.Base{Index: 8}}, 4: {Base: archive.Base{Index: 8}}}
+	r := Remains{groups: []placement.GroupID{1, 2, 3, 4, 5}, followed: followed("h", []archive.Unlisted{
+		{History: "h", Pieces: []archive.Piece{run(3, 7), run(4, 9), run(4, 7)}, Led: []placement.GroupID{2, 4}},
+		{History: "earlier", Led: []placement.GroupID{5}},
+	}, onward)}
+	if got := r.Unread(map[placement.GroupID]bool{1: true}); !slices.Equal(got, []placement.GroupID{4, 5}) {
+		t.Errorf("it names %v", got)
 	}
 }

@@ -29,7 +29,7 @@ type Counts struct {
 	Unchanged int64
 	Feeds     int64 // To put back the stream of a feed would mislead its readers.
 	New       int64 // These were made in the window, and not deleted in it.
-	// Doubtful keys were written and then deleted in the window, and do not come back with what was written. Some are also among the Fates.
+	// Doubtful keys were written and then deleted or written again in the window, and do not come back with what was written. Some are also among the Fates.
 	Doubtful int64
 	// OnEdge are those among the Fates that stay as they are, although their last change may have come just before the window's end.
 	OnEdge int64
@@ -187,6 +187,9 @@ func (r *putBack) tellOfOld(key importer.SavedKey, fate importer.Fate, refusal s
 	if written && (c.altered && c.gone || (c.written || c.retimed) && hasExpired) {
 		r.Doubtful++
 		r.list(key, "was written between the two times before it went, and comes back without that write")
+	} else if fate == importer.Replaced && c.rewritten {
+		r.Doubtful++
+		r.list(key, "was written more than once between the two times, and comes back without any of those writes")
 	}
 	if written && r.undated[key] {
 		r.Undated++

@@ -288,3 +288,31 @@ func TestAKeyThatExpiresIsListedIfItsBackupHasNoDates(t *testing.T) {
 		t.Errorf("it lists %q, and counts %+v: %v", listed, counts, err)
 	}
 }
+
+// A spoiltCluster has another value for every key.
+type spoiltCluster struct{ emptyCluster }
+
+func (spoiltCluster) Write(_ context.Context, s importer.Saved, tell func(importer.SavedKey, importer.Fate, string)) error {
+	for _, key := range s.Keys {
+		tell(key, importer.Replaced, "")
+	}
+	return nil
+}
+
+// B3640. The deploy overwrites both tickets.
+func TestAKeyThatWasResoldBeforeItWasSpoiltIsListed(t *testing.T) {
+	r := newRig(t, 1)
+	r.set(1, "t:resold", "ann")
+	r.set(1, "t:kept", "cy")
+	from := r.cut()
+	r.set(1, "t:resold", "bob")
+	r.set(1, "t:resold", "bad")
+	r.set(1, "t:kept", "bad")
+	changes, err := r.changes(from, r.cut())
+	r.must(err)
+	var listed []string
+	s := Selection{Pattern: []byte("t:*"), Changes: changes, List: func(_ int, key, _ string) { listed = append(listed, key) }}
+	if counts, err := s.PutBack(t.Context(), changes.from, spoiltCluster{}, false, nil); err != nil || counts.Doubtful != 1 || !slices.Equal(listed, []string{"t:resold"}) {
+		t.Errorf("it lists %q, and counts %+v: %v", listed, counts, err)
+	}
+}

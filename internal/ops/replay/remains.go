@@ -21,6 +21,8 @@ import (
 type Remains struct {
 	cut, ends *backup.Image
 	journeys  *journeys
+	groups    []placement.GroupID        // These are the cut's.
+	followed  map[placement.GroupID]bool // A node has shipped its log from the cut on, with no hole.
 }
 
 // settling is how long after the last cut the surviving groups' logs are sure to reach past the loss, if the archive keeps up.
@@ -74,7 +76,7 @@ func (a *Archive) remainsOf(ctx context.Context, newest *archive.Manifest, unlis
 	if err != nil {
 		return nil, err
 	}
-	r := &Remains{journeys: newJourneys()}
+	r := &Remains{journeys: newJourneys(), groups: cut.Groups}
 	if r.cut, err = cut.Open(ctx); err != nil {
 		return nil, err
 	}
@@ -130,6 +132,7 @@ func (r *Remains) openEnds(ctx context.Context, cut *Cut, newest *archive.Manife
 			onward[g] = ends[g]
 		}
 	}
+	r.followed = followed(newest.History, unlisted, onward)
 	log, err := a.fetch(ctx, slices.Concat(ends.steps(), onward.steps()))
 	if err != nil {
 		return err
@@ -159,4 +162,34 @@ func (r *Remains) openEnds(ctx context.Context, cut *Cut, newest *archive.Manife
 		return backup.Loaded(state, err)
 	}
 	return nil
+}
+
+func followed(h archive.History, unlisted []archive.Unlisted, onward paths) map[placement.GroupID]bool {
+	is := map[placement.GroupID]bool{}
+	note := func(g placement.GroupID, joins bool) {
+		was, noted := is[g]
+		is[g] = joins && (was || !noted)
+	}
+	for _, u := range unlisted {
+		if u.History != h {
+			continue
+		}
+		for _, g := range u.Led { // It may have had nothing to ship.
+			note(g, true)
+		}
+		for _, piece := range u.Pieces {
+			for _, run := range piece.Runs {
+				note(run.Group, run.After <= onward[run.Group].End())
+			}
+		}
+	}
+	return is
+}
+
+// Unread returns the surviving groups whose logs the archive may lack since its last manifest. Torn cannot list their halves then.
+func (r *Remains) Unread(lost map[placement.GroupID]bool) []placement.GroupID {
+	return slices.DeleteFunc(slices.Clone(r.groups), func(g placement.GroupID) bool {
+		_, isLost := lost[g]
+		return isLost || r.followed[g]
+	})
 }

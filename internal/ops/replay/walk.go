@@ -185,11 +185,7 @@ func (w *walker) plan(contents *archive.Contents) (legs []leg, _ error) {
 	reached := map[placement.GroupID]archive.Base{}
 	add := func(l leg) {
 		legs = append(legs, l)
-		end := archive.Base{Group: l.group, Index: l.Base.Index, Mark: l.Mark}
-		if len(l.Steps) > 0 {
-			end.Index = l.Steps[len(l.Steps)-1].Of().Last
-		}
-		reached[l.group] = end
+		reached[l.group] = archive.Base{Group: l.group, Index: l.End(), Mark: l.Mark}
 	}
 	w.holes = map[placement.Mark]bool{}
 	for i, cut := range w.cuts {

@@ -377,6 +377,9 @@ func (p *Plan) Print(out io.Writer) {
 	}
 }
 
+// LosesMap reports whether group 0 is founded again.
+func (p *Plan) LosesMap() bool { return slices.Contains(p.loss.Groups, placement.Meta) }
+
 // Lost returns the data groups that are founded again or refilled. The value is true for one that takes nothing from a survivor's log.
 func (p *Plan) Lost() map[placement.GroupID]bool {
 	lost := map[placement.GroupID]bool{}

@@ -206,7 +206,7 @@ func (s *Site) awaitArchived(ctx context.Context) error {
 		switch {
 		case err != nil, a == nil, !a.Through.IsZero() && a.Behind < archivedWithin:
 			return "", true, err
-		case time.Since(began) < patience:
+		case time.Since(began) < patience/4, time.Since(began) < 2*patience && a.Trouble == "":
 			return "waiting for the primary's archive to catch up", false, nil
 		}
 		return "", false, fmt.Errorf("the primary's archive is behind, and would never get the rest after a switch. %v "+

@@ -1,6 +1,8 @@
 package archiving
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -212,4 +214,29 @@ func expectArchivedElsewhere(t *testing.T, c *lab.Cluster) {
 	set(t, c, "archive", other)
 	awaitArchived(t, c)
 	expectUnbroken(t, place.Directory(other), place.SecretKeys{})
+}
+
+// B3648 and B3649. No manifest is written while the nodes move.
+func TestAClusterThatHasMovedNodeByNodeKeepsItsArchive(t *testing.T) {
+	t.Parallel()
+	c, dir := startArchived(t, lab.Config{Nodes: 3, Groups: 2})
+	set(t, c, "archive", "off")
+	for _, n := range c.Nodes {
+		n.Stop()
+		var err error
+		n.Peer, err = lab.FreeAddr(0)
+		e2e.NoError(t, err)
+		e2e.SetFlag(n, "--peer", n.Peer)
+		e2e.NoError(t, n.Start())
+		e2e.Eventually(t, func() error { // The next node stays until the cluster has seen this one move.
+			member, err := os.ReadFile(filepath.Join(n.Dir, "member"))
+			if err == nil && !bytes.Contains(member, []byte(n.Peer+" on ")) {
+				return fmt.Errorf("the fleet lacks %s", n.Peer)
+			}
+			return err
+		})
+		e2e.AwaitStatus(t, n, (*admin.Status).Serves)
+	}
+	set(t, c, "archive", string(dir))
+	awaitArchived(t, c)
 }

@@ -15,12 +15,15 @@ import (
 )
 
 // B971. A whole cell dies with its disks, in the midst of journeys. The archive lacks only its last moments.
-func TestALostCellIsFilledFromTheArchive(t *testing.T) { loseACell(t, true) }
+func TestALostCellIsFilledFromTheArchive(t *testing.T) { loseACell(t, true, false) }
 
 // B3039. No manifest is written after the loss.
-func TestTornWritesAreListedThoughGroup0IsLost(t *testing.T) { loseACell(t, false) }
+func TestTornWritesAreListedThoughGroup0IsLost(t *testing.T) { loseACell(t, false, false) }
 
-func loseACell(t *testing.T, keepsGroup0 bool) {
+// B3039. The survivors die at the same moment, as in a power cut, so they have not even stored their halves.
+func TestTornWritesAreListedThoughTheSurvivorsHaveRestarted(t *testing.T) { loseACell(t, false, true) }
+
+func loseACell(t *testing.T, keepsGroup0, restarts bool) {
 	t.Parallel()
 	c, place := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: groups}), t.TempDir()
 	kept, lost := cellOf(t, c, keepsGroup0)
@@ -65,7 +68,14 @@ func loseACell(t *testing.T, keepsGroup0 bool) {
 	for _, n := range lost {
 		n.Pause()
 	}
-	stop()
+	if stop(); restarts {
+		for _, n := range kept {
+			n.Kill()
+		}
+		for _, n := range kept {
+			e2e.NoError(t, n.Start())
+		}
+	}
 	buyers.Wait()
 	destroy(t, kept[0], lost...)
 
