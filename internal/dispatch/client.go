@@ -72,6 +72,7 @@ type Client struct {
 	seal    carriedSeal
 	budget  retryBudget
 	endings endings
+	files   atomic.Pointer[Files]
 	refused atomic.Int64  // calls, ever, that an overloaded link did not take
 	busy    chan struct{} // wakes the patrol when pending leaves zero
 	reading chan struct{} // see readingMax

@@ -27,7 +27,7 @@ func TestTokensAfterTheClientsClockLeaps(t *testing.T) {
 	l.running = true
 	go func() {
 		l.serve(conn)
-		l.run()
+		l.run(uncounted{})
 	}()
 	if err := c.do(t.Context(), set("k", "v")).Err; err != nil {
 		t.Fatal(err)

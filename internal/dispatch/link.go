@@ -73,7 +73,9 @@ func (l *link) add(calls []*Call) (_ *connection, backlog int) {
 	}
 	if !l.running {
 		l.running = true
-		go l.run()
+		files := c.countedBy()
+		files.AddLinks(1)
+		go l.run(files)
 	}
 	return l.conn, l.backlog()
 }
@@ -90,7 +92,8 @@ func (l *link) ask(now time.Time, then func(*Reply, error), words ...string) {
 
 // run connects again and again for as long as calls wait. They stay queued
 // meanwhile, and the patrol takes away those that are over or belong elsewhere.
-func (l *link) run() {
+func (l *link) run(files Files) {
+	defer files.AddLinks(-1)
 	c := l.node.client
 	for {
 		l.mu.Lock()
@@ -102,6 +105,10 @@ func (l *link) run() {
 		l.dialledAt = time.Now()
 		l.mu.Unlock()
 
+		if files.IsOutOfFiles() {
+			l.pause(errNoFiles)
+			continue
+		}
 		conn, err := c.connect(c.ctx, l.node.addr, c.cluster)
 		if err == nil && l.lanes.spanning {
 			err = conn.waiveOrder(max(c.options.AttemptTimeout, time.Second))
@@ -110,12 +117,16 @@ func (l *link) run() {
 			l.serve(conn)
 			continue
 		}
-		l.mu.Lock()
-		l.broken = err
-		l.mu.Unlock()
 		c.routes.doubt(l.node)
-		time.Sleep(redialPause)
+		l.pause(err)
 	}
+}
+
+func (l *link) pause(why error) {
+	l.mu.Lock()
+	l.broken = why
+	l.mu.Unlock()
+	time.Sleep(redialPause)
 }
 
 // A connection is one whose node has been greeted.

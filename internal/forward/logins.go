@@ -48,6 +48,8 @@ type Logins struct {
 	users    atomic.Pointer[security.Users] // These are the rights that the cluster last gave.
 	addrs    atomic.Pointer[[]string]       // These are the nodes that some client last knew of.
 
+	files atomic.Pointer[front.Server] // It counts the links.
+
 	errandBytes atomic.Int64 // See give_back.go.
 }
 
@@ -135,6 +137,9 @@ func (l *Logins) dial(who front.Credentials) (*dispatch.Client, error) {
 	c, err := dispatch.Dial(l.ctx, dispatch.Options(options), l.owner)
 	if err != nil {
 		return nil, err
+	}
+	if files := l.files.Load(); files != nil {
+		c.CountLinksIn(files)
 	}
 	if who != (front.Credentials{}) { // Otherwise the cluster has no users.
 		err = l.greet(who, c)

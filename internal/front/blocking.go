@@ -29,7 +29,7 @@ func (c *conn) beginWait(k *call) {
 
 func (s *Server) countWaits(n int64) {
 	if s.blocked.Add(n); s.isPlain() {
-		s.connections.waits.Add(n)
+		s.AddLinks(int(n))
 	}
 }
 

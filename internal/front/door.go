@@ -23,8 +23,6 @@ const (
 	connectionParts = 16
 	// A client must have logged in within so many bytes of commands.
 	strangerBytesMax = 4 << 10
-	// A connection that has shaken hands holds so much until its first command.
-	spareBytes = 14 << 10
 	// A loop that leaves a request unread for so long has more than it can do.
 	queuedLong = 100 * time.Millisecond
 )
@@ -33,10 +31,11 @@ const (
 type census struct {
 	all               atomic.Int64
 	closed            atomic.Int64  // of those, the ones that count only until their calls are answered
-	waits             atomic.Int64  // of those, the ones whose command may wait at a leader, on a connection of its own
+	outgoing          atomic.Int64  // the connections that forwarders have to the nodes
 	admitted, refused atomic.Uint64 // since the start
 	mu                sync.Mutex
 	of                map[origin]int
+	spares            spares
 }
 
 func (c *census) open() int { return int(max(0, c.all.Load()-c.closed.Load())) }
@@ -79,7 +78,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 	if secure, ok := c.stream.(security.Conn); ok {
 		c.stream, c.secure, c.footprint = secure.Conn, secure, secure.Footprint()
 		if s.config.Users != nil && secure.IsEmpty() {
-			guest.AwaitUse(spareBytes+secure.Shed(), patienceTicks*s.config.tick)
+			guest.AwaitUse(spareBytes+secure.Shed(), patienceTicks*s.config.tick, seats{s})
 		}
 	}
 	var replies []byte
@@ -103,6 +102,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 	c.origin = origin{tcp.Source(guest), c.login}
 	most := s.connectionsAllowed()
 	all, own := s.connections.add(c.origin, 1)
+	s.closeExcessSpares()
 	_ = guest.SetKeepAliveConfig(probesFor(all, most)) // It fails only for a connection that has ended.
 	if most-all < min(own-1, most/connectionParts) {
 		s.dropped.Add(1)

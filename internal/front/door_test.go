@@ -1,6 +1,7 @@
 package front
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"strings"
@@ -63,4 +64,61 @@ func TestNewcomersWaitWhileRequestsDo(t *testing.T) {
 		u.play("PING -> PONG")
 		return !r.config.Lobby.Yields()
 	})
+}
+
+// openSpare shakes hands, and sends nothing more.
+func (r *rig) openSpare(login resp.Dialer) user {
+	config := login.TLS.Clone()
+	config.InsecureSkipVerify = true
+	secure := tls.Client(r.dial(), config)
+	must(r.t, secure.Handshake())
+	return user{&resp.Conn{Conn: secure, Replies: resp.NewReader(secure)}, r.t}
+}
+
+func (r *rig) seated() int {
+	r.connections.spares.mu.Lock()
+	defer r.connections.spares.mu.Unlock()
+	return len(r.connections.spares.all)
+}
+
+// B3009.
+func TestASpareConnectionHasItsTimeToLogInFromItsFirstUse(t *testing.T) {
+	node, login := newCredentials(t)
+	r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users, tick: 200 * time.Millisecond})
+	spare, guessing := r.openSpare(login), r.openSpare(login)
+	guessing.play("AUTH guess -> WRONGPASS…")
+	guessing.expect("NOAUTH…", "EOF") // So the spare one has now had longer than a login may take.
+	spare.send(encode("AUTH", login.Username, login.Password))
+	spare.expect("OK")
+}
+
+// B3010.
+func TestSpareConnectionsOfAUsersAddressLeaveTheLobbyButKeepNobodyOut(t *testing.T) {
+	const most = 16
+	node, login := newCredentials(t)
+	r := newRig(t, Config{TLS: node.ClientPort(), Users: node.Users, ConnectionsMax: most})
+	r.logInOver(r.dial(), login)
+	used := r.openSpare(login)
+	await(t, "it has a seat", func() bool { return r.seated() == 1 })
+	used.play("GET k -> NOAUTH…")
+	used.send(encode("AUTH", login.Username, login.Password))
+	used.expect("OK")
+
+	for range most {
+		r.openSpare(login)
+	}
+	await(t, "all the seats are taken", func() bool { return r.seated() == most*3/4-2 })
+	for range most - 3 {
+		r.logInOver(r.dial(), login).play("PING -> PONG")
+	}
+	if r.seated() > 0 {
+		t.Errorf("%d are still seated", r.seated())
+	}
+}
+
+func TestLinksLeaveLessRoomForClients(t *testing.T) {
+	r := newRig(t, Config{})
+	r.AddLinks(r.files - 1)
+	r.dial().play("PING -> PONG")
+	r.dial().expect("ERR max number of clients reached", "EOF")
 }

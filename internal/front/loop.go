@@ -124,6 +124,7 @@ func (s *Server) keepTime(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			postAll(func(in *inbox) { in.tick = true })
+			s.closeExcessSpares()
 		case <-stop:
 			stop = nil
 			ticker.Reset(tickStopping)

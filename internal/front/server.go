@@ -98,6 +98,7 @@ type Server struct {
 	sessions, moved, failed, slowed, dropped, loginsFailed atomic.Uint64
 
 	files       int // see filesForClients
+	linkFiles   int
 	connections *census
 	blocked     atomic.Int64 // of those, the ones whose commands may be blocked
 	wasWell     atomic.Bool  // see awaitsPeers
@@ -141,7 +142,7 @@ func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Audit = cmp.Or(config.Audit, new(auditlog.Log))
 	config.tick = cmp.Or(config.tick, time.Second)
-	files := filesForClients()
+	files, linkFiles := filesForClients()
 	config.ConnectionsMax = min(cmp.Or(config.ConnectionsMax, connectionsDefault), files)
 	if config.AgreedTime == nil {
 		config.AgreedTime = time.Now
@@ -152,7 +153,8 @@ func New(config Config) *Server {
 	if config.Lobby == nil {
 		config.Lobby = lobby.New(config.Log)
 	}
-	s := &Server{config: config, started: time.Now(), files: files, connections: &census{of: map[origin]int{}}}
+	s := &Server{config: config, started: time.Now(), files: files, linkFiles: linkFiles}
+	s.connections = &census{of: map[origin]int{}, spares: spares{all: map[*lobby.Guest]struct{}{}}}
 	process := new(budget.Process)
 	if config.Beside != nil {
 		s.connections, process = config.Beside.connections, config.Beside.memory.Process()

@@ -30,12 +30,13 @@ var errTooMuch = errors.New("the connection sent too much before it logged in")
 // Until then it is for one goroutine, but for Close.
 type Guest struct {
 	socket
-	trust    func(netip.Prefix) // tells the listener of a login
-	lobby    *Lobby
-	address  netip.Prefix
-	admitted atomic.Bool
-	read     int // towards guestBytesMax
-	woken    chan struct{}
+	trust      func(netip.Prefix)      // tells the listener of a login
+	trustSpare func(netip.Prefix) bool // or of a spare connection, which it may not trust
+	lobby      *Lobby
+	address    netip.Prefix
+	admitted   atomic.Bool
+	read       int // towards guestBytesMax
+	woken      chan struct{}
 
 	// Guarded by the lobby's lock.
 	port        *port
@@ -89,26 +90,16 @@ func (g *Guest) Admit() {
 	}
 	g.SetDeadline(time.Time{})
 	g.trust(g.address)
+	g.leaveWithRefund()
+}
+
+func (g *Guest) leaveWithRefund() {
 	l := g.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.leave(g) {
 		l.refund(g)
 	}
-}
-
-// AwaitUse is for a guest that has shaken hands, and now holds only so many bytes. A pool opens connections ahead of need, and logs in
-// on each at its first use (B3009). So this waits for input with no deadline, though such a guest is the first to go when room is short.
-func (g *Guest) AwaitUse(bytes int, patience time.Duration) {
-	needed := g.needs
-	g.Hold(bytes - needed)
-	g.SetDeadline(time.Time{})
-	_ = g.awaitInput() // the next Read fails likewise
-	g.SetDeadline(time.Now().Add(patience))
-	g.lobby.mu.Lock()
-	g.since = time.Now()
-	g.lobby.mu.Unlock()
-	g.Hold(needed - bytes)
 }
 
 // Recognize is for a guest that has proved itself, but whose work nothing else would bound.

@@ -106,7 +106,7 @@ func (l *Lobby) Serve(ctx context.Context, p Port) error {
 			p.Greet(g)
 		case err == nil:
 			g := l.newGuest(conn, tcp.Source(conn))
-			g.trust = rationed.Trust
+			g.trust, g.trustSpare = rationed.Trust, rationed.TrustSpare
 			g.enter(port, 0)
 			greetings.Go(func() { g.visit(ctx, p) })
 		case ctx.Err() != nil:

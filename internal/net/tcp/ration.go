@@ -20,6 +20,8 @@ const (
 	graceMax      = 4096 // arrivals, a full queue, which all trusted addresses share
 	gracePerLogin = 2
 
+	sparesMax = 1 << 14 // which all trusted addresses share, and only logins restore
+
 	ignoredMax = 64
 	trustedMax = 1 << 16
 )
@@ -44,6 +46,7 @@ type Rationed struct {
 	ignored []netip.Prefix           // the longest first
 	trusted map[netip.Prefix]bool
 	grace   int
+	spares  int
 }
 
 type caller struct {
@@ -57,7 +60,7 @@ func (c *caller) barred() bool { return c.excess >= excessMax }
 // Ration takes over a listener.
 func Ration(l net.Listener, perSecond int) *Rationed {
 	refusals := perSecond * refusalsPer
-	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax}
+	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax, spares: sparesMax}
 }
 
 // Accept returns the next connection that is not thrown out.
@@ -87,7 +90,23 @@ func (l *Rationed) Trust(source netip.Prefix) {
 	if len(l.trusted) == trustedMax {
 		clear(l.trusted)
 	}
-	l.trusted[source], l.grace = true, min(l.grace+gracePerLogin, graceMax)
+	l.trusted[source], l.grace, l.spares = true, min(l.grace+gracePerLogin, graceMax), min(l.spares+1, sparesMax)
+	l.refund(source)
+}
+
+// TrustSpare does as much for a connection that has shaken hands and waits to be used, if someone has logged in from its address.
+func (l *Rationed) TrustSpare(source netip.Prefix) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.trusted[source] || l.spares == 0 {
+		return false
+	}
+	l.spares--
+	l.refund(source)
+	return true
+}
+
+func (l *Rationed) refund(source netip.Prefix) {
 	if c := l.callers[source]; c != nil {
 		c.excess, c.secondsLeft = 0, 0
 	}

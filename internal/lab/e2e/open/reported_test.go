@@ -17,15 +17,15 @@ func beginReported(t *testing.T) {
 	begin(t)
 }
 
+// B3007.
 func TestForwarderUsesUpFiles(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3007, showed)
 	play(t, "forwarder-uses-up-files")
 }
 
+// B3009.
 func TestSpareConnectionsFailRequests(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3009, showed)
 	play(t, "spare-connections-fail-requests")
 }
 

@@ -1,0 +1,63 @@
+package forward
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/net/lobby"
+	"github.com/harrowgate/tappet/internal/resp"
+)
+
+// dialFrom connects as the given host.
+func (r *rig) dialFrom(host byte) user {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
+	conn, err := dialer.Dial("tcp", r.addr)
+	if err != nil {
+		r.t.Skip("this system has only one loopback address: ", err)
+	}
+	r.t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	return user{&resp.Conn{Conn: conn, Replies: resp.NewReader(conn)}, r.t}
+}
+
+// B3007.
+func TestAForwarderThatIsShortOfFilesSharesItsLinks(t *testing.T) {
+	var mu sync.Mutex
+	links := map[net.Conn]bool{}
+	r := newRig(t, func(a attempt) string {
+		mu.Lock()
+		defer mu.Unlock()
+		links[a.conn] = true
+		return "+OK\r\n"
+	})
+	var hosts []user
+	for host := range byte(8) {
+		hosts = append(hosts, r.dialFrom(host+1).send("PING"))
+		hosts[host].expect("PONG")
+	}
+	hosts[0].send("SET k v").expect("OK")
+	for !r.server.IsShortOfFiles() {
+		r.server.AddLinks(16)
+	}
+	for _, u := range hosts {
+		u.send("SET k v").expect("OK")
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if len(links) > 2 {
+		t.Errorf("they took %d links", len(links))
+	}
+}
+
+func TestAForwarderThatIsOutOfFilesOpensNoLink(t *testing.T) {
+	r := newRig(t, func(attempt) string { return "+OK\r\n" })
+	u := r.send("PING")
+	u.expect("PONG")
+	all, _ := lobby.Files()
+	r.server.AddLinks(all)
+	u.send("SET k v").expect("CLUSTERDOWN")
+	r.server.AddLinks(-all)
+	u.send("SET k w").expect("OK")
+}
