@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/resp"
 )
@@ -23,26 +24,17 @@ func (r *rig) dialFrom(host byte) user {
 }
 
 // B3007.
-func TestAForwarderThatIsShortOfFilesSharesItsLinks(t *testing.T) {
+func TestAForwarderWithFewFilesSharesItsLinks(t *testing.T) {
 	var mu sync.Mutex
 	links := map[net.Conn]bool{}
-	r := newRig(t, func(a attempt) string {
+	r := newRigWith(t, front.Config{Plain: &front.Plain{IsProxy: true}, ConnectionsMax: 4 * linkParts}, func(a attempt) string {
 		mu.Lock()
 		defer mu.Unlock()
 		links[a.conn] = true
 		return "+OK\r\n"
 	})
-	var hosts []user
 	for host := range byte(8) {
-		hosts = append(hosts, r.dialFrom(host+1).send("PING"))
-		hosts[host].expect("PONG")
-	}
-	hosts[0].send("SET k v").expect("OK")
-	for !r.server.IsShortOfFiles() {
-		r.server.AddLinks(16)
-	}
-	for _, u := range hosts {
-		u.send("SET k v").expect("OK")
+		r.dialFrom(host + 1).send("SET k v").expect("OK")
 	}
 	mu.Lock()
 	defer mu.Unlock()

@@ -48,7 +48,9 @@ type Logins struct {
 	users    atomic.Pointer[security.Users] // These are the rights that the cluster last gave.
 	addrs    atomic.Pointer[[]string]       // These are the nodes that some client last knew of.
 
-	files atomic.Pointer[front.Server] // It counts the links.
+	// These are for files.go.
+	server        atomic.Pointer[front.Server]
+	dialed, apart atomic.Int64
 
 	errandBytes atomic.Int64 // See give_back.go.
 }
@@ -58,6 +60,7 @@ func NewLogins(options func() client.Options) *Logins {
 	l := &Logins{options: options, owner: dispatch.Node}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.users.Store(new(security.Users))
+	l.apart.Store(clientsApart)
 	l.addrs.Store(new([]string))
 	return l
 }
@@ -74,6 +77,9 @@ func (l *Logins) Close() {
 // start is dispatch.GoAll for the given user. It never blocks.
 func (l *Logins) start(who front.Credentials, calls ...*dispatch.Call) {
 	if c, ok := l.clients.Load(who); ok {
+		for _, call := range calls {
+			l.narrow(call)
+		}
 		c.(*dispatch.Client).GoAll(calls)
 		return
 	}
@@ -113,6 +119,7 @@ func (l *Logins) startOnceAdmitted(who front.Credentials, call *dispatch.Call) {
 		call.Finished(call)
 		return
 	}
+	l.narrow(call)
 	c.Go(call)
 }
 
@@ -138,8 +145,8 @@ func (l *Logins) dial(who front.Credentials) (*dispatch.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if files := l.files.Load(); files != nil {
-		c.CountLinksIn(files)
+	if server := l.server.Load(); server != nil {
+		c.CountLinksIn(server)
 	}
 	if who != (front.Credentials{}) { // Otherwise the cluster has no users.
 		err = l.greet(who, c)
@@ -151,6 +158,8 @@ func (l *Logins) dial(who front.Credentials) (*dispatch.Client, error) {
 		c.Close()
 		return nil, err
 	}
+	l.dialed.Add(1)
+	l.shareLinks(len(c.Addrs()))
 	l.clients.Store(who, c)
 	l.watchers.Go(func() { l.watch(who, c) })
 	return c, nil
@@ -158,9 +167,12 @@ func (l *Logins) dial(who front.Credentials) (*dispatch.Client, error) {
 
 // watch keeps the time and a user's rights up to date, and closes its client once the cluster denies it access.
 func (l *Logins) watch(who front.Credentials, c *dispatch.Client) {
+	defer l.dialed.Add(-1)
 	defer c.Close()
 	for pause.For(l.ctx, recheckEvery) {
-		l.addrs.Store(new(c.Addrs()))
+		addrs := c.Addrs()
+		l.addrs.Store(&addrs)
+		l.shareLinks(len(addrs))
 		if errors.Is(l.greet(who, c), dispatch.ErrDenied) {
 			l.setRights(who, security.Rights{})
 			l.clients.Delete(who)

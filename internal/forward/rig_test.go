@@ -69,7 +69,12 @@ func newRigFor(t *testing.T, users func() *security.Users, answer func(attempt) 
 }
 
 func newRigAt(t *testing.T, plain *front.Plain, users func() *security.Users, answer func(attempt) string) *rig {
-	state := new(leaderState)
+	return newRigWith(t, front.Config{Plain: plain, Users: users}, answer)
+}
+
+func newRigWith(t *testing.T, config front.Config, answer func(attempt) string) *rig {
+	state, plain := new(leaderState), config.Plain
+	config.Log = slog.New(slog.DiscardHandler)
 	leader, port := startLeader(t, state, answer), tcptest.Listen(t)
 	ctx, stop := context.WithCancel(t.Context())
 	r := &rig{t: t, addr: port.Addr().String(), stop: stop, leaderState: state}
@@ -81,7 +86,7 @@ func newRigAt(t *testing.T, plain *front.Plain, users func() *security.Users, an
 		defer r.stalled.RUnlock()
 		return r.trouble.Load().(string)
 	}
-	s, err := New(front.Config{Plain: plain, Users: users, Log: slog.New(slog.DiscardHandler)}, loops, NewLogins(func() client.Options {
+	s, err := New(config, loops, NewLogins(func() client.Options {
 		return client.Options{Addrs: []string{leader.Addr().String()}}
 	}))
 	if err != nil {

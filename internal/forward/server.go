@@ -75,8 +75,8 @@ func New(config front.Config, loops int, logins *Logins) (*Server, error) {
 	}
 	config.Pollers, config.NewRelay = pollers, relays(logins, config.Plain.Trouble, config.Plain.Tallying, cmp.Or(config.Log, slog.Default()))
 	config.Plain.Forward, config.Plain.AskLeaders = logins.forward, logins.askLeaders
-	logins.files.Store(front.New(config))
-	return &Server{logins.files.Load(), pollers, logins, config.Plain.Tallying}, nil
+	logins.server.Store(front.New(config))
+	return &Server{logins.server.Load(), pollers, logins, config.Plain.Tallying}, nil
 }
 
 // Serve serves a TCP listener until ctx ends. It then answers the commands that it has taken, and closes the logins.

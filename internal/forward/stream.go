@@ -117,9 +117,6 @@ func (st *stream) sendNext() {
 // So scripts that may need compiling, or may be a flood, take the client's second connection.
 func (st *stream) connectionFor(caller int) int {
 	first := 1 + caller%clientsApart
-	if st.server.logins.files.Load().IsShortOfFiles() { // All of a user's clients then share one pair.
-		first = 1
-	}
 	if st.hasScripts && (st.batch.WithSources == nil || len(st.sent) > 1 || senderOf(st.sent[0].Request).Pipelines()) {
 		return first + clientsApart
 	}

@@ -276,7 +276,7 @@ func (c *conn) dispatch(k *call, keys int) {
 	}
 	var refusal string
 	if l.server.isPlain() {
-		if refusal = k.admit(); refusal == "" && k.MayWait() && l.server.IsShortOfFiles() {
+		if refusal = k.admit(); refusal == "" && k.MayWait() && l.server.hasTooManyWaits() {
 			refusal = errNoFile
 		}
 	}

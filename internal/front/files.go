@@ -30,6 +30,9 @@ func widenFileTable(files int) {
 	}
 }
 
+// ConnectionsMax is that of the configuration, or what the limit on open files allows.
+func (s *Server) ConnectionsMax() int { return s.config.ConnectionsMax }
+
 // connectionsAllowed is ConnectionsMax, or less while waits and links have the files.
 func (s *Server) connectionsAllowed() int {
 	return min(s.config.ConnectionsMax, s.files-int(s.connections.outgoing.Load()))
@@ -42,8 +45,8 @@ func (s *Server) filesLeft() int {
 // AddLinks counts so many more of a forwarder's links, or fewer if it is negative.
 func (s *Server) AddLinks(n int) { s.connections.outgoing.Add(int64(n)) }
 
-// IsShortOfFiles says that the rest are for new connections, such as that of a client that would end the waits.
-func (s *Server) IsShortOfFiles() bool { return s.filesLeft() < s.files/connectionParts }
+// hasTooManyWaits leaves some files for new connections, such as that of a client that would end the waits.
+func (s *Server) hasTooManyWaits() bool { return s.filesLeft() < s.files/connectionParts }
 
 // IsOutOfFiles says that the links which are counted must not all be opened.
 func (s *Server) IsOutOfFiles() bool { return s.filesLeft() < -s.linkFiles }

@@ -1,9 +1,14 @@
-# B3009: spare connections fail requests
+# B3009: spare connections failed requests
 
-This bug is open. No fix has been tried.
+**Who found it.** A model that tested crowds of connections, on release 1.2.0.
 
-**How it shows.** A model that tested crowds of connections showed it on release 1.2.0. A quiet go-redis client with `MinIdleConns` and `PoolFIFO` fails nine requests in ten from its tenth second on, because the node closes its spare connections. Valkey fails none.
+**How it showed.** A quiet go-redis client with `MinIdleConns` and `PoolFIFO` failed nine requests in ten from its tenth second on. Valkey failed none.
 
-**Cause.** go-redis opens such a connection without logging in, and a node closes a stranger after 10 s.
+**Cause.** go-redis opens such a connection without logging in, and a node closed every stranger after 10 s. The client cannot see that through TLS.
 
-**Test.** Its script is marked in [reported_test.go](../../internal/lab/e2e/open/reported_test.go).
+**Fix.** A connection that has shaken hands and is silent has no deadline. Its 10 s begin with its first byte. It still counts in the strangers' allowance, for 14 KiB, and is the first to be closed when that is full.
+We did not make this depend on a login from its address, since a client that is idle for its first 10 s has none. The handshake runs on a goroutine of its own, so that its deep stack is freed.
+
+**Cost.** Strangers can keep their allowance full at no effort, and each newcomer then closes one of them. The allowance itself is unchanged. Without TLS, a node with logins still closes a silent connection, which go-redis notices before it uses one.
+
+**Tests.** `front.TestASpareConnectionHasItsTimeToLogInFromItsFirstUse`. The script, `open.TestSpareConnectionsFailRequests`, now passes.

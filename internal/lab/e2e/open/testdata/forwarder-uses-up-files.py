@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Ordinary clients at a plain address use up the node's open files, though they are well under its maxclients.
 
-Five nodes may open 1,024 files each, so each admits 512 clients. Eight users each keep a pool of 40 connections to one node's plain address, and send SET and a
-one-line script. None blocks. The forwarder opens up to 58 connections to each leader for each user, and no limit counts them. The node then cannot accept on any
+Five nodes may open 1,024 files each, so each admits 512 clients. Eight users each connect from 40 hosts to one node's plain address, and send SET and a
+one-line script. None blocks. The forwarder opened up to 64 connections to each leader for each user, and no limit counted them. The node then could not accept on any
 port, or open its next log file, while a writer at another node goes on. This breaks a promise of the manual, and the reserve of files in docs/limits.md.
 To refuse some clients, or to share connections, would be correct. With CONTROL=1, the same 320 connections belong to one user.
 """
@@ -17,9 +17,9 @@ time.sleep(2)
 admin = connect(node.addr, app(50), "admin")
 files = lambda: len(os.listdir(f"/proc/{node.p.pid}/fd")) if node.alive() else 0
 for i, user in enumerate(users):
-    for _ in range(40):
+    for k in range(40):
         try:
-            conns.append(connect(node.plain, app(i), user, 3))
+            conns.append(connect(node.plain, app(k), user, 3))
         except OSError as e:
             replies[f"no connection: {e}"] += 1
 try:
