@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/net/tcp"
 )
 
 // What a guest holds is estimated from above. A test in package front weighs the real thing.
@@ -19,7 +21,7 @@ const (
 
 	// An honest guest needs no more than this, from its first turn to its last.
 	modestBytes  = 256 << 10
-	promptWithin = 500 * time.Millisecond
+	promptWithin = tcp.Prompt
 
 	sampleSize = 16
 )

@@ -11,6 +11,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// Prompt is how soon an honest client expects an answer to each step of its login, and sends the next.
+const Prompt = 500 * time.Millisecond
+
 const (
 	arrivalsMax = 32  // of one address in a second, while the ration is short
 	excessMax   = 128 // beyond those, before it is barred
@@ -70,7 +73,8 @@ func (l *Rationed) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.admits(Source(conn)) {
+		// If those who have given up took a whole arrival, their next attempts would keep the queue too long for anyone to wait (B3600).
+		if l.admits(Source(conn)) && !hasGivenUp(conn) {
 			l.spend(refusalsPer)
 			return conn, nil
 		}

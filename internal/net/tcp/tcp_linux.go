@@ -42,6 +42,16 @@ func QuietFor(conn net.Conn) (quiet time.Duration) {
 	return quiet
 }
 
+// hasGivenUp reports whether the client has hung up on a connection that has long waited to be accepted.
+// One that was accepted promptly may only have finished sending.
+func hasGivenUp(conn net.Conn) (yes bool) {
+	control(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		yes = err == nil && info.State != unix.BPF_TCP_ESTABLISHED && time.Duration(info.Last_data_recv)*time.Millisecond > Prompt
+	})
+	return yes
+}
+
 // control does nothing for a connection that has no descriptor, or is closed.
 func control(conn net.Conn, use func(fd int)) {
 	if c, ok := conn.(syscall.Conn); ok {

@@ -17,6 +17,8 @@ func EndWhenSilent(net.Conn, time.Duration) {}
 // QuietFor needs Linux.
 func QuietFor(net.Conn) time.Duration { return 0 }
 
+func hasGivenUp(net.Conn) bool { return false }
+
 func ignore(net.Listener, []netip.Prefix) {}
 
 func hastyWriter(syscall.RawConn) func([]byte) (sent int) { return nil }
