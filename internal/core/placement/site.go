@@ -29,7 +29,7 @@ type Site struct {
 
 	Name  string `json:"name,omitempty"`  // Clients know both sites by this id, which is that of the first primary.
 	Other string `json:"other,omitempty"` // This is the other site's own id.
-	Addrs string `json:"addrs,omitempty"` // These are some of its peer addresses, with commas between them.
+	Addrs string `json:"addrs,omitempty"` // These are its peer addresses, with commas between them.
 	// Dropped has the sites that this one or an earlier primary has left behind, and that are not known to be fenced. Any of them might still serve.
 	Dropped Contacts `json:"dropped,omitzero"`
 
@@ -47,7 +47,7 @@ type Site struct {
 	Takeover Takeover `json:"takeover,omitzero"`
 }
 
-// A Contact is a site's own id, and some of its peer addresses.
+// A Contact is a site's own id, and its peer addresses.
 type Contact struct {
 	Cluster string `json:"cluster,omitempty"`
 	Addrs   string `json:"addrs,omitempty"`
@@ -175,6 +175,16 @@ func (s *Shape) CanFollow(primary *Shape) error {
 		}
 	}
 	return nil
+}
+
+// CanKeepFollowing also fails if the primary would come to need such a group when it splits.
+func (s *Shape) CanKeepFollowing(primary *Shape) error {
+	for id := len(primary.Groups); id < len(s.Groups); id++ {
+		if s.Groups[id].State == Retired {
+			return fmt.Errorf("the primary may yet found a group %d, which the standby has merged away; found the standby afresh", id)
+		}
+	}
+	return s.CanFollow(primary)
 }
 
 // Follows reports whether a standby's shape is the primary's already, but for its spare groups.

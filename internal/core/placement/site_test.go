@@ -98,3 +98,14 @@ func TestBackupsOfEitherSiteListThePairsName(t *testing.T) {
 		}
 	}
 }
+
+// B3644.
+func TestAStandbyMustHaveEveryNumberThatItsPrimaryCouldUse(t *testing.T) {
+	primary, standby := foundSite(t, 2).Shape(), foundSite(t, 4).Shape()
+	if err := standby.CanKeepFollowing(primary); err != nil {
+		t.Error(err)
+	}
+	if standby.Groups[4].State = Retired; standby.CanKeepFollowing(primary) == nil {
+		t.Error("a standby that has merged group 4 away is taken")
+	}
+}

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -25,7 +26,7 @@ const (
 func (n *Node) greetAtStart() {
 	for due := n.host.Now() + successorWait; ; {
 		site := n.host.View().Map.Site
-		answered := slices.ContainsFunc(n.greetContacts(site), func(s Speaker) bool { return s.Cluster == site.Other })
+		answered := slices.ContainsFunc(n.greetContacts(site, fewAddrs), func(c *Call) bool { return c.Answer.From.Cluster == site.Other })
 		if answered || site.Role != placement.Primary && site.Role != placement.Yielding || n.host.Now() >= due || !n.host.Sleep(idleRest) {
 			break
 		}
@@ -35,16 +36,21 @@ func (n *Node) greetAtStart() {
 
 // keepInTouch is one round of a steward's greetings. A dropped site is forgotten once it is fenced, since only a rejoin ends that.
 func (n *Node) keepInTouch(site placement.Site) {
-	speakers, rest := n.greetContacts(site), site
-	for _, s := range speakers {
-		if s.Site.Role == placement.Fenced {
+	answered, rest := n.greetContacts(site, math.MaxInt), site
+	for _, c := range answered {
+		if s := c.Answer.From; s.Site.Role == placement.Fenced {
 			rest.Dropped = rest.Dropped.Without(s.Cluster)
 		}
 	}
 	if rest != site {
 		_, _ = n.change(placement.SiteChange{From: site, To: rest}) // The next round tries again.
-	} else if len(speakers) > 0 {
-		n.noteAddrs(site, speakers[0])
+	} else if len(answered) > 0 {
+		c := answered[0]
+		if strings.Count(c.Answer.From.Addrs, ",")+1 == fewAddrs { // It may have more.
+			c = &Call{Cluster: c.Cluster, Addr: c.Addr, Patience: farPatience, Question: Question{Addrs: true}}
+			n.call(c)
+		}
+		n.noteAddrs(site, c.Answer.From)
 	}
 }
 
@@ -55,19 +61,15 @@ func (n *Node) noteAddrs(site placement.Site, other Speaker) {
 	}
 }
 
-// greetContacts returns the speaker of each answer, with those of the other site first. It waits for every node, since any one may have an old map.
-func (n *Node) greetContacts(site placement.Site) (speakers []Speaker) {
-	for _, c := range n.callSites(Question{}, greetingPatience, append([]placement.Contact{site.Contact()}, site.Dropped[:]...)...) {
-		if c.Err == nil {
-			speakers = append(speakers, c.Answer.From)
-		}
-	}
-	return speakers
+// greetContacts returns the calls that were answered, with those to the other site first. It waits for them all, since any one node may have an old map.
+func (n *Node) greetContacts(site placement.Site, nodesMax int) []*Call {
+	calls := n.callSites(Question{}, greetingPatience, nodesMax, append([]placement.Contact{site.Contact()}, site.Dropped[:]...)...)
+	return slices.DeleteFunc(calls, func(c *Call) bool { return c.Err != nil })
 }
 
 // Greet calls every known node of the other site. It returns what one of them says, or else why none has answered.
 func (n *Node) Greet(site placement.Site, patience time.Duration) (Speaker, error) {
-	calls := n.callSites(Question{}, patience, site.Contact())
+	calls := n.callSites(Question{}, patience, math.MaxInt, site.Contact())
 	if len(calls) == 0 {
 		return Speaker{}, errors.New("there is no other site")
 	}
@@ -75,13 +77,14 @@ func (n *Node) Greet(site placement.Site, patience time.Duration) (Speaker, erro
 	return c.Answer.From, c.Err
 }
 
-// callSites asks every known node of each.
-func (n *Node) callSites(q Question, patience time.Duration, contacts ...placement.Contact) (calls []*Call) {
+// callSites asks up to so many nodes of each.
+func (n *Node) callSites(q Question, patience time.Duration, nodesMax int, contacts ...placement.Contact) (calls []*Call) {
 	for _, to := range contacts {
 		if to.Cluster == "" {
 			continue
 		}
-		for addr := range strings.SplitSeq(to.Addrs, ",") {
+		addrs := strings.Split(to.Addrs, ",")
+		for _, addr := range addrs[:min(len(addrs), nodesMax)] {
 			calls = append(calls, &Call{Cluster: to.Cluster, Addr: addr, Patience: patience, Question: q})
 		}
 	}

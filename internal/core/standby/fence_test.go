@@ -2,6 +2,8 @@ package standby
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -243,4 +245,54 @@ func TestAPrimaryServesWithoutItsStandbyAndForgetsOneThatIsFenced(t *testing.T) 
 			t.Fatal("it still greets", w.speaker("a").Site.Dropped)
 		}
 	})
+}
+
+// A largeSite is the Host of one of fifteen nodes. Its calls reach the other site only at the addresses that are up.
+type largeSite struct {
+	Host
+	m     *placement.Map
+	other *Node
+	up    []string
+}
+
+func newLargeSite(t *testing.T, id string) *largeSite {
+	var nodes []placement.Node
+	for i := range 15 {
+		nodes = append(nodes, placement.Node{Name: fmt.Sprint(id, i), Addrs: placement.Addrs{Peer: fmt.Sprint(id, i)}})
+	}
+	m, err := placement.Found(id, nodes, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &largeSite{m: m}
+}
+
+func (s *largeSite) View() *placement.View { return placement.NewView(s.m, 0) }
+func (s *largeSite) Now() time.Duration    { return 0 }
+
+func (s *largeSite) Change(c controller.Change) (*placement.Map, error) {
+	s.m.Site = c.Site.To
+	return s.m, nil
+}
+
+func (s *largeSite) Call(calls ...*Call) {
+	for _, c := range calls {
+		if c.Err = errStopping; slices.Contains(s.up, c.Addr) {
+			c.Answer, c.Err = s.other.Answer(&c.Question), nil
+		}
+	}
+}
+
+// B3650.
+func TestASiteFindsAnyNodeOfALargeOne(t *testing.T) {
+	here := newLargeSite(t, "a")
+	n := NewNode(here)
+	here.other, here.up, here.m.Site = NewNode(newLargeSite(t, "b")), []string{"b0"}, placement.Site{Other: "b", Addrs: "b0"}
+	n.keepInTouch(here.m.Site)
+	for i := range 15 {
+		here.up = []string{fmt.Sprint("b", i)}
+		if _, err := n.Greet(here.m.Site, time.Second); err != nil {
+			t.Errorf("%v is not reached", here.up)
+		}
+	}
 }

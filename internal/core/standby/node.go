@@ -2,6 +2,7 @@ package standby
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -132,14 +133,20 @@ func (n *Node) Answer(q *Question) (a Answer) {
 	if err != nil {
 		a.Error = err.Error()
 	}
-	if a.From.Cluster == "" {
+	switch {
+	case a.From.Cluster != "":
+	case q.Cut != nil || q.Addrs:
 		a.From = SpeakerOf(n.host.View())
+	default:
+		a.From = speakerWith(n.host.View(), fewAddrs)
 	}
 	return a
 }
 
-// SpeakerOf returns what a node with that view says of its site.
-func SpeakerOf(v *placement.View) Speaker {
+// SpeakerOf returns what a node with that view says of its site, with all of its addresses.
+func SpeakerOf(v *placement.View) Speaker { return speakerWith(v, math.MaxInt) }
+
+func speakerWith(v *placement.View, addrsMax int) Speaker {
 	var addrs []string
 	for _, node := range v.Map.Present() {
 		if len(addrs) < addrsMax && !node.Dead {
@@ -151,7 +158,7 @@ func SpeakerOf(v *placement.View) Speaker {
 
 // call fills in the speaker of each, and heeds that of its answer and any Reading. An answer's Error becomes its Err.
 func (n *Node) call(calls ...*Call) {
-	from := SpeakerOf(n.host.View())
+	from := speakerWith(n.host.View(), fewAddrs)
 	for _, c := range calls {
 		if c.From.Cluster == "" {
 			c.From = from

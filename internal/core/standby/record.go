@@ -2,6 +2,7 @@ package standby
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 // AskRecord returns the cut at which the other site could be promoted, or 0 if there is none. It fails if none of that site's nodes knows.
 func (n *Node) AskRecord(site placement.Site, patience time.Duration) (cut placement.Mark, _ error) {
-	calls := n.callSites(Question{Record: true}, patience, site.Contact())
+	calls := n.callSites(Question{Record: true}, patience, math.MaxInt, site.Contact())
 	if len(calls) > 0 && !slices.ContainsFunc(calls, func(c *Call) bool { return c.Err == nil }) {
 		return 0, calls[0].Err
 	}

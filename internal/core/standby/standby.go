@@ -60,6 +60,9 @@ type Question struct {
 	For      string `json:"for,omitempty"`
 	PassedOn bool   `json:"passed_on,omitempty"`
 
+	// Addrs asks for all of the site's addresses. The answer about a cut always has those.
+	Addrs bool `json:"addrs,omitempty"`
+
 	// A standby asks these of its primary.
 	Cut  *CutRequest `json:"cut,omitempty"`
 	Pull *Pull       `json:"pull,omitempty"`
@@ -111,8 +114,8 @@ type Cut struct {
 const (
 	// localPatience is for a call within a site, and farPatience for one to the other, which may lead to such a call.
 	localPatience, farPatience = time.Second, 2 * time.Second
-	// addrsMax is how many of its addresses a site gives the other.
-	addrsMax = 9
+	// fewAddrs is how many of its addresses a site gives in most calls, and how many of another's nodes are greeted by one that starts.
+	fewAddrs = 9
 )
 
 var (

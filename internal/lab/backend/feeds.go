@@ -15,6 +15,8 @@ import (
 const (
 	// feedBytes holds about a thousand changes.
 	feedBytes = "262144"
+	// So a feed that has been trimmed still has far more entries than this.
+	feedEntriesMin = 256
 	// The readers go on for so long after a thread's last request, to hear of the other threads' last changes.
 	readOnFor = 200 * time.Millisecond
 )
@@ -23,6 +25,7 @@ const (
 type entry struct {
 	at              time.Duration
 	version, number uint32
+	skipped         uint32 // Its reader has missed so many just before it.
 	train           uint16
 	action          action
 }
@@ -78,8 +81,7 @@ func (b *Backend) checkFeeds(ctx context.Context, byTrain [][]*request) (wrong e
 				return err
 			}
 		}
-		b.reading.Trimmed += rs.trimmed
-		rs.entries, rs.trimmed = pages[entry]{}, 0
+		rs.entries = pages[entry]{}
 	}
 	return nil
 }
@@ -89,7 +91,10 @@ func (r *Reading) add(e *entry, changes []*request) error {
 	if len(changes) == 0 || uint64(e.version)-changes[0].answer >= uint64(len(changes)) {
 		return fmt.Errorf("the feed of train %d has an entry %d, but no script of this run made that version", e.train, e.version)
 	}
-	change := changes[uint64(e.version)-changes[0].answer]
+	change, later := changes[uint64(e.version)-changes[0].answer], changes[uint64(e.version)-changes[0].answer:]
+	if r.Trimmed += int64(e.skipped); e.skipped > 0 && (len(later) < feedEntriesMin || e.at < later[feedEntriesMin-1].sent) {
+		return fmt.Errorf("a reader of train %d missed %d entries before entry %d, though the feed was too short to have been trimmed", e.train, e.skipped, e.version)
+	}
 	if change.number != e.number || change.action != e.action || e.at < change.sent {
 		return fmt.Errorf("entry %d of a feed shows a %v of booking %d at %v, but that version was made by %v", e.version, e.action, e.number, e.at, change)
 	}

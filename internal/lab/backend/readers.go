@@ -37,7 +37,6 @@ type readers struct {
 
 	// These are since the last check.
 	entries pages[entry]
-	trimmed int64
 	misfit  error
 }
 
@@ -160,9 +159,8 @@ func (r *reader) takeEntry(words *bulks, now time.Duration) bool {
 	}
 	var room [recordBytesMax]byte
 	e.version, e.number, e.action = uint32(version), uint32(number), action(state)
-	rs := &r.thread.readers
-	rs.entries.add(e)
-	rs.trimmed += int64(version - r.heard - 1)
+	e.skipped = uint32(version - r.heard - 1)
+	r.thread.readers.entries.add(e)
 	r.id, r.heard = append(r.id[:0], id...), version
 	return bytes.Equal(key, r.thread.backend.trains[r.train].booking(room[:], e.number)) && bytes.Equal(value, appendRecord(room[:0], e.action, version))
 }

@@ -229,3 +229,27 @@ func TestAnIgnoredAddressIsHeardAgainOnceItsArrivalsHaveLoggedIn(t *testing.T) {
 		time.Sleep(2 * barSeconds * time.Second)
 	})
 }
+
+// B3600.
+func TestThoseWhoGaveUpInTheQueueAreThrownOut(t *testing.T) {
+	port := listen(t)
+	dial := func() net.Conn {
+		conn, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port.Addr().(*net.TCPAddr).Port})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	dial().Close()
+	patient := dial()
+	time.Sleep(2 * Prompt)
+	conn, err := Ration(port, 100).Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if conn.RemoteAddr().String() != patient.LocalAddr().String() {
+		t.Error("the one that had gone was let in")
+	}
+}

@@ -63,7 +63,7 @@ func checkPair(ctx context.Context, primary, second *Site, erases bool) error {
 	case second.Level < primary.Level:
 		err = errors.New("the standby is at an earlier format level than the primary; upgrade it first")
 	default:
-		err = errors.Join(second.Shape.CanFollow(primary.Shape), checkRoom(ctx, primary, second))
+		err = errors.Join(second.Shape.CanKeepFollowing(primary.Shape), checkRoom(ctx, primary, second))
 	}
 	for _, sites := range [][2]*Site{{second, primary}, {primary, second}} {
 		if err == nil {
