@@ -29,7 +29,7 @@ type Site struct {
 
 	Name  string `json:"name,omitempty"`  // Clients know both sites by this id, which is that of the first primary.
 	Other string `json:"other,omitempty"` // This is the other site's own id.
-	Addrs string `json:"addrs,omitempty"` // These are some of its peer addresses, with commas between them.
+	Addrs string `json:"addrs,omitempty"` // These are its peer addresses, with commas between them.
 	// Dropped has the sites that this one or an earlier primary has left behind, and that are not known to be fenced. Any of them might still serve.
 	Dropped Contacts `json:"dropped,omitzero"`
 
@@ -47,7 +47,7 @@ type Site struct {
 	Takeover Takeover `json:"takeover,omitzero"`
 }
 
-// A Contact is a site's own id, and some of its peer addresses.
+// A Contact is a site's own id, and its peer addresses.
 type Contact struct {
 	Cluster string `json:"cluster,omitempty"`
 	Addrs   string `json:"addrs,omitempty"`
@@ -177,11 +177,11 @@ func (s *Shape) CanFollow(primary *Shape) error {
 	return nil
 }
 
-// CanFollowSplits is CanFollow for all that the primary may become. A retired group's number is never used again.
-func (s *Shape) CanFollowSplits(primary *Shape) error {
+// CanKeepFollowing also fails if the primary would come to need such a group when it splits.
+func (s *Shape) CanKeepFollowing(primary *Shape) error {
 	for id := len(primary.Groups); id < len(s.Groups); id++ {
 		if s.Groups[id].State == Retired {
-			return fmt.Errorf("the standby has merged its group %d away, so it could not follow once the primary splits; found the standby afresh", id)
+			return fmt.Errorf("the primary may yet found a group %d, which the standby has merged away; found the standby afresh", id)
 		}
 	}
 	return s.CanFollow(primary)
@@ -200,8 +200,6 @@ type SiteChange struct {
 	To   Site `json:"to"`
 	// Groups has a standby add mirrors until it has so many groups, counting group 0.
 	Groups int `json:"groups,omitempty"`
-	// FurtherNodes, if it is set, replaces the map's.
-	FurtherNodes *Contact `json:"further_nodes,omitempty"`
 	// Shape is that of a cut which all of a standby's mirrors have.
 	Shape *Shape `json:"shape,omitempty"`
 }
@@ -220,9 +218,6 @@ func (m *Map) ChangeSite(c SiteChange, v *View) error {
 	}
 	if missing := c.Groups - len(m.Groups); missing > 0 {
 		m.addGroups(m.DataGroups()+missing, 0, v)
-	}
-	if c.FurtherNodes != nil {
-		m.FurtherNodes = *c.FurtherNodes
 	}
 	if m.Site = c.To; c.Shape != nil {
 		m.adopt(c.Shape)

@@ -100,12 +100,12 @@ func TestBackupsOfEitherSiteListThePairsName(t *testing.T) {
 }
 
 // B3644.
-func TestAStandbyThatHasRetiredASpareGroupCannotFollowSplits(t *testing.T) {
-	standby, primary := foundSite(t, 3).Shape(), foundSite(t, 2).Shape()
-	if err := standby.CanFollowSplits(primary); err != nil {
-		t.Fatal(err)
+func TestAStandbyMustHaveEveryNumberThatItsPrimaryCouldUse(t *testing.T) {
+	primary, standby := foundSite(t, 2).Shape(), foundSite(t, 4).Shape()
+	if err := standby.CanKeepFollowing(primary); err != nil {
+		t.Error(err)
 	}
-	if standby.Groups[3].State = Retired; standby.CanFollow(primary) != nil || standby.CanFollowSplits(primary) == nil {
-		t.Error("it must be refused, although it could follow for now")
+	if standby.Groups[4].State = Retired; standby.CanKeepFollowing(primary) == nil {
+		t.Error("a standby that has merged group 4 away is taken")
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
@@ -87,8 +86,7 @@ func (n *Node) answerCut(q *Question, a *Answer) error {
 	if site.Role == placement.Yielding && q.Cut.Confirmed == site.Final {
 		return n.yield(site, a)
 	}
-	_, further := addrsOf(m)
-	a.Sources, a.FurtherNodes = sourcesOf(v), strings.Join(further, ",")
+	a.Sources = sourcesOf(v)
 	cut := &Cut{Mark: site.Final, Shape: m.Shape(), Lineage: site.Lineage, Final: site.Role == placement.Yielding}
 	if !cut.Final {
 		cut.Issued = n.host.Time()

@@ -2,7 +2,8 @@ package standby
 
 import (
 	"errors"
-	"strings"
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -21,10 +22,9 @@ type world struct {
 	began     time.Time
 	threads   sync.WaitGroup
 
-	mu      sync.Mutex
-	sites   map[string]placement.Site
-	up      map[string]*process
-	further placement.Contact // Every site's map has it.
+	mu    sync.Mutex
+	sites map[string]placement.Site
+	up    map[string]*process
 }
 
 // A process is the Host of a site's node.
@@ -128,7 +128,7 @@ func (p *process) wantServing() {
 
 func (p *process) View() *placement.View {
 	nodes := []placement.Node{{ID: 1, Addrs: placement.Addrs{Peer: p.id}}}
-	return &placement.View{Self: 1, Leaders: []placement.NodeID{1}, Map: &placement.Map{Cluster: p.id, Site: p.speaker(p.id).Site, Nodes: nodes, FurtherNodes: p.further}}
+	return &placement.View{Self: 1, Leaders: []placement.NodeID{1}, Map: &placement.Map{Cluster: p.id, Site: p.speaker(p.id).Site, Nodes: nodes}}
 }
 
 func (p *process) Now() time.Duration            { return time.Since(p.began) }
@@ -247,30 +247,52 @@ func TestAPrimaryServesWithoutItsStandbyAndForgetsOneThatIsFenced(t *testing.T) 
 	})
 }
 
-// B3650. The standby knows the one node that is left only as a further one.
-func TestANodeBeyondTheFirstNineIsFoundAndFenced(t *testing.T) {
-	m := new(placement.Map)
-	for id := range placement.NodeID(addrsMax + 1) {
-		m.Nodes = append(m.Nodes, placement.Node{ID: id + 1, Addrs: placement.Addrs{Peer: "gone"}})
+// A largeSite is the Host of one of fifteen nodes. Its calls reach the other site only at the addresses that are up.
+type largeSite struct {
+	Host
+	m     *placement.Map
+	other *Node
+	up    []string
+}
+
+func newLargeSite(t *testing.T, id string) *largeSite {
+	var nodes []placement.Node
+	for i := range 15 {
+		nodes = append(nodes, placement.Node{Name: fmt.Sprint(id, i), Addrs: placement.Addrs{Peer: fmt.Sprint(id, i)}})
 	}
-	m.Nodes[addrsMax].Peer = "a"
-	first, further := addrsOf(m)
-	playWorld(t, func(w *world) {
-		w.pair("a", "b")
-		site := w.speaker("b").Site
-		site.Addrs, w.further = strings.Join(first, ","), placement.Contact{Cluster: "a", Addrs: strings.Join(further, ",")}
-		w.set("b")(site, nil)
-		a := &process{world: w, id: "a"} // Without group 0, it has no steward.
-		a.node = NewNode(a)
-		w.locked(func() { w.up["a"] = a })
-		if other, err := w.stewardOf("b").Greet(site, time.Second); err != nil || other.Cluster != "a" {
-			t.Fatalf("the standby finds %+v: %v", other, err)
+	m, err := placement.Found(id, nodes, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &largeSite{m: m}
+}
+
+func (s *largeSite) View() *placement.View { return placement.NewView(s.m, 0) }
+func (s *largeSite) Now() time.Duration    { return 0 }
+
+func (s *largeSite) Change(c controller.Change) (*placement.Map, error) {
+	s.m.Site = c.Site.To
+	return s.m, nil
+}
+
+func (s *largeSite) Call(calls ...*Call) {
+	for _, c := range calls {
+		if c.Err = errStopping; slices.Contains(s.up, c.Addr) {
+			c.Answer, c.Err = s.other.Answer(&c.Question), nil
 		}
-		w.promote("b")
-		w.start("b")
-		time.Sleep(successorWait)
-		if s := w.speaker("a").Site; s.Role != placement.Fenced {
-			t.Fatalf("a is %+v", s)
+	}
+}
+
+// B3650.
+func TestASiteFindsAnyNodeOfALargeOne(t *testing.T) {
+	here := newLargeSite(t, "a")
+	n := NewNode(here)
+	here.other, here.up, here.m.Site = NewNode(newLargeSite(t, "b")), []string{"b0"}, placement.Site{Other: "b", Addrs: "b0"}
+	n.keepInTouch(here.m.Site)
+	for i := range 15 {
+		here.up = []string{fmt.Sprint("b", i)}
+		if _, err := n.Greet(here.m.Site, time.Second); err != nil {
+			t.Errorf("%v is not reached", here.up)
 		}
-	})
+	}
 }

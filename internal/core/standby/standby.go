@@ -60,6 +60,9 @@ type Question struct {
 	For      string `json:"for,omitempty"`
 	PassedOn bool   `json:"passed_on,omitempty"`
 
+	// Addrs asks for all of the site's addresses. The answer about a cut always has those.
+	Addrs bool `json:"addrs,omitempty"`
+
 	// A standby asks these of its primary.
 	Cut  *CutRequest `json:"cut,omitempty"`
 	Pull *Pull       `json:"pull,omitempty"`
@@ -75,14 +78,12 @@ type Answer struct {
 	From  Speaker `json:"from"`
 	Error string  `json:"error,omitempty"`
 
-	Cut     *Cut    `json:"cut,omitempty"`
-	Sources Sources `json:"sources,omitempty"` // These come with each answer about a cut.
-	// FurtherNodes come with those. They are the addresses for which the Speaker has no room.
-	FurtherNodes string              `json:"further_nodes,omitempty"`
-	Batch        *Batch              `json:"batch,omitempty"`
-	Marked       []placement.GroupID `json:"marked,omitempty"`
-	Reading      Reading             `json:"reading,omitzero"` // This comes with Marked.
-	Mirrors      []MirrorReport      `json:"mirrors,omitempty"`
+	Cut     *Cut                `json:"cut,omitempty"`
+	Sources Sources             `json:"sources,omitempty"` // These come with each answer about a cut.
+	Batch   *Batch              `json:"batch,omitempty"`
+	Marked  []placement.GroupID `json:"marked,omitempty"`
+	Reading Reading             `json:"reading,omitzero"` // This comes with Marked.
+	Mirrors []MirrorReport      `json:"mirrors,omitempty"`
 	// Record is the cut at which the site could be promoted, or 0.
 	Record placement.Mark `json:"record,omitempty"`
 	// Data is that of the Batch. The host carries it apart, since it is large.
@@ -115,8 +116,8 @@ type Cut struct {
 const (
 	// localPatience is for a call within a site, and farPatience for one to the other, which may lead to such a call.
 	localPatience, farPatience = time.Second, 2 * time.Second
-	// addrsMax is how many of its addresses a site gives the other.
-	addrsMax = 9
+	// fewAddrs is how many of its addresses a site gives in most calls, and how many of another's nodes are greeted by one that starts.
+	fewAddrs = 9
 )
 
 var (
