@@ -40,4 +40,4 @@ With marks off, twelve seeds gave the same fingerprints before and after the cha
 
 **Marks are not carried between nodes (C6).** A connection to a node carries them, in `group.Pipeline`. The forwarder's batches and the Go client would need a field for it, both ways.
 A mark from outside must be checked before it reaches `Batch.Mark`: one that was never issued would end every cut up to it at once, so they would all lack later writes. Group 0 could sign its marks. Forwarders have [since come to carry signed marks](bugs/3045-a-later-write-without-an-earlier.md).
-We left this while `front` and `forward` were being rebuilt for speed. The manual states the limit.
+We left this while `front` and `forward` were being rebuilt for speed. [Cuts now keep the order of all writes](ordered-cuts.md).

@@ -20,6 +20,8 @@ type Archiver interface {
 	Vet(ctx context.Context, set controller.Assignment, acceptLoss bool) error
 	// Serve answers a connection that another node has made with ToArchiver, and closes it.
 	Serve(context.Context, net.Conn)
+	// Overruled returns an error if the archive shows that a recovery, of which the map knows nothing, has given the node up.
+	Overruled(context.Context, *placement.Map, placement.NodeID) error
 	// Overview returns nil while the archive is off.
 	Overview() *archiving.Overview
 }

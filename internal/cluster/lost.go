@@ -89,6 +89,8 @@ func (m *Member) endIfLost(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		return nil
+	case err := <-m.overruled: // A clone could have written that, so it is not noted.
+		return Removed{err}
 	case <-m.lost:
 	}
 	fenced := *m.View().Map

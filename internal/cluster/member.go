@@ -100,7 +100,9 @@ type Member struct {
 
 	muster atomic.Pointer[muster] // nil unless the node waits for its peers to have this build too
 
-	rollCall   sync.Once // decides whether the next is closed; see rollcall.go
+	overruled  chan error  // the archive says that this node was given up
+	welcomed   atomic.Bool // by a peer that is past its own roll call
+	rollCall   sync.Once   // decides whether the next is closed; see rollcall.go
 	rollCalled chan struct{}
 
 	unheardSince time.Time // since when group 0 has not answered its request to join
@@ -147,7 +149,7 @@ func Open(config Config) (*Member, error) {
 		config: config, nonce: rand.Text(), opened: time.Now(), streams: newStreams(config.Listener.Addr()),
 		strangers: rate.Sometimes{Interval: time.Minute}, otherBuilds: rate.Sometimes{Interval: time.Minute},
 		admitted: make(chan struct{}), running: make(chan struct{}), rollCalled: make(chan struct{}), caller: make(chan string, 1),
-		twin: make(chan string, 1), dismissed: make(chan error, 1), lost: make(chan struct{}, 1), newMap: make(chan struct{}, 1),
+		twin: make(chan string, 1), dismissed: make(chan error, 1), lost: make(chan struct{}, 1), overruled: make(chan error, 1), newMap: make(chan struct{}, 1),
 	}
 	if err := m.readReservation(); err != nil {
 		return nil, err

@@ -270,6 +270,7 @@ func (m *Member) dial(ctx context.Context, addr string, h hello) (net.Conn, answ
 		return nil, a, err
 	}
 	if h.From != 0 && !a.CallsRoll {
+		m.welcomed.Store(true)
 		m.endRollCall()
 	}
 	return conn, a, nil

@@ -18,7 +18,7 @@ const (
 	rollCallNodesMax = 64
 )
 
-// callRoll begins the roll call, which ends once each peer has answered or failed to, unless one says that this node was given up.
+// callRoll begins the roll call, which ends once each peer and the archive have answered or failed to, unless one says that this node was given up.
 // A welcome from a peer that is past its own ends it sooner; see dial.
 func (m *Member) callRoll(ctx context.Context, seeds []string) {
 	if m.admission.Found || len(m.peersToCall(nil)) == 0 {
@@ -27,9 +27,23 @@ func (m *Member) callRoll(ctx context.Context, seeds []string) {
 	}
 	time.AfterFunc(rollCallMax, m.endRollCall)
 	go func() {
+		var asking sync.WaitGroup
+		asking.Go(func() { m.askArchive(ctx) })
 		m.callPeers(ctx, m.peersToCall(seeds), func(string, answer, error) {})
+		asking.Wait()
 		m.endRollCall()
 	}()
+}
+
+// askArchive is for nodes that are cut off from the survivors, and not from the archive's place. A running peer's welcome outranks it.
+func (m *Member) askArchive(ctx context.Context) {
+	if m.archiver == nil {
+		return
+	}
+	if err := m.archiver.Overruled(ctx, m.admission.Map, m.admission.Self); err != nil && !m.welcomed.Load() {
+		m.rollCall.Do(func() {})
+		offer(m.overruled, err)
+	}
 }
 
 // peersToCall returns the seeds, and the addresses of the other nodes, or of some of them if there are many.

@@ -10,8 +10,11 @@
 
 **Other ways.** Pieces with signed headers would outlast a restart of the survivors too. That is a new stored form, and every reader would have to list and open the unlisted pieces to find them.
 
-**What is left.** A survivor that restarts before the recovery forgets its list. The plan says so.
+**A survivor that restarts** forgets its list, and after a power cut it has not even stored its last second, which headers would not mend. But it keeps those entries, and spools them again at its start. It only lacked a folder for them, which the sealer names.
+So when `recover` asks, such a node finds the archive's end by itself, and stores them. It does not do so unasked, since a clone without group 0 would then write to its original's place.
 
-**Test.** `TestTornWritesAreListedThoughGroup0IsLost`.
+**What is left.** A node that has served for long before its restart may have dropped those entries. The command then finds a hole in that group's log, names the group, and exits 3.
+
+**Tests.** `TestTornWritesAreListedThoughGroup0IsLost`, `TestTornWritesAreListedThoughTheSurvivorsHaveRestarted` and `replay.TestASurvivorsLogThatTheArchiveLacksIsNamed`.
 
 **Cost.** The command reads up to 256 more pieces of each survivor.

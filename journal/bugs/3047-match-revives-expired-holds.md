@@ -8,7 +8,7 @@
 
 **Fix.** From format level 13 the manifest says when each group was frozen. A cut of the archive is dated by its `Time`, and no longer by its `Until`. Dating all groups by the backup's start would need no new field, but a cluster without writes across slots freezes each group only when its turn comes, and holds would then end early.
 
-**What is left.** Earlier and salvaged backups have no such times. They still err towards longer holds, and the command now says from when it counts.
+**What is left.** Earlier and salvaged backups have no such times. They still err towards longer holds, so the command lists each key that it puts back with an expiry, and exits 3 (`replay.TestAKeyThatExpiresIsListedIfItsBackupHasNoDates`).
 
 **Test.** `backup.TestAGroupIsDatedByItsFreezingAndNotByTheEndOfTheBackup`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It goes by no date. It asks at the old nodes' client addresses, which manifests list from format level 13, and refuses if the old cluster answers. It then watches the place for 10 s, and refuses if a manifest or a piece is added. Watching alone is not enough: without group 0 there are no manifests, and the survivors stop storing pieces when they are idle, or after 256. Asking alone is not enough either, since the operator's machine may not reach them.
 
-**What is left.** Nodes that can reach neither the place nor the operator go unseen, and a backup gives nothing to watch.
+**What is left.** Nodes that can reach neither the place nor the operator go unseen, and a backup gives nothing to watch. The command has [since come to ask for the operator's word](3647-a-takeover-that-could-not-check.md) then.
 
 **Tests.** `replay.TestAnArchiveGrowsThoughItGainsNoCut` and `TestNoClusterIsTakenOverWhileOneOfItsNodesAnswers`.
 

@@ -10,7 +10,7 @@
 
 **Other ways.** Issuing no cut in a dispute would stop the archive for as long as a node is down, and with it splits and merges. Always taking the later clock would go wrong for one that is fast, which was harmless before.
 
-**What is left.** If the nodes were down for longer than the clock is slow, nothing shows which is right. Cuts are then dated too early until the dispute ends, but hide no others. If all clocks are set back by over 10 s, the times that come twice still name the later cuts.
+**What is left.** If the nodes were down for longer than the clock is slow, nothing shows which is right. Cuts are then dated too early until the dispute ends, but hide no others. If all clocks are set back by over 10 s, some times come twice. Those named the later cuts, and are now refused unless `--history` chooses (`replay.TestATimeThatCameTwiceMustBeChosen`). `--changed-until` is refused across them.
 
 **Test.** `archiver.TestADisputedClockDatesNoCutBeforeTheLast`.
 

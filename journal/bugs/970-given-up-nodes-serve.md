@@ -24,4 +24,10 @@ To wait only after a long stop does not tell the two runs apart either, as both 
 
 Three nodes that were really powered off, as the command demands, do not serve: they have lost their witnesses, and three suspects are no quorum. The script passes if it drops those. So the bug needs three whose machines stayed on, or four or more, or a wrong vouch.
 
-**Tests:** `TestANodeAsksWhetherItWasGivenUpBeforeItServes`. `open.TestGivenUpNodesServe` shows the cut, and is marked as expected to fail.
+**Narrowed by the archive.** Lost nodes that are cut off from the survivors can often still reach a bucket. Each manifest now lists the nodes that were given up, and a node that starts also asks the archive. If a later history lists it, it ends.
+A restart waits for the place only within the same 1.5 s, and not at all beside a running node. A place that is down or slow shows nothing.
+A clone that [takes the place over](2042-a-clone-at-the-same-addresses.md) and is then recovered could stop its original's next cold start. So the node does not note what it has read, and says how to undo it.
+
+A new id for a recovered cluster was weighed too. The lost nodes would keep the old id, and so serve just the clients that nobody has told. Every recovery would also refuse the clients of the cells that had lost nothing.
+
+**Tests:** `TestANodeAsksWhetherItWasGivenUpBeforeItServes` and `rescue.TestNodesThatWereGivenUpLearnOfItFromTheArchive`. `open.TestGivenUpNodesServe` shows the cut, and is marked as expected to fail.

@@ -148,7 +148,9 @@ type Manifest struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Fleet is the id of the machines that they ran on.
 	Fleet uint64 `json:"fleet,omitempty"`
-	// Clients are their addresses for clients, at which a takeover asks whether they are gone.
+	// Lost are the nodes that recoveries had given up.
+	Lost []placement.NodeID `json:"lost,omitempty"`
+	// Clients are the nodes' addresses for clients, at which a takeover asks whether they are gone.
 	Clients []string `json:"clients,omitempty"`
 	// OtherSite is the id of the cluster's standby, which may come to serve the same clients.
 	OtherSite string `json:"other_site,omitempty"`

@@ -211,7 +211,7 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	}
 	next.Sealer, next.FormerIDs = s.id, s.Member.View().Map.RecordedIDs()
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
-		next.Nodes, next.Fleet, next.OtherSite = addressesIn(v), s.fleet, v.Map.Site.Other
+		next.Nodes, next.Fleet, next.Lost, next.OtherSite = addressesIn(v), s.fleet, v.Map.Lost, v.Map.Site.Other
 		for _, n := range v.Map.Present() {
 			next.Clients = append(next.Clients, v.Peer(n.ID).Client)
 		}

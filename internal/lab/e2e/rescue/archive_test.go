@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // B971. A whole cell dies with its disks, in the midst of journeys. The archive lacks only its last moments.
@@ -109,5 +110,28 @@ func loseACell(t *testing.T, keepsGroup0, restarts bool) {
 	}
 	if t.Logf("%d journeys are whole, and %d torn", whole, torn); whole == 0 || t.Failed() {
 		t.Errorf("%.3000s", plan)
+	}
+}
+
+// B970. The survivors are stopped, which to the others is the same as a cut.
+func TestNodesThatWereGivenUpLearnOfItFromTheArchive(t *testing.T) {
+	t.Parallel()
+	c, place := e2e.StartCluster(t, lab.Config{Nodes: 5, Groups: 2}), t.TempDir()
+	kept, lost := c.Nodes[0], slices.Clone(c.Nodes[2:])
+	awaitArchived := func() {
+		now := time.Now()
+		e2e.AwaitStatus(t, kept, func(s *admin.Status) bool { return s.Archive != nil && s.Archive.Through.After(now) })
+	}
+	run(t, c, "config", c.URL(kept.Addr), "archive", place)
+	awaitArchived()
+	destroy(t, kept, lost...)
+	newcomer, err := c.Add(t.Context())
+	e2e.NoError(t, err)
+	awaitPlan(t, c, c.URL(kept.Addr), newcomer.Addr+", joins")
+	run(t, c, "recover", c.URL(kept.Addr), "--accept-loss")
+	awaitArchived()
+	c.Each((*lab.Node).Kill)
+	for _, n := range lost {
+		e2e.Refuses(t, c, "shows that "+n.Name+" was given up", n.Argv[1:]...)
 	}
 }
