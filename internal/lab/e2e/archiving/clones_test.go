@@ -1,7 +1,6 @@
 package archiving
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/known"
@@ -229,8 +231,8 @@ func TestAClusterThatHasMovedNodeByNodeKeepsItsArchive(t *testing.T) {
 		e2e.SetFlag(n, "--peer", n.Peer)
 		e2e.NoError(t, n.Start())
 		e2e.Eventually(t, func() error { // The next node stays until the cluster has seen this one move.
-			member, err := os.ReadFile(filepath.Join(n.Dir, "member"))
-			if err == nil && !bytes.Contains(member, []byte(n.Peer+" on ")) {
+			_, m, err := cluster.ReadRecord(wal.OS{}, n.Dir)
+			if err == nil && !slices.ContainsFunc(m.Archive.Fleet.Machines[:], func(at placement.Machine) bool { return strings.HasPrefix(at.Address, n.Peer+" ") }) {
 				return fmt.Errorf("the fleet lacks %s", n.Peer)
 			}
 			return err
