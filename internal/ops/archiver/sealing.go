@@ -211,6 +211,11 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	}
 	next.Sealer, next.FormerIDs = s.id, s.Member.View().Map.RecordedIDs()
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
+		if s.fleet == 0 { // The upgrade has been finished since this sealer began.
+			if err := s.checkFleet(ctx, nil); err != nil {
+				return err
+			}
+		}
 		next.Nodes, next.Fleet, next.Lost, next.OtherSite = addressesIn(v), s.fleet, v.Map.Lost, v.Map.Site.Other
 		for _, n := range v.Map.Present() {
 			next.Clients = append(next.Clients, v.Peer(n.ID).Client)
