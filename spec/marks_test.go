@@ -45,6 +45,8 @@ var order = model{"order"}
 func TestMarksKeepTheOrderOfAllWrites(t *testing.T) {
 	order.passes(t, "")
 	for _, rule := range []string{"DueComesFirst", "RepliesWait", "OnlyKeptCounts"} {
-		t.Run(rule, func(t *testing.T) { order.fails(t, rule+"=false", "an ordered cut has no write without an earlier one") })
+		t.Run(rule, func(t *testing.T) {
+			order.fails(t, rule+"=false", "an ordered cut has no write without an earlier one")
+		})
 	}
 }
