@@ -247,7 +247,7 @@ In the first they must go on with the archive, and prune it, or it would grow wi
 | Attempt | Why it fails |
 |---|---|
 | Have the original hold a lease in the place. | An original that is down renews nothing, and one that restarts must be able to take the lease again. |
-| Go by the hardware too. | A clone of a virtual machine may have the same, and a real cluster in containers has other hardware at each start. It would narrow the bug, at the price of stopping real archives. |
+| Go by the hardware too. | A clone of a virtual machine may have the same, and containers show none. This [has since been built](bugs/2042-a-clone-at-the-same-addresses.md), and narrows the bug. |
 | Never prune what was written before a restart. | That cures the loss, at the price of unbounded room. `--at latest` must still choose the newest cut, which is the clone's. |
 | Wait for an operator after each restart of the whole cluster. | This does cure it, by an outside word, as in B970. But the archive would then be off after every power cut, until somebody came. |
 

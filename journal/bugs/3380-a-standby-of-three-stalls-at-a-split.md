@@ -7,6 +7,8 @@
 **Cause.** A group is founded only once all of its members have saved an empty replica, and three nodes leave no other choice of members. An ordinary split waits for that, but no split waits for a standby (S3).
 
 **Fix.** It is open. A mirror would have to be founded with two voters, or the primary's handoffs would have to wait for the standby. The first changes how every group begins, and the second breaks the promise that the primary never waits.
+Two voters would also make it worse in one case. If one of them lost its disk before the third had joined, the mirror could never commit, and a standby cannot replace a group as a primary does, since its numbers are the primary's.
+Founding some spare mirrors ahead would cover only small splits, and each switch would retire their numbers for good. Neither was built.
 
 **Cost.** None.
 

@@ -17,6 +17,10 @@ That left the likelier case, in which the other side is a running cell. A whole 
 The command now asks the logs for the outcomes of the backups' loans, and founds a group with the outcomes that the logs' loans wait for (F13 of [spec/recover.md](../../spec/recover.md)).
 A group that is being refilled acknowledges no Return, or an interrupted run would not find the outcome again.
 
+**Listing the halves.** With `--archive` the command lists them, [even after the survivors have restarted](3039-torn-writes-unlisted-without-group-0.md), and exits 3 if its list may lack some.
+To do that without an archive was weighed, and not built. Each group could keep, for each other group, the latest position of that one's log at which a shared write ended. A recovered copy that is short of it would then prove that something is torn.
+But that names no key, since the keys would have to be kept for as long as any replica or backup may be behind. It would cost every such write two more effects, to tell an operator who has already given `--accept-loss` only yes or no.
+
 **Cost.** Homes repeat those Returns until the refill ends. A group is founded with at most 5 MiB of such outcomes, so that the order fits in one command. Writes beyond that are still torn.
 
 **Tests:** `rescue.TestJourneysThatWereUnderWayInASalvagedCellStayWhole` and `group.TestAHomeKeepsItsOutcomeUntilItsLenderIsRefilled`.
