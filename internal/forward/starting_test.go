@@ -144,3 +144,10 @@ func TestANumberedDatabaseWaitsForItsNodeToStartWithinItsPatience(t *testing.T) 
 	r.cluster.Store("test")
 	u.expect("done")
 }
+
+// B3620. Celery sends PING on each new connection, and exits after an error.
+func TestOnlyAPingInDatabaseZeroIsAHealthCheck(t *testing.T) {
+	r := newRig(t, func(attempt) string { return "+OK\r\n" })
+	r.trouble.Store("CLUSTERDOWN this node is starting")
+	r.send("PING", "SELECT 1", "PING").expect("NOTDONE this node is starting", "OK", "PONG")
+}

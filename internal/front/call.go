@@ -27,6 +27,7 @@ type call struct {
 	number      int64         // of a batch whose reply may pass others
 	version     resp.Version  // as it was when the command came
 	arrived     time.Duration // by the loop's clock
+	missed      time.Duration // This is its connection's, as of then.
 	done        bool
 	large       bool // which window it is in
 	alone       bool // the connection runs nothing else meanwhile
@@ -76,7 +77,7 @@ type call struct {
 
 func (c *conn) newCall() *call {
 	k := c.loop.spare.get()
-	k.conn, k.version, k.credentials, k.arrived = c, c.version, c.credentials, c.inAt
+	k.conn, k.version, k.credentials, k.arrived, k.missed = c, c.version, c.credentials, c.inAt, c.missed
 	k.Reply.RESP3, k.follows, k.loopIndex = c.version == resp.V3, c.follows, uint8(c.loop.index)
 	return k
 }

@@ -40,7 +40,9 @@ const (
 func (c *conn) read(until time.Duration) {
 	switch {
 	case c.wantsInput():
-		c.receive(until)
+		if c.receive(until); c.readable && c.server.isPlain() { // The rule on copies takes this for a fact: what comes next is either more of a pipeline, or a new one.
+			c.readable = c.isSecure() && !c.secure.IsEmpty() || c.socket.HasInput()
+		}
 	case c.paused:
 		c.take(c.nextAhead(), until)
 		c.paused = c.paused || len(c.ahead) > 0

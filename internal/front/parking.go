@@ -52,7 +52,7 @@ func (c *conn) parks(k *call, keys int) bool {
 // warnings lie unread then too, and the write may be the copy that one of those is about. After a longer gap it is not begun.
 func (k *call) awaitsWarnings() bool {
 	c, l := k.conn, k.conn.loop
-	return c.missed > 0 && c.missed < patience.StalledAfter && l.now < l.wokeAt+catchUpTime && !k.isJudged && !c.ended &&
+	return k.missed > 0 && k.missed < patience.StalledAfter && l.now < l.wokeAt+catchUpTime && !k.isJudged && !c.ended &&
 		k.Writes() && !k.MayBlock() && c.patience(&k.Batch) == patience.WhileHeard
 }
 

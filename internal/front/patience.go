@@ -133,7 +133,7 @@ func (k *call) refusalBy(due time.Duration) string {
 		return ErrResent
 	case k.isCopy, c.rule.GaveUp(), c.hasNoPlace, due-timeLeftMin <= c.loop.now:
 		return errOverdue
-	case k.write != 0 && c.missed >= k.patience && !k.waitsOut && !c.server.config.Plain.IsProxy:
+	case k.write != 0 && k.missed >= k.patience && !k.waitsOut && !c.server.config.Plain.IsProxy:
 		return errOverdue // While this node stood still, the client may have resent the write at another.
 	}
 	return ""

@@ -131,7 +131,7 @@ func (s *Server) mode() string {
 func (c *conn) runPlain(cmd *row) bool {
 	var why string
 	switch {
-	case cmd.Name == "ping":
+	case cmd.Name == "ping" && c.database == 0: // No health check selects another, and Celery exits if it gets an error.
 		why = c.server.config.Plain.Trouble()
 	case cmd.Name == "cluster|scan" || cmd.Name == "cluster|countkeys": // The Go client sends these, and so does a proxy on a detour.
 	case strings.HasSuffix(cmd.Name, "keysinslot") || cmd.Name == "cluster|topics" || cmd.Name == "cluster|feeds":

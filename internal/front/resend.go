@@ -97,6 +97,11 @@ func (c *conn) isOwed() bool {
 	return c.head != nil || len(c.socket.Unsent()) > 0 || c.rule.WasSlow(c.loop.now) && c.socket.HasUnacknowledged()
 }
 
+// isUnfinished reports whether the client awaits more of its volley: a reply is owed, or the rest of its input has yet to be taken or read.
+func (c *conn) isUnfinished() bool {
+	return c.isOwed() || c.paused || c.readable && !c.ended && (!c.afterPause || c.wasOwed)
+}
+
 // noteArrival is for each read.
 func (c *conn) noteArrival() {
 	l := c.loop
@@ -146,12 +151,12 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	if mayRunAgain || holdsUpRest {
 		k.write = xxh3.HashSeed(k.Unwatched(), c.client.loginHash+uint64(k.Slot)) | 1
 	}
-	if k.write != 0 && c.loop.now-(k.arrived-c.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
+	if k.write != 0 && c.loop.now-(k.arrived-k.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
 		c.server.config.Plain.marks.late.Lock()
 		defer c.server.config.Plain.marks.late.Unlock()
 	}
 	verdict := c.step(patience.Event{
-		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
+		Kind: patience.Take, Write: k.write, Since: k.arrived - k.missed, Unseen: k.missed >= patience.StalledAfter,
 		Backlogged: c.missedBytes >= hidingBytes, CanWait: canPark && !k.wasParked, CanHold: canPark, Bytes: following,
 	})
 	if mayRunAgain && verdict == patience.Run {
@@ -220,7 +225,7 @@ func (l *loop) followReplies() {
 func (c *conn) noteLeaving(reset bool) {
 	if c.server.isPlain() && (reset || !c.endIsKnown) {
 		c.endIsKnown = true
-		owed := c.isOwed() || c.paused
+		owed := c.isUnfinished()
 		c.step(patience.Event{Kind: patience.End, Owed: owed, Reset: reset})
 		if !owed && !reset && c.phase == serving && c.rule.WasSlow(c.loop.now) {
 			c.awaitReset()
@@ -292,6 +297,7 @@ func (c *conn) checkPatience() {
 	case !c.server.isPlain():
 	case k != nil && c.loop.now-k.arrived >= patience.GiveUpAfter, c.shutOut > 0:
 		c.loop.waiting[c] = true
+		c.socket.ProbePatiently() // Its client may send nothing more until it has a reply, and so would never learn of the end (B3626).
 	case k == nil && held > 0 && c.loop.now > c.loop.wokeAt+catchUpTime: // Until then, the next piece of its pipeline may lie unread.
 		c.rule.Shrink(c.loop.now)
 		c.countBuffers()

@@ -41,7 +41,7 @@ func (l *loop) warnOtherNodes() {
 	}
 	var own []patience.Warning
 	l.writing = slices.DeleteFunc(l.writing, func(c *conn) (isOver bool) {
-		own, isOver = c.rule.Warn(own, l.now, c.phase != closed && (c.isOwed() || c.paused || c.parked != nil), c.isBacklogged())
+		own, isOver = c.rule.Warn(own, l.now, c.phase != closed && (c.isUnfinished() || c.parked != nil), c.isBacklogged())
 		if k := c.head; k != nil && k.whileHeard && l.now-k.arrived >= patience.SlowAfter { // The reach must be known before its client can time out.
 			l.waiting[c] = true
 		}

@@ -55,6 +55,15 @@ func (s *Socket) Allow(bytes int) { s.allowance, s.emptied = bytes, false }
 // Emptied reports whether the last Read took all that the kernel had.
 func (s *Socket) Emptied() bool { return s.emptied }
 
+// HasInput reports whether a Read would find bytes, or the end. It asks the kernel only if the last Read has not shown that.
+func (s *Socket) HasInput() bool {
+	if s.emptied {
+		return false
+	}
+	n, err := unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}, 0)
+	return n > 0 || err != nil || s.fd < 0
+}
+
 // Unsent is what the kernel has not yet taken.
 func (s *Socket) Unsent() []byte { return s.unsent }
 
