@@ -65,7 +65,11 @@ func (f *matchFlags) putBack(ctx context.Context, addr string, from backup.Sourc
 		}
 	}
 	source := &notingSource{Source: from}
-	counts, err := selection.PutBack(ctx, source, &importer.PutBack{Client: cluster, DryRun: f.dryRun, Replace: f.replace}, f.dryRun, operator().Progress)
+	writer := &importer.PutBack{Client: cluster, DryRun: f.dryRun, Replace: f.replace}
+	var unclocked error
+	writer.Ahead, unclocked = clockOf(ctx, cluster, archive != nil)
+	selection.Unclocked = unclocked != nil
+	counts, err := selection.PutBack(ctx, source, writer, f.dryRun, operator().Progress)
 	written := counts.Fates[importer.Created] + counts.Fates[importer.Replaced]
 	switch {
 	case err != nil && (counts == replay.Counts{} || f.dryRun):
@@ -79,7 +83,9 @@ func (f *matchFlags) putBack(ctx context.Context, addr string, from backup.Sourc
 	}
 	printCounts(counts)
 	var doubts []error
-	if counts.Undated > 0 {
+	if counts.Undated > 0 && unclocked != nil {
+		doubts = append(doubts, fmt.Errorf("%w, so %s keys that expire may have the wrong time left, as listed above", unclocked, humanize.Comma(counts.Undated)))
+	} else if counts.Undated > 0 {
 		doubts = append(doubts, fmt.Errorf("the backup does not say when its groups were frozen, so %s keys that expire count their time from %s, as listed above; "+
 			"some may have expired before", humanize.Comma(counts.Undated), replay.FormatTime(source.Finished)))
 	}
@@ -143,6 +149,25 @@ func catchUp(ctx context.Context, cluster *client.Client, archive *replay.Archiv
 		return archive, false, nil
 	}
 	return archive.Reaching(ctx, now, catchingUpMax)
+}
+
+// clockOf returns how far the clock that has dated the source is ahead of this machine's, and an error if that is in doubt.
+// An archive is dated by its cluster. A backup is dated by the machine that took it, which is like this one or like the cluster.
+func clockOf(ctx context.Context, cluster *client.Client, isArchive bool) (ahead time.Duration, doubt error) {
+	const slack = time.Second
+	asked := time.Now()
+	now, err := timeOf(ctx, cluster)
+	if err != nil {
+		return 0, fmt.Errorf("the cluster does not tell its time: %w", err)
+	}
+	least, most := time.Until(now), now.Sub(asked)
+	switch ahead = min(max(0, least), most); { // This machine's clock stands unless the answer refutes it.
+	case isArchive:
+		return ahead, nil
+	case ahead.Abs() > slack:
+		return 0, fmt.Errorf("this machine's clock and the cluster's are %v apart", ahead.Abs().Round(time.Second))
+	}
+	return 0, nil
 }
 
 // timeOf returns the time by which the cluster dates its archive, which need not be this machine's.

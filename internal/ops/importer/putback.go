@@ -23,6 +23,8 @@ type PutBack struct {
 	Client  *client.Client
 	DryRun  bool
 	Replace bool // It overwrites the keys for which the cluster has other values.
+	// Ahead is how far the clock that has dated the saved states is ahead of this machine's.
+	Ahead time.Duration
 
 	mu       sync.Mutex
 	expected map[name]summary // This has the keys that exist, once Expect has been called.
@@ -140,7 +142,7 @@ func (p *PutBack) each(ctx context.Context, s Saved, do func(SavedKey, job) erro
 	if r.target.features, err = featuresOf(ctx, r.target.database(0)); err != nil {
 		return err
 	}
-	from := readerOf(s)
+	from := readerOf(s, p.Ahead)
 	return each(ctx, r, putBackWorkers, withoutErrors(s.Keys), func(w *worker, k SavedKey) error {
 		n := name{int(placement.DatabaseOf(k.Slot)), k.Name}
 		return do(k, job{w, n, savedSlot{from, k.Slot}, r.target.database(n.database)})
@@ -158,11 +160,11 @@ type savedReader struct {
 }
 
 // readerOf moves the state's log time on to the present, and has it serve the keys' slots, even if it was handing them over.
-func readerOf(s Saved) *savedReader {
+func readerOf(s Saved, ahead time.Duration) *savedReader {
 	r := &savedReader{state: s.State, began: time.Now()}
 	r.runner.WriteAt(format.Spoken.Newest)
 	overlay := kv.NewOverlay(s.State)
-	draft := overlay.Draft(s.State.Now() + max(r.began.Sub(s.Time), 0))
+	draft := overlay.Draft(s.State.Now() + max(r.began.Add(ahead).Sub(s.Time), 0))
 	for i, k := range s.Keys {
 		if i == 0 || k.Slot != s.Keys[i-1].Slot {
 			draft.Tx(k.Slot).SetTenure(kv.Tenure{Stage: kv.Taken})

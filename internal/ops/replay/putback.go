@@ -18,6 +18,8 @@ type Selection struct {
 	Pattern []byte
 	// Changes, if it is set, leaves only the keys whose last change lies in its window.
 	Changes *Changes
+	// Unclocked means that the present time by the source's clock is not known. Keys that expire then count as Undated.
+	Unclocked bool
 	// List is told of each key that changed in the window and is not put back as it was before, and of each that is refused. In a dry run,
 	// it is also told of each that would be written.
 	List func(database int, key, what string)
@@ -33,7 +35,7 @@ type Counts struct {
 	Doubtful int64
 	// OnEdge are those among the Fates that stay as they are, although their last change may have come just before the window's end.
 	OnEdge int64
-	// Undated keys are put back with an expiry that may be too late, since the backup does not say when it had them.
+	// Undated keys expire, and may be put back for too long or be taken for expired, since it is not known how old the source is.
 	Undated int64
 }
 
@@ -111,7 +113,7 @@ type putBack struct {
 }
 
 func (r *putBack) noteUndated(g backup.Group, keys []importer.SavedKey) {
-	if r.undated = nil; g.IsDated {
+	if r.undated = nil; g.IsDated && !r.Unclocked {
 		return
 	}
 	r.undated = map[importer.SavedKey]bool{}
@@ -193,7 +195,10 @@ func (r *putBack) tellOfOld(key importer.SavedKey, fate importer.Fate, refusal s
 	}
 	if written && r.undated[key] {
 		r.Undated++
-		r.list(key, "has an expiry that may be too late, and may have ended already")
+		r.list(key, "has an expiry that may be wrong, and may have ended already")
+	} else if fate == importer.Expired && r.Unclocked {
+		r.Undated++
+		r.list(key, "is taken for expired, by a clock that may be wrong")
 	}
 }
 

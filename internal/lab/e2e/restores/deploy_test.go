@@ -11,6 +11,7 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/fault"
 	"github.com/harrowgate/tappet/internal/ops/place/placetest"
 )
 
@@ -139,4 +140,35 @@ func TestKeysOfEveryKindArePutBack(t *testing.T) {
 	if err != nil || got[0].Data != "good" || got[1].Data != "better" || got[2].Found || got[3].Found {
 		t.Errorf("got %v, %v", got, err)
 	}
+}
+
+// B3652.
+func TestAHoldIsPutBackByTheClustersClock(t *testing.T) {
+	t.Parallel()
+	const step, life = 25 * time.Second, time.Hour
+	ahead := func(n *lab.Node) {
+		n.AcceptFaults()
+		e2e.NoError(t, n.Suffer(fault.Conditions{WallStep: step}))
+	}
+	c, saved := startArchived(t, lab.Config{Nodes: 1, Groups: 1, Prepare: ahead}, t.TempDir(), ""), t.TempDir()
+	e2e.AskLeader(t, c.Cluster, "SET", "hold", "ann", "EX", fmt.Sprint(life.Seconds()))
+	held := time.Now()
+	c.run("backup", c.url, saved)
+	var at string
+	e2e.Eventually(t, func() error { // By the cluster's clock, the archive was current from the start.
+		if at = c.awaitArchived(); parse(t, at).Before(held.Add(step + 3*time.Second)) {
+			return fmt.Errorf("the archive ends at %s", at)
+		}
+		return nil
+	})
+	e2e.AskLeader(t, c.Cluster, "DEL", "hold")
+	time.Sleep(5 * time.Second) // By this machine's clock, that cut is still to come.
+	began := time.Now()
+	c.run("restore", "--at", at, "--match", "hold", c.url, c.place)
+	took := time.Since(began)
+	if left, most := time.Duration(e2e.AskLeader(t, c.Cluster, "PTTL", "hold").Int)*time.Millisecond, life-began.Sub(held)+took+time.Second; left > most || left < life/2 {
+		t.Errorf("the hold has %v left, and should have at most %v", left, most)
+	}
+	e2e.AskLeader(t, c.Cluster, "DEL", "hold")
+	e2e.Refuses(t, c.Cluster, "this machine's clock and the cluster's are", "restore", "--match", "hold", c.url, saved)
 }

@@ -1,6 +1,6 @@
-# B3740: a restore closed a cluster that could not store its fields
+# B3651: a restore closed a cluster that could not store its fields
 
-**Who found it.** A model that tested earlier fixes.
+**Who found it.** Two models, which tested earlier fixes and the operator's tools.
 
 **How it showed.** A backup had a hash whose fields expire, and the new cluster was at format level 12. The restore closed it, and then failed.
 
