@@ -21,32 +21,32 @@ type call struct {
 	loopIndex uint8           // So does an Exchange. It is that of the connection's loop.
 	timeline  *timeline       // It does too. This is nil unless the call is timed.
 	group.Request
-	room        *callRoom
-	conn        *conn
-	prev, next  *call
-	number      int64         // of a batch whose reply may pass others
-	version     resp.Version  // as it was when the command came
-	arrived     time.Duration // by the loop's clock
-	missed      time.Duration // This is its connection's, as of then.
-	done        bool
-	large       bool // which window it is in
-	alone       bool // the connection runs nothing else meanwhile
-	isTask      bool // see spawn
-	relayed     bool // a cluster address has given it to its forwarder
-	unordered   bool // as its connection was when it left for a forwarder
-	cameRound   bool // likewise
-	usesScripts bool // see scriptsInUse
-	awaitsItem  bool // see WaitsForItem
-	cameAlone   bool // see noteCall
-	waitsOut    bool // see WaitsOutTrouble
-	whileHeard  bool // Its patience is patience.WhileHeard.
-	wasParked   bool // see parks
-	isJudged    bool // see judge
-	isCopy      bool // likewise
-	watch       watchRole
-	lane        placement.GroupID // in the large window
-	command     uint16            // the Number of its row, if it is to be counted
-	text        []byte            // the whole reply, if the call has no batch for the store; otherwise what goes before it
+	room           *callRoom
+	conn           *conn
+	prev, next     *call
+	number         int64         // of a batch whose reply may pass others
+	version        resp.Version  // as it was when the command came
+	arrived        time.Duration // by the loop's clock
+	missed, lagged time.Duration // These are its connection's, as of then.
+	done           bool
+	large          bool // which window it is in
+	alone          bool // the connection runs nothing else meanwhile
+	isTask         bool // see spawn
+	relayed        bool // a cluster address has given it to its forwarder
+	unordered      bool // as its connection was when it left for a forwarder
+	cameRound      bool // likewise
+	usesScripts    bool // see scriptsInUse
+	awaitsItem     bool // see WaitsForItem
+	cameAlone      bool // see noteCall
+	waitsOut       bool // see WaitsOutTrouble
+	whileHeard     bool // Its patience is patience.WhileHeard.
+	wasParked      bool // see parks
+	isJudged       bool // see judge
+	isCopy         bool // likewise
+	watch          watchRole
+	lane           placement.GroupID // in the large window
+	command        uint16            // the Number of its row, if it is to be counted
+	text           []byte            // the whole reply, if the call has no batch for the store; otherwise what goes before it
 
 	due, patience time.Duration // See admit and admitTask.
 	entry         *tally.Entry  // See open.
@@ -77,7 +77,8 @@ type call struct {
 
 func (c *conn) newCall() *call {
 	k := c.loop.spare.get()
-	k.conn, k.version, k.credentials, k.arrived, k.missed = c, c.version, c.credentials, c.inAt, c.missed
+	k.conn, k.version, k.credentials, k.arrived = c, c.version, c.credentials, c.inAt
+	k.missed, k.lagged = c.missed, c.lagged
 	k.Reply.RESP3, k.follows, k.loopIndex = c.version == resp.V3, c.follows, uint8(c.loop.index)
 	return k
 }

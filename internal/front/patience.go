@@ -79,10 +79,10 @@ func (c *conn) patience(b *command.Batch) time.Duration {
 func (c *conn) dueAfter(given time.Duration) time.Duration {
 	arrived := c.inAt
 	switch {
+	case (given == patience.Brief || given == patience.WhileHeard) && c.rule.IsUnheard():
+		return 0
 	case given == patience.Brief: // The client's timeout has run on while the loop was held up, and there is no time to spare.
 		arrived -= max(c.missed, c.lagged)
-	case given == patience.WhileHeard && c.rule.IsUnheard():
-		return 0
 	case given >= patience.WhileHeard: // No wait has used any of it up.
 		arrived = c.loop.now
 	}

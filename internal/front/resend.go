@@ -71,7 +71,7 @@ type arrival struct {
 	afterPause, wasOwed bool          // See patience.Input.
 	heardAt             time.Duration // when it was read
 	missed              time.Duration // It may have lain unread for so long, while the loop stood still.
-	lagged              time.Duration // This is the same for a shorter gap, which matters only to patience.Brief.
+	lagged              time.Duration // This is the same for a shorter gap.
 	missedBytes         int           // So much has been read of such input.
 	endIsKnown          bool
 	mayBeReset          bool // See awaitReset.
@@ -151,12 +151,13 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	if mayRunAgain || holdsUpRest {
 		k.write = xxh3.HashSeed(k.Unwatched(), c.client.loginHash+uint64(k.Slot)) | 1
 	}
-	if k.write != 0 && c.loop.now-(k.arrived-k.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
+	since := k.arrived - max(k.missed, k.lagged)
+	if k.write != 0 && c.loop.now-since >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
 		c.server.config.Plain.marks.late.Lock()
 		defer c.server.config.Plain.marks.late.Unlock()
 	}
 	verdict := c.step(patience.Event{
-		Kind: patience.Take, Write: k.write, Since: k.arrived - k.missed, Unseen: k.missed >= patience.StalledAfter,
+		Kind: patience.Take, Write: k.write, Since: since, Unseen: k.missed >= patience.StalledAfter,
 		Backlogged: c.missedBytes >= hidingBytes, CanWait: canPark && !k.wasParked, CanHold: canPark, Bytes: following,
 	})
 	if mayRunAgain && verdict == patience.Run {
@@ -274,10 +275,13 @@ func (l *loop) watchWaiting() {
 	l.warnOtherNodes()
 }
 
-// reach is for a Tick. Only a job queue's patience depends on it.
+// needsHearing reports whether the call outlasts patience.Brief only because other nodes can be warned of its volley. A wait does so for the writes behind it.
+func (k *call) needsHearing() bool { return k.whileHeard || k.MayBlock() && k.write != 0 }
+
+// reach is for a Tick.
 func (c *conn) reach() (reach patience.Reach) {
 	l, k := c.loop, c.head
-	if k == nil || !k.whileHeard {
+	if k == nil || !k.needsHearing() {
 		return patience.ToAll
 	}
 	if ask := l.server.config.Plain.Reach; ask != nil {

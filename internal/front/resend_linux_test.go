@@ -100,3 +100,18 @@ func TestAConnectionThatIsLongOwedAReplyIsProbedPatiently(t *testing.T) {
 		t.Errorf("it gets %d probes (%v)", probes, err)
 	}
 }
+
+// B3605.
+func TestAWriteIsDatedFromBeforeAShortHiccup(t *testing.T) {
+	c, _ := lonePlainConn(t)
+	c.loop.now += time.Minute
+	c.inAt, c.lagged = c.loop.now, 300*time.Millisecond
+	k := c.newCall()
+	c.loop.add(&k.Batch, commands["incr"].Row, [][]byte{[]byte("incr"), []byte("k")})
+	k.judge(false)
+	c.push(k)
+	c.loop.now += time.Second - c.lagged
+	if c.noteLeaving(false); c.server.config.Plain.marks.IsEmpty() {
+		t.Error("a client that has waited for a second leaves no mark")
+	}
+}

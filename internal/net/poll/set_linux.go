@@ -160,14 +160,20 @@ func (s *Socket) HasUnacknowledged() bool {
 	return bytes > 0
 }
 
-// Delivery counts the bytes that have been written and acknowledged. It also reports whether some have been sent and not acknowledged.
+// Delivery counts the bytes that have been written and acknowledged. It also reports whether some that the peer has room for are not acknowledged.
 func (s *Socket) Delivery() (written, acknowledged uint64, isOnItsWay bool) {
 	queued, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ)
 	if queued > 0 {
 		unsent, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQNSD)
-		isOnItsWay = queued > unsent
+		isOnItsWay = queued > unsent || s.peerHasRoomFor(unsent)
 	}
 	return s.taken + uint64(len(s.unsent)), s.taken - min(s.taken, uint64(queued)), isOnItsWay
+}
+
+// peerHasRoomFor shows that bytes are unsent only because this machine drops them, by its firewall or for want of a route.
+func (s *Socket) peerHasRoomFor(unsent int) bool {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && int(info.Snd_wnd) >= min(unsent, int(info.Snd_mss))
 }
 
 // PeerHasEnded reports whether the peer will send no more, even if its input has yet to be read.

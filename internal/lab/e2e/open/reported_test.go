@@ -100,3 +100,15 @@ func TestUnrecordedFlush(t *testing.T) {
 	known.Sometimes(t, 3402, showed)
 	play(t, "unrecorded-flush")
 }
+
+// B3668.
+func TestFirewallHidesALostReply(t *testing.T) {
+	beginReported(t)
+	play(t, "firewall-hides-a-lost-reply")
+}
+
+// B3669.
+func TestWriteBehindAPopRunsTwice(t *testing.T) {
+	beginReported(t)
+	play(t, "write-behind-a-pop-runs-twice")
+}
