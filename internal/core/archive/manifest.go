@@ -71,6 +71,8 @@ type Piece struct {
 type Unlisted struct {
 	History History `json:"history"`
 	Pieces  []Piece `json:"pieces,omitempty"`
+	// Led are the groups whose logs the node ships.
+	Led []placement.GroupID `json:"led,omitempty"`
 }
 
 // A Run is the entries of one group that follow the index After, up to and including Last. Runs may overlap.
@@ -106,6 +108,8 @@ type Moment struct {
 	Mark  placement.Mark `json:"mark"`
 	Time  time.Time      `json:"time"`  // The cut has every write that was acknowledged before this.
 	Until time.Time      `json:"until"` // It has no write that was sent after this.
+	// Loose means that it may have a write to one group, and lack an earlier one to another. Before format level 13 that was so of all cuts, and none says so.
+	Loose bool `json:"loose,omitempty"`
 }
 
 // Serves reports whether the cut can stand for the state at a time.
@@ -142,8 +146,14 @@ type Manifest struct {
 	Sealer placement.SealerID `json:"sealer,omitempty"`
 	// Nodes are the addresses that the cluster's nodes had. They serve the same end.
 	Nodes []string `json:"nodes,omitempty"`
-	// Clients are their addresses for clients, at which a takeover asks whether they are gone.
+	// Fleet is the id of the machines that they ran on.
+	Fleet uint64 `json:"fleet,omitempty"`
+	// Lost are the nodes that recoveries had given up.
+	Lost []placement.NodeID `json:"lost,omitempty"`
+	// Clients are the nodes' addresses for clients, at which a takeover asks whether they are gone.
 	Clients []string `json:"clients,omitempty"`
+	// OtherSite is the id of the cluster's standby, which may come to serve the same clients.
+	OtherSite string `json:"other_site,omitempty"`
 
 	Pieces []Piece `json:"pieces,omitempty"`
 	Bases  []Base  `json:"bases,omitempty"`

@@ -2,6 +2,7 @@ package archiving
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ type Replicas func(placement.GroupID) *group.Group
 // A Shipper is one node's part in one history. It is for one goroutine at a time.
 type Shipper struct {
 	History archive.History
+	Process uint64 // This names the node's monotonic clock, and is never 0.
 	// bytesMax bounds the spool. The node's replicas together also keep so much more of their logs, at most.
 	bytesMax int64
 
@@ -54,6 +56,9 @@ type shipment struct {
 	need   Need
 	asked  placement.Mark // This is the mark of the poll that brought the need.
 	marked placement.Mark
+	// The group has kept the windows of these marks, and may be about to keep one more.
+	kept    recentMarks
+	keeping keeping
 	// proven is an index that was in the archive before this node last committed a mark. So its log must have that.
 	proven uint64
 
@@ -62,9 +67,9 @@ type shipment struct {
 	fromFounding bool
 }
 
-// NewShipper returns one that has heard nothing.
-func NewShipper(h archive.History, bytesMax int64) *Shipper {
-	return &Shipper{History: h, bytesMax: bytesMax, groups: map[placement.GroupID]*shipment{}}
+// NewShipper returns one that has heard nothing. The host draws its process at random.
+func NewShipper(h archive.History, process uint64, bytesMax int64) *Shipper {
+	return &Shipper{History: h, Process: process | 1, bytesMax: bytesMax, groups: map[placement.GroupID]*shipment{}}
 }
 
 func (s *Shipper) shipment(g placement.GroupID) *shipment {
@@ -108,18 +113,24 @@ func (s *Shipper) Marked(p *Poll, req *group.Request) {
 		return
 	}
 	sh := s.shipment(req.Group)
+	if term, _, _ := req.Logged(); term != 0 && sh.keeping == (keeping{p.Mark, term}) {
+		sh.kept = sh.kept.with(p.Mark)
+	}
 	if sh.marked = max(sh.marked, p.Mark); sh.asked == p.Mark {
 		sh.proven = sh.need.Index
 	}
 }
 
-// Report answers a poll, once its requests have ended or have taken long. The host should then Collect.
-func (s *Shipper) Report(p *Poll) *Report {
+// Report answers a poll that had come by heardAt, once its requests have ended or have taken long. The host should then Collect.
+func (s *Shipper) Report(p *Poll, heardAt, now time.Duration) *Report {
 	r := &Report{History: s.History, Pieces: slices.Clone(s.pieces), Bases: slices.Clone(s.bases), Forked: s.forked, Marked: map[placement.GroupID]placement.Mark{}}
 	if p.History != s.History {
 		return r
 	}
 	s.heard = max(s.heard, p.Mark)
+	if p.Asked != 0 {
+		r.Timing, r.Kept = Timing{s.Process, p.Asked, heardAt, now}, map[placement.GroupID][]placement.Mark{}
+	}
 	if p.Next == 0 && s.level.PoolsArchiveWork() {
 		r.Resumes = map[placement.GroupID]uint64{}
 	}
@@ -127,6 +138,9 @@ func (s *Shipper) Report(p *Poll) *Report {
 		sh := s.shipment(need.Group)
 		if sh.marked != 0 {
 			r.Marked[need.Group] = sh.marked
+		}
+		if sh.kept != nil && r.Kept != nil {
+			r.Kept[need.Group] = sh.kept
 		}
 		if r.Resumes != nil {
 			r.Resumes[need.Group] = sh.need.Resume
@@ -258,7 +272,20 @@ func (s *Shipper) Unlisted() archive.Unlisted {
 	for _, stored := range s.pieces {
 		u.Pieces = append(u.Pieces, stored.Piece)
 	}
+	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
+		if s.groups[id].cursor != 0 {
+			u.Led = append(u.Led, id)
+		}
+	}
 	return u
+}
+
+// IsPolled reports whether a sealer has said where pieces belong. Until then they only wait in the spool.
+func (s *Shipper) IsPolled() bool { return s.next != 0 }
+
+// Held returns how many pieces have been begun and not yet stored, and how many are stored and not listed.
+func (s *Shipper) Held() (unstored, unlisted int) {
+	return len(s.spool) + min(s.open.bytes, 1), len(s.pieces)
 }
 
 // A Freezing is a base that is to be written, in the folder of its From. The host ends its state.
