@@ -104,7 +104,7 @@ func explain(result *dispatch.Result) (why string, _ retry.Fate) {
 	cause, _ := errors.AsType[resp.ServerError](result.Err)
 	said := string(cause)
 	switch refusal := reply.RefusalOf(said); {
-	case result.Outcome == dispatch.Unknown && strings.HasPrefix(said, "UNCERTAIN this token"):
+	case result.Outcome == dispatch.Unknown && (strings.HasPrefix(said, "UNCERTAIN this token") || said == reply.Unrecorded):
 		return said, retry.Uncertain
 	case result.Outcome == dispatch.Unknown:
 		return errUncertain, retry.Uncertain

@@ -8,6 +8,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/access"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
+	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/security"
 )
@@ -112,7 +113,7 @@ func (k *call) answerOnceRecorded() {
 		l.soon(func() {
 			if err != nil {
 				k.text = k.text[:0]
-				k.Refuse("UNCERTAIN it has run, but this process cannot write that to its audit log; see its own log for why")
+				k.Refuse(reply.Unrecorded)
 			}
 			k.Answered(nil)
 		})

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/harrowgate/tappet/internal/base/arena"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/command/commandtest"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -61,6 +62,9 @@ func TestThreadsShareAScript(t *testing.T) {
 }
 
 func TestAShortScriptLeavesGoNoGarbage(t *testing.T) {
+	if arena.Checked {
+		t.Skip("this build's walks of the heap allocate")
+	}
 	st := newStore()
 	batch, overlay := st.batch(load(`local n, t = 0, {}
 		local function add(v) n = n + 1 t[n] = {name = KEYS[1] .. v} end
@@ -76,4 +80,9 @@ func TestAShortScriptLeavesGoNoGarbage(t *testing.T) {
 	if r.First().Int != 142 || allocations > 10 { // The race detector has some machines thrown away.
 		t.Errorf("it gave %+v, with %v allocations", r.First(), allocations)
 	}
+}
+
+func TestTheCheckedBuildWalksTheHeapAtEveryCall(t *testing.T) {
+	want := map[bool]string{true: "nil", false: "table"}[arena.Checked]
+	newStore().play(t, `local weak = setmetatable({}, {__mode = "v"}) local function fill() weak[1] = {} end fill() type(0) return type(weak[1]) -> `+want)
 }

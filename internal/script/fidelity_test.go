@@ -83,3 +83,11 @@ func TestALongChainOfPowersCompiles(t *testing.T) {
 	}
 	newStore().play(t, `local two = 2 return {2^1^two^3^-1^2, 2^3^unpack({2, 0}), 2^two^3^1} -> *3 2 512 256`)
 }
+
+// B3092.
+func TestAScriptFindsWhatIsLeftOfADebuggerAndCanAskForAGlobal(t *testing.T) {
+	newStore().play(t, `
+		return {select("#", redis.debug("seat", 1)), tostring(redis.breakpoint())} -> *2 0 false
+		return {type(rawget(_G, "cmsgpack")), type(rawget(_G, "KEYS")), type(rawget(_G, "absent")), type(rawget(_G, 1))} -> *4 table table nil nil
+		local before, kept = gcinfo(), ("x"):rep(500000) return {before >= 0, gcinfo() - before > 400} -> *2 1 1`)
+}

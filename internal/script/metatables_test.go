@@ -2,6 +2,8 @@ package script
 
 import (
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/base/arena"
 )
 
 func TestAWeakTableLosesOnlyGarbage(t *testing.T) {
@@ -55,6 +57,9 @@ func TestAnAssignmentCopiesItsTableAfterTheTargetsInBetween(t *testing.T) {
 }
 
 func TestAnAssignmentAllocatesNothing(t *testing.T) {
+	if arena.Checked {
+		t.Skip("this build's walks of the heap allocate")
+	}
 	st := newStore()
 	allocations := testing.AllocsPerRun(1, func() {
 		st.play(t, `local t, n = setmetatable({}, {}), 0 for i = 1, 50000 do n = n % 9 + 1 t[n] = i end return #t -> 9`)

@@ -22,6 +22,9 @@ var redisFunctions = lib.Functions{
 	"sha1hex": sha1hex, "log": writeLog, "setresp": setVersion, "acl_check_cmd": permits, "set_repl": setReplication,
 	// It is always a script's effects that are replicated, and always all of them.
 	"replicate_commands": func(lua.Call) lua.Value { return lua.True },
+	// These do something only in a debugger.
+	"debug":      func(c lua.Call) lua.Value { return c.Return() },
+	"breakpoint": func(lua.Call) lua.Value { return lua.False },
 }
 
 func vmOf(c lua.Call) *vm { return c.Host.(*vm) }

@@ -1,9 +1,13 @@
-# B3089: a branch that is not taken fails a script
+# B3089: a branch that was not taken failed a script
 
-This bug is open. No fix has been tried.
+**How it showed.** A model that tested scripts showed it on release 1.2.0. A script that read one short undeclared key always got the error about 4 MiB, because the home also borrowed a large key of a branch that the script did not take.
 
-**How it shows.** A model that tested scripts showed it on release 1.2.0. A script that reads one short undeclared key always gets the error about 4 MiB, because the home also borrows a large key of a branch that the script does not take.
+**Cause.** A run goes on past the first key that it lacks, as if that were absent, so that one round can borrow most of what it needs. The keys that it then comes to were treated as needed. So such a key also failed the script if it was a feed's stream, was crowded, or lay in a group that was down.
 
-**Cause.** The home also borrows the keys that an earlier run came to while it lacked others.
+**Fix.** Those keys are now marked as [guesses](../../internal/core/command/guesses.go). If a lender refuses, or only guesses have been missing for 700 ms, the request drops the guesses of that lender and starts again. It borrows a dropped key only once a run comes to it first.
 
-**Test.** Its script is marked in [reported_test.go](../../internal/lab/e2e/open/reported_test.go).
+The tester suggested borrowing only the first key of each round from then on. That would have put a script with over 64 undeclared keys past the limit on rounds, wherever they lay. It can still happen if over 64 of them lie in the very group that refused, since a refusal does not say which key was too large.
+
+**Cost.** Such a script takes one more round, and its lender has first weighed the large key in vain. Other scripts pay nothing.
+
+**Test.** `group.TestAScriptDoesNotFailForAKeyOfABranchThatItDoesNotTake`.

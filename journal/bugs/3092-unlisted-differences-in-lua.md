@@ -1,9 +1,11 @@
-# B3092: scripts lack some names that Valkey has
+# B3092: scripts lacked some names that Valkey has
 
-This bug is open. No fix has been tried.
+**How it showed.** A model that tested scripts showed it on release 1.2.0. `redis.debug`, `redis.breakpoint`, `gcinfo` and `string.dump` were missing, and `rawget(_G, name)` found nothing. The manual listed none of these.
 
-**How it shows.** A model that tested scripts showed it on release 1.2.0. `redis.debug`, `redis.breakpoint`, `gcinfo` and `string.dump` are missing, and `rawget(_G, name)` finds nothing. The manual lists none of these.
+**Cause.** The functions were never written. `_G` is an empty table whose metatable finds the globals, which `rawget` passes by.
 
-**Cause.** They were never written.
+**Fix.** The first two do what they do in Valkey outside its debugger, which is nothing. `gcinfo` gives the run's own count of its memory, and `rawget` looks through `_G`.
 
-**Test.** Its script is marked in [reported_test.go](../../internal/lab/e2e/open/reported_test.go).
+`string.dump` is still missing, and the manual now lists it beside `loadstring`. Its result is the bytecode of another interpreter, which no script could load, here or in Valkey. The script that found this passes over a difference that the manual lists.
+
+**Test.** `script.TestAScriptFindsWhatIsLeftOfADebuggerAndCanAskForAGlobal`.

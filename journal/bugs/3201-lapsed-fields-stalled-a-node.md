@@ -11,7 +11,7 @@ A lender now refuses a hash with too many fields by their count, declines if the
 
 **What else we weighed.** The tester suggested answering `TRYAGAIN`, which would have left the hash unreadable for minutes. Rebuilding the hash from its live fields needs the same search, and then a large entry.
 
-**What is left.** No request can stall the node in this way. But until reaping has caught up, a write across groups to such a hash gets `TRYAGAIN`.
+**What is left.** No request can stall the node in this way. A write across groups to such a hash got `TRYAGAIN` until reaping had caught up, which is [B3762](3762-a-hash-was-not-lent-until-it-was-reaped.md).
 And by arithmetic, a read of all its fields is still refused if over 120,000 have lapsed and over about 10,000 are left.
 
 **Test.** `group.TestAHashWhoseFieldsLapseTogetherIsReadAtTheCostOfTheRest`. `command.TestFieldsAgreeWithAModel` checks the search on small hashes.

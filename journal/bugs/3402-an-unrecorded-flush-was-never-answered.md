@@ -6,6 +6,7 @@ A model that tried to break the fix of [B3083](3083-a-flush-had-no-audit-line.md
 
 **Fix.** A first attempt gets `ERR` before it runs, if the log is known to be failing. We cannot say that of a repeat, whose first attempt may have run.
 
-**What is still open.** If the flush's own line is the first that cannot be written, its forwarder still waits until the log is mended, or its patience ends.
+**Second fix.** If the flush's own line was the first that could not be written, its forwarder still repeated it until the log was mended. That one `UNCERTAIN` says that the request has run, so no repeat can learn more. A forwarder and the Go client now pass it on at once.
+The cost is that a log which takes over 1.8 s to sync gives the admin that error, where a repeat might have got `OK`.
 
-**Test.** `front.TestAFlushThatCannotBeRecordedIsNotAcknowledged`.
+**Test.** `front.TestAFlushThatCannotBeRecordedIsNotAcknowledged`, and a row of `retry.TestWhatEachErrorLeadsTo`.

@@ -61,11 +61,13 @@ type Batch struct {
 	loadedBytes int   // See CountLoaded.
 	flags       Flags // Those of all the rows together.
 	begun       bool  // It has been run before.
-	toBeFetched bool  // Its reply will reach its sender only through its retry record.
-	leftTrail   bool  // See RecordsOnlyTrails.
-	judgment    judgment
-	blocks      bool // One of the commands asks to block.
-	rows        []*Row
+
+	assumedCatalog string // See Runner.FindSlot.
+	toBeFetched    bool   // Its reply will reach its sender only through its retry record.
+	leftTrail      bool   // See RecordsOnlyTrails.
+	judgment       judgment
+	blocks         bool // One of the commands asks to block.
+	rows           []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
 	args []byte

@@ -22,6 +22,7 @@ type Borrowing struct {
 	keys     []*wantedKey
 	byName   map[string]*wantedKey
 	declared map[uint16]bool              // These are the slots of the keys that a batch with scripts names.
+	dropped  map[string]bool              // See DropGuesses.
 	moved    map[uint16]placement.GroupID // What lenders have said of slots that the home's table has wrong.
 
 	parts      []*part
@@ -46,6 +47,8 @@ type wantedKey struct {
 	slot  uint16
 	whole bool  // Some command may read its value.
 	part  *part // It is nil if the home has the key.
+
+	guessed bool // See Strays.
 
 	// The lender has said these.
 	mark uint64
@@ -125,13 +128,13 @@ const (
 )
 
 // Widen adds a round to the attempt, for the keys that Runner.Strays has returned. It reports what Plan does.
-func (b *Borrowing) Widen(strays [][]byte, table *placement.SlotTable, home *kv.Overlay) bool {
+func (b *Borrowing) Widen(strays Strays, table *placement.SlotTable, home *kv.Overlay) bool {
 	if b.rounds++; b.rounds == roundsMax {
 		b.refuse(errTooManyRounds)
 		return true
 	}
 	known := len(b.keys)
-	b.want(strays, true)
+	b.wantStrays(strays)
 	return b.shareOut(b.keys[known:], table, home)
 }
 
@@ -336,6 +339,9 @@ func (x *Runner) runAcross(r *Reply) {
 	}
 	if shares = shares && c.halt == OK; shares {
 		b.cargo.open, b.cargo.lendersTold, b.cargo.returned = true, c.lendersTold, b.returnWeight
+	}
+	if c.told && c.halt == OK {
+		b.noteTold(c.latestTold())
 	}
 	if wrote || shares {
 		c.draft.Cross(kv.LedgerItem{}) // So the draft has a change, and gets its retry record, even if all its writes were to borrowed keys.

@@ -39,11 +39,12 @@ type Call struct {
 	outbox outbox
 
 	lending
-	wary   bool  // Some key may be lent, or lie outside the batch's slot.
-	halt   Error // If this is not OK, the batch cannot run yet.
-	met    *Lock // This goes with Locked.
-	strays [][]byte
-	giving int64 // See gives.
+	wary       bool  // Some key may be lent, or lie outside the batch's slot.
+	halt       Error // If this is not OK, the batch cannot run yet.
+	met        *Lock // This goes with Locked.
+	strays     [][]byte
+	sureStrays int   // See Strays.
+	giving     int64 // See gives.
 
 	// One of these lies behind the Tx. Only commands about the whole group use it.
 	state *kv.State

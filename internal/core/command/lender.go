@@ -68,12 +68,15 @@ func lend(c *Call, _ [][]byte) error {
 	var s showing
 	show := func() { body, s = c.show(l.keys, whole, t) }
 	if made != nil && c.Writable() {
-		c.HoldingFields(show)
+		c.HoldingFields(made.stamp, show)
 	} else {
 		show()
 	}
 	switch {
 	case s.tooSlow:
+		if made == nil && letter.Kind == Lend { // The next attempt then has less to search.
+			c.reapOwed(l.keys)
+		}
 		c.Reply.Letter = letter.Answer(Declined, nil)
 	case s.weight > lentBytesMax:
 		c.Reply.Letter = letter.Answer(Refused, []byte(errLendsTooMuch))
@@ -158,6 +161,9 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 	}
 	for _, k := range wanted.keys {
 		if claim := c.claimOn(k.key); claim != nil && wanted.age.givesWay(c.wall) {
+			return claim
+		}
+		if claim := c.openClaim(string(k.key)); claim != nil && mindsGates && wanted.age < wokenAge { // Its borrower may take from the key.
 			return claim
 		}
 		if l := c.loans.byKey[string(k.key)]; c.binds(l) && (oldest == nil || l.age < oldest.age) {

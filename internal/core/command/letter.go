@@ -12,6 +12,7 @@ import (
 //	letter.go    what the groups' leaders say to each other
 //	borrower.go  the home's side: what to ask for, and what to give back
 //	sharing.go   how several batches of one home use one loan
+//	guesses.go   which of a script's undeclared keys it may not need
 //	lender.go    the other side
 //	returns.go   how the lender takes its keys back
 //	lives.go     how expiries travel

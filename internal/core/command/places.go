@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -144,10 +145,11 @@ func (c *Call) noteStrays(keys [][]byte) {
 			c.strays, c.wary = append(c.strays, bytes.Clone(key)), true
 		}
 	}
+	c.sureStrays = cmp.Or(c.sureStrays, len(c.strays))
 }
 
-// Strays returns the keys that the latest batch has used without naming them, if it was Lacking. Some may come more than once.
-func (x *Runner) Strays() [][]byte { return x.call.strays }
+// Strays returns those of the latest batch, if it was Lacking.
+func (x *Runner) Strays() Strays { return Strays{x.call.strays, x.call.sureStrays} }
 
 func (c *Call) lack() {
 	if c.halt == OK {

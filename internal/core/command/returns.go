@@ -58,7 +58,7 @@ func takeBack(c *Call, _ [][]byte) error {
 			}
 		}
 	}
-	c.WithoutGrowth(func() { c.HoldingFields(replayAll) })
+	c.WithoutGrowth(func() { c.HoldingFields(0, replayAll) }) // The loans began at different times. See forgetLapsed.
 	c.forgetWritten()
 	var keys [][]byte
 	for _, l := range ended {
@@ -121,6 +121,9 @@ func (c *Call) replay(e kv.Effect, ranBy time.Duration, retimed map[string]int64
 	case kv.Remove:
 		tx.Delete(e.Key)
 	case kv.PutElement:
+		if v, _, _ := tx.Get(e.Key); v.Timed {
+			forgetLapsed(tx.Fields(e.Key), e.Name, c.loans.byKey[string(e.Key)].stamp)
+		}
 		tx.Elements(e.Key).Put(e.Name, e.Value)
 	case kv.RemoveElement:
 		tx.Elements(e.Key).Remove(e.Name)

@@ -74,21 +74,12 @@ func (x *Runner) Run(d *kv.Draft, b *Batch, clocks Clocks, r *Reply) {
 	}
 }
 
-// RunStateless answers a batch that looks at no data. It needs no leader.
-// A script that has drawn a number ends as NeedsSlot even if it has used no key. The seed cannot go with it, so no draw may count here.
-func (x *Runner) RunStateless(b *Batch, now time.Time, r *Reply) {
-	x.call = Call{Batch: b, clock: clock{wall: now.UnixMilli(), micros: now.UnixMicro(), disputed: x.call.disputed}}
-	if x.run(r); b.seed != 0 {
-		r.refuse(NeedsSlot)
-	}
-}
-
 // begin reports whether the batch may run.
 func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.work, x.call.clearing = work{}, clearing{}
 	x.call.Tx, x.call.Batch, x.call.original.large, x.call.unbounded, x.call.clearing.pause = tx, b, nil, b.flags&Lends != 0, x.pause
 	tx.TakeEffort(1) // What has been done since the last batch is not this one's.
-	x.call.halt, x.call.lackedTime, x.call.strays = OK, false, nil
+	x.call.halt, x.call.lackedTime, x.call.strays, x.call.sureStrays = OK, false, nil, 0
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
 	x.call.onlyReads, x.call.lookups = false, Lookups{}

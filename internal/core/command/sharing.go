@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,9 +28,9 @@ type cargo struct {
 	asked    int // So much counts towards cargoBytesMax.
 
 	// These are about the batch's latest run.
-	open        bool // It has left its copies in the overlay, for the others.
-	lendersTold int64
-	returned    int // So much counts towards cargoBytesMax.
+	open        bool  // It has left its copies in the overlay, for the others.
+	lendersTold int64 // This is the latest TIME that the copies' slots will keep.
+	returned    int   // So much counts towards cargoBytesMax.
 }
 
 // MayShare reports whether a batch that is about to ask for its keys could do so with others.
@@ -125,6 +126,13 @@ func (b *Borrowing) Ride(front *Borrowing, logTime time.Duration) {
 		for _, k := range p.keys {
 			k.expiry = front.shared(k.name).expiry
 		}
+	}
+}
+
+// noteTold is for the TIME of a batch that has run. The lenders will keep it, but the next rider cannot wait to hear that from them.
+func (b *Borrowing) noteTold(micros int64) {
+	if cargo := cmp.Or(b.front, b).cargo; cargo != nil {
+		cargo.lendersTold = max(cargo.lendersTold, micros)
 	}
 }
 

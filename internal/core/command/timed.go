@@ -3,6 +3,7 @@ package command
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/wire"
@@ -156,15 +157,15 @@ func decodeFieldLives(d *wire.Decoder) (all []fieldLife) {
 // lentReapMax is how many lapsed fields a lender reaps for one attempt.
 const lentReapMax = 4096
 
-// lagsInReaping reports whether some hash among the keys has more lapsed fields than one attempt can reap.
+// lagsInReaping reports whether some hash among the keys owes a feed more lapsed fields than one attempt can reap.
 func (c *Call) lagsInReaping(keys []lentKey) bool {
 	return slices.ContainsFunc(keys, func(k lentKey) bool {
 		v, _, _ := c.In(k.slot).Get(k.key)
-		return v.Timed && c.In(k.slot).Fields(k.key).Lapsed() > lentReapMax
+		return v.Timed && c.In(k.slot).Declarations().Covering(k.key) > 0 && c.In(k.slot).Fields(k.key).Lapsed() > lentReapMax
 	})
 }
 
-// reapFields comes before a hash is lent, so that the lender stores just what the home has seen. It reports whether none is left.
+// reapFields comes before a hash is lent. It reports whether the Return will owe nothing to a feed, and the entry has room for the loan.
 func (c *Call) reapFields(tx kv.Tx, key []byte) (all bool) {
 	reaped := tx.Fields(key).Reap(lentReapMax)
 	if reaped == 0 {
@@ -173,7 +174,14 @@ func (c *Call) reapFields(tx kv.Tx, key []byte) (all bool) {
 	c.steps += reaped * 3 * changeSteps
 	c.watched.forget(tx.Slot(), key) // A ticket counts the lapsed fields, and would now pass for one from before they lapsed.
 	c.peeked.forget(tx.Slot(), key)
-	return tx.Fields(key).Lapsed() == 0 && c.Written() < lentBytesMax/2
+	return (tx.Declarations().Covering(key) == 0 || tx.Fields(key).Lapsed() == 0) && c.Written() < lentBytesMax/2
+}
+
+// forgetLapsed is for a field that a Return stores. If it had lapsed when it was lent, the home took it for a new one, with no expiry.
+func forgetLapsed(fields kv.Fields, name []byte, lentAt time.Duration) {
+	if expiry, _ := fields.Expiry(name); expiry <= lentAt.Milliseconds() {
+		fields.Expire(name, kv.Never)
+	}
 }
 
 // fillFields is fillCollection for a hash whose fields have lives.

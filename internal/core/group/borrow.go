@@ -7,6 +7,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/membership"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -20,6 +21,8 @@ const (
 	resendAfter = 50 * time.Millisecond // It doubles each time.
 	peeksMax    = 2                     // A read whose keys have changed so often borrows them.
 	attemptsMax = 1 << 13
+	// guessesTimeMax is how long a script waits for a lender of keys that it may not need. It leaves time to do without them.
+	guessesTimeMax = 700 * time.Millisecond
 	// borrowedBytesMax bounds what lenders have sent to one leader's requests that have yet to run.
 	borrowedBytesMax = 32 << 20
 )
@@ -47,7 +50,7 @@ type attempt struct {
 	convoy          *convoy
 	alone           bool   // It joins none.
 	hurriedIn       *reign // It is set if the read borrows with peeks to spare.
-	began           time.Duration
+	began, askedAt  time.Duration
 	bytes           int // This is its part of the reign's borrowedBytes.
 	resendAt, pause time.Duration
 }
@@ -67,10 +70,12 @@ type borrower struct {
 	borrowedBytes int
 	outcomes      []*delivery   // They are in order of stamp.
 	unsent        int           // So many of the last have yet to be committed.
-	claims        []*claim      // They are in the order in which they lapse.
+	claims        []*claim      // Some may have ended.
 	retryAt       time.Duration // A declined attempt starts again then, unless this is 0.
 	judgeAt       time.Duration // A request that lingers must give up then, unless this is 0.
 	inTouchAt     int           // The latest tick in which the leader was seen to reach a majority.
+
+	silentSince map[placement.GroupID]time.Duration // No letter has come from these groups since a claim began to wait for them.
 }
 
 func (g *Group) nextAttempt() command.Attempt {
@@ -153,7 +158,7 @@ func (g *Group) borrow(req *Request) {
 		g.answer(req, Busy)
 	case req.attempt != nil && req.Borrowing.Rides(): // It needs a key that it has not named.
 		g.startAlone(req.attempt)
-	case len(strays) > 0 && !g.widen(req, strays):
+	case len(strays.Keys) > 0 && !g.widen(req, strays):
 		g.rest(req.attempt)
 	case req.Borrowing.Complete():
 		if g.spend(req.Took); g.reign.overranAt == g.host.Now() { // It may have used up the turn by itself, and would do so every time.
@@ -170,7 +175,7 @@ func (g *Group) borrow(req *Request) {
 }
 
 // widen adds the keys that a script has used without naming them. It reports false if some are between groups.
-func (g *Group) widen(req *Request, strays [][]byte) bool {
+func (g *Group) widen(req *Request, strays command.Strays) bool {
 	if req.store != nil && !req.Spans() {
 		req.store.strayed = req
 	}
@@ -188,7 +193,7 @@ func (g *Group) inTouch() bool {
 
 func (g *Group) beginAsking(a *attempt, s stage) {
 	g.advance(a, s)
-	a.pause = resendAfter
+	a.askedAt, a.pause = g.host.Now(), resendAfter
 	g.post(g.ask(a)...)
 }
 
@@ -204,7 +209,9 @@ func (g *Group) ask(a *attempt) []*command.Letter {
 func (g *Group) hear(a *attempt, answer *command.Letter) {
 	req, b := a.Request, a.Borrowing
 	if req.resumedAt = g.host.Now(); answer.Kind == command.Crowded {
-		g.answer(req, Contended)
+		if !g.retryWithoutGuesses(a) {
+			g.answer(req, Contended)
+		}
 		return
 	}
 	switch agreed := b.Hear(answer, g.logTime()); {
@@ -218,6 +225,7 @@ func (g *Group) hear(a *attempt, answer *command.Letter) {
 		g.restDeclined(a)
 	case b.Overloaded():
 		g.unload(a)
+	case b.Refused() && g.retryWithoutGuesses(a):
 	case g.reign.borrowedBytes > borrowedBytesMax:
 		g.rest(a)
 	case !b.Complete():
@@ -232,6 +240,16 @@ func (g *Group) hear(a *attempt, answer *command.Letter) {
 		g.advance(a, ready)
 		g.resume(req)
 	}
+}
+
+// retryWithoutGuesses reports whether the attempt had asked for keys that its script may not need. If so, it starts again without them.
+func (g *Group) retryWithoutGuesses(a *attempt) bool {
+	dropped := a.stage == asking && a.Borrowing.DropGuesses()
+	if dropped {
+		g.abandon(a)
+		g.resume(a.Request)
+	}
+	return dropped
 }
 
 // rechecks is for a request that spans slots, and whose reply its home has confirmed. It reports whether that is not yet enough.
@@ -272,6 +290,7 @@ func (g *Group) tickAttempts() {
 			if a.convoy.since+tripTimeMax <= now {
 				g.disband(a.convoy)
 			}
+		case a.askedAt+guessesTimeMax <= now && a.Borrowing.AwaitsOnlyGuesses() && g.retryWithoutGuesses(a):
 		case a.resendAt <= now:
 			g.repost(g.ask(a)...)
 		}

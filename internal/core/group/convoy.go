@@ -182,7 +182,7 @@ func (g *Group) runRiders(front *attempt, outcome *command.Outcome) {
 		if r.blocked.nextStirred(r.runner.Claimed) != nil { // Those that have been woken come first, so the rest take the next trip.
 			break
 		}
-		if !c.lacks(a) {
+		if !c.lacks(a) && a.Borrowing.StillOwn(r.overlay) { // Otherwise it would plan anew, and follow this convoy for a second time.
 			took += g.ride(a, front)
 		}
 	}

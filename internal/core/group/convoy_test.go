@@ -231,3 +231,25 @@ func TestAConvoyPassesNoBlockedClient(t *testing.T) {
 		w.endsClean()
 	}
 }
+
+// B3760.
+func TestARiderWhoseOwnKeyMovesToALenderFollowsOnlyOnce(t *testing.T) {
+	w := newTrio(t)
+	crowd := w.gather(adding(0), adding(1), batchOf("incr b; incr f; incr c"), batchOf("incr b; incr f; incr c"))
+	first := w.kept
+	w.kept = nil
+	w.deliver(first...)
+	w.settle()
+	w.move("f", w.B, w.C)
+	crowd = append(crowd, w.sendBatch(adding(2)))
+	second := w.kept
+	w.kept = nil
+	w.deliver(second...)
+	w.settle()
+	crowd = append(crowd, w.sendBatch(adding(3)))
+	w.pass(tripTimeMax + 2*consensus.TickInterval)
+	w.release()
+	w.endsClean()
+	w.B.ended(Done, crowd...)
+	w.play("mget b f c", "['2' '2' '6']")
+}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestAMoveTakesNothingIfItsClientHasGoneWhileItBorrowed(t *testing.T) {
@@ -145,18 +144,76 @@ func TestAPopBehindManyMovesWaitsForTheirSilentLenderOnlyOnce(t *testing.T) {
 	pop := w.send("blpop b 0")
 	w.keep(command.Lend)
 	w.play("rpush b job", "1")
-	w.pass(2 * command.GiveWayMax)
+	w.pass(5 * time.Second)
 	w.replied(pop, "['b' 'job']")
+
+	w.send("blmove b c left right 0")
+	pop = w.send("blpop b 0")
+	w.play("rpush b next", "1")
+	w.pass(2 * command.GiveWayMax)
+	w.replied(pop, "['b' 'next']")
 }
 
+// B1360.
 func TestAWokenMoveKeepsItsItemThroughASlowLoan(t *testing.T) {
-	known.Bug(t, 1360, "was overtaken")
+	for later, want := range map[string]string{"blpop b 0.1": "nil", "lpop b": "nil", "del b": "0", "lmpop 2 d b left": "nil", "lmpop 2 b d left": "nil"} {
+		w := newTrio(t)
+		move, younger := w.send("blmove b c left right 0"), w.send("blpop b 0")
+		w.keeps = func(l *command.Letter) bool { return l.Kind == command.Granted && l.From == 2 }
+		w.play("rpush b job", "1")
+		w.pass(100 * time.Millisecond)
+		req := w.send(later)
+		w.pass(1200 * time.Millisecond)
+		w.waiting(younger, req)
+		w.release()
+		w.pass(200 * time.Millisecond)
+		w.replied(move, "'job'")
+		w.replied(req, want)
+		w.waiting(younger)
+	}
+}
+
+func TestAWokenMoveKeepsItsItemWhileItsTargetIsLentForLong(t *testing.T) {
 	w := newTrio(t)
-	move, younger := w.send("blmove b c left right 0"), w.send("blpop b 0")
-	w.keep(command.Granted)
-	w.play("rpush b job", "1")
+	move, younger := w.send("blmove c {c}taken left right 0"), w.send("blpop c 0")
+	w.keep(command.Return)
+	w.play("incr b; rpush {c}taken old", "[1 1]", "rpush c job", "1")
 	w.pass(time.Second)
 	w.release()
-	w.B.expect(younger.Outcome == 0, "the oldest blocked client was overtaken")
 	w.replied(move, "'job'")
+	w.waiting(younger)
+}
+
+func TestASlowMoveHoldsUpNoPushAndNoRead(t *testing.T) {
+	w := newTrio(t)
+	move := w.send("blmove b c left right 0")
+	w.keep(command.Granted)
+	w.play("rpush b job", "1")
+	w.pass(600 * time.Millisecond)
+	w.play("rpush b next", "2", "llen b", "2", "expire b 100", "1")
+	w.release()
+	w.replied(move, "'job'")
+}
+
+func TestAMoveKeepsItsTurnFromTryToTryThroughAFailover(t *testing.T) {
+	w := newTrio(t)
+	began := w.B.now
+	try := func() *Request {
+		b := batchOf("blmove b c left right 0")
+		b.Blocking = command.Blocking{InTries: true, Elapsed: w.B.now - began, TryUntil: time.Minute}
+		return w.sendBatch(b)
+	}
+	move, younger := try(), w.send("blpop b 0")
+	w.keep(command.Lend)
+	w.play("rpush b job", "1")
+	for range 40 {
+		ended := move.Outcome == Contended
+		if w.pass(100 * time.Millisecond); ended {
+			move = try()
+		}
+	}
+	w.release()
+	w.pass(100 * time.Millisecond)
+	w.replied(move, "'job'")
+	w.waiting(younger)
 }

@@ -184,3 +184,29 @@ func TestAHashWhoseFieldsLapseTogetherIsReadAtTheCostOfTheRest(t *testing.T) {
 	w.play("get b; hget c lasting; hlen c", "[nil '1' 2]")
 	w.C.expect(w.C.overran-before < 10*time.Millisecond, "the lender worked for %v", w.C.overran-before)
 }
+
+// B3762.
+func TestAHashIsLentBeforeItsLapsedFieldsAreReaped(t *testing.T) {
+	w := newTrio(t)
+	w.play("hset c lasting 1", "1", "hsetex c px 400 fields 1 later 2", "1")
+	for from := 0; from < 140_000; from += 2000 {
+		text := []byte("hsetex c px 100 fields 2000")
+		for i := range 2000 {
+			text = fmt.Appendf(text, " %d 1", from+i)
+		}
+		w.play(string(text), "1")
+		w.forgetMessages()
+	}
+	w.pass(140 * time.Millisecond)
+
+	w.keep(command.Granted)
+	write := w.send("incr b; hlen c; hdel c lasting; hincrby c 99999 5; hincrby c later 1; hsetex c px 90000 fields 1 99998 new")
+	w.B.expect(len(w.sent(command.Declined)) == 0, "the lender declined")
+	w.kept = nil // The home must ask again, and be shown the fields that were there when the loan began.
+	w.pass(400 * time.Millisecond)
+	w.kept = w.kept[len(w.kept)-1:]
+	w.release()
+	w.replied(write, "[1 2 1 5 3 1]")
+	w.pass(300 * time.Millisecond)
+	w.play("hgetall c", "…", "hmget c lasting later 99999 99998 99997", "[nil nil '5' 'new' nil]", "hlen c", "2", "httl c fields 1 99999", "[-1]")
+}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,5 +155,84 @@ func TestACrowdOnThreeKeysNeitherDeadlocksNorStarves(t *testing.T) {
 			w.forgetMessages()
 		}
 		w.endsClean()
+	}
+}
+
+// cached is a script that looks at a second key only if it finds nothing in the first.
+type cached struct {
+	tellsTime
+	first, second string
+}
+
+func (s cached) Run(e *command.Eval, allowed time.Duration) (time.Duration, error) {
+	items, err := e.Call([][]byte{[]byte("get"), []byte(s.first)})
+	if err != nil {
+		return 0, err
+	} else if found := items.Next(); found.Kind == reply.Bulk {
+		return 0, e.Return(found)
+	}
+	return chain{commands: []string{"hlen " + s.second}}.Run(e, allowed)
+}
+
+// B3089.
+func TestAScriptDoesNotFailForAKeyOfABranchThatItDoesNotTake(t *testing.T) {
+	w := newTrio(t)
+	for i := range 5 {
+		w.play(fmt.Sprintf("hset g %d %s", i, strings.Repeat("x", 900<<10)), "1")
+	}
+	w.play("set c cached", "OK")
+	call := func(name, first, second string) *Request {
+		b := batchOf(name + " sha 1 b")
+		_ = b.Attach(cached{first: first, second: second})
+		req := w.sendBatch(b)
+		w.pass(200 * time.Millisecond) // To show so much uses up the lender's turn.
+		return req
+	}
+	for _, name := range []string{"evalsha", "evalsha_ro"} {
+		w.replied(call(name, "c", "g"), "'cached'")
+		w.replied(call(name, "k", "g"), "ERR a request across slots may read at most…")
+
+		w.keeps = func(l *command.Letter) bool { return l.To == 3 }
+		req := call(name, "c", "d")
+		w.pass(time.Second)
+		w.replied(req, "'cached'")
+		w.release()
+	}
+	w.endsClean()
+}
+
+// stamps is a script that pushes its TIME on the list c.
+type stamps struct{ tellsTime }
+
+func (stamps) Run(e *command.Eval, allowed time.Duration) (time.Duration, error) {
+	items, err := e.Call([][]byte{[]byte("time")})
+	if err != nil {
+		return 0, err
+	}
+	items.Next()
+	seconds := string(items.Next().Bytes)
+	return chain{commands: []string{fmt.Sprintf("rpush c %012s%06s", seconds, items.Next().Bytes)}}.Run(e, allowed)
+}
+
+// B3662.
+func TestARiderThatKeepsItsFirstTimeDoesNotGoBack(t *testing.T) {
+	for _, order := range [][]string{{"b c", "b"}, {"b c", "b c", "b"}} {
+		w := newTrio(t)
+		w.keep(command.Lend)
+		all := []*Request{w.send("incr b; llen c")} // The others gather behind this.
+		for _, keys := range order {
+			b := batchOf(fmt.Sprintf("evalsha sha %d %s", len(strings.Fields(keys)), keys))
+			_ = b.Attach(stamps{})
+			if all = append(all, w.sendBatch(b)); keys == "b" {
+				w.deliver(w.kept[len(w.kept)-1].Answer(command.Declined, nil))
+				w.kept = w.kept[:len(w.kept)-1]
+			}
+		}
+		w.pass(50 * time.Millisecond)
+		w.release()
+		w.endsClean()
+		w.B.ended(Done, all...)
+		times := strings.Fields(strings.Trim(shown(&w.send("lrange c 0 -1").Reply), "[]"))
+		w.B.expect(len(slices.Compact(slices.Clone(times))) == len(order) && slices.IsSorted(times), "with %q, the list has the times %v", order, times)
 	}
 }

@@ -27,6 +27,7 @@ type Draft struct {
 	reporting bool
 
 	holdsFields   bool
+	fieldsHeldAt  time.Duration // See Tx.HoldingFields.
 	withoutGrowth bool
 	savepoints    int
 	borrowed      []Origin // There is one for each effect that TakeBorrowed would return.

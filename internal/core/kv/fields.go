@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 	"iter"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/kv/tree"
 )
@@ -106,7 +107,10 @@ func (f Fields) First() int { return f.elements.Rank([]byte{indexEnd}) }
 func (f Fields) Expiry(name []byte) (expiry int64, lapsed bool) {
 	tx, c := f.elements.tx, f.elements.open()
 	expiry = tx.fieldClock().expiryOf(deadlineIn(&c, name))
-	return expiry, !tx.holdsFields() && tx.expired(expiry)
+	if tx.holdsFields() {
+		return expiry, tx.slot != Borrowed && expiry <= tx.draft.fieldsHeldAt.Milliseconds()
+	}
+	return expiry, tx.expired(expiry)
 }
 
 // Expire gives a stored field an expiry that is yet to come, or Never. A field must have none when its element is removed.
@@ -174,9 +178,10 @@ func (f Fields) All() iter.Seq[Field] {
 	}
 }
 
-// HoldingFields runs a function for which no field has lapsed. It is for keys that are lent, whose borrower has seen them all.
-func (tx Tx) HoldingFields(run func()) {
-	tx.draft.holdsFields = true
+// HoldingFields runs a function for which no field has lapsed since the given time. It is for keys that were lent then,
+// whose borrower has seen those fields. A hash does not vanish meanwhile for having only lapsed ones.
+func (tx Tx) HoldingFields(since time.Duration, run func()) {
+	tx.draft.holdsFields, tx.draft.fieldsHeldAt = true, since
 	run()
 	tx.draft.holdsFields = false
 	tx.draft.over.recent.forget()
@@ -188,9 +193,13 @@ func (tx Tx) holdsFields() bool {
 
 // lapsedBound returns a name that comes after those of the lapsed fields by deadline, and before the others.
 func (tx Tx) lapsedBound() (name [1 + deadlineBytes]byte) {
-	if !tx.holdsFields() {
-		binary.BigEndian.PutUint64(name[1:], tx.fieldClock().at(tx.Now().Milliseconds())+1)
+	now := tx.Now()
+	if tx.slot == Borrowed {
+		return name
+	} else if tx.holdsFields() {
+		now = tx.draft.fieldsHeldAt
 	}
+	binary.BigEndian.PutUint64(name[1:], tx.fieldClock().at(now.Milliseconds())+1)
 	return name
 }
 
@@ -218,6 +227,9 @@ func (tx Tx) allLapsed(v Value, changes *delta) bool {
 		return false
 	}
 	c := collectionOf(v, changes)
+	if tx.holdsFields() {
+		return !c.exceeds(0)
+	}
 	return !tx.liveExceeds(&c, 0)
 }
 

@@ -21,6 +21,7 @@ type layer struct {
 	chunk   []byte        // Keys and small values share allocations.
 	filled  []filledChunk // The oldest is first.
 	bytes   int64         // What the changes would take in a table.
+	copied  int64         // What their splices hold beyond that.
 }
 
 // A filledChunk can be used again once the change with this number has been trimmed.
@@ -54,7 +55,8 @@ type change struct {
 	number  int
 	hash    uint64
 	earlier links
-	bytes   int64
+	bytes   int32
+	copied  int32
 }
 
 const (
@@ -114,13 +116,23 @@ func (l *layer) add(in space, key []byte, h holding, at clock, bytes int) {
 	c.holding = h
 	c.value.Small = l.keep(h.value.Small)
 	c.space, c.key, c.stamp = in, l.keep(key), at.now
-	c.number, c.hash, c.bytes = l.last(), layerHash(in, key), int64(bytes)
-	l.bytes += c.bytes
+	c.number, c.hash, c.bytes = l.last(), layerHash(in, key), int32(bytes)
+	l.bytes += int64(bytes)
 	if len(l.changes) > len(l.chains) {
 		l.rehash()
 	} else {
 		l.link(c)
 	}
+}
+
+// noteCopy is for a change that has just been added, and holds a copy of so many bytes that the state will not gain.
+func (l *layer) noteCopy(bytes int) {
+	l.at(l.last()).copied = int32(bytes)
+	l.copied += int64(bytes)
+}
+
+func (l *layer) uncharge(c *change) {
+	l.bytes, l.copied = l.bytes-int64(c.bytes), l.copied-int64(c.copied)
 }
 
 func (l *layer) rehash() {
@@ -166,7 +178,7 @@ func (l *layer) undo() change {
 	c := *l.at(l.last())
 	l.chain(c.hash).byKey, l.chain(uint64(c.space)).bySpace = c.earlier.byKey, c.earlier.bySpace
 	l.changes = slices.Delete(l.changes, len(l.changes)-1, len(l.changes))
-	l.bytes -= c.bytes
+	l.uncharge(&c)
 	return c
 }
 
@@ -183,7 +195,7 @@ func (l *layer) upTo(stamp time.Duration) []change {
 func (l *layer) trim(stamp time.Duration) {
 	n := len(l.upTo(stamp))
 	for i := range n {
-		l.bytes -= l.changes[i].bytes
+		l.uncharge(&l.changes[i])
 	}
 	l.dropped += n
 	clear(l.changes[:n])

@@ -78,13 +78,13 @@ func (o *Overlay) KeysWritten() int { return o.keys.last() + o.deadlines }
 // Empty reports whether all that was admitted has been applied.
 func (o *Overlay) Empty() bool { return o.stamped <= o.state.now }
 
-// Bytes is what the overlay would add to the state's Size, if it replaced nothing.
+// Bytes is what the overlay would add to the state's Size, if only its splices replaced anything.
 func (o *Overlay) Bytes() int64 { return o.keys.bytes + o.elements.bytes + o.retries.bytes }
 
 // Memory is about what the overlay itself takes.
 func (o *Overlay) Memory() (bytes int64) {
 	for _, l := range o.layers() {
-		bytes += l.bytes + changeOverheadBytes*int64(len(l.changes))
+		bytes += l.bytes + l.copied + changeOverheadBytes*int64(len(l.changes))
 	}
 	return bytes
 }

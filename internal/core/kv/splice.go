@@ -59,6 +59,7 @@ func (s *State) splice(e *Effect) {
 
 func (o *Overlay) splice(e Effect, at clock) {
 	h := o.find(e.Slot, e.Key)
-	v := e.spliced(h.value)
-	o.keys.add(space(e.Slot), e.Key, holding{value: v, expiry: h.expiry}, at, chargeFor(e.Key, v.Bytes()))
+	v, before := e.spliced(h.value), len(h.value.Bytes())
+	o.keys.add(space(e.Slot), e.Key, holding{value: v, expiry: h.expiry}, at, len(v.Bytes())-before)
+	o.keys.noteCopy(before)
 }

@@ -52,3 +52,30 @@ func TestASpliceChangesNoStringThatIsHeldElsewhere(t *testing.T) {
 		t.Error("a retry record has changed")
 	}
 }
+
+// B3761.
+func TestSplicesAreChargedWhatTheyAddToTheState(t *testing.T) {
+	const size, splices = 256 << 10, 120
+	s := New()
+	defer s.Close()
+	o, key, text := NewOverlay(s), []byte("bits"), make([]byte, size)
+	d := o.Draft(1)
+	d.Tx(0).Put(key, text, Never)
+	d.Admit()
+	s.Apply(o.Seal())
+	o.Trim()
+
+	d = o.Draft(2)
+	for i := range splices {
+		text = append(text, 1)
+		d.Tx(0).Splice(key, text, size+i, size+i+1)
+	}
+	d.Admit()
+	if o.Bytes() != splices || o.Memory() < splices*size {
+		t.Errorf("the overlay would add %d bytes, and takes %d", o.Bytes(), o.Memory())
+	}
+	s.Apply(o.Seal())
+	if o.Trim(); o.Bytes() != 0 || o.Memory() != 0 {
+		t.Errorf("an empty overlay would add %d bytes, and takes %d", o.Bytes(), o.Memory())
+	}
+}

@@ -27,6 +27,9 @@ const Uncertain = "UNCERTAIN"
 // Contended is the error for a request that has waited in vain for keys that are lent.
 const Contended = "TRYAGAIN a request across slots could not get its keys from another group in time, or still has this one's; nothing was done"
 
+// Unrecorded is the error for an admin's request that has run, and cannot be acknowledged. A repeat would get the same until the log is mended.
+const Unrecorded = "UNCERTAIN it has run, but a node cannot write that to its audit log; see the node's own log for why"
+
 // RefusalOf takes the text of an error.
 func RefusalOf(text string) Refusal {
 	code, _, _ := strings.Cut(text, " ")

@@ -49,11 +49,11 @@ func (c *Call) Refused(now time.Time, text string, budget Budget) Step {
 		return c.busy(now, contended, budget)
 	case refusal == reply.Final:
 		return Fail
-	case code == reply.Uncertain:
+	case code == reply.Uncertain && text != reply.Unrecorded:
 		c.Lost()
 		return Retry
 	}
-	c.Lost() // Nothing is promised about a code that we do not know.
+	c.Lost() // Nothing is promised about a code that we do not know, and no repeat mends an audit log.
 	return Fail
 }
 

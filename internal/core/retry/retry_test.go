@@ -41,6 +41,7 @@ func TestWhatEachErrorLeadsTo(t *testing.T) {
 		{write, false, false, "MOVED 1 a:1", Retry, false},
 		{write, true, false, "CLUSTERDOWN no leader", Retry, true},
 		{write, false, false, "UNCERTAIN the leader was lost", Retry, true},
+		{write, false, false, reply.Unrecorded, Fail, true}, // B3402.
 		{Terms{}, false, false, "UNCERTAIN the leader was lost", Retry, false},
 		{write, false, false, "OOM full", Fail, false},
 		{write, true, false, "OOM full", Fail, true},

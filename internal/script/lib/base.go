@@ -12,7 +12,7 @@ import (
 var baseFunctions = Functions{
 	"assert": assert, "error": raise, "pcall": pcall, "xpcall": xpcall,
 	"getmetatable": getMetatable, "setmetatable": setMetatable, "rawequal": rawEqual, "rawget": rawGet, "rawset": rawSet,
-	"select": selectArguments, "unpack": unpack, "tonumber": toNumber, "tostring": toString, "type": typeOf,
+	"select": selectArguments, "unpack": unpack, "tonumber": toNumber, "tostring": toString, "type": typeOf, "gcinfo": kilobytesInUse,
 }
 
 func assert(c lua.Call) lua.Value {
@@ -97,7 +97,7 @@ func setMetatable(c lua.Call) lua.Value {
 }
 
 func rawEqual(c lua.Call) lua.Value { return lua.Bool(c.RawEqual(c.Any(0), c.Any(1))) }
-func rawGet(c lua.Call) lua.Value   { return c.RawGet(c.Table(0), c.Any(1)) }
+func rawGet(c lua.Call) lua.Value   { return c.Stored(c.Table(0), c.Any(1)) }
 
 func rawSet(c lua.Call) lua.Value {
 	c.RawSet(c.Table(0), c.Any(1), c.Any(2))
@@ -203,3 +203,5 @@ func Show(m *lua.Machine, v lua.Value) lua.Value {
 }
 
 func typeOf(c lua.Call) lua.Value { return lua.String(c.Any(0).Type().String()) }
+
+func kilobytesInUse(c lua.Call) lua.Value { return lua.Int(c.HeapBytes() >> 10) }

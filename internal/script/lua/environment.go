@@ -43,11 +43,21 @@ func lackGlobal(c Call) Value {
 }
 
 func findGlobal(c Call) Value {
-	v := c.RawGet(c.env.globals, String(c.String(1)))
+	v := c.Stored(c.env.proxy, String(c.String(1)))
 	if v.IsNil() {
 		return lackGlobal(c)
-	} else if v.tag() == tagInput {
-		return c.inputs[v.input()]
+	}
+	return v
+}
+
+// Stored is RawGet for a table that may be _G, which a script must find to hold the globals.
+func (m *Machine) Stored(t *Table, key Value) Value {
+	if t != m.env.proxy {
+		return m.RawGet(t, key)
+	}
+	v := m.RawGet(m.env.globals, key)
+	if v.tag() == tagInput {
+		return m.inputs[v.input()]
 	}
 	return v
 }

@@ -39,6 +39,8 @@ type run struct {
 	walks   marking
 	names   Value // See Name.
 
+	checkedBytes int // See walkToCheck.
+
 	raising bool // A panic is under way, for the failure.
 	failure Failure
 	stopped error // A panic is under way, and ends the run.
@@ -46,7 +48,9 @@ type run struct {
 
 // NewMachine takes about 100 KiB.
 func NewMachine(host any) *Machine {
-	return &Machine{Host: host, pool: newPool(), meter: meter{clock: monotonic}}
+	m := &Machine{Host: host, pool: newPool()}
+	m.meter.clock = func() time.Duration { return monotonic() - m.meter.checking }
+	return m
 }
 
 // Run calls body, which may use the machine, and must do so within Try if a script's error is possible.

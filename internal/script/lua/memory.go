@@ -1,6 +1,11 @@
 package lua
 
-import "unsafe"
+import (
+	"math"
+	"unsafe"
+
+	"github.com/harrowgate/tappet/internal/base/arena"
+)
 
 // Go's collector frees a run's garbage, but cannot say how much of the heap is the run's. So the machine adds up what it
 // allocates, and whenever that could be too much, it walks through all that the run can still reach.
@@ -14,6 +19,8 @@ const (
 	leewayBytes = 2 << 20
 	// A string of up to shortStringBytes counts once for each place that holds it, since finding its copies would cost too much.
 	shortStringBytes = 24
+	// checkedBytesMax bounds what the checked build's extra walks of one run add up to. That is thousands of walks for most scripts.
+	checkedBytesMax = 32 << 20
 
 	valueBytes     = int(unsafe.Sizeof(Value{}))
 	entryBytes     = int(unsafe.Sizeof(entry{}) + 2*unsafe.Sizeof(uint32(0))) // That includes the index.
@@ -36,17 +43,37 @@ func (m *Machine) allocate(bytes int) {
 	}
 }
 
+// HeapBytes is about what the run has taken, with the garbage since the last walk.
+func (m *Machine) HeapBytes() int { return max(0, HeapBytesMax+m.debt) }
+
 // checkLimits may be called only when all that the run needs lies on its stacks, below their tops.
 func (m *Machine) checkLimits(fuel int) {
 	if m.fuel -= fuel; m.fuel < 0 || m.debt > 0 {
 		m.settle()
 	}
+	if arena.Checked && m.checkedBytes < checkedBytesMax {
+		m.walkToCheck()
+	}
 }
 
 func (m *Machine) settle() {
-	if m.Spend(0); m.debt <= 0 {
-		return
+	if m.Spend(0); m.debt > 0 {
+		m.debt = -max(HeapBytesMax-m.walkHeap(), leewayBytes)
 	}
+}
+
+// walkToCheck is for the checked build. A walk wipes whatever it does not reach, so any value that is in use but on no stack
+// then gives a wrong result, where otherwise it would do so only in a run that fills its heap at that very point. The run does not pay for it.
+func (m *Machine) walkToCheck() {
+	began, fuel := monotonic(), m.fuel
+	m.fuel = math.MaxInt
+	m.checkedBytes += m.walkHeap()
+	m.fuel = fuel
+	m.meter.checking += monotonic() - began
+}
+
+// walkHeap returns the size of the live data.
+func (m *Machine) walkHeap() (bytes int) {
 	m.walks++
 	w := walk{m: m, strings: map[Value]struct{}{}}
 	w.thread(&m.thread)
@@ -64,7 +91,7 @@ func (m *Machine) settle() {
 		w.prune(t)
 	}
 	m.pool.sweep(m.walks)
-	m.debt = -max(HeapBytesMax-w.bytes, leewayBytes)
+	return w.bytes
 }
 
 // A walk adds up the live data.

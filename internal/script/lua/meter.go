@@ -28,11 +28,12 @@ type meter struct {
 	startedAt, lappedAt, lookedAt time.Duration
 	stalls                        int           // So many stretches have been too long.
 	worked                        time.Duration // This is the time of the others.
+	checking                      time.Duration // The machine has spent so long in walkToCheck, which its clock leaves out.
 }
 
 func (t *meter) start(allowed time.Duration) {
 	now := t.clock()
-	*t = meter{clock: t.clock, allowed: allowed, left: allowed, startedAt: now, lappedAt: now, lookedAt: now}
+	*t = meter{clock: t.clock, checking: t.checking, allowed: allowed, left: allowed, startedAt: now, lappedAt: now, lookedAt: now}
 }
 
 // read ends a stretch, and returns how much of its time the run has used.

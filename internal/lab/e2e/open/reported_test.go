@@ -65,21 +65,21 @@ func TestLaterWriteWithoutEarlier(t *testing.T) {
 	play(t, "later-write-without-earlier")
 }
 
+// B3089.
 func TestBranchNotTakenFailsScript(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3089, showed)
 	play(t, "branch-not-taken-fails-script")
 }
 
+// B3090.
 func TestKeylessFunctionBorrows(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3090, showed)
 	play(t, "keyless-function-borrows")
 }
 
+// B3092.
 func TestUnlistedDifferences(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3092, showed)
 	play(t, "unlisted-differences")
 }
 
@@ -95,8 +95,8 @@ func TestUpgradeStopsSales(t *testing.T) {
 	play(t, "upgrade-stops-sales") // RELEASE must name a build of 1.2.0.
 }
 
+// B3402.
 func TestUnrecordedFlush(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3402, showed)
 	play(t, "unrecorded-flush")
 }
