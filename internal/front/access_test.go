@@ -312,3 +312,14 @@ func TestASubscriberCannotKeepTopicsThatItsNewLoginMayNotHave(t *testing.T) {
 	g.change("shop", "read-write &shop:*")
 	u.play("PING -> NOAUTH…")
 }
+
+// B3765.
+func TestALimitedUserSeesNoWordOfOthersErrors(t *testing.T) {
+	g := newGuardedRig(t, Config{}, map[string]string{"crm": "read-write ~{t}a"})
+	g.as("root").askRaw([]string{"EVAL", "return redis.error_reply('BANKRUPT ann')", "1", "{t}"})
+	for name, sees := range map[string]bool{"root": true, "crm": false} {
+		if info := fmt.Sprint(g.as(name).askAll([]string{"INFO", "errorstats"})); strings.Contains(info, "BANKRUPT") != sees {
+			t.Errorf("%s got %s", name, info)
+		}
+	}
+}

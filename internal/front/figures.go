@@ -87,7 +87,11 @@ func (t task) figuresInfo() string {
 	return fields
 }
 
+// errorsInfo shows nothing to a user with limits, since a code may be the first word of what another user's script has said.
 func (t task) errorsInfo() (fields string) {
+	if t.rights.Limits != nil {
+		return ""
+	}
 	errors := t.usageNow().Errors
 	for _, code := range slices.Sorted(maps.Keys(errors)) {
 		fields += fmt.Sprintf("errorstat_%s:count=%d ", code, errors[code])

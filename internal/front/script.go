@@ -147,7 +147,7 @@ func (c *conn) needsPreparing(b *command.Batch, keys int) bool {
 // seeksSlot reports whether it is the functions of a batch that names no key that decide its slot. A numbered database has only one.
 // A cluster address cannot relay a transaction.
 func (c *conn) seeksSlot(b *command.Batch) bool {
-	return b.CallsFunctions() && b.OnlyScriptsUseData() && b.Database() == 0 && (c.server.isPlain() || !b.Transaction)
+	return b.CallsFunctions() && b.OnlyScriptsUseData() && b.Database() == 0 && (c.server.isPlain() || c.loop.relay != nil && !b.Transaction)
 }
 
 // prepare compiles a call's scripts on a goroutine, while the connection runs nothing else. Scripts that declare no keys run

@@ -10,7 +10,7 @@
 The answer is recorded under the batch's token, as any failure is. A panic while a connection has its go closes that connection, and one in a task such as `SCAN` is answered with `UNCERTAIN`.
 The node logs "a request met a bug", with the stack.
 
-A panic still ends the process if it comes from applying an entry, or from a letter or a step of a handoff. Nodes write those themselves, and they change the state or the leader's locks, which no rollback mends.
+A panic in a letter or a step of a handoff is [B3763](3763-a-letter-that-panicked-ended-its-process.md). One still ends the process if it comes from applying an entry, which changes the state in a way that no rollback mends.
 To serve on from there could give wrong answers. The simulator and the tests of commands never recover, so that they still fail on a panic.
 
 **Tests.** `front.TestACommandThatPanicsIsUndoneWithItsRequest` and `TestAPanicOutsideTheStoreCostsOnlyItsConnection`.

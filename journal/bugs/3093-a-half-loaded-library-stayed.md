@@ -6,4 +6,4 @@
 
 **Fix.** The fix of [B2040](2040-old-functions-ran-after-new.md) had already mended it: no call runs a change before every group has it, and a node at which calls wait finishes it.
 
-**Tests.** `scripts.TestAChangeWhoseAddressDiesIsFinishedOrNeverSeen` and `scripts.TestAReadersCallHasAChangeFinished`.
+**Tests.** `scripts.TestAChangeWhoseAddressDiesIsFinishedOrNeverSeen` and `scripts.TestAReadersCallHasAChangeFinished`. The protocol also has a model and [a simulation](../simulating-libraries.md).

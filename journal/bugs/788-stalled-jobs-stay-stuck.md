@@ -32,7 +32,7 @@ On three real nodes, 150,000 `ZREM`s in one script went through with no election
 
 - To let the first run go on would save a second. But it uses the request's own memory and its connection's budget for replies, and both go back to the connection with the answer.
 - We first meant to give overtime to whatever goes on removing. But `ZINCRBY` in an endless loop does that, and its client would have got `UNCERTAIN` where it now gets a clear error.
-- The cost is that the group serves nobody for up to six seconds, and its other requests get `TRYAGAIN`.
+- The cost was that the group served nobody for up to six seconds, which [B3764](3764-one-script-stopped-its-group-for-six-seconds.md) cut to five, and its other requests get `TRYAGAIN`.
 
 The tests are `group.TestAScriptThatTakesOverASecondClearsItsBacklog`, which was the marked one and now waits for the copy, and `TestOvertimeLeavesNoTraceIfItsLeaderGoes`.
 

@@ -43,6 +43,7 @@ const (
 	LenderFull Error = 23 // It would add data to a group that has no room.
 
 	HushLapsed Error = 24
+	Spoilt     Error = 26 // The batch has panicked. Its draft must be discarded, and neither the runner nor the overlay may be used again.
 
 	ReplyForgotten Error = 4 // An earlier attempt took effect.
 	TokenReused    Error = 5
@@ -81,6 +82,7 @@ var errorTexts = map[Error]string{
 	Lacking:        "ERR a key has yet to be borrowed",
 	LenderFull:     "OOM a group of this request is at its memory limit",
 	HushLapsed:     "ERR the group has gone on with writes across slots",
+	Spoilt:         "ERR a message between nodes met a bug",
 	NeedsSlot:      "ERR the script needs a slot",
 }
 

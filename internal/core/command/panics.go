@@ -12,10 +12,10 @@ var reportPanic func(fault any)
 // It is for the init of a server's package. Without that, a panic still fails the simulator and the tests of commands.
 func SurvivePanics(report func(fault any)) { reportPanic = report }
 
-// survivePanic must be deferred. It leaves out letters and the steps of handoffs, which nodes send to each other.
-// Those also change the leader's own memory, such as its locks, and no rollback would mend that.
+// survivePanic must be deferred. Letters and the steps of handoffs also change the leader's own memory, such as its locks,
+// and no rollback would mend that. So they end as Spoilt.
 func (c *Call) survivePanic(start kv.Savepoint, r *Reply) {
-	if reportPanic == nil || c.Batch.flags&(Lends|HandsOff) != 0 {
+	if reportPanic == nil {
 		return
 	}
 	fault := recover()
@@ -23,6 +23,10 @@ func (c *Call) survivePanic(start kv.Savepoint, r *Reply) {
 		return
 	}
 	reportPanic(fault)
+	if c.Batch.flags&(Lends|HandsOff) != 0 {
+		c.halt = Spoilt
+		return
+	}
 	c.Rollback(start)
 	if c.Batch.Borrowing != nil {
 		c.Batch.Borrowing.clearReturns()

@@ -17,9 +17,14 @@ func (g *Group) Directable() bool { return g.replica.Serving() && !g.awaitsDirec
 func (g *Group) Direct(d kv.Directive) {
 	g.reign.interrupt()
 	g.propose()
+	g.endReignAfter(d)
+}
+
+// endReignAfter proposes an entry, and lets no reign begin until that has been applied.
+func (g *Group) endReignAfter(entry []byte) {
 	g.endReign()
 	g.directed = math.MaxUint64 // Its index is not known until the flush. That may apply earlier entries, which must begin no reign.
-	g.replica.Propose(d)
+	g.replica.Propose(entry)
 	g.replica.Flush()
 	g.directed = g.replica.LogEnd().Index
 }

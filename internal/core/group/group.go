@@ -81,7 +81,7 @@ type Group struct {
 
 	mark placement.Mark // See marks.go.
 
-	directed    uint64        // This is the index of this leadership's latest directive, or 0.
+	directed    uint64        // This is the index of this leadership's latest directive, or of the last entry of a spoilt reign, or 0.
 	servesUntil time.Duration // See ServeUntil.
 
 	unanswered int
@@ -95,6 +95,7 @@ type Group struct {
 // A reign is what lasts from a leader's first decision or commit until it is deposed.
 type reign struct {
 	keepsEntryOpen bool // See runApart and runRiders.
+	spoilt         bool // See spoilt.go.
 
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
@@ -182,7 +183,7 @@ func (g *Group) ahead(req *Request) bool {
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
 func (g *Group) mayServe(req *Request) bool {
-	if g.slicing() {
+	if g.slicing() || g.reign.spoilt {
 		return false
 	}
 	if !g.replica.Current() {
@@ -247,6 +248,7 @@ func (g *Group) run(req *Request) {
 
 // Tick moves the timers on.
 func (g *Group) Tick() {
+	g.replaceSpoiltReign()
 	if g.slicing() {
 		g.runSlice()
 	} else {
@@ -290,6 +292,7 @@ func (g *Group) Flush() {
 		g.replica.Flush()
 		g.dispatchWaiting()
 	}
+	g.replaceSpoiltReign()
 	g.reap()
 	g.propose()
 	g.replica.Flush()

@@ -15,6 +15,10 @@ func (g *Group) read(req *Request) {
 	req.GivesWay = g.givesWay(req)
 	g.reign.runner.Read(g.state, &req.Batch, g.logTime(), g.clocksFor(req).Wall, &req.Reply)
 	req.Took = g.reign.runner.Took()
+	if req.Reply.Err == command.Spoilt {
+		g.spoil(req)
+		return
+	}
 	if req.Reply.Err.Postpones() {
 		g.postpone(req)
 		return

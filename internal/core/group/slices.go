@@ -20,8 +20,8 @@ import (
 const (
 	// slicedTimeMax lets the requests that wait behind it be served within their Deadline too.
 	slicedTimeMax = time.Second
-	// overtimeMax is ample for as many removals as fit in an entry.
-	overtimeMax = 5 * time.Second
+	// stopMax is the promised time within which a group serves again. It counts from a request's arrival to the commit of its overtime.
+	stopMax = 5 * time.Second
 	// slicedCommitTime is the part of its own Deadline that is left for its entry.
 	slicedCommitTime = 400 * time.Millisecond
 	// impatientTimeMax leaves time for the entry and the reply within patience.Brief, the shortest that a forwarder has by default.
@@ -142,7 +142,7 @@ func (g *Group) beginOvertime(s *slicedRequest) {
 		g.giveBack(g.takeSliced())
 		return
 	}
-	s.Request = &Request{Group: req.Group, Batch: req.CopyToBeFetched(), Caller: nobody{}, deadline: g.host.Now() + overtimeMax + slicedCommitTime}
+	s.Request = &Request{Group: req.Group, Batch: req.CopyToBeFetched(), Caller: nobody{}, deadline: req.submitted() + stopMax - consensus.TickInterval}
 	s.Reply.RESP3, s.overtime = req.Reply.RESP3, true
 	g.unanswered++
 	g.answer(req, Uncertain)

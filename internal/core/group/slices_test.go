@@ -237,6 +237,24 @@ func TestARunawayThatRemovesDataFailsInTimeAndThenHasToWait(t *testing.T) {
 	}
 }
 
+// B3764. It removes enough to get overtime, and then never ends.
+func TestNoRequestStopsItsGroupForOverFiveSeconds(t *testing.T) {
+	r, b := withBacklog(t), once("evalsha sha 1 k")
+	var commands []string
+	for i := range 20_000 {
+		commands = append(commands, "zrem k "+strconv.Itoa(i))
+	}
+	_ = b.Attach(looping{chain{commands: append(commands, "zincrby k 1 last")}})
+	began, req := r.now, r.submit(b)
+	r.await(req)
+	r.expect(req.Outcome == Uncertain, "it ended as %v: %s", req.Outcome, req.Reply.First().Bytes)
+	for r.slicing() {
+		ticks := r.ticks
+		r.tickUntil(func() bool { return r.ticks > ticks })
+	}
+	r.expect(r.now-began+slicedCommitTime <= 5*time.Second, "the group served nobody for %v, before any commit", r.now-began)
+}
+
 func TestARequestThatHasWaitedTooLongForItsSlicesIsWorthSendingAgain(t *testing.T) {
 	r := withBacklog(t)
 	r.submit(batchOf("zadd k 5 early"))

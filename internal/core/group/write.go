@@ -32,6 +32,11 @@ func (g *Group) decide(req *Request) {
 	req.GivesWay = g.givesWay(req)
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	req.Took = reign.runner.Took()
+	if req.Reply.Err == command.Spoilt {
+		draft.Discard()
+		g.spoil(req)
+		return
+	}
 	if reign.runner.NeedsSlices() && req.maySlice() && !req.Reply.Err.Postpones() {
 		draft.Discard()
 		g.beginSlices(req)

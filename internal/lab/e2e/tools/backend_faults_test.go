@@ -23,12 +23,17 @@ type lie func(command []string, run func() []byte) []byte
 // A liar is a small backend whose connections lead to a real Redis, through the lie that is set.
 type liar struct {
 	*backend.Backend
-	redis string
-	lie   atomic.Pointer[lie]
+	*lyingStore
 }
 
-func startLiar(t *testing.T) *liar {
-	l := &liar{redis: e2e.StartRedis(t)}
+// A lyingStore is a real Redis behind the lie that is set.
+type lyingStore struct {
+	addr, redis string
+	lie         atomic.Pointer[lie]
+}
+
+func startLyingStore(t *testing.T) *lyingStore {
+	l := &lyingStore{redis: e2e.StartRedis(t)}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	e2e.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -37,15 +42,22 @@ func startLiar(t *testing.T) *liar {
 			go l.serve(caller)
 		}
 	}()
+	l.addr = listener.Addr().String()
+	return l
+}
+
+func startLiar(t *testing.T) *liar {
+	var err error
+	l := &liar{lyingStore: startLyingStore(t)}
 	plan := backend.Default()
 	plan.Trains, plan.Connections, plan.Threads, plan.Journeys = 3, 4, 1, 0.1
-	l.Backend, err = backend.Open(t.Context(), plan, []string{listener.Addr().String()}, resp.Dialer{})
+	l.Backend, err = backend.Open(t.Context(), plan, []string{l.addr}, resp.Dialer{})
 	e2e.NoError(t, err)
 	t.Cleanup(l.Close)
 	return l
 }
 
-func (l *liar) serve(caller net.Conn) {
+func (l *lyingStore) serve(caller net.Conn) {
 	defer caller.Close()
 	store, err := net.Dial("tcp", l.redis)
 	if err != nil {

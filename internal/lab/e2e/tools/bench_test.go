@@ -210,6 +210,28 @@ func TestBenchStopsAtTheFirstWrongAnswer(t *testing.T) {
 	})
 }
 
+func TestBenchCatchesALossARepeatAndAStaleRead(t *testing.T) {
+	t.Parallel()
+	var firstReplies sync.Map
+	for name, tell := range map[string]lie{
+		"no lie":                  func(_ []string, run func() []byte) []byte { return run() },
+		"a write that never runs": about("SET", func([]string, func() []byte) []byte { return []byte("+OK\r\n") }),
+		"a write that runs twice": about("SET", func(_ []string, run func() []byte) []byte { run(); return run() }),
+		"a stale read": about("GET", func(command []string, run func() []byte) []byte {
+			first, _ := firstReplies.LoadOrStore(command[1], run())
+			return first.([]byte)
+		}),
+	} {
+		store, want, wantStatus := startLyingStore(t), check.Invalid, 1
+		if store.lie.Store(&tell); name == "no lie" {
+			want, wantStatus = check.Valid, 0
+		}
+		if r, _, status := runBench(t, "--seats 200 "+store.addr); r.Verdict != want || status != wantStatus {
+			t.Errorf("with %s, the exit status is %d\n%v", name, status, &r)
+		}
+	}
+}
+
 func TestARollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t, lab.Config{})

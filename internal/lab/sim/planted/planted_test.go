@@ -144,7 +144,7 @@ var plantedBugs = []plantedBug{
 		"core/group/apply.go", "\tfor g.decided.head != nil && g.decided.head.term < term {", "if BUG && g.decided.head != nil { term = g.decided.head.term }\nfor g.decided.head != nil && g.decided.head.term < term {",
 		"ARefusalSeesAHoldThatIsThenLost", invalid},
 	{"a key that leaves the overlay with its first write",
-		"core/kv/layer.go", "l.bytes -= l.changes[i].bytes", "if BUG { l.chain(l.changes[i].hash).byKey = 0 }\nl.bytes -= l.changes[i].bytes",
+		"core/kv/layer.go", "l.uncharge(&l.changes[i])", "if BUG { l.chain(l.changes[i].hash).byKey = 0 }\nl.uncharge(&l.changes[i])",
 		"AWriteIsCommittedWhileAnotherToItsKeyIsNot", wrongEffect},
 	{"a resend that misses its uncommitted record",
 		"core/kv/draft.go", "token[:]); c != nil {", "token[:]); c != nil && !BUG {",
