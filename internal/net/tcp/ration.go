@@ -11,6 +11,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// Prompt is how soon an honest client expects an answer to each step of its login, and sends the next.
+const Prompt = 500 * time.Millisecond
+
 const (
 	arrivalsMax = 32  // of one address in a second, while the ration is short
 	excessMax   = 128 // beyond those, before it is barred
@@ -19,6 +22,8 @@ const (
 
 	graceMax      = 4096 // arrivals, a full queue, which all trusted addresses share
 	gracePerLogin = 2
+
+	sparesMax = 1 << 14 // which all trusted addresses share, and only logins restore
 
 	ignoredMax = 64
 	trustedMax = 1 << 16
@@ -44,6 +49,7 @@ type Rationed struct {
 	ignored []netip.Prefix           // the longest first
 	trusted map[netip.Prefix]bool
 	grace   int
+	spares  int
 }
 
 type caller struct {
@@ -57,7 +63,7 @@ func (c *caller) barred() bool { return c.excess >= excessMax }
 // Ration takes over a listener.
 func Ration(l net.Listener, perSecond int) *Rationed {
 	refusals := perSecond * refusalsPer
-	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax}
+	return &Rationed{Listener: l, ration: rate.NewLimiter(rate.Limit(refusals), refusals), trusted: map[netip.Prefix]bool{}, grace: graceMax, spares: sparesMax}
 }
 
 // Accept returns the next connection that is not thrown out.
@@ -67,7 +73,8 @@ func (l *Rationed) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.admits(Source(conn)) {
+		// If those who have given up took a whole arrival, their next attempts would keep the queue too long for anyone to wait (B3600).
+		if l.admits(Source(conn)) && !hasGivenUp(conn) {
 			l.spend(refusalsPer)
 			return conn, nil
 		}
@@ -87,7 +94,23 @@ func (l *Rationed) Trust(source netip.Prefix) {
 	if len(l.trusted) == trustedMax {
 		clear(l.trusted)
 	}
-	l.trusted[source], l.grace = true, min(l.grace+gracePerLogin, graceMax)
+	l.trusted[source], l.grace, l.spares = true, min(l.grace+gracePerLogin, graceMax), min(l.spares+1, sparesMax)
+	l.refund(source)
+}
+
+// TrustSpare does as much for a connection that has shaken hands and waits to be used, if someone has logged in from its address.
+func (l *Rationed) TrustSpare(source netip.Prefix) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.trusted[source] || l.spares == 0 {
+		return false
+	}
+	l.spares--
+	l.refund(source)
+	return true
+}
+
+func (l *Rationed) refund(source netip.Prefix) {
 	if c := l.callers[source]; c != nil {
 		c.excess, c.secondsLeft = 0, 0
 	}
