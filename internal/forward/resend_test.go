@@ -11,6 +11,7 @@ import (
 	"time"
 
 	rule "github.com/harrowgate/tappet/internal/core/patience"
+	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/security"
 	"github.com/harrowgate/tappet/internal/resp"
@@ -371,6 +372,26 @@ func TestTheCopyOfAWatchedTransactionIsRefused(t *testing.T) {
 		first.Conn.Conn.(*net.TCPConn).CloseWrite()
 		first.expect("UNCERTAIN")
 		r.send("MULTI", "INCR sales", "EXEC").expect("OK", "QUEUED", errResent)
+	}
+}
+
+// B3664. Only a tally needs the home to be where a copy with no WATCH would go.
+func TestAWatchedTransactionGoesToItsFirstKeyUnlessItHasATally(t *testing.T) {
+	t.Parallel()
+	for home, plain := range map[string]*front.Plain{"seat": {IsProxy: true}, "sales": tallying()} {
+		slots := make(chan uint16, 100)
+		r := newRigAt(t, plain, nil, func(a attempt) string {
+			if a.token == "" {
+				return bulk("ticket")
+			}
+			slots <- a.slot
+			return "-ERR enough\r\n"
+		})
+		u := r.send("WATCH seat")
+		u.expect("OK")
+		if u.send("MULTI", "INCR sales", "EXEC").expect("OK", "QUEUED", "ERR enough"); <-slots != placement.Slot([]byte(home)) {
+			t.Errorf("it did not go to the slot of %s", home)
+		}
 	}
 }
 

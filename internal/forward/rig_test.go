@@ -49,6 +49,7 @@ type leaderState struct {
 type attempt struct {
 	token, commands string
 	number          string // This includes any seal.
+	slot            uint16
 	first, waits    bool
 	conn            net.Conn
 }
@@ -171,7 +172,7 @@ func attemptOf(words []string) (a attempt) {
 	if words[0] == "ONCE" {
 		a.token, words = words[2], words[3:]
 	}
-	a.commands, a.waits = words[3], len(words) > 4
+	a.slot, a.commands, a.waits = placement.Slot([]byte(words[1])), words[3], len(words) > 4
 	return a
 }
 

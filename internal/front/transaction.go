@@ -127,14 +127,17 @@ func (t *transaction) leftBy(exec *command.Parsed) bool {
 	return t.keys > 0 && len(exec.Keys) > 0 && t.Database().Slot(exec.Keys[0]) != t.Slot
 }
 
-// unwatchedSlot returns the slot that a transaction in database 0 would have without its watches.
-func (t *transaction) unwatchedSlot() uint16 {
-	for row, args := range t.Commands(new([][]byte)) {
+// unwatchedSlot returns the slot that a batch would have without its watches.
+func unwatchedSlot(b *command.Batch) uint16 {
+	if !b.Transaction || !b.Watches() || !b.Spans() {
+		return b.Slot
+	}
+	for row, args := range b.Commands(new([][]byte)) {
 		if keys := row.AppendKeys(nil, args); len(keys) > 0 && row != watchSince {
 			return placement.Slot(keys[0])
 		}
 	}
-	return t.Slot
+	return b.Slot
 }
 
 // exec submits the open transaction, under the token of its EXEC if that has one.
@@ -152,8 +155,8 @@ func (c *conn) exec(p *command.Parsed) error {
 	}
 	if t.leftBy(p) { // That key says where the retry record is. A resend may have no watches, and so another first key.
 		t.Slot = placement.Slot(p.Keys[0])
-	} else if len(p.Keys) == 0 && t.Watches() && t.Spans() && c.server.isPlain() { // Likewise, a copy must meet its original's tally.
-		t.Slot = t.unwatchedSlot()
+	} else if len(p.Keys) == 0 && c.server.isPlain() && c.server.config.Plain.hasTallies() { // Likewise, a copy must meet its original's tally.
+		t.Slot = unwatchedSlot(&t.Batch)
 	}
 	k := c.newCall()
 	k.Batch = t.Batch

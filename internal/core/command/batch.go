@@ -52,6 +52,7 @@ type Batch struct {
 	seed         uint64
 	firstCommand int32 // This is the place of its first in the Joined batch that it is a part of.
 	firstTold    int64
+	firstWall    int64
 
 	waitAge     Age // It is set once the batch has had to wait for a loan.
 	reservation *reservation

@@ -103,8 +103,8 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 func (x *Runner) run(r *Reply) {
 	c := &x.call
 	x.runGuarded(r)
-	if c.halt == Lacking && len(c.strays) > 0 && c.told { // It may have named those keys by the time.
-		c.Batch.firstTold = c.firstTold
+	if c.halt == Lacking && len(c.strays) > 0 {
+		c.keepTimesForRerun()
 	}
 	if c.halt != Locked && c.halt != Lacking {
 		x.Unreserve(c.Batch)

@@ -96,7 +96,7 @@ func (c *Call) idAbove(last entryID, wanted wantedID) entryID {
 	id := wanted.entryID
 	switch {
 	case wanted.anyMillis:
-		id = later(entryID{millis: uint64(c.UnixMilli())}, last.next())
+		id = later(entryID{millis: uint64(c.millisForID())}, last.next())
 	case wanted.anySequence && id.millis == last.millis:
 		id.sequence = last.sequence + 1
 	}

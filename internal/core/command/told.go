@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -62,6 +63,22 @@ func (c *Call) tell() (micros int64) {
 	}
 	c.told = true
 	return c.latestTold()
+}
+
+// keepTimesForRerun is for a run that has come to undeclared keys. It may have named those by the time, or by a new id of a stream.
+func (c *Call) keepTimesForRerun() {
+	if c.Batch.firstWall = cmp.Or(c.Batch.firstWall, c.wall); c.told {
+		c.Batch.firstTold = c.firstTold
+	}
+}
+
+// millisForID returns the Unix time for a new id of a stream. That is never before a TIME that the run has had.
+func (c *Call) millisForID() int64 {
+	millis := cmp.Or(c.Batch.firstWall, c.wall)
+	if c.told {
+		millis = max(millis, c.latestTold()/1000)
+	}
+	return min(millis, c.wall)
 }
 
 func (c *Call) latestTold() int64 { return c.micros - c.heldBack }

@@ -94,3 +94,24 @@ func TestAScriptThatRunsAgainGetsNoTimeBeforeItsLenders(t *testing.T) {
 		latest = told
 	}
 }
+
+// B3665.
+func TestAKeyThatIsNamedByANewStreamIDTakesOneMoreRun(t *testing.T) {
+	w, last := newTrio(t), ""
+	for range 20 {
+		tried, b := map[string]bool{}, batchOf("evalsha sha 1 b")
+		_ = b.Attach(namesKey{name: func(e *command.Eval) string {
+			items, _ := e.Call(argsOf([]string{"xadd", "b", "*", "by", "ann"}))
+			key := "{c}" + string(items.Next().Bytes)
+			tried[key] = true
+			return key
+		}})
+		w.keep(command.Granted)
+		req := w.sendBatch(b)
+		w.pass(40 * time.Millisecond)
+		w.release()
+		key := string(req.Reply.First().Bytes)
+		w.B.expect(req.Outcome == Done && len(tried) == 1 && tried[key] && key != last, "it has tried %d keys, and ended with %s", len(tried), key)
+		last = key
+	}
+}
