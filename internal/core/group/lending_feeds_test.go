@@ -168,15 +168,7 @@ func TestALentHashIsNotReaped(t *testing.T) {
 func TestAHashWhoseFieldsLapseTogetherIsReadAtTheCostOfTheRest(t *testing.T) {
 	w := newTrio(t)
 	w.play("hset c lasting 1", "1", "hsetex c px 900000 fields 1 later 2", "1")
-	for from := 0; from < 140_000; from += 2000 {
-		text := []byte("hsetex c px 100 fields 2000")
-		for i := range 2000 {
-			text = fmt.Appendf(text, " %d 1", from+i)
-		}
-		w.play(string(text), "1")
-		w.forgetMessages()
-	}
-	w.pass(140 * time.Millisecond)
+	w.addLapsedFields()
 	w.play("hlen c", "2", "hgetall c", "…", "hrandfield c", "'la…", "copy c {c}2", "1", "hmget {c}2 lasting later", "['1' '2']", "hlen {c}2", "2")
 	w.replied(w.send("hgetall c"), shown(&w.send("hgetall {c}2").Reply))
 
@@ -189,15 +181,7 @@ func TestAHashWhoseFieldsLapseTogetherIsReadAtTheCostOfTheRest(t *testing.T) {
 func TestAHashIsLentBeforeItsLapsedFieldsAreReaped(t *testing.T) {
 	w := newTrio(t)
 	w.play("hset c lasting 1", "1", "hsetex c px 400 fields 1 later 2", "1")
-	for from := 0; from < 140_000; from += 2000 {
-		text := []byte("hsetex c px 100 fields 2000")
-		for i := range 2000 {
-			text = fmt.Appendf(text, " %d 1", from+i)
-		}
-		w.play(string(text), "1")
-		w.forgetMessages()
-	}
-	w.pass(140 * time.Millisecond)
+	w.addLapsedFields()
 
 	w.keep(command.Granted)
 	write := w.send("incr b; hlen c; hdel c lasting; hincrby c 99999 5; hincrby c later 1; hsetex c px 90000 fields 1 99998 new")
@@ -209,4 +193,17 @@ func TestAHashIsLentBeforeItsLapsedFieldsAreReaped(t *testing.T) {
 	w.replied(write, "[1 2 1 5 3 1]")
 	w.pass(300 * time.Millisecond)
 	w.play("hgetall c", "…", "hmget c lasting later 99999 99998 99997", "[nil nil '5' 'new' nil]", "hlen c", "2", "httl c fields 1 99999", "[-1]")
+}
+
+// addLapsedFields gives the hash c more of them than can be reaped for a while.
+func (w *trio) addLapsedFields() {
+	for from := 0; from < 140_000; from += 2000 {
+		text := []byte("hsetex c px 100 fields 2000")
+		for i := range 2000 {
+			text = fmt.Appendf(text, " %d 1", from+i)
+		}
+		w.play(string(text), "1")
+		w.forgetMessages()
+	}
+	w.pass(140 * time.Millisecond)
 }
