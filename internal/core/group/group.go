@@ -82,7 +82,7 @@ type Group struct {
 	mark   placement.Mark // See marks.go.
 	window window
 
-	directed    uint64        // This is the index of this leadership's latest directive, or 0.
+	directed    uint64        // This is the index of this leadership's latest directive, or of the last entry of a spoilt reign, or 0.
 	servesUntil time.Duration // See ServeUntil.
 
 	unanswered int
@@ -96,6 +96,7 @@ type Group struct {
 // A reign is what lasts from a leader's first decision or commit until it is deposed.
 type reign struct {
 	keepsEntryOpen bool // See runApart and runRiders.
+	spoilt         bool // See spoilt.go.
 
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
@@ -184,7 +185,7 @@ func (g *Group) ahead(req *Request) bool {
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
 func (g *Group) mayServe(req *Request) bool {
-	if g.slicing() {
+	if g.slicing() || g.reign.spoilt {
 		return false
 	}
 	if !g.replica.Current() {
@@ -249,6 +250,7 @@ func (g *Group) run(req *Request) {
 
 // Tick moves the timers on.
 func (g *Group) Tick() {
+	g.replaceSpoiltReign()
 	if g.slicing() {
 		g.runSlice()
 	} else {
@@ -292,6 +294,7 @@ func (g *Group) Flush() {
 		g.replica.Flush()
 		g.dispatchWaiting()
 	}
+	g.replaceSpoiltReign()
 	g.reap()
 	g.propose()
 	g.replica.Flush()
