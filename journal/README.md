@@ -36,6 +36,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [lending.md](lending.md) | commands across groups, by lending keys |
 | [embargoes.md](embargoes.md) | the order of a feed when a key is lent: hide the write, and hold up no other |
 | [marks.md](marks.md) | cutting all groups' logs at one state |
+| [ordered-cuts.md](ordered-cuts.md) | making those cuts keep the order of all writes |
 | [archive-writer.md](archive-writer.md) | getting the logs into an archive without the store waiting for it |
 | [standby.md](standby.md) | a second site that follows by whole cuts, and takes over |
 | [breaking-the-standby.md](breaking-the-standby.md) | an independent check of what the standby promises, and its six finds |
