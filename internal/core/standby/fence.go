@@ -54,13 +54,6 @@ func (n *Node) keepInTouch(site placement.Site) {
 	}
 }
 
-func (n *Node) noteAddrs(site placement.Site, other Speaker) {
-	if moved := site; other.Cluster == site.Other && other.Addrs != site.Addrs && other.Addrs != "" {
-		moved.Addrs = other.Addrs
-		_, _ = n.change(placement.SiteChange{From: site, To: moved}) // The next answer has them too.
-	}
-}
-
 // greetContacts returns the calls that were answered, with those to the other site first. It waits for them all, since any one node may have an old map.
 func (n *Node) greetContacts(site placement.Site, nodesMax int) []*Call {
 	calls := n.callSites(Question{}, greetingPatience, nodesMax, append([]placement.Contact{site.Contact()}, site.Dropped[:]...)...)

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,19 +26,21 @@ type world struct {
 	mu    sync.Mutex
 	sites map[string]placement.Site
 	up    map[string]*process
+	moved map[string]string // Any other site's address is its id.
 }
 
 // A process is the Host of a site's node.
 type process struct {
 	*world
 	id     string
+	addr   string
 	node   *Node
 	engine engine.Engine
 }
 
 func playWorld(t *testing.T, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, callTakes: 10 * time.Millisecond, began: time.Now(), sites: map[string]placement.Site{}, up: map[string]*process{}}
+		w := &world{T: t, callTakes: 10 * time.Millisecond, began: time.Now(), sites: map[string]placement.Site{}, up: map[string]*process{}, moved: map[string]string{}}
 		defer w.threads.Wait()
 		defer w.locked(func() { clear(w.up) })
 		story(w)
@@ -53,10 +56,21 @@ func (w *world) locked(work func()) {
 func (w *world) start(id string) *process {
 	p := &process{world: w, id: id}
 	p.node = NewNode(p)
-	w.locked(func() { w.up[id] = p })
+	w.locked(func() {
+		p.addr = cmp.Or(w.moved[id], id)
+		w.up[p.addr] = p
+	})
 	p.Go(p.node.greetAtStart)
 	p.Go(p.node.steer)
 	return p
+}
+
+// move stops a site, which will start at that address.
+func (w *world) move(id, addr string) {
+	w.locked(func() {
+		delete(w.up, cmp.Or(w.moved[id], id))
+		w.moved[id] = addr
+	})
 }
 
 func (w *world) speaker(id string) (s Speaker) {
@@ -128,7 +142,10 @@ func (p *process) wantServing() {
 
 func (p *process) View() *placement.View {
 	nodes := []placement.Node{{ID: 1, Addrs: placement.Addrs{Peer: p.id}}}
-	return &placement.View{Self: 1, Leaders: []placement.NodeID{1}, Map: &placement.Map{Cluster: p.id, Site: p.speaker(p.id).Site, Nodes: nodes}}
+	return &placement.View{
+		Self: 1, Leaders: []placement.NodeID{1}, Peers: []placement.Presence{{Addrs: placement.Addrs{Peer: p.addr}}},
+		Map: &placement.Map{Cluster: p.id, Site: p.speaker(p.id).Site, Nodes: nodes},
+	}
 }
 
 func (p *process) Now() time.Duration            { return time.Since(p.began) }
@@ -141,7 +158,7 @@ func (p *process) Publish(Status)                {}
 
 func (p *process) Sleep(d time.Duration) (up bool) {
 	time.Sleep(d)
-	p.locked(func() { up = p.up[p.id] == p })
+	p.locked(func() { up = p.up[p.addr] == p })
 	return up
 }
 
@@ -247,10 +264,39 @@ func TestAPrimaryServesWithoutItsStandbyAndForgetsOneThatIsFenced(t *testing.T) 
 	})
 }
 
+// B3654.
+func TestAnOldPrimaryIsFencedAfterBothSitesHaveMoved(t *testing.T) {
+	playWorld(t, func(w *world) {
+		w.pair("a", "b")
+		w.start("a")
+		w.move("b", "b2")
+		w.start("b")
+		time.Sleep(time.Minute)
+		w.move("a", "a2")
+		w.promote("b")
+		w.wantFenced("a")
+	})
+}
+
+// B3653.
+func TestAStandbyFindsAPrimaryThatHasMoved(t *testing.T) {
+	playWorld(t, func(w *world) {
+		w.pair("a", "b")
+		b := w.start("b")
+		w.move("a", "a2")
+		w.start("a")
+		time.Sleep(greetEvery)
+		if _, err := b.node.Greet(w.speaker("b").Site, time.Second); err != nil {
+			t.Fatal("a promotion would not be refused:", err)
+		}
+	})
+}
+
 // A largeSite is the Host of one of fifteen nodes. Its calls reach the other site only at the addresses that are up.
 type largeSite struct {
 	Host
 	m     *placement.Map
+	self  placement.NodeID
 	other *Node
 	up    []string
 }
@@ -267,8 +313,14 @@ func newLargeSite(t *testing.T, id string) *largeSite {
 	return &largeSite{m: m}
 }
 
-func (s *largeSite) View() *placement.View { return placement.NewView(s.m, 0) }
+func (s *largeSite) View() *placement.View { return placement.NewView(s.m, s.self) }
+func (s *largeSite) Go(work func())        { work() }
 func (s *largeSite) Now() time.Duration    { return 0 }
+
+func (s *largeSite) Visit(visit func(*engine.Engine)) bool {
+	visit(nil)
+	return true
+}
 
 func (s *largeSite) Change(c controller.Change) (*placement.Map, error) {
 	s.m.Site = c.Site.To
@@ -294,5 +346,15 @@ func TestASiteFindsAnyNodeOfALargeOne(t *testing.T) {
 		if _, err := n.Greet(here.m.Site, time.Second); err != nil {
 			t.Errorf("%v is not reached", here.up)
 		}
+	}
+}
+
+func TestACallAddsItsSendersAddressAndTakesNoneAway(t *testing.T) {
+	here, there := newLargeSite(t, "a"), newLargeSite(t, "b")
+	all := SpeakerOf(there.View()).Addrs
+	here.m.Site = placement.Site{Other: "b", Addrs: all}
+	there.other, there.up, there.self, there.m.Nodes[14].Peer = NewNode(here), []string{"a0"}, 15, "moved"
+	if _, err := NewNode(there).Greet(placement.Site{Other: "a", Addrs: "a0"}, time.Second); err != nil || here.m.Site.Addrs != "moved,"+all {
+		t.Fatal(here.m.Site.Addrs, err)
 	}
 }

@@ -2,9 +2,7 @@ package standby
 
 import (
 	"errors"
-	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
@@ -23,6 +21,8 @@ type Node struct {
 	progress Progress
 	heardAt  time.Duration
 	heardIn  uint64 // This is a turn of the site.
+
+	noting bool // A caller's addresses are on their way into the map.
 
 	source
 	mirrors
@@ -113,6 +113,7 @@ func (n *Node) hear(e *engine.Engine, p Progress, now time.Duration) {
 // Answer is the other end of a Call.
 func (n *Node) Answer(q *Question) (a Answer) {
 	n.heed(q.From)
+	n.noteCaller(q.From)
 	var err error
 	switch v := n.host.View(); {
 	case q.For != "":
@@ -141,19 +142,6 @@ func (n *Node) Answer(q *Question) (a Answer) {
 		a.From = speakerWith(n.host.View(), fewAddrs)
 	}
 	return a
-}
-
-// SpeakerOf returns what a node with that view says of its site, with all of its addresses.
-func SpeakerOf(v *placement.View) Speaker { return speakerWith(v, math.MaxInt) }
-
-func speakerWith(v *placement.View, addrsMax int) Speaker {
-	var addrs []string
-	for _, node := range v.Map.Present() {
-		if len(addrs) < addrsMax && !node.Dead {
-			addrs = append(addrs, node.Peer)
-		}
-	}
-	return Speaker{v.Map.Cluster, v.Map.Site, strings.Join(addrs, ",")}
 }
 
 // call fills in the speaker of each, and heeds that of its answer and any Reading. An answer's Error becomes its Err.

@@ -116,6 +116,8 @@ const (
 	localPatience, farPatience = time.Second, 2 * time.Second
 	// fewAddrs is how many of its addresses a site gives in most calls, and how many of another's nodes are greeted by one that starts.
 	fewAddrs = 9
+	// addrsKeptMax bounds the list of a site that keeps calling from new addresses, and never answers there.
+	addrsKeptMax = 4096
 )
 
 var (

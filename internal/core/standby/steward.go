@@ -51,7 +51,8 @@ type steward struct {
 
 	pending []*Cut // These are later than the record's, in order.
 	askAt   time.Duration
-	addr    int // This is the primary's node to ask, modulo their number.
+	addrs   string // These are the primary's,
+	addr    int    // and this is the one to ask, modulo their number.
 	leaders Sources
 	reports map[placement.GroupID]MirrorReport
 	trouble error // This is why the primary last gave no cut.
@@ -166,6 +167,9 @@ func (s *steward) ask(site placement.Site) (yielded bool) {
 	request := &CutRequest{Progress: s.progress()}
 	if s.record.Whole {
 		request.Confirmed = s.record.Mark
+	}
+	if s.addrs != site.Addrs { // The latest come first.
+		s.addrs, s.addr = site.Addrs, 0
 	}
 	addrs, asked := strings.Split(site.Addrs, ","), s.host.Time()
 	c := &Call{Cluster: site.Other, Addr: addrs[s.addr%len(addrs)], Patience: farPatience, Question: Question{Cut: request}}
