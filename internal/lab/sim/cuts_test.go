@@ -64,7 +64,7 @@ func cutsInARush(t *testing.T, least map[string]int, start func(*simulation) *ar
 
 // The cutter's marks are so late that letters often bring them first.
 func TestCutsAreWholeThroughLoans(t *testing.T) {
-	cutsInARush(t, map[string]int{"loan settled in a cut": 150}, func(s *simulation) *archive {
+	cutsInARush(t, map[string]int{"loan settled in a cut": 450}, func(s *simulation) *archive {
 		s.startJourneys(callGap/2, (*simulation).plainCall)
 		s.watchFeedOrder(100 * ms)
 		return s.startCutting(50*ms, 500*ms)

@@ -15,7 +15,7 @@ func init() {
 		{"a move that does not wait for the archive",
 			"core/consensus/members.go", "!r.strandsArchive(change)", "(BUG || !r.strandsArchive(change))", "AMoveWhileThePlaceIsDownMakesNoGap", gaps},
 		{"a cut that is dated before its groups had the mark",
-			"core/archiving/cuts.go", "p.Reached, p.ReachedAt, p.Ordered = all.mark, all.at, ordered", "p.Reached, p.ReachedAt, p.Ordered = all.mark, all.at, ordered\nif BUG { p.ReachedAt = 1 }", "CutsAreWholeThroughSplitsAndMerges", "a cut is misdated"},
+			"core/archiving/cuts.go", "p.Reached, p.ReachedAt, p.Ordered = all.mark, all.at, ordered", "p.Reached, p.ReachedAt, p.Ordered = all.mark, all.at, ordered\nif BUG { p.ReachedAt -= 1000 }", "CutsAreWholeThroughSplitsAndMerges", "a cut is misdated"},
 		{"pruning of a folder that a kept second needs",
 			"core/archiving/prune.go", "outlived(f, newest.Floor)", "(outlived(f, newest.Floor) || BUG && f.First > 0 && f.First < newest.Floor)", "PruningLeavesWhatEachKeptSecondNeeds", "is missing"},
 	}...)
