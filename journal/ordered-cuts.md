@@ -28,6 +28,7 @@ A loose cut gets a time of its own only if a gap would open otherwise. The resto
 ## What went wrong on the way
 
 - The simulator found a torn order in a cut that was called ordered. The next window had replaced one whose mark was due but not yet logged, so a write slipped in before it. A group now takes the due mark first.
+- A random run held a reply past its deadline. A group now gives the window up instead.
 - A report had only each group's latest kept mark. With slow commits, half of the cuts were then called loose for nothing. It now has the last four.
 - After a quick restart, the new sealer's first cut is always loose, since it knows no clock yet. A test restored `latest` just then, and got status 3. A loose cut that only bridges such a moment is now listed together with the next.
 - `Time` was still read before the issue, so it was 100 ms early. That took 100 ms from every cut's reach, and ended holds that much early after `--match`. An ordered cut is now dated by its instant.

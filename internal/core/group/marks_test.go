@@ -144,3 +144,15 @@ func TestTheNextWindowDoesNotPutOffAMarkThatIsDue(t *testing.T) {
 	r.acknowledge()
 	r.expect(r.state.Mark() == 5, "the write is after mark %d", r.state.Mark())
 }
+
+func TestAWindowKeepsNoReplyPastItsDeadline(t *testing.T) {
+	r := newRig(t, false)
+	w := r.windowIn(5, time.Millisecond, Deadline+time.Second)
+	r.Expect(w)
+	r.now = w.From
+	req := r.add(1)
+	r.Flush()
+	r.acknowledge()
+	r.now = w.Until
+	r.expect(len(req.Caller.(Signal)) == 1 && r.Kept(w) == 0, "the reply is held, or the window counts as kept")
+}

@@ -62,15 +62,19 @@ func (g *Group) showsTooMuch(req *Request) bool {
 	return g.mark >= w.Mark && req.Outcome == Done && g.host.Now() < w.Until && (req.attempt != nil || g.State().Mark() >= w.Mark)
 }
 
-// deliver keeps replies in order.
+// deliver keeps replies in order. It gives the window up for a request whose deadline would pass.
 func (g *Group) deliver(req *Request, early bool) {
 	w := &g.window
 	if len(w.replies) == 0 && !early {
 		g.host.Ended(req)
 		return
 	}
-	if w.replies = append(w.replies, req); early {
+	if w.replies = append(w.replies, req); len(w.replies) == 1 {
 		w.repliesAt = w.Until
+	}
+	if req.deadline < w.repliesAt || early && w.repliesAt < w.Until { // The second is for the replies of an earlier window, which are due.
+		w.kept = false
+		g.deliverHeld()
 	}
 }
 
