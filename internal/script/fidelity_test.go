@@ -3,6 +3,8 @@ package script
 import (
 	"strings"
 	"testing"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // The replies that these tests want are Valkey's.
@@ -90,4 +92,9 @@ func TestAScriptFindsWhatIsLeftOfADebuggerAndCanAskForAGlobal(t *testing.T) {
 		return {select("#", redis.debug("seat", 1)), tostring(redis.breakpoint())} -> *2 0 false
 		return {type(rawget(_G, "cmsgpack")), type(rawget(_G, "KEYS")), type(rawget(_G, "absent")), type(rawget(_G, 1))} -> *4 table table nil nil
 		local before, kept = gcinfo(), ("x"):rep(500000) return {before >= 0, gcinfo() - before > 400} -> *2 1 1`)
+}
+
+func TestAFunctionCanBeDumped(t *testing.T) {
+	known.Bug(t, 3092, "attempt to call field 'dump'")
+	newStore().play(t, `return type(string.dump(function() end)) -> string`)
 }

@@ -6,6 +6,6 @@
 
 **Fix.** The first two do what they do in Valkey outside its debugger, which is nothing. `gcinfo` gives the run's own count of its memory, and `rawget` looks through `_G`.
 
-`string.dump` is still missing, and the manual now lists it beside `loadstring`. Its result is the bytecode of another interpreter, which no script could load, here or in Valkey. The script that found this passes over a difference that the manual lists.
+**Still open.** `string.dump` is missing, and the manual now lists it beside `loadstring`. Its result is the bytecode of another interpreter, which no script could load, here or in Valkey. The script that found this passes over a difference that the manual lists.
 
-**Test.** `script.TestAScriptFindsWhatIsLeftOfADebuggerAndCanAskForAGlobal`.
+**Test.** `script.TestAScriptFindsWhatIsLeftOfADebuggerAndCanAskForAGlobal`. `TestAFunctionCanBeDumped` is marked.

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -67,4 +69,23 @@ func TestCostlyPatternsCloseTheirSubscriberAndFailNoSale(t *testing.T) {
 	connect(t, s.proxy.Addr).send(`EVAL "redis.call('SET', KEYS[1], 'ann') redis.call('PUBLISH', KEYS[1], 'sold') return 7" 1 ` + channel).expect("7")
 	greedy.expectClosed()
 	plain.expect("message " + channel + " sold").send("PING").expect("pong")
+}
+
+func TestOneUsersCostlyPatternsCloseNoOtherUsersSubscriber(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 3766, "another user's subscriber was closed")
+	s := startSite(t, lab.Config{Secure: true})
+	addr, admin := s.Nodes[0].Addr, e2e.LoginOf(t, s.Credentials, "admin")
+	greedy := connectAs(t, e2e.LoginOf(t, s.Credentials, "app"), addr)
+	for i := range 500 {
+		greedy.send(fmt.Sprint("PSUBSCRIBE *", strings.Repeat("?", 240), i, "*")).read()
+	}
+	other := connectAs(t, admin, addr).send("PSUBSCRIBE news:*").expect("psubscribe news:* 1")
+	connectAs(t, admin, addr).send("PUBLISH " + strings.Repeat("c", 4000) + " sold").read()
+	greedy.expectClosed()
+	connectAs(t, admin, addr).send("PUBLISH news:1 sold").read()
+	e2e.NoError(t, other.SetReadDeadline(time.Now().Add(patience)))
+	if v, err := other.Replies.Read(); err != nil || show(v) != "pmessage news:* news:1 sold" {
+		t.Errorf("another user's subscriber was closed: %s, %v", show(v), err)
+	}
 }
