@@ -24,7 +24,6 @@ type checkpoint struct {
 	index, parent uint64
 	bytes         int64
 	final         bool // No more patches may rest on it: it has been found damaged, or is in an old format.
-	lent          bool // A Copy may have it open, so it is never written over.
 }
 
 // chains knows the files of each group. To list the directory for each discard would take a round of many groups too long.
@@ -48,10 +47,7 @@ func (c *chains) noteName(name string) {
 
 // noteSaved takes in a new file, which may have replaced a damaged one.
 func (c *chains) noteSaved(group placement.GroupID, saved checkpoint) {
-	c.update(group, saved.index, func(file *checkpoint) {
-		saved.lent = file.lent // A Copy may open it in place of the old one.
-		*file = saved
-	})
+	c.update(group, saved.index, func(file *checkpoint) { *file = saved })
 }
 
 func (c *chains) noteRead(group placement.GroupID, read checkpoint) {
@@ -112,21 +108,6 @@ func (c *chains) takes(group placement.GroupID, patch *kv.Patch, pace wal.Pace) 
 	}
 	_, fits := patch.Measure(min(room, patch.StateBytes()/patchParts), func() { _ = pace(0) }) // Saving meets any error again.
 	return fits
-}
-
-// lend returns a file's chain for a Copy, or nil if no patch may rest on that.
-func (c *chains) lend(group placement.GroupID, index uint64) []checkpoint {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	chain := chainIn(c.files[group], index)
-	if !bears(chain) {
-		return nil
-	}
-	for _, file := range chain {
-		file.lent = true
-		c.files[group][file.index] = file
-	}
-	return chain
 }
 
 // takeBefore forgets and returns a group's files from before the index, but for those that its own rests on.

@@ -5,6 +5,7 @@
 //	starts            where the log ended at each start that no witness vouched for
 //	0000…01.log …     the write-ahead log of all groups
 //	7-1234.snapshot   group 7's state at index 1234: whole, or as a patch to an earlier such file
+//	spill.tmp         for a moment, a file for what a frozen state has to move out of memory
 //	spare.tmp         an old snapshot, for the next to be written over
 //
 // The log alone says what counts: a snapshot file is garbage unless it names that,
@@ -19,7 +20,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -77,8 +77,6 @@ type Disk struct {
 	notes   notes
 	snapshots
 	appending
-
-	borrowedFiles atomic.Int64 // Copies hold so many open.
 
 	incomplete bool
 }

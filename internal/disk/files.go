@@ -16,7 +16,7 @@ import (
 // The names that Tappet gives. It deletes no file by any other.
 var (
 	lastingName   = regexp.MustCompile(`^(identity|starts|[0-9a-f]{16}\.log|\d+-\d+\.snapshot)$`)
-	temporaryName = regexp.MustCompile(`^(identity|starts|spare|\d+-\d+\.snapshot\.\d+)\.tmp$`)
+	temporaryName = regexp.MustCompile(`^(identity|starts|spare|spill|\d+-\d+\.snapshot\.\d+)\.tmp$`)
 	witnessName   = regexp.MustCompile(`^[0-9a-f]{16}$`)
 	setAsideEnd   = regexp.MustCompile(`^[0-9a-f]{8}$`)
 )

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -79,37 +78,12 @@ func (chain openChain) close() {
 }
 
 // A chain is read with all of its files open. A start may use the quarter of the process's files that is kept
-// for the node itself. Copies may use half as many, since the log and the peers then need theirs.
-const loadingFilesParts, borrowedFilesParts = 4, 8
+// for the node itself.
+const loadingFilesParts = 4
 
 func (d *Disk) loadersMax() int {
 	if d.OpenFilesMax == 0 {
 		return d.Loaders
 	}
 	return min(d.Loaders, max(1, d.OpenFilesMax/loadingFilesParts/chainFilesMax))
-}
-
-// borrowChain opens a chain for a Copy, or returns nil. It must be given to returnChain.
-func (d *Disk) borrowChain(group placement.GroupID, index uint64) (files openChain) {
-	lent := d.snapshots.lend(group, index)
-	if all := d.borrowedFiles.Add(int64(len(lent))); d.OpenFilesMax == 0 || all <= int64(d.OpenFilesMax/borrowedFilesParts) {
-		for _, c := range slices.Backward(lent) {
-			file, err := d.openCheckpoint(group, c.index)
-			if err != nil {
-				break
-			}
-			files = append(files, file)
-		}
-	}
-	if len(files) < len(lent) {
-		files.close()
-		d.borrowedFiles.Add(-int64(len(lent)))
-		return nil
-	}
-	return files
-}
-
-func (d *Disk) returnChain(files openChain) {
-	files.close()
-	d.borrowedFiles.Add(-int64(len(files)))
 }

@@ -112,7 +112,7 @@ func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) (err erro
 }
 
 func (d *Disk) discard(path string, file checkpoint) error {
-	if file.parent != 0 || file.lent || d.incomplete || d.snapshots.damaged.Load() { // it is small, is being read, or may have a bad sector
+	if file.parent != 0 || d.incomplete || d.snapshots.damaged.Load() { // it is small, or may have a bad sector
 		return d.FS.Remove(path)
 	}
 	return d.FS.Rename(path, filepath.Join(d.Dir, spareName))

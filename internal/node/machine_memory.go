@@ -26,10 +26,13 @@ func machineBytes() (int64, error) {
 	return int64(bytes), err
 }
 
-// DefaultMemoryBytes is the limit on data at which so many nodes fit on this machine, with all that each may take.
+// DefaultMemoryBytes is the limit on data at which so many nodes fit on this machine. Several must fit with all that each may take.
 func DefaultMemoryBytes(nodes int) int64 {
 	machine, _ := machineBytes()
-	return dataBytesIn(machine / int64(nodes))
+	if nodes == 1 {
+		return dataBytesIn(machine)
+	}
+	return ampleDataBytesIn(machine / int64(nodes))
 }
 
 // fitInto sets the node's bound, and its limit on data unless the operator has chosen that.

@@ -16,11 +16,12 @@ import (
 // One number, the limit on data, decides all of a node's memory. The process may hold a multiple of it, for room to grow, the log's tail,
 // old pages that a snapshot still reads, and garbage; and a fixed amount for its buffers and its clients'. docs/limits.md promises both figures.
 //
-// The multiple cannot be much less. One slot may have all the data, and while its group is frozen for a checkpoint,
-// a backup or a scrub, small writes soon have every page copied. See journal/the-default-limit-on-memory.md.
+// Where the machine has less, a large node makes do with an eighth more than its limit and spareBytes. It then keeps
+// less log, and its frozen states move their old pages to the disk sooner. See journal/the-default-limit-on-memory.md.
 const (
 	memoryFactor     = 3
 	memoryFixedBytes = 512 << 20
+	spareBytes       = 2 << 30
 
 	programBytes   = 64 << 20 // which the collector does not know of
 	memoryInterval = 250 * time.Millisecond
@@ -29,12 +30,22 @@ const (
 // A machine's memory is shared with its kernel.
 func usable(machineBytes int64) int64 { return machineBytes / 10 * 9 }
 
-// neededBytes is the most that a process with this limit on data may take.
-func neededBytes(limit int64) int64 { return memoryFactor*limit + memoryFixedBytes }
+// ampleBytes is the most that a process with this limit on data may take.
+func ampleBytes(limit int64) int64 { return memoryFactor*limit + memoryFixedBytes }
 
-// dataBytesIn is the highest limit whose neededBytes fit. It leaves a little for data even where the fixed amount does not fit, as most nodes never use that.
-func dataBytesIn(machineBytes int64) int64 {
+// neededBytes is the least in which it can work.
+func neededBytes(limit int64) int64 {
+	return min(ampleBytes(limit), limit+limit/8+spareBytes+memoryFixedBytes)
+}
+
+// ampleDataBytesIn is the highest limit whose ampleBytes fit. It leaves a little for data even where the fixed amount does not fit, as most nodes never use that.
+func ampleDataBytesIn(machineBytes int64) int64 {
 	return max((usable(machineBytes)-memoryFixedBytes)/memoryFactor, machineBytes/16)
+}
+
+// dataBytesIn is the highest limit whose neededBytes fit.
+func dataBytesIn(machineBytes int64) int64 {
+	return max(ampleDataBytesIn(machineBytes), (usable(machineBytes)-memoryFixedBytes-spareBytes)/9*8)
 }
 
 // A processBound is the most that the process may hold, in Go's heap and in the arena together.
@@ -50,7 +61,7 @@ var askedBytes = debug.SetMemoryLimit(-1)
 // boundIn takes the operator's limit on data, or 0.
 func boundIn(machineBytes, chosenLimit int64) processBound {
 	limit := cmp.Or(chosenLimit, dataBytesIn(machineBytes))
-	return processBound{min(neededBytes(min(limit, machineBytes)), usable(machineBytes)), askedBytes, limit}
+	return processBound{min(ampleBytes(min(limit, machineBytes)), usable(machineBytes)), askedBytes, limit}
 }
 
 // roomBytes is for the data, and all that grows with it.
@@ -66,6 +77,9 @@ func (b processBound) heapBytes(arenaBytes int64) int64 {
 	margin := max((both-arenaBytes)/8, min(both/8, memoryFixedBytes))
 	return both - arenaBytes - margin
 }
+
+// liveBytesMax is how much of that may be live. More would leave the collector too little room.
+func (b processBound) liveBytesMax(arenaBytes int64) int64 { return b.heapBytes(arenaBytes) / 8 * 7 }
 
 // preparedBytesMax is how much of the heap may be given memory before it is needed.
 func (n *node) preparedBytesMax() int64 { return n.bound.Load().heapBytes(0) / memoryFactor }
@@ -110,7 +124,7 @@ func (n *node) memory() loop.Memory {
 // collector too little room, the node takes on no more: it is as if its data were at the limit.
 // It tells of each change in that or in the bound.
 func (n *node) watchMemory(ctx context.Context, told loop.Memory, tell func(loop.Memory)) {
-	tooMuch := func() bool { return liveBytes() > n.bound.Load().heapBytes(arena.Measure().Used)/8*7 }
+	tooMuch := func() bool { return liveBytes() > n.bound.Load().liveBytesMax(arena.Measure().Used) }
 	for pause.Until(ctx, pause.Beat(memoryInterval)) {
 		if tooMuch() {
 			runtime.GC() // the figure is that of the last collection, and a node that refuses work causes no more

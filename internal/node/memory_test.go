@@ -14,11 +14,11 @@ import (
 	"github.com/harrowgate/tappet/internal/node/loop"
 )
 
-// B3000 to B3002. The pages of the data take an eighth more than it counts for, and a follower may hold an eighth more than its limit.
-func TestTheDefaultLimitLeavesRoomToCopyAllTheData(t *testing.T) {
-	for _, machine := range []int64{1 << 30, 4 << 30, 5 << 30, 8 << 30, 64 << 30, 1 << 40} {
+// B3400. These are the limits of release 1.2.0, so a node that is upgraded takes writes as it did.
+func TestTheDefaultLimitFitsTheMachineAndIsNoLowerThanItWas(t *testing.T) {
+	for machine, wasMiB := range map[int64]int64{1 << 30: 136, 4 << 30: 1058, 5 << 30: 1820, 8 << 30: 4278, 16 << 30: 10831, 64 << 30: 50153} {
 		b := boundIn(machine, 0)
-		if pages := b.dataBytes / 64 * 81; 2*pages > b.roomBytes() || b.bytes > usable(machine) || b.bytes < machine/8*7 {
+		if b.dataBytes>>20 < wasMiB || neededBytes(b.dataBytes) > b.bytes || b.bytes > usable(machine) {
 			t.Errorf("in %d MiB, the limit is %d MiB, and the process may hold %d", machine>>20, b.dataBytes>>20, b.bytes>>20)
 		}
 	}

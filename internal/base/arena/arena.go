@@ -3,6 +3,8 @@
 // An Arena belongs to one goroutine at a time, and takes no lock. Other goroutines may read its blocks under a Reader. It divides slabs
 // into blocks of one size each, and moves blocks so as to empty slabs, which then go back to the supply that all arenas share.
 //
+// What only a Reader still needs is counted, and can be spilled to a file. See journal/spilling.md.
+//
 // Nothing here shows in what a program computes, so the core may use it. With the build tag "checked", a pointer that outlives its
 // block finds poison. See journal/arena.md.
 package arena
@@ -24,7 +26,7 @@ type Block struct {
 	place uint16 // In the slab.
 }
 
-// Bytes are valid until the block is freed, or the arena is tidied. A Reader keeps them valid until it ends.
+// Bytes are valid until the block is freed, or the arena is tidied. A Reader gets at them through a Cursor.
 func (b *Block) Bytes() []byte { return unsafe.Slice((*byte)(b.data), b.size) }
 
 // An Arena is the blocks of one owner.
@@ -35,12 +37,14 @@ type Arena struct {
 
 	blocks int // They have been allocated and not freed.
 
-	epoch   uint32 // The number of times that it has been frozen.
-	frozen  uint32 // A block that was born before this epoch may have a reader.
-	pins    []*pin // The oldest is first.
-	retired []retiredBlock
+	epoch   uint32    // The number of times that it has been frozen.
+	frozen  uint32    // A block that was born before this epoch may have a reader.
+	moments []*Moment // The oldest is first.
 
-	users  atomic.Int32 // The owner, and each pin that is held. The last to leave releases the slabs.
+	valueBytes, unreported int64 // See Weigh.
+	brakeDue               bool  // See Retired.
+
+	users  atomic.Int32 // The owner, and each moment that is being read. The last to leave releases the slabs.
 	closed bool
 }
 
@@ -56,7 +60,9 @@ func (a *Arena) Alloc(b *Block, bytes int) {
 	if a.closed {
 		panic("arena: it has been closed")
 	}
-	a.blocks++
+	if a.blocks++; a.brakeDue {
+		a.brake()
+	}
 	if a.classes == nil {
 		a.classes = newClasses()
 	}
@@ -93,7 +99,7 @@ func (a *Arena) Free(b Block) {
 		panic("arena: a block was freed twice")
 	}
 	if b.slab.owners[b.place] = nil; a.Shared(&b) {
-		a.retired = append(a.retired, retiredBlock{b.slab, b.place, b.born, a.epoch})
+		a.retire(&b)
 	} else {
 		a.vacate(b.slab, b.place)
 	}
@@ -113,16 +119,19 @@ func (a *Arena) Bytes() int64 {
 
 // Untidy reports whether Tidy has anything to do.
 func (a *Arena) Untidy() bool {
-	return len(a.pins) == 0 && len(a.untidy) > 0 || slices.ContainsFunc(a.pins, (*pin).ended)
+	return len(a.moments) == 0 && len(a.untidy) > 0 || slices.ContainsFunc(a.moments, (*Moment).hasReturns)
 }
 
-// Tidy takes back the blocks of readers that have ended, and empties up to so many slabs by moving their blocks.
+// Tidy takes back the blocks that readers no longer need, and empties up to so many slabs by moving their blocks.
 // While there is a reader, nothing moves: the old place would have to be kept as well.
 func (a *Arena) Tidy(slabsMax int) {
-	if slices.ContainsFunc(a.pins, (*pin).ended) {
+	if a.brakeDue {
+		a.brake()
+	}
+	if slices.ContainsFunc(a.moments, (*Moment).hasReturns) {
 		a.reclaim()
 	}
-	for slabsMax > 0 && len(a.pins) == 0 && len(a.untidy) > 0 {
+	for slabsMax > 0 && len(a.moments) == 0 && len(a.untidy) > 0 {
 		last := len(a.untidy) - 1
 		if c := a.untidy[last]; c.wasteful() {
 			a.evacuate(c.emptiest())
@@ -145,6 +154,7 @@ func (a *Arena) Move(b *Block) {
 func (a *Arena) Close() {
 	if !a.closed {
 		a.closed = true
+		books.values.Add(a.unreported - a.valueBytes)
 		a.leave()
 	}
 }
@@ -157,6 +167,6 @@ func (a *Arena) leave() {
 		for _, s := range a.slabs {
 			s.memory.release()
 		}
-		a.slabs, a.classes, a.untidy, a.retired = nil, nil, nil, nil
+		a.slabs, a.classes, a.untidy, a.moments = nil, nil, nil, nil
 	}
 }

@@ -2,37 +2,14 @@ package arena
 
 import (
 	"runtime"
-	"slices"
 	"sync/atomic"
 )
 
-// A pin keeps the blocks that were there as an epoch began.
-type pin struct {
-	arena   *Arena
-	epoch   uint32
-	readers atomic.Int32 // Once this is 0 it stays so.
-}
-
-func (p *pin) ended() bool { return p.readers.Load() == 0 }
-
-func (p *pin) letGo() {
-	if p.readers.Add(-1) == 0 {
-		p.arena.leave()
-	}
-}
-
-// A retiredBlock has been freed, and waits for the pins of the epochs after born, up to and including died.
-type retiredBlock struct {
-	slab       *slab
-	place      uint16
-	born, died uint32
-}
-
-// A Reader keeps the blocks that an arena had at one moment where they were, until it ends. It is safe for concurrent use.
+// A Reader keeps the blocks that an arena had at one moment, until it ends. It is safe for concurrent use.
 //
 // One that is dropped without End is ended by the collector. So whoever reads must call End afterwards, which keeps it alive until then.
 type Reader struct {
-	pin     *pin
+	moment  *Moment
 	ended   atomic.Bool
 	cleanup runtime.Cleanup
 }
@@ -43,17 +20,17 @@ func (a *Arena) Freeze() *Reader {
 		panic("arena: it has been closed")
 	}
 	a.epoch++
-	p := &pin{arena: a, epoch: a.epoch}
-	p.readers.Store(1)
+	m := &Moment{arena: a, epoch: a.epoch}
+	m.readers.Store(1)
 	a.users.Add(1)
-	a.pins, a.frozen = append(a.pins, p), a.epoch
-	return newReader(p)
+	a.moments, a.frozen = append(a.moments, m), a.epoch
+	return newReader(m)
 }
 
-func newReader(p *pin) *Reader {
-	r := &Reader{pin: p}
+func newReader(m *Moment) *Reader {
+	r := &Reader{moment: m}
 	if !Checked { // There, a missing End is to show as a leak.
-		r.cleanup = runtime.AddCleanup(r, (*pin).letGo, p)
+		r.cleanup = runtime.AddCleanup(r, (*Moment).letGo, m)
 	}
 	return r
 }
@@ -61,39 +38,20 @@ func newReader(p *pin) *Reader {
 // Share returns another reader of the same moment, which ends by itself. It panics if r has ended.
 func (r *Reader) Share() *Reader {
 	defer runtime.KeepAlive(r)
-	for {
-		readers := r.pin.readers.Load()
-		if readers == 0 || r.ended.Load() {
-			panic("arena: a frozen state was read after its end")
-		}
-		if r.pin.readers.CompareAndSwap(readers, readers+1) {
-			return newReader(r.pin)
-		}
+	if r.ended.Load() || !r.moment.hold() {
+		panic("arena: a frozen state was read after its end")
 	}
+	return newReader(r.moment)
 }
+
+// Moment returns what r reads. To have that does not keep it from ending.
+func (r *Reader) Moment() *Moment { return r.moment }
 
 // End says that the blocks will not be read again through r. Another call does nothing.
 func (r *Reader) End() {
 	if !r.ended.Swap(true) {
 		r.cleanup.Stop()
-		r.pin.letGo()
+		r.moment.letGo()
 	}
 	runtime.KeepAlive(r)
-}
-
-// reclaim forgets the pins that have ended, and vacates the places that only those needed.
-func (a *Arena) reclaim() {
-	a.pins, a.frozen = slices.DeleteFunc(a.pins, (*pin).ended), 0
-	if len(a.pins) > 0 {
-		a.frozen = a.pins[len(a.pins)-1].epoch
-	}
-	var kept []retiredBlock
-	for _, b := range a.retired {
-		if slices.ContainsFunc(a.pins, func(p *pin) bool { return b.born < p.epoch && p.epoch <= b.died }) {
-			kept = append(kept, b)
-		} else {
-			a.vacate(b.slab, b.place)
-		}
-	}
-	a.retired = kept
 }

@@ -80,6 +80,7 @@ type slab struct {
 	class   *class
 	owners  []*Block
 	taken   []uint64 // There is a bit for each place that is not vacant.
+	keepers []uint16 // So many moments keep each retired place. It is nil until one has been retired.
 	vacant  int
 	inClass int // Its index among the open ones, if it has a vacant place.
 	inArena int

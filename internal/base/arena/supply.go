@@ -111,17 +111,6 @@ func takeBare(most int) (*region, uint64) {
 	}
 }
 
-// Usage is what all arenas together have outside Go's heap, in bytes.
-type Usage struct {
-	Used  int64 // Arenas hold this much,
-	Ready int64 // and this much more is resident for them to take.
-}
-
-// Measure may be called at any time, from any goroutine.
-func Measure() Usage {
-	return Usage{supply.used.Load() * slabBytes, supply.ready.slabs.Load() * slabBytes}
-}
-
 // Prepare has the system supply memory until at least the first amount is ready, and gives it back what is ready beyond the second.
 // On a virtual machine a new huge page can take 10 ms, and otherwise an arena's owner would wait for it.
 // The function is given addresses that nobody uses, and must write to each page of them.

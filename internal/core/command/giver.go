@@ -83,7 +83,7 @@ func beginExport(c *Call, s Step) Verdict {
 	}
 	c.replaceExport(export{copy: s.Copy, backlog: c.state.Backlog(s.SlotRange), backlogBytesMax: backlogBytes + c.bytesIn(s)/2, emptiedAt: c.logTime})
 	c.Reply.Frozen = c.state.Freeze()
-	c.Reply.Shipment = &Shipment{Export: c.Reply.Frozen.Export(s.SlotRange)}
+	c.Reply.Shipment = &Shipment{Export: c.Reply.Frozen.Export(s.SlotRange), Frozen: c.Reply.Frozen}
 	return Agreed
 }
 

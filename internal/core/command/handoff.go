@@ -76,6 +76,7 @@ type Shipment struct {
 	Copy, Parts uint64 // After Survey, these are what the Give has named.
 	Bytes       int64  // This is the size of the slots, or after Drain that of the changes.
 	Export      kv.Export
+	Frozen      *kv.Frozen // An Export of this, if it is set, is whole only if it then has no Err.
 	Closing     []byte
 	Bequest     []byte // After Survey, this is the giver's record of a restore.
 	Catalog     string // This comes with the Closing.

@@ -31,6 +31,12 @@ func (e *Engine) Hashed(hashing *group.Hashing, sum uint64) {
 	hashing.Finish(sum)
 }
 
+// HashingFailed ends it too, and leaves the replica out of this round.
+func (e *Engine) HashingFailed(hashing *group.Hashing) {
+	e.hashings--
+	hashing.Abandon()
+}
+
 // RewriteLog has all that the log holds so far written again from memory, and then released.
 func (e *Engine) RewriteLog() { e.damagedBefore = e.batch }
 

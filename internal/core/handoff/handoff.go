@@ -268,7 +268,10 @@ func (m *Mover) ship(step string) (*command.Shipment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return shipment, m.send(shipment.Export)
+	if err = m.send(shipment.Export); err == nil && shipment.Frozen != nil {
+		err = shipment.Frozen.Err()
+	}
+	return shipment, err
 }
 
 func (m *Mover) nextPartBytes() int { return min(m.growth*m.PartBytes, m.Host.Allowance()) }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/base/arena"
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
@@ -177,6 +178,31 @@ func TestAHandoffSurvivesARestartBeforeAnyStep(t *testing.T) {
 				want(t, p.taker.do(read), expected[read])
 			}
 		}
+	}
+}
+
+// The export ends early. Were that taken for its end, the giver would drop keys that the taker lacks.
+func TestAHandoffWhoseFrozenStateIsLostBeginsAgain(t *testing.T) {
+	p, value := newPair(), strings.Repeat("v", 5000)
+	for i := range 50 {
+		p.giver.do(fmt.Sprint("set seat", i, " ", value))
+	}
+	noDisk, lost := arena.Spiller{Open: func() (arena.File, error) { return nil, errors.New("no room") }}, false
+	p.before = func(s command.Step) {
+		if s.Name == command.Part && !lost {
+			for i := range 25 {
+				p.giver.do(fmt.Sprint("set seat", 2*i, " ", value))
+			}
+			for lost = true; noDisk.Spill().Freed > 0; {
+			}
+		}
+	}
+	if err := p.mover().Run(); err == nil || !p.giver.serves() {
+		t.Errorf("the first run gave %v", err)
+	}
+	p.move(t)
+	for i := range 50 {
+		want(t, p.taker.do(fmt.Sprint("get seat", i)), value)
 	}
 }
 

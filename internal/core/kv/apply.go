@@ -115,8 +115,11 @@ func (s *State) editRun(e *Effect) (left *Effect) {
 	// A tree becomes small again only well below the bound, so that one which hovers there does not go back and forth.
 	staysInPlace := func() bool { return inPlace && elements.Size() > smallBytesMax/2 }
 	staysSmall := func() bool { return found && v.Type != String && v.Large == nil && elements.Packs(smallBytesMax) }
-	e.editIn(&elements)
-	for left = s.window.after(e); left != nil && (staysInPlace() || staysSmall()); left = s.window.after(left) {
+	worn, isKept := 0, v.Large != nil && (v.Large.kept != nil || !inPlace)
+	for left = e; left == e || left != nil && (staysInPlace() || staysSmall()); left = s.window.after(left) {
+		if isKept {
+			worn += left.wearOf(&elements)
+		}
 		left.editIn(&elements)
 	}
 	if staysInPlace() {
@@ -127,6 +130,8 @@ func (s *State) editRun(e *Effect) (left *Effect) {
 		slot.keys.mark(rank)
 		slot.keys.add(tally{bytes: int64(grown)})
 		*v.Large.tree = elements
+		s.keys.arena.Weigh(int64(grown))
+		s.keys.wear(v.Large, int64(worn))
 		if slot.keys.list(e.Key, v.Large); v.Type == TimedHash {
 			slot.keys.listTimed(e.Key, v)
 		}
@@ -138,6 +143,9 @@ func (s *State) editRun(e *Effect) (left *Effect) {
 		}
 		if slot.keys.update(rank, e.Key, edited, expiry); edited.Large == nil {
 			return left
+		} else if isKept {
+			s.keys.succeed(v.Large, edited.Large)
+			s.keys.wear(edited.Large, int64(worn))
 		}
 	}
 	if v.Large != nil && v.Type != String && !s.expired(expiry) {

@@ -25,6 +25,7 @@ const (
 )
 
 // Base yields the effects in pieces of about so many bytes, each of which is the caller's own. The state must not be a mirror's.
+// They are whole only if f then has no Err.
 func (f *Frozen) Base(pieceBytes int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var piece []byte
@@ -57,7 +58,7 @@ func (f *Frozen) baseEffects(pieceBytes int) iter.Seq[Effect] {
 	return func(yield func(Effect) bool) {
 		for _, part := range parts {
 			for e := range part {
-				if !yield(e) {
+				if f.Err() != nil || !yield(e) {
 					return
 				}
 			}
@@ -76,7 +77,7 @@ func (f *Frozen) slotEffects(s *frozenSlot) iter.Seq[Effect] {
 			}
 		}
 		for r := range s.keys.all() {
-			if (!f.expired(r.expiry) || s.keepsExpired) && !keyEffects(s.number, r, clock{}.lifeUntil(r.expiry), yield) {
+			if (!f.expired(r.expiry) || s.keepsExpired) && !s.keyEffects(r, clock{}.lifeUntil(r.expiry), yield) {
 				return
 			}
 		}

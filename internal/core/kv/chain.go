@@ -42,28 +42,6 @@ func LoadChain(files []io.Reader) (*State, error) {
 	return s, nil
 }
 
-// Merge writes the snapshot of what LoadChain would return. It holds one slot at a time, and then the retry records.
-func Merge(out io.Writer, files []io.Reader) (written int64, err error) {
-	s := New()
-	defer s.Close()
-	c, head := openChain(s, files), s.view()
-	w := head.newWriter(out)
-	w.head(head)
-	for slot := c.readSlot(); slot != nil; slot = c.readSlot() {
-		if w.slot(new(slot.view())); w.err != nil {
-			return w.written, w.err
-		}
-		slot.keys.clear()
-		c.forgetLarges()
-	}
-	if err := c.finish(); err != nil {
-		return w.written, err
-	}
-	w.numbers(0)
-	rest := s.view()
-	return w.finish(rest, rest.retries)
-}
-
 // A chain is the files that are being read into a state, the oldest first.
 type chain struct {
 	state *State
@@ -74,10 +52,9 @@ type chain struct {
 
 type link struct {
 	snapshotReader
-	isPatch   bool
-	itsNotes  notes
-	nextSlot  uint64 // This is its number plus one, or 0 if the file has no more.
-	forgotten int    // So many of its large values have lost their bytes.
+	isPatch  bool
+	itsNotes notes
+	nextSlot uint64 // This is its number plus one, or 0 if the file has no more.
 
 	// These are about the slot that is being read.
 	changed stripes // They are empty if the file has all of it.
@@ -243,16 +220,6 @@ func (c *chain) edited(v Value, edits []byte, of *link) Value {
 		}
 	}
 	return c.state.collection(v.Type, elements)
-}
-
-// forgetLarges frees the large strings that have been merged. If any retry record has a
-// large value, the last patch has all records and their values, so no other file's is written again.
-func (c *chain) forgetLarges() {
-	for _, l := range c.links[:len(c.links)-1] {
-		for ; l.forgotten < len(l.larges); l.forgotten++ {
-			l.larges[l.forgotten].bytes = nil
-		}
-	}
 }
 
 // finish reads what comes after the slots.

@@ -51,7 +51,7 @@ func slotOfRecord(stored []byte) uint16 { return binary.BigEndian.Uint16(stored)
 func (tx Tx) Bytes() int64 { return tx.committed().keys.bytes + tx.committed().reserved }
 
 // Export returns all that some slots had, with their retry records. After a Vouch, it has their awaited records too, and begins by saying so.
-// The result may be read once, which ends f.
+// The result may be read once, which ends f. It is whole only if f then has no Err.
 func (f *Frozen) Export(slots placement.SlotRange) Export {
 	return func(yield func(Effect) bool) {
 		defer f.End()
@@ -113,26 +113,29 @@ func (f *Frozen) exportSlot(s *frozenSlot, yield func(Effect) bool) bool {
 		}
 	}
 	for r := range s.keys.all() {
-		if (!f.expired(r.expiry) || s.keepsExpired) && !keyEffects(s.number, r, uint64(r.expiry), yield) {
+		if (!f.expired(r.expiry) || s.keepsExpired) && !s.keyEffects(r, uint64(r.expiry), yield) {
 			return false
 		}
 	}
-	return true
+	return f.Err() == nil
 }
 
 // keyEffects yields those that make a key. The expiry is in the form that their reader expects.
-func keyEffects(slot uint16, r record, expiry uint64, yield func(Effect) bool) bool {
+func (s *frozenSlot) keyEffects(r record, expiry uint64, yield func(Effect) bool) bool {
+	slot := s.number
 	if r.value.Type == String {
-		return yield(Effect{Kind: Put, Slot: slot, Key: r.key, Value: r.value.Bytes(), N: expiry})
+		return s.keys.moment.Err() == nil && yield(Effect{Kind: Put, Slot: slot, Key: r.key, Value: r.value.Bytes(), N: expiry})
 	}
-	more := yield(Effect{Kind: Create, Slot: slot, Key: r.key, Value: []byte{byte(r.value.Type)}, N: expiry})
-	elements := r.value.elements()
-	cursor := elements.Cursor()
-	for rank := 0; more && rank < elements.Len(); rank++ {
-		name, value, _ := cursor.At(rank)
-		more = yield(Effect{Kind: PutElement, Slot: slot, Key: r.key, Name: name, Value: value})
+	if !yield(Effect{Kind: Create, Slot: slot, Key: r.key, Value: []byte{byte(r.value.Type)}, N: expiry}) {
+		return false
 	}
-	return more
+	_, elements := s.keys.elementsOf(r.value)
+	for name, value := range elements {
+		if !yield(Effect{Kind: PutElement, Slot: slot, Key: r.key, Name: name, Value: value}) {
+			return false
+		}
+	}
+	return s.keys.moment.Err() == nil
 }
 
 // A Backlog gathers what has been committed in some slots since they were exported.

@@ -48,7 +48,7 @@ func (t *table) list(key []byte, l *Large) {
 }
 
 func (p *pool) unlist(l *Large) {
-	if l == nil || l.listing == nil {
+	if l.listing == nil {
 		return
 	}
 	class := p.listed[l.listing.class]

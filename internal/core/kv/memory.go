@@ -37,6 +37,9 @@ func (s *State) Untidy() bool { return s.keys.arena.Untidy() }
 func (s *State) Tidy() { s.tidy(tidiesMax) }
 
 func (s *State) tidy(slabsMax int) {
+	if len(s.keys.keepers) > 0 || s.keys.dropped != nil {
+		s.keys.tidyKeepers()
+	}
 	s.keys.arena.Tidy(slabsMax)
 	if arena.Checked {
 		s.keys.shake()
@@ -54,6 +57,16 @@ func (f *Frozen) Share() *Frozen {
 	shared := *f
 	shared.reader = f.reader.Share()
 	return &shared
+}
+
+// Err is not nil if part of the state was spilled to a file, and could not be read back. An Export or a Base has then ended early.
+func (f *Frozen) Err() error { return f.moment().Err() }
+
+func (f *Frozen) moment() *arena.Moment {
+	if f.reader == nil {
+		return nil
+	}
+	return f.reader.Moment()
 }
 
 // hold keeps the pages from being freed until the result is called, even by an End that comes too early.

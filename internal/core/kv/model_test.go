@@ -231,6 +231,9 @@ func (t *trial) commit(entries int) {
 		t.follower.Apply(p.entry)
 		t.committed = p.at(t.leader.Now())
 	}
+	if entries%2 == 1 {
+		spillAll(spillerOf(nil))
+	}
 	t.overlay.Trim()
 	t.proposed = t.proposed[entries:]
 	if t.IntN(2) == 0 {

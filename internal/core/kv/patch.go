@@ -72,7 +72,8 @@ func (p *Patch) WriteTo(out io.Writer) (written int64, err error) {
 	w.head(p.Frozen)
 
 	// A digest shows which keys and records share a large value, and only what is written together can share one.
-	shared, retries := p.largesOfRecords(), p.added
+	shared, retries := largesOfRecords(p.retries, &p.awaited), p.added
+	w.shared = shared
 	adds := retries != nil && len(shared) == 0
 	if !adds {
 		retries = p.retries
@@ -88,15 +89,19 @@ func (p *Patch) WriteTo(out io.Writer) (written int64, err error) {
 }
 
 // largesOfRecords returns the large values to which retry records refer.
-func (f *Frozen) largesOfRecords() map[*Large]bool {
+func largesOfRecords(retries retryView, awaited *awaitedView) map[*Large]bool {
 	larges := map[*Large]bool{}
-	for _, records := range f.retries {
+	for _, records := range retries {
 		for _, l := range records.larges {
 			larges[l] = true
 		}
 	}
-	for _, r := range slices.Concat(f.awaited.fresh, f.awaited.late) {
-		larges[r.value.Large] = true
+	for _, records := range [][]record{awaited.fresh, awaited.late} {
+		for i := range records {
+			if l := records[i].value.Large; l != nil {
+				larges[l] = true
+			}
+		}
 	}
 	delete(larges, nil)
 	return larges
@@ -104,8 +109,7 @@ func (f *Frozen) largesOfRecords() map[*Large]bool {
 
 // changedOrSharing returns the slot's changes, with the stripes of the keys that hold one of the large values.
 func (s *frozenSlot) changedOrSharing(shared map[*Large]bool) *tableChanges {
-	isShared := func(l *Large) bool { return shared[l] }
-	if s.changed == wholeTable || len(shared) == 0 || s.keys.shelf == nil || !slices.ContainsFunc(s.keys.shelf.values, isShared) {
+	if s.changed == wholeTable || len(shared) == 0 || s.keys.shelf == nil || !s.keys.shelf.hasAny(shared) {
 		return s.changed
 	}
 	c := &tableChanges{stripes: make(stripes, len(s.keys.pages)*pageRecordsMax/64)}
@@ -113,7 +117,7 @@ func (s *frozenSlot) changedOrSharing(shared map[*Large]bool) *tableChanges {
 		c.stripes, c.larges = slices.Clone(s.changed.stripes), s.changed.larges
 	}
 	for r := range s.keys.all() {
-		if isShared(r.value.Large) {
+		if shared[r.value.Large] {
 			c.stripes.add(r.rank)
 		}
 	}
@@ -158,13 +162,12 @@ func (w *snapshotWriter) changedSlot(s *frozenSlot, changed *tableChanges, share
 func (v *view) in(s stripes, wanted func(*record) bool) iter.Seq[record] {
 	return func(yield func(record) bool) {
 		var r record
-		for i := range v.pages {
-			page := &v.pages[i]
+		for page := range v.eachPage {
 			for _, c := range page.cells {
 				if !s.has(c.rank()) || c.vacant() {
 					continue
 				}
-				if r = page.record(c, v.shelf); wanted(&r) && !yield(r) {
+				if r = v.record(&page, c); wanted(&r) && !yield(r) {
 					return
 				}
 			}

@@ -27,7 +27,7 @@ func (files *savedFiles) add(t *testing.T, s *State) int {
 	whole := s.Freeze()
 	defer whole.End()
 	s.NoteChangesSince(uint64(len(*files)) + 1)
-	var file, merged bytes.Buffer
+	var file bytes.Buffer
 	if len(*files) == 0 {
 		_, _ = whole.WriteTo(&file)
 	} else {
@@ -35,11 +35,11 @@ func (files *savedFiles) add(t *testing.T, s *State) int {
 	}
 	*files = append(*files, file.Bytes())
 	loaded, err := LoadChain(files.readers())
-	if _, mergeErr := Merge(&merged, files.readers()); err != nil || mergeErr != nil {
-		t.Fatal(err, mergeErr)
+	if err != nil {
+		t.Fatal(err)
 	}
 	defer loaded.Close()
-	if want := snapshot(whole); !bytes.Equal(snapshot(loaded.view()), want) || !bytes.Equal(merged.Bytes(), want) {
+	if !bytes.Equal(snapshot(loaded.view()), snapshot(whole)) {
 		t.Fatal("the checkpoints add up to another state")
 	}
 	return file.Len()
@@ -143,9 +143,8 @@ func TestAPatchIsRefusedIfCutShortOrForAnotherState(t *testing.T) {
 	}
 	for size := range file.Len() {
 		cut := savedFiles{snapshot(parent), file.Bytes()[:size]}
-		_, loadErr := LoadChain(cut.readers())
-		if _, mergeErr := Merge(io.Discard, cut.readers()); !errors.Is(loadErr, io.ErrUnexpectedEOF) || mergeErr == nil {
-			t.Fatalf("cut to %d bytes, it gave %v and %v", size, loadErr, mergeErr)
+		if _, err := LoadChain(cut.readers()); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Fatalf("cut to %d bytes, it gave %v", size, err)
 		}
 	}
 	if _, err := LoadChain(savedFiles{snapshot(s.view()), file.Bytes()}.readers()); !errors.Is(err, ErrOtherParent) {

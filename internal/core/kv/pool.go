@@ -36,6 +36,11 @@ type pool struct {
 
 	listed [][]*Large // They go by sizeClass.
 
+	// See kept.go.
+	freezes uint32
+	keepers []*keeper
+	dropped *Large // A Frozen keeps part of this collection, which has just left its place, and may be put back.
+
 	pages   int
 	written int64   // The bytes that were stored since the last sweep.
 	credit  float64 // So many pages may be swept now.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"iter"
@@ -68,6 +69,7 @@ func (s *State) Freeze() *Frozen {
 	for i := range f.slots {
 		f.slots[i].changed = s.slots.at(f.slots[i].number).keys.changed.lend()
 	}
+	s.keys.keep(f)
 	return f
 }
 
@@ -92,6 +94,7 @@ func (s *State) Digest() uint64 { return digestOf(s.view()) }
 func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 	defer f.hold()()
 	w := f.newWriter(out)
+	w.shared = largesOfRecords(f.retries, &f.awaited)
 	w.head(f)
 	for i := 0; i < len(f.slots) && w.err == nil; i++ {
 		w.slot(&f.slots[i])
@@ -102,7 +105,7 @@ func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
 
 func (f *Frozen) newWriter(out io.Writer) *snapshotWriter {
 	room := arena.TakeRoom()
-	return &snapshotWriter{out: out, clock: f.clock, room: room, buffer: room[:0], larges: map[*Large]uint64{}}
+	return &snapshotWriter{out: out, clock: f.clock, moment: f.moment(), room: room, buffer: room[:0], larges: map[*Large]uint64{}}
 }
 
 // head writes all that comes before the slots.
@@ -143,7 +146,14 @@ func (spans Spans) append(b []byte) []byte {
 type snapshotWriter struct {
 	out io.Writer
 	clock
-	larges  map[*Large]uint64
+	moment *arena.Moment
+	keys   *view // These are the slot's that is being written.
+
+	larges     map[*Large]uint64
+	largeCount uint64
+	// Unless this is nil, it has the only large values that can appear twice. To remember others would keep them in memory.
+	shared map[*Large]bool
+
 	room    *arena.Room // The buffer begins there.
 	buffer  []byte
 	written int64
@@ -163,7 +173,7 @@ func (w *snapshotWriter) bytes(b []byte) {
 }
 
 func (w *snapshotWriter) flush() {
-	if w.err == nil {
+	if w.err = cmp.Or(w.err, w.moment.Err()); w.err == nil {
 		var n int
 		n, w.err = w.out.Write(w.buffer)
 		w.written += int64(n)
@@ -180,6 +190,7 @@ func (w *snapshotWriter) slot(s *frozenSlot) {
 }
 
 func (w *snapshotWriter) description(s *frozenSlot) {
+	w.keys = &s.keys
 	w.numbers(uint64(s.number)+1, s.seed)
 	for attribute, value := range s.attributes {
 		if len(value) > 0 {
@@ -205,7 +216,9 @@ func (w *snapshotWriter) blank(s *frozenSlot) bool {
 
 func (w *snapshotWriter) records(all iter.Seq[record], withExpired bool) {
 	for r := range all {
-		if w.expired(r.expiry) && !withExpired {
+		if w.err != nil {
+			return
+		} else if w.expired(r.expiry) && !withExpired {
 			continue
 		}
 		w.numbers(uint64(r.value.Type)+1, storedExpiry(r.expiry))
@@ -227,17 +240,30 @@ func (w *snapshotWriter) large(l *Large) {
 	} else if number, seen := w.larges[l]; seen {
 		w.numbers(number)
 	} else {
-		w.larges[l] = uint64(len(w.larges) + 1)
-		w.numbers(w.larges[l])
+		if w.largeCount++; w.shared == nil || w.shared[l] {
+			w.larges[l] = w.largeCount
+		}
+		w.numbers(w.largeCount)
 		w.bytes(l.bytes)
 	}
 }
 
 func (w *snapshotWriter) collection(v Value) {
-	elements := v.elements()
+	if v.Large != nil {
+		count, all := w.keys.elementsOf(v)
+		w.numbers(uint64(count))
+		all(w.element)
+		return
+	}
+	elements := v.elements() // Small ones are many, and this way they make no garbage.
 	w.numbers(uint64(elements.Len()))
 	for name, value := range elements.All() {
-		w.buffer = wire.AppendBytes(w.buffer, name)
-		w.bytes(value)
+		w.element(name, value)
 	}
+}
+
+func (w *snapshotWriter) element(name, value []byte) bool {
+	w.buffer = wire.AppendBytes(w.buffer, name)
+	w.bytes(value)
+	return w.err == nil
 }

@@ -2,10 +2,8 @@ package kv
 
 import (
 	"iter"
-	"slices"
 	"sort"
 
-	"github.com/harrowgate/tappet/internal/base/prefetch"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -190,39 +188,6 @@ func (t *table) from(rank uint32) iter.Seq[record] {
 	}
 }
 
-// A view is a table's records at one instant.
-type view struct {
-	pages []contents
-	shelf *shelf // It is nil if there are no large values.
-}
-
-// headersAhead is how far ahead a view fetches the pages' headers into the cache. Its group waits for it.
-const headersAhead = 16
-
-// view returns the records. They are valid until the state changes, or for as long as a reader that its arena has now.
-func (t *table) view() view {
-	all := make([]contents, len(t.pages))
-	for i, p := range t.pages {
-		prefetch.Value(t.pages[min(i+headersAhead, len(all)-1)])
-		all[i] = p.contents()
-	}
-	if t.shelf.empty() {
-		return view{pages: all}
-	}
-	return view{all, &shelf{values: slices.Clone(t.shelf.values)}}
-}
-
-func (v *view) all() iter.Seq[record] {
-	return func(yield func(record) bool) {
-		for i := range v.pages {
-			v.pages[i].prefetch()
-			if !v.pages[i].each(0, v.shelf, yield) {
-				return
-			}
-		}
-	}
-}
-
 // clear drops all records at once.
 func (t *table) clear() {
 	t.markWhole()
@@ -231,8 +196,10 @@ func (t *table) clear() {
 	for _, p := range t.pages {
 		t.pool.arena.Free(p.block)
 	}
-	for _, l := range t.shelf.values {
-		t.pool.unlist(l)
+	for i, l := range t.shelf.values {
+		if l != nil {
+			t.unshelve(uint32(i+1), l)
+		}
 	}
 	t.pool.pages -= len(t.pages)
 	t.pages, t.lows, t.schedule, t.shelf = nil, nil, nil, shelf{}
@@ -293,6 +260,7 @@ func (t *table) store(room []byte, r *record, size int) {
 	if r.value.Large != nil {
 		bytes += r.value.Large.size()
 		t.list(r.key, r.value.Large)
+		t.pool.shelve(r.value.Large)
 	}
 	if r.value.Type == TimedHash {
 		t.listTimed(r.key, r.value)
@@ -307,7 +275,7 @@ func (t *table) drop(p *page, c cell, l layout) (expiry int64) {
 	bytes, expiry := int64(indexBytes+l.end-c.offset()), expiryOf(data, c)
 	if place := l.place(data); place != 0 {
 		bytes += t.shelf.at(place).size()
-		t.pool.unlist(t.shelf.at(place))
+		t.unshelve(place, t.shelf.at(place))
 		t.shelf.release(place)
 	}
 	if t.add(tally{-1, -c.expiring(), -bytes}); expiry <= t.pool.sweptAt {

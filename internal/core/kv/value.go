@@ -96,8 +96,10 @@ type Large struct {
 	tree  *tree.Tree
 	epoch uint64 // The tree may be changed in place only while this is the state's epoch.
 
-	records int      // The number of retry records that refer to it.
-	listing *listing // It is set while a key holds the value, if that is large enough.
+	shelved uint32    // Its pool had been frozen so many times when it got its place on a shelf.
+	records int32     // The number of retry records that refer to it.
+	kept    *keptTree // Frozens have these forms of the collection, which may share nodes with it.
+	listing *listing  // It is set while a key holds the value, if that is large enough.
 }
 
 const largeOverheadBytes = 64

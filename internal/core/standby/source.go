@@ -156,7 +156,7 @@ func (n *Node) piece(q *Question) (_ *Batch, data []byte, err error) {
 		b.advance()
 	}
 	batch, data, now := b.batch, b.piece, n.host.Now()
-	if q.Pull.Piece != b.number {
+	if q.Pull.Piece != b.number || b.frozen.Err() != nil {
 		data, err = nil, errBaseDropped
 	}
 	if !batch.More {

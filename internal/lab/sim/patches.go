@@ -5,8 +5,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/disk/wal"
 )
 
@@ -37,17 +35,10 @@ func (p *process) saveCheckpoint(s *engine.Snapshot) (err error) {
 	return nil
 }
 
-// snapshotToSend ends the state. Every other machine is like one with little memory to spare, and reads its files if it can.
-func (p *process) snapshotToSend(group placement.GroupID, state *kv.Frozen) []byte {
-	var fromMemory, fromFiles bytes.Buffer
-	_, _ = state.WriteTo(&fromMemory) // A buffer takes everything.
-	copied := disk.NewCopy(group, state)
-	defer copied.End()
-	if p.id%2 == 0 && p.undoRot == nil && p.rollbacks == 0 && !p.diverged && p.disk.Unload(copied) {
-		p.sim.marks["snapshot read from files"]++
-		if _, err := copied.WriteTo(&fromFiles); err != nil || !bytes.Equal(fromFiles.Bytes(), fromMemory.Bytes()) {
-			p.sim.violated("%v reads another state of group %d from its files: %v", p, group, err)
-		}
-	}
-	return fromMemory.Bytes()
+// snapshotToSend ends the state.
+func snapshotToSend(state *kv.Frozen) []byte {
+	defer state.End()
+	var snapshot bytes.Buffer
+	_, _ = state.WriteTo(&snapshot) // A buffer takes everything.
+	return snapshot.Bytes()
 }

@@ -277,7 +277,7 @@ func (p *process) Transfer(install *consensus.Message, state *kv.Frozen) {
 	}
 	s.after(s.about(sec+2*s.transfer), func() { report(false) })
 
-	body := p.snapshotToSend(install.Group, state)
+	body := snapshotToSend(state)
 	head := wire.NewDecoder(install.Append(nil))
 	s.auditMessage(p, install)
 	s.springTraps(install)

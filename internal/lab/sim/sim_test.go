@@ -45,7 +45,7 @@ var mustHappen = []string{
 	"disk hangs", "found its disk full", "ended by a failed fsync", "frame submitted",
 	"wiped", "rolled back", "had a bit flipped", "lost part of its directory", "got that part back", "saw that its disk was bad", "suspect elected",
 	"had its uplink throttled", "frame lost", "frame repeated", "frame overtaken", "had its wall clock stepped",
-	"snapshot saved", "patch saved", "snapshot read from files", "took in a snapshot", "joined", "took over a name", "died for good", "was removed", "members changed",
+	"snapshot saved", "patch saved", "took in a snapshot", "joined", "took over a name", "died for good", "was removed", "members changed",
 	"got its former directory back", "got an old witness", "went back to its first machine", "went back beside a deceiver", "was vouched for",
 	"was copied", "single node refused a newcomer",
 	"hears no gossip", "group sent back", "deleted a replica", "snapshots sent side by side", "left with a bare quorum",

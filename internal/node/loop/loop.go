@@ -102,8 +102,6 @@ type Loop struct {
 	shared    sync.Mutex // of the engine, while its groups run side by side
 	founding  singleflight.Group
 	replacing *semaphore.Weighted // see replacedUnitsMax
-	unloading *semaphore.Weighted // see unloadingMax
-	roomBytes atomic.Int64        // see Memory
 	probe     probe
 	meter     workMeter
 	stopwatch stopwatch
@@ -134,7 +132,7 @@ func Open(c Config) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{config: c, disk: d, stopwatch: newStopwatch(), replacing: semaphore.NewWeighted(replacedUnitsMax), unloading: semaphore.NewWeighted(unloadingMax)}
+	l := &Loop{config: c, disk: d, stopwatch: newStopwatch(), replacing: semaphore.NewWeighted(replacedUnitsMax)}
 	if err := l.startCrew(); err != nil {
 		d.Close()
 		return nil, err
@@ -142,7 +140,6 @@ func Open(c Config) (*Loop, error) {
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.transport = peer.New(l.ctx, peer.Config{Self: c.Self, Dial: c.Dial, Bulk: l.receiveSnapshot, Poller: c.Poller, Log: c.Log})
 	l.inbox.wake = c.Poller.Wake
-	l.roomBytes.Store(c.Memory.RoomBytes)
 	l.engine = engine.New(engine.Config{
 		Self: c.Self, Map: c.Map, World: world{l}, Stored: stored, LastBatch: d.LastBatch(), LogBytes: d.LogBytes(), Incomplete: d.Incomplete(),
 		SparesRetired: true, Announce: c.Announce, CoreTime: coreTime, Door: c.Door,
@@ -299,7 +296,6 @@ type Memory struct {
 
 // SetMemory replaces it.
 func (l *Loop) SetMemory(m Memory) {
-	l.roomBytes.Store(m.RoomBytes)
 	l.inbox.addEvent(func(e *engine.Engine) {
 		e.MemoryBytesMax, e.RoomBytes, e.ShortOfMemory = m.DataBytesMax, m.RoomBytes, m.Short
 	})

@@ -43,8 +43,10 @@ func (l *Loop) newPace(bytesPerSecond rate.Limit) wal.Pace {
 func (w world) Hash(hashing *group.Hashing) {
 	w.workers.Go(func() {
 		h := xxhash.New()
-		if _, err := hashing.State.WriteTo(w.newPace(hashBytesPerSecond).Writer(h)); err == nil { // or the node is stopping
+		if _, err := hashing.State.WriteTo(w.newPace(hashBytesPerSecond).Writer(h)); err == nil {
 			w.inbox.addEvent(func(e *engine.Engine) { e.Hashed(hashing, h.Sum64()) })
+		} else { // Whoever spills has logged why, unless the node is stopping.
+			w.inbox.addEvent(func(e *engine.Engine) { e.HashingFailed(hashing) })
 		}
 	})
 }

@@ -32,24 +32,11 @@ func (w world) Hangup(to placement.NodeID)    { w.transport.Hangup(to) }
 
 func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
-		copied := disk.NewCopy(install.Group, state)
-		w.Unload(copied)
-		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), copied)
-		copied.End()
+		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)
+		state.End()
 		w.failedIf(err, "cannot send a snapshot", install.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Transferred(install, err == nil) })
 	})
-}
-
-// unloadingMax bounds the cores that a backup takes when it has frozen all groups at once.
-const unloadingMax = 2
-
-// Unload has a copy read from files, if the node could not hold all of its data twice. Otherwise memory is quicker, and spares the disk.
-func (l *Loop) Unload(c *disk.Copy) {
-	if room := l.roomBytes.Load(); room > 0 && l.Status().Bytes*9/4 > room && l.unloading.Acquire(l.ctx, 1) == nil {
-		defer l.unloading.Release(1)
-		l.disk.Unload(c)
-	}
 }
 
 func (w world) Save(s *engine.Snapshot) {

@@ -20,7 +20,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/disk"
 	"github.com/harrowgate/tappet/internal/front"
 )
 
@@ -29,8 +28,7 @@ type Agent struct {
 	Store         func() front.Store     // nil while the node is starting
 	View          func() *placement.View // nil until it belongs to a cluster
 	ShortOfMemory func() bool
-	Asked         func()           // if set, is told of each step of a backup
-	Unload        func(*disk.Copy) // if set, is shown each frozen group; see disk.Copy
+	Asked         func() // if set, is told of each step of a backup
 
 	mu        sync.Mutex
 	transfers map[string]*transfer

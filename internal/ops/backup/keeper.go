@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/disk"
 )
 
 // This file is a node's end of a cut.
@@ -50,17 +50,8 @@ func (c *keptCut) letGo(group placement.GroupID) {
 
 // A frozenGroup is a group's state, and the term in which its leader froze it.
 type frozenGroup struct {
-	*disk.Copy
-	term      uint64
-	crossedAt time.Duration
-}
-
-// unload lets a node with little memory to spare read the group from its files. It ends the share that it is given.
-func (a *Agent) unload(share *disk.Copy) {
-	defer share.End()
-	if a.Unload != nil {
-		a.Unload(share)
-	}
+	*kv.Frozen
+	term uint64
 }
 
 func (a *Agent) freeze(group placement.GroupID, args ...string) (frozenGroup, error) {
@@ -69,7 +60,7 @@ func (a *Agent) freeze(group placement.GroupID, args ...string) (frozenGroup, er
 		return frozenGroup{}, err
 	}
 	term, _, _ := req.Logged()
-	return frozenGroup{disk.NewCopy(group, req.Reply.Frozen), term, req.Reply.Frozen.CrossedAt()}, nil
+	return frozenGroup{req.Reply.Frozen, term}, nil
 }
 
 // stepAll takes a step in all the groups of a request at once.
@@ -107,7 +98,7 @@ func (a *Agent) step(req chunkRequest) (int64, error) {
 		if err != nil {
 			return 0, err
 		}
-		return int64(state.crossedAt), a.keep(req.Cut, req.Group, state)
+		return int64(state.CrossedAt()), a.keep(req.Cut, req.Group, state)
 	case renewStep:
 		a.renew(req.Cut)
 	case releaseStep:
@@ -133,7 +124,6 @@ func (a *Agent) keep(name string, group placement.GroupID, state frozenGroup) er
 	}
 	a.cuts[name].letGo(group)
 	a.cuts[name].groups[group] = state
-	go a.unload(state.Share())
 	return nil
 }
 
@@ -146,9 +136,6 @@ func (a *Agent) renew(name string) {
 	defer a.mu.Unlock()
 	if c := a.cuts[name]; c != nil {
 		c.idle.Reset(keptIdleMax)
-		for _, state := range c.groups { // One may have had to wait for its checkpoint.
-			go a.unload(state.Share())
-		}
 	}
 }
 
@@ -171,9 +158,9 @@ func (a *Agent) frozen(req chunkRequest) (frozenGroup, error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if c := a.cuts[req.Cut]; c != nil && c.groups[req.Group].Copy != nil {
+	if c := a.cuts[req.Cut]; c != nil && c.groups[req.Group].Frozen != nil {
 		kept := c.groups[req.Group]
-		kept.Copy = kept.Share()
+		kept.Frozen = kept.Share()
 		return kept, nil
 	}
 	return frozenGroup{}, errNotKept

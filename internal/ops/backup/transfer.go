@@ -97,7 +97,6 @@ func (a *Agent) addTransfer(name, cluster string, state frozenGroup) error {
 	own := state.Share()
 	go func() {
 		defer own.End()
-		a.unload(own.Share())
 		w.CloseWithError(writeGroup(w, cluster, own))
 	}()
 	return nil

@@ -36,16 +36,18 @@ func (n *node) isLeaf() bool { return n.children == nil }
 // search finds the place of a name in n's leaf.
 func (n *node) search(name []byte) place { return n.leaf.search(name, n.marks.before(n.leaf, name)) }
 
-// each yields the elements below n, and reports whether it got to the end.
-func (n *node) each(yield func(name, value []byte) bool) bool {
+// each yields the elements below n but for so many at first, and reports whether it got to the end.
+func (n *node) each(skip int, yield func(name, value []byte) bool) bool {
 	for i := range n.children {
-		if !n.children[i].each(yield) {
+		child := &n.children[i]
+		if skip < child.count && !child.each(skip, yield) {
 			return false
 		}
+		skip -= child.count
 	}
-	for start := 0; start < len(n.leaf); {
+	for start := 0; start < len(n.leaf); skip-- {
 		name, value, end := n.leaf.element(start)
-		if start = end; !yield(name, value) {
+		if start = end; skip <= 0 && !yield(name, value) {
 			return false
 		}
 	}

@@ -59,8 +59,23 @@ func (t *Tree) Rank(name []byte) (rank int) {
 }
 
 // All yields the elements in order.
-func (t *Tree) All() iter.Seq2[[]byte, []byte] {
-	return func(yield func(name, value []byte) bool) { t.root.each(yield) }
+func (t *Tree) All() iter.Seq2[[]byte, []byte] { return t.From(0) }
+
+// From yields the elements that have at least so many before them.
+func (t *Tree) From(rank int) iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) { t.root.each(rank, yield) }
+}
+
+// SharedOnTheWayTo returns how many bytes a change to an element would copy, because the tree is a fork.
+func (t *Tree) SharedOnTheWayTo(name []byte) (bytes int) {
+	for n, shared := &t.root, false; ; n = &n.children[n.childFor(name)] {
+		if shared = shared || n.shared; shared {
+			bytes += len(n.leaf) + nodeBytes*len(n.children)
+		}
+		if n.isLeaf() {
+			return bytes
+		}
+	}
 }
 
 // Put adds or replaces an element. It copies its arguments, which must not point into the tree.

@@ -1,10 +1,8 @@
 package disk
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"testing"
@@ -58,53 +56,6 @@ func (r *chainRig) checkpoint() bool {
 	return patchBytes > 0
 }
 
-func contentsOf(state io.WriterTo) (string, error) {
-	var b bytes.Buffer
-	_, err := state.WriteTo(&b)
-	return b.String(), err
-}
-
-func TestAnUnloadedCopyHoldsNoPagesAndOutlastsItsFiles(t *testing.T) {
-	r := newChainRig(t)
-	r.write(10)
-	want, _ := contentsOf(r.state)
-	open, first := r.open, NewCopy(1, r.state.Freeze())
-	second := first.Share()
-	if !r.disk.Unload(first) || r.state.Holders() != 1 {
-		t.Fatalf("the state has %d holders", r.state.Holders())
-	}
-	first.End()
-	for range 3 { // These would write over the copy's snapshot, if that became the spare.
-		if r.write(1000); r.checkpoint() {
-			t.Fatal("a change to every key was saved as a patch")
-		}
-	}
-	if got, err := contentsOf(second); got != want || err != nil {
-		t.Errorf("it has %d bytes, which are not the state's %d: %v", len(got), len(want), err)
-	}
-	if second.End(); r.open != open {
-		t.Errorf("it has left %d files open", r.open-open)
-	}
-}
-
-func TestAfterACopyHasFoundDamageTheGroupIsReadFromMemory(t *testing.T) {
-	r := newChainRig(t)
-	r.damage("1-3.snapshot")
-	first, second := NewCopy(1, r.state.Freeze()), NewCopy(1, r.state.Freeze())
-	defer first.End()
-	defer second.End()
-	r.disk.Unload(first)
-	if _, err := contentsOf(first); !errors.Is(err, wire.ErrDamaged) {
-		t.Errorf("the first gave %v", err)
-	}
-	if r.disk.Unload(second) {
-		t.Error("the second would read the same files")
-	}
-	if r.write(1); r.checkpoint() || strings.Contains(r.files(), "1-3") {
-		t.Errorf("the damaged chain goes on: %s", r.files())
-	}
-}
-
 func TestAChainHasABoundedNumberOfFiles(t *testing.T) {
 	r := newChainRig(t)
 	patches := 2
@@ -130,18 +81,7 @@ func TestAPatchOnAnotherParentIsDamage(t *testing.T) {
 // B3202.
 func TestChainsTakeOnlyAPartOfTheOpenFiles(t *testing.T) {
 	r := newChainRig(t)
-	r.disk.OpenFilesMax, r.disk.Loaders = 7*borrowedFilesParts, 32
-	open, copies := r.open, []*Copy{NewCopy(1, r.state.Freeze()), NewCopy(1, r.state.Freeze()), NewCopy(1, r.state.Freeze())}
-	for _, c := range copies {
-		defer c.End()
-		r.disk.Unload(c)
-	}
-	if r.open != open+6 {
-		t.Errorf("three copies of three files each have %d open, where 7 are allowed", r.open-open)
-	}
-	if copies[0].End(); !r.disk.Unload(copies[2]) {
-		t.Error("the files of a copy that has ended are not free")
-	}
+	r.disk.Loaders = 32
 	for files, want := range map[int]int{100: 1, 1024: 4, 131072: 32} {
 		if r.disk.OpenFilesMax = files; r.disk.loadersMax() != want {
 			t.Errorf("with %d files, a start loads %d groups at once", files, r.disk.loadersMax())
