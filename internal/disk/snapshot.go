@@ -143,6 +143,11 @@ func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error)
 	return groups, nil
 }
 
+// CheckSnapshot reads back what SaveSnapshot has written.
+func (d *Disk) CheckSnapshot(group placement.GroupID, index uint64) error {
+	return d.rereader(nameOf(group, index))(wal.AtOnce)
+}
+
 // LoadSnapshot reads what has been saved for an index. The state must be closed. An error is a *fs.PathError, which names the file at fault.
 func (d *Disk) LoadSnapshot(group placement.GroupID, index uint64) (*kv.State, error) {
 	var chain openChain

@@ -344,6 +344,25 @@ func (e *Engine) Offer(install *consensus.Message) (save bool, err error) {
 	return true, nil
 }
 
+// CrampedBy reports whether an offered snapshot, whose file has so many bytes, has too little room beside the state that it replaces.
+func (e *Engine) CrampedBy(install *consensus.Message, fileBytes int64) bool {
+	const worthParts = 8 // To drop less than this part of it is no help.
+	g := e.Group(install.Group)
+	return g != nil && install.Group != placement.Meta && g.Bytes() > fileBytes/worthParts && max(g.Bytes(), fileBytes) > e.spareBytes()/2
+}
+
+// Vacate has a replica drop its keys for an offered snapshot that has been saved, and reports whether it has.
+// It then takes no part in its group until Install. If the file cannot be loaded after all, the node must start again.
+func (e *Engine) Vacate(install *consensus.Message) bool {
+	h := e.touch(install.Group)
+	if h == nil || !h.Replica().Needs(install) || h.Replica().Leads() {
+		return false
+	}
+	e.Log.Info("has no memory for two copies of a group, and drops its own while it loads the leader's", "group", h.id)
+	h.Vacate()
+	return true
+}
+
 // Install ends what Offer began, and takes in the snapshot if its file has been saved. The state, if there is one, is the engine's to close.
 func (e *Engine) Install(install *consensus.Message, state *kv.State, saved bool) {
 	if i := slices.Index(e.receiving, offerOf(install)); i >= 0 {

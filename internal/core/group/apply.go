@@ -13,6 +13,7 @@ type store struct {
 
 	replayed uint64    // the writes up to this index were in it from the start
 	incoming *kv.State // the snapshot being installed
+	vacated  bool      // see Vacate
 
 	contents     Contents      // as last measured
 	spent        kv.SpentTimes // likewise
@@ -42,6 +43,9 @@ type Contents struct {
 
 // Measure brings Bytes and Status up to date with what was applied aside.
 func (g *Group) Measure() {
+	if g.vacated { // Its successor is taking the memory.
+		return
+	}
 	state := g.State()
 	g.replica.Finished()
 	if expired := state.Expired(); expired > g.contents.expired && g.replica.Serving() {
@@ -99,6 +103,16 @@ func (g *Group) Install(install *consensus.Message, state *kv.State) {
 	g.incoming = nil
 }
 
+// Vacate drops the keys of a replica that does not lead, to make room for a snapshot that it needs. Its disk still has them.
+// Until that is installed, the host must give it no message and take no checkpoint of it. So it cannot come to lead, or cease to need the snapshot.
+func (g *Group) Vacate() {
+	g.State().DropKeys()
+	g.vacated = true
+}
+
+// Vacated reports whether the state lacks its keys.
+func (g *Group) Vacated() bool { return g.vacated }
+
 // machine shows a group to its replica.
 type machine struct{ *Group }
 
@@ -112,7 +126,7 @@ func (m machine) Impatient() bool { return m.decided.head != nil || len(m.orphan
 func (m machine) Restore() {
 	old := m.State() // What is still being applied aside must be announced first.
 	defer old.Close()
-	m.state, m.incoming, m.misfitLogged = m.incoming, nil, false
+	m.state, m.incoming, m.vacated, m.misfitLogged = m.incoming, nil, false, false
 	m.noteLogged()
 	m.announceSkip()
 	m.giveUp(never)
@@ -120,6 +134,9 @@ func (m machine) Restore() {
 }
 
 func (m machine) Apply(entries consensus.Entries) {
+	if m.vacated { // The snapshot has these.
+		return
+	}
 	if !m.replica.Leads() && !m.Impatient() && !m.anyIsForScrubbing(entries) {
 		for part := range entries.Parts(jobBytes) {
 			m.applyAside(part)

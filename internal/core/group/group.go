@@ -263,7 +263,9 @@ func (g *Group) Tick() {
 		g.reap()
 	}
 	g.propose()
-	g.replica.Tick()
+	if !g.vacated { // It must not stand for election.
+		g.replica.Tick()
+	}
 	g.turnAway()
 	g.expireRequests()
 	g.trimLog()

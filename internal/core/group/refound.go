@@ -27,7 +27,9 @@ func (g *Group) Survivor() Survivor {
 func (g *Group) Whole() (_ *kv.Frozen, rest [][]byte) { return g.State().Freeze(), g.unapplied() }
 
 // MayHaveKeys reports whether the state has keys, or the rest of the log writes any.
-func (g *Group) MayHaveKeys() bool { return g.State().Keys() > 0 || kv.WritesKeys(g.unapplied()) }
+func (g *Group) MayHaveKeys() bool {
+	return g.vacated || g.State().Keys() > 0 || kv.WritesKeys(g.unapplied())
+}
 
 func (g *Group) unapplied() (rest [][]byte) {
 	for at, entry := range g.replica.Unapplied().All() {

@@ -23,6 +23,14 @@ func (s *State) Reset() {
 	*s = *New()
 }
 
+// DropKeys frees the memory of all keys, for a state that is about to be replaced. Nothing may be applied to it afterwards.
+func (s *State) DropKeys() {
+	for _, slot := range s.slots.from(0) {
+		slot.keys.clear()
+	}
+	s.tidy(0)
+}
+
 // Holders counts the state itself, unless it is closed, and each time that it was frozen and is still being read.
 // It may be called from any goroutine. With none, all of its pages have been freed.
 func (s *State) Holders() int { return s.keys.arena.Users() }

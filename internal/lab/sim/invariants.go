@@ -173,7 +173,7 @@ func (s *simulation) auditTurn(p *process) {
 	for g := range s.ledgers {
 		s.auditKept(p, g)
 		r := p.engine.Group(placement.GroupID(g))
-		if r == nil || r.Replica().Applied() == p.applied[g] {
+		if r == nil || r.Vacated() || r.Replica().Applied() == p.applied[g] {
 			continue
 		}
 		l, at := &s.ledgers[g], r.Replica().Applied()

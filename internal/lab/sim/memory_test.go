@@ -188,6 +188,33 @@ func TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded(t *testing.T) {
 	})
 }
 
+// B30. Whatever happens while n1 has neither its old keys nor the new ones, it must end with those of its peers.
+func TestAReplicaWithNoRoomForTwoStatesDropsItsOwnFirst(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(c stage){
+		"writes go on":     func(c stage) { c.expect(c.storesKey(c.n2, 1, 1), "a write was refused") },
+		"it restarts":      func(c stage) { c.n1.kill(); c.n1.start() },
+		"its leader dies":  func(c stage) { c.n2.kill() },
+		"both others stop": func(c stage) { c.n2.kill(); c.n3.kill(); c.wait(3 * sec); c.n3.start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			shareOnlyN1(t, []placement.NodeID{1, 4, 5}, func(c stage) {
+				for i := range 40 {
+					c.expect(c.storesKey(c.n2, 1, i), "a write was refused")
+				}
+				c.leaveN1Behind()
+				c.n1.start()
+				c.n1.process.engine.RoomBytes = memoryLimit * 5 / 4
+				dropped := func() bool { return c.n1.replica(1).Vacated() && c.n1.replica(1).State().Keys() == 0 }
+				c.expect(c.within(5*sec, 10*ms, dropped), "n1 has kept its old state beside the new one")
+				meanwhile(c)
+				caughtUp := func() bool { return c.n1.replica(1).State().Keys() == c.n3.replica(1).State().Keys() }
+				c.expect(c.within(10*sec, 100*ms, caughtUp), "n1 has not caught up")
+			})
+		})
+	}
+}
+
 // A removal leaves n1 more than it can take, and the operator answers with another node.
 func TestMovesThatWaitForRoomHoldUpNoOthers(t *testing.T) {
 	t.Parallel()

@@ -301,19 +301,33 @@ func (p *process) receive(install *consensus.Message, body []byte, done func(err
 			return
 		}
 		p.save(func() error { return p.disk.SaveSnapshot(install.Group, install.Index, bytes.NewReader(body)) }, 0, func(err error) {
-			var state *kv.State
-			if err == nil {
-				if state, err = p.disk.LoadSnapshot(install.Group, install.Index); err != nil && !errors.Is(err, wire.ErrDamaged) && !diskFault(err) {
-					p.sim.violated("%v cannot read a snapshot: %v", p, err)
+			if err != nil || !p.engine.CrampedBy(install, int64(len(body))) {
+				p.loadOffered(install, err, done)
+				return
+			}
+			p.input(func() { // Only scenarios bound a node's room, and theirs have no faults of the disk.
+				if p.engine.Vacate(install) {
+					p.mark("vacated for a snapshot")
 				}
-			}
-			handOn := func() {}
-			if err == nil {
-				p.mark("took in a snapshot")
-				handOn = p.sim.leaks.hold(p.noteState(state).Close)
-			}
-			p.input(func() { handOn(); p.engine.Install(install, state, err == nil) })
-			done(err)
+				p.sim.after(sec, func() { p.input(func() { p.loadOffered(install, nil, done) }) })
+			})
 		})
 	})
+}
+
+// loadOffered takes the error, if any, of saving the snapshot.
+func (p *process) loadOffered(install *consensus.Message, err error, done func(error)) {
+	var state *kv.State
+	if err == nil {
+		if state, err = p.disk.LoadSnapshot(install.Group, install.Index); err != nil && !errors.Is(err, wire.ErrDamaged) && !diskFault(err) {
+			p.sim.violated("%v cannot read a snapshot: %v", p, err)
+		}
+	}
+	handOn := func() {}
+	if err == nil {
+		p.mark("took in a snapshot")
+		handOn = p.sim.leaks.hold(p.noteState(state).Close)
+	}
+	p.input(func() { handOn(); p.engine.Install(install, state, err == nil) })
+	done(err)
 }

@@ -65,7 +65,7 @@ func (l *Loop) refound(ctx context.Context, order consensus.Refounding, prepare 
 func (l *Loop) Inventory(ctx context.Context, id placement.GroupID, whole bool, names [][]byte) (kv.Inventory, error) {
 	var applied *kv.Inventory
 	if err := l.await(ctx, func(e *engine.Engine) {
-		if g := e.Group(id); g != nil && !whole {
+		if g := e.Group(id); g != nil && !whole && !g.Vacated() {
 			applied = new(g.State().Inventory(names...))
 		}
 	}); err != nil {
@@ -87,12 +87,17 @@ func (l *Loop) Inventory(ctx context.Context, id placement.GroupID, whole bool, 
 func (l *Loop) stateAtEnd(ctx context.Context, id placement.GroupID, wanted func(*consensus.Replica) bool) (*kv.State, error) {
 	var applied *kv.Frozen
 	var rest [][]byte
+	var refusal error
 	if err := l.await(ctx, func(e *engine.Engine) {
-		if g := e.Group(id); g != nil && wanted(g.Replica()) {
+		if g := e.Group(id); g != nil && g.Vacated() {
+			refusal = fmt.Errorf("the node is loading a snapshot of group %d; try again soon", id)
+		} else if g != nil && wanted(g.Replica()) {
 			applied, rest = g.Whole()
 		}
-	}); err != nil || applied == nil {
+	}); err != nil {
 		return nil, err
+	} else if applied == nil {
+		return nil, refusal
 	}
 	state, err := thaw(applied)
 	if err != nil {

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 
 	"golang.org/x/time/rate"
 
@@ -101,7 +103,8 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 		_, err = io.Copy(io.Discard, body) // The sender is not listening yet.
 		return err
 	}
-	err = l.disk.SaveSnapshot(install.Group, install.Index, bufio.NewReader(body))
+	file := &io.LimitedReader{R: body, N: math.MaxInt64} // It counts.
+	err = l.disk.SaveSnapshot(install.Group, install.Index, bufio.NewReader(file))
 	if units := min(replacedBytes/replacedUnitBytes, replacedUnitsMax); err == nil && units > 0 {
 		if err = l.replacing.Acquire(l.ctx, units); err == nil {
 			defer l.replacing.Release(units)
@@ -109,9 +112,30 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 	}
 	var state *kv.State
 	if err == nil {
-		state, err = l.disk.LoadSnapshot(install.Group, install.Index)
+		state, err = l.loadOffered(install, math.MaxInt64-file.N)
 	}
 	return l.install(install, state, err)
+}
+
+// loadOffered first has the replica drop its keys, if the node has no room for both states. One slot may have nearly all of a node's data.
+func (l *Loop) loadOffered(install *consensus.Message, fileBytes int64) (*kv.State, error) {
+	var cramped, vacated bool
+	if err := l.await(l.ctx, func(e *engine.Engine) { cramped = e.CrampedBy(install, fileBytes) }); err != nil {
+		return nil, err
+	}
+	if cramped {
+		if err := l.disk.CheckSnapshot(install.Group, install.Index); err != nil { // So far, a failure costs nothing.
+			return nil, err
+		}
+		if err := l.await(l.ctx, func(e *engine.Engine) { vacated = e.Vacate(install) }); err != nil {
+			return nil, err
+		}
+	}
+	state, err := l.disk.LoadSnapshot(install.Group, install.Index)
+	if err != nil && vacated {
+		l.stop(fmt.Errorf("group %d gave up its memory for a snapshot that then could not be read; nothing is lost, so start the node again: %w", install.Group, err))
+	}
+	return state, err
 }
 
 // offer asks the engine whether it wants a snapshot. If so, install must follow.

@@ -12,6 +12,7 @@ import (
 	"testing/iotest"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/membership"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -74,4 +75,24 @@ func TestASnapshotThatCannotBeLoadedCostsNothing(t *testing.T) {
 	c.stops[1]()
 	c.start(1, false)
 	c.verify(written)
+}
+
+// B30.
+func TestANodeWithNoRoomForTwoStatesCatchesUp(t *testing.T) {
+	var log bytes.Buffer
+	logger := slog.New(slog.NewTextHandler(&log, nil))
+	c := newClusterOf(t, 3, func(config *loop.Config) { config.Memory.RoomBytes, config.Log = 1, logger })
+	c.write(0, 200)
+	for _, behind := range []placement.NodeID{1, 2} {
+		c.stops[behind]()
+		c.write(0, 400)
+		c.start(behind, false)
+		c.await(behind, "catches up", func(s group.Status) bool { return votes(s) && (s.Group == placement.Meta || s.Keys == 400/groups) })
+	}
+	c.stops[3]()
+	c.verify(400)
+	c.stops[1]()
+	if c.stops[2](); !strings.Contains(log.String(), "drops its own") {
+		t.Error("no replica has dropped its keys")
+	}
 }

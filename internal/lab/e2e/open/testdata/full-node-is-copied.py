@@ -88,16 +88,10 @@ def phase(name, finishes):
           f"p99 {slowest[len(slowest) * 99 // 100] * 1000:.0f} ms, slowest {slowest[-1] * 1000:.0f}, spilled {spilled[0] // MIB} MiB, peaks", [resident(n) // MIB for n in nodes])
 
 
-def whole_snapshots():
-    try:
-        return {name for name in os.listdir(node.dir) if name.endswith(".snapshot") and os.path.getsize(f"{node.dir}/{name}") > limit / (40 if many else 2)}
-    except OSError:
-        return set()
-
-
 def checkpoint():
-    before = whole_snapshots()
-    return until(lambda: whole_snapshots() - before, 400)
+    saved = lambda: {name for name in os.listdir(node.dir + "/store") if name.endswith(".snapshot") and not name.startswith("0-")}
+    before = saved()
+    return until(lambda: len(saved() - before) >= (2 if many else 1), 400)
 
 
 def scrub():
