@@ -36,6 +36,9 @@ func (l Level) HasTallies() bool { return l >= Fourth }
 // HasPatches reports whether a checkpoint may hold only what has changed since the last.
 func (l Level) HasPatches() bool { return l >= Fourth }
 
+// TellsUnclaimedSizes reports whether a node may report the size of its replica of a group that no leader has claimed.
+func (l Level) TellsUnclaimedSizes() bool { return l >= Fourth }
+
 // HasStandIns reports whether the map may list several zones for leaders, and name those who lead while others are down.
 func (l Level) HasStandIns() bool { return l >= Fourth }
 

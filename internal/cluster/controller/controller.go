@@ -24,7 +24,7 @@ const (
 	// unevenFor is how long load must stay uneven before a leader is moved. It
 	// outlasts two measurements, as nodes do not all take theirs at once.
 	unevenFor = 2*view.LoadWindow + time.Second
-	// sizesWithin is the time in which a group that has a majority serves again, and so reports its size.
+	// sizesWithin is the time in which a group that has a majority serves again, and so reports its size. The replicas of any other report theirs.
 	sizesWithin = 5 * time.Second
 )
 

@@ -13,7 +13,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // A node believes that it leads the meta group, and that all nodes but one are up.
@@ -210,17 +209,5 @@ func TestANodeThatHasJustStartedMovesNoGroupBeforeItHearsOfTheirSizes(t *testing
 	n.run(n.Round())
 	if n.now += newcomersQuiet; n.run(n.Round()).Map.Moving() == 0 {
 		t.Error("groups that stay silent hold it up for good")
-	}
-}
-
-func TestAGroupThatHasNeverBeenReportedIsNotTakenForEmpty(t *testing.T) {
-	known.Bug(t, 1369, "took for empty")
-	n := newNode(fiveNodes(t), kv.New())
-	n.Controller = New(n)
-	n.run(n.Request(joining("n6")))
-	for ; n.now < 10*time.Second+newcomersQuiet; n.now += time.Second {
-		if n.run(n.Round()).Map.Moving() > 0 {
-			t.Fatalf("after %v, it moved groups that it took for empty", n.now)
-		}
 	}
 }

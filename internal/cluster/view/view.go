@@ -15,9 +15,13 @@ import (
 // LookEvery is how often a node calls Look.
 const LookEvery = 100 * time.Millisecond
 
+// unclaimedAfter is the time from a node's start in which its groups usually have leaders again. Until then it spares the gossip their sizes.
+const unclaimedAfter = 2 * time.Second
+
 // A Watcher keeps one node's view fresh.
 type Watcher struct {
 	view   *placement.View
+	began  time.Duration // This is the time of the first Look.
 	news   *news.News
 	heard  []news.Lead
 	local  []localWord
@@ -39,6 +43,9 @@ func NewWatcher(first *placement.View) *Watcher {
 // Look returns the view, which is the same pointer for as long as its content
 // is the same, and the claims that the node should report.
 func (w *Watcher) Look(latest *news.News, replicas []group.Status, now time.Duration) (*placement.View, []news.Claim) {
+	if w.news == nil {
+		w.began = now
+	}
 	replicas = inMap(replicas, latest.Map)
 	local := make([]localWord, len(replicas))
 	for i, r := range replicas {
@@ -141,6 +148,8 @@ func (w *Watcher) claims(replicas []group.Status, now time.Duration) (claims []n
 	for _, r := range replicas {
 		if r.Volunteer != 0 {
 			claims = append(claims, news.Claim{Group: r.Group, Volunteer: r.Volunteer})
+		} else if unclaimed := !r.Serving && w.heard[r.Group].Node == 0; unclaimed && r.Keys > 0 && now-w.began >= unclaimedAfter && w.view.Map.Level.TellsUnclaimedSizes() {
+			claims = append(claims, news.Claim{Group: r.Group, Sighting: placement.Sighting{Bytes: r.Bytes}}) // Or the controller would take it for empty.
 		}
 		if !r.Serving {
 			delete(w.meters, r.Group)

@@ -2,11 +2,13 @@ package view
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/gossip/news"
 	"github.com/harrowgate/tappet/internal/core/consensus"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 func TestViewNamesTheBestLiveLeader(t *testing.T) {
@@ -96,5 +98,30 @@ func TestANodeThatHasJustStartedKnowsTheSizesOfItsOwnGroups(t *testing.T) {
 	own.Group, own.Bytes = 1, 900
 	if v, _ := NewWatcher(placement.NewView(m, 1)).Look(&news.News{Map: m}, []group.Status{own}, 0); v.Bytes[1] != 900 {
 		t.Errorf("the group has %d bytes", v.Bytes[1])
+	}
+}
+
+// B1369. After a loss of power, group 1 elects no leader, and the controller's node has no replica of it.
+func TestAGroupThatHasNeverBeenClaimedIsNotTakenForEmpty(t *testing.T) {
+	for level, want := range map[format.Level]int64{format.Third: 0, format.Fourth: 900} {
+		m, err := placement.Found("c", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.Level = level
+		heard := &news.News{Map: m, Reports: map[placement.NodeID]*news.Report{}, Up: map[placement.NodeID]bool{1: true, 2: true, 3: true}}
+		for node, bytes := range map[placement.NodeID]int64{2: 900, 3: 700} {
+			var replica group.Status
+			replica.Group, replica.Keys, replica.Bytes = 1, 9, bytes
+			member := NewWatcher(placement.NewView(m, node))
+			if _, claims := member.Look(&news.News{Map: m}, []group.Status{replica}, time.Hour); len(claims) > 0 {
+				t.Errorf("it reports %v before there has been time for an election", claims)
+			}
+			_, claims := member.Look(&news.News{Map: m}, []group.Status{replica}, time.Hour+3*time.Second)
+			heard.Reports[node] = &news.Report{Node: node, Leads: claims}
+		}
+		if v, _ := NewWatcher(placement.NewView(m, 1)).Look(heard, nil, 0); v.Bytes[1] != want || heard.Leads()[1].Node != 0 {
+			t.Errorf("at level %d, the group has %d bytes, and is claimed by %d", level, v.Bytes[1], heard.Leads()[1].Node)
+		}
 	}
 }

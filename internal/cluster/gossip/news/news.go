@@ -35,6 +35,7 @@ type HotTag struct {
 }
 
 // A Claim says that the reporting node leads a group. The highest term wins.
+// One with no term is no leader's. It has a Volunteer, or else only the Bytes of a replica whose group nobody has claimed.
 type Claim struct {
 	Group placement.GroupID
 	Term  uint64
@@ -71,7 +72,7 @@ func (n *News) Addrs(id placement.NodeID) placement.Addrs {
 	return n.Map.Node(id).Addrs
 }
 
-// A Lead is the best claim to a group; the zero value if there is none.
+// A Lead is the best claim to a group; if there is none, it has only the largest size that a replica has reported.
 type Lead struct {
 	Node placement.NodeID
 	Claim
@@ -90,6 +91,8 @@ func (n *News) LeadsIn(earlier []Lead) []Lead {
 		for i := range r.Leads {
 			if c := &r.Leads[i]; int(c.Group) < len(leads) && c.Term > leads[c.Group].Term {
 				leads[c.Group] = Lead{node, *c}
+			} else if int(c.Group) < len(leads) && leads[c.Group].Term == 0 {
+				leads[c.Group].Bytes = max(leads[c.Group].Bytes, c.Bytes)
 			}
 		}
 	}

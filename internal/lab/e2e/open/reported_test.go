@@ -83,15 +83,21 @@ func TestUnlistedDifferences(t *testing.T) {
 	play(t, "unlisted-differences")
 }
 
+// B3000 to B3002, and B3004.
+func TestFullNodeIsCopied(t *testing.T) {
+	beginReported(t)
+	play(t, "full-node-is-copied")
+}
+
+// B3340.
 func TestTwoReadersOutgrowTheBound(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3340, showed)
 	play(t, "two-readers-outgrow-the-bound")
 }
 
+// B3400.
 func TestUpgradeStopsSales(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3400, showed)
 	play(t, "upgrade-stops-sales") // RELEASE must name a build of 1.2.0.
 }
 

@@ -3,9 +3,10 @@
 and a rebuild must each finish, the process must stay within nine tenths of its container, and no write may fail.
 
 The script plays containers of GIB. SHAPE is `one` numbered database or `many` tags. KIND is `string`, `hashes` of 100 fields, or one `hash`.
-With NODES=3, a node is also wiped and rebuilt. FAST=1 keeps the nodes' files in memory. RATE=0 writes as fast as it can.
+Only with NODES=3 are replicas compared, and one is rebuilt: from nothing, or with WIPE=0 after it has been down.
+    FAST=1 keeps the nodes' files in memory. RATE=0 writes as fast as it can.
 """
-import storage_kit
+import itertools
 from storage_kit import *
 
 env = os.environ.get
@@ -51,7 +52,7 @@ print(f"limit {limit / MIB:.0f} MiB, {metric(node, 'tappet_data_bytes') / limit:
 
 command = {"string": ["SET", key], "hashes": ["HSET", key, R], "hash": ["HSET", key, f"{R}:{R}"]}[kind]
 load = benchmark(node, node.plain, "--dbnum", database, "-r", side, "--duration", 3000, *["--rps", rate] * (rate > 0), "-P", 20, "-c", 8 if rate else 64, *command, "y" * value)
-faults, waits, spilled = [], [], [0]
+faults, waits, spilled, ended = [], [], [0], threading.Event()
 
 
 def spill_bytes(n):
@@ -67,11 +68,12 @@ def spill_bytes(n):
 def watch():
     c = Conn(node.plain, 30)
     c.do("SELECT", database)
-    for i in range(10 ** 9):
+    for i in itertools.takewhile(lambda _: not ended.is_set(), itertools.count()):
         asked = time.time()
         if (reply := c.do("SET", "{000000000000}:probe", i)) != "OK":
             faults.append(f"a write got {reply[:20]}")
-        if not many and i % 100 == 0 or many and i % 100 == 0 and c.do("MSET", "{000000000001}:journey", i, "{000000000002}:journey", i, "{a}", i):
+        if i % 100 == 0:  # With writes across groups, a backup freezes them all at once.
+            c.do("MSET", "{000000000001}:journey", i, "{000000000002}:journey", i, "{a}", i)
             spilled[0] = max(spilled[0], spill_bytes(node))
         waits.append(time.time() - asked)
         time.sleep(0.005)
@@ -95,10 +97,12 @@ def checkpoint():
 
 
 def scrub():
-    """The next round begins as soon as one has ended, and hashing goes at 64 MiB a second."""
+    """Hashing goes at 64 MiB a second."""
     tappet("config", node.url(), "scrub-every", "5s")
-    time.sleep(limit / (64 * MIB) / (4 if many else 1) + 15)
+    time.sleep(6)
     tappet("config", node.url(), "scrub-every", "off")
+    time.sleep(limit / (64 * MIB) / (4 if many else 1) + 15)
+    print(tappet("status", node.url(), "--json")[1][:int(env("SHOW", 0))])
     return not any(metric(n, "tappet_replicas_diverged") for n in nodes)
 
 
@@ -128,15 +132,18 @@ def rebuild():
     return until(lambda: time.sleep(0.5) or last.ready() and not behind(), 300)
 
 
-threading.Thread(target=watch, daemon=True).start()
+watcher = threading.Thread(target=watch, daemon=True)
+watcher.start()
 phase("calm", lambda: time.sleep(5) or True)
 phase("checkpoint", checkpoint)
-phase("scrub", scrub)
 phase("backup", backup)
 phase("base", base)
 if count > 1:
+    phase("scrub", scrub)
     phase("rebuild", rebuild)
+ended.set()
+watcher.join(30)
 for n in nodes:
-    print(*sorted({line.split(" ", 2)[-1][:170] for line in n.log().splitlines() if re.search("WARN|ERROR", line)})[:8], sep="\n")
+    print(*sorted({line.split(" ", 2)[-1][:170] for line in n.log().splitlines() if re.search("WARN|ERROR|two copies", line) and "stands for no flag" not in line})[:8], sep="\n")
 faults += [f"{n.name} held {resident(n) // MIB} MiB" for n in nodes if resident(n) > size * 0.9] + ["the load met an error"] * (load.poll() is not None)
 finish(sorted(set(faults)), f"the bound is {size * 9 // 10 // MIB} MiB")
