@@ -143,7 +143,14 @@ func (m *Moment) Get(e Extent, buffer []byte) []byte {
 	return buffer
 }
 
-// Err is nil unless a reader has failed to get something back. What has been read of the moment is then incomplete. A nil moment has none.
+// FailReaders gives each of the arena's moments an Err, so that its readers end soon.
+func (a *Arena) FailReaders(err error) {
+	for _, m := range a.moments {
+		m.failure.Store(&err)
+	}
+}
+
+// Err is nil unless a reader has failed to get something back, or is to end. What has been read of the moment is then incomplete. A nil moment has none.
 func (m *Moment) Err() error {
 	if m == nil || m.failure.Load() == nil {
 		return nil

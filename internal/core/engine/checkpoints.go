@@ -85,7 +85,7 @@ func (e *Engine) countLog(bytes int) {
 }
 
 // roundBytes is the log that is allowed for one checkpoint of every group. A start may have to hold all of it beside the states,
-// so a node that is nearly full allows less, and writes more snapshots. Without patches it may write eight times its log.
+// with what came during a checkpoint, and that takes about half as much again in memory. So a node that is nearly full allows less, and writes more snapshots. Without patches it may write eight times its log.
 func (e *Engine) roundBytes(spare bool) int64 {
 	round := min(2*e.stateBytes, cmp.Or(e.MemoryBytesMax, 2*e.stateBytes))
 	if spare {
@@ -99,7 +99,7 @@ func (e *Engine) roundBytes(spare bool) int64 {
 		least = e.stateBytes / 32
 	}
 	round = max(round, min(e.recent, e.RushLogBytes))
-	return max(e.LogBytesMin, min(round, max(e.spareBytes(), least)))
+	return max(e.LogBytesMin, min(round, max(e.spareBytes()/2, least)))
 }
 
 func (e *Engine) tickCheckpoints() {
@@ -172,10 +172,16 @@ func (e *Engine) checkpoint(h *hosted) {
 		s.Patch = patch
 	}
 	if e.Map.Level.HasPatches() && !wantsCheckpoint(h) && !e.restsOnDamage(h) && e.logged-h.baseAt < 2*e.roundBytes(false) {
-		s.BytesPerSecond = max(pacedBytesPerSecondMin, pacedLogTimes*e.recent/int64(rushRound/time.Second))
+		s.BytesPerSecond = e.checkpointPace(h.Bytes())
 	}
 	e.saving, e.spareAt = append(e.saving, s), s.paidAt(h.Bytes())
 	e.World.Save(s)
+}
+
+// checkpointPace has even a whole snapshot of a huge group end within half a round, since the log cannot be released meanwhile.
+func (e *Engine) checkpointPace(groupBytes int64) int64 {
+	logTimes := max(pacedLogTimes, 2*groupBytes/max(1, e.roundBytes(false)))
+	return max(pacedBytesPerSecondMin, logTimes*e.recent/int64(rushRound/time.Second))
 }
 
 // paidAt is when so many bytes of the checkpoint are paid for.

@@ -144,7 +144,7 @@ func (e *Engine) step(from *peer, d wire.Decoder) error {
 		}
 		if h := e.touch(m.Group); h != nil && m.Kind == consensus.Digest {
 			h.HearDigest(m)
-		} else if h != nil && !h.Vacated() {
+		} else if h != nil && h.Hears(m.Kind) {
 			h.task.heard = h.task.heard || m.Kind == consensus.AppendReply
 			h.Replica().Step(m)
 		}

@@ -352,7 +352,7 @@ func (e *Engine) CrampedBy(install *consensus.Message, fileBytes int64) bool {
 }
 
 // Vacate has a replica drop its keys for an offered snapshot that has been saved, and reports whether it has.
-// It then takes no part in its group until Install. If the file cannot be loaded after all, the node must start again.
+// It then neither votes nor takes entries until Install. If the file cannot be loaded after all, the node must start again.
 func (e *Engine) Vacate(install *consensus.Message) bool {
 	h := e.touch(install.Group)
 	if h == nil || !h.Replica().Needs(install) || h.Replica().Leads() {

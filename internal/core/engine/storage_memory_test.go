@@ -27,9 +27,22 @@ func TestANodeKeepsOnlyAsMuchLogAsItsMemoryHasRoomFor(t *testing.T) {
 		t.Errorf("at the limit, a round has %d MiB, and the tails %d", h.roundBytes(false)>>20, tails>>20)
 	}
 	h.Map.Level = format.Fourth
-	for stateBytes, round := range map[int64]int64{gib: 2 * gib, 8 * gib: 2 * gib, 32 * gib: 4 * gib, 48 * gib: 2 * gib} {
+	for stateBytes, round := range map[int64]int64{gib: 2 * gib, 8 * gib: 2 * gib, 32 * gib: 4 * gib, 48 * gib: 3 * gib / 2} {
 		if h.stateBytes = stateBytes; h.roundBytes(false) != round {
 			t.Errorf("with patches and %d GiB, a round has %d MiB", stateBytes/gib, h.roundBytes(false)>>20)
+		}
+	}
+}
+
+// B3700. The log takes half as much again in memory, and the pages a sixteenth more than the data.
+func TestAStartOfAFullNodeHasRoomForItsLog(t *testing.T) {
+	const mib, logPerSecond = 1 << 20, 40 << 20
+	for _, limit := range []int64{2640 * mib, 10831 * mib} { // These are the defaults in 6 and 16 GiB.
+		e := &Engine{Config: Config{Map: &placement.Map{Level: format.Fourth}, LogBytesMin: 64 * mib, MemoryBytesMax: limit, RoomBytes: limit*9/8 + 2048*mib}}
+		e.stateBytes, e.recent = limit, logPerSecond*int64(rushRound/time.Second)
+		log := e.roundBytes(false) + limit/e.checkpointPace(limit)*logPerSecond // One group has all the data.
+		if held := limit*17/16 + log*3/2; held > e.RoomBytes+256*mib {
+			t.Errorf("with a limit of %d MiB, a start reads %d of log, and holds %d of its %d", limit/mib, log/mib, held/mib, e.RoomBytes/mib)
 		}
 	}
 }

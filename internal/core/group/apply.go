@@ -104,10 +104,16 @@ func (g *Group) Install(install *consensus.Message, state *kv.State) {
 }
 
 // Vacate drops the keys of a replica that does not lead, to make room for a snapshot that it needs. Its disk still has them.
-// Until that is installed, the host must give it no message and take no checkpoint of it. So it cannot come to lead, or cease to need the snapshot.
+// Until that is installed, the host must take no checkpoint of it, and give it only the messages that it Hears.
 func (g *Group) Vacate() {
 	g.State().DropKeys()
 	g.vacated = true
+}
+
+// Hears lets no message through to a vacated replica by which it could come to lead, or cease to need its snapshot.
+// It still answers its leader, which would otherwise take it for down, and forget the entries that come after that.
+func (g *Group) Hears(kind consensus.Kind) bool {
+	return !g.vacated || kind == consensus.Heartbeat || kind == consensus.Confirm
 }
 
 // Vacated reports whether the state lacks its keys.

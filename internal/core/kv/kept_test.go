@@ -276,3 +276,16 @@ func TestASpilledSnapshotStillShowsThatARecordSharesAValue(t *testing.T) {
 		t.Errorf("it had %d bytes, and has %d", len(want), len(snapshot(f)))
 	}
 }
+
+func TestAStateThatDropsItsKeysEndsItsReaders(t *testing.T) {
+	s := holdSeats(manySeats)
+	defer s.Close()
+	f, old := s.Freeze(), s.keys.arena
+	s.DropKeys()
+	if written, err := f.WriteTo(io.Discard); err == nil || written > 0 || s.Count() > 0 {
+		t.Errorf("it has %d keys, and its reader wrote %d bytes: %v", s.Count(), written, err)
+	}
+	if f.End(); old.Users() > 0 {
+		t.Error("its pages are still held")
+	}
+}

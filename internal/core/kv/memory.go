@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"io"
 
 	"github.com/harrowgate/tappet/internal/base/arena"
@@ -24,12 +25,18 @@ func (s *State) Reset() {
 }
 
 // DropKeys frees the memory of all keys, for a state that is about to be replaced. Nothing may be applied to it afterwards.
+// Its Frozens would keep all of that memory, so they get an Err.
 func (s *State) DropKeys() {
-	for _, slot := range s.slots.from(0) {
-		slot.keys.clear()
+	s.keys.arena.FailReaders(errDropped)
+	s.keys.arena.Close()
+	s.keys = pool{arena: arena.New()}
+	for number, slot := range s.slots.from(0) {
+		slot.keys = table{slot: number}
+		s.keys.adopt(&slot.keys)
 	}
-	s.tidy(0)
 }
+
+var errDropped = errors.New("the state has been given up for a newer one")
 
 // Holders counts the state itself, unless it is closed, and each time that it was frozen and is still being read.
 // It may be called from any goroutine. With none, all of its pages have been freed.
@@ -67,7 +74,7 @@ func (f *Frozen) Share() *Frozen {
 	return &shared
 }
 
-// Err is not nil if part of the state was spilled to a file, and could not be read back. An Export or a Base has then ended early.
+// Err is not nil if part of the state was spilled to a file, and could not be read back, or after DropKeys. An Export or a Base has then ended early.
 func (f *Frozen) Err() error { return f.moment().Err() }
 
 func (f *Frozen) moment() *arena.Moment {

@@ -192,7 +192,12 @@ func TestANodeThatCanTakeNoMoreCatchesUpOnlyIfItIsNeeded(t *testing.T) {
 func TestAReplicaWithNoRoomForTwoStatesDropsItsOwnFirst(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(c stage){
-		"writes go on":     func(c stage) { c.expect(c.storesKey(c.n2, 1, 1), "a write was refused") },
+		"writes go on": func(c stage) {
+			for i := 0; c.n1.replica(1).Vacated(); i++ {
+				c.expect(i < 50 && c.servesKey(c.n2, 1, 0, setting(fmt.Sprint(i, strings.Repeat("y", 5*storedBytes)))), "a write was refused")
+			}
+			c.expect(!c.within(3*sec, 10*ms, c.n1.replica(1).Vacated), "the leader has not kept the entries that n1 needs next")
+		},
 		"it restarts":      func(c stage) { c.n1.kill(); c.n1.start() },
 		"its leader dies":  func(c stage) { c.n2.kill() },
 		"both others stop": func(c stage) { c.n2.kill(); c.n3.kill(); c.wait(3 * sec); c.n3.start() },

@@ -97,13 +97,13 @@ def checkpoint():
 
 
 def scrub():
-    """Hashing goes at 64 MiB a second."""
-    tappet("config", node.url(), "scrub-every", "5s")
-    time.sleep(6)
+    def verdicts(n):
+        return [r.get("compared", {}).get("verdict") for r in json.loads(ask(n.addr, "TAPPET", "replicas", "null")) if r["keys"] > 1]
+
+    tappet("config", node.url(), "scrub-every", "5s" if not many else "60s")
+    agreed = until(lambda: time.sleep(1) or all(set(verdicts(n)) == {"agrees"} for n in nodes), 400)
     tappet("config", node.url(), "scrub-every", "off")
-    time.sleep(limit / (64 * MIB) / (4 if many else 1) + 15)
-    print(tappet("status", node.url(), "--json")[1][:int(env("SHOW", 0))])
-    return not any(metric(n, "tappet_replicas_diverged") for n in nodes)
+    return agreed
 
 
 def backup():
