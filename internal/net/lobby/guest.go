@@ -30,12 +30,13 @@ var errTooMuch = errors.New("the connection sent too much before it logged in")
 // Until then it is for one goroutine, but for Close.
 type Guest struct {
 	socket
-	trust    func(netip.Prefix) // tells the listener of a login
-	lobby    *Lobby
-	address  netip.Prefix
-	admitted atomic.Bool
-	read     int // towards guestBytesMax
-	woken    chan struct{}
+	trust      func(netip.Prefix)      // tells the listener of a login
+	trustSpare func(netip.Prefix) bool // or of a spare connection, which it may not trust
+	lobby      *Lobby
+	address    netip.Prefix
+	admitted   atomic.Bool
+	read       int // towards guestBytesMax
+	woken      chan struct{}
 
 	// Guarded by the lobby's lock.
 	port        *port
@@ -89,6 +90,10 @@ func (g *Guest) Admit() {
 	}
 	g.SetDeadline(time.Time{})
 	g.trust(g.address)
+	g.leaveWithRefund()
+}
+
+func (g *Guest) leaveWithRefund() {
 	l := g.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
