@@ -42,7 +42,7 @@ Cursors must then be widened. A cell's offset has a spare bit, which checkpoints
 
 ## The bound
 
-This default [was later lowered again](the-default-limit-on-memory.md). A node may still take three times its limit where the machine has that. Where it has not, it needs an eighth more than the limit and 2.5 GiB, and the default limit follows from that: 49 GiB of 64.
+This default [was lowered](the-default-limit-on-memory.md) for a while, until frozen states had [a budget](spilling.md). A node may still take three times its limit where the machine has that. Where it has not, it needs an eighth more than the limit and 2.5 GiB, and the default limit follows from that: 49 GiB of 64.
 A ticket counts 127 bytes, so that is **70% of the machine in keys and values, by arithmetic. We have not run a node of that size.** Smaller machines get less: 60% of 16 GiB.
 
 The price is the disk. A start holds the log since each group's snapshot, so a node that is nearly full takes checkpoints more often, and may write eight times its log. [Checkpoints of changes](checkpoints.md) have since ended that.

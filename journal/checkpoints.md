@@ -54,6 +54,8 @@ We rejected these by reasoning.
 
 ## Readers of frozen states
 
+[Spilling](spilling.md) has since replaced what this section describes, and `kv.Merge` has gone with it.
+
 A backup of a cluster that has had a write across slots freezes all groups at once. Uniform writes then copy every page within a minute, which a full node cannot hold.
 So a node that has no room for its data twice *unloads* a state that it has frozen for a backup or a peer. It keeps a patch in memory, opens the group's files, and ends the frozen state. The reader gets the same bytes.
 

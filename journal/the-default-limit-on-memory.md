@@ -1,5 +1,7 @@
 # The default limit on memory goes back to under a third of the machine
 
+**This was undone before any release had it.** [Frozen states now have a budget](spilling.md), and the default is that of 1.2.0 again.
+
 ## The problem
 
 Release 1.2.0 raised the default limit to [49 GiB of 64](arena.md#the-bound), by arithmetic that took every group to be small. But a group is divided only between slots, and a numbered database or one tag is a slot of any size.
@@ -29,7 +31,7 @@ A machine of 16 GiB takes 4.6 by default and not 10.6, and one of 64 takes 19 an
 
 ## What stands in the way of the higher default
 
-None of these was built.
+None of these was built at the time. The third and the fourth have been since, together, and the fourth needed no message after all.
 
 | Option | What stands in the way |
 |---|---|

@@ -17,7 +17,7 @@ import (
 // old pages that a snapshot still reads, and garbage; and a fixed amount for its buffers and its clients'. docs/limits.md promises both figures.
 //
 // Where the machine has less, a large node makes do with an eighth more than its limit and spareBytes. It then keeps
-// less log, and its frozen states move their old pages to the disk sooner. See journal/the-default-limit-on-memory.md.
+// less log, and its frozen states move their old pages to the disk sooner. See journal/spilling.md.
 const (
 	memoryFactor     = 3
 	memoryFixedBytes = 512 << 20

@@ -9,9 +9,11 @@
 **Fix.** A view takes the size of a leaderless group from the node's own replica. For the other groups, a controller that started under 5 s ago begins no move or handoff until each has been reported.
 It does not wait longer, or a group that has lost its majority would stop the repairs of all others.
 
-**What is left.** Such a group still counts as empty if the controller's node has no replica of it and no report at all.
+**The rest.** Such a group still counted as empty if the controller's node had no replica of it. Now a replica whose group nobody has claimed reports its own size, from 2 s after its node has started, and the largest of those counts.
+That is a claim with no term, which is sent only from format level 13. If no replica is up, the size is still unknown, but then no node that holds it can be given anything.
+We thought of moving nothing onto a node that has a group of unknown size. That would have stopped repairs just when a group has lost its majority.
 
-**Tests.** `view.TestANodeThatHasJustStartedKnowsTheSizesOfItsOwnGroups` and `controller.TestANodeThatHasJustStartedMovesNoGroupBeforeItHearsOfTheirSizes`.
-`controller.TestAGroupThatHasNeverBeenReportedIsNotTakenForEmpty` is marked. A fix must also give the end of the second test a group that has been reported, since all of its groups are silent.
+**Tests.** `view.TestANodeThatHasJustStartedKnowsTheSizesOfItsOwnGroups`, `view.TestAGroupThatHasNeverBeenClaimedIsNotTakenForEmpty` and `controller.TestANodeThatHasJustStartedMovesNoGroupBeforeItHearsOfTheirSizes`.
+The second replaces a marked test of the controller, whose five nodes were up and reported nothing at all. That could not pass together with the third.
 
 **Cost.** Moves and splits can begin up to 5 s later after a start.

@@ -61,3 +61,13 @@ But a replica still holds its old copy while it loads the new one, and a node th
 
 **[Checkpoints of changes](../checkpoints.md) do not end it either.** They stop a backup or a peer's snapshot from doubling a full node's pages, and shorten the log that a start holds. Both marked tests still give a node more than its limit, which only eviction could hold.
 To drop the old copy first, a replica would have to stop voting, leading and being read while it loads, and the node would have to exit if that load failed. We did not build that.
+
+**A replica now drops its old copy first,** if the node has no room for both. With [the higher default](../spilling.md), a follower of one large slot would otherwise have been killed each time that it caught up.
+The snapshot is saved and read back. The replica then frees its keys, and until the load has ended it takes no entries, no votes and no checkpoint, so it cannot lead. If the load fails even so, the node exits, and its next start has the old state.
+A checkpoint that is under way would keep all the old pages, so it is ended with an error.
+
+At first such a replica heard nothing at all. Its leader took it for down after 150 ms, forgot the entries that came after the snapshot, and had to send a second. It now answers heartbeats.
+Three nodes in containers of 6,144 MiB were 95% full in one slot, and one was down for 40 s under writes. It caught up with one snapshot, and held at most 4,690 MiB of its 5,529.
+The tests are `sim.TestAReplicaWithNoRoomForTwoStatesDropsItsOwnFirst` and `loop.TestANodeWithNoRoomForTwoStatesCatchesUp`. The cost is a second reading of the file, and a voter that is missing while it loads, when it could acknowledge nothing anyway.
+
+**What stays open** is a node that is given more than it can hold at all, which the two marked tests show, and a start whose log is too long for its memory ([B3700](3700-a-start-held-too-much-log.md)).

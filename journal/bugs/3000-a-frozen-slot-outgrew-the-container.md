@@ -5,8 +5,10 @@ The hourly scrub took all replicas past their bound at once (B3002). With ordina
 
 **Cause.** The default limit left an eighth of the data and 2 GiB to spare, on the grounds that groups are bounded. A slot is not, and a backup may freeze every group. A frozen state's pages are all copied within seconds.
 
-**Fix.** The default leaves room for a copy of everything again. [The decision](../the-default-limit-on-memory.md) has the figures, the cost and the cures that were not built.
-A limit that an operator sets above that default is as unsafe as before, and now gets a warning.
+**First fix.** [The default was lowered](../the-default-limit-on-memory.md) to leave room for a copy of everything. That left [B3340](3340-two-readers-of-one-slot.md), and caused [B3400](3400-an-upgrade-stops-sales.md).
 
-**Test.** `node.TestTheDefaultLimitLeavesRoomToCopyAllTheData`. It replaces a test which required at least 48 GiB of 64.
-The testers' four scripts pass. So did copies of them whose nodes read a cgroup made of plain files, which gave the figures in the decision, and which showed B3000 and B3001 on the old build.
+**Fix.** What frozen states keep is counted, moves to a file beyond half of the free memory, and slows its writers beyond three quarters. The default is that of 1.2.0 again. [The decision](../spilling.md) has the figures and the cost.
+
+**Tests.** `filling.TestSlowBackupsOfOneFullSlotStayWithinTheBoundAndFinish` got `OOM` beside nine backups when the spilling was switched off.
+`kv.TestFrozenStatesKeepLittleInMemoryThoughAllIsOverwritten` covers small and large strings and collections, and `node.TestAWriterThatOutrunsTheDiskIsSlowedWithinTheMemoryThatIsFree` the brake.
+SCRIPTS
