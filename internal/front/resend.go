@@ -71,7 +71,7 @@ type arrival struct {
 	afterPause, wasOwed bool          // See patience.Input.
 	heardAt             time.Duration // when it was read
 	missed              time.Duration // It may have lain unread for so long, while the loop stood still.
-	lagged              time.Duration // This is the same for a shorter gap, which matters only to patience.Brief.
+	lagged              time.Duration // This is the same for a shorter gap.
 	missedBytes         int           // So much has been read of such input.
 	endIsKnown          bool
 	mayBeReset          bool // See awaitReset.
@@ -95,6 +95,11 @@ func (c *conn) step(e patience.Event) patience.Verdict {
 // isOwed reports whether a reply has yet to reach the client.
 func (c *conn) isOwed() bool {
 	return c.head != nil || len(c.socket.Unsent()) > 0 || c.rule.WasSlow(c.loop.now) && c.socket.HasUnacknowledged()
+}
+
+// isUnfinished reports whether the client awaits more of its volley: a reply is owed, or the rest of its input has yet to be taken or read.
+func (c *conn) isUnfinished() bool {
+	return c.isOwed() || c.paused || c.readable && !c.ended && (!c.afterPause || c.wasOwed)
 }
 
 // noteArrival is for each read.
@@ -144,14 +149,15 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
 	mayRunAgain := k.Writes() && !k.MayBlock() && !k.HasToken()
 	if mayRunAgain || holdsUpRest {
-		k.write = xxh3.HashSeed(k.Unwatched(), c.client.loginHash+uint64(k.Slot)) | 1
+		k.write = xxh3.HashSeed(k.Unwatched(), c.client.loginHash+uint64(unwatchedSlot(&k.Batch))) | 1
 	}
-	if k.write != 0 && c.loop.now-(k.arrived-c.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
+	since := k.arrived - max(k.missed, k.lagged)
+	if k.write != 0 && c.loop.now-since >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
 		c.server.config.Plain.marks.late.Lock()
 		defer c.server.config.Plain.marks.late.Unlock()
 	}
 	verdict := c.step(patience.Event{
-		Kind: patience.Take, Write: k.write, Since: k.arrived - c.missed, Unseen: c.missed >= patience.StalledAfter,
+		Kind: patience.Take, Write: k.write, Since: since, Unseen: k.missed >= patience.StalledAfter,
 		Backlogged: c.missedBytes >= hidingBytes, CanWait: canPark && !k.wasParked, CanHold: canPark, Bytes: following,
 	})
 	if mayRunAgain && verdict == patience.Run {
@@ -220,7 +226,7 @@ func (l *loop) followReplies() {
 func (c *conn) noteLeaving(reset bool) {
 	if c.server.isPlain() && (reset || !c.endIsKnown) {
 		c.endIsKnown = true
-		owed := c.isOwed() || c.paused
+		owed := c.isUnfinished()
 		c.step(patience.Event{Kind: patience.End, Owed: owed, Reset: reset})
 		if !owed && !reset && c.phase == serving && c.rule.WasSlow(c.loop.now) {
 			c.awaitReset()
@@ -269,10 +275,13 @@ func (l *loop) watchWaiting() {
 	l.warnOtherNodes()
 }
 
-// reach is for a Tick. Only a job queue's patience depends on it.
+// needsHearing reports whether the call outlasts patience.Brief only because other nodes can be warned of its volley. A wait does so for the writes behind it.
+func (k *call) needsHearing() bool { return k.whileHeard || k.MayBlock() && k.write != 0 }
+
+// reach is for a Tick.
 func (c *conn) reach() (reach patience.Reach) {
 	l, k := c.loop, c.head
-	if k == nil || !k.whileHeard {
+	if k == nil || !k.needsHearing() {
 		return patience.ToAll
 	}
 	if ask := l.server.config.Plain.Reach; ask != nil {
@@ -292,6 +301,7 @@ func (c *conn) checkPatience() {
 	case !c.server.isPlain():
 	case k != nil && c.loop.now-k.arrived >= patience.GiveUpAfter, c.shutOut > 0:
 		c.loop.waiting[c] = true
+		c.socket.ProbePatiently() // Its client may send nothing more until it has a reply, and so would never learn of the end (B3626).
 	case k == nil && held > 0 && c.loop.now > c.loop.wokeAt+catchUpTime: // Until then, the next piece of its pipeline may lie unread.
 		c.rule.Shrink(c.loop.now)
 		c.countBuffers()

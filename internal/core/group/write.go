@@ -32,9 +32,19 @@ func (g *Group) decide(req *Request) {
 	req.GivesWay = g.givesWay(req)
 	reign.runner.Run(draft, &req.Batch, g.clocksFor(req), &req.Reply)
 	req.Took = reign.runner.Took()
+	if req.Reply.Err == command.Spoilt {
+		draft.Discard()
+		g.spoil(req)
+		return
+	}
 	if reign.runner.NeedsSlices() && req.maySlice() && !req.Reply.Err.Postpones() {
 		draft.Discard()
 		g.beginSlices(req)
+		return
+	}
+	if claim := g.overtaken(req, draft); claim != nil {
+		draft.Discard()
+		g.hold(req, claim)
 		return
 	}
 	g.settle(req, draft)

@@ -25,6 +25,7 @@ const leadCheckEvery = 50 * time.Millisecond
 type sealing struct {
 	*shipping
 	id       placement.SealerID
+	fleet    uint64       // Only the goroutine that writes manifests uses it.
 	cutAt    atomic.Int64 // This is the last cut's Time.
 	pollers  map[placement.NodeID]wake
 	reported wake
@@ -92,7 +93,7 @@ func (s *sealing) cut(ctx context.Context) {
 		return
 	}
 	var nodes []placement.NodeID
-	s.withSealer(func(sealer *archiving.Sealer) { nodes = sealer.Issued(cut, pages, m) })
+	s.withSealer(func(sealer *archiving.Sealer) { nodes = sealer.Issued(cut, pages, m, s.store.Monotonic()) })
 	for _, id := range nodes {
 		if s.pollers[id] == nil {
 			s.pollers[id] = newWake()
@@ -121,7 +122,7 @@ func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
 	defer l.line.HangUp()
 	for due.await(ctx) {
 		var p *archiving.Poll
-		s.withSealer(func(sealer *archiving.Sealer) { p = sealer.Poll(id) })
+		s.withSealer(func(sealer *archiving.Sealer) { p = sealer.Poll(id, s.store.Monotonic()) })
 		if own := cmp.Or(s.manifestTrouble.text(), s.pruneTrouble.text()); own != "" {
 			v := s.Member.View()
 			p.Status.Trouble = v.Map.Node(v.Self).Name + ": " + own
@@ -130,7 +131,7 @@ func (s *sealing) poll(ctx context.Context, id placement.NodeID, due wake) {
 		s.withSealer(func(sealer *archiving.Sealer) {
 			if err == nil && a.Report != nil {
 				s.heardAt.Store(a.From, true)
-				sealer.Hear(id, a.Report, s.now())
+				sealer.Hear(id, a.Report, s.now(), s.store.Monotonic())
 			} else {
 				sealer.Silent(id)
 			}
@@ -185,7 +186,7 @@ func (s *sealing) resume(ctx context.Context) error {
 			return err
 		}
 	}
-	elsewhere := s.checkAddresses(last)
+	elsewhere := s.checkFleet(ctx, last)
 	if elsewhere == nil {
 		s.withSealer(func(sealer *archiving.Sealer) { sealer.Resume(newest) })
 	}
@@ -210,7 +211,12 @@ func (s *sealing) writeManifest(ctx context.Context) error {
 	}
 	next.Sealer, next.FormerIDs = s.id, s.Member.View().Map.RecordedIDs()
 	if v := s.Member.View(); v.Map.Level.ListsArchivers() {
-		next.Nodes = addressesIn(v)
+		if s.fleet == 0 { // The upgrade has been finished since this sealer began.
+			if err := s.checkFleet(ctx, nil); err != nil {
+				return err
+			}
+		}
+		next.Nodes, next.Fleet, next.Lost, next.OtherSite = addressesIn(v), s.fleet, v.Map.Lost, v.Map.Site.Other
 		for _, n := range v.Map.Present() {
 			next.Clients = append(next.Clients, v.Peer(n.ID).Client)
 		}

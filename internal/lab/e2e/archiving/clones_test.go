@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harrowgate/tappet/internal/cluster"
 	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk/wal"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
 	"github.com/harrowgate/tappet/internal/lab/known"
@@ -212,4 +216,29 @@ func expectArchivedElsewhere(t *testing.T, c *lab.Cluster) {
 	set(t, c, "archive", other)
 	awaitArchived(t, c)
 	expectUnbroken(t, place.Directory(other), place.SecretKeys{})
+}
+
+// B3648 and B3649. No manifest is written while the nodes move.
+func TestAClusterThatHasMovedNodeByNodeKeepsItsArchive(t *testing.T) {
+	t.Parallel()
+	c, dir := startArchived(t, lab.Config{Nodes: 3, Groups: 2})
+	set(t, c, "archive", "off")
+	for _, n := range c.Nodes {
+		n.Stop()
+		var err error
+		n.Peer, err = lab.FreeAddr(0)
+		e2e.NoError(t, err)
+		e2e.SetFlag(n, "--peer", n.Peer)
+		e2e.NoError(t, n.Start())
+		e2e.Eventually(t, func() error { // The next node stays until the cluster has seen this one move.
+			_, m, err := cluster.ReadRecord(wal.OS{}, n.Dir)
+			if err == nil && !slices.ContainsFunc(m.Archive.Fleet.Machines[:], func(at placement.Machine) bool { return strings.HasPrefix(at.Address, n.Peer+" ") }) {
+				return fmt.Errorf("the fleet lacks %s", n.Peer)
+			}
+			return err
+		})
+		e2e.AwaitStatus(t, n, (*admin.Status).Serves)
+	}
+	set(t, c, "archive", string(dir))
+	awaitArchived(t, c)
 }

@@ -12,15 +12,19 @@ import (
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
+	"github.com/harrowgate/tappet/internal/ops/admin"
 )
 
 // B971. A whole cell dies with its disks, in the midst of journeys. The archive lacks only its last moments.
-func TestALostCellIsFilledFromTheArchive(t *testing.T) { loseACell(t, true) }
+func TestALostCellIsFilledFromTheArchive(t *testing.T) { loseACell(t, true, false) }
 
 // B3039. No manifest is written after the loss.
-func TestTornWritesAreListedThoughGroup0IsLost(t *testing.T) { loseACell(t, false) }
+func TestTornWritesAreListedThoughGroup0IsLost(t *testing.T) { loseACell(t, false, false) }
 
-func loseACell(t *testing.T, keepsGroup0 bool) {
+// B3039. The survivors die at the same moment, as in a power cut, so they have not even stored their halves.
+func TestTornWritesAreListedThoughTheSurvivorsHaveRestarted(t *testing.T) { loseACell(t, false, true) }
+
+func loseACell(t *testing.T, keepsGroup0, restarts bool) {
 	t.Parallel()
 	c, place := e2e.StartCluster(t, lab.Config{Nodes: 10, Groups: groups}), t.TempDir()
 	kept, lost := cellOf(t, c, keepsGroup0)
@@ -65,7 +69,14 @@ func loseACell(t *testing.T, keepsGroup0 bool) {
 	for _, n := range lost {
 		n.Pause()
 	}
-	stop()
+	if stop(); restarts {
+		for _, n := range kept {
+			n.Kill()
+		}
+		for _, n := range kept {
+			e2e.NoError(t, n.Start())
+		}
+	}
 	buyers.Wait()
 	destroy(t, kept[0], lost...)
 
@@ -99,5 +110,28 @@ func loseACell(t *testing.T, keepsGroup0 bool) {
 	}
 	if t.Logf("%d journeys are whole, and %d torn", whole, torn); whole == 0 || t.Failed() {
 		t.Errorf("%.3000s", plan)
+	}
+}
+
+// B970. The survivors are stopped, which to the others is the same as a cut.
+func TestNodesThatWereGivenUpLearnOfItFromTheArchive(t *testing.T) {
+	t.Parallel()
+	c, place := e2e.StartCluster(t, lab.Config{Nodes: 5, Groups: 2}), t.TempDir()
+	kept, lost := c.Nodes[0], slices.Clone(c.Nodes[2:])
+	awaitArchived := func() {
+		now := time.Now()
+		e2e.AwaitStatus(t, kept, func(s *admin.Status) bool { return s.Archive != nil && s.Archive.Through.After(now) })
+	}
+	run(t, c, "config", c.URL(kept.Addr), "archive", place)
+	awaitArchived()
+	destroy(t, kept, lost...)
+	newcomer, err := c.Add(t.Context())
+	e2e.NoError(t, err)
+	awaitPlan(t, c, c.URL(kept.Addr), newcomer.Addr+", joins")
+	run(t, c, "recover", c.URL(kept.Addr), "--accept-loss")
+	awaitArchived()
+	c.Each((*lab.Node).Kill)
+	for _, n := range lost {
+		e2e.Refuses(t, c, "shows that "+n.Name+" was given up", n.Argv[1:]...)
 	}
 }
