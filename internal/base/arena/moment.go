@@ -15,6 +15,7 @@ type Moment struct {
 	readers atomic.Int32 // Once this is 0 it stays so.
 
 	returning atomic.Bool // Some blocks are spilled and have not been reclaimed.
+	spills    atomic.Bool // Spill has come to it.
 	failure   atomic.Pointer[error]
 
 	// The lock guards the rest, and the Values. It is never held during I/O.

@@ -64,6 +64,7 @@ func (s *Spiller) Spill() Step {
 		return Step{}
 	}
 	defer m.letGo()
+	m.spills.Store(true)
 	f := &m.file // Only this goroutine changes it, and so reads it without the lock.
 	m.Lock()
 	f.pending, m.freed = s.buffer[:0], 0
@@ -142,6 +143,9 @@ func (m *Moment) Get(e Extent, buffer []byte) []byte {
 	}
 	return buffer
 }
+
+// Spills reports whether the moment has had to.
+func (m *Moment) Spills() bool { return m.spills.Load() }
 
 // FailReaders gives each of the arena's moments an Err, so that its readers end soon.
 func (a *Arena) FailReaders(err error) {

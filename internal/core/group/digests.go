@@ -98,6 +98,9 @@ func (g *Group) beginHashing(at consensus.Position, entry []byte) {
 	}
 }
 
+// Spills is that of the frozen state.
+func (h *Hashing) Spills() bool { return h.frozen.Spills() }
+
 // Abandon leaves the replica out of this round.
 func (h *Hashing) Abandon() {
 	h.of.digests.hashing = false

@@ -154,8 +154,8 @@ func TestFrozenStatesKeepLittleInMemoryThoughAllIsOverwritten(t *testing.T) {
 			}
 			commit(s, 0, func(d *Draft) { d.Tx(7).Flush() })
 			for i, f := range frozen {
-				if readingsOf(t, f) != want[i] {
-					t.Errorf("state %d has changed", i)
+				if readingsOf(t, f) != want[i] || !f.Spills() {
+					t.Errorf("state %d has changed, or does not say that it spills", i)
 				}
 			}
 		})

@@ -77,6 +77,9 @@ func (f *Frozen) Share() *Frozen {
 // Err is not nil if part of the state was spilled to a file, and could not be read back, or after DropKeys. An Export or a Base has then ended early.
 func (f *Frozen) Err() error { return f.moment().Err() }
 
+// Spills reports whether what f keeps has outgrown the memory. Each second then costs the disk more than haste would, so its reader should not pace itself.
+func (f *Frozen) Spills() bool { return f.reader.Moment().Spills() }
+
 func (f *Frozen) moment() *arena.Moment {
 	if f.reader == nil {
 		return nil

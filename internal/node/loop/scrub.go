@@ -31,11 +31,14 @@ func (l *Loop) ScrubReport() disk.ScrubReport {
 	return report
 }
 
-func (l *Loop) newPace(bytesPerSecond rate.Limit) wal.Pace {
+// newPace keeps to the rate for as long as hurries, if that is given, reports false.
+func (l *Loop) newPace(bytesPerSecond rate.Limit, hurries func() bool) wal.Pace {
 	limiter := rate.NewLimiter(bytesPerSecond, burstBytes)
 	var courtesy poll.Courtesy
 	return func(bytes int) error {
-		courtesy.GiveWay()
+		if courtesy.GiveWay(); hurries != nil && hurries() {
+			return l.ctx.Err()
+		}
 		return limiter.WaitN(l.ctx, min(bytes, burstBytes))
 	}
 }
@@ -43,7 +46,7 @@ func (l *Loop) newPace(bytesPerSecond rate.Limit) wal.Pace {
 func (w world) Hash(hashing *group.Hashing) {
 	w.workers.Go(func() {
 		h := xxhash.New()
-		if _, err := hashing.State.WriteTo(w.newPace(hashBytesPerSecond).Writer(h)); err == nil {
+		if _, err := hashing.State.WriteTo(w.newPace(hashBytesPerSecond, hashing.Spills).Writer(h)); err == nil {
 			w.inbox.addEvent(func(e *engine.Engine) { e.Hashed(hashing, h.Sum64()) })
 		} else { // Whoever spills has logged why, unless the node is stopping.
 			w.inbox.addEvent(func(e *engine.Engine) { e.HashingFailed(hashing) })
@@ -60,7 +63,7 @@ type scrubber struct {
 
 // scrub rereads every file once in each period, and the damaged ones every second until they are replaced.
 func (l *Loop) scrub() {
-	s, began := scrubber{Loop: l, pace: l.newPace(rereadBytesPerSecond)}, time.Now()
+	s, began := scrubber{Loop: l, pace: l.newPace(rereadBytesPerSecond, nil)}, time.Now()
 	for pause.Until(l.ctx, pause.Beat(scrubInterval)) {
 		s.review()
 		if period := l.status.Load().plan.Settings.ScrubPeriod(); period > 0 && time.Since(began) >= period {

@@ -44,7 +44,7 @@ func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 func (w world) Save(s *engine.Snapshot) {
 	w.workers.Go(func() {
 		var err error
-		s.PatchBytes, err = w.disk.SaveCheckpoint(s.Group, s.Index, s.State, s.Patch, w.savePace(s.BytesPerSecond))
+		s.PatchBytes, err = w.disk.SaveCheckpoint(s.Group, s.Index, s.State, s.Patch, w.savePace(s.BytesPerSecond, s.State.Spills))
 		w.failedIf(err, "cannot save a snapshot", s.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Saved(s, err == nil) })
 	})
@@ -53,9 +53,9 @@ func (w world) Save(s *engine.Snapshot) {
 // unpacedBytes lets a small checkpoint end quickly, since its pages are copied as they change meanwhile.
 const unpacedBytes = 4 << 20
 
-func (l *Loop) savePace(bytesPerSecond int64) wal.Pace {
+func (l *Loop) savePace(bytesPerSecond int64, hurries func() bool) wal.Pace {
 	var courtesy poll.Courtesy
-	pace, free := l.newPace(rate.Limit(bytesPerSecond)), unpacedBytes
+	pace, free := l.newPace(rate.Limit(bytesPerSecond), hurries), unpacedBytes
 	return func(bytes int) error {
 		if free -= bytes; free >= 0 || bytesPerSecond == 0 {
 			courtesy.GiveWay()

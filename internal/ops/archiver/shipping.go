@@ -227,7 +227,7 @@ func (s *shipping) storeBase(ctx context.Context) error {
 	o, err := site.stream(ctx, name, func(w io.Writer) (err error) {
 		defer f.State.End()
 		if f.Urgency == archiving.Routine {
-			w = paced(ctx, w)
+			w = paced(ctx, w, f.State.Spills)
 		}
 		f.StateBytes, err = f.State.WriteTo(courteous(w))
 		return err
@@ -261,10 +261,13 @@ func courteous(w io.Writer) io.Writer {
 	})
 }
 
-func paced(ctx context.Context, w io.Writer) io.Writer {
+func paced(ctx context.Context, w io.Writer, hurries func() bool) io.Writer {
 	const burstBytes = 256 << 10
 	limit := rate.NewLimiter(routineBytesPerSecond, burstBytes)
 	return writerFunc(func(b []byte) (int, error) {
+		if hurries() {
+			return w.Write(b)
+		}
 		if err := limit.WaitN(ctx, min(len(b), burstBytes)); err != nil {
 			return 0, err
 		}
