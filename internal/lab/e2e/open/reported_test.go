@@ -118,3 +118,9 @@ func TestWriteBehindAPopRunsTwice(t *testing.T) {
 	beginReported(t)
 	play(t, "write-behind-a-pop-runs-twice")
 }
+
+func TestRushEndsSlowly(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3603, showed)
+	play(t, "rush-ends-slowly")
+}
