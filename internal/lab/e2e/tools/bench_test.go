@@ -226,7 +226,7 @@ func TestBenchCatchesALossARepeatAndAStaleRead(t *testing.T) {
 		if store.lie.Store(&tell); name == "no lie" {
 			want, wantStatus = check.Valid, 0
 		}
-		if r, _, status := runBench(t, "--seats 200 "+store.addr); r.Verdict != want || status != wantStatus {
+		if r, _, status := runBench(t, "--seats 200 --history "+filepath.Join(t.TempDir(), "history.jsonl")+" "+store.addr); r.Verdict != want || status != wantStatus {
 			t.Errorf("with %s, the exit status is %d\n%v", name, status, &r)
 		}
 	}
