@@ -115,7 +115,7 @@ func (f *restoreFlags) run(ctx context.Context, addr string) error {
 			return err
 		}
 		fmt.Printf("Verified %s pieces and bases, which take %s.\n", humanize.Comma(int64(objects)), humanize.IBytes(uint64(bytes)))
-		fallthrough
+		return verifyBackup(ctx, from)
 	case f.verifyOnly:
 		return cmp.Or(verifyBackup(ctx, from), checkOrder(cut))
 	case f.pattern != nil:

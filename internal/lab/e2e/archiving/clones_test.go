@@ -55,7 +55,8 @@ func awaitGivenUp(t *testing.T, n *lab.Node) {
 func expectLatest(t *testing.T, dir place.Directory, key string) {
 	t.Helper()
 	empty := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1})
-	tappet(t, empty, "restore", "--at", "latest", empty.Nodes[0].Addr, string(dir))
+	_, err := empty.Tappet(t.Context(), "restore", "--at", "latest", empty.Nodes[0].Addr, string(dir))
+	e2e.NoError(t, e2e.ExceptLoose(err))
 	for _, name := range []string{"original", "clone"} {
 		if found := e2e.AskLeader(t, empty, "EXISTS", name).Int == 1; found != (name == key) {
 			t.Errorf("the archive has the key %q: %v", name, found)

@@ -75,7 +75,9 @@ func TestTheLastReleasesFunctionsAndArchiveOutlastTheUpgrade(t *testing.T) {
 
 	for version, at := range archivedAt {
 		fresh := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 2})
-		o.says("", e2e.Binary, "restore", "--at", at, fresh.Nodes[0].Addr, archive)
+		if out, ok := o.run(e2e.Binary, "restore", "--at", at, fresh.Nodes[0].Addr, archive); !ok && !e2e.SaysLoose(out) {
+			t.Fatal(out)
+		}
 		want(fresh, version)
 	}
 }

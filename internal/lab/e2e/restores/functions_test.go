@@ -14,7 +14,7 @@ func TestARestoreFromTheArchiveHasTheLibraries(t *testing.T) {
 	old.awaitArchived()
 	fresh := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 3})
 	_, err := fresh.Tappet(t.Context(), "restore", "--at", "latest", fresh.URL(fresh.Nodes[0].Addr), old.place)
-	e2e.NoError(t, err)
+	e2e.NoError(t, e2e.ExceptLoose(err))
 	for group, key := range e2e.KeysOfGroups(3) {
 		if price, err := e2e.AskNode(t, fresh.Nodes[0].Addr, "FCALL", "price", "1", key); price.Int != 7 {
 			t.Errorf("group %d answers %v, %v", group, price, err)

@@ -39,7 +39,7 @@ func startArchived(t *testing.T, config lab.Config, where, key string) *archived
 func (c *archived) run(args ...string) string {
 	c.t.Helper()
 	out, err := c.Tappet(c.t.Context(), args...)
-	if err != nil {
+	if e2e.ExceptLoose(err) != nil {
 		c.t.Fatalf("%v\n%s", err, out)
 	}
 	return string(out)

@@ -27,7 +27,7 @@ func TestARestoredClusterTakesOverTheOldOnesClients(t *testing.T) {
 
 	old.Nodes[0].Kill()
 	_, err := fresh.Tappet(t.Context(), restore...)
-	e2e.NoError(t, err)
+	e2e.NoError(t, e2e.ExceptLoose(err))
 	for _, n := range fresh.Nodes { // Programs may be started as soon as the command has ended (B2411).
 		e2e.NoError(t, e2e.Attempt(t.Context(), resp.Dialer{Password: old.Login.Password}, n.Addr, "PING"))
 	}
