@@ -48,9 +48,8 @@ func (r *chainRig) write(keys int) {
 // checkpoint reports whether it has saved a patch.
 func (r *chainRig) checkpoint() bool {
 	r.index++
-	frozen := r.state.Freeze()
+	frozen := r.state.FreezeAsCheckpoint(r.index)
 	defer frozen.End()
-	r.state.NoteChangesSince(r.index)
 	patchBytes, err := r.disk.SaveCheckpoint(1, r.index, frozen, frozen.Patch(), wal.AtOnce)
 	r.must(errors.Join(err, r.disk.DiscardSnapshots(1, r.index)))
 	return patchBytes > 0

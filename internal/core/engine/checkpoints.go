@@ -166,8 +166,7 @@ func (e *Engine) checkpoint(h *hosted) {
 		return
 	}
 	s := &Snapshot{Group: h.id, Checkpoint: at, of: h, logged: e.logged, spareAt: e.spareAt, began: e.now.Monotonic}
-	s.State = h.State().Freeze()
-	h.State().NoteChangesSince(at.Index)
+	s.State = h.State().FreezeAsCheckpoint(at.Index)
 	if patch := s.State.Patch(); patch != nil && e.Map.Level.HasPatches() && patch.Parent() < at.Index && h.Replica().RestsOn(patch.Parent()) && !h.snapshotIsDamaged() {
 		s.Patch = patch
 	}

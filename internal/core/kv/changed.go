@@ -2,7 +2,6 @@ package kv
 
 import (
 	"iter"
-	"maps"
 	"math/bits"
 	"slices"
 )
@@ -20,17 +19,33 @@ const editsParts = 4
 
 type tableChanges struct {
 	whole   bool    // All of the table is to be written, and nothing else is noted.
-	owned   bool    // There are stripes, and no Frozen has them or the larges.
 	stripes stripes // They are nil until one has changed.
 	// larges has the keys of the large values that have changed, with the edits that lead to each, or nil if it is to be written whole.
-	larges map[string][]byte
+	larges map[string]*editLog
+}
+
+// An editLog is effects, in pieces. A huge collection has gigabytes of them, and one slice would be held twice each time that it grew.
+type editLog struct {
+	full  [][]byte
+	last  []byte
+	bytes int
+}
+
+func (l *editLog) add(e Effect) {
+	const pieceBytes = 1 << 20
+	if len(l.last) >= pieceBytes {
+		l.full, l.last = append(l.full, slices.Clone(l.last)), l.last[:0]
+	}
+	before := len(l.last)
+	l.last = e.append(l.last)
+	l.bytes += len(l.last) - before
 }
 
 var wholeTable = &tableChanges{whole: true}
 
-// lend returns the changes so far, or nil if there are none. They never change, since the table copies them before it adds to them.
-func (c *tableChanges) lend() *tableChanges {
-	switch c.owned = false; {
+// soFar returns the changes, or nil if there are none. The table must then begin anew.
+func (c *tableChanges) soFar() *tableChanges {
+	switch {
 	case c.whole:
 		return wholeTable
 	case c.stripes == nil:
@@ -70,7 +85,7 @@ func (s stripes) all() iter.Seq[uint64] {
 
 // mark must come before any change to a record of that rank.
 func (t *table) mark(rank uint32) {
-	if !t.changed.owned && !t.beginMarking() {
+	if t.changed.stripes == nil && !t.beginMarking() {
 		return
 	}
 	t.changed.stripes.add(rank)
@@ -83,12 +98,10 @@ func (t *table) beginMarking() bool {
 	case c.whole:
 	case t.records == 0:
 		t.markWhole()
-	case c.stripes == nil:
-		c.owned, c.stripes = true, make(stripes, (t.records*stripesPerRecord+63)/64)
 	default:
-		c.owned, c.stripes, c.larges = true, slices.Clone(c.stripes), maps.Clone(c.larges)
+		c.stripes = make(stripes, (t.records*stripesPerRecord+63)/64)
 	}
-	return t.changed.owned
+	return t.changed.stripes != nil
 }
 
 func (t *table) markWhole() { t.changed = tableChanges{whole: true} }
@@ -97,12 +110,12 @@ func (t *table) markWhole() { t.changed = tableChanges{whole: true} }
 func (t *table) markDescribed() { t.mark(0) }
 
 // markLarge says that a key has a large value which it did not have at the last checkpoint. Its rank has just been marked.
-func (c *tableChanges) markLarge(key, edits []byte) {
+func (c *tableChanges) markLarge(key []byte, edits *editLog) {
 	if c.whole {
 		return
 	}
 	if c.larges == nil {
-		c.larges = map[string][]byte{}
+		c.larges = map[string]*editLog{}
 	}
 	c.larges[string(key)] = edits
 }
@@ -113,13 +126,27 @@ func (c *tableChanges) markEdits(key []byte, w window, from, until *Effect, size
 	if c.whole || changed && edits == nil {
 		return
 	}
+	if !changed {
+		edits = new(editLog)
+		c.markLarge(key, edits)
+	}
 	for e := from; e != until; e = w.after(e) {
-		edits = Effect{Kind: e.Kind, Slot: e.Slot, Name: e.Name, Value: e.Value, N: e.N}.append(edits)
+		edits.add(Effect{Kind: e.Kind, Slot: e.Slot, Name: e.Name, Value: e.Value, N: e.N})
 	}
-	if len(edits) > size/editsParts {
-		edits = nil
+	if edits.bytes > size/editsParts {
+		c.markLarge(key, nil)
 	}
-	c.markLarge(key, edits)
+}
+
+// FreezeAsCheckpoint is Freeze for the checkpoint of an index. The result takes over what has changed since the last one, for its Patch.
+func (s *State) FreezeAsCheckpoint(index uint64) *Frozen {
+	f := s.Freeze()
+	f.parent, f.size, f.added = s.noted, s.Size(), s.retries.unsaved()
+	for i := range f.slots {
+		f.slots[i].changed = s.slots.at(f.slots[i].number).keys.changed.soFar()
+	}
+	s.NoteChangesSince(index)
+	return f
 }
 
 // NoteChangesSince forgets what has changed so far. The caller has the state as it is now in a checkpoint of that index, which is not 0.

@@ -138,7 +138,7 @@ func TestFrozenStatesKeepLittleInMemoryThoughAllIsOverwritten(t *testing.T) {
 
 			before, frozen, want := heldBytes(), []*Frozen{}, []string{}
 			for _, fill := range []byte("bc") {
-				f := s.Freeze()
+				f := s.FreezeAsCheckpoint(uint64(fill))
 				defer f.End()
 				frozen, want = append(frozen, f), append(want, readingsOf(t, f))
 				var reader sync.WaitGroup
@@ -212,7 +212,7 @@ func TestWhatIsLostOfASpillFailsEachReader(t *testing.T) {
 				s := New()
 				s.NoteChangesSince(1)
 				sh.overwrite(s, 2<<20, 'a')
-				f := s.Freeze()
+				f := s.FreezeAsCheckpoint(2)
 				var whole, cut bytes.Buffer
 				_ = read(f, &whole)
 				sh.overwrite(s, 2<<20, 'b')

@@ -31,7 +31,7 @@ type origin struct {
 // A Patch lasts until its Frozen has ended.
 type Patch struct{ *Frozen }
 
-// Patch returns what has changed since the state's last NoteChangesSince, or nil if it has had none.
+// Patch returns what has changed since the state's last checkpoint. That is nil if it has had none, or unless f is from FreezeAsCheckpoint.
 func (f *Frozen) Patch() *Patch {
 	if f.parent.index == 0 {
 		return nil
@@ -143,7 +143,7 @@ func (w *snapshotWriter) changedSlot(s *frozenSlot, changed *tableChanges, share
 			if !w.expired(r.expiry) || s.keepsExpired {
 				w.numbers(1, storedExpiry(r.expiry))
 				w.bytes(r.key)
-				w.bytes(changed.larges[string(r.key)])
+				w.edits(changed.larges[string(r.key)])
 			}
 		}
 	}
@@ -156,6 +156,20 @@ func (w *snapshotWriter) changedSlot(s *frozenSlot, changed *tableChanges, share
 	w.numbers(0)
 	w.records(s.keys.in(changed.stripes, func(r *record) bool { return !kept(r) }), s.keepsExpired)
 	w.numbers(0)
+}
+
+// edits writes them as one string of bytes, which is empty for nil.
+func (w *snapshotWriter) edits(l *editLog) {
+	if l == nil {
+		w.bytes(nil)
+		return
+	}
+	w.numbers(uint64(l.bytes))
+	for _, piece := range append(slices.Clip(l.full), l.last) {
+		if w.buffer = append(w.buffer, piece...); len(w.buffer) >= snapshotPieceBytes {
+			w.flush()
+		}
+	}
 }
 
 // in yields the wanted records of some stripes. Of the others it reads only the cells.

@@ -47,7 +47,7 @@ func BenchmarkCheckpointBytes(b *testing.B) {
 					for p := range pages {
 						byPage += float64(p.live)
 					}
-					frozen := s.Freeze()
+					frozen := s.FreezeAsCheckpoint(1)
 					size := float64(s.Size() - indexBytes*int64(s.Keys()))
 					patch, _ := frozen.Patch().WriteTo(io.Discard)
 					frozen.End()

@@ -24,9 +24,8 @@ func (files savedFiles) readers() (all []io.Reader) {
 // add takes a checkpoint, and requires that the files add up to the state, whether they are loaded or merged. It returns the new file's size.
 func (files *savedFiles) add(t *testing.T, s *State) int {
 	t.Helper()
-	whole := s.Freeze()
+	whole := s.FreezeAsCheckpoint(uint64(len(*files)) + 1)
 	defer whole.End()
-	s.NoteChangesSince(uint64(len(*files)) + 1)
 	var file bytes.Buffer
 	if len(*files) == 0 {
 		_, _ = whole.WriteTo(&file)
@@ -135,7 +134,7 @@ func TestAPatchIsRefusedIfCutShortOrForAnotherState(t *testing.T) {
 	parent := s.Freeze()
 	s.NoteChangesSince(5)
 	commit(s, time.Millisecond, putting(40, 60, Never))
-	patch := s.Freeze().Patch()
+	patch := s.FreezeAsCheckpoint(6).Patch()
 	var file bytes.Buffer
 	_, _ = patch.WriteTo(&file)
 	if index, _, err := ParentOf(bytes.NewReader(file.Bytes())); index != 5 || err != nil {
@@ -155,7 +154,6 @@ func TestAPatchIsRefusedIfCutShortOrForAnotherState(t *testing.T) {
 	}
 }
 
-// Backups take a patch of a state that they have frozen, while its own checkpoints go on.
 func TestAFrozenStatesPatchStaysAsItWas(t *testing.T) {
 	r := newPatchRig(t)
 	edit := func(name string) func(*Draft) {
@@ -163,11 +161,30 @@ func TestAFrozenStatesPatchStaysAsItWas(t *testing.T) {
 	}
 	commit(r.live, 0, putting(0, 10, 5000), edit("early"))
 	var before, after bytes.Buffer
-	patch := r.live.Freeze().Patch()
+	patch := r.live.FreezeAsCheckpoint(99).Patch()
 	_, _ = patch.WriteTo(&before)
 	commit(r.live, 0, putting(10, 400, 5000), edit("late"))
 	if _, _ = patch.WriteTo(&after); !bytes.Equal(before.Bytes(), after.Bytes()) {
 		t.Error("it has changed")
 	}
-	r.saved.add(t, r.live)
+}
+
+// B3701.
+func TestTheEditsOfAHugeCollectionAreHeldOnceAndByNoOtherReader(t *testing.T) {
+	const size = 40 << 20
+	s, hash := New(), shapes["one hash"]
+	defer s.Close()
+	hash.overwrite(s, size, 'a')
+	var files savedFiles
+	files.add(t, s)
+	hash.overwrite(s, size/6, 'b')
+	backup := s.Freeze()
+	defer backup.End()
+	edits := s.slots.at(7).keys.changed.larges[string(seat(0))]
+	if backup.slots[0].changed != nil || edits.bytes < size/6 || cap(edits.last) > 2<<20 {
+		t.Errorf("the backup has them too, or of %d bytes of edits a piece has %d", edits.bytes, cap(edits.last))
+	}
+	if bytes := files.add(t, s); bytes > size/4 {
+		t.Errorf("the patch has %d bytes", bytes)
+	}
 }

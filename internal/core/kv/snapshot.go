@@ -65,10 +65,7 @@ func (s *slot) view() frozenSlot {
 func (s *State) Freeze() *Frozen {
 	s.epoch++
 	f := s.view()
-	f.reader, f.parent, f.size, f.added = s.keys.arena.Freeze(), s.noted, s.Size(), s.retries.unsaved()
-	for i := range f.slots {
-		f.slots[i].changed = s.slots.at(f.slots[i].number).keys.changed.lend()
-	}
+	f.reader = s.keys.arena.Freeze()
 	s.keys.keep(f)
 	return f
 }
