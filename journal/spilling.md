@@ -38,9 +38,20 @@ These were rejected by reasoning alone, but for the first.
 ## Figures
 
 [The script](../internal/lab/e2e/open/testdata/full-node-is-copied.py) plays a container, fills 95% of the default limit, and offers 45,000 overwrites a second to even keys, with values of 400 bytes.
-The nodes, the load and the tools shared four cores, often with other tests, so the rates are low bounds. Each row is one run. No write failed in any, and nothing had to begin again.
+The nodes, the load and the tools shared four cores, often with other tests, so the rates are low bounds. Each row is one run. No write failed in what the table shows.
 
-FIGURES
+| Nodes, and the container's GiB | Data | What finished, in so many seconds | Writes a second | Slowest write, ms | Most spilled, MiB | Peak and bound, MiB |
+|---|---|---|--:|--:|--:|--:|
+| 1 of 16 | One slot | Checkpoint 35, backup 207 | 34,000 to 39,000 | 286 | 18,157 | 13,650 of 14,745 |
+| 1 of 8 | Many slots | Checkpoint 7, backup 51, base 19 | 23,000 to 41,000 | 52 | 1,046 | 6,461 of 7,372 |
+| 1 of 6, on a disk | One slot | Checkpoint 23, backup 44, base 12 | 35,000 to 43,000 | 53 | 4,181 | 4,692 of 5,529 |
+| The same, with no limit on the rate | One slot | Checkpoint, backup 57 | 54,000 to 78,000 | 100 | 4,192 | 4,563 of 5,529 |
+| 1 of 6, on a disk, 20,000 a second | Values of 2,000 bytes | Checkpoint 11, backup 54 | 18,000 to 20,000 | 58 | 973 | 4,274 of 5,529 |
+| 3 of 6 | One slot | Scrub 42, in which all agreed | 44,500 | 28 | 4,049 | 4,650 of 5,529 |
+| 3 of 6 | One slot | Catching up after 40 s away, 40 | 24,000 | 46 | 1,584 | 4,690 of 5,529 |
+
+The other rows had their files in memory. **In the first, the archive's base did not finish.** A routine base goes at 32 MiB a second, and its file and a checkpoint's filled a disk of 3.4 times the data, so both had to begin again. The node stayed at 14,029 MiB.
+A reader that spills has since stopped pacing itself.
 
 ## What it costs
 

@@ -11,4 +11,4 @@ The hourly scrub took all replicas past their bound at once (B3002). With ordina
 
 **Tests.** `filling.TestSlowBackupsOfOneFullSlotStayWithinTheBoundAndFinish` got `OOM` beside nine backups when the spilling was switched off.
 `kv.TestFrozenStatesKeepLittleInMemoryThoughAllIsOverwritten` covers small and large strings and collections, and `node.TestAWriterThatOutrunsTheDiskIsSlowedWithinTheMemoryThatIsFree` the brake.
-SCRIPTS
+The testers' four scripts pass with the default of 1.2.0, in one run each. B3000's was a copy that keeps two nodes' files in memory, and not one. Its nodes peaked at 6,379 MiB of their 7,372.

@@ -10,4 +10,4 @@ To put off the checkpoint as well would let the log grow for as long as a backup
 
 **Fix.** All of a node's frozen states [share one budget](../spilling.md), however many there are.
 
-**Test.** `filling.TestSlowBackupsOfOneFullSlotStayWithinTheBoundAndFinish` has 14 readers of one slot. TWOREADERS
+**Test.** `filling.TestSlowBackupsOfOneFullSlotStayWithinTheBoundAndFinish` has 14 readers of one slot. The script that showed it, in containers of 6 GiB with the default of 1.2.0, got no `OOM`, and held 4,673 MiB of 5,529.
