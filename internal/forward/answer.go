@@ -31,7 +31,7 @@ func (st *stream) settle(isCopy bool) {
 	} else if values.First().Kind == reply.Error {
 		fate = retry.Erred
 	}
-	if fate == retry.Uncertain && st.Queue[0].GivesBack() {
+	if st.call.Outcome == dispatch.Unknown {
 		st.reclaim()
 	}
 	ended, succeeded := st.Settle(fate), false
@@ -66,15 +66,16 @@ func (st *stream) deliver(items reply.Cursor) (succeeded bool) {
 		if st.marks(req.Request) {
 			items.Next()
 		}
-		due := int64(1)
-		if len(st.Batch()) > 1 && req.Transaction {
+		switch {
+		case len(st.Batch()) > 1 && req.Transaction:
 			req.Reply.Array(req.Len())
-			due = int64(req.Len())
-		}
-		for ; due > 0; due-- {
-			item := items.Next()
-			req.Reply.Add(item)
-			due += item.Children()
+			for range req.Len() {
+				req.Reply.AddValue(&items)
+			}
+		case req.Joined && st.batch.Reply.First().Kind == reply.Array: // It has come round from another forwarder.
+			req.CopyWithoutLives(items, &req.Reply.Values)
+		default:
+			req.Reply.AddValue(&items)
 		}
 		succeeded = succeeded || req.Reply.First().Kind != reply.Error
 		req.End(group.Done, 0)

@@ -2,7 +2,9 @@ package forward
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
@@ -15,7 +17,7 @@ import (
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
-// This file gives back the items of blocking pops that no client got. Each such errand has a goroutine, and waits out any outage.
+// This file gives back the items of pops that no client got. Each such errand has a goroutine, and waits out any outage.
 // The rules are in spec/giving_back.md.
 
 const (
@@ -27,6 +29,8 @@ const (
 	lastErrandsTime = 3 * time.Second
 	// errandRest is the pause after a refusal that may pass, as from a node that is full.
 	errandRest = 200 * time.Millisecond
+	// withdrawAfter lets a forwarder that is alive fetch its reply first. Its client then has the item in its turn, and nobody sees a push.
+	withdrawAfter = 5 * time.Second
 	// errandLabel stands for the client in SLOWLOG and `tappet top`.
 	errandLabel = "give-back"
 )
@@ -35,82 +39,155 @@ var errTooManyErrands = errors.New("too many are waiting to be given back")
 
 // GiveBack is part of front.Relay.
 func (s *address) GiveBack(who front.Credentials, pushes []command.Batch) {
+	var own []command.Batch
 	bytes := 0
 	for _, push := range pushes {
-		bytes += push.Bytes()
+		if push.Withdraws() {
+			s.withdraw(who, push)
+		} else {
+			own, bytes = append(own, push), bytes+push.Bytes()
+		}
 	}
-	s.startErrand(bytes, errandBytesMax, func() error {
-		for _, push := range pushes {
+	run := func() {
+		for _, push := range own {
 			if err := s.pushBack(who, push); err != nil {
-				return err
+				s.logItems(push, err)
 			}
 		}
-		return nil
-	})
+	}
+	if len(own) > 0 && !startErrand(&s.logins.errandBytes, bytes, errandBytesMax, run) {
+		for _, push := range own {
+			s.logItems(push, errTooManyErrands)
+		}
+	}
+}
+
+// logItems is for a push that cannot be made. The log then has the only copy of its items.
+func (s *address) logItems(push command.Batch, why error) {
+	s.undelivered.Add(1)
+	s.log.Warn("a pop took items that no client got, and they could not be given back; this command would put them back",
+		"why", why, "database", placement.DatabaseOf(push.Slot), "command", fmt.Sprintf("%q", push.Words()))
+}
+
+func (s *address) write(who front.Credentials, b command.Batch) error {
+	return s.logins.insist(who, &resp.Batch{Slot: b.Slot, Commands: b.Encoded(), Writes: true})
 }
 
 // pushBack keeps the items under another key if theirs has got another type.
 func (s *address) pushBack(who front.Credentials, push command.Batch) error {
-	run := func(b command.Batch) error {
-		return s.logins.insist(who, &resp.Batch{Slot: b.Slot, Commands: b.Encoded(), Writes: true})
-	}
-	err := run(push)
+	err := s.write(who, push)
 	if err == nil || err.Error() != command.ErrWrongType.Error() {
 		return err
 	}
 	aside, key := push.Aside()
-	if err = run(aside); err == nil {
+	if err = s.write(who, aside); err == nil {
 		s.undelivered.Add(1)
 		s.warnOfAside.Do(func() {
-			s.log.Warn("a blocking pop took an item that no client got, and its key has another type now; it is kept under another", "database", placement.DatabaseOf(aside.Slot), "key", key)
+			s.log.Warn("a pop took an item that no client got, and its key has another type now; it is kept under another", "database", placement.DatabaseOf(aside.Slot), "key", key)
 		})
 	}
 	return err
 }
 
-// Undelivered is part of front.Relay.
-func (s *address) Undelivered() uint64 { return s.undelivered.Load() }
-
-// reclaim is for a stream whose batch is a pop that has ended in doubt.
-func (st *stream) reclaim() {
-	s, head, token := st.server, st.Queue[0], st.batch.Doubted
-	who, _ := senderOf(head.Request).Identity()
-	pop, fetch := head.Clone(), &resp.Batch{Slot: head.Slot, Mode: st.batch.Mode, Writes: true, Blocks: true, Relayed: true, Token: token}
-	fetch.Commands = pop.Encoded()
-	about := func(name string) *resp.Batch {
-		b := command.New(name, token[:])
-		return &resp.Batch{Slot: pop.Slot, Commands: b.Encoded()}
-	}
-	s.startErrand(pop.Bytes(), errandBytesMax/2, func() error {
-		// Without the void, a pop that had never run would take an item now.
-		if void := about(command.Void); s.logins.insist(*who, void) != nil || void.Reply.First().Int != 1 {
-			if err := s.logins.insist(*who, fetch); err != nil {
-				return err
-			}
-			s.GiveBack(*who, pop.GiveBack(&fetch.Reply))
+// withdraw is for another forwarder's pop. If it fails, that one can still fetch the reply, so nothing is reported, and no stop waits for it.
+func (s *address) withdraw(who front.Credentials, withdrawal command.Batch) {
+	startErrand(&s.withdrawalBytes, withdrawal.Bytes(), errandBytesMax/2, func() {
+		if pause.For(s.logins.ctx, withdrawAfter) {
+			_ = s.write(who, withdrawal)
 		}
-		_ = s.logins.insist(*who, about(command.Confirm)) // The group would otherwise only keep the token's record for longer.
-		return nil
 	})
 }
 
-// startErrand runs one on a goroutine of its own, unless all would then hold more than bytesMax.
-func (s *address) startErrand(bytes int, bytesMax int64, run func() error) {
-	held, charge := &s.logins.errandBytes, int64(errandBytes+2*bytes) // The client has a copy.
-	end := func(err error) {
-		if err != nil {
-			s.undelivered.Add(1)
-			s.warnOfLoss.Do(func() {
-				s.log.Warn("a blocking pop may have taken an item that no client got, and it could not be given back", "why", err)
-			})
+// Undelivered is part of front.Relay.
+func (s *address) Undelivered() uint64 { return s.undelivered.Load() }
+
+// doubtedPops are those of one batch, each by the place of its value in the reply.
+type doubtedPops struct {
+	byPlace  map[int]command.Batch
+	isJoined bool
+}
+
+func (st *stream) doubtedPops() doubtedPops {
+	d, place := doubtedPops{map[int]command.Batch{}, len(st.Batch()) > 1}, 0
+	for _, req := range st.Batch() {
+		if req.GivesBack() {
+			d.byPlace[place] = req.Clone()
 		}
-		held.Add(-charge)
+		if place += req.Len(); st.marks(req.Request) {
+			place++
+		}
 	}
-	if held.Add(charge) > bytesMax {
-		end(errTooManyErrands)
+	return d
+}
+
+// pushes undoes the last pop first, so that the items are in their old order.
+func (d doubtedPops) pushes(fetched *reply.Values) (all []command.Batch) {
+	items := fetched.Cursor()
+	if d.isJoined {
+		items.Next() // This is the array of their replies.
+	}
+	for place := 0; items.More(); place++ {
+		var value reply.Values
+		value.AddValue(&items)
+		if pop, found := d.byPlace[place]; found {
+			all = append(pop.GiveBack(&value), all...)
+		}
+	}
+	return all
+}
+
+// reclaim is for a stream whose batch has ended in doubt.
+func (st *stream) reclaim() {
+	pops := st.doubtedPops()
+	if len(pops.byPlace) == 0 {
 		return
 	}
-	go func() { end(run()) }()
+	s, b, token := st.server, &st.batch, st.batch.Doubted
+	who, _ := senderOf(st.Queue[0].Request).Identity()
+	fetch := &resp.Batch{Slot: b.Slot, Mode: b.Mode, Commands: st.appendCommands(nil, true), Writes: true, Spans: b.Spans, Blocks: b.Blocks, Relayed: b.Blocks, Token: token}
+	about := func(name string) *resp.Batch {
+		b := command.New(name, token[:])
+		return &resp.Batch{Slot: fetch.Slot, Commands: b.Encoded()}
+	}
+	isSettled := func() bool { // Without the void, a pop that had never run would take an item now.
+		void := about(command.Void)
+		return s.logins.insist(*who, void) == nil && void.Reply.First().Int != 0
+	}
+	settle := func() {
+		if !isSettled() {
+			// An error that is the batch's own reply shows that it took nothing. A refusal may be of a pop that has just been withdrawn.
+			if err := s.logins.insist(*who, fetch); err != nil && fetch.Reply.Len() == 0 && !isSettled() {
+				s.noteLoss(err)
+				return
+			}
+			s.GiveBack(*who, pops.pushes(&fetch.Reply))
+		}
+		_ = s.logins.insist(*who, about(command.Confirm)) // The group would otherwise only keep the token's record for longer.
+	}
+	if !startErrand(&s.logins.errandBytes, len(fetch.Commands), errandBytesMax/2, settle) {
+		s.noteLoss(errTooManyErrands)
+	}
+}
+
+func (s *address) noteLoss(why error) {
+	s.undelivered.Add(1)
+	s.warnOfLoss.Do(func() {
+		s.log.Warn("a pop may have taken an item that no client got, and it could not be given back", "why", why)
+	})
+}
+
+// startErrand runs one on a goroutine of its own. It reports false if all that are counted in held would then have more than bytesMax.
+func startErrand(held *atomic.Int64, bytes int, bytesMax int64, run func()) bool {
+	charge := int64(errandBytes + 2*bytes) // The client has a copy.
+	if held.Add(charge) > bytesMax {
+		held.Add(-charge)
+		return false
+	}
+	go func() {
+		defer held.Add(-charge)
+		run()
+	}()
+	return true
 }
 
 // awaitErrands returns once there are none, or after lastErrandsTime.

@@ -82,7 +82,7 @@ func (st *stream) appendCommands(out []byte, withSources bool) []byte {
 
 // marks reports whether a request of the batch has command.Together before it, and so one more reply.
 func (st *stream) marks(req *group.Request) bool {
-	return len(st.sent) > 1 && req.Len() > 1 && !req.Joined
+	return len(st.sent) > 1 && req.Transaction && req.Len() > 0 && !req.Joined
 }
 
 // packBlocking says how the head of the queue is to wait.

@@ -67,6 +67,7 @@ func (l *Logins) Close() {
 	l.stop()
 	l.mu.Unlock()
 	l.watchers.Wait()
+	l.awaitErrands() // Those that are left now fail, and log their items.
 }
 
 // start is dispatch.GoAll for the given user. It never blocks.

@@ -49,6 +49,7 @@ type address struct {
 	log                     *slog.Logger
 	warnOfLoss, warnOfAside rate.Sometimes
 	undelivered             atomic.Uint64
+	withdrawalBytes         atomic.Int64
 }
 
 // A forwarder sends the requests of one loop. Only that loop touches it, but for the fields below mu.

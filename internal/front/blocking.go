@@ -17,7 +17,7 @@ const wantBytes = 256
 
 // beginWait is for a call that may block.
 func (c *conn) beginWait(k *call) {
-	k.alone, k.Blocking.TellsLife = true, k.Blocking.TellsLife || k.version != resp.Exact
+	k.alone = true
 	k.Interest, c.cutWait = context.WithCancelCause(context.Background())
 	c.server.countWaits(1)
 	c.socket.ProbePatiently()

@@ -297,6 +297,7 @@ func (c *conn) dispatch(k *call, keys int) {
 // enrol makes a call's request the connection's next.
 func (c *conn) enrol(k *call) {
 	k.Session, k.Caller, k.Reply.Budget = k.session(), k, k
+	k.Blocking.TellsLife = k.Blocking.TellsLife || k.version != resp.Exact && k.GivesBack()
 	if k.MayWait() {
 		c.beginWait(k)
 	}

@@ -303,12 +303,19 @@ func (c *conn) reply() error {
 	}
 	l := c.loop
 	out, told := l.out[:0], c.pipeline.Told()
-	var popped *call // Its reply ends this write.
-	for popped == nil && c.canReply() && len(out) < writeBytesMax {
+	var room [4]poppedReply
+	popped, sentBytes := room[:0], 0
+	if c.probe == probeAnswered {
+		c.probe, sentBytes = probeOver, 1
+	}
+	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
 		k.warmNext()
-		c.withholdItems(k)
 		begins := !k.unshown.More()
+		if c.withholdItems(k, begins && len(out) >= sentBytes); begins && c.beginsProbe(k) {
+			out = append(out, k.firstByte())
+			break
+		}
 		if begins {
 			out = k.appendNumber(out)
 		}
@@ -326,7 +333,7 @@ func (c *conn) reply() error {
 			l.observe(k)
 			l.inspect(k)
 			if c.pop(); k.holdsItems() {
-				popped = k
+				popped = append(popped, poppedReply{k, len(out) - sentBytes})
 			} else {
 				k.release()
 			}
@@ -338,16 +345,14 @@ func (c *conn) reply() error {
 	if c.repliedAt = l.ticks; !told {
 		c.toldAt = l.ticks
 	}
-	if popped == nil && c.mayPost() {
-		return l.poller.Post(c.socket, func() error { return c.writeReplies(out) })
+	unsent := out[sentBytes:]
+	if len(popped) > 0 || c.probe == probeSent {
+		return c.writeItems(unsent, popped)
 	}
-	err := c.writeReplies(out)
-	if popped != nil {
-		c.releaseReplies() // Its client could leave meanwhile.
-		c.followItems(popped, err)
-		popped.release()
+	if c.mayPost() {
+		return l.poller.Post(c.socket, func() error { return c.writeReplies(unsent) })
 	}
-	return err
+	return c.writeReplies(unsent)
 }
 
 // mayPost reports whether another thread may send the replies. Others must be waiting, and nothing may depend on just when these leave.
@@ -378,7 +383,7 @@ func (c *conn) transmit(out []byte) error {
 // canReply leaves a large reply where it is until the client reads: there it is no copy.
 // A pop's reply never joins a subscriber's backlog, from where it could not be given back.
 func (c *conn) canReply() bool {
-	if c.head == nil || !c.head.done || c.subscriber.HasBacklog() && (c.subscriber.Behind() > replyBehindMax || c.head.holdsItems()) {
+	if c.head == nil || !c.head.done || c.probe == probeSent || c.subscriber.HasBacklog() && (c.subscriber.Behind() > replyBehindMax || c.head.holdsItems()) {
 		return false
 	}
 	if c.head.replyBytes > 0 || c.head.repeats > 0 {

@@ -55,6 +55,7 @@ type ending struct {
 	phase    phase
 	cause    cause // This is why it is no longer serving.
 	presence presence
+	probe    probe
 	ended    bool // All of the client's input has been read.
 
 	// These are about the writes that a forwarder would run again if they were resent.
@@ -216,12 +217,13 @@ func (c *conn) close() {
 	c.endTransaction()
 	c.subscriber.Close()
 	c.checkWait()
-	c.giveBackUnsent()
 	for c.head != nil {
 		if k := c.pop(); k.done {
-			k.discard()
+			c.followItems(k, neverSent)
+			k.release()
 		}
 	}
+	c.giveBackUnsent()
 	c.leaveLoop()
 	c.leaveRule()
 	l.poller.Discard(c.socket)

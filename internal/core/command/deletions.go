@@ -9,7 +9,7 @@ import (
 )
 
 // An item that is given back finds no key, whether other workers have emptied its list or a client has deleted that. So for a while
-// after a blocking pop, the group keeps a trail of its key and one of its slot, in which deletions leave their marks. See spec/giving_back.md.
+// after a pop, the group keeps a trail of its key and one of its slot, in which deletions leave their marks. See spec/giving_back.md.
 
 // A trail is stored as the record of an owed tally is, and so lasts as long, is in snapshots, and moves with its slot.
 type trail struct {
@@ -43,8 +43,8 @@ func (c *Call) storeTrail(slot uint16, token kv.Token, t trail) {
 	c.draft.Remember(kv.Record{Token: token, Slot: slot, Expiry: kv.MillisUp(c.draft.Now() + trailLife), Reply: kv.Value{Small: stored}})
 }
 
-// RecordsOnlyTrails reports whether the batch has run, and has made no records but those.
-func (b *Batch) RecordsOnlyTrails() bool { return b.leftTrail && !b.HasToken() }
+// RecordsOnlyTrails reports whether the batch has run, and has made no records but those, or a pop's claim.
+func (b *Batch) RecordsOnlyTrails() bool { return b.leftTrail && !b.HasToken() || b.hasClaim }
 
 // beginTrail is for a pop whose items may be given back. It returns a number that all later changes exceed, or 0 for a borrowed key, which has no trail here.
 // A busy queue logs its trail only once in half of trailLife.
@@ -88,8 +88,13 @@ func (c *Call) markTrail(key []byte, change func(t *trail, number uint64)) {
 // deleteForGood is Delete for a client that asks for just that. It counts even if the key is absent, since a pop may have emptied that.
 func (c *Call) deleteForGood(key []byte) bool {
 	present := c.Delete(key)
-	c.markTrail(key, func(t *trail, number uint64) { t.deleted = number })
+	c.noteDeletion(key)
 	return present
+}
+
+// noteDeletion is for a command that is meant to discard all that a key has.
+func (c *Call) noteDeletion(key []byte) {
+	c.markTrail(key, func(t *trail, number uint64) { t.deleted = number })
 }
 
 // expireForGood is the same for Expire. An expiry that has passed is a deletion.

@@ -100,7 +100,7 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Ba
 
 func mayBeForwardedAlone(name []byte) bool {
 	switch string(name) {
-	case FlushSlots, EndOfSlots, ShowCatalog, OfferCatalog, Received, Confirm, Void, PushBack, SettleTallies, SpendTallies:
+	case FlushSlots, EndOfSlots, ShowCatalog, OfferCatalog, Received, Confirm, Void, PushBack, Withdraw, SettleTallies, SpendTallies:
 		return true
 	}
 	return false

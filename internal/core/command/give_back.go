@@ -11,7 +11,7 @@ import (
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
-// If the reply to a blocking pop can reach no client, whoever holds it gives its items back. See spec/giving_back.md.
+// If the reply to a pop can reach no client, whoever holds it gives its items back. See spec/giving_back.md.
 
 // pushItemsMax and pushBytesMax keep each push far within what a request may have, however much one pop took.
 const pushItemsMax, pushBytesMax = 1000, 1 << 20
@@ -30,11 +30,15 @@ func init() {
 	register(Row{Name: PushBack, Arity: -6, Flags: Write | Internal, Keys: oneKey, Run: pushBack})
 }
 
+func isPush(name string) bool {
+	return name == "lpush" || name == "rpush" || name == "zadd" || name == "sadd"
+}
+
 func pushBack(c *Call, args [][]byte) error {
 	key, name := args[1], string(args[4])
 	life, isLife := wire.ParseInt(args[2])
 	poppedAt, isNumber := wire.ParseInt(args[3])
-	if !isLife || !isNumber || min(life, poppedAt) < 0 || name != "lpush" && name != "rpush" && name != "zadd" {
+	if !isLife || !isNumber || min(life, poppedAt) < 0 || !isPush(name) || name == "zadd" && len(args) < 7 {
 		return ErrSyntax
 	}
 	_, _, present := c.Get(key)
@@ -50,9 +54,19 @@ func pushBack(c *Call, args [][]byte) error {
 	return err
 }
 
+// tellingLife is for a pop whose only key comes first.
+func tellingLife(pop function) function {
+	return func(c *Call, args [][]byte) error {
+		if c.tellsLife && c.has(args[1]) {
+			c.tellLife(args[1])
+		}
+		return pop(c, args)
+	}
+}
+
 // tellLife comes before the reply of a pop. It makes that the last of three values, of which the others are its Popped.
 func (c *Call) tellLife(key []byte) {
-	if !c.Batch.Blocking.TellsLife || !c.Batch.MayBlock() || !c.level.TellsLives() {
+	if !c.tellsLife {
 		return
 	}
 	life := int64(0)
@@ -65,28 +79,49 @@ func (c *Call) tellLife(key []byte) {
 }
 
 // CutLife returns the reply that the batch's client is to get, and what came before that, if anything.
-func (b *Batch) CutLife(values *reply.Values) (rest reply.Cursor, _ Popped) {
-	if b.isPop() && values.Len() > 3 {
-		rest = values.Cursor()
-		if _, second := rest.Next(), rest.Next(); second.Kind == reply.Int {
-			was := Popped{second.Int, rest.Next().Int}
-			return rest, was
+func (b *Batch) CutLife(values *reply.Values) (rest reply.Cursor, was Popped) {
+	if rest = values.Cursor(); b.isPop() {
+		was = cutLife(&rest)
+	}
+	return rest, was
+}
+
+// cutLife is for a cursor at the reply of a pop, which has no number of its own.
+func cutLife(items *reply.Cursor) (was Popped) {
+	if rest := *items; rest.Next().Children() == 3 {
+		if life := rest.Next(); life.Kind == reply.Int {
+			was = Popped{life.Int, rest.Next().Int}
+			*items = rest
 		}
 	}
-	return values.Cursor(), Popped{}
+	return was
 }
 
-func (b *Batch) isPop() bool {
-	return b.MayBlock() && b.Writes() && b.rows[0].Keys != twoKeys && b.rows[0].Name != "xreadgroup"
+// CopyWithoutLives copies the reply of a Joined batch, for a forwarder that has not asked for them.
+func (b *Batch) CopyWithoutLives(items reply.Cursor, to *reply.Values) {
+	to.Add(items.Next())
+	for part := range b.Requests() {
+		if part.rows[0].pops {
+			cutLife(&items)
+		}
+		for range part.Len() {
+			to.AddValue(&items)
+		}
+	}
 }
 
-// GivesBack reports whether the batch is such a pop. A move keeps its item, and a client that sent a token can fetch the reply again.
+func (b *Batch) isPop() bool { return !b.Transaction && len(b.rows) == 1 && b.rows[0].pops }
+
+// GivesBack reports whether the batch is a pop whose items are to be given back. A client that sent a token can fetch the reply again.
 func (b *Batch) GivesBack() bool { return b.isPop() && !b.HasToken() }
 
 // GiveBack returns the writes that put the items of the batch's reply back where they were, in the order in which to run them.
 // There are none if it took nothing. They share no memory with the batch or the reply.
 func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 	var words [][]byte // The key comes first. An item of a sorted set is its member and then its score.
+	if b.rows[0].Keys == oneKey {
+		words = append(words, b.firstArgument())
+	}
 	items, was := b.CutLife(popped)
 	for items.More() {
 		if item := items.Next(); item.Kind == reply.Bulk || item.Kind == reply.Double {
@@ -111,24 +146,36 @@ func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 			n += step
 		}
 		push := New(name, slices.Concat(head, left[:n])...)
-		push.Slot = b.Slot // That says which database it is in.
+		push.Slot = b.Database().Slot(words[0])
 		pushes, left = append(pushes, push), left[n:]
 	}
 	return pushes
 }
 
-// Aside is for one of those pushes, whose key has got another type. It returns the same push to a key that is kept for such items, and that key.
-func (b *Batch) Aside() (push Batch, key string) {
-	for _, args := range b.Commands(new([][]byte)) {
-		name, kind := string(args[0]), "list"
-		if name == "zadd" || name == PushBack && string(args[4]) == "zadd" {
-			kind = "zset"
-		}
-		key = "tappet:undelivered:" + kind + ":" + string(args[1])
-		key = key[:min(len(key), kv.KeyBytesMax)]
-		push = New(name, slices.Concat([][]byte{[]byte(key)}, args[2:])...)
+// Words returns one of those pushes as the command that a client would send.
+func (b *Batch) Words() [][]byte {
+	args, _ := cutArgs(b.args, nil)
+	if b.rows[0].Name == PushBack {
+		return slices.Concat(args[4:5], args[1:2], args[5:])
 	}
-	push.Slot = placement.DatabaseOf(b.Slot).Slot([]byte(key))
+	return args
+}
+
+// Aside is for one of those pushes, whose key has got another type. It returns the same push to a key that is kept for such items, and that key.
+// Neither the life nor the trail of the first key says anything about that one.
+func (b *Batch) Aside() (push Batch, key string) {
+	words, kind := b.Words(), kv.List
+	switch string(words[0]) {
+	case "zadd":
+		kind = kv.SortedSet
+	case "sadd":
+		kind = kv.Set
+	}
+	key = "tappet:undelivered:" + kind.String() + ":" + string(words[1])
+	key = key[:min(len(key), kv.KeyBytesMax)]
+	words[1] = []byte(key)
+	push = New(string(words[0]), words[1:]...)
+	push.Slot = placement.DatabaseOf(b.Slot).Slot(words[1])
 	return push, key
 }
 
@@ -139,16 +186,17 @@ func (b *Batch) Clone() Batch {
 
 // pushName returns the command that adds where the batch pops.
 func (b *Batch) pushName() string {
-	switch name := b.rows[0].Name; name {
-	case "blpop":
+	switch strings.TrimPrefix(b.rows[0].Name, "b") {
+	case "lpop":
 		return "lpush"
-	case "brpop":
+	case "rpop":
 		return "rpush"
-	case "blmpop":
-		for _, args := range b.Commands(new([][]byte)) {
-			if end := args[3+b.CountKeys()]; strings.EqualFold(string(end), "left") {
-				return "lpush"
-			}
+	case "spop":
+		return "sadd"
+	case "lmpop":
+		args, _ := cutArgs(b.args, nil)
+		if end := args[b.rows[0].Keys.First+b.CountKeys()]; is(end, "left") {
+			return "lpush"
 		}
 		return "rpush"
 	}

@@ -16,7 +16,7 @@ func (b *Batch) Requests() iter.Seq[*Batch] {
 		for row, args := range b.Commands(new([][]byte)) {
 			if part == nil {
 				part = &Batch{Slot: b.Slot, Transaction: true, Joined: true, Policy: b.Policy, ScriptTime: b.ScriptTime, Audience: b.Audience, scripts: b.scripts}
-				part.seed, part.firstCommand = b.seed, place
+				part.seed, part.firstCommand, part.Blocking.TellsLife = b.seed, place, b.Blocking.TellsLife
 			}
 			place++
 			part.Add(row, args)

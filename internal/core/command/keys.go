@@ -40,6 +40,9 @@ func typeOf(c *Call, args [][]byte) error {
 
 func rename(c *Call, args [][]byte) error {
 	c.require(c.Rename(args[1], args[2]), errNoSuchKey)
+	if string(args[1]) != string(args[2]) {
+		c.noteDeletion(args[2])
+	}
 	c.Reply.OK()
 	return nil
 }
@@ -63,7 +66,11 @@ func copyKey(c *Call, args [][]byte) error {
 		}
 	}
 	c.require(string(from) != string(to), "ERR source and destination objects are the same")
-	c.Reply.Flag((replaces || !c.has(to)) && c.duplicate(from, to))
+	copied := (replaces || !c.has(to)) && c.duplicate(from, to)
+	if copied && replaces {
+		c.noteDeletion(to)
+	}
+	c.Reply.Flag(copied)
 	return nil
 }
 

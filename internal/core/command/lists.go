@@ -21,8 +21,8 @@ func init() {
 		Row{Name: "rpush", Arity: -3, Flags: Write, Keys: oneKey, Run: push(right, always)},
 		Row{Name: "lpushx", Arity: -3, Flags: Write, Keys: oneKey, Run: push(left, ifPresent)},
 		Row{Name: "rpushx", Arity: -3, Flags: Write, Keys: oneKey, Run: push(right, ifPresent)},
-		Row{Name: "lpop", Arity: -2, Flags: Write, Keys: oneKey, Run: pop(left)},
-		Row{Name: "rpop", Arity: -2, Flags: Write, Keys: oneKey, Run: pop(right)},
+		Row{Name: "lpop", Arity: -2, Flags: Write, Keys: oneKey, Run: tellingLife(pop(left)), pops: true},
+		Row{Name: "rpop", Arity: -2, Flags: Write, Keys: oneKey, Run: tellingLife(pop(right)), pops: true},
 		Row{Name: "lmove", Arity: 5, Flags: Write, Keys: twoKeys, Run: lmove},
 		Row{Name: "rpoplpush", Arity: 3, Flags: Write, Keys: twoKeys, Run: rpoplpush},
 		Row{Name: "lset", Arity: 4, Flags: Write, Keys: oneKey, Run: lset},
@@ -296,6 +296,9 @@ func ltrim(c *Call, args [][]byte) error {
 		c.Expire(l.key, expiry) // As in Redis, a trim that removes nothing still breaks a watch.
 	}
 	l.trim(kept)
+	if first > last && first < 0 == (last < 0) { // That keeps nothing of any list. Another range might have kept an item that is under way.
+		c.noteDeletion(l.key)
+	}
 	c.Reply.OK()
 	return nil
 }

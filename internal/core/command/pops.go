@@ -12,8 +12,8 @@ import (
 func init() {
 	beforeTimeout, thirdKey := KeyRange{1, -2, 1}, KeyRange{3, 3, 1}
 	register(
-		Row{Name: "lmpop", Arity: -4, Flags: Write, Keys: secondKey, FindKeys: countedKeys(1, 1), Run: fromLists.mpop},
-		Row{Name: "zmpop", Arity: -4, Flags: Write, Keys: secondKey, FindKeys: countedKeys(1, 1), Run: fromSortedSets.mpop},
+		Row{Name: "lmpop", Arity: -4, Flags: Write, Keys: secondKey, FindKeys: countedKeys(1, 1), Run: fromLists.mpop, pops: true},
+		Row{Name: "zmpop", Arity: -4, Flags: Write, Keys: secondKey, FindKeys: countedKeys(1, 1), Run: fromSortedSets.mpop, pops: true},
 	)
 	for _, row := range []Row{
 		{Name: "blpop", Arity: -3, Keys: beforeTimeout, Run: blpop(left)},
@@ -25,7 +25,7 @@ func init() {
 		{Name: "blmove", Arity: 6, Keys: twoKeys, Run: blmove},
 		{Name: "brpoplpush", Arity: 4, Keys: twoKeys, Run: brpoplpush},
 	} {
-		row.Flags, row.blocks = Write, alwaysBlocks
+		row.Flags, row.blocks, row.pops = Write, alwaysBlocks, row.Keys != twoKeys // A move keeps its item.
 		register(row)
 	}
 }

@@ -151,6 +151,7 @@ func (x *Runner) runCommands(r *Reply) {
 		inStep = 0
 	}
 	for row, args := range c.Batch.afterWatches(&x.args) {
+		c.tellsLife = row.pops && c.Batch.Blocking.TellsLife && (!c.Batch.Transaction || c.Batch.Joined && inStep <= 0) && c.level.TellsLives()
 		if c.command, c.draws = int32(len(c.Batch.rows)-left), 0; x.spendOnKeys(row, args) {
 			c.Run(row, args, r)
 			c.mayPause()

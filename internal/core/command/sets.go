@@ -22,7 +22,7 @@ func init() {
 
 		Row{Name: "sadd", Arity: -3, Flags: Write, Keys: oneKey, Run: sadd},
 		Row{Name: "srem", Arity: -3, Flags: Write, Keys: oneKey, Run: removeMembers(kv.Set)},
-		Row{Name: "spop", Arity: -2, Flags: Write, Keys: oneKey, Run: spop},
+		Row{Name: "spop", Arity: -2, Flags: Write, Keys: oneKey, Run: tellingLife(spop), pops: true},
 		Row{Name: "smove", Arity: 4, Flags: Write, Keys: twoKeys, Run: smove},
 		Row{Name: "sunionstore", Arity: -3, Flags: Write, Keys: allKeys, Run: storeSet(union)},
 		Row{Name: "sinterstore", Arity: -3, Flags: Write, Keys: allKeys, Run: storeSet(intersection)},

@@ -26,8 +26,8 @@ func init() {
 		Row{Name: "zremrangebyrank", Arity: 4, Flags: Write, Keys: oneKey, Run: zremrange(byRank)},
 		Row{Name: "zremrangebyscore", Arity: 4, Flags: Write, Keys: oneKey, Run: zremrange(byScore)},
 		Row{Name: "zremrangebylex", Arity: 4, Flags: Write, Keys: oneKey, Run: zremrange(byMember)},
-		Row{Name: "zpopmin", Arity: -2, Flags: Write, Keys: oneKey, Run: zpop(up)},
-		Row{Name: "zpopmax", Arity: -2, Flags: Write, Keys: oneKey, Run: zpop(down)},
+		Row{Name: "zpopmin", Arity: -2, Flags: Write, Keys: oneKey, Run: tellingLife(zpop(up)), pops: true},
+		Row{Name: "zpopmax", Arity: -2, Flags: Write, Keys: oneKey, Run: tellingLife(zpop(down)), pops: true},
 	)
 }
 

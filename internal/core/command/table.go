@@ -34,6 +34,8 @@ type Row struct {
 	findToken func(args [][]byte) int
 	// blocks, if set, reports whether the arguments ask the command to wait if it finds nothing.
 	blocks func(args [][]byte) bool
+	// pops marks a command whose reply is the only copy of the items that it takes. See give_back.go.
+	pops bool
 	// subcommands, if set, has a row for each word that may come second.
 	subcommands map[string]*Row
 }

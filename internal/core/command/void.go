@@ -6,7 +6,7 @@ import (
 )
 
 // Void takes the 16 bytes of a token. It replies with 1 if that has never run, and never will, so that its
-// write may be sent under another. It replies with 0 if the token has run, or may have. See spec/void.murphi.
+// write may be sent under another. It replies with 0 if the token has run, or may have, or else with Withdrawn. See spec/void.murphi.
 const Void = "token-void"
 
 // voidRecord is no fingerprint, so a late copy of the token's write is refused.
@@ -19,6 +19,10 @@ func void(c *Call, args [][]byte) error {
 		return ErrSyntax
 	}
 	token := kv.Token(args[1])
+	if c.isWithdrawn(token) {
+		c.Reply.Int(Withdrawn)
+		return nil
+	}
 	record, found := c.draft.RecallAwaited(token)
 	isVoid := string(record.Small) == voidRecord
 	if !found && c.draft.WouldRecall(token) && token.UnixMilli() < c.wall {

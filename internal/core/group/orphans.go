@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A blocking pop that is answered Uncertain may commit after all, and without a token nobody can ask what it took.
+// A pop that is answered Uncertain may commit after all. Nobody asks what it took if it has no token, or if its forwarder dies.
 // So the replica that decided it goes on looking for its entry, and says if that commits. See spec/giving_back.md.
 
 // A Giver is a Caller that can give back what its pop has taken.
@@ -23,7 +23,7 @@ type orphan struct {
 }
 
 func (g *Group) keepOrphan(req *Request) {
-	if giver, ok := req.Caller.(Giver); ok && req.logged && req.GivesBack() {
+	if giver, ok := req.Caller.(Giver); ok && req.logged && (req.GivesBack() || req.MayBeWithdrawn(&req.Reply.Values)) {
 		g.orphans = append(g.orphans, orphan{req.term, req.after, giver.Orphaned()})
 	}
 }

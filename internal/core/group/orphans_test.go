@@ -1,6 +1,10 @@
 package group
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harrowgate/tappet/internal/core/retry"
+)
 
 // commitUnderAnother has node 2 lead the next term, and commit all that this replica has logged.
 func (r *rig) commitUnderAnother() {
@@ -23,9 +27,9 @@ func TestAnUncertainPopIsFollowedUntilItsEntryIsSettled(t *testing.T) {
 		settle func(*rig)
 		want   int
 	}{
-		"it commits":                    {(*rig).acknowledge, 1},
+		"it commits":                    {(*rig).acknowledge, 2},
 		"the next leader overwrites it": {func(r *rig) { r.overwrite(true) }, 0},
-		"the next leader commits it":    {(*rig).commitUnderAnother, 1},
+		"the next leader commits it":    {(*rig).commitUnderAnother, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, g := newRig(t, false), giver{make(Signal, 3), make(Signal, 3)}
@@ -40,5 +44,24 @@ func TestAnUncertainPopIsFollowedUntilItsEntryIsSettled(t *testing.T) {
 			c.settle(r)
 			r.expect(len(g.heir) == c.want, "%d items were given back", len(g.heir))
 		})
+	}
+}
+
+// B1821. Otherwise the next leader, which lacks the claim, could let a withdrawal have the item too.
+func TestTheRepeatOfAPopThatCouldBeWithdrawnWaitsForItsClaimToCommit(t *testing.T) {
+	r := newRig(t, false)
+	awaited := func(req *Request) {
+		withToken(req)
+		call := retry.Call{Terms: retry.Terms{Writes: true, Waiting: retry.Waiting{OutTrouble: true}}}
+		req.Token = call.Adopt(req.Token)
+	}
+	r.send("rpush k a")
+	r.send("lpop k", awaited, asClient)
+	r.commit()
+	repeats := []*Request{r.send("lpop k", awaited), r.send("lpop k", awaited)}
+	r.expect(r.reign.unconfirmed.head == nil, "a repeat waits only for a round")
+	r.commit()
+	for _, repeat := range repeats {
+		r.got(repeat, "a")
 	}
 }

@@ -5,5 +5,5 @@ package group
 
 // repeatsCommitted reports whether the request is such a repeat, and follows nothing in its stream that waits for an entry.
 func (g *Group) repeatsCommitted(req *Request) bool {
-	return req.HasToken() && !req.First && !req.followsDecided() && g.replica.Current() && g.reign.overlay.HasCommitted(req.Token)
+	return req.HasToken() && !req.First && !req.followsDecided() && g.replica.Current() && g.reign.overlay.HasCommitted(req.RestsOn())
 }

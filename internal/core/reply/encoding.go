@@ -104,6 +104,15 @@ func (v *Values) Load(stored, apart []byte) bool {
 // Append appends another reply, as far as the Budget allows. The two then share what that one shares.
 func (v *Values) Append(other *Values) { v.copyValue(other.Cursor()) }
 
+// AddValue adds the cursor's next value, with all that it contains.
+func (v *Values) AddValue(items *Cursor) {
+	for due := int64(1); due > 0; due-- {
+		item := items.Next()
+		v.Add(item)
+		due += item.Children()
+	}
+}
+
 func (v *Values) copyValue(c Cursor) (whole bool) {
 	due := int64(1)
 	for due > 0 && c.More() {

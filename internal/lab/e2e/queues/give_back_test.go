@@ -5,15 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -45,6 +47,7 @@ func TestAPopThatCommitsTooLateGivesItsItemsBack(t *testing.T) {
 	kinds := map[string]string{
 		"BLPOP {q}none K 0": list, "BRPOP K 0": list, "BLMPOP 0 2 {q}none K LEFT COUNT 2": list, "BLMPOP 0 1 K RIGHT COUNT 9": list,
 		"BZPOPMIN K 0": set, "BZPOPMAX K 0": set, "BZMPOP 0 1 K MIN COUNT 9": set,
+		"LPOP K": list, "RPOP K 2": list, "LMPOP 2 {q}none K LEFT COUNT 9": list, "ZPOPMIN K": set, "ZMPOP 1 K MAX COUNT 2": set,
 	}
 	for _, pause := range []time.Duration{700 * time.Millisecond, 2500 * time.Millisecond} {
 		t.Run(pause.String(), func(t *testing.T) {
@@ -159,8 +162,8 @@ func TestAnItemWhoseKeyHasGotAnotherTypeIsKeptAside(t *testing.T) {
 	})
 }
 
+// B3017.
 func TestAPopThatCannotBlockLosesNoItem(t *testing.T) {
-	known.Bug(t, 2043, "the job is gone")
 	t.Parallel()
 	s := startSite(t)
 	worker := s.over(s.proxy.Addr)
@@ -171,8 +174,107 @@ func TestAPopThatCannotBlockLosesNoItem(t *testing.T) {
 	}
 	resume()
 	s.start(s.goClient(s.Addrs()...), "SET {q}committed 1")("OK")
-	if s.ask("BLPOP {q} 1") != "{q} job" {
-		t.Error("the job is gone")
+	s.eventually(worker, "LRANGE {q} 0 -1", "job")
+}
+
+// B3017. The replies to a pipeline's pops travel together, with those of other commands between them.
+func TestThePopsOfAPipelineComeBackInTheirOrder(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	worker, err := resp.Dialer{}.Dial(t.Context(), s.proxy.Addr)
+	e2e.NoError(t, err)
+	defer worker.Close()
+	worker.SetDeadline(time.Now().Add(time.Minute))
+	expect := func(commands, want string) {
+		t.Helper()
+		_, err := io.WriteString(worker, strings.ReplaceAll(commands+", ", ", ", "\r\n"))
+		e2e.NoError(t, err)
+		for word := range strings.FieldsSeq(want) {
+			v, err := worker.Replies.Read()
+			if len(v.Items) == 1 {
+				v = v.Items[0]
+			}
+			if err != nil || !strings.HasPrefix(v.Text, word) {
+				t.Fatalf("%s got %v, %v in place of %s", commands, v, err, word)
+			}
+		}
+	}
+	reader := s.over(s.proxy.Addr)
+	s.start(reader, "RPUSH {q} 1 2 3 a b c d")("7")
+	expect("LPOP {q}, MULTI, LPOP {q}, EXEC, LPOP {q} 1", "1 OK QUEUED 2 3")
+	resume := s.loseMajority()
+	expect("LPOP {q}, MULTI, SET {q}seen 1, EXEC, LPOP {q} 2, RPOP {q}", "UNCERTAIN OK QUEUED UNCERTAIN UNCERTAIN UNCERTAIN")
+	resume()
+	s.eventually(reader, "GET {q}seen", "1")
+	s.eventually(reader, "LRANGE {q} 0 -1", "a b c d")
+}
+
+// B1821. Each pop arrives together with the end of its connection's input, so the node cannot go by how long it has waited.
+func TestAClientThatHangsUpAtOnceLosesNoItemAndOneThatOnlyStopsSendingGetsIt(t *testing.T) {
+	t.Parallel()
+	s := site{Cluster: e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Plain: true}), t: t}
+	node, reader := s.Nodes[0], s.over(s.Nodes[0].Addr)
+	for i, addr := range []string{node.Addr, node.Plain, node.Addr, node.Plain} {
+		key, stays := fmt.Sprint("{q}", i), i >= 2
+		s.start(reader, "RPUSH "+key+" a b")("2")
+		worker, err := resp.Dialer{}.Dial(t.Context(), addr)
+		e2e.NoError(t, err)
+		defer worker.Close()
+		_, err = worker.Do(t.Context(), "PING")
+		e2e.NoError(t, err)
+		worker.SetDeadline(time.Now().Add(time.Minute))
+		socket := worker.Conn.(*net.TCPConn)
+		raw, err := socket.SyscallConn()
+		e2e.NoError(t, err)
+		e2e.NoError(t, raw.Control(func(fd uintptr) { err = cork(fd) }))
+		if err != nil {
+			t.Skip("the end cannot be sent in the pop's packet:", err)
+		}
+		_, err = fmt.Fprintf(worker, "INCR %[1]sruns\r\nLPOP %[1]s\r\nLPOP %[1]s\r\n", key)
+		e2e.NoError(t, err)
+		if !stays {
+			worker.Close()
+			s.eventually(reader, "GET "+key+"runs", "1")
+			s.eventually(reader, "LLEN "+key, "2")
+			continue
+		}
+		socket.CloseWrite()
+		if got, err := io.ReadAll(socket); string(got) != ":1\r\n$1\r\na\r\n$1\r\nb\r\n" {
+			t.Errorf("the client got %q, %v", got, err)
+		}
+		s.start(reader, "LLEN "+key)("0")
+	}
+}
+
+// cork sets Linux's TCP_CORK.
+func cork(fd uintptr) error {
+	const tcpCork = 3
+	if runtime.GOOS != "linux" {
+		return errors.ErrUnsupported
+	}
+	return syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, tcpCork, 1)
+}
+
+// B1821. The proxy dies while its pop waits for a commit. That comes either before the leader's deadline, or after it.
+func TestALeaderGivesBackWhatItCouldNotSendToADeadProxy(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{0, 2500 * time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t)
+			waiter, admin := s.over(s.proxy.Addr), s.over(s.leader().Addr)
+			go waiter(t.Context(), "BLPOP {q} 0")
+			s.awaitBlocked(1)
+			resume := s.loseMajority()
+			go admin(t.Context(), "RPUSH {q} job")
+			time.Sleep(300 * time.Millisecond)
+			s.proxy.Kill()
+			time.Sleep(pause)
+			resume()
+			reader := s.goClient(s.Addrs()...)
+			s.start(reader, "SET {q}committed 1")("OK")
+			s.eventually(reader, "LRANGE {q} 0 -1", "job")
+		})
 	}
 }
 

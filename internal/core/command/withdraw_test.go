@@ -1,0 +1,65 @@
+package command
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/core/retry"
+	"github.com/harrowgate/tappet/internal/format"
+)
+
+// B1821. A node could not send a forwarder its reply. Each step is followed by what it must answer.
+func TestAPopsItemGoesToItsWithdrawalOrToItsRepeatAndNeverToBoth(t *testing.T) {
+	for _, story := range []string{
+		"withdraw, llen 1, withdraw, llen 1, repeat refused, void 2",
+		"repeat job, withdraw, llen 0, repeat job, void 0",
+		"withdraw, snapshot, wait, wait, wait, wait, snapshot, wait, repeat refused, void 2, llen 1",
+		"repeat job, snapshot, wait, withdraw, wait, withdraw, wait, wait, withdraw, llen 0",
+		"wait, wait, withdraw, llen 0, repeat job",
+		"del, withdraw, llen 0, repeat refused",
+		"set, withdraw, repeat job",
+	} {
+		s, now := newLeader(), int64(1_800_000_000_000)
+		s.Advance(stamp{Wall: now, Agreed: now})
+		run := func(b Batch) (r *Reply) {
+			r = new(Reply)
+			s.runner.WriteAt(format.Fourth)
+			s.Apply(b, r)
+			return r
+		}
+		run(New("rpush", "q", "job"))
+		pop, call := New("blpop", "q", "1"), retry.Call{Terms: retry.Terms{Writes: true, Waiting: retry.Waiting{ForItem: true}}}
+		pop.Token, pop.Blocking.TellsLife = call.Adopt(retry.NewToken((now-1)*retry.TicksPerMilli, 7)), true
+		taken := run(pop)
+		if !pop.MayBeWithdrawn(&taken.Values) {
+			t.Fatal("the pop got", show(taken))
+		}
+		for step := range strings.SplitSeq(story, ", ") {
+			var r *Reply
+			verb, want, _ := strings.Cut(step, " ")
+			switch verb {
+			case "wait":
+				now += 20_000
+				s.Advance(stamp{s.Now() + 20*time.Second, now, now})
+			case "snapshot":
+				s = reload(t, s)
+			case "withdraw":
+				run(pop.Withdrawal(&taken.Values)[0])
+			case "set":
+				run(New("set", "q", "closed"))
+			case "repeat":
+				r = run(pop)
+			case "void":
+				void := New(Void, pop.Token[:])
+				void.Slot = pop.Slot
+				r = run(void)
+			default:
+				r = run(New(verb, "q"))
+			}
+			if want == "refused" && r.Err != TokenTooOld || want != "" && want != "refused" && !strings.Contains(show(r), want) {
+				t.Errorf("%s: %s got %s", story, step, show(r))
+			}
+		}
+	}
+}
