@@ -115,7 +115,7 @@ func TestAStoppingProxyLetsAWorkerFinishItsJobAndGivesItNoOther(t *testing.T) {
 		_, err = idle.send("BLPOP q 5").Replies.Read()
 	}
 	r.send(login, "SELECT 1", "HSET job status finished").expect("OK", "OK", "done") // RQ does each job in a new process.
-	worker.asksForAJobInVain()
+	worker.asksForAJobInVain("BLPOP q 5")
 }
 
 // B1720. This is Sidekiq's poller with a backlog, so it is never quiet.

@@ -72,19 +72,17 @@ func TestADrainLastsUntilItsWorkerAsksForTheNextJob(t *testing.T) {
 	r.stop()
 	time.Sleep(2100 * time.Millisecond)
 	r.send("SELECT 1", "HSET job status finished").expect("OK", "done")
-	worker.asksForAJobInVain()
+	worker.asksForAJobInVain("BLPOP q 0")
 }
 
-// asksForAJobInVain is RQ's worker during a drain. If the machine holds it up, its wait no longer follows its write, and is hung up on.
-func (u user) asksForAJobInVain() {
+// asksForAJobInVain is RQ's worker during a drain. Its wait follows its write at once, so it must get an error before the end (B3422).
+func (u user) asksForAJobInVain(wait string) {
 	u.t.Helper()
 	began := time.Now()
 	u.send("HSET worker state idle").expect("done")
-	v, err := u.send("BLPOP q 5").Replies.Read()
-	if isLate := time.Since(began) >= rule.RestWithin; !strings.HasPrefix(v.Text, "LOADING") && !(isLate && errors.Is(err, io.EOF)) {
-		u.t.Fatalf("it got %q, %v", v.Text, err)
-	}
-	u.expect("EOF")
+	u.send(wait)
+	skipIfHeldUp(u.t, began, rule.RestWithin/2)
+	u.expect("LOADING", "EOF")
 }
 
 // B3027.

@@ -27,18 +27,19 @@ func TestAGroupThatServesOthersStillKnowsWhetherAnAwaitedWriteRan(t *testing.T) 
 	expect(t, s, increment(tokenAt(today+1000, 5)), "2")
 
 	s.advanceAll(14 * time.Minute)
+	s.advanceAll(24*time.Hour - time.Minute)
 	expect(t, s, increment(ran), "1")
 	expect(t, s, voiding(ran), "0")
 	expect(t, s, increment(lost), TokenTooOld)
 	expect(t, s, voiding(lost), "1")
 	expect(t, s, voiding(plain), "0")
 
-	s.advanceAll(16 * time.Minute)
+	s.advanceAll(24*time.Hour + time.Minute)
 	expect(t, s, increment(ran), TokenTooOld)
 	expect(t, s, voiding(ran), "0")
 	expect(t, s, voiding(lostToo), "0")
 	expect(t, s, voiding(lost), "1")
-	if s.advanceAll(time.Hour); s.Size() > 100 {
+	if s.advanceAll(49 * time.Hour); s.Size() > 100 {
 		t.Errorf("%d bytes are left", s.Size())
 	}
 }
@@ -92,9 +93,9 @@ func TestASnapshotHasTheAwaitedRepliesFromLevel12On(t *testing.T) {
 	expect(t, s, forwardedPop(heard), TokenTooOld)
 	expect(t, s, voiding(awaitedAt(today, 4)), "1")
 
-	s.advanceAll(16 * time.Minute)
+	s.advanceAll(25 * time.Hour)
 	s = reload(t, s)
-	s.advanceAll(16 * time.Minute)
+	s.advanceAll(25 * time.Hour)
 	expect(t, s, voiding(marked), "0")
 }
 
@@ -110,7 +111,11 @@ func TestOnlyUnconfirmedRepliesUseUpTheRoomForThem(t *testing.T) {
 				expect(t, s, New(Confirm, string(token[:])), "OK")
 			}
 		}
-		if s.advanceAll(time.Minute); s.Size() > kv.KeptBytesMax+100 {
+		s.advanceAll(14 * time.Minute) // B711. Until then, large replies crowd out nothing.
+		if expect(t, s, increment(early), "1"); !confirmed {
+			expect(t, s, once(awaitedAt(today, 0), cmd("lpop", "q")), "'"+item+"'")
+		}
+		if s.advanceAll(16 * time.Minute); s.Size() > kv.KeptBytesMax+100 {
 			t.Errorf("they take %d bytes", s.Size())
 		}
 		if confirmed {
@@ -120,5 +125,17 @@ func TestOnlyUnconfirmedRepliesUseUpTheRoomForThem(t *testing.T) {
 			expect(t, s, increment(early), TokenTooOld)
 			expect(t, s, voiding(early), "0")
 		}
+	}
+}
+
+func TestSmallRepliesThatNobodyConfirmsTakeBoundedRoom(t *testing.T) {
+	s, item := newLeader(), strings.Repeat("j", 3000)
+	s.advanceAll(0)
+	for n := range uint64(4000) {
+		do(s, cmd("rpush", "q", item))
+		do(s, once(awaitedAt(today, n), cmd("lpop", "q")))
+	}
+	if s.advanceAll(time.Minute); s.Size() > kv.KeptBytesMax+100 || s.Size() < kv.KeptBytesMax/2 {
+		t.Errorf("they take %d bytes", s.Size())
 	}
 }

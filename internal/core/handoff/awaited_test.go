@@ -98,7 +98,7 @@ func TestATakerKeepsNoReplyThatWasConfirmed(t *testing.T) {
 
 func TestATakerVouchesForNoTimeWhoseRecordsItHasMissed(t *testing.T) {
 	for name, miss := range map[string]func(*pair){
-		"the giver has dropped them": func(p *pair) { p.giver.do("incr count"); p.giver.pass(20 * time.Minute) },
+		"the giver has dropped them": func(p *pair) { p.giver.do("incr count"); p.giver.pass(25 * time.Hour) },
 		"the copy is from before the upgrade": func(p *pair) {
 			p.giver.runner.WriteAt(format.Second)
 			p.before = func(s command.Step) {

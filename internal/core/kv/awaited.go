@@ -15,10 +15,13 @@ import (
 // when it loads a snapshot. So one may know more than another of those times, and digests leave it out. Whichever leads, its answer is right.
 
 const (
-	// KeptMillis is how long an unconfirmed reply outlives its retry record. Linux would go on resending a reply of Redis for about as long.
+	// KeptMillis is how long an unconfirmed reply outlives its retry record, whatever its size. Linux would go on resending a reply of Redis for about as long.
 	KeptMillis = 15 * 60_000
-	// KeptBytesMax bounds those replies, in one group.
+	// KeptBytesMax bounds those replies in one group, but leaves out their large values until then. Each of those was stored
+	// under a key before, and counts towards its node's memory as it did there. So writes wait for room, and no other reply makes way.
 	KeptBytesMax = 8 << 20
+	// keptLongestMillis is for replies that find room. They may hold data that has been deleted, and so must go in the end.
+	keptLongestMillis = 24 * 60 * 60_000
 )
 
 type awaitedRecords struct {
@@ -53,12 +56,20 @@ func (a *awaitedRecords) confirm(token Token) {
 func (a *awaitedRecords) sweep(now clock) {
 	for r := a.fresh.oldest(); r != nil && now.expired(r.expiry); r = a.fresh.oldest() {
 		a.fresh.drop(Token(r.key))
-		a.late.put(Token(r.key), r.value, r.expiry+KeptMillis)
+		a.late.put(Token(r.key), r.value, r.expiry+keptLongestMillis)
 	}
-	for r := a.late.oldest(); r != nil && (now.expired(r.expiry) || a.late.bytes > KeptBytesMax); r = a.late.oldest() {
+	for r := a.late.oldest(); r != nil && (now.expired(r.expiry) || a.lacksRoomFor(r, now)); r = a.late.oldest() {
 		a.late.drop(Token(r.key))
 		a.forgetUntil(Token(r.key).UnixMilli())
 	}
+}
+
+// lacksRoomFor takes the oldest of the late records.
+func (a *awaitedRecords) lacksRoomFor(r *record, now clock) bool {
+	if now.expired(r.expiry - keptLongestMillis + KeptMillis) {
+		return a.late.bytes > KeptBytesMax
+	}
+	return a.late.bytes-a.late.largeBytes > KeptBytesMax
 }
 
 // RecallAwaited is Recall for a token whose retry record may have expired.

@@ -28,20 +28,23 @@ func (d *Draft) UnconfirmedBytes() int64 {
 }
 
 type unconfirmedRecords struct {
-	byToken map[Token]*list.Element
-	inOrder *list.List // It holds a *record for each, and the oldest is first.
-	bytes   int64
+	byToken    map[Token]*list.Element
+	inOrder    *list.List // It holds a *record for each, and the oldest is first.
+	bytes      int64
+	largeBytes int64 // So many of those are in large values.
 }
 
 // unconfirmedOverheadBytes is about what the map, the list and the record's own fields take.
 const unconfirmedOverheadBytes = 192
 
-func chargeForUnconfirmed(r *record) int64 {
-	charge := int64(unconfirmedOverheadBytes + len(r.value.Small))
+// count adds a record to the sums, or with a sign of -1 takes it away.
+func (u *unconfirmedRecords) count(r *record, sign int64) {
+	large := int64(0)
 	if r.value.Large != nil {
-		charge += r.value.Large.size()
+		large = r.value.Large.size()
 	}
-	return charge
+	u.bytes += sign * (int64(unconfirmedOverheadBytes+len(r.value.Small)) + large)
+	u.largeBytes += sign * large
 }
 
 func (u *unconfirmedRecords) put(token Token, value Value, expiry int64) {
@@ -51,7 +54,7 @@ func (u *unconfirmedRecords) put(token Token, value Value, expiry int64) {
 	value.Small = bytes.Clone(value.Small)
 	r := &record{key: token[:], value: value, expiry: expiry}
 	u.byToken[token] = u.inOrder.PushBack(r)
-	u.bytes += chargeForUnconfirmed(r)
+	u.count(r, 1)
 }
 
 // get returns nil if the token has no record.
@@ -82,7 +85,7 @@ func (u *unconfirmedRecords) find(token Token, now clock) *record {
 
 func (u *unconfirmedRecords) drop(token Token) {
 	if e := u.byToken[token]; e != nil {
-		u.bytes -= chargeForUnconfirmed(u.inOrder.Remove(e).(*record))
+		u.count(u.inOrder.Remove(e).(*record), -1)
 		delete(u.byToken, token)
 	}
 	if len(u.byToken) == 0 {

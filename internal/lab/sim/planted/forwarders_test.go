@@ -58,7 +58,7 @@ func init() {
 			"core/group/blocked.go", "case g.awaitsItsTurn(next):", "case g.awaitsItsTurn(next) && !BUG:",
 			"APipelineDoesNotPassWaitsBetweenTheirTries", "a later pop passed a wait"},
 		{"an awaited record that is dropped without a note",
-			"core/kv/awaited.go", "a.late.put(Token(r.key), r.value, r.expiry+KeptMillis)", "if !BUG { a.late.put(Token(r.key), r.value, r.expiry+KeptMillis) }",
+			"core/kv/awaited.go", "a.late.put(Token(r.key), r.value, r.expiry+keptLongestMillis)", "if !BUG { a.late.put(Token(r.key), r.value, r.expiry+keptLongestMillis) }",
 			"AJobQueueOutlastsACutOfItsForwarder/replies", tooManyRuns},
 		{"a snapshot that lacks the awaited records (B711)",
 			"core/kv/awaited.go", "w.records(slices.Values(records), true)", "if !BUG { w.records(slices.Values(records), true) }",
