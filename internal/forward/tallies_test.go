@@ -40,14 +40,21 @@ func TestThePushThatMakesAQueueHoldsUpNoOtherJob(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			plain := nodesPlain()
 			own, dead := plain.Tallying.Book.Address(1), []tally.Contender{{Rival: tally.Rival{Address: tally.Address{Node: 2, Process: 3}}}}
+			var queued atomic.Int64
 			r := newRigAt(t, plain, nil, func(a attempt) string {
 				adds := strings.Contains(a.commands, "sadd")
 				if !strings.Contains(a.commands, command.SpendTallies) && (adds || strings.Contains(a.commands, "job-one")) {
 					return "!" + bulk(tally.PutOff(own, tally.Token{7}, adds && c.isIdle, dead))[1:]
 				}
+				if strings.Contains(a.commands, "lpush") {
+					queued.Add(1)
+				}
 				return "+done\r\n"
 			})
 			r.send("SELECT 1", "SADD queues new", "LPUSH queue:new "+c.job).expect("OK", "UNCERTAIN", c.want)
+			if got := queued.Load(); got > 1 || (got == 1) != (c.want == "done") {
+				t.Errorf("the job was queued %d times", got)
+			}
 		})
 	}
 }
@@ -125,4 +132,28 @@ func TestTheCopyOfALongPipelineOfSaddsIsNotRefusedOneAtATime(t *testing.T) {
 	if n := attempts.Load(); n > count/4 {
 		t.Errorf("%d writes took %d batches", count, n)
 	}
+}
+
+// B3594. A job of 200 kB takes several reads, and differs from the stalled one only at its end.
+func TestAStalledLongJobHasItsCopyRefusedAndNoOtherJob(t *testing.T) {
+	t.Parallel()
+	arrived, over := make(chan struct{}, 100), make(chan struct{})
+	r := newRigAt(t, nodesPlain(), nil, func(a attempt) string {
+		arrived <- struct{}{}
+		<-over
+		return "+done\r\n"
+	})
+	push := func(id string) user {
+		return r.send("SELECT 1", "SADD queues mail", "LPUSH queue:mail "+strings.Repeat("x", 200_000)+id)
+	}
+	first := push("1")
+	<-arrived
+	time.Sleep(1200 * time.Millisecond)
+	began := time.Now()
+	close(over)
+	first.expect("OK", "done", "done")
+	other, again := push("2"), push("1")
+	skipIfHeldUp(t, began, rule.RestWithin)
+	other.expect("OK", "done", "done")
+	again.expect("OK", "UNCERTAIN", "UNCERTAIN")
 }

@@ -138,6 +138,7 @@ type volley struct {
 	began     time.Duration
 	first     uint64 // its first write
 	following []byte
+	digest    Digest
 	bytes     int   // So much has come behind that write in all.
 	requests  int   // from that write on
 	mark      *mark // the latest that was made of it
@@ -230,7 +231,7 @@ func (c *Conn) WasSlow(now time.Duration) bool {
 
 // HeldBytes returns how much memory the connection keeps alive for the rule.
 func (c *Conn) HeldBytes() int {
-	const writeBytes, pieceBytes = 32, 32
+	const writeBytes, pieceBytes = 32, 40
 	return cap(c.volley.following) + cap(c.writes)*writeBytes + cap(c.pieces.all)*pieceBytes
 }
 
@@ -296,6 +297,7 @@ func (c *Conn) input(now time.Duration, e *Event) {
 
 func (v *volley) follow(more []byte) {
 	v.bytes += len(more)
+	v.digest.add(more)
 	v.following = append(v.following, more[:min(len(more), followingBytesMax-len(v.following))]...)
 }
 
@@ -363,7 +365,9 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 	marks, k := shared.Lock(), &c.copying
 	defer shared.Unlock()
 	if k.of == nil {
-		admits := func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen }
+		admits := func(m *mark) bool {
+			return (m.lease.owner != c || c.mayRepeat || e.Unseen) && c.fitOfDigest(m, e) != differs
+		}
 		m := marks.find(e, admits)
 		piece, fit := marks.findPiece(e, c.replays, admits)
 		awaitsWord := false
@@ -380,6 +384,9 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 		case m == nil || piece != nil && piece.requests >= m.requests:
 			m = piece
 		case e.CanWait && len(e.Bytes) < max(1, m.needs) && len(m.following) > 0: // Every push of Sidekiq's begins with the same write.
+			return Wait, false
+		}
+		if e.CanWait && c.fitOfDigest(m, e) == mayFit && (c.heldAt == 0 || now-c.heldAt < GiveUpAfter) {
 			return Wait, false
 		}
 		*k = copying{m, cmp.Or(piece, m), m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.bytes - len(e.Bytes), m.lease.until, false}
@@ -410,7 +417,7 @@ func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {
 	case silence >= limit:
 		c.volley.isUnheard = c.volley.isUnheard || e.Backlogged || e.Reach != ToAll && c.HasWrite()
 		c.mark(now, now-limit, shared)
-	case c.volley.bytes > followingBytesMax: // Its mark would also fit another job that only begins alike.
+	case c.volley.bytes > digestBytesMax: // Its mark would also fit another job that only begins alike.
 	case silence >= GiveUpAfter && c.HasWrite() && c.open.patience == WhileHeard: // The marks stand in for the error that Brief would have given.
 		c.mark(now, now-GiveUpAfter, shared)
 	}
@@ -503,7 +510,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 			v.mark.count = 0
 		}
 		v.mark = &mark{
-			lease: c.lease, count: 1, isVolley: true, following: bytes.Clone(v.following), requests: v.requests + max(0, c.copying.left),
+			lease: c.lease, count: 1, isVolley: true, following: bytes.Clone(v.following), digest: v.digest, requests: v.requests + max(0, c.copying.left),
 			goesOn: !c.gaveUp && len(v.following) > 0, bytes: v.bytes, hasUnread: hasUnread, needs: c.copyNeeds(),
 		}
 		marks.add(v.first, v.mark)

@@ -30,12 +30,13 @@ type mark struct {
 	// The mark of a volley's first write stands for the rest of the volley too.
 	isVolley  bool
 	following []byte // These bytes came behind the write.
-	isCut     bool   // More did, which a Warning has left out.
-	requests  int    // So many requests were taken, from the write on.
-	goesOn    bool   // The rest of its input may yet be taken.
-	bytes     int    // So much of that had been read.
-	hasUnread bool   // More had come.
-	needs     int    // A copy has at least so many bytes behind the write. See Conn.copyNeeds.
+	digest    Digest
+	isCut     bool // More did, which a Warning has left out.
+	requests  int  // So many requests were taken, from the write on.
+	goesOn    bool // The rest of its input may yet be taken.
+	bytes     int  // So much of that had been read.
+	hasUnread bool // More had come.
+	needs     int  // A copy has at least so many bytes behind the write. See Conn.copyNeeds.
 
 	piece *piece // It is set if the mark is for an earlier volley, and stands in for following.
 }
@@ -133,7 +134,7 @@ func (ms *Marks) addPieces(all []piece, l *lease) {
 			marks[last].count++
 			continue
 		}
-		made[i] = mark{lease: l, count: 1, requests: int(p.requests), bytes: int(p.lengths[1]), piece: p}
+		made[i] = mark{lease: l, count: 1, requests: int(p.requests), bytes: int(p.lengths[1]), digest: p.digest, piece: p}
 		ms.ofPieces[p.first] = append(marks, &made[i])
 	}
 }

@@ -23,6 +23,7 @@ type piece struct {
 	// These describe the input behind that write: its first headBytes, the rest of the volley, and that with the next input.
 	lengths [3]uint16
 	sums    [3]uint32
+	digest  Digest
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -39,7 +40,7 @@ func extend(sum uint32, more []byte) uint32 {
 func pieceOf(v *volley, next []byte) piece {
 	own := v.following
 	next = next[:min(len(next), followingBytesMax-len(own))]
-	p := piece{first: v.first, requests: uint32(v.requests)}
+	p := piece{first: v.first, requests: uint32(v.requests), digest: v.digest}
 	all := len(own) + len(next)
 	for i, n := range [...]int{min(headBytes, all), len(own), all} {
 		ofOwn := min(n, len(own))

@@ -32,6 +32,8 @@ type Warning struct {
 	Following []byte `json:"following,omitempty"`
 	// Sum is the checksum of all that a mark has behind the write, if Following has only the start. Only a node that has tallies sends it.
 	Sum uint32 `json:"sum,omitempty"`
+	// Digest is likewise, for a volley or a piece that is longer than that.
+	Digest Digest `json:"digest,omitzero"`
 	// Sums stands in for Following in the warning of a long piece. It has the checksums of headBytes and of followingBytesMax.
 	Sums *[2]uint32 `json:"sums,omitempty"`
 
@@ -87,7 +89,7 @@ func (c *Conn) describe(to []Warning, w Warning) []Warning {
 	w.Write, w.Requests, w.Bytes = v.first, v.requests, v.bytes
 	w.Following = bytes.Clone(v.following[:min(len(v.following), warnedBytesMax)])
 	if len(v.following) > warnedBytesMax && c.open.book != nil {
-		w.Sum = extend(0, v.following)
+		w.Sum, w.Digest = extend(0, v.following), v.digest
 	}
 	to = append(to, w)
 	for back := range min(len(ps.all), warnedPiecesMax) {
@@ -97,6 +99,9 @@ func (c *Conn) describe(to []Warning, w Warning) []Warning {
 		}
 		w.Write, w.Requests, w.Following, w.Sums = p.first, w.Requests+int(p.requests), nil, &[2]uint32{p.sums[0], p.sums[1]}
 		w.HasUnread, w.Needs, w.Sum = true, 0, 0 // Its length in bytes is not known.
+		if c.open.book != nil {
+			w.Digest = p.digest
+		}
 		to = append(to, w)
 	}
 	return to
@@ -171,7 +176,7 @@ func (ms *Marks) Hear(now time.Duration, from int, report []Warning) {
 func (w *Warning) mark() mark {
 	isCut := len(w.Following) < w.Bytes || w.Sums != nil
 	return mark{
-		lease: new(lease), count: 1, isVolley: true, following: w.Following, isCut: isCut, requests: w.Requests,
+		lease: new(lease), count: 1, isVolley: true, following: w.Following, digest: w.Digest, isCut: isCut, requests: w.Requests,
 		goesOn: isCut || len(w.Following) > 0, bytes: w.Bytes, hasUnread: w.HasUnread, needs: w.Needs,
 	}
 }
@@ -202,7 +207,7 @@ func (c *Conn) findWarning(now time.Duration, e *Event, ms *Marks, known *mark) 
 	}
 	for _, h := range ms.heard[e.Write] {
 		switch underWay := h.Mark == 0; {
-		case !h.mark.appliesTo(e) || !h.fits(e.Bytes) || known != nil && h.Requests <= known.requests:
+		case !h.mark.appliesTo(e) || !h.fits(e.Bytes) || h.Digest.fit(e.Bytes) == differs || known != nil && h.Requests <= known.requests:
 		case underWay && h.hasStayed(e):
 		case underWay && h.Streams && len(e.Bytes) == 0: // Such a volley may last for hours, and must not hold up every write that equals its first.
 		case underWay && e.CanHold && (c.heldAt == 0 || now-c.heldAt < wordWithin):

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/tally"
 )
@@ -90,9 +91,27 @@ func TestAWarningTellsVolleysApartThatBeginAlike(t *testing.T) {
 	there.connect().send(push+"1", "CC")
 }
 
-// B3594.
-func TestAShortStallLeavesNoMarkThatWouldFitAnotherLongJob(t *testing.T) {
-	here, push := &forwarder{t: t}, "sadd "+strings.Repeat("x", 2*followingBytesMax)
+// B3594 and B3421. Each push is of a job that differs from the others only at its end.
+func TestAStallOfALongJobRefusesItsCopyAndNoOtherJob(t *testing.T) {
+	for _, stall := range []time.Duration{2 * GiveUpAfter, StalledAfter} {
+		here, there, push := &forwarder{t: t}, &forwarder{t: t}, "sadd "+strings.Repeat("x", 2*followingBytesMax)
+		c := here.connect().send(push+"0", "RR").answer(2).send(push+"1", "RR")
+		c.Open(tally.NewBook(1, new(sync.Mutex)), 0, WhileHeard, nil)
+		here.wait(stall)
+		c.tell(there)
+		for _, f := range []*forwarder{here, there} {
+			f.connect().send(push+"2", "RR")
+			start := Event{Kind: Take, Write: hashOf("sadd"), Since: f.now, CanWait: true, Bytes: []byte(push[5 : len(push)-9])}
+			if got := f.connect().step(start); got != Wait {
+				t.Errorf("after %v, a job whose end is yet to come has the verdict %v", stall, got)
+			}
+			f.connect().send(push+"1", "CC")
+		}
+	}
+}
+
+func TestAShortStallLeavesNoMarkThatWouldFitAnotherJobBeyondItsDigest(t *testing.T) {
+	here, push := &forwarder{t: t}, "sadd "+strings.Repeat("x", digestBytesMax)
 	here.connect().send(push+"1", "RR").Open(tally.NewBook(1, new(sync.Mutex)), 0, WhileHeard, nil)
 	here.wait(2 * GiveUpAfter)
 	here.connect().send(push+"2", "RR")
