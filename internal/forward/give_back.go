@@ -1,11 +1,15 @@
 package forward
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/harrowgate/tappet/internal/base/pause"
 	"github.com/harrowgate/tappet/internal/core/command"
@@ -65,8 +69,11 @@ func (s *address) GiveBack(who front.Credentials, pushes []command.Batch) {
 // logItems is for a push that cannot be made. The log then has the only copy of its items.
 func (s *address) logItems(push command.Batch, why error) {
 	s.undelivered.Add(1)
-	s.log.Warn("a pop took items that no client got, and they could not be given back; this command would put them back",
-		"why", why, "database", placement.DatabaseOf(push.Slot), "command", fmt.Sprintf("%q", push.Words()))
+	s.warn("a pop took items that no client got, and they could not be given back; this command would put them back", why, commandAttrs(push.Slot, push.Words()))
+}
+
+func (s *address) warn(message string, why error, attrs []slog.Attr) {
+	s.log.LogAttrs(context.Background(), slog.LevelWarn, message, append(attrs, slog.Any("why", why))...)
 }
 
 func (s *address) write(who front.Credentials, b command.Batch) error {
@@ -136,6 +143,21 @@ func (d doubtedPops) pushes(fetched *reply.Values) (all []command.Batch) {
 	return all
 }
 
+// fetchCommand describes how an operator can repeat a lone pop whose token is awaited. It is nil for any other batch.
+func (d doubtedPops) fetchCommand(b *resp.Batch) []slog.Attr {
+	if d.isJoined || !retry.IsAwaited(b.Token) {
+		return nil
+	}
+	pop := d.byPlace[0]
+	words := pop.Words()
+	once := [][]byte{[]byte("once"), pop.Rows()[0].AppendKeys(nil, words)[0], []byte(uuid.UUID(b.Token).String())}
+	return commandAttrs(b.Slot, append(once, words...))
+}
+
+func commandAttrs(slot uint16, words [][]byte) []slog.Attr {
+	return []slog.Attr{slog.Any("database", placement.DatabaseOf(slot)), slog.String("command", fmt.Sprintf("%q", words))}
+}
+
 // reclaim is for a stream whose batch has ended in doubt.
 func (st *stream) reclaim() {
 	pops := st.doubtedPops()
@@ -157,7 +179,7 @@ func (st *stream) reclaim() {
 		if !isSettled() {
 			// An error that is the batch's own reply shows that it took nothing. A refusal may be of a pop that has just been withdrawn.
 			if err := s.logins.insist(*who, fetch); err != nil && fetch.Reply.Len() == 0 && !isSettled() {
-				s.noteLoss(err)
+				s.noteLoss(err, pops.fetchCommand(fetch))
 				return
 			}
 			s.GiveBack(*who, pops.pushes(&fetch.Reply))
@@ -165,15 +187,18 @@ func (st *stream) reclaim() {
 		_ = s.logins.insist(*who, about(command.Confirm)) // The group would otherwise only keep the token's record for longer.
 	}
 	if !startErrand(&s.logins.errandBytes, len(fetch.Commands), errandBytesMax/2, settle) {
-		s.noteLoss(errTooManyErrands)
+		s.noteLoss(errTooManyErrands, nil)
 	}
 }
 
-func (s *address) noteLoss(why error) {
-	s.undelivered.Add(1)
-	s.warnOfLoss.Do(func() {
-		s.log.Warn("a pop may have taken an item that no client got, and it could not be given back", "why", why)
-	})
+// noteLoss is for a batch whose reply cannot be fetched. Its group may have that for hours yet, if there is a command to log.
+func (s *address) noteLoss(why error, fetch []slog.Attr) {
+	const message = "a pop may have taken an item that no client got, and it could not be given back"
+	if s.undelivered.Add(1); fetch != nil {
+		s.warn(message+"; this command shows what it took", why, fetch)
+	} else {
+		s.warnOfLoss.Do(func() { s.warn(message, why, nil) })
+	}
 }
 
 // startErrand runs one on a goroutine of its own. It reports false if all that are counted in held would then have more than bytesMax.

@@ -132,3 +132,35 @@ func TestAPopBehindASlowCommandIsGivenBackIfItsClientHasLeft(t *testing.T) {
 		})
 	}
 }
+
+// B3016. The pop's user has been made read-only since.
+func TestItemsThatMayNotBePushedAreLogged(t *testing.T) {
+	t.Parallel()
+	q := &queueLeader{takes: true, popped: make(chan struct{})}
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, "rpush") {
+			return "-NOPERM this user is read-only\r\n"
+		}
+		return q.answer(a)
+	})
+	hasty := r.send("select 1", "brpop q 2")
+	<-q.popped
+	hasty.Close()
+	r.awaitLog(`database=1 command="[rpush q job]"`)
+}
+
+// B2043.
+func TestAForwarderThatStopsWithAPopInDoubtLogsHowToFetchItsItem(t *testing.T) {
+	t.Parallel()
+	tokens := make(chan string, 1000)
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, "brpop") {
+			tokens <- a.token
+		}
+		return silence
+	})
+	r.send("brpop q 0")
+	token := <-tokens
+	r.stop()
+	r.awaitLog(`command="[once q ` + token + ` brpop q 0]"`)
+}

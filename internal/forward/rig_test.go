@@ -31,7 +31,33 @@ type rig struct {
 	trouble atomic.Value
 	cluster atomic.Value
 	stalled sync.RWMutex // While it is locked, the forwarder stops at its next PING or tick.
+	log     keptLog
 	*leaderState
+}
+
+type keptLog struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *keptLog) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (r *rig) awaitLog(want string) {
+	r.t.Helper()
+	for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		r.log.mu.Lock()
+		text := r.log.text.String()
+		r.log.mu.Unlock()
+		if strings.Contains(strings.ReplaceAll(text, `\"`, ""), want) {
+			return
+		} else if time.Now().After(end) {
+			r.t.Fatalf("the log lacks %s:\n%s", want, text)
+		}
+	}
 }
 
 type leaderState struct {
@@ -81,7 +107,7 @@ func newRigAt(t *testing.T, plain *front.Plain, users func() *security.Users, an
 		defer r.stalled.RUnlock()
 		return r.trouble.Load().(string)
 	}
-	s, err := New(front.Config{Plain: plain, Users: users, Log: slog.New(slog.DiscardHandler)}, loops, NewLogins(func() client.Options {
+	s, err := New(front.Config{Plain: plain, Users: users, Log: slog.New(slog.NewTextHandler(&r.log, nil))}, loops, NewLogins(func() client.Options {
 		return client.Options{Addrs: []string{leader.Addr().String()}}
 	}))
 	if err != nil {

@@ -152,7 +152,7 @@ func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
 	return pushes
 }
 
-// Words returns one of those pushes as the command that a client would send.
+// Words returns a pop, or one of those pushes, as the command that a client would send.
 func (b *Batch) Words() [][]byte {
 	args, _ := cutArgs(b.args, nil)
 	if b.rows[0].Name == PushBack {

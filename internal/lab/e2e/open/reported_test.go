@@ -47,6 +47,12 @@ func TestHealedNodeRefusesClients(t *testing.T) {
 	play(t, "healed-node-refuses-clients")
 }
 
+func TestPopInDoubtIsLost(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 2043, showed)
+	play(t, "pop-in-doubt-is-lost")
+}
+
 func TestKilledProxyRepeatsWrite(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3024, showed)
