@@ -5,16 +5,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
-
-	"github.com/harrowgate/tappet/internal/core/tally"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/dispatch"
@@ -64,14 +58,6 @@ func (p Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer scout.Close()
 	id, _ := clusterid.Split(p.Cluster.Password)
 	plain := &front.Plain{Cluster: func() string { return id }, Trouble: func() string { return "" }, Patience: p.Patience, IsProxy: true}
-	// Only an earlier process at the same address can have had an equal write, and that has ended.
-	plain.Place = xxh3.HashString(listener.Addr().String())
-	plain.Tallying = &front.Tallying{
-		Book: tally.NewBook(rand.Uint64(), new(sync.Mutex)), Node: func() uint64 { return 1 },
-		Ask: func(questions []tally.Report, _ time.Time) []tally.Word {
-			return slices.Repeat([]tally.Word{tally.Never}, len(questions))
-		},
-	}
 	config := front.Config{Plain: plain, TLS: p.TLS, Log: p.Log, Audit: p.Audit, AgreedTime: logins.clock.now, DisputesTime: logins.clock.isDisputed}
 	config.SubscriberSilence = p.SubscriberSilence
 	if hasUsers {

@@ -38,8 +38,6 @@ type Plain struct {
 	Warn func([]patience.Warning)
 	// Reach, if set, says how many of those answer. It must not block, and says something new only 0.5 s after it has been asked.
 	Reach func() patience.Reach
-	// Place keeps the writes of one proxy and its successors apart from all others.
-	Place uint64
 	// Tallying is nil at a proxy.
 	Tallying *Tallying
 

@@ -144,7 +144,7 @@ func (k *call) judge(canPark bool) patience.Verdict {
 	holdsUpRest := len(following) > 0 && (k.MayBlock() || k.watch == getsTicket)
 	mayRunAgain := k.Writes() && !k.MayBlock() && !k.HasToken()
 	if mayRunAgain || holdsUpRest {
-		k.write = xxh3.HashSeed(k.Unwatched(), c.client.loginHash+uint64(k.Slot)+c.server.config.Plain.Place) | 1
+		k.write = xxh3.HashSeed(k.Unwatched(), c.client.loginHash+uint64(k.Slot)) | 1
 	}
 	if k.write != 0 && c.loop.now-(k.arrived-c.missed) >= patience.GiveUpAfter { // It may be marked as it is taken, and another loop may have its copy.
 		c.server.config.Plain.marks.late.Lock()
