@@ -89,6 +89,8 @@ type Store interface {
 
 // A Server serves one client port.
 type Server struct {
+	late lateWrites
+
 	config  Config
 	started time.Time
 	loops   []*loop
