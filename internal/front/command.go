@@ -279,8 +279,6 @@ func (c *conn) dispatch(k *call, keys int) {
 		if refusal = k.admit(); refusal == "" && k.MayWait() && l.server.hasTooManyWaits() {
 			refusal = errNoFile
 		}
-	} else if k.copiesLateWrite() {
-		refusal = ErrResent
 	}
 	if c.wrote = c.wrote || k.isForwardedWrite(); refusal != "" {
 		k.Refuse(refusal)

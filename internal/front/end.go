@@ -97,7 +97,6 @@ func (c *conn) fail(why string) {
 // It asks the kernel for the input's age, since the loop cannot know that after a pause of the process.
 func (c *conn) noteEndOfInput(reset bool) {
 	if c.presence == present {
-		c.noteLateWrites()
 		if c.presence = stoppedSending; reset || c.socket.QuietFor() >= retry.FirstChance {
 			c.presence = gone
 		}

@@ -89,8 +89,6 @@ type Store interface {
 
 // A Server serves one client port.
 type Server struct {
-	late lateWrites
-
 	config  Config
 	started time.Time
 	loops   []*loop
