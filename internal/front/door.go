@@ -31,10 +31,11 @@ const (
 type census struct {
 	all               atomic.Int64
 	closed            atomic.Int64  // of those, the ones that count only until their calls are answered
-	waits             atomic.Int64  // of those, the ones whose command may wait at a leader, on a connection of its own
+	outgoing          atomic.Int64  // the connections that forwarders have to the nodes
 	admitted, refused atomic.Uint64 // since the start
 	mu                sync.Mutex
 	of                map[origin]int
+	spares            spares
 }
 
 func (c *census) open() int { return int(max(0, c.all.Load()-c.closed.Load())) }
@@ -68,12 +69,17 @@ func probesFor(open, most int) net.KeepAliveConfig {
 func (s *Server) greet(guest *lobby.Guest) {
 	c := &conn{server: s, socket: poll.Wrap(guest), version: resp.V2, connLogin: connLogin{credentials: new(Credentials)}, session: s.sessions.Add(1)}
 	var err error
-	if c.stream, err = s.config.TLS.Secure(c.socket); err != nil {
+	var handshake sync.WaitGroup // Its deep stack is not to outlast it.
+	handshake.Go(func() { c.stream, err = s.config.TLS.Secure(c.socket) })
+	if handshake.Wait(); err != nil {
 		s.dropped.Add(1)
 		return
 	}
 	if secure, ok := c.stream.(security.Conn); ok {
 		c.stream, c.secure, c.footprint = secure.Conn, secure, secure.Footprint()
+		if s.config.Users != nil && secure.IsEmpty() {
+			guest.AwaitUse(spareBytes+secure.Shed(), patienceTicks*s.config.tick, seats{s})
+		}
 	}
 	var replies []byte
 	if s.config.Users == nil {
@@ -96,6 +102,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 	c.origin = origin{tcp.Source(guest), c.login}
 	most := s.connectionsAllowed()
 	all, own := s.connections.add(c.origin, 1)
+	s.closeExcessSpares()
 	_ = guest.SetKeepAliveConfig(probesFor(all, most)) // It fails only for a connection that has ended.
 	if most-all < min(own-1, most/connectionParts) {
 		s.dropped.Add(1)
