@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harrowgate/tappet/internal/net/security"
 )
 
 func TestARemovedUserGetsTheRepliesThatAreOnTheirWay(t *testing.T) {
@@ -42,5 +44,22 @@ func TestARecalledPopReadsTheReplyToItsOwnAttempt(t *testing.T) {
 		<-taken
 		r.stop()
 		u.expect("job")
+	}
+}
+
+// B3621. go-redis resends all of a pipeline unless each of its commands has a reply.
+func TestAPipelineThatHasWrittenGetsAllItsRepliesIfItsUserChanges(t *testing.T) {
+	t.Parallel()
+	for role, want := range map[security.Role][]string{security.ReadOnly: {"NOTDONE", "NOTDONE"}, security.Nobody: {"NOAUTH", "NOTDONE"}} {
+		var users atomic.Pointer[security.Users]
+		waiting := make(chan struct{}, 100)
+		set := func(role security.Role) {
+			users.Store(new(security.Users).With(security.NewLogin("app", "secret"), security.Rights{Role: role}))
+		}
+		set(security.ReadWrite)
+		u := newRigFor(t, users.Load, waitsForEver(waiting)).send("AUTH app secret", "INCR sales", "BLPOP q 3600", "INCR jobs", "GET price")
+		<-waiting
+		set(role)
+		u.expect("OK", "done", "NOTDONE", want[0], want[1], "EOF")
 	}
 }

@@ -126,9 +126,10 @@ func (c *conn) checkLogin() {
 		c.setRights(rights)
 	}
 	if c.rights.Role == security.Nobody || !c.mayKeepTopics(c.checkedAgainst) {
-		c.fail(errNoAuth)
-	} else if c.waits() && (roleFor(c.tail.Flags()) > c.rights.Role || c.rights.Limits != nil && !c.rights.Limits.Equal(before.Limits)) {
-		c.end(sentAway) // That ends the wait.
+		c.loop.warn(c, errNoAuth)
+		c.dismiss(errNoAuth, true)
+	} else if c.waits() && !c.refusing && (roleFor(c.tail.Flags()) > c.rights.Role || c.rights.Limits != nil && !c.rights.Limits.Equal(before.Limits)) {
+		c.dismiss(errRightsChanged, false) // That ends the wait.
 	}
 }
 

@@ -93,6 +93,26 @@ func (c *conn) fail(why string) {
 	c.end(sentAway)
 }
 
+// dismiss is for a connection that may run no more commands. If it is told at once, that error is the reply to its next one.
+// A pipeline that has written gets the error for all the rest too. A subscriber must hear no more messages, and so is not kept for that.
+func (c *conn) dismiss(why string, isToldAtOnce bool) {
+	refusesRest := c.mayResendWrites() && c.subscriber == nil
+	if refusesRest && c.waits() {
+		c.cutWait(resp.ErrRecalled)
+	}
+	if refusesRest && c.refusing {
+		return
+	}
+	if isToldAtOnce {
+		c.refuse(why)
+	}
+	if !refusesRest {
+		c.end(sentAway)
+	} else if c.refuseRest(why); isToldAtOnce {
+		c.refused = -1
+	}
+}
+
 // noteEndOfInput is for as soon as that is known, even if some of the input has yet to be read.
 // It asks the kernel for the input's age, since the loop cannot know that after a pause of the process.
 func (c *conn) noteEndOfInput(reset bool) {
@@ -154,7 +174,7 @@ func (c *conn) checkWait() {
 // Workers exit after an error, but reconnect if they get no reply, which is also what Redis gives them.
 func (c *conn) endWithout(k *call) {
 	isDraining := c.server.draining.hasBegun.Load()
-	sendsAway := c.ended || c.phase != serving || c.loop.stopping || isDraining || k.WaitsOutTrouble() || k.Interest == nil
+	sendsAway := c.ended || c.phase != serving || c.refusing || c.loop.stopping || isDraining || k.WaitsOutTrouble() || k.Interest == nil
 	mayBeWorker, isUncertain := k.cameAlone && len(c.following())+len(c.ahead) == 0, bytes.HasPrefix(k.text, []byte("-UNCERTAIN"))
 	switch {
 	case !c.server.isPlain():
@@ -181,7 +201,8 @@ func (c *conn) endWithout(k *call) {
 }
 
 const (
-	errBehindWait = "NOTDONE an earlier command of this pipeline was given up, and the connection is closing; nothing was done"
+	errBehindWait    = "NOTDONE an earlier command of this pipeline was given up, and the connection is closing; nothing was done"
+	errRightsChanged = "NOTDONE this user's rights have changed, and the connection is closing; nothing was done"
 	// Workers outlast this error, since Redis gives it in each restart. To go-redis it is a reply, after which it resends no earlier command.
 	errComeBack = "LOADING this address is stopping or cut off, so connect again; nothing was done"
 )

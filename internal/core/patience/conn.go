@@ -169,6 +169,8 @@ type copying struct {
 	bytes    int    // So have so many of all its bytes.
 	until    time.Duration
 	hasSpent bool
+	// A copy that begins in the middle of a volley has no bytes to be compared with. But until it has come to the last of the marked writes, each of its own must be among those.
+	isAmongMarks bool
 }
 
 // outlastsPause reports whether more of the copy is to come. Refusals are quick, so a long copy may seem to pause.
@@ -178,7 +180,7 @@ func (k *copying) outlastsPause(now, pause time.Duration) bool {
 	switch {
 	case len(k.expected) > 0:
 		return k.left > 0 || m.goesOn
-	case k.bytes > 0 && (k.left > 0 || m.goesOn):
+	case k.bytes > 0 && (k.left > 0 || m.goesOn) && (m.isVolley || m.piece != nil || now <= k.until+ResendWithin):
 		return pause < GiveUpAfter
 	case now > k.until:
 		return false
@@ -364,6 +366,9 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, isPiece bool) {
 	marks, k := shared.Lock(), &c.copying
 	defer shared.Unlock()
+	if k.isAmongMarks && e.Write != 0 && now <= k.until && !marks.has(e.Write, k.of.lease) {
+		*k = copying{}
+	}
 	if k.of == nil {
 		admits := func(m *mark) bool {
 			return (m.lease.owner != c || c.mayRepeat || e.Unseen) && c.fitOfDigest(m, e) != differs
@@ -389,10 +394,11 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 		if e.CanWait && c.fitOfDigest(m, e) == mayFit && (c.heldAt == 0 || now-c.heldAt < GiveUpAfter) {
 			return Wait, false
 		}
-		*k = copying{m, cmp.Or(piece, m), m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.bytes - len(e.Bytes), m.lease.until, false}
+		*k = copying{m, cmp.Or(piece, m), m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.bytes - len(e.Bytes), m.lease.until, false, !m.isVolley && m.piece == nil}
 	} else if own := marks.find(e, func(m *mark) bool { return m.lease == k.of.lease && !m.isVolley }); own != nil && k.spends.piece == nil && k.covers(own) {
 		own.count--
 	}
+	k.isAmongMarks = k.isAmongMarks && e.Write != k.of.lease.last
 	if isPiece = k.spends.piece != nil; isPiece { // A copy that has begun in time may be sent as slowly as the first was.
 		c.replays = k.spends.lease
 		c.replays.extend(now + GiveUpAfter)
@@ -518,6 +524,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 	}
 	for ; c.marked < len(c.writes) && c.writes[c.marked].since <= arrivedBy; c.marked++ { // ioredis resends only these.
 		if w := c.writes[c.marked]; !w.isFirst {
+			c.lease.last = w.hash
 			marks.add(w.hash, &mark{
 				lease: c.lease, count: 1, requests: 1, goesOn: !c.gaveUp && (c.hasUntaken || hasUnread), bytes: v.bytes - w.offset, hasUnread: hasUnread,
 			})

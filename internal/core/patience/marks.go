@@ -11,6 +11,7 @@ import (
 type lease struct {
 	owner *Conn // It is only compared.
 	until time.Duration
+	last  uint64 // This is the latest write that has a mark of its own.
 }
 
 // extend does not revive a lease that another has replaced.
@@ -120,6 +121,10 @@ func (ms *Marks) add(write uint64, m *mark) {
 		return
 	}
 	ms.byWrite[write] = append(marks, m)
+}
+
+func (ms *Marks) has(write uint64, l *lease) bool {
+	return slices.ContainsFunc(ms.byWrite[write], func(m *mark) bool { return m.lease == l })
 }
 
 func (ms *Marks) addPieces(all []piece, l *lease) {

@@ -116,3 +116,21 @@ func TestAShortStallLeavesNoMarkThatWouldFitAnotherJobBeyondItsDigest(t *testing
 	here.wait(2 * GiveUpAfter)
 	here.connect().send(push+"2", "RR")
 }
+
+// B3625. The loader's last command has been read, and not taken.
+func TestAWriteThatEqualsOneInTheMiddleOfAStalledLoadCostsItsConnectionLittleElse(t *testing.T) {
+	f := &forwarder{t: t}
+	loader := f.connect().send("first incr b last", "RRRR")
+	loader.step(Event{Kind: Input, Paused: true, Owed: true, Bytes: make([]byte, 1<<20)})
+	f.wait(StalledAfter)
+	loader.answer(4)
+	f.connect().send("incr", "C").send("own", "R").answer(1)
+	f.connect().send("incr b last untaken", "CCCC").send("more", "C")
+
+	unlucky := f.connect().send("last", "C")
+	for end := f.now + 2*ResendWithin - RestWithin; f.now < end; f.wait(RestWithin) {
+		unlucky.send("own", "C")
+	}
+	f.wait(2 * RestWithin)
+	unlucky.send("own", "R")
+}
