@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -77,7 +79,11 @@ func (s *address) warn(message string, why error, attrs []slog.Attr) {
 }
 
 func (s *address) write(who front.Credentials, b command.Batch) error {
-	return s.logins.insist(who, &resp.Batch{Slot: b.Slot, Commands: b.Encoded(), Writes: true})
+	batch := &resp.Batch{Slot: b.Slot, Commands: b.Encoded(), Writes: true}
+	if b.Transaction {
+		batch.Mode = resp.AsTransaction
+	}
+	return s.logins.insist(who, batch)
 }
 
 // pushBack keeps the items under another key if theirs has got another type.
@@ -108,47 +114,28 @@ func (s *address) withdraw(who front.Credentials, withdrawal command.Batch) {
 // Undelivered is part of front.Relay.
 func (s *address) Undelivered() uint64 { return s.undelivered.Load() }
 
-// doubtedPops are those of one batch, each by the place of its value in the reply.
-type doubtedPops struct {
-	byPlace  map[int]command.Batch
-	isJoined bool
-}
-
-func (st *stream) doubtedPops() doubtedPops {
-	d, place := doubtedPops{map[int]command.Batch{}, len(st.Batch()) > 1}, 0
+// asSent returns the stream's batch as its leader has it, but for its token.
+func (st *stream) asSent() command.Batch {
+	if len(st.Batch()) == 1 {
+		return st.Queue[0].Clone()
+	}
+	var all []command.Batch
 	for _, req := range st.Batch() {
-		if req.GivesBack() {
-			d.byPlace[place] = req.Clone()
+		if st.marks(req.Request) {
+			all = append(all, command.New(command.Together, strconv.Itoa(req.Len())))
 		}
-		if place += req.Len(); st.marks(req.Request) {
-			place++
-		}
+		all = append(all, req.Batch)
 	}
-	return d
-}
-
-// pushes undoes the last pop first, so that the items are in their old order.
-func (d doubtedPops) pushes(fetched *reply.Values) (all []command.Batch) {
-	items := fetched.Cursor()
-	if d.isJoined {
-		items.Next() // This is the array of their replies.
-	}
-	for place := 0; items.More(); place++ {
-		var value reply.Values
-		value.AddValue(&items)
-		if pop, found := d.byPlace[place]; found {
-			all = append(pop.GiveBack(&value), all...)
-		}
-	}
-	return all
+	joined := command.NewTransaction(all...)
+	joined.Slot, joined.Joined = st.batch.Slot, true
+	return joined
 }
 
 // fetchCommand describes how an operator can repeat a lone pop whose token is awaited. It is nil for any other batch.
-func (d doubtedPops) fetchCommand(b *resp.Batch) []slog.Attr {
-	if d.isJoined || !retry.IsAwaited(b.Token) {
+func fetchCommand(pop *command.Batch, b *resp.Batch) []slog.Attr {
+	if pop.Joined || !retry.IsAwaited(b.Token) {
 		return nil
 	}
-	pop := d.byPlace[0]
 	words := pop.Words()
 	once := [][]byte{[]byte("once"), pop.Rows()[0].AppendKeys(nil, words)[0], []byte(uuid.UUID(b.Token).String())}
 	return commandAttrs(b.Slot, append(once, words...))
@@ -160,10 +147,10 @@ func commandAttrs(slot uint16, words [][]byte) []slog.Attr {
 
 // reclaim is for a stream whose batch has ended in doubt.
 func (st *stream) reclaim() {
-	pops := st.doubtedPops()
-	if len(pops.byPlace) == 0 {
+	if !slices.ContainsFunc(st.Batch(), func(req queued) bool { return req.GivesBack() }) {
 		return
 	}
+	pops := st.asSent()
 	s, b, token := st.server, &st.batch, st.batch.Doubted
 	who, _ := senderOf(st.Queue[0].Request).Identity()
 	fetch := &resp.Batch{Slot: b.Slot, Mode: b.Mode, Commands: st.appendCommands(nil, true), Writes: true, Spans: b.Spans, Blocks: b.Blocks, Relayed: b.Blocks, Token: token}
@@ -179,10 +166,10 @@ func (st *stream) reclaim() {
 		if !isSettled() {
 			// An error that is the batch's own reply shows that it took nothing. A refusal may be of a pop that has just been withdrawn.
 			if err := s.logins.insist(*who, fetch); err != nil && fetch.Reply.Len() == 0 && !isSettled() {
-				s.noteLoss(err, pops.fetchCommand(fetch))
+				s.noteLoss(err, fetchCommand(&pops, fetch))
 				return
 			}
-			s.GiveBack(*who, pops.pushes(&fetch.Reply))
+			s.GiveBack(*who, pops.GiveBack(&fetch.Reply))
 		}
 		_ = s.logins.insist(*who, about(command.Confirm)) // The group would otherwise only keep the token's record for longer.
 	}

@@ -43,6 +43,8 @@ func (st *stream) pack() {
 	}
 	if head.MayBlock() {
 		st.packBlocking()
+	} else if head.HasToken() && head.HasPops() {
+		b.Mode |= resp.KeepsToken
 	}
 	st.swollen = st.swollen || len(b.Commands) > keptBytesMax
 }

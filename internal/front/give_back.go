@@ -13,10 +13,10 @@ import (
 
 // The reply to a pop is either written whole or given back, and never both. See spec/giving_back.md.
 
-// holdsItems reports whether the call is such a pop, and has taken any.
+// holdsItems reports whether the call is such a pop, or a forwarder's batch with some, and may have taken any.
 func (k *call) holdsItems() bool {
-	return k.Blocking.TellsLife && k.Outcome == group.Done && k.Reply.Err == command.OK && !k.Reply.Withheld &&
-		(k.GivesBack() && (k.Reply.Len() > 1 || k.Reply.First().Kind == reply.Bulk) || k.MayBeWithdrawn(&k.Reply.Values))
+	return k.Blocking.TellsLife && k.HasPops() && k.Outcome == group.Done && k.Reply.Err == command.OK && !k.Reply.Withheld &&
+		(k.Reply.Len() > 1 || k.Reply.First().Kind == reply.Bulk)
 }
 
 // beginReply leaves out the life of a pop's key, but for a forwarder that has asked for it.

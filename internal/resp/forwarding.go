@@ -90,7 +90,7 @@ const (
 	AsTransaction BatchMode = 1 << iota // The reply is an array with a value for each command.
 	ForRESP3                            // Commands whose replies differ in shape give that of RESP3.
 	Joined                              // The transaction is made of several requests. See command.Batch.
-	KeepsToken                          // Every try of a command that blocks has the same token.
+	KeepsToken                          // The client chose the token. So every try of a command that blocks has it, and no pop is withdrawn.
 	InDatabase                          // The slot is not the key's, but that of the database whose home that is. Package dispatch sets this.
 	AsReader                            // The batch runs only for a read-only user, so no attempt can write. Any other gets ErrNoReader.
 

@@ -66,6 +66,7 @@ type Batch struct {
 	hasClaim    bool  // It is the repeat of a pop that could have been withdrawn.
 	judgment    judgment
 	blocks      bool // One of the commands asks to block.
+	pops        bool // One is a pop.
 	rows        []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
@@ -113,6 +114,7 @@ func NewTransaction(commands ...Batch) Batch {
 func (b *Batch) Add(row *Row, args [][]byte) {
 	b.flags |= row.Flags
 	b.blocks = b.blocks || row.blocks != nil && row.blocks(args)
+	b.pops = b.pops || row.pops
 	b.rows = append(b.rows, row)
 	b.args = binary.AppendUvarint(b.args, uint64(len(args)))
 	b.args = append(append(b.args, byte(len(row.Name))), row.Name...)

@@ -29,6 +29,7 @@ type Call struct {
 	eval       *Eval    // Every script reuses this.
 
 	tries     bool // See Runner.Try.
+	withdraws bool // The batch has claimed a pop.
 	tellsLife bool // The running command is a request of its own, and a pop that has been asked for its Popped.
 	onlyReads bool // The running command does, so its lookups count.
 	lookups   Lookups

@@ -100,7 +100,7 @@ func (b *Batch) Decode(encoded []byte, argumentsMax int, p *Parsed, add func(*Ba
 
 func mayBeForwardedAlone(name []byte) bool {
 	switch string(name) {
-	case FlushSlots, EndOfSlots, ShowCatalog, OfferCatalog, Received, Confirm, Void, PushBack, Withdraw, SettleTallies, SpendTallies:
+	case FlushSlots, EndOfSlots, ShowCatalog, OfferCatalog, Received, Confirm, Void, PushBack, SettleTallies, SpendTallies:
 		return true
 	}
 	return false
@@ -108,7 +108,7 @@ func mayBeForwardedAlone(name []byte) bool {
 
 func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
 	row := Lookup(args[0])
-	if name := args[0]; string(name) == Relay || !b.Transaction && mayBeForwardedAlone(name) { // No other internal command may be forwarded.
+	if name := args[0]; string(name) == Relay || string(name) == Withdraw || !b.Transaction && mayBeForwardedAlone(name) { // No other internal command may be forwarded.
 		row = table[string(name)]
 	}
 	if row == nil && table[string(args[0])] == nil {

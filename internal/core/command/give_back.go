@@ -1,6 +1,7 @@
 package command
 
 import (
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -115,16 +116,45 @@ func (b *Batch) isPop() bool { return !b.Transaction && len(b.rows) == 1 && b.ro
 // GivesBack reports whether the batch is a pop whose items are to be given back. A client that sent a token can fetch the reply again.
 func (b *Batch) GivesBack() bool { return b.isPop() && !b.HasToken() }
 
+// eachPop yields the pops that are requests of a Joined batch, or else the batch itself if it is one, each with a cursor at its reply.
+func (b *Batch) eachPop(values *reply.Values) iter.Seq2[*Batch, reply.Cursor] {
+	return func(yield func(*Batch, reply.Cursor) bool) {
+		items := values.Cursor()
+		if b.isPop() {
+			yield(b, items)
+		} else if b.pops && b.Joined && items.Next().Kind == reply.Array {
+			for part := range b.Requests() {
+				if part.rows[0].pops && !yield(part, items) {
+					return
+				}
+				for range part.Len() {
+					for range items.Value() {
+					}
+				}
+			}
+		}
+	}
+}
+
 // GiveBack returns the writes that put the items of the batch's reply back where they were, in the order in which to run them.
 // There are none if it took nothing. They share no memory with the batch or the reply.
 func (b *Batch) GiveBack(popped *reply.Values) (pushes []Batch) {
+	var all [][]Batch
+	for pop, items := range b.eachPop(popped) {
+		all = append(all, pop.pushesFor(items))
+	}
+	slices.Reverse(all)
+	return slices.Concat(all...)
+}
+
+func (b *Batch) pushesFor(items reply.Cursor) (pushes []Batch) {
 	var words [][]byte // The key comes first. An item of a sorted set is its member and then its score.
 	if b.rows[0].Keys == oneKey {
 		words = append(words, b.firstArgument())
 	}
-	items, was := b.CutLife(popped)
-	for items.More() {
-		if item := items.Next(); item.Kind == reply.Bulk || item.Kind == reply.Double {
+	was := cutLife(&items)
+	for item := range items.Value() {
+		if item.Kind == reply.Bulk || item.Kind == reply.Double {
 			words = append(words, item.Bytes)
 		}
 	}
@@ -179,9 +209,9 @@ func (b *Batch) Aside() (push Batch, key string) {
 	return push, key
 }
 
-// Clone returns a copy of such a pop that outlasts the batch's buffers.
+// Clone returns a copy of a pop that outlasts the batch's buffers.
 func (b *Batch) Clone() Batch {
-	return Batch{Slot: b.Slot, rows: slices.Clone(b.rows), args: slices.Clone(b.args), flags: b.flags, blocks: b.blocks}
+	return Batch{Slot: b.Slot, rows: slices.Clone(b.rows), args: slices.Clone(b.args), flags: b.flags, blocks: b.blocks, pops: b.pops}
 }
 
 // pushName returns the command that adds where the batch pops.

@@ -5,14 +5,13 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/reply"
-	"github.com/harrowgate/tappet/internal/core/retry"
 )
 
 // A node that could not send a forwarder the reply to its pop cannot know whether that forwarder has died, or will ask again.
 // So the group decides who gets the items: whichever comes first of a repeat and a withdrawal leaves a claim, and the other gets nothing.
 // See spec/giving_back.md.
 
-// Withdraw takes a key, the 16 bytes of a pop's token, and the other arguments of a PushBack. It does nothing if the pop has a claim.
+// Withdraw takes a key, the 16 bytes of a pop's token, and the other arguments of a PushBack. It does nothing if the pop had a claim before its batch.
 const Withdraw = "pop-withdraw"
 
 // These are what a claim says.
@@ -27,26 +26,34 @@ func init() {
 
 func claimToken(token kv.Token) kv.Token { return derivedToken(token, 1) }
 
-// MayBeWithdrawn reports whether the batch is a forwarder's pop, with a reply for which a Withdrawal can be made.
-// That goes by the reply and not by the format level, so that all who ever repeat the reply agree.
+// HasPops reports whether the batch is a pop, or may have some among its requests.
+func (b *Batch) HasPops() bool { return b.pops && (b.Joined || !b.Transaction) }
+
+// MayBeWithdrawn reports whether the batch has a forwarder's token, and a reply for which a Withdrawal can be made. That is one with a Popped.
+// This goes by the reply and not by the format level, so that all who ever repeat the reply agree.
 func (b *Batch) MayBeWithdrawn(values *reply.Values) bool {
-	if !retry.IsAwaited(b.Token) || b.Spans() {
-		return false
+	if b.HasToken() && !b.Spans() {
+		for _, items := range b.eachPop(values) {
+			if cutLife(&items).poppedAt != 0 {
+				return true
+			}
+		}
 	}
-	_, was := b.CutLife(values)
-	return was.poppedAt != 0
+	return false
 }
 
-// Withdrawal is GiveBack for such a pop. There is none if the items would need several pushes, since the claim is for all of them.
+// Withdrawal is GiveBack for a batch with a token. It returns one transaction, or none.
 func (b *Batch) Withdrawal(popped *reply.Values) []Batch {
 	pushes := b.GiveBack(popped)
-	if len(pushes) != 1 {
+	if len(pushes) == 0 || !b.MayBeWithdrawn(popped) {
 		return nil
 	}
-	args, _ := cutArgs(pushes[0].args, nil)
-	w := New(Withdraw, slices.Insert(args[1:], 1, b.Token[:])...)
-	w.Slot = b.Slot
-	return []Batch{w}
+	all := Batch{Transaction: true, Slot: b.Slot}
+	for _, push := range pushes {
+		args, _ := cutArgs(push.args, nil)
+		all.Add(table[Withdraw], slices.Insert(args, 2, b.Token[:]))
+	}
+	return []Batch{all}
 }
 
 // Withdraws reports whether the batch is one of those.
@@ -59,12 +66,16 @@ func withdraw(c *Call, args [][]byte) error {
 	token := kv.Token(args[2])
 	_, isFresh := c.draft.Recall(token)
 	_, isClaimed := c.draft.RecallAwaited(claimToken(token))
-	if isClaimed || !isFresh || c.draft.Spent(token.UnixMilli()) { // The claim of a repeat outlasts only the pop's first retry record.
-		c.Reply.Int(0)
-		return nil
+	if isFresh && !isClaimed && !c.draft.Spent(token.UnixMilli()) { // The claim of a repeat outlasts only the pop's first retry record.
+		c.claimPop(token, withdrawn)
+		c.withdraws = true
 	}
-	c.claimPop(token, withdrawn)
-	return pushBack(c, slices.Concat(args[:2], args[3:]))
+	if !c.withdraws {
+		c.Reply.Int(0)
+	} else if pushBack(c, slices.Concat(args[:2], args[3:])) != nil || c.failed() {
+		c.Reply.Err = Malformed // That undoes the claim too, so the forwarder can still have the items.
+	}
+	return nil
 }
 
 // claimPop keeps the claim of a withdrawal as an awaited record, which is then forgotten only after the pop's own.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harrowgate/tappet/internal/core/retry"
 	"github.com/harrowgate/tappet/internal/format"
 )
 
@@ -29,8 +28,8 @@ func TestAPopsItemGoesToItsWithdrawalOrToItsRepeatAndNeverToBoth(t *testing.T) {
 			return r
 		}
 		run(New("rpush", "q", "job"))
-		pop, call := New("blpop", "q", "1"), retry.Call{Terms: retry.Terms{Writes: true, Waiting: retry.Waiting{ForItem: true}}}
-		pop.Token, pop.Blocking.TellsLife = call.Adopt(retry.NewToken((now-1)*retry.TicksPerMilli, 7)), true
+		pop := New("blpop", "q", "1")
+		pop.Token, pop.Blocking.TellsLife = awaitedAt(now-1, 7), true
 		taken := run(pop)
 		if !pop.MayBeWithdrawn(&taken.Values) {
 			t.Fatal("the pop got", show(taken))
@@ -60,6 +59,33 @@ func TestAPopsItemGoesToItsWithdrawalOrToItsRepeatAndNeverToBoth(t *testing.T) {
 			if want == "refused" && r.Err != TokenTooOld || want != "" && want != "refused" && !strings.Contains(show(r), want) {
 				t.Errorf("%s: %s got %s", story, step, show(r))
 			}
+		}
+	}
+}
+
+func TestThePopsOfAJoinedBatchAreWithdrawnTogetherOrNotAtAll(t *testing.T) {
+	for _, isBlocked := range []bool{false, true} {
+		s := newLeader()
+		s.advanceAll(0)
+		run := func(b Batch) (r *Reply) {
+			r = new(Reply)
+			s.runner.WriteAt(format.Fourth)
+			s.Apply(b, r)
+			return r
+		}
+		run(New("rpush", "q", "a", "b", "c"))
+		run(New("sadd", "{q}s", "m"))
+		joined := NewTransaction(New("spop", "{q}s"), New("lpop", "q"), New("incr", "{q}n"), New("lpop", "q", "1"))
+		joined.Joined, joined.Token, joined.Blocking.TellsLife = true, tokenAt(today, 1), true
+		withdrawal, want := joined.Withdrawal(&run(joined).Values)[0], "['a' 'b' 'c']"
+		if isBlocked {
+			run(New("set", "{q}s", "closed"))
+			want = "['c']"
+		}
+		run(withdrawal)
+		run(withdrawal)
+		if got, repeat := show(run(New("lrange", "q", "0", "-1"))), run(joined); got != want || (repeat.Err == OK) != isBlocked {
+			t.Errorf("the list is %s, and the repeat got %s", got, show(repeat))
 		}
 	}
 }

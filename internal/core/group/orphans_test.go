@@ -1,10 +1,6 @@
 package group
 
-import (
-	"testing"
-
-	"github.com/harrowgate/tappet/internal/core/retry"
-)
+import "testing"
 
 // commitUnderAnother has node 2 lead the next term, and commit all that this replica has logged.
 func (r *rig) commitUnderAnother() {
@@ -50,15 +46,10 @@ func TestAnUncertainPopIsFollowedUntilItsEntryIsSettled(t *testing.T) {
 // B1821. Otherwise the next leader, which lacks the claim, could let a withdrawal have the item too.
 func TestTheRepeatOfAPopThatCouldBeWithdrawnWaitsForItsClaimToCommit(t *testing.T) {
 	r := newRig(t, false)
-	awaited := func(req *Request) {
-		withToken(req)
-		call := retry.Call{Terms: retry.Terms{Writes: true, Waiting: retry.Waiting{OutTrouble: true}}}
-		req.Token = call.Adopt(req.Token)
-	}
 	r.send("rpush k a")
-	r.send("lpop k", awaited, asClient)
+	r.send("lpop k", withToken, asClient)
 	r.commit()
-	repeats := []*Request{r.send("lpop k", awaited), r.send("lpop k", awaited)}
+	repeats := []*Request{r.send("lpop k", withToken), r.send("lpop k", withToken)}
 	r.expect(r.reign.unconfirmed.head == nil, "a repeat waits only for a round")
 	r.commit()
 	for _, repeat := range repeats {

@@ -2,6 +2,7 @@ package reply
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -104,12 +105,22 @@ func (v *Values) Load(stored, apart []byte) bool {
 // Append appends another reply, as far as the Budget allows. The two then share what that one shares.
 func (v *Values) Append(other *Values) { v.copyValue(other.Cursor()) }
 
-// AddValue adds the cursor's next value, with all that it contains.
+// Value yields the next value, and all that it contains.
+func (c *Cursor) Value() iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		for due := int64(1); due > 0; due-- {
+			item := c.Next()
+			if due += item.Children(); !yield(item) {
+				return
+			}
+		}
+	}
+}
+
+// AddValue adds those.
 func (v *Values) AddValue(items *Cursor) {
-	for due := int64(1); due > 0; due-- {
-		item := items.Next()
+	for item := range items.Value() {
 		v.Add(item)
-		due += item.Children()
 	}
 }
 
