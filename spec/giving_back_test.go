@@ -14,3 +14,13 @@ func TestGivingBackNeedsEachRule(t *testing.T) {
 		t.Run(rule, func(t *testing.T) { givingBack.fails(t, rule+"=false", broken) })
 	}
 }
+
+var withdrawal = model{"withdrawal"}
+
+func TestWithdrawal(t *testing.T) { withdrawal.passes(t, "") }
+
+func TestWithdrawalNeedsEachRule(t *testing.T) {
+	for _, rule := range []string{"CountsRepeats", "FullCountStays", "RefusesRepeats", "NeedsFreshRecord"} {
+		t.Run(rule, func(t *testing.T) { withdrawal.fails(t, rule+"=false", "an item is never in two places") })
+	}
+}

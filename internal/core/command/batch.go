@@ -63,7 +63,7 @@ type Batch struct {
 	begun       bool  // It has been run before.
 	toBeFetched bool  // Its reply will reach its sender only through its retry record.
 	leftTrail   bool  // See RecordsOnlyTrails.
-	hasClaim    bool  // It is the repeat of a pop that could have been withdrawn.
+	isCounted   bool  // It is the repeat of a pop that could have been withdrawn.
 	judgment    judgment
 	blocks      bool // One of the commands asks to block.
 	pops        bool // One is a pop.

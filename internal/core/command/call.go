@@ -28,11 +28,11 @@ type Call struct {
 	named      lastName // That of a dictionary's member is built here instead.
 	eval       *Eval    // Every script reuses this.
 
-	tries     bool // See Runner.Try.
-	withdraws bool // The batch has claimed a pop.
-	tellsLife bool // The running command is a request of its own, and a pop that has been asked for its Popped.
-	onlyReads bool // The running command does, so its lookups count.
-	lookups   Lookups
+	tries      bool // See Runner.Try.
+	withdrawal withdrawal
+	tellsLife  bool // The running command is a request of its own, and a pop that has been asked for its Popped.
+	onlyReads  bool // The running command does, so its lookups count.
+	lookups    Lookups
 
 	chance
 	work

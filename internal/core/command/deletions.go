@@ -43,8 +43,8 @@ func (c *Call) storeTrail(slot uint16, token kv.Token, t trail) {
 	c.draft.Remember(kv.Record{Token: token, Slot: slot, Expiry: kv.MillisUp(c.draft.Now() + trailLife), Reply: kv.Value{Small: stored}})
 }
 
-// RecordsOnlyTrails reports whether the batch has run, and has made no records but those, or a pop's claim.
-func (b *Batch) RecordsOnlyTrails() bool { return b.leftTrail && !b.HasToken() || b.hasClaim }
+// RecordsOnlyTrails reports whether the batch has run, and has made no records but those, or the count of a pop's repeats.
+func (b *Batch) RecordsOnlyTrails() bool { return b.leftTrail && !b.HasToken() || b.isCounted }
 
 // beginTrail is for a pop whose items may be given back. It returns a number that all later changes exceed, or 0 for a borrowed key, which has no trail here.
 // A busy queue logs its trail only once in half of trailLife.

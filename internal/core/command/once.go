@@ -22,11 +22,11 @@ func (x *Runner) runOnce(d *kv.Draft, agreed int64, r *Reply) {
 		if r.repeat(first, b, fingerprint); r.Err == OK {
 			r.Messages = recallMessages(d, b.Token)
 		}
-		x.call.claimRepeat(r)
+		x.call.countRepeat(r)
 	case made < agreed-kv.RetryWindowMillis || d.Spent(made):
 		x.call.heedOwnEmbargo()
 		r.repeatLate(d, b, fingerprint)
-		x.call.claimRepeat(r)
+		x.call.countRepeat(r)
 	case made-kv.RetryWindowMillis > agreed:
 		r.Err = TokenTooNew
 	default:

@@ -91,7 +91,7 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.halt, x.call.lackedTime, x.call.strays = OK, false, nil
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
-	x.call.onlyReads, x.call.withdraws, x.call.lookups = false, false, Lookups{}
+	x.call.onlyReads, x.call.withdrawal, x.call.lookups = false, 0, Lookups{}
 	x.call.outbox, x.call.told = outbox{budget: r.Budget}, false
 	if r.Reset(); b.begun { // Nothing is left of the last run's reply, or of its messages.
 		if budget, refunds := r.Budget.(reply.Refunder); refunds {

@@ -12,9 +12,11 @@ import (
 func TestAPopsItemGoesToItsWithdrawalOrToItsRepeatAndNeverToBoth(t *testing.T) {
 	for _, story := range []string{
 		"withdraw, llen 1, withdraw, llen 1, repeat refused, void 2",
-		"repeat job, withdraw, llen 0, repeat job, void 0",
+		"repeat job, withdraw, llen 0, repeat job, withdraw, llen 0, void 0",
+		"repeat job, repeat job, withdraw, snapshot, withdraw, llen 0, withdraw, llen 1, repeat refused",
+		"repeat job, repeat job, repeat job, repeat job, withdraw, withdraw, withdraw, withdraw, llen 0",
 		"withdraw, snapshot, wait, wait, wait, wait, snapshot, wait, repeat refused, void 2, llen 1",
-		"repeat job, snapshot, wait, withdraw, wait, withdraw, wait, wait, withdraw, llen 0",
+		"repeat job, wait, wait, wait, wait, wait, wait, wait, wait, withdraw, llen 0",
 		"wait, wait, withdraw, llen 0, repeat job",
 		"del, withdraw, llen 0, repeat refused",
 		"set, withdraw, repeat job",

@@ -43,16 +43,21 @@ func TestAnUncertainPopIsFollowedUntilItsEntryIsSettled(t *testing.T) {
 	}
 }
 
-// B1821. Otherwise the next leader, which lacks the claim, could let a withdrawal have the item too.
-func TestTheRepeatOfAPopThatCouldBeWithdrawnWaitsForItsClaimToCommit(t *testing.T) {
+// B1821. Otherwise the next leader, which has not counted it, could let a withdrawal have the item too.
+func TestTheRepeatOfAPopThatCouldBeWithdrawnWaitsForItsCountToCommit(t *testing.T) {
 	r := newRig(t, false)
 	r.send("rpush k a")
 	r.send("lpop k", withToken, asClient)
 	r.commit()
-	repeats := []*Request{r.send("lpop k", withToken), r.send("lpop k", withToken)}
+	var repeats []*Request
+	for range 5 {
+		repeats = append(repeats, r.send("lpop k", withToken))
+	}
 	r.expect(r.reign.unconfirmed.head == nil, "a repeat waits only for a round")
 	r.commit()
 	for _, repeat := range repeats {
 		r.got(repeat, "a")
 	}
+	r.send("lpop k", withToken)
+	r.expect(r.reign.unconfirmed.head != nil, "repeats go on waiting for the disks")
 }
