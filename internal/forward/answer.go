@@ -66,15 +66,12 @@ func (st *stream) deliver(items reply.Cursor) (succeeded bool) {
 		if st.marks(req.Request) {
 			items.Next()
 		}
-		switch {
-		case len(st.Batch()) > 1 && req.Transaction:
+		due := 1
+		if len(st.Batch()) > 1 && req.Transaction {
 			req.Reply.Array(req.Len())
-			for range req.Len() {
-				req.Reply.AddValue(&items)
-			}
-		case req.Joined && st.batch.Reply.First().Kind == reply.Array: // It has come round from another forwarder.
-			req.CopyWithoutLives(items, &req.Reply.Values)
-		default:
+			due = req.Len()
+		}
+		for range due {
 			req.Reply.AddValue(&items)
 		}
 		succeeded = succeeded || req.Reply.First().Kind != reply.Error

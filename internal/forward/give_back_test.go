@@ -1,13 +1,17 @@
 package forward
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A queueLeader has one job. The first pop takes it, if takes is set, and gets no answer.
@@ -163,4 +167,42 @@ func TestAForwarderThatStopsWithAPopInDoubtLogsHowToFetchItsItem(t *testing.T) {
 	token := <-tokens
 	r.stop()
 	r.awaitLog(`command="[once q ` + token + ` brpop q 0]"`)
+}
+
+// B1821. Another forwarder's batch has come round through this one, and that has gone before the reply is here.
+func TestAPopThatHasComeRoundIsWithdrawnUnlessItsClientChoseTheToken(t *testing.T) {
+	t.Parallel()
+	token, pop := uuid.Must(uuid.NewV7()), command.New("lpop", "q")
+	arrived, left, withdrawn := make(chan struct{}, 100), make(chan struct{}), make(chan string, 100)
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, command.Withdraw) {
+			withdrawn <- a.commands
+			return "*1\r\n:1\r\n"
+		}
+		arrived <- struct{}{}
+		<-left
+		return "*3\r\n:0\r\n:7\r\n" + bulk("job")
+	})
+	for _, c := range []struct {
+		token uuid.UUID
+		mode  resp.BatchMode
+	}{{uuid.Must(uuid.NewV7()), resp.KeepsToken}, {token, 0}} {
+		other := r.send()
+		other.Write(resp.AppendCommand(nil, "ONCE", "q", c.token.String(), "BATCH", "q", fmt.Sprint(c.mode, " client"), string(pop.Encoded())))
+		<-arrived
+		began := time.Now()
+		other.Close()
+		time.Sleep(100 * time.Millisecond)
+		left <- struct{}{}
+		time.Sleep(100 * time.Millisecond)
+		skipIfHeldUp(t, began, 500*time.Millisecond)
+	}
+	select {
+	case got := <-withdrawn:
+		if !strings.Contains(got, string(token[:])) || !strings.HasSuffix(got, "job") {
+			t.Errorf("the leader got %q", got)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("the pop was not withdrawn")
+	}
 }

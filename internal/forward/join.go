@@ -43,7 +43,7 @@ func (st *stream) pack() {
 	}
 	if head.MayBlock() {
 		st.packBlocking()
-	} else if head.HasToken() && head.HasPops() {
+	} else if head.HasToken() && head.HasPops() && !head.Blocking.HasForwardersToken() {
 		b.Mode |= resp.KeepsToken
 	}
 	st.swollen = st.swollen || len(b.Commands) > keptBytesMax

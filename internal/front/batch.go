@@ -41,7 +41,7 @@ func (c *conn) runBatch(p *command.Parsed) error {
 	}
 	blocking.Confirms = len(label) > 0
 	// A proxy of an earlier release sends no number, and would show the life to its client. A client that keeps its token may always fetch its items.
-	blocking.TellsLife = blocking.Confirms && number > 0 && !blocking.KeepsToken
+	blocking.TellsLife = blocking.HasForwardersToken() && number > 0
 	k.Joined, k.Blocking = mode&resp.Joined != 0, blocking
 	err := k.Decode(p.Args[3], transactionArgumentsMax, &c.loop.unpacked, func(b *command.Batch, row *command.Row, args [][]byte) error {
 		// A read ignores its token. That would be wrong for a resend, whose sender may have had another role at first.

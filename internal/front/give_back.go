@@ -15,14 +15,14 @@ import (
 
 // holdsItems reports whether the call is such a pop, or a forwarder's batch with some, and may have taken any.
 func (k *call) holdsItems() bool {
-	return k.Blocking.TellsLife && k.HasPops() && k.Outcome == group.Done && k.Reply.Err == command.OK && !k.Reply.Withheld &&
+	return k.HasPops() && (k.Blocking.TellsLife || k.Blocking.HasForwardersToken()) && k.Outcome == group.Done && k.Reply.Err == command.OK && !k.Reply.Withheld &&
 		(k.Reply.Len() > 1 || k.Reply.First().Kind == reply.Bulk)
 }
 
 // beginReply leaves out the life of a pop's key, but for a forwarder that has asked for it.
 func (k *call) beginReply() {
-	if k.unshown.Start(&k.Reply.Values); k.Reply.Len() > 3 && !(k.version == resp.Exact && k.Blocking.TellsLife) {
-		k.unshown, _ = k.CutLife(&k.Reply.Values)
+	if k.unshown.Start(&k.Reply.Values); k.HasPops() && !(k.version == resp.Exact && k.Blocking.TellsLife) {
+		k.unshown = k.WithoutLives(&k.Reply.Values)
 	}
 }
 
@@ -88,6 +88,9 @@ func (c *conn) awaitProbe(delay time.Duration) {
 func (k *call) firstByte() byte {
 	if k.number != 0 {
 		return resp.NumberKind
+	}
+	if len(k.text) > 0 {
+		return k.text[0]
 	}
 	k.beginReply()
 	items := k.unshown

@@ -36,7 +36,7 @@ type Blocking struct {
 	KeepsToken bool
 	// Confirms says that the sender is a forwarder, which will send Confirm once it has the reply.
 	Confirms bool
-	// TellsLife asks a pop to say what it knows of its key, such as how long that had to live, so that its items can be given back. See CutLife.
+	// TellsLife asks a pop to say what it knows of its key, such as how long that had to live, so that its items can be given back. See Popped.
 	TellsLife bool
 	// Woken says that the batch has been Blocked at this leader.
 	Woken bool
@@ -47,6 +47,9 @@ type Blocking struct {
 }
 
 func (b Blocking) renewsToken() bool { return b.InTries && !b.KeepsToken }
+
+// HasForwardersToken reports whether the sender is a forwarder that has made the batch's token itself, so that nobody asks for the reply once it has died.
+func (b Blocking) HasForwardersToken() bool { return b.Confirms && !b.KeepsToken }
 
 // A Want is something that a blocked command waits for at a key. If one command finds nothing there, so would all that want the same.
 type Want struct{ Key, What string }

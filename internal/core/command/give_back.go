@@ -79,14 +79,6 @@ func (c *Call) tellLife(key []byte) {
 	c.Reply.Int(int64(c.beginTrail(key)))
 }
 
-// CutLife returns the reply that the batch's client is to get, and what came before that, if anything.
-func (b *Batch) CutLife(values *reply.Values) (rest reply.Cursor, was Popped) {
-	if rest = values.Cursor(); b.isPop() {
-		was = cutLife(&rest)
-	}
-	return rest, was
-}
-
 // cutLife is for a cursor at the reply of a pop, which has no number of its own.
 func cutLife(items *reply.Cursor) (was Popped) {
 	if rest := *items; rest.Next().Children() == 3 {
@@ -98,17 +90,26 @@ func cutLife(items *reply.Cursor) (was Popped) {
 	return was
 }
 
-// CopyWithoutLives copies the reply of a Joined batch, for a forwarder that has not asked for them.
-func (b *Batch) CopyWithoutLives(items reply.Cursor, to *reply.Values) {
-	to.Add(items.Next())
+// WithoutLives returns the reply that the batch's client is to get.
+func (b *Batch) WithoutLives(values *reply.Values) reply.Cursor {
+	items := values.Cursor()
+	if b.isPop() {
+		cutLife(&items)
+	}
+	if !b.Joined || values.First().Kind != reply.Array {
+		return items
+	}
+	var shown reply.Values
+	shown.Add(items.Next())
 	for part := range b.Requests() {
 		if part.rows[0].pops {
 			cutLife(&items)
 		}
 		for range part.Len() {
-			to.AddValue(&items)
+			shown.AddValue(&items)
 		}
 	}
+	return shown.Cursor()
 }
 
 func (b *Batch) isPop() bool { return !b.Transaction && len(b.rows) == 1 && b.rows[0].pops }

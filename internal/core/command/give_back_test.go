@@ -112,7 +112,7 @@ func TestAnItemThatIsGivenBackUndoesNoLaterDeletion(t *testing.T) {
 			}
 		}
 		run(slices.Concat([]string{"rpush q a"}, c.before, []string{"blpop q 0"})...)
-		shown, _ := last.CutLife(&r.Values)
+		shown := last.WithoutLives(&r.Values)
 		if got := replytest.Show(&shown); !strings.Contains(got, "q") || strings.ContainsAny(got, "0123456789") {
 			t.Errorf("%q: the client got %s", c, got)
 		}
@@ -165,7 +165,8 @@ func TestOnlyThePopsThatAreRequestsOfAJoinedBatchTellLives(t *testing.T) {
 	var told, shown Reply
 	s.runner.WriteAt(format.Fourth)
 	s.Apply(joined, &told)
-	joined.CopyWithoutLives(told.Cursor(), &shown.Values)
+	items := joined.WithoutLives(&told.Values)
+	shown.AddValue(&items)
 	if got := show(&shown); told.Len() != shown.Len()+2*3 || shown.Len() != 5 || strings.ContainsAny(got, "0123456789") {
 		t.Errorf("the reply is %s, and without lives %s", show(&told), got)
 	}
