@@ -128,7 +128,7 @@ groups:
       - alert: TappetItemsUndelivered
         expr: increase(tappet_pops_undelivered_total[6h]) > 0
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} could not give back a job that no worker got. Its log says whether that is lost, or kept under a key that begins with 'tappet:undelivered:'."}
+        annotations: {summary: "{{ $labels.instance }} could not give back a job that no worker got. Its log has that job, or says whether it is lost, or kept under a key that begins with 'tappet:undelivered:'."}
 
       - alert: TappetMemoryNearLimit
         expr: tappet_data_bytes / (tappet_data_limit_bytes > 0) > 0.9

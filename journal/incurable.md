@@ -12,7 +12,7 @@ This page is reasoning alone, but where it says that a design was built.
 | [B711](bugs/711-errors-harmed-job-queues.md) | Yes | Make jobs safe to run twice, and take them with `BLMOVE` or a consumer group. |
 | [B1730](bugs/1730-a-reply-crosses-a-timeout.md), behind a load balancer | Yes, since a balancer may hold up any reply | Give long pipelines ample timeouts, or turn their retries off. |
 | [B1788](bugs/1788-a-pipeline-in-pieces-runs-twice.md), beyond its limits | Yes, [after a trial of the cure](#the-cure-of-b1788-was-tried-and-the-argument-stands-after-all). Its limits can be moved, but to remove them refuses honest writes on a healthy cluster | Use a transaction, or turn retries off. |
-| [B2043](bugs/2043-a-pop-takes-its-item-unseen.md) | [Yes, as a choice](#b2043-a-pop-that-cannot-block-takes-its-item-unseen) | Take jobs with `LMOVE`, or give the pop a token. |
+| [B2043](bugs/2043-a-pop-takes-its-item-unseen.md) | It was [a choice](#b2043-a-pop-that-cannot-block-takes-its-item-unseen), which is [now made the other way](giving-back-any-pop.md). What is left stands | Take jobs with `LMOVE`, or give the pop a token. |
 | [B2042](bugs/2042-a-clone-at-the-same-addresses.md) | [Yes](#b2042-a-clone-at-its-originals-addresses) | Give a staging cluster no right to write to the archive's place. |
 
 ## B9: a resent read sees the write that followed it
@@ -77,8 +77,8 @@ If the forwarder or node that holds the reply dies, the others likewise cannot k
 
 **It stands,** and did [against a second model](#a-second-model-on-b711-b1730-b1788-and-b1821). Redis has the same loss.
 
-Some cases inside it could be told apart, at a cost, and are not. A leader that has stayed leader could know that it never sent a dead forwarder the reply.
-And a client that hangs up within 150 ms of its command is answered, since it may only have stopped sending. [The specification](../spec/giving_back.md#limits) has the bounds on giving back.
+Two cases inside it could be told apart, and [now are](giving-back-any-pop.md): a leader that never sent a dead forwarder the reply, and a client that hangs up within 150 ms of its command.
+ [The specification](../spec/giving_back.md#limits) has the bounds on giving back.
 
 **What to do.** Take jobs with `BLMOVE` or a consumer group, which keep a job until it is acknowledged. A worker that dies after a pop loses its job in any case.
 

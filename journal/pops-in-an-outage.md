@@ -32,7 +32,7 @@ An earlier page rejected the push because no client sent it. That is true, and t
 A program could always meet that history, since a worker may return a job, as Sidekiq does when it stops. What is new is that it can happen without the program's doing.
 So after a `DEL` or a flush, an item that was under way can appear. We looked for a way to drop it, but the pop may have emptied the list, and then the `DEL` logs nothing. A list that the pop had emptied also came back with no expiry, which was [B2044](bugs/2044-a-give-back-lost-the-expiry.md).
 
-We kept this to blocking pops. A plain `LPOP` that times out is a write like any other: it may have taken effect, and its resend gets `UNCERTAIN`. So a library that polls with `LPOP` can still lose a job in an outage, as on Redis.
+We kept this to blocking pops. A plain `LPOP` that times out is a write like any other: it may have taken effect, and its resend gets `UNCERTAIN`. So a library that polls with `LPOP` could still lose a job in an outage, until [we changed that](giving-back-any-pop.md).
 
 ### Wrong turns
 

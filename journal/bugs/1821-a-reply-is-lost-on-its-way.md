@@ -7,3 +7,11 @@ This bug is open, and [no server can cure it](../incurable.md#b1821-a-reply-is-l
 **Why it is open.** The cluster sees the same if the worker has read the job and is running it.
 
 **Test.** `sim.TestAJobWhoseReplyCrossesItsWorkersTimeout`, marked as expected to fail.
+
+## Two cases that were choices
+
+**A client that hangs up within 150 ms** was answered, since it might only have stopped sending. It is now sent one byte of the reply first, and a closed socket resets the connection before it has the rest.
+The test is `queues.TestAClientThatHangsUpAtOnceLosesNoItemAndOneThatOnlyStopsSendingGetsIt`.
+
+**A forwarder that died before its leader could answer** lost its items. The leader now [withdraws the pop](../giving-back-any-pop.md#a-forwarder-that-has-died).
+The tests are `queues.TestALeaderGivesBackWhatItCouldNotSendToADeadProxy`, those in `command/withdraw_test.go`, and `forward.TestAPopThatHasComeRoundIsWithdrawnUnlessItsClientChoseTheToken`.

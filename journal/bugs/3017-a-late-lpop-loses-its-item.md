@@ -1,12 +1,14 @@
-# B3017: an LPOP commits after its client has left
+# B3017: an LPOP committed after its client had left
 
-This bug is open. No fix has been built.
+**Who found it.** A model that tested the proxy showed it. It was the first case of [B2043](2043-a-pop-takes-its-item-unseen.md).
 
-**Who found it.** A model that tested the proxy showed it. It is the first case of [B2043](2043-a-pop-takes-its-item-unseen.md).
+**How it showed.** The proxy heard no node for 1.8 s. A client's `LPOP` timed out after 1 s, and its resend got `UNCERTAIN`. The job was then with no client and in no list.
 
-**How it shows.** The proxy hears no node for 1.8 s. A client's `LPOP` times out after 1 s, and its resend gets `UNCERTAIN`. The job is then with no client and in no list.
+**Cause.** Only blocking pops were given back.
 
-**Cause.** Only blocking pops are given back.
+**Fix.** Every pop is, at all three kinds of address. A forwarder joins a pipeline's pops into one batch, so it now settles any batch in doubt that has one, and the leader tells the life of each pop that is a request of its own.
+The reply of a blocking pop used to end its write to the socket. That would have cost a system call for each `LPOP` of a pipeline, so a write now notes where each such reply ends.
 
-**What a fix needs.** The proxy knows that it never wrote the reply, so it could push the item back. But a forwarder joins an `LPOP` with its neighbours into one batch, and settles a doubt only for a batch of one pop. The reply also lacks the key's life.
-And every item that is given back can undo a deletion ([B3023](3023-a-deleted-key-returns.md)), so that should be fixed first. The record that it needs would serve here too.
+**Cost.** A program that discards an item with `LPOP`, and hangs up without the reply, may see that item again. Each key that is popped from has a trail of about 80 bytes for two minutes. [The decision](../giving-back-any-pop.md) has the figures.
+
+**Tests.** `queues.TestAPopThatCannotBlockLosesNoItem`, which was marked, `queues.TestThePopsOfAPipelineComeBackInTheirOrder` and `command.TestAPopThatCannotBlockIsGivenBackWithItsKeysLife`.

@@ -24,4 +24,7 @@ A program that empties a queue with `LRANGE` and `DEL`, while others take from i
 
 **What is left.** The list still comes back if the push comes after the trail has expired, which takes a minute or two. So it does if the pop or the `DEL` had borrowed the key from another group, since a lender sees only that its key was removed, and not why.
 
+An `LTRIM` that keeps nothing of any list, and a `RENAME` or `COPY REPLACE` onto the key, now count as deletions. Another `LTRIM` does not, since `LRANGE` and `LTRIM` are a way to take jobs, and the item under way was not among those. For the same reason, a list that is renamed gets the item back under its old name.
+Where the trail has expired, the group cannot tell a list that was deleted from one that was emptied, and a job that comes back does less harm than one that is lost. Trails could last for as long as unconfirmed replies do, but every key that is popped from has one.
+
 **Test.** `command.TestAnItemThatIsGivenBackUndoesNoLaterDeletion`.

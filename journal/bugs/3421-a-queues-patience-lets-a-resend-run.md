@@ -17,6 +17,6 @@ But a busy write's record never forgets that two addresses have had it. So a wor
 It falls on a shared counter, or on a loop that repeats one write. A freeze of 0.85 to 2.7 s lasts 0.5 s longer for job queues' writes.
 
 **What is left.** If it is the first connection's own node that is frozen, or cut off from some nodes, for under 2.7 s, no warning comes in time, and both writes can run. Only the rejected design, or an error after each short freeze, would stop that. Both end workers.
-Both can also run if over 4 KiB follow the write, because of [B3594](3594-a-long-job-was-taken-for-a-copy.md).
+Both can also run if over 2 MiB follow the write, because of [B3594](3594-a-long-job-was-taken-for-a-copy.md).
 
 **Test.** `forward.TestAJobQueuesWriteThatIsResentInAShortStallRunsOnce` fails without either part of the fix.

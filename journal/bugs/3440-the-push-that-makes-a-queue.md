@@ -11,6 +11,7 @@ It sends the rest of the batch afresh, and the leader judges that by its own tal
 | Other option | Why not |
 |---|---|
 | The leader runs the batch, and gives the `SADD` an error. | It cannot know whether the rival would vouch, so a healthy cluster would give that error too. |
+| The address answers 0 if the job behind the `SADD` has no rival. | The first node may have died before it sent that job, so the `SADD` may still be a copy. Its tally would have to say what followed it, and the guard is to get no more kinds of mark. |
 | The leader runs it, and answers 0. | A caller that uses the reply to drop duplicates would drop its own work. |
 
 **Cost.** Sidekiq still logs an error for such a push, and `perform_async` raises one, although the job is queued. The copy of a push now takes two inquiries before it is refused.

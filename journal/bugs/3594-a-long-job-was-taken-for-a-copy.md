@@ -4,8 +4,11 @@
 
 **Cause.** A mark compares only 4 KiB of the input behind its write, and Sidekiq puts a job's id after its arguments. That fix had brought the marks forward from 2.7 s to 0.85 s, which an ordinary failover reaches.
 
-**Fix.** Only a volley that its mark holds whole is marked early. A longer one is marked at 2.7 s, as before that fix.
+**Fix.** At first, only a volley that its mark held whole was marked early. That brought B3421 back for longer ones, and left this bug after a stall of 2.7 s.
+Now marks, pieces and warnings have a checksum of up to 2 MiB of that input. A first write that fits a long mark waits for so much of its own input, until its client pauses for 0.25 s. Pieces need the checksum too, since a stall also marks the connection's earlier jobs.
 
-**What is left.** B3421 is back for such volleys, and this bug remains after a stall of 2.7 s. A checksum of the whole volley would cure both, but a write would then have to wait until all that follows it had come. We have not tried that.
+**Cost.** Each volley's input is summed once, and a write that begins like a marked one can keep 2 MiB waiting.
 
-**Test.** `patience.TestAShortStallLeavesNoMarkThatWouldFitAnotherLongJob` fails without the fix. The tester's script passed in one run.
+**What is left.** Both bugs remain for volleys of over 2 MiB. A shorter pipeline whose first 4 KiB equal a marked one's cannot be checked, and is refused. Two single jobs of different lengths differ well before that.
+
+**Tests.** `patience.TestAStallOfALongJobRefusesItsCopyAndNoOtherJob` and `forward.TestAStalledLongJobHasItsCopyRefusedAndNoOtherJob`.

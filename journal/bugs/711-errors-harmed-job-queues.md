@@ -37,8 +37,16 @@ So it can repeat the reply of a write that ran, and void the token of one that d
 **What is left, and why no bounded memory can cure it.** A group cannot tell a forwarder that is cut off from one that is gone for good. Forwarders can vanish again and again, each with writes in doubt, so a group that never forgot would grow without limit.
 Once it has forgotten a write, the two histories in which that did and did not run are the same to it, and only `UNCERTAIN` is true of both. More memory moves the limit, but does not remove it. The limits are now:
 
-- a cut of 15 minutes;
-- 8 MiB of unconfirmed replies in one group, which is about 30,000 small ones. The oldest go first.
+- a cut of a day;
+- 8 MiB of unconfirmed replies in one group, which is about 30,000 small ones. The oldest go first. For 15 minutes, the values of replies of over 4 KiB do not count.
+
+At first the cut could last 15 minutes, and nine jobs of 1 MB filled the room. A review proposed to forget only for room, and to give each forwarder a share for which it waits.
+
+| Part of that | What came of it |
+|---|---|
+| Forget only for room | Built, but for a limit of a day, since a reply may hold data that has been deleted. An idle group that keeps a reply goes on logging the time for that long. |
+| Wait for room | Built for large replies. They count towards the node's memory, as their items did in the list, so writes stop at its limit and nothing is dropped. A forwarder cannot do the waiting itself: it sends nothing new in a cut, and its pops that were already waiting fill the room. |
+| A share for each forwarder | Not built. The group would have to read the forwarder from the token, which has only 40 random bits left. It would now help only if one forwarder has thousands of small replies in doubt in a group, while another is cut off too. |
 
 [The attempts to get round that](../incurable.md#b711-a-group-forgets-a-write-in-doubt) all failed.
 

@@ -52,7 +52,7 @@ func (out sink) server(s *front.Stats, u *front.Usage) {
 	out.counter("requests_slowed_total", "Times that the loop had to leave some connection's work for later.", float64(s.Slowed))
 	out.counter("connections_dropped_total", "Client connections refused, or closed for their conduct.", float64(s.Dropped))
 	out.counter("logins_failed_total", "Wrong user names and passwords.", float64(s.LoginsFailed))
-	out.counter("pops_undelivered_total", "Times that the items of a blocking pop reached no client, and could not go back to their key.", float64(s.Undelivered))
+	out.counter("pops_undelivered_total", "Times that the items of a pop reached no client, and could not go back to their key.", float64(s.Undelivered))
 	out.counter("client_input_bytes_total", "Bytes read from clients that have logged in.", float64(u.InputBytes))
 	out.counter("client_output_bytes_total", "Bytes sent to them.", float64(u.OutputBytes))
 	for code, count := range u.Errors {
