@@ -79,9 +79,10 @@ type Group struct {
 
 	mayRelease bool // Some held requests may wait only for a request or a lock that has ended.
 
-	mark placement.Mark // See marks.go.
+	mark   placement.Mark // See marks.go.
+	window window
 
-	directed    uint64        // This is the index of this leadership's latest directive, or 0.
+	directed    uint64        // This is the index of this leadership's latest directive, or of the last entry of a spoilt reign, or 0.
 	servesUntil time.Duration // See ServeUntil.
 
 	unanswered int
@@ -95,6 +96,7 @@ type Group struct {
 // A reign is what lasts from a leader's first decision or commit until it is deposed.
 type reign struct {
 	keepsEntryOpen bool // See runApart and runRiders.
+	spoilt         bool // See spoilt.go.
 
 	term        uint64
 	clockOffset time.Duration // log time less the monotonic clock
@@ -152,6 +154,7 @@ func (g *Group) Submit(req *Request) {
 	g.unanswered++
 	g.hearMark(req.Mark)
 	now := g.host.Now()
+	g.noteArrival(req, now)
 	if req.deadline = now + Deadline - req.Waited; now >= g.servesUntil && req.Flags()&command.HandsOff == 0 {
 		g.answer(req, Unavailable)
 		return
@@ -182,7 +185,7 @@ func (g *Group) ahead(req *Request) bool {
 
 // mayServe has a command about the whole group run alone: the overlay cannot show it anything, or show what it did.
 func (g *Group) mayServe(req *Request) bool {
-	if g.slicing() {
+	if g.slicing() || g.reign.spoilt {
 		return false
 	}
 	if !g.replica.Current() {
@@ -247,6 +250,7 @@ func (g *Group) run(req *Request) {
 
 // Tick moves the timers on.
 func (g *Group) Tick() {
+	g.replaceSpoiltReign()
 	if g.slicing() {
 		g.runSlice()
 	} else {
@@ -290,6 +294,7 @@ func (g *Group) Flush() {
 		g.replica.Flush()
 		g.dispatchWaiting()
 	}
+	g.replaceSpoiltReign()
 	g.reap()
 	g.propose()
 	g.replica.Flush()
@@ -308,6 +313,7 @@ func (g *Group) Close() {
 	g.giveUp(never)
 	g.answerAll(&g.bounced, Busy)
 	g.answerAll(&g.waiting, Busy)
+	g.deliverHeld()
 	if g.digests.toHash != nil {
 		g.digests.toHash.Abandon()
 	}
@@ -326,6 +332,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 	g.reign.borrower = borrower{leadership: leadership, attempts: map[uint64]*attempt{}}
 	g.reign.runner.Lead(leadership)
 	g.raiseMark(g.mark)
+	g.inheritWindow()
 	g.followEarlierLeaders()
 	for _, o := range g.reign.runner.Inherit(g.state) {
 		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o})

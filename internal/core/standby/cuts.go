@@ -89,6 +89,7 @@ func (n *Node) answerCut(q *Question, a *Answer) error {
 	a.Sources = sourcesOf(v)
 	cut := &Cut{Mark: site.Final, Shape: m.Shape(), Lineage: site.Lineage, Final: site.Role == placement.Yielding}
 	if !cut.Final {
+		cut.Issued = n.host.Time()
 		if cut.Mark = n.nextMark(m); cut.Mark == 0 {
 			return errors.New("the primary's group 0 has no settled leader")
 		}
@@ -139,6 +140,7 @@ func (n *Node) nextMark(m *placement.Map) placement.Mark {
 		var stored []byte
 		if stored, err = n.read(marks.Key); err == nil && !bytes.Equal(stored, before) {
 			cut, _ := marks.Decode(stored) // One that is damaged has no mark.
+			n.host.Sleep(marks.Lead)       // A group that logged it before it is due would make the archive's cut loose.
 			return cut.Mark
 		}
 	}

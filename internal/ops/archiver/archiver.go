@@ -16,6 +16,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/engine"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/disk"
 )
 
 // A Store is the node's replicas.
@@ -24,6 +25,7 @@ type Store interface {
 	Status() *engine.Status
 	Visit(context.Context, func(*engine.Engine)) error
 	AgreedTime() time.Time
+	Monotonic() time.Duration // This is the clock by which the engine runs.
 }
 
 // An Archiver is one node's part in the archive.
@@ -31,6 +33,7 @@ type Archiver struct {
 	Member         *cluster.Member
 	MemoryBytesMax int64 // This is the node's limit on data.
 	ShortOfMemory  func() bool
+	Hardware       disk.Hardware
 	Log            *slog.Logger
 
 	shipping atomic.Pointer[shipping] // It is nil while the archive is off.
@@ -47,6 +50,7 @@ func (a *Archiver) RoomBytes() int64 {
 
 // Run writes one history after another, as the map says, until ctx ends.
 func (a *Archiver) Run(ctx context.Context, store Store) {
+	go a.followFleet(ctx)
 	for pause.Until(ctx, pause.Beat(controller.CutEvery)) {
 		if m := a.Member.View().Map; m.IssuesMarks() {
 			a.write(ctx, store, m)

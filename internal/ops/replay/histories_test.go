@@ -3,11 +3,14 @@ package replay
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/archive"
+	"github.com/harrowgate/tappet/internal/core/kv"
+	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
 // newHistory goes on in another, from the states that the groups have.
@@ -90,5 +93,47 @@ func TestAWaitForTheArchiveEndsWhenThatStandsStill(t *testing.T) {
 		if now, reached, err := opened.Reaching(t.Context(), at, 0); err != nil || reached != want || !now.through().Equal(last) {
 			t.Errorf("that it reaches %v is %v: %v", at, reached, err)
 		}
+	}
+}
+
+func TestATimeThatCameTwiceMustBeChosen(t *testing.T) {
+	r := newRig(t, 1)
+	r.set(1, "t:a", "first")
+	for range 20 {
+		r.cut()
+	}
+	r.now, r.groups[1].state = 5, kv.New()
+	r.set(1, "t:a", "second")
+	r.newHistory("history-2")
+	for range 20 {
+		r.cut()
+	}
+	r.requireAt(second(4), "t:a=first")
+	r.requireAt(second(18), "t:a=second")
+	_, err := r.keysAt(second(10))
+	r.fails(err, "give --history history-1 for the first time, or --history history-2")
+	_, err = r.changes(second(1), second(3))
+	r.fails(err, "have come twice")
+	for _, name := range []archive.History{"history-1", "history-2"} {
+		a := r.open()
+		r.must(a.Choose(string(name)))
+		if cut, err := a.At(t.Context(), second(10)); err != nil || cut.listedIn.History != name {
+			t.Errorf("in %s it finds %+v, %v", name, cut, err)
+		}
+	}
+}
+
+// B3039. Group 1 is lost, 2 is idle, 3 has shipped its log, 4 has a hole, and no node has spoken for 5.
+func TestASurvivorsLogThatTheArchiveLacksIsNamed(t *testing.T) {
+	run := func(g placement.GroupID, after uint64) archive.Piece {
+		return archive.Piece{Runs: []archive.Run{{Group: g, After: after, Last: after + 1}}}
+	}
+	onward := paths{3: {Base: archive.Base{Index: 8}}, 4: {Base: archive.Base{Index: 8}}}
+	r := Remains{groups: []placement.GroupID{1, 2, 3, 4, 5}, followed: followed("h", []archive.Unlisted{
+		{History: "h", Pieces: []archive.Piece{run(3, 7), run(4, 9), run(4, 7)}, Led: []placement.GroupID{2, 4}},
+		{History: "earlier", Led: []placement.GroupID{5}},
+	}, onward)}
+	if got := r.Unread(map[placement.GroupID]bool{1: true}); !slices.Equal(got, []placement.GroupID{4, 5}) {
+		t.Errorf("it names %v", got)
 	}
 }

@@ -65,27 +65,27 @@ func TestClusterResendRunsTwice(t *testing.T) {
 	play(t, "cluster-resend-runs-twice")
 }
 
+// B3045.
 func TestLaterWriteWithoutEarlier(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3045, showed)
 	play(t, "later-write-without-earlier")
 }
 
+// B3089.
 func TestBranchNotTakenFailsScript(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3089, showed)
 	play(t, "branch-not-taken-fails-script")
 }
 
+// B3090.
 func TestKeylessFunctionBorrows(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3090, showed)
 	play(t, "keyless-function-borrows")
 }
 
+// B3092.
 func TestUnlistedDifferences(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3092, showed)
 	play(t, "unlisted-differences")
 }
 
@@ -101,8 +101,20 @@ func TestUpgradeStopsSales(t *testing.T) {
 	play(t, "upgrade-stops-sales") // RELEASE must name a build of 1.2.0.
 }
 
+// B3402.
 func TestUnrecordedFlush(t *testing.T) {
 	beginReported(t)
-	known.Sometimes(t, 3402, showed)
 	play(t, "unrecorded-flush")
+}
+
+// B3668.
+func TestFirewallHidesALostReply(t *testing.T) {
+	beginReported(t)
+	play(t, "firewall-hides-a-lost-reply")
+}
+
+// B3669.
+func TestWriteBehindAPopRunsTwice(t *testing.T) {
+	beginReported(t)
+	play(t, "write-behind-a-pop-runs-twice")
 }
