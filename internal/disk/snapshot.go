@@ -112,7 +112,7 @@ func (d *Disk) DiscardSnapshots(group placement.GroupID, index uint64) (err erro
 }
 
 func (d *Disk) discard(path string, file checkpoint) error {
-	if file.parent != 0 || file.lent || d.incomplete || d.snapshots.damaged.Load() { // it is small, is being read, or may have a bad sector
+	if file.parent != 0 || d.incomplete || d.snapshots.damaged.Load() { // it is small, or may have a bad sector
 		return d.FS.Remove(path)
 	}
 	return d.FS.Rename(path, filepath.Join(d.Dir, spareName))
@@ -141,6 +141,11 @@ func (d *Disk) loadStates(replicas []*consensus.Stored) ([]*group.Stored, error)
 		return nil, err
 	}
 	return groups, nil
+}
+
+// CheckSnapshot reads back what SaveSnapshot has written.
+func (d *Disk) CheckSnapshot(group placement.GroupID, index uint64) error {
+	return d.rereader(nameOf(group, index))(wal.AtOnce)
 }
 
 // LoadSnapshot reads what has been saved for an index. The state must be closed. An error is a *fs.PathError, which names the file at fault.

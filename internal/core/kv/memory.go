@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"io"
 
 	"github.com/harrowgate/tappet/internal/base/arena"
@@ -23,6 +24,20 @@ func (s *State) Reset() {
 	*s = *New()
 }
 
+// DropKeys frees the memory of all keys, for a state that is about to be replaced. Nothing may be applied to it afterwards.
+// Its Frozens would keep all of that memory, so they get an Err.
+func (s *State) DropKeys() {
+	s.keys.arena.FailReaders(errDropped)
+	s.keys.arena.Close()
+	s.keys = pool{arena: arena.New()}
+	for number, slot := range s.slots.from(0) {
+		slot.keys = table{slot: number}
+		s.keys.adopt(&slot.keys)
+	}
+}
+
+var errDropped = errors.New("the state has been given up for a newer one")
+
 // Holders counts the state itself, unless it is closed, and each time that it was frozen and is still being read.
 // It may be called from any goroutine. With none, all of its pages have been freed.
 func (s *State) Holders() int { return s.keys.arena.Users() }
@@ -37,6 +52,9 @@ func (s *State) Untidy() bool { return s.keys.arena.Untidy() }
 func (s *State) Tidy() { s.tidy(tidiesMax) }
 
 func (s *State) tidy(slabsMax int) {
+	if len(s.keys.keepers) > 0 || s.keys.dropped != nil {
+		s.keys.tidyKeepers()
+	}
 	s.keys.arena.Tidy(slabsMax)
 	if arena.Checked {
 		s.keys.shake()
@@ -54,6 +72,19 @@ func (f *Frozen) Share() *Frozen {
 	shared := *f
 	shared.reader = f.reader.Share()
 	return &shared
+}
+
+// Err is not nil if part of the state was spilled to a file, and could not be read back, or after DropKeys. An Export or a Base has then ended early.
+func (f *Frozen) Err() error { return f.moment().Err() }
+
+// Spills reports whether what f keeps has outgrown the memory. Each second then costs the disk more than haste would, so its reader should not pace itself.
+func (f *Frozen) Spills() bool { return f.reader.Moment().Spills() }
+
+func (f *Frozen) moment() *arena.Moment {
+	if f.reader == nil {
+		return nil
+	}
+	return f.reader.Moment()
 }
 
 // hold keeps the pages from being freed until the result is called, even by an End that comes too early.

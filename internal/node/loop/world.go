@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 
 	"golang.org/x/time/rate"
 
@@ -32,30 +34,17 @@ func (w world) Hangup(to placement.NodeID)    { w.transport.Hangup(to) }
 
 func (w world) Transfer(install *consensus.Message, state *kv.Frozen) {
 	w.workers.Go(func() {
-		copied := disk.NewCopy(install.Group, state)
-		w.Unload(copied)
-		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), copied)
-		copied.End()
+		err := w.transport.SendBulk(install.To.Node(), install.Append(nil), state)
+		state.End()
 		w.failedIf(err, "cannot send a snapshot", install.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Transferred(install, err == nil) })
 	})
 }
 
-// unloadingMax bounds the cores that a backup takes when it has frozen all groups at once.
-const unloadingMax = 2
-
-// Unload has a copy read from files, if the node could not hold all of its data twice. Otherwise memory is quicker, and spares the disk.
-func (l *Loop) Unload(c *disk.Copy) {
-	if room := l.roomBytes.Load(); room > 0 && l.Status().Bytes*9/4 > room && l.unloading.Acquire(l.ctx, 1) == nil {
-		defer l.unloading.Release(1)
-		l.disk.Unload(c)
-	}
-}
-
 func (w world) Save(s *engine.Snapshot) {
 	w.workers.Go(func() {
 		var err error
-		s.PatchBytes, err = w.disk.SaveCheckpoint(s.Group, s.Index, s.State, s.Patch, w.savePace(s.BytesPerSecond))
+		s.PatchBytes, err = w.disk.SaveCheckpoint(s.Group, s.Index, s.State, s.Patch, w.savePace(s.BytesPerSecond, s.State.Spills))
 		w.failedIf(err, "cannot save a snapshot", s.Group)
 		w.inbox.addEvent(func(e *engine.Engine) { e.Saved(s, err == nil) })
 	})
@@ -64,9 +53,9 @@ func (w world) Save(s *engine.Snapshot) {
 // unpacedBytes lets a small checkpoint end quickly, since its pages are copied as they change meanwhile.
 const unpacedBytes = 4 << 20
 
-func (l *Loop) savePace(bytesPerSecond int64) wal.Pace {
+func (l *Loop) savePace(bytesPerSecond int64, hurries func() bool) wal.Pace {
 	var courtesy poll.Courtesy
-	pace, free := l.newPace(rate.Limit(bytesPerSecond)), unpacedBytes
+	pace, free := l.newPace(rate.Limit(bytesPerSecond), hurries), unpacedBytes
 	return func(bytes int) error {
 		if free -= bytes; free >= 0 || bytesPerSecond == 0 {
 			courtesy.GiveWay()
@@ -114,7 +103,8 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 		_, err = io.Copy(io.Discard, body) // The sender is not listening yet.
 		return err
 	}
-	err = l.disk.SaveSnapshot(install.Group, install.Index, bufio.NewReader(body))
+	file := &io.LimitedReader{R: body, N: math.MaxInt64} // It counts.
+	err = l.disk.SaveSnapshot(install.Group, install.Index, bufio.NewReader(file))
 	if units := min(replacedBytes/replacedUnitBytes, replacedUnitsMax); err == nil && units > 0 {
 		if err = l.replacing.Acquire(l.ctx, units); err == nil {
 			defer l.replacing.Release(units)
@@ -122,9 +112,30 @@ func (l *Loop) receiveSnapshot(from placement.NodeID, head []byte, body io.Reade
 	}
 	var state *kv.State
 	if err == nil {
-		state, err = l.disk.LoadSnapshot(install.Group, install.Index)
+		state, err = l.loadOffered(install, math.MaxInt64-file.N)
 	}
 	return l.install(install, state, err)
+}
+
+// loadOffered first has the replica drop its keys, if the node has no room for both states. One slot may have nearly all of a node's data.
+func (l *Loop) loadOffered(install *consensus.Message, fileBytes int64) (*kv.State, error) {
+	var cramped, vacated bool
+	if err := l.await(l.ctx, func(e *engine.Engine) { cramped = e.CrampedBy(install, fileBytes) }); err != nil {
+		return nil, err
+	}
+	if cramped {
+		if err := l.disk.CheckSnapshot(install.Group, install.Index); err != nil { // So far, a failure costs nothing.
+			return nil, err
+		}
+		if err := l.await(l.ctx, func(e *engine.Engine) { vacated = e.Vacate(install) }); err != nil {
+			return nil, err
+		}
+	}
+	state, err := l.disk.LoadSnapshot(install.Group, install.Index)
+	if err != nil && vacated {
+		l.stop(fmt.Errorf("group %d gave up its memory for a snapshot that then could not be read; nothing is lost, so start the node again: %w", install.Group, err))
+	}
+	return state, err
 }
 
 // offer asks the engine whether it wants a snapshot. If so, install must follow.
