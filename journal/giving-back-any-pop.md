@@ -46,4 +46,4 @@ If the holder itself dies, the others cannot tell whether it had written the rep
 
 ## Cost
 
-COST
+Each pop now looks up two trails, and its reply to a forwarder is about 25 bytes longer. The first three repeats of a pop each wait for a commit.
