@@ -82,7 +82,7 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.halt, x.call.lackedTime, x.call.strays, x.call.sureStrays = OK, false, nil, 0
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
-	x.call.onlyReads, x.call.lookups = false, Lookups{}
+	x.call.onlyReads, x.call.withdrawal, x.call.lookups = false, 0, Lookups{}
 	x.call.outbox, x.call.told = outbox{budget: r.Budget}, false
 	if r.Reset(); b.begun { // Nothing is left of the last run's reply, or of its messages.
 		if budget, refunds := r.Budget.(reply.Refunder); refunds {
@@ -142,6 +142,7 @@ func (x *Runner) runCommands(r *Reply) {
 		inStep = 0
 	}
 	for row, args := range c.Batch.afterWatches(&x.args) {
+		c.tellsLife = row.pops && c.Batch.Blocking.TellsLife && (!c.Batch.Transaction || c.Batch.Joined && inStep <= 0) && c.level.TellsLives()
 		if c.command, c.draws = int32(len(c.Batch.rows)-left), 0; x.spendOnKeys(row, args) {
 			c.Run(row, args, r)
 			c.mayPause()

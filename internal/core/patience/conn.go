@@ -138,6 +138,7 @@ type volley struct {
 	began     time.Duration
 	first     uint64 // its first write
 	following []byte
+	digest    Digest
 	bytes     int   // So much has come behind that write in all.
 	requests  int   // from that write on
 	mark      *mark // the latest that was made of it
@@ -168,6 +169,8 @@ type copying struct {
 	bytes    int    // So have so many of all its bytes.
 	until    time.Duration
 	hasSpent bool
+	// A copy that begins in the middle of a volley has no bytes to be compared with. But until it has come to the last of the marked writes, each of its own must be among those.
+	isAmongMarks bool
 }
 
 // outlastsPause reports whether more of the copy is to come. Refusals are quick, so a long copy may seem to pause.
@@ -177,7 +180,7 @@ func (k *copying) outlastsPause(now, pause time.Duration) bool {
 	switch {
 	case len(k.expected) > 0:
 		return k.left > 0 || m.goesOn
-	case k.bytes > 0 && (k.left > 0 || m.goesOn):
+	case k.bytes > 0 && (k.left > 0 || m.goesOn) && (m.isVolley || m.piece != nil || now <= k.until+ResendWithin):
 		return pause < GiveUpAfter
 	case now > k.until:
 		return false
@@ -230,7 +233,7 @@ func (c *Conn) WasSlow(now time.Duration) bool {
 
 // HeldBytes returns how much memory the connection keeps alive for the rule.
 func (c *Conn) HeldBytes() int {
-	const writeBytes, pieceBytes = 32, 32
+	const writeBytes, pieceBytes = 32, 40
 	return cap(c.volley.following) + cap(c.writes)*writeBytes + cap(c.pieces.all)*pieceBytes
 }
 
@@ -296,6 +299,7 @@ func (c *Conn) input(now time.Duration, e *Event) {
 
 func (v *volley) follow(more []byte) {
 	v.bytes += len(more)
+	v.digest.add(more)
 	v.following = append(v.following, more[:min(len(more), followingBytesMax-len(v.following))]...)
 }
 
@@ -362,8 +366,13 @@ func (c *Conn) take(now time.Duration, e *Event, shared Shared) Verdict {
 func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, isPiece bool) {
 	marks, k := shared.Lock(), &c.copying
 	defer shared.Unlock()
+	if k.isAmongMarks && e.Write != 0 && now <= k.until && !marks.has(e.Write, k.of.lease) {
+		*k = copying{}
+	}
 	if k.of == nil {
-		admits := func(m *mark) bool { return m.lease.owner != c || c.mayRepeat || e.Unseen }
+		admits := func(m *mark) bool {
+			return (m.lease.owner != c || c.mayRepeat || e.Unseen) && c.fitOfDigest(m, e) != differs
+		}
 		m := marks.find(e, admits)
 		piece, fit := marks.findPiece(e, c.replays, admits)
 		awaitsWord := false
@@ -382,10 +391,14 @@ func (c *Conn) compare(now time.Duration, e *Event, shared Shared) (_ Verdict, i
 		case e.CanWait && len(e.Bytes) < max(1, m.needs) && len(m.following) > 0: // Every push of Sidekiq's begins with the same write.
 			return Wait, false
 		}
-		*k = copying{m, cmp.Or(piece, m), m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.bytes - len(e.Bytes), m.lease.until, false}
+		if e.CanWait && c.fitOfDigest(m, e) == mayFit && (c.heldAt == 0 || now-c.heldAt < GiveUpAfter) {
+			return Wait, false
+		}
+		*k = copying{m, cmp.Or(piece, m), m.requests, m.following[min(len(m.following), len(e.Bytes)):], m.bytes - len(e.Bytes), m.lease.until, false, !m.isVolley && m.piece == nil}
 	} else if own := marks.find(e, func(m *mark) bool { return m.lease == k.of.lease && !m.isVolley }); own != nil && k.spends.piece == nil && k.covers(own) {
 		own.count--
 	}
+	k.isAmongMarks = k.isAmongMarks && e.Write != k.of.lease.last
 	if isPiece = k.spends.piece != nil; isPiece { // A copy that has begun in time may be sent as slowly as the first was.
 		c.replays = k.spends.lease
 		c.replays.extend(now + GiveUpAfter)
@@ -410,7 +423,7 @@ func (c *Conn) tick(now time.Duration, e *Event, shared Shared) {
 	case silence >= limit:
 		c.volley.isUnheard = c.volley.isUnheard || e.Backlogged || e.Reach != ToAll && c.HasWrite()
 		c.mark(now, now-limit, shared)
-	case c.volley.bytes > followingBytesMax: // Its mark would also fit another job that only begins alike.
+	case c.volley.bytes > digestBytesMax: // Its mark would also fit another job that only begins alike.
 	case silence >= GiveUpAfter && c.HasWrite() && c.open.patience == WhileHeard: // The marks stand in for the error that Brief would have given.
 		c.mark(now, now-GiveUpAfter, shared)
 	}
@@ -503,7 +516,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 			v.mark.count = 0
 		}
 		v.mark = &mark{
-			lease: c.lease, count: 1, isVolley: true, following: bytes.Clone(v.following), requests: v.requests + max(0, c.copying.left),
+			lease: c.lease, count: 1, isVolley: true, following: bytes.Clone(v.following), digest: v.digest, requests: v.requests + max(0, c.copying.left),
 			goesOn: !c.gaveUp && len(v.following) > 0, bytes: v.bytes, hasUnread: hasUnread, needs: c.copyNeeds(),
 		}
 		marks.add(v.first, v.mark)
@@ -511,6 +524,7 @@ func (c *Conn) markIn(marks *Marks, now, arrivedBy time.Duration) {
 	}
 	for ; c.marked < len(c.writes) && c.writes[c.marked].since <= arrivedBy; c.marked++ { // ioredis resends only these.
 		if w := c.writes[c.marked]; !w.isFirst {
+			c.lease.last = w.hash
 			marks.add(w.hash, &mark{
 				lease: c.lease, count: 1, requests: 1, goesOn: !c.gaveUp && (c.hasUntaken || hasUnread), bytes: v.bytes - w.offset, hasUnread: hasUnread,
 			})
