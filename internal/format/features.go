@@ -6,6 +6,9 @@ func (l Level) HasMarks() bool { return l >= Third }
 // LogsVerdicts reports whether a group may log which of its replicas were found to differ.
 func (l Level) LogsVerdicts() bool { return l >= Third }
 
+// NamesSources reports whether a snapshot, and the digests of a replica that took it, may say whose state it is a copy of.
+func (l Level) NamesSources() bool { return l >= Fourth }
+
 // HasFunctions reports whether a group may log a catalog of functions.
 func (l Level) HasFunctions() bool { return l >= Third }
 

@@ -133,9 +133,9 @@ func (r *Replica) RechecksOdd() (due bool) {
 	return due
 }
 
-// SendDigest tells the other members what the machine's state hashed to at a position.
-func (r *Replica) SendDigest(at Position, sum uint64) {
+// SendDigest tells the other members what the machine's state hashed to at a position, and whose copy it was, if anyone's.
+func (r *Replica) SendDigest(at Position, sum uint64, source membership.ID) {
 	for _, id := range r.config.Members() {
-		r.send(Message{Kind: Digest, To: id, LogTerm: at.Term, Index: at.Index, Hint: sum})
+		r.send(Message{Kind: Digest, To: id, LogTerm: at.Term, Index: at.Index, Hint: sum, Commit: uint64(source)})
 	}
 }

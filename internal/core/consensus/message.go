@@ -35,7 +35,7 @@ const (
 	ConfirmReply                  // "it is"
 	Ask                           // "who are the members? Make me one, if I should be"
 	Report                        // the answer: Term, Config, Leader, and the LogTerm of its last entry
-	Digest                        // "at (LogTerm, Index), my state hashed to Hint"
+	Digest                        // "at (LogTerm, Index), my state hashed to Hint". Commit is its source, if it is a copy
 )
 
 // Post is for no replica. Its Body is a letter from one group to another, its Index the node that wrote that, and its Term how many have passed it on.

@@ -288,7 +288,11 @@ type transfer struct {
 func (h host) transfer(install *consensus.Message, state *kv.State) {
 	p, g := h.peer(install.To.Node()), h.byGroup[install.Group]
 	p.transfers = append(p.transfers, transfer{g.id, g.Bytes()})
-	h.World.Transfer(install, state.Freeze())
+	frozen := state.Freeze()
+	if h.Map.Level.NamesSources() {
+		g.NameSource(frozen)
+	}
+	h.World.Transfer(install, frozen)
 }
 
 // Transferred ends what World.Transfer began.

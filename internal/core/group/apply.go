@@ -113,6 +113,7 @@ func (m machine) Restore() {
 	old := m.State() // What is still being applied aside must be announced first.
 	defer old.Close()
 	m.state, m.incoming, m.misfitLogged = m.incoming, nil, false
+	m.digests.restored = m.replica.Applied().Index
 	m.noteLogged()
 	m.announceSkip()
 	m.giveUp(never)

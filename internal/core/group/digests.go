@@ -19,6 +19,9 @@ const (
 	digestsMax        = 32  // These are kept, which is a few rounds' worth.
 	resendDigestTicks = 500 // A digest may be lost on its way.
 
+	// confirmAfter leaves a replica time to take in its snapshot, and lets one round confirm several.
+	confirmAfter = time.Minute
+
 	// Retry records from before release 1.0 may differ between replicas, so a leader compares records only once all are its own.
 	recordLifeMax = 2*kv.RetryWindowMillis*time.Millisecond + time.Second
 )
@@ -29,12 +32,15 @@ type Hashing struct {
 	frozen *kv.Frozen
 	of     *Group
 	at     consensus.Position
+	source membership.ID
 }
 
 type digest struct {
 	from membership.ID
 	at   consensus.Position
 	sum  uint64
+	// source is the replica whose state this one was a copy of, or 0.
+	source membership.ID
 }
 
 type digests struct {
@@ -44,23 +50,42 @@ type digests struct {
 	hashedAt int      // The tick at which that was made.
 	heard    []digest // The oldest is first.
 	reported uint64   // The latest round for which this process has logged an error.
+	restored uint64   // The index of the last snapshot that this process took in.
+	copied   bool     // It has sent one, and has yet to plan the round that confirms that.
 }
 
-// TickDigests has a leader ask for a digest once in each period, unless that is 0, and when an odd replica has restarted.
+// TickDigests has a leader ask for a digest once in each period, unless that is 0. It also asks when an odd replica has restarted, and soon after a state was copied.
 // If it returns a state, the host must end that Hashing.
 func (g *Group) TickDigests(period time.Duration) (toHash *Hashing) {
 	if g.serving() && !g.slicing() {
 		g.logFindings()
-		if g.replica.RechecksOdd() || period > 0 && g.round(g.logTime(), period) > g.round(g.reign.askedAt, period) {
+		if g.replica.RechecksOdd() || period > 0 && (g.confirmsCopies() || g.round(g.logTime(), period) > g.round(g.reign.askedAt, period)) {
 			g.askForDigest()
 		}
 	}
 	if own := g.digests.own; own.at.Index != 0 && g.host.Ticks()%resendDigestTicks == 0 {
-		g.replica.SendDigest(own.at, own.sum)
+		g.replica.SendDigest(own.at, own.sum, own.source)
 		g.judge(own.at, g.host.Ticks()-g.digests.hashedAt > resendDigestTicks)
 	}
 	toHash, g.digests.toHash = g.digests.toHash, nil
 	return toHash
+}
+
+// NameSource is for the state that this replica is about to send as a snapshot (D5).
+func (g *Group) NameSource(state *kv.Frozen) {
+	state.NameSource(uint64(g.replica.ID()))
+	g.digests.copied = true
+}
+
+// confirmsCopies reports, once, that a round is due for them. Until then, a replica that goes wrong may cause a tie where it could be named.
+func (g *Group) confirmsCopies() (due bool) {
+	if g.digests.copied {
+		g.digests.copied, g.reign.confirmAt = false, g.logTime()+confirmAfter
+	}
+	if due = g.reign.confirmAt != 0 && g.logTime() >= g.reign.confirmAt; due {
+		g.reign.confirmAt = 0
+	}
+	return due
 }
 
 // round counts periods of log time, which goes on from one leader to the next. The golden ratio spreads any number of groups evenly over a period.
@@ -94,7 +119,7 @@ func (g *Group) anyIsForScrubbing(entries consensus.Entries) bool {
 func (g *Group) beginHashing(at consensus.Position, entry []byte) {
 	if !g.digests.hashing {
 		frozen := g.state.Freeze()
-		g.digests.hashing, g.digests.toHash = true, &Hashing{frozen.Compared(entry), frozen, g, at}
+		g.digests.hashing, g.digests.toHash = true, &Hashing{frozen.Compared(entry), frozen, g, at, membership.ID(g.state.Source())}
 	}
 }
 
@@ -109,15 +134,15 @@ func (h *Hashing) Finish(sum uint64) {
 	h.Abandon()
 	g := h.of
 	g.judge(g.digests.own.at, true)
-	g.digests.own, g.digests.hashedAt = digest{g.replica.ID(), h.at, sum}, g.host.Ticks()
-	g.replica.SendDigest(h.at, sum)
+	g.digests.own, g.digests.hashedAt = digest{g.replica.ID(), h.at, sum, h.source}, g.host.Ticks()
+	g.replica.SendDigest(h.at, sum, h.source)
 	g.judge(h.at, false)
 }
 
 // HearDigest takes in a message of that kind.
 func (g *Group) HearDigest(m *consensus.Message) {
 	heard := &g.digests.heard
-	if d := (digest{m.From, consensus.Position{Term: m.LogTerm, Index: m.Index}, m.Hint}); !slices.Contains(*heard, d) {
+	if d := (digest{m.From, consensus.Position{Term: m.LogTerm, Index: m.Index}, m.Hint, membership.ID(m.Commit)}); !slices.Contains(*heard, d) {
 		*heard = append((*heard)[max(0, len(*heard)+1-digestsMax):], d)
 		g.judge(d.at, false)
 	}

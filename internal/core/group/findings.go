@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harrowgate/tappet/internal/core/consensus"
@@ -10,7 +11,7 @@ import (
 )
 
 // Each replica judges all members by the digests that it hears, and the leader logs any doubt, so that it outlasts restarts.
-// These are rules D1, D2 and D4 of spec/README.md.
+// These are rules D1, D2, D4 and D5 of spec/README.md.
 
 // A Verdict says how a replica's state compared with the others', in the latest round that had a result.
 type Verdict string
@@ -50,8 +51,15 @@ func (g *Group) judge(at consensus.Position, over bool) {
 	config := g.replica.Config()
 	round := slices.DeleteFunc(append([]digest{g.digests.own}, g.digests.heard...), func(d digest) bool { return d.at != at || !config.Has(d.from) })
 	sum, agreed := majorityIn(round, config)
-	if !agreed && (!anyDiffer(round) || !over && g.awaitsDigest(round)) {
+	independent := agreed && haveTwoSources(round, sum)
+	if agreed && !independent && g.anyDissents(round, sum) {
+		agreed = false
+	}
+	if !agreed && !anyDiffer(round) || !independent && !over && g.awaitsDigest(round) {
 		return
+	}
+	if own := g.digests.own; agreed && own.source != 0 && own.at == at && own.sum == sum && at.Index > g.digests.restored && (independent || g.hasEveryWitness(round)) {
+		g.State().ForgetSource()
 	}
 	for _, d := range round {
 		if agreed {
@@ -64,11 +72,42 @@ func (g *Group) judge(at consensus.Position, over bool) {
 
 func majorityIn(round []digest, config *membership.Config) (sum uint64, ok bool) {
 	for _, d := range round {
-		if config.Reached(func(id membership.ID) uint64 { return wire.Bit(slices.Contains(round, digest{id, d.at, d.sum})) }) != 0 {
+		agrees := func(id membership.ID) uint64 {
+			return wire.Bit(slices.ContainsFunc(round, func(other digest) bool { return other.from == id && other.sum == d.sum }))
+		}
+		if config.Reached(agrees) != 0 {
 			return d.sum, true
 		}
 	}
 	return 0, false
+}
+
+// haveTwoSources reports whether the states with that sum are more than copies of one, which would share whatever had gone wrong in it (D5).
+func haveTwoSources(round []digest, sum uint64) bool {
+	var sources []membership.ID
+	for _, d := range round {
+		if d.sum == sum {
+			sources = append(sources, cmp.Or(d.source, d.from))
+		}
+	}
+	return len(slices.Compact(sources)) > 1
+}
+
+// isWitness reports whether the member is a voter that is not known to be wrong.
+func (g *Group) isWitness(id membership.ID) bool {
+	return g.replica.Config().Votes(id) && !g.replica.Findings().Of(id).Odd
+}
+
+func (g *Group) anyDissents(round []digest, sum uint64) bool {
+	return slices.ContainsFunc(round, func(d digest) bool { return d.sum != sum && g.isWitness(d.from) })
+}
+
+func (g *Group) hasEveryWitness(round []digest) bool {
+	return !slices.ContainsFunc(g.replica.Config().Members(), func(id membership.ID) bool { return g.isWitness(id) && !hasDigest(round, id) })
+}
+
+func hasDigest(round []digest, of membership.ID) bool {
+	return slices.ContainsFunc(round, func(d digest) bool { return d.from == of })
 }
 
 func anyDiffer(round []digest) bool {
@@ -79,7 +118,7 @@ func anyDiffer(round []digest) bool {
 func (g *Group) awaitsDigest(round []digest) bool {
 	config := g.replica.Config()
 	return slices.ContainsFunc(config.Members(), func(id membership.ID) bool {
-		return config.Votes(id) && g.host.Health(id.Node()).Linked && !slices.ContainsFunc(round, func(d digest) bool { return d.from == id })
+		return config.Votes(id) && g.host.Health(id.Node()).Linked && !hasDigest(round, id)
 	})
 }
 

@@ -103,6 +103,7 @@ type reign struct {
 	stoppedAt   time.Duration // by that clock, if log time stands still
 	appliedAt   time.Duration // its latest entry
 	askedAt     time.Duration // for a digest, in log time
+	confirmAt   time.Duration // when it is to ask for one because of a copy, or 0
 	beganAt     time.Duration // in log time
 	late        lateSpell
 	findings    consensus.Findings // the last in the log
@@ -338,6 +339,7 @@ func (g *Group) beginReign(term uint64, overlay *kv.Overlay) {
 		g.reign.outcomes = append(g.reign.outcomes, &delivery{Outcome: o})
 	}
 	g.reign.mail = inheritMail(g.state)
+	g.digests.copied = g.digests.copied || g.state.Source() != 0
 	g.reign.findings = consensus.DecodeFindings(g.state.Findings())
 	g.reign.runner.CountVotersWith(func() int { return len(g.replica.Config().Voters) })
 	g.reign.runner.TellStandingWith(func() command.Standing {

@@ -34,6 +34,7 @@ func (f *Frozen) Compared(entry []byte) io.WriterTo { return f.comparable(entry[
 // comparable is like Compared, with or without the retry records.
 func (f *Frozen) comparable(records bool) io.WriterTo {
 	rest := *f
+	rest.notes.set(sourceNote, nil)
 	if rest.ran, rest.awaited = (tokenTimes{}), (awaitedView{}); !records {
 		rest.retries = nil
 	}

@@ -35,3 +35,19 @@ func (s *State) Findings() []byte { return s.notes.get(findingsNote) }
 func (s *State) ForgetFindings() { s.notes.set(findingsNote, nil) }
 
 func (s *State) verdict(e *Effect) { s.notes.set(findingsNote, e.Value) }
+
+// Source returns the replica from whose memory this state was copied, or 0 if it was not, or has been confirmed since (D5).
+func (s *State) Source() uint64 {
+	d := wire.NewDecoder(s.notes.get(sourceNote))
+	return d.Uint()
+}
+
+// ForgetSource is for a state that has been confirmed.
+func (s *State) ForgetSource() { s.notes.set(sourceNote, nil) }
+
+// NameSource is for a state that is to be sent to another replica. One that is itself a copy keeps its source.
+func (f *Frozen) NameSource(replica uint64) {
+	if f.notes[sourceNote] == "" {
+		f.notes.set(sourceNote, wire.AppendUints(nil, replica))
+	}
+}

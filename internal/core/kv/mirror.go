@@ -167,7 +167,7 @@ func init() { kinds[Advance].apply = (*State).advanceMirror }
 
 // keepOwn copies the notes that are about this group, and not about its data.
 func (n *notes) keepOwn(from *notes) {
-	n[dutyNote], n[findingsNote] = from[dutyNote], from[findingsNote]
+	n[dutyNote], n[findingsNote], n[sourceNote] = from[dutyNote], from[findingsNote], from[sourceNote]
 }
 
 func (w *snapshotWriter) inbox(f *Frozen) {

@@ -9,6 +9,7 @@ const (
 	vouchNote // The state has applied a Vouch.
 	catalogNote
 	dutyNote
+	sourceNote // This alone differs between sound replicas.
 
 	noteTagsEnd
 )

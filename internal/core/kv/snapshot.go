@@ -86,7 +86,11 @@ func (s *State) view() *Frozen {
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
-func (s *State) Digest() uint64 { return digestOf(s.view()) }
+func (s *State) Digest() uint64 {
+	f := s.view()
+	f.notes.set(sourceNote, nil)
+	return digestOf(f)
+}
 
 // WriteTo writes a snapshot, with no checksum.
 func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
