@@ -21,7 +21,7 @@ func init() {
 		Long: `Copies every key into a Redis or Valkey, single or cluster, with its expiry, and then reads both sides
 again to compare them. It only reads the cluster. Each database goes to the one with its number, unless --into
 says otherwise, and a REDIS-URL that ends in /N gets only that one. It is safe to interrupt, and to run again.
-Keys that the target already has are left as they are.
+Keys that the target already has are left as they are, so give --replace and --prune if the source has changed since.
 
 The export is no snapshot, so for an exact copy stop the cluster's writers first.
 

@@ -24,7 +24,7 @@ func init() {
 		Long: `Copies every key of a Redis or Valkey, single or cluster, with its expiry, and then reads both sides
 again to compare them. It only reads the source. Each database goes to the one with its number, unless --into
 says otherwise, and a URL that ends in /N copies only that one. It is safe to interrupt, and to run again.
-Keys that the target already has are left as they are.
+Keys that the target already has are left as they are, so give --replace and --prune if the source has changed since.
 
 With --follow it goes on copying whatever changes, and shows its lag. To switch over, stop the source's
 writers, and then press Enter or send it SIGUSR1. Start the writers on Tappet once it has exited with 0.

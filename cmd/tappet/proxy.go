@@ -31,7 +31,8 @@ func init() {
 		Use:   "proxy URL...",
 		Short: "Show a cluster as one standalone Redis, on the application's machine",
 		Long: `Serves a plain address until it is interrupted. Any Redis client can use it with its default settings.
-The proxy gives each write a token and rides out a node's failure, so the client never has a reason to send a write twice.
+The proxy gives each write a token and rides out a node's failure, so the client seldom has a reason to resend.
+A write that it does resend can run twice, as when the proxy is killed, unless it has the client's own token.
 
 It keeps no data. Clients use the cluster's URL with the proxy's address in it: they name the
 cluster and log in as they would at a node, and each request is sent on under its own user.`,

@@ -26,7 +26,8 @@ func init() {
 		Short: "Bring back the groups that have lost their majority for good",
 		Long: `Founds each such group again on nodes that are up, with the newest copy of each slot that
 a surviving log or the backup has. The other groups serve meanwhile. The lost nodes are removed,
-and can never come back with their data. Give the URL with the address of a node that is up.
+and can never rejoin with their data. Erase their directories, since several that start out of reach of
+the rest would serve their old data. Give the URL with the address of a node that is up.
 
 This can lose acknowledged writes, so first try to bring the nodes back. Without --accept-loss the
 command only says what it would do. It leaves alone any group of which a majority still answers.
