@@ -41,7 +41,9 @@ func TestACopyDoesNotOutvoteASoundReplica(t *testing.T) {
 		c.expectVerdicts(disputed, disputed, disputed)
 
 		c.n3.kill() // The two have nobody to disagree with, which proves nothing.
-		c.await("a round", func() bool { return c.status(c.n1).Compared.Verdict == agrees && c.status(c.n2).Compared.Verdict == agrees })
+		c.await("a round", func() bool {
+			return c.status(c.n1).Compared.Verdict == agrees && c.status(c.n2).Compared.Verdict == agrees
+		})
 		c.n3.start()
 		c.expectVerdicts(disputed, disputed, disputed)
 		c.expect(c.n3.strayValue() == "", "the script is stuck: n3 has taken a snapshot too")
