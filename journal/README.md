@@ -36,6 +36,11 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [lending.md](lending.md) | commands across groups, by lending keys |
 | [embargoes.md](embargoes.md) | the order of a feed when a key is lent: hide the write, and hold up no other |
 | [marks.md](marks.md) | cutting all groups' logs at one state |
+| [spilling.md](spilling.md) | the budget of frozen states, and why they spill to a file |
+| [giving-back-any-pop.md](giving-back-any-pop.md) | giving back the item of a pop that does not block |
+| [what-1.2-admitted.md](what-1.2-admitted.md) | what became of each fault that release 1.2.0's own records admitted |
+| [lua-checked-build.md](lua-checked-build.md) | checking Lua's heap at every call |
+| [simulating-libraries.md](simulating-libraries.md) | simulating the load of a library of functions |
 | [ordered-cuts.md](ordered-cuts.md) | making those cuts keep the order of all writes |
 | [archive-writer.md](archive-writer.md) | getting the logs into an archive without the store waiting for it |
 | [standby.md](standby.md) | a second site that follows by whole cuts, and takes over |

@@ -9,7 +9,7 @@
 
 **Cause.** A site learned addresses only from the answers to its own calls, and those went to the old ones.
 
-**Fix.** A node that is called by the other site puts any new addresses before the known ones. It cannot replace the list, since a call names only nine (B3650). The steward's next answer brings the whole list, which drops the old ones.
+**Fix.** A node that is called by the other site adds any new addresses to the known ones (at first before them, which caused [B3840](3840-a-standby-followed-a-copy.md)). It cannot replace the list, since a call names only nine (B3650). The steward's next answer brings the whole list, which drops the old ones.
 The change to the map runs beside the answer, one at a time. If the answer waited for it, a primary whose group 0 had no leader would miss the call's deadline, and `promote` would take it to be stopped.
 
 The same mistake had two smaller forms. A node named the addresses in its map, which has a new one only once group 0 commits, and now names those that it has heard. And the nine always include its own.

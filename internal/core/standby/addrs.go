@@ -37,7 +37,7 @@ func (n *Node) noteAddrs(site placement.Site, other Speaker) {
 	}
 }
 
-// noteCaller puts any new addresses of the other site before the rest. A call has only a few, so it takes none away.
+// noteCaller puts any new addresses of the other site after the rest, since the caller may be a copy of it. A call has only a few, so it takes none away.
 // The answer does not wait, since a caller that gave up on a site without a leader would take it to be stopped.
 func (n *Node) noteCaller(caller Speaker) {
 	site := n.host.View().Map.Site
@@ -50,10 +50,37 @@ func (n *Node) noteCaller(caller Speaker) {
 	if len(addrs) == 0 || !n.host.Visit(func(*engine.Engine) { busy, n.noting = n.noting, true }) || busy {
 		return
 	}
-	addrs = append(addrs, known...)
-	caller.Addrs = strings.Join(addrs[:min(len(addrs), addrsKeptMax)], ",")
+	addrs = append(known, addrs...)
+	caller.Addrs = strings.Join(addrs[max(0, len(addrs)-addrsKeptMax):], ",")
 	n.host.Go(func() {
 		n.noteAddrs(site, caller)
 		n.host.Visit(func(*engine.Engine) { n.noting = false })
 	})
+}
+
+// A rota chooses which of the primary's nodes a steward asks. It comes to a caller's addresses only once the known ones have failed (B3840).
+type rota struct {
+	answered string
+	failed   []string // These have since then.
+}
+
+func (r *rota) next(list string) string {
+	addrs := strings.Split(list, ",")
+	slices.Reverse(addrs[min(len(addrs), fewAddrs):]) // A large site may have moved.
+	if r.answered != "" && slices.Contains(addrs, r.answered) {
+		return r.answered
+	}
+	i := slices.IndexFunc(addrs, func(addr string) bool { return !slices.Contains(r.failed, addr) })
+	if i < 0 {
+		i, r.failed = 0, nil
+	}
+	return addrs[i]
+}
+
+func (r *rota) note(addr string, err error) {
+	if err == nil {
+		*r = rota{answered: addr}
+	} else {
+		*r = rota{failed: append(r.failed, addr)}
+	}
 }

@@ -354,7 +354,28 @@ func TestACallAddsItsSendersAddressAndTakesNoneAway(t *testing.T) {
 	all := SpeakerOf(there.View()).Addrs
 	here.m.Site = placement.Site{Other: "b", Addrs: all}
 	there.other, there.up, there.self, there.m.Nodes[14].Peer = NewNode(here), []string{"a0"}, 15, "moved"
-	if _, err := NewNode(there).Greet(placement.Site{Other: "a", Addrs: "a0"}, time.Second); err != nil || here.m.Site.Addrs != "moved,"+all {
+	if _, err := NewNode(there).Greet(placement.Site{Other: "a", Addrs: "a0"}, time.Second); err != nil || here.m.Site.Addrs != all+",moved" {
 		t.Fatal(here.m.Site.Addrs, err)
+	}
+}
+
+// B3840.
+func TestAStandbyAsksACallersAddressOnlyOnceTheKnownOnesHaveFailed(t *testing.T) {
+	here := newLargeSite(t, "standby")
+	here.m.Site = placement.Site{Other: "a", Addrs: "a0,a1"}
+	s := &steward{Node: NewNode(here)}
+	s.noteCaller(Speaker{Cluster: "a", Addrs: "copy0"})
+	for _, up := range [][]string{{"a1", "copy0"}, {"a0", "copy0"}, {"copy0"}} {
+		for tries := 0; tries == 0 || s.asked.answered == ""; tries++ {
+			var err error
+			addr := s.asked.next(here.m.Site.Addrs)
+			if !slices.Contains(up, addr) {
+				err = errStopping
+			}
+			s.asked.note(addr, err)
+		}
+		if s.asked.answered != up[0] {
+			t.Errorf("of %v, it follows %s", up, s.asked.answered)
+		}
 	}
 }

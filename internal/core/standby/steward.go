@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/cluster/controller"
@@ -51,8 +50,7 @@ type steward struct {
 
 	pending []*Cut // These are later than the record's, in order.
 	askAt   time.Duration
-	addrs   string // These are the primary's,
-	addr    int    // and this is the one to ask, modulo their number.
+	asked   rota
 	leaders Sources
 	reports map[placement.GroupID]MirrorReport
 	trouble error // This is why the primary last gave no cut.
@@ -168,20 +166,16 @@ func (s *steward) ask(site placement.Site) (yielded bool) {
 	if s.record.Whole {
 		request.Confirmed = s.record.Mark
 	}
-	if s.addrs != site.Addrs { // The latest come first.
-		s.addrs, s.addr = site.Addrs, 0
-	}
-	addrs, asked := strings.Split(site.Addrs, ","), s.host.Time()
-	c := &Call{Cluster: site.Other, Addr: addrs[s.addr%len(addrs)], Patience: farPatience, Question: Question{Cut: request}}
+	asked := s.host.Time()
+	c := &Call{Cluster: site.Other, Addr: s.asked.next(site.Addrs), Patience: farPatience, Question: Question{Cut: request}}
 	s.askAt = s.host.Now() + controller.CutEvery
 	s.call(c)
 	a, other := &c.Answer, c.Answer.From.Site
 	if a.From.Cluster == site.Other && other.Role == placement.Standby && other.Era == site.Era+1 && other.Cut == request.Confirmed && other.Cut != 0 {
 		return true
 	}
-	if s.trouble = c.Err; c.Err != nil {
-		s.addr++
-	}
+	s.trouble = c.Err
+	s.asked.note(c.Addr, c.Err)
 	if a.Cut == nil && (c.Err == nil || other.Role == placement.Yielding) { // A handoff has spoilt the cut, or clients are waiting for a switch.
 		s.askAt = s.host.Now()
 	}
