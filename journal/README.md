@@ -55,7 +55,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [format-level.md](format-level.md) | one number for all formats, and a table of slots in the map |
 | [ending-level-10.md](ending-level-10.md) | upgrading one level at a time, and opening older directories without shutting the way back too soon |
 | [ends-of-connections.md](ends-of-connections.md) | one owner for the end of a connection, and stopping by what is known |
-| [the-default-limit-on-memory.md](the-default-limit-on-memory.md) | why the default leaves room for a copy of all the data |
+| [the-default-limit-on-memory.md](the-default-limit-on-memory.md) | why the default was lowered for a while |
 | [level-13.md](level-13.md) | finding the forms that a closed level had gained, and moving them |
 | [handoff-model.md](handoff-model.md) | the rules for moving a slot that is copied ahead |
 | [naming-the-cluster.md](naming-the-cluster.md) | clients name their cluster, so nodes need not guess |
@@ -170,6 +170,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | Proving it | |
 |---|---|
 | [testers-after-1.2.md](testers-after-1.2.md) | what five testers found, what the fixes cost, and the leads that are left |
+| [testers-at-the-limits.md](testers-at-the-limits.md) | what testers found after the work on speed |
 | [unsteady-queue-tests.md](unsteady-queue-tests.md) | why three tests of job queues failed now and then |
 | [checker-search.md](checker-search.md) | how the checker searches |
 | [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |

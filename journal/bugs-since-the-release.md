@@ -5,6 +5,50 @@ The costs are the opening words of what each page says, and few were measured. [
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
+| [B3840](bugs/3840-a-standby-followed-a-copy.md) | A standby left its running primary for a staging copy of it | Fixed | A standby finds a primary that has moved only after up to nine failed calls, of up to 2 s each. |
+| [B3781](bugs/3781-a-flipped-bit-is-served.md) | A flipped bit can be served | **Open** | See its page. |
+| [B3780](bugs/3780-a-copy-outvoted-the-sound-replica.md) | A wrong state and its copy outvoted the sound replica | Fixed | A snapshot at level 13 has a few more bytes. |
+| [B3766](bugs/3766-costly-patterns-close-others.md) | One user's costly patterns close other users' subscribers | **Open** | See its page. |
+| [B3765](bugs/3765-a-limited-user-saw-others-errors.md) | A limited user saw words of others' errors | Fixed | See its page. |
+| [B3764](bugs/3764-one-script-stopped-its-group-for-six-seconds.md) | One script stopped its group for six seconds | Fixed | Overtime is about 3.5 s, where it was 5. |
+| [B3763](bugs/3763-a-letter-that-panicked-ended-its-process.md) | A letter that panicked ended its process | Fixed | For one commit, the group's requests get `CLUSTERDOWN` or are sent again, and its blocked clients begin a new wait. |
+| [B3762](bugs/3762-a-hash-was-not-lent-until-it-was-reaped.md) | A hash was not lent until it was reaped | Fixed | See its page. |
+| [B3761](bugs/3761-splices-got-a-false-oom.md) | Splices got a false OOM | Fixed | See its page. |
+| [B3760](bugs/3760-a-rider-followed-its-convoy-twice.md) | A rider followed its convoy twice | Fixed | See its page. |
+| [B3720](bugs/3720-items-aside-take-their-keys-life.md) | Items that were kept aside could expire, or be dropped | Fixed | See its page. |
+| [B3701](bugs/3701-edits-were-held-several-times.md) | A huge collection's edits were held several times | Fixed | See its page. |
+| [B3700](bugs/3700-a-start-held-too-much-log.md) | The start of a full node held too much log | Fixed | A node that is nearly full takes checkpoints up to twice as often, and writes a huge group faster. |
+| [B3680](bugs/3680-full-pools-passed-the-bound.md) | With every pool full, a node passed its bound on memory | Fixed | A command that is arriving can count for twice its size, where it counted for a quarter more. |
+| [B3669](bugs/3669-a-write-behind-a-stalled-pop.md) | A write behind a blocking pop was begun after a cut, when its copy had run | Fixed | After such a cut, the commands behind the wait get `NOTDONE`. |
+| [B3668](bugs/3668-a-firewall-hid-a-lost-reply.md) | A reply that the node's own firewall dropped was not taken for lost | Fixed | One more system call when a followed connection has a backlog and nothing in flight. |
+| [B3666](bugs/3666-a-parked-write-forgot-its-age.md) | After a node's short pause, a job queue's write ran after its copy | Fixed | See its page. |
+| [B3665](bugs/3665-a-key-named-by-a-stream-id.md) | A key that was named by a new stream id was seldom reached | Fixed | Such an id is as old as its request, and not as its last run. |
+| [B3664](bugs/3664-a-watched-transaction-changed-its-home.md) | A watched transaction changed its home | Fixed | See its page. |
+| [B3663](bugs/3663-a-resent-flush-runs-twice.md) | A resent flush runs again | Fixed | See its page. |
+| [B3662](bugs/3662-time-went-back-in-a-convoy.md) | TIME went back in a convoy | Fixed | See its page. |
+| [B3661](bugs/3661-a-resent-move-moves-two-jobs.md) | A resent BLMOVE moves two jobs | Fixed | See its page. |
+| [B3660](bugs/3660-a-resent-script-went-to-another-slot.md) | A resent script with no keys went to another slot, and ran twice | Fixed | Such a script runs once more up to its first key. |
+| [B3654](bugs/3654-a-site-ignores-its-callers-addresses.md) | A site never noted the addresses from which the other called it | Fixed | One more change to the map when the other site's addresses change. |
+| [B3652](bugs/3652-holds-by-the-operators-clock.md) | `restore --match` timed holds by the operator's clock | Fixed | One `TIME`. |
+| [B3651](bugs/3651-fields-that-expire-at-level-12.md) | A restore closed a cluster that could not store its fields | Fixed | One more pass over the backup, in that case only. |
+| [B3650](bugs/3650-promote-saw-only-nine-nodes.md) | `standby promote` saw only nine of the primary's nodes | Fixed | A steward makes one call a second for each node of the other site, where it made at most nine. |
+| [B3648](bugs/3648-a-cluster-took-itself-for-a-clone.md) | A cluster that had moved took itself for a clone | Fixed | Once a cluster has had an archive, the leader of group 0 asks up to 16 nodes where they are, every 5 s. |
+| [B3647](bugs/3647-a-takeover-that-could-not-check.md) | A takeover went ahead although it could not check | Fixed | Machines that are powered off usually time out, so most takeovers now need the flag, and scripts must add it. |
+| [B3646](bugs/3646-a-gap-in-a-feed-passed-for-a-trim.md) | `bench backend --readers` said valid when a feed lost entries | Fixed | See its page. |
+| [B3645](bugs/3645-deletes-just-before-the-second-time.md) | Deletes just before `--changed-until` were left out in silence | Fixed | See its page. |
+| [B3644](bugs/3644-a-split-stalled-a-standby.md) | `standby start` took a standby that a later split stalled for good | Fixed | Such a cluster must be founded afresh. |
+| [B3643](bugs/3643-a-piece-that-was-cut-short.md) | A piece that was cut short went unnoticed | Fixed | See its page. |
+| [B3642](bugs/3642-a-promotion-by-a-fast-clock.md) | A promotion claimed writes that were lost | Fixed | One number in each cut. |
+| [B3641](bugs/3641-a-switch-dropped-what-the-archive-lacked.md) | A switch dropped what the archive lacked | Fixed | A switch that closely follows another waits for the new history's first cut. |
+| [B3640](bugs/3640-a-resale-before-an-expiry.md) | A resold ticket came back as its old owner's, unlisted | Fixed | A deploy that writes each key twice has them all listed. |
+| [B3626](bugs/3626-a-cut-left-a-patient-client-hanging.md) | After a cut of 22 s, a patient client hung for ever | Fixed | See its page. |
+| [B3625](bugs/3625-one-equal-write-refuses-a-connection.md) | One equal write had a connection refused for hours | Fixed | See its page. |
+| [B3621](bugs/3621-a-changed-user-cuts-a-pipeline.md) | A change of a user's rights made go-redis run a pipeline twice | Fixed | See its page. |
+| [B3620](bugs/3620-a-ping-ended-celery.md) | A rolling restart behind HAProxy ended Celery's worker | Fixed | A health check that selects a database no longer sees trouble. |
+| [B3605](bugs/3605-a-hiccup-made-a-write-seem-young.md) | A write that came in a forwarder's hiccup ran twice | Fixed | After a hiccup, a write can seem up to 0.85 s older than it is. |
+| [B3603](bugs/3603-a-rush-ends-slowly.md) | Plain addresses come out of a rush slowly | **Open** | See its page. |
+| [B3601](bugs/3601-two-pipelines-passed-for-one.md) | In a rush, a resent pipeline ran its write twice | Fixed | One system call for a read that stops before it has seen the socket empty. |
+| [B3600](bugs/3600-a-full-queue-let-nobody-in.md) | After a pause or a rush, a node let no new connection in until its load stopped | Fixed | One system call for each connection at a port that takes logins. |
 | [B3594](bugs/3594-a-long-job-was-taken-for-a-copy.md) | After a short stall, a long job was taken for the copy of another | Mostly fixed | B3421 is back for pipelines of over 4 KiB. |
 | [B3593](bugs/3593-a-subscriber-hung-after-a-cut.md) | A subscriber or a waiting worker hung after a cut | Fixed | Such connections count for two minutes after their clients have gone. |
 | [B3592](bugs/3592-a-copy-was-refused-one-sadd-at-a-time.md) | The copy of a long pipeline was refused one `SADD` at a time | Fixed | See its page. |
@@ -22,11 +66,11 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3405](bugs/3405-an-ordinary-script-waited-for-the-audit-log.md) | An admin's ordinary script waited for a failing audit log | Fixed | None. |
 | [B3404](bugs/3404-slices-outlasted-a-plain-address.md) | Slices outlasted a plain address | Fixed | The leader is not told a forwarder's patience, so it takes the shortest default. |
 | [B3403](bugs/3403-a-cut-line-behind-the-end.md) | A line behind the end of the file of users could still be cut | Fixed | None. |
-| [B3402](bugs/3402-an-unrecorded-flush-was-never-answered.md) | A flush that could not be recorded was never answered | **Open** | See its page. |
+| [B3402](bugs/3402-an-unrecorded-flush-was-never-answered.md) | A flush that could not be recorded was never answered | Fixed | See its page. |
 | [B3401](bugs/3401-a-repeat-hid-an-unrecorded-flush.md) | A forwarder's repeat acknowledged a flush that had no audit line | Fixed | By reading, a line is still lost if the leader dies between a script's commit and the line's sync, since the next leader answers the repeat. |
-| [B3400](bugs/3400-an-upgrade-stops-sales.md) | The lower default on memory stops an upgraded node's writes | **Open** | See its page. |
+| [B3400](bugs/3400-an-upgrade-stops-sales.md) | The lower default on memory stops an upgraded node's writes | Fixed | See its page. |
 | [B3380](bugs/3380-a-standby-of-three-stalls-at-a-split.md) | A standby of three nodes stalls if its primary splits while one is down | **Open** | See its page. |
-| [B3340](bugs/3340-two-readers-of-one-slot.md) | Two readers of one large slot | **Open** | See its page. |
+| [B3340](bugs/3340-two-readers-of-one-slot.md) | Two readers of one large slot | Fixed | See its page. |
 | [B3321](bugs/3321-a-group-that-is-retired-in-a-gap-hides-its-changes.md) | The changes of a group that was retired in a gap were missed without a word | Fixed | `--changed-until` refuses a window with such a gap. |
 | [B3320](bugs/3320-a-recovery-prefers-the-cut-to-the-end-of-the-log.md) | A recovery could prefer the last cut to the end of the log | Fixed | None. |
 | [B3282](bugs/3282-a-cut-hid-a-queues-close.md) | # B3282. A short cut hid a client's close, and a job queue's write ran twice | Fixed | A job queue at a node that is cut off has its error after about a second, as in release 1.2.0. |
@@ -68,8 +112,8 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3093](bugs/3093-a-half-loaded-library-stayed.md) | A half-loaded library stayed | Fixed | See its page. |
 | [B3092](bugs/3092-unlisted-differences-in-lua.md) | Scripts lack some names that Valkey has | **Open** | See its page. |
 | [B3091](bugs/3091-a-key-named-by-chance-was-never-reached.md) | A key that was named by chance or by the time was never reached | Fixed | See its page. |
-| [B3090](bugs/3090-a-keyless-function-borrows.md) | A function with no declared key borrows its first | **Open** | See its page. |
-| [B3089](bugs/3089-a-branch-not-taken-fails-a-script.md) | A branch that is not taken fails a script | **Open** | See its page. |
+| [B3090](bugs/3090-a-keyless-function-borrows.md) | A function with no declared key borrows its first | Fixed | A call with no key takes one more confirmed read, and runs twice up to its first key. |
+| [B3089](bugs/3089-a-branch-not-taken-fails-a-script.md) | A branch that is not taken fails a script | Fixed | Such a script takes one more round, and its lender has first weighed the large key in vain. |
 | [B3088](bugs/3088-an-abandoned-load-rolled-code-back.md) | An abandoned load replaced a later one | Fixed | See its page. |
 | [B3087](bugs/3087-random-draws-were-skewed.md) | A script's random draws were skewed | Fixed | A script that calls `math.random` without a seed of its own gains nothing from trials, and needs a leader even if it uses no key. |
 | [B3086](bugs/3086-a-listed-library-was-not-found.md) | A listed library could not be called | Fixed | See its page. |
@@ -113,7 +157,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3048](bugs/3048-take-over-of-a-live-cluster.md) | A takeover went ahead beside a cell that served | Fixed | A takeover from an archive always takes 10 s longer, and up to 10 s more for every 64 old addresses that drop packets. |
 | [B3047](bugs/3047-match-revives-expired-holds.md) | Putting keys back from a backup lengthened holds | Fixed | A few bytes a group. |
 | [B3046](bugs/3046-an-unproven-restore-exits-0.md) | The restore of a backup that lacked groups exited 0 | Fixed | A script that restores unproven backups on purpose must accept status 3. |
-| [B3045](bugs/3045-a-later-write-without-an-earlier.md) | A restored second has a later write without an earlier one | **Open** | It is fixed at the proxy and at plain addresses, for 41 bytes in each batch while the archive is on. A cluster client carries nothing from one node to the next. |
+| [B3045](bugs/3045-a-later-write-without-an-earlier.md) | A restored second has a later write without an earlier one | Fixed | While the archive is on, each batch of a forwarder is 41 bytes longer, and a node compares those with the last. |
 | [B3044](bugs/3044-history-time-has-the-change.md) | The time of a change during an election had that change | Fixed | None. |
 | [B3043](bugs/3043-match-undoes-a-refund.md) | Undoing a deploy brought back tickets that had just been refunded | Fixed | The command takes about three seconds longer. |
 | [B3042](bugs/3042-history-is-late-across-groups.md) | The history dated a write across groups too late | Fixed | The walk decodes every outcome, and keeps those that it wants. |
@@ -141,7 +185,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3020](bugs/3020-a-subscribers-pop-was-not-given-back.md) | A pop's reply was thrown away with a subscriber's messages | Fixed | None. |
 | [B3019](bugs/3019-a-message-fell-between-the-parts-of-a-round.md) | A message fell between the parts of a round | Fixed | See its page. |
 | [B3018](bugs/3018-a-pipelined-pop-was-not-given-back.md) | A pop behind a slow command was not given back | Fixed | One more system call for each connection that its client ends. |
-| [B3017](bugs/3017-a-late-lpop-loses-its-item.md) | An LPOP commits after its client has left | **Open** | See its page. |
+| [B3017](bugs/3017-a-late-lpop-loses-its-item.md) | An LPOP commits after its client has left | Fixed | A program that discards an item with `LPOP`, and hangs up without the reply, may see that item again. |
 | [B3016](bugs/3016-an-item-had-nowhere-to-go.md) | An item was dropped because its key had got another type | Fixed | A key appears that no client wrote. |
 | [B3015](bugs/3015-overtime-removed-jobs-for-nobody.md) | Overtime removed jobs for nobody | Fixed | B788 is back for senders that cannot fetch a reply: a script that needs over a second, such as BullMQ's for 60,000 finished jobs, fails at every try. |
 | [B3014](bugs/3014-a-stop-handed-over-a-job-and-hung-up.md) | A stopping proxy handed over a job and hung up | Fixed | Idle workers take no jobs during the drain. |
@@ -149,10 +193,10 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3012](bugs/3012-a-rush-outlasts-its-load.md) | A storm of handshakes outlasts its rush | Fixed | An overloaded node admits new connections more slowly. |
 | [B3011](bugs/3011-a-reply-waited-out-the-rush.md) | # B3011. In a rush, a committed sale's reply was held back for seconds | Fixed | A connection that pipelines now has separate goes for its replies and its input. |
 | [B3010](bugs/3010-warm-pools-are-taken-for-a-flood.md) | Warm pools are taken for a flood | **Open** | See its page. |
-| [B3009](bugs/3009-spare-connections-fail-requests.md) | Spare connections fail requests | **Open** | See its page. |
+| [B3009](bugs/3009-spare-connections-fail-requests.md) | Spare connections fail requests | Fixed | Strangers can keep their allowance full at no effort, and each newcomer then closes one of them. |
 | [B3008](bugs/3008-an-urgent-byte-stalled-a-connection.md) | A byte of urgent data stalled its connection | Fixed | None for other connections. |
-| [B3007](bugs/3007-a-forwarder-uses-up-files.md) | A plain address uses up its node's files | **Open** | See its page. |
-| [B3006](bugs/3006-a-rush-ran-a-resend-twice.md) | # B3006. In a rush, a write that was resent at the next node ran twice | Fixed | See B3011. |
+| [B3007](bugs/3007-a-forwarder-uses-up-files.md) | A plain address uses up its node's files | Fixed | Where files are few or nodes are many, a greedy client can delay others that share its link. |
+| [B3006](bugs/3006-a-rush-ran-a-resend-twice.md) | In a rush, a write that was resent at the next node ran twice | Fixed | See B3011. |
 | [B3005](bugs/3005-shrunk-collections-kept-their-memory.md) | Collections that had shrunk kept their memory | Fixed | `go test ./internal/core/kv/tree -run xxx -bench Churn -benchmem` puts one element of 110 bytes and removes another. |
 | [B3003](bugs/3003-a-shrunk-container-went-unseen.md) | A container that had shrunk went unseen | Fixed | A few small files are read each second. |
 | [B3000](bugs/3000-a-frozen-slot-outgrew-the-container.md) | A frozen state outgrew the container | Fixed | See its page. |
@@ -218,14 +262,14 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B923](bugs/923-crowd-borrows-one-key.md) | A crowd that borrows one key gets UNCERTAIN | **Open** | A cure needs replies that can pass one another. |
 | [B924](bugs/924-script-flood-starves-callers.md) | A flood of one script times out its other callers | **Open** | The forwarder's part is fixed. A leader cannot tell a quick caller from the others until it has run one of its calls. |
 | [B720](bugs/720-a-wait-outlasted-its-timeout.md) | A wait was answered long after its timeout | **Open** | Its fix lost popped items (B1181). No other has been tried. |
-| [B1360](bugs/1360-a-slow-move-is-overtaken.md) | A blocked move whose loan takes over 500 ms can be overtaken | **Open** | A fix held up pushes in a healthy group. |
+| [B1360](bugs/1360-a-slow-move-is-overtaken.md) | A blocked move whose loan takes over 500 ms can be overtaken | Fixed | During a failover of a move's target, pops of its list wait for up to 4.5 s, where they waited for 0.5 s. |
 | [B1411](bugs/1411-slow-subscriptions-that-did-not-catch-up.md) | Three kinds of slow subscription did not catch up | Fixed | The subscriptions that wait at one address keep 8 MiB of copies at most. |
 | [B1413](bugs/1413-a-lent-key-holds-up-its-neighbours.md) | Requests for a lent key make a forwarder's healthy writes fail | Fixed | A node now answers a forwarder's batches in any order. Nodes of 1.1.0 still do not. |
 | [B58](bugs/58-unreached.md) | A node that clients cannot reach kept its groups | **Open** | The Go client and the proxy go round, but a stock cluster client cannot. |
 | [B1384](bugs/1384-disks-that-are-slow-by-turns.md) | Disks that are slow by turns move leaders every few seconds | **Open** | It conflicts with the promise that a slow leader gives way. |
 | [B1581](bugs/1581-a-taker-without-gossip.md) | Slots wait if their taker's next leader has no gossip | **Open** | It has shown only in the simulator. No fix has been tried. |
 | [B1368](bugs/1368-scrubs-left-out-retry-records.md) | Replicas did not compare their retry records | **Open** | The rest could differ for good after an upgrade, and raise false alarms. |
-| [B1369](bugs/1369-unknown-sizes-after-a-start.md) | A node that had just started took leaderless groups for empty | **Open** | No fix has been tried for what is left. |
+| [B1369](bugs/1369-unknown-sizes-after-a-start.md) | A node that had just started took leaderless groups for empty | Fixed | Moves and splits can begin up to 5 s later after a start. |
 | [B1661](bugs/1661-a-stopped-group-slows-a-feed.md) | While another group is stopped, writes to a healthy train's feed wait | Fixed | The whole fix of B1373 removed the wait. |
 | [B31](bugs/31-strangers-outside-their-allowance.md) | Strangers took memory and time that their allowance did not count | Fixed | A node that is both starved and flooded can keep its groups at a wait that is longer by up to 200 ms for each core, and 800 ms at most. A group that stalls is still given up. |
 | [B103](bugs/103-a-frame-put-back.md) | A log file that was put back stopped a single node | Fixed | Such a start has a few more syncs, and needs room for them. If it dies between the frame and the list, a file that is put back still stops it. |
