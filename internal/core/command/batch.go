@@ -167,11 +167,17 @@ func (b *Batch) afterWatches(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return decodeCommands(b.rows[b.watches:], b.args[b.watchBytes:], scratch)
 }
 
+// emptied is for reusing a list of words. One that stayed behind its end would keep a whole command alive.
+func emptied(words [][]byte) [][]byte {
+	clear(words)
+	return words[:0]
+}
+
 func decodeCommands(rows []*Row, args []byte, scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return func(yield func(*Row, [][]byte) bool) {
 		rest := args
 		for _, row := range rows {
-			*scratch, rest = cutArgs(rest, (*scratch)[:0])
+			*scratch, rest = cutArgs(rest, emptied(*scratch))
 			if !yield(row, *scratch) {
 				return
 			}

@@ -124,3 +124,14 @@ func BenchmarkCommand(b *testing.B) {
 		})
 	}
 }
+
+// B3681. Each word that stayed would keep its whole command alive.
+func TestARunnerKeepsNoWordOfItsCommands(t *testing.T) {
+	l := newLeader()
+	l.Apply(NewTransaction(cmd("exists", "{t}a", "{t}b", "{t}c"), cmd("exists", "{t}a")), nil)
+	for _, words := range [][][]byte{l.runner.args, l.runner.keys} {
+		if kept := bytes.Join(words[:cap(words)], nil); len(kept) > 0 {
+			t.Errorf("it keeps %q", kept)
+		}
+	}
+}

@@ -103,6 +103,7 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 func (x *Runner) run(r *Reply) {
 	c := &x.call
 	x.runGuarded(r)
+	x.args, x.keys = emptied(x.args), emptied(x.keys)
 	if c.halt == Lacking && len(c.strays) > 0 {
 		c.keepTimesForRerun()
 	}
@@ -192,7 +193,7 @@ func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
 		return
 	}
 	for row, args := range b.Commands(&x.args) {
-		x.keys = row.AppendKeys(x.keys[:0], args)
+		x.keys = row.AppendKeys(emptied(x.keys), args)
 		for _, key := range x.keys {
 			if p.Fetch(s.Tx(b.Slot), key); p.Full() {
 				return

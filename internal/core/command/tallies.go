@@ -77,7 +77,7 @@ func (c *Call) firstAddsNothing(scratch *[][]byte) bool {
 	if b.Database() == 0 || len(b.rows) == 0 || b.rows[0].Name != "sadd" || len(b.Tallies.Tallies) != len(b.rows) {
 		return false
 	}
-	*scratch, _ = cutArgs(b.args, (*scratch)[:0])
+	*scratch, _ = cutArgs(b.args, emptied(*scratch))
 	key, members := (*scratch)[1], (*scratch)[2:]
 	v, _, present := c.Tx.Get(key)
 	return present && v.Type == kv.Set && !slices.ContainsFunc(members, func(member []byte) bool {

@@ -59,7 +59,7 @@ func watchTicket(c *Call, args [][]byte) error {
 func (x *Runner) watchesHold() bool {
 	b := x.call.Batch
 	for rest := b.args[:b.watchBytes]; len(rest) > 0; {
-		x.args, rest = cutArgs(rest, x.args[:0])
+		x.args, rest = cutArgs(rest, emptied(x.args))
 		if !bytes.Equal(x.args[1], x.call.ticket(x.args[2:])) {
 			return false
 		}

@@ -72,7 +72,7 @@ func (x *Runner) spendOnKeys(row *Row, args [][]byte) bool {
 	if row.Flags&Write != 0 {
 		each = writeKeySteps
 	}
-	x.keys = row.AppendKeys(x.keys[:0], args)
+	x.keys = row.AppendKeys(emptied(x.keys), args)
 	c.steps += each * len(x.keys)
 	return c.PassedLimit() == nil
 }
