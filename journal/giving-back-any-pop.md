@@ -47,3 +47,14 @@ If the holder itself dies, the others cannot tell whether it had written the rep
 ## Cost
 
 Each pop now looks up two trails, and its reply to a forwarder is about 25 bytes longer. The first three repeats of a pop each wait for a commit.
+
+These are `LPOP`s a second from one list, with 50 clients of `valkey-benchmark`. Three nodes and a proxy shared three cores of a busy machine, and the builds ran in turns. The noise is larger than any difference.
+
+| | Before | After |
+|---|---|---|
+| Proxy | 23,800, 19,600, 18,000 | 21,300, 20,600, 24,400 |
+| Proxy, 16 at a time | 201,000, 154,000, 162,000 | 156,000, 129,000, 204,000 |
+| Cluster address | 19,700, 21,200, 26,800 | 26,900, 24,000, 30,900 |
+| Cluster address, 16 at a time | 168,000, 239,000, 242,000 | 225,000, 204,000, 199,000 |
+
+We did not measure pops from many keys, each of which logs a trail.

@@ -123,7 +123,7 @@ func (b *Batch) eachPop(values *reply.Values) iter.Seq2[*Batch, reply.Cursor] {
 		items := values.Cursor()
 		if b.isPop() {
 			yield(b, items)
-		} else if b.pops && b.Joined && items.Next().Kind == reply.Array {
+		} else if b.HasPops() && b.Joined && items.Next().Kind == reply.Array {
 			for part := range b.Requests() {
 				if part.rows[0].pops && !yield(part, items) {
 					return

@@ -51,8 +51,8 @@ func (c *Call) storeRepeats(token kv.Token, n uint64) {
 	c.storeTrail(c.Slot(), repeatsToken(c.Slot(), token), trail{latest: n})
 }
 
-// HasPops reports whether the batch is a pop, or may have some among its requests.
-func (b *Batch) HasPops() bool { return b.pops && (b.Joined || !b.Transaction) }
+// HasPops reports whether the batch is a pop, or may have some among its requests. No forwarder joins a watch, which has no place in the reply.
+func (b *Batch) HasPops() bool { return b.pops && (b.Joined && !b.Watches() || !b.Transaction) }
 
 // MayBeWithdrawn reports whether the batch has a forwarder's token, and a reply for which a Withdrawal can be made. That is one with a Popped.
 // This goes by the reply and not by the format level, so that all who ever repeat the reply agree.

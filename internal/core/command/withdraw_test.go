@@ -91,3 +91,15 @@ func TestThePopsOfAJoinedBatchAreWithdrawnTogetherOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+// Any client can send such a batch. Its replies are not where those of its requests would be.
+func TestAJoinedBatchWithAWatchGivesNothingBack(t *testing.T) {
+	b := Batch{Transaction: true, Joined: true}
+	b.Add(table[WatchSince], [][]byte{[]byte(WatchSince), []byte("q")})
+	b.Add(table["zpopmin"], [][]byte{[]byte("zpopmin"), []byte("q")})
+	var r Reply
+	r.Bulks([][]byte{[]byte("popped"), []byte("another command's")})
+	if pushes := b.GiveBack(&r.Values); len(pushes) > 0 {
+		t.Errorf("it would send %q", pushes[0].Encoded())
+	}
+}
