@@ -126,6 +126,7 @@ type Member struct {
 	siteAgent SiteAgent
 	warnings  warnings
 	vouching  vouching
+	lull      func() // It is nil if the node has no plain address.
 
 	backupUntil  atomic.Int64 // see NoteBackup
 	outage       outage

@@ -37,6 +37,7 @@ const (
 	forRollCall purpose = "roll"    // only the hello and its answer
 	forWarnings purpose = "warnings"
 	forRivals   purpose = "rivals" // questions for the plain address, each frame with its answer
+	forLull     purpose = "lull"   // only the hello and its answer
 )
 
 type hello struct {
@@ -134,6 +135,9 @@ func (m *Member) greet(ctx context.Context, guest *lobby.Guest) {
 		m.siteAgent.Serve(ctx, conn)
 	case h.Purpose == forRivals:
 		m.serveRival(ctx, conn)
+	case h.Purpose == forLull && m.lull != nil:
+		m.lull()
+		conn.Close()
 	case h.Purpose == forWarnings:
 		m.serveWarnings(ctx, conn, h.From)
 	case h.Purpose == forGossip:

@@ -22,7 +22,7 @@ const (
 	// This many seeds are greeted first. If they all admit the client, and promptly, the rest are spared.
 	sampleSeeds    = 5
 	samplePatience = 250 * time.Millisecond
-	// seedPatience is how long a client that names no cluster waits for its other seeds, once one has answered.
+	// seedPatience is how long a client waits for its other seeds, once most have denied it, or one has admitted it without being named.
 	// It is counted in ticks, so that a pause of this process is not held against them.
 	seedPatience, seedPatienceTicks = time.Second, 10
 )
@@ -123,7 +123,9 @@ func (c *Client) greetSeeds(ctx context.Context) (heard greetings) {
 			ticks++
 		case err := <-failures:
 			owed--
-			heard.addFailure(err)
+			if heard.addFailure(err); tick == nil && heard.denied > len(seeds)/2 {
+				tick = time.Tick(seedPatience / seedPatienceTicks)
+			}
 			greetAll()
 		case mark := <-marks:
 			owed--

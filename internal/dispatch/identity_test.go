@@ -164,3 +164,14 @@ func TestTheDeadlineDoesNotHideWhyNoSeedAnswered(t *testing.T) {
 		t.Errorf("got %v, want the first failure as the cause", err)
 	}
 }
+
+// B3627.
+func TestADeniedDialDoesNotWaitForASilentSeed(t *testing.T) {
+	ours, silent := startFake(t, 2, inTurn("-WRONGPASS")), startFake(t, 1, inTurn(goSilent))
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := dialApp(ctx, Options{Addrs: slices.Concat(ours.addrs, silent.addrs), Password: "old", Timeout: time.Hour, AttemptTimeout: time.Hour})
+	if !errors.Is(err, ErrDenied) || ctx.Err() != nil {
+		t.Errorf("Dial returned %v, and its context has %v", err, ctx.Err())
+	}
+}

@@ -80,3 +80,6 @@ func (l Level) PoolsArchiveWork() bool { return l >= Fourth }
 
 // OrdersCuts reports whether marks may fall due at one instant in all groups, and whether cuts may say that theirs did not.
 func (l Level) OrdersCuts() bool { return l >= Fourth }
+
+// HasLulls reports whether a node that is stopping may ask the others to hold back the jobs of their workers.
+func (l Level) HasLulls() bool { return l >= Fourth }

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/harrowgate/tappet/client"
 	"github.com/harrowgate/tappet/internal/dispatch"
@@ -93,20 +97,30 @@ func (p *Proxy) meetCluster(ctx context.Context, clock *clock) (scout *dispatch.
 	return c, greeting.Role != "", nil
 }
 
-// loginLearner asks about one login at a time, so that strangers with wrong passwords cannot make the proxy flood the nodes.
+// loginTurnMax ends a turn whose question waits for a silent node, and so is no load on the others.
+const loginTurnMax = 100 * time.Millisecond
+
+// loginLearner asks about logins in turns, so that strangers with wrong passwords cannot make the proxy flood the nodes. Equal logins share a turn.
 func loginLearner(logins *Logins) func(front.Credentials) error {
 	turn := make(chan struct{}, 1)
-	return func(who front.Credentials) error {
+	ask := func(who front.Credentials) error {
 		deadline := time.Now().Add(patience)
 		select {
 		case turn <- struct{}{}:
-			defer func() { <-turn }()
 		case <-time.After(patience):
 			return context.DeadlineExceeded
 		}
+		endTurn := sync.OnceFunc(func() { <-turn })
+		defer endTurn()
+		defer time.AfterFunc(loginTurnMax, endTurn).Stop()
 		if _, err := logins.await(who, deadline); !errors.Is(err, dispatch.ErrDenied) {
 			return err
 		}
 		return nil
+	}
+	var asking singleflight.Group
+	return func(who front.Credentials) error {
+		_, err, _ := asking.Do(fmt.Sprintf("%q", who), func() (any, error) { return nil, ask(who) })
+		return err
 	}
 }

@@ -4,10 +4,12 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/client"
+	"github.com/harrowgate/tappet/internal/front"
 	"github.com/harrowgate/tappet/internal/net/clusterid"
 	"github.com/harrowgate/tappet/internal/net/tcp/tcptest"
 )
@@ -37,4 +39,29 @@ func TestAProxyAdmitsANewLoginAfterItsFirstNodesHaveGone(t *testing.T) {
 			t.Fatal(v.Text)
 		}
 	}
+}
+
+// B3627. A machine that stands still can spoil a try, but none succeeds if the turn is kept.
+func TestALoginThatWaitsForASilentNodeHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t, new(leaderState), done)
+	for range 10 {
+		asked, gaveUp := make(chan struct{}), make(chan struct{})
+		var isLater atomic.Bool
+		logins := NewLogins(func() client.Options {
+			if !isLater.Swap(true) {
+				close(asked)
+				<-gaveUp
+			}
+			return client.Options{Addrs: []string{leader.Addr().String()}}
+		})
+		defer logins.Close()
+		learn, began := loginLearner(logins), time.Now()
+		go func() { learn(front.Credentials{Username: "app", Secret: "old"}); close(gaveUp) }()
+		<-asked
+		if learn(front.Credentials{Username: "app", Secret: "new"}) == nil && time.Since(began) < front.UsualPatience {
+			return
+		}
+	}
+	t.Error("the right login always had to wait for the other")
 }

@@ -384,7 +384,7 @@ func (c *conn) transmit(out []byte) error {
 // canReply leaves a large reply where it is until the client reads: there it is no copy.
 // A pop's reply never joins a subscriber's backlog, from where it could not be given back.
 func (c *conn) canReply() bool {
-	if c.head == nil || !c.head.done || c.probe == probeSent || c.subscriber.HasBacklog() && (c.subscriber.Behind() > replyBehindMax || c.head.holdsItems()) {
+	if c.head == nil || !c.head.done || c.head == c.heldJob || c.probe == probeSent || c.subscriber.HasBacklog() && (c.subscriber.Behind() > replyBehindMax || c.head.holdsItems()) {
 		return false
 	}
 	if c.head.replyBytes > 0 || c.head.repeats > 0 {

@@ -84,7 +84,7 @@ func (s *Server) greet(guest *lobby.Guest) {
 	var replies []byte
 	if s.config.Users == nil {
 		c.setRights(security.Rights{Role: security.Admin})
-	} else if replies = c.awaitLogin(); c.rights.Role == security.Nobody {
+	} else if replies = c.awaitLogin(guest); c.rights.Role == security.Nobody {
 		if string(replies) != ok { // A lone QUIT is how peers see that this port can be reached.
 			s.dropped.Add(1)
 		}
@@ -127,7 +127,7 @@ func (c *conn) checkWaitForGo() {
 
 // awaitLogin answers a stranger until it has logged in or has had its chance. It returns
 // the replies that it has yet to send, and leaves the input that follows a login in c.in.
-func (c *conn) awaitLogin() (replies []byte) {
+func (c *conn) awaitLogin(guest *lobby.Guest) (replies []byte) {
 	room := make([]byte, strangerBytesMax)
 	for read, taken := 0, 0; c.rights.Role == security.Nobody; {
 		args, n, err := resp.ParseCommand(room[taken:read], nil)
@@ -157,7 +157,7 @@ func (c *conn) awaitLogin() (replies []byte) {
 						return resp.AppendError(replies, errNoAuth)
 					}
 					replies = nil
-					c.loginUnchecked = c.server.config.Plain.LearnLogin(credentials)
+					c.loginUnchecked = c.server.learnLogin(guest, credentials)
 				}
 				replies = cmd.local(c, args, replies)
 			}
@@ -167,6 +167,18 @@ func (c *conn) awaitLogin() (replies []byte) {
 		}
 	}
 	return replies
+}
+
+// learnLogin charges a guest for the question's time, unless another has asked the same. A replaced password may be tried by many at once.
+func (s *Server) learnLogin(guest *lobby.Guest, who Credentials) (err error) {
+	ask := func() { err = s.config.Plain.LearnLogin(who) }
+	if _, isAsked := s.loginsAsked.LoadOrStore(who, nil); isAsked {
+		guest.Await(ask)
+	} else {
+		ask()
+		s.loginsAsked.Delete(who)
+	}
+	return err
 }
 
 func (c *conn) send(replies []byte) (err error) {

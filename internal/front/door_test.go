@@ -25,7 +25,7 @@ func TestTheClusterIsNotAskedAboutAStrangerWhoseConnectionHasEnded(t *testing.T)
 		LearnLogin: func(Credentials) error { asked++; return door.Close() },
 	}})
 	go io.WriteString(stranger, strings.Repeat("AUTH guess\r\n", 100))
-	(&conn{server: r.Server, stream: door, socket: poll.Wrap(door), connLogin: connLogin{credentials: new(Credentials)}}).awaitLogin()
+	(&conn{server: r.Server, stream: door, socket: poll.Wrap(door), connLogin: connLogin{credentials: new(Credentials)}}).awaitLogin(nil)
 	if asked != 1 {
 		t.Errorf("it was asked %d times", asked)
 	}
@@ -121,4 +121,24 @@ func TestLinksLeaveLessRoomForClients(t *testing.T) {
 	r.AddLinks(r.files - 1)
 	r.dial().play("PING -> PONG")
 	r.dial().expect("ERR max number of clients reached", "EOF")
+}
+
+// B3627. A guest that waits within its turn is charged 100 ms, for which all others must then wait.
+func TestStrangersWhoAwaitTheSameAnswerAreNotChargedForThat(t *testing.T) {
+	const strangers = 20
+	var asking atomic.Int64
+	users, answered := new(security.Users), make(chan struct{})
+	defer close(answered)
+	r := newLoneRig(t, Config{Users: func() *security.Users { return users }, Plain: &Plain{
+		Cluster:    func() string { return "" },
+		Trouble:    func() string { return "" },
+		LearnLogin: func(Credentials) error { asking.Add(1); <-answered; return nil },
+	}})
+	for i := range int64(strangers + 2) { // The last two show that the others' turns are over.
+		r.dial().send("AUTH old\r\n")
+		await(t, "it is asked about", func() bool { return asking.Load() > i })
+	}
+	if spent := r.config.Lobby.TakeSpent(); spent >= strangers*100*time.Millisecond {
+		t.Errorf("they were charged %v", spent)
+	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// lastJobTime is how long the drain lasts after any job was taken. Celery and Sidekiq do the work on other connections.
 	lastJobTime = time.Second
-	// drainTimeMax bounds the drain, and the age of a job that is waited for.
+	// drainTimeMax bounds the wait for workers, and the age of a job that is waited for.
 	drainTimeMax = 5 * time.Second
 )
 
@@ -26,13 +26,14 @@ type draining struct {
 	poppedAt atomicTime // A blocking pop last took a job then.
 }
 
-// Drain returns a context for Serve. That ends after the given one, once the workers of job queues have finished their jobs.
+// Drain returns a context for Serve. That ends after the given one, once the workers of job queues have finished their jobs,
+// and load balancers have noticed.
 func (s *Server) Drain(ctx context.Context) context.Context {
 	drained, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		defer stop()
 		s.draining.hasBegun.Store(true)
-		for end := time.Now().Add(drainTimeMax); s.recallWorkers() && time.Now().Before(end); {
+		for end := time.Now().Add(drainTimeMax); s.recallWorkers() && time.Now().Before(end) || s.checkers.areAwaited(s.Now()); {
 			time.Sleep(tickStopping)
 		}
 	})
@@ -56,10 +57,11 @@ func (s *Server) recallWorkers() (areBusy bool) {
 	return areBusy || isWithin(lastJobTime, s.draining.poppedAt.get())
 }
 
-// isDrained reports whether the call is a pop that the drain turns away. One that has come together with a write is not, since that would fail its pipeline.
-func (k *call) isDrained() bool {
-	return k.awaitsItem && (k.cameAlone || !k.conn.pipelineWrote) && k.conn.server.draining.hasBegun.Load()
-}
+// asksForJob reports whether the call is a pop that may be a worker's. One that has come together with a write is not, and to put it off would fail its pipeline.
+func (k *call) asksForJob() bool { return k.awaitsItem && (k.cameAlone || !k.conn.pipelineWrote) }
+
+// isDrained reports whether the drain turns the call away.
+func (k *call) isDrained() bool { return k.asksForJob() && k.conn.server.draining.hasBegun.Load() }
 
 func (k *call) tookItem() bool {
 	if k.Outcome != group.Done || k.Reply.Len() == 0 {
@@ -71,6 +73,7 @@ func (k *call) tookItem() bool {
 
 // noteJob is for a wait that has been answered. Pops that the drain cannot turn away must not keep it going.
 func (c *conn) noteJob(k *call) {
+	c.holdJob(k)
 	switch d := &c.server.draining; {
 	case !k.awaitsItem:
 	case k.tookItem() && (k.isDrained() || !d.hasBegun.Load()):

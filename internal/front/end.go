@@ -194,7 +194,7 @@ func (c *conn) endWithout(k *call) {
 	if isDraining && k.WaitsForItem() && c.subscriber == nil {
 		c.end(askedForJob)
 		c.silentUntil = k.due - k.patience + UsualPatience
-		c.after(min(c.silentUntil-c.loop.now, drainTimeMax), func() { c.loop.enqueue(c) })
+		c.after(min(c.silentUntil-c.loop.now, checksToFail*checkGapMax), func() { c.loop.enqueue(c) })
 	} else {
 		c.end(sentAway)
 	}

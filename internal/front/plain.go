@@ -38,6 +38,8 @@ type Plain struct {
 	Warn func([]patience.Warning)
 	// Reach, if set, says how many of those answer. It must not block, and says something new only 0.5 s after it has been asked.
 	Reach func() patience.Reach
+	// AskForLull, if set, calls the Lull of the other nodes' plain addresses, and returns by the context's deadline.
+	AskForLull func(context.Context)
 	// Tallying is nil at a proxy.
 	Tallying *Tallying
 
@@ -129,10 +131,12 @@ func (s *Server) mode() string {
 
 // runPlain runs a command that a plain address treats in its own way, and reports whether it was one.
 func (c *conn) runPlain(cmd *row) bool {
-	var why string
-	switch {
+	why, isFirst := "", !c.hasSpoken
+	switch c.hasSpoken = !isFirst || cmd.Name != "auth"; {
 	case cmd.Name == "ping" && c.database == 0: // No health check selects another, and Celery exits if it gets an error.
-		why = c.server.config.Plain.Trouble()
+		if why = c.server.config.Plain.Trouble(); why == "" && isFirst && len(c.following()) == 0 && c.failsCheck() {
+			return true
+		}
 	case cmd.Name == "cluster|scan" || cmd.Name == "cluster|countkeys": // The Go client sends these, and so does a proxy on a detour.
 	case strings.HasSuffix(cmd.Name, "keysinslot") || cmd.Name == "cluster|topics" || cmd.Name == "cluster|feeds":
 	case strings.HasPrefix(cmd.Name, "cluster"):

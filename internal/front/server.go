@@ -14,6 +14,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,9 +112,12 @@ type Server struct {
 	large       largeWindow
 	laggards    laggards
 	latestLogin atomic.Pointer[Credentials]
+	loginsAsked sync.Map               // See learnLogin.
 	turnsAway   atomic.Pointer[string] // See TurnAway.
 	scripts     scriptCache
 	draining    draining
+	checkers    checkers
+	lullEnds    atomicTime
 	warned      nameSet // These reasons have been logged in this tick.
 
 	waitsMu       sync.Mutex
@@ -163,6 +167,7 @@ func New(config Config) *Server {
 	}
 	s.memory = process.NewAddress(config.Pollers.Wake)
 	s.clients.all, s.laggards.ticksLeft = map[origin]*client{}, map[origin]int{}
+	s.checkers.all = map[netip.Prefix]checker{}
 	s.large.lanes, s.large.lines = map[placement.GroupID]lane{}, map[lineKey]*line{}
 	for i, poller := range config.Pollers {
 		s.loops = append(s.loops, newLoop(s, i, poller))
@@ -184,16 +189,21 @@ func (s *Server) Attach(store Store, view func() *placement.View) {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, stop := context.WithCancel(ctx)
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	s.tasks, s.addr = ctx, listener.Addr().String()
+	s.tasks, s.addr = serving, listener.Addr().String()
 	defer listener.Close()
 
 	widenFileTable(s.config.ConnectionsMax - 1)
-	running.Go(func() { s.keepTime(ctx) })
-	return s.config.Lobby.Serve(ctx, lobby.Port{
-		Listener: listener, Greet: s.greet, Patience: patienceTicks * s.config.tick, Open: s.config.Users == nil && s.config.TLS == nil,
-	})
+	running.Go(func() { s.keepTime(serving) })
+	port := lobby.Port{Listener: listener, Greet: s.greet, Patience: patienceTicks * s.config.tick, Open: s.config.Users == nil && s.config.TLS == nil}
+	if s.isPlain() {
+		port.Grace = loginGrace
+		defer s.beginLull()
+	} else {
+		context.AfterFunc(ctx, stop)
+	}
+	return s.config.Lobby.Serve(ctx, port)
 }
 
 // Stats are totals since the start, except for Connections.

@@ -11,6 +11,9 @@ import (
 
 // Once its loop is stopping, a plain address looks for a good moment to end each connection, and settles for a worse one as time passes. See spec/ends.md.
 const (
+	// Before that, each client that is logging in has until so long after its arrival. A load balancer sends a refused connection elsewhere, but not an accepted one.
+	loginGrace = time.Second
+
 	// At first, a connection in a numbered database must have been quiet, or be about to run a script. Sidekiq takes
 	// each scheduled job with a script, and loses it if it is cut off before it has queued that.
 	quietTime, quietTicks = 300 * time.Millisecond, int(750 * time.Millisecond / tickStopping)
@@ -35,6 +38,8 @@ type connStop struct {
 	silentUntil time.Duration // See askedForJob.
 	heldFrom    time.Duration // The client has been waiting since then for replies that are held, or it is 0.
 	cameWhole   bool          // Its latest input came after a pause, and in one piece.
+	hasSpoken   bool          // It has sent something else than a login.
+	heldJob     *call         // The reply to this waits for the end of a lull.
 }
 
 // finishAtRest takes no more commands if the loop is stopping, and this is such a moment.
@@ -43,7 +48,8 @@ func (c *conn) finishAtRest() {
 	if !l.stopping || c.phase != serving {
 		return
 	}
-	isQuiet := c.database == 0 || l.ticks >= quietTicks || c.head == nil && l.now-c.rule.WaitsSince(c.heardAt) >= quietTime
+	mayBeWorker := c.database != 0 || !c.wrote && l.now-c.openedAt < quietTime // A new connection may be about to select a database.
+	isQuiet := !mayBeWorker || l.ticks >= quietTicks || c.head == nil && l.now-c.rule.WaitsSince(max(c.heardAt, c.openedAt)) >= quietTime
 	switch blocks := c.waits() || c.parked != nil && c.parked.call.MayWait(); {
 	case c.mayResendWrites():
 		if blocks || isQuiet || c.refusing {

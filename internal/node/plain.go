@@ -19,13 +19,14 @@ import (
 func (n *node) newPlain(config front.Config, ports *ports) (*forward.Server, error) {
 	config.Plain = &front.Plain{
 		Cluster: n.clusterID, Trouble: n.plainTrouble, Patience: n.config.Patience,
-		Warn: n.member.Warn, Reach: n.member.Reach,
+		Warn: n.member.Warn, Reach: n.member.Reach, AskForLull: n.member.AskForLull,
 		Tallying: &front.Tallying{Book: tally.NewBook(rand.Uint64(), new(sync.Mutex)), Node: n.tallyingID, Ask: n.member.AskRivals},
 	}
 	config.Beside, config.Keys = n.server, nil
 	s, err := forward.New(config, n.cpus.clientLoops(), forward.NewLogins(func() client.Options { return n.forwarding(ports) }))
 	if err == nil {
 		n.member.AcceptWarnings(s.HearWarnings)
+		n.member.AcceptLulls(s.Lull)
 		n.member.AcceptQuestions(s.Vouch)
 	}
 	return s, err

@@ -22,3 +22,4 @@ A lone wait is also still hung up on if its own outcome is unknown, or if only p
 
 **Test.** `forward.TestAWaitThatComesAloneBehindAWriteIsNotHungUpOn` failed without the fix.
 `TestADrainLastsUntilItsWorkerAsksForTheNextJob` and `TestAStoppingProxyLetsAWorkerFinishItsJobAndGivesItNoOther` required the hang-up, which is this bug. They now require `LOADING` and then the end of the connection.
+`open.TestStopRepeatsAWriteBeforeAWait` is the script, with its 17 shapes of pipeline.

@@ -65,7 +65,8 @@ func (g *Guest) visit(ctx context.Context, p Port) {
 		}
 	}
 	defer dismiss()
-	defer context.AfterFunc(ctx, dismiss)()
+	graceEnds := time.Now().Add(p.Grace)
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Until(graceEnds), dismiss) })()
 	g.SetDeadline(time.Now().Add(p.Patience))
 	_ = g.awaitInput() // the greeting's first Read fails likewise
 
@@ -155,6 +156,13 @@ func (g *Guest) Write(p []byte) (sent int, _ error) {
 			return sent, err
 		}
 	}
+}
+
+// Await is for a wait that costs nothing, and so needs no turn.
+func (g *Guest) Await(wait func()) {
+	g.endTurn()
+	wait()
+	_ = g.takeTurn() // the next Read or Write fails likewise
 }
 
 // Close may be called from any goroutine.

@@ -81,11 +81,13 @@ type Port struct {
 	Greet func(*Guest)
 	// Patience sets the first deadline of each connection, and bounds its wait for a first turn.
 	Patience time.Duration
+	// Grace is for how long after its arrival a guest may go on logging in, although the port has closed.
+	Grace time.Duration
 	// Open has everyone admitted on arrival, as there is nothing to prove.
 	Open bool
 }
 
-// Serve accepts connections until ctx ends. It then closes the port's guests, and waits for every Greet to return.
+// Serve accepts connections until ctx ends. It then closes each of the port's guests that has had its grace, and waits for every Greet to return.
 func (l *Lobby) Serve(ctx context.Context, p Port) error {
 	var greetings sync.WaitGroup
 	defer greetings.Wait()

@@ -130,3 +130,27 @@ func TestRushEndsSlowly(t *testing.T) {
 	known.Sometimes(t, 3603, showed)
 	play(t, "rush-ends-slowly")
 }
+
+// B3422.
+func TestStopRepeatsAWriteBeforeAWait(t *testing.T) {
+	beginReported(t)
+	play(t, "stop-repeats-a-write-before-a-wait")
+}
+
+// B3623.
+func TestAStoppedNodeLosesAJobElsewhere(t *testing.T) {
+	beginReported(t)
+	play(t, "a-stop-elsewhere-loses-a-job")
+}
+
+func TestAStoppedProxyLosesAJobElsewhere(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3801, showed)
+	play(t, "a-stop-elsewhere-loses-a-job", "PROXIES=1")
+}
+
+func TestATimeoutRefusesEarlierWrites(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3800, showed)
+	play(t, "a-timeout-refuses-earlier-writes")
+}
