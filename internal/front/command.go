@@ -240,7 +240,7 @@ func (c *conn) submit(k *call, keys int) {
 		k.bytes = k.SourceBytes() // The forwarder sends a copy of them.
 	}
 	switch {
-	case c.needsPreparing(&k.Batch, keys):
+	case needsPreparing(&k.Batch, keys):
 		c.prepare(k, keys)
 	case k.Stateless():
 		text, _ := k.appendStateless(c.loop.out[:0], &k.Batch, nil) // It is no larger than the commands.

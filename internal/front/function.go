@@ -36,19 +36,6 @@ func init() {
 
 func (t task) groups() survey.Groups { return survey.Groups{Host: surveyHost{t}} }
 
-// findSlot gives a batch that names no key the slot of the first key that its functions use. It reports false if it could not tell in time.
-// It asks for the catalog at every call, so that all addresses send the copies of a call to one slot.
-func (t task) findSlot(b *command.Batch) bool {
-	catalog, err := t.lastCatalog.Refresh(t.groups(), b.Slot)
-	if err != nil {
-		return reply.RefusalOf(err.Error()) == reply.Final // The call will be refused too, and told why.
-	}
-	return interpreter.run(func() {
-		var runner command.Runner
-		runner.FindSlot(b, catalog, t.config.AgreedTime())
-	})
-}
-
 // changeLibraries makes no edit for a client that has given up, since that may have made a later change elsewhere.
 // An edit counts only if the catalog is still the one that it was given, so no pause after this check can undo such a change.
 func (t task) changeLibraries(edit func(*command.Catalog) error) error {

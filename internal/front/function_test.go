@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/format"
@@ -69,4 +70,55 @@ func TestNoLibraryIsLoadedForAClientThatHasGivenUp(t *testing.T) {
 	u.play("FUNCTION LIST -> []")
 	u.send(load)
 	u.expect(`"app"`)
+}
+
+// loadAppend deploys a function that runs some code, and then appends to the key k.
+func (u user) loadAppend(first string) {
+	u.t.Helper()
+	u.send(encode("FUNCTION", "LOAD", "REPLACE", "#!lua name=app\nredis.register_function('add', function() "+first+" return redis.call('append', 'k', '+') end)"))
+	u.expect(`"app"`)
+}
+
+// oneCatalogThatServes also says OK to whatever a cluster address relays.
+type oneCatalogThatServes struct{ oneCatalog }
+
+func (*oneCatalogThatServes) Forward(requests []*group.Request) {
+	for _, req := range requests {
+		req.Reply.OK()
+		req.Answer(group.Done, 0)
+	}
+}
+
+// B3823.
+func TestAFunctionThatDeclaresNoKeysPassesNoCommandThatWasTurnedAway(t *testing.T) {
+	t.Parallel()
+	cluster := &oneCatalogThatServes{oneCatalog{state: kv.New(), before: func() {}}}
+	r := newRig(t, Config{NewRelay: func(func()) Relay { return cluster }})
+	u := r.dial()
+	u.loadAppend("")
+	r.busyOnce()
+	u.send("SET k first\r\nFCALL add 0\r\n")
+	u.expect("TRYAGAIN…", "TRYAGAIN…")
+}
+
+// B3821. A copy of a write is known only in the slot of its original.
+func TestAForwarderSendsAFunctionThatDeclaresNoKeysToOneSlotWhateverItsCode(t *testing.T) {
+	t.Parallel()
+	cluster := &oneCatalog{state: kv.New(), before: func() {}}
+	r := newLoneRig(t, Config{Plain: &Plain{Cluster: func() string { return "test" }, Trouble: func() string { return "" }, Forward: cluster.Ask}})
+	forwarded := make(chan *group.Request, 1)
+	r.setIntercept(func(req *group.Request) bool { forwarded <- req; return true })
+	u := r.dial()
+	slotOfCall := func(first string) uint16 {
+		u.loadAppend(first)
+		u.send("FCALL add 0\r\n")
+		req := nextOf(t, forwarded, "add")
+		slot := req.Slot
+		r.sayOK(req)
+		u.expect("OK")
+		return slot
+	}
+	if before, after := slotOfCall(""), slotOfCall("redis.call('get', 'open')"); before != after {
+		t.Errorf("it went to slot %d before the deploy, and to %d after it", before, after)
+	}
 }

@@ -145,7 +145,7 @@ func (t task) timeForStep() time.Duration {
 	if t.flushes && t.isAbandoned() {
 		return 0
 	}
-	return t.stepTime
+	return t.call.patience
 }
 
 // isAbandoned has the loop ask the kernel, since after a pause of the process the loop may not have heard yet.

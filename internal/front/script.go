@@ -140,19 +140,13 @@ func (c core) run(work func()) bool {
 func isUncompiled(s command.Script) bool { return !s.Compiled() }
 
 // needsPreparing reports whether a batch that names so many keys has work to do that would hold up the loop.
-func (c *conn) needsPreparing(b *command.Batch, keys int) bool {
-	return b.Flags()&command.Scripted != 0 && (keys == 0 && (!b.CallsFunctions() || c.seeksSlot(b)) || b.Stateless() || slices.ContainsFunc(b.Scripts(), isUncompiled))
-}
-
-// seeksSlot reports whether it is the functions of a batch that names no key that decide its slot. A numbered database has only one.
-// A cluster address cannot relay a transaction.
-func (c *conn) seeksSlot(b *command.Batch) bool {
-	return b.CallsFunctions() && b.OnlyScriptsUseData() && b.Database() == 0 && (c.server.isPlain() || c.loop.relay != nil && !b.Transaction)
+func needsPreparing(b *command.Batch, keys int) bool {
+	return b.Flags()&command.Scripted != 0 && (keys == 0 && !b.CallsFunctions() || b.Stateless() || slices.ContainsFunc(b.Scripts(), isUncompiled))
 }
 
 // prepare compiles a call's scripts on a goroutine, while the connection runs nothing else. Scripts that declare no keys run
 // there too. If one then uses a key after all, it has done nothing yet, and starts again in that key's slot.
-// One that has only drawn a random number starts again in any slot, and so does a function that has used no key.
+// One that has only drawn a random number starts again in any slot.
 func (c *conn) prepare(k *call, keys int) {
 	k.alone, k.bytes = true, k.SourceBytes()
 	c.push(k)
@@ -160,8 +154,6 @@ func (c *conn) prepare(k *call, keys int) {
 	if member := c.server.member.Load(); member != nil && keys == 0 && batch.Database() == 0 {
 		batch.Slot = slotLedHere(member.view())
 	}
-	seeks, asker := keys == 0 && c.seeksSlot(&batch), c.newTask(k)
-	asker.stepTime = min(c.patience(&batch), longPatience)
 	go func() {
 		ready := !slices.ContainsFunc(batch.Scripts(), isUncompiled) || mayCompile && compilerFor(&batch).run(func() {
 			for _, s := range batch.Scripts() {
@@ -169,21 +161,17 @@ func (c *conn) prepare(k *call, keys int) {
 			}
 		})
 		var text []byte
-		hadRoom, relays := true, false
+		hadRoom := true
 		run := func() { text, hadRoom = k.appendStateless(nil, &batch, k) }
 		switch {
 		case ready && batch.Stateless():
 			ready = describer.run(run)
-		case ready && seeks:
-			here := batch.Slot
-			ready, keys = asker.findSlot(&batch), 1
-			relays = batch.Slot != here && !asker.isPlain()
 		case ready && keys == 0 && batch.OnlyScriptsUseData() && !batch.CallsFunctions():
 			ready = interpreter.run(run)
 			keys = 1
 		}
 		c.loop.post(func(in *inbox) {
-			in.prepared = append(in.prepared, preparation{k, ready && hadRoom, text, batch.Slot, keys, relays})
+			in.prepared = append(in.prepared, preparation{k, ready && hadRoom, text, batch.Slot, keys})
 		})
 	}()
 }
@@ -195,14 +183,11 @@ type preparation struct {
 	text  []byte // This is the whole reply, if the store has no part in it.
 	slot  uint16
 	keys  int
-	// relays is for a function at a cluster address. After a MOVED, some clients would send a call with no key to another node at random.
-	relays bool
 }
 
 func (p preparation) finish() {
 	k, c := p.call, p.call.conn
 	k.alone, k.Slot, k.text = k.watch == getsTicket, p.slot, p.text
-	k.relayed = k.relayed || p.relays
 	for _, s := range k.Scripts() {
 		c.server.scripts.reweigh(s)
 	}

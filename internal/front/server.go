@@ -22,7 +22,6 @@ import (
 	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/front/budget"
 	"github.com/harrowgate/tappet/internal/front/survey"
-	"github.com/harrowgate/tappet/internal/libraries"
 	"github.com/harrowgate/tappet/internal/net/auditlog"
 	"github.com/harrowgate/tappet/internal/net/lobby"
 	"github.com/harrowgate/tappet/internal/net/poll"
@@ -104,7 +103,6 @@ type Server struct {
 	blocked     atomic.Int64 // of those, the ones whose commands may be blocked
 	wasWell     atomic.Bool  // see awaitsPeers
 	surveys     survey.Shared
-	lastCatalog libraries.Copy
 
 	memory      *budget.Address
 	clients     clients

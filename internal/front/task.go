@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/harrowgate/tappet/internal/core/reply"
 	"github.com/harrowgate/tappet/internal/front/survey"
@@ -31,15 +30,7 @@ type task struct {
 	version   resp.Version
 	cameRound bool // See Sender.
 	flushes   bool
-	stepTime  time.Duration
 	call      *call // It is only for learning whether the client still waits.
-}
-
-func (c *conn) newTask(k *call) task {
-	return task{
-		Server: c.server, session: c.session, credentials: c.credentials, login: c.login, standing: c.standing, actor: c.actor(), version: c.version,
-		cameRound: c.isFromNode(), call: k,
-	}
 }
 
 func (c *conn) spawn(cmd *row, args [][]byte) {
@@ -50,8 +41,10 @@ func (c *conn) spawn(cmd *row, args [][]byte) {
 		c.push(k)
 		return
 	}
-	t := c.newTask(k)
-	t.flushes, t.stepTime = flushes(cmd), k.patience
+	t := task{
+		Server: c.server, session: c.session, credentials: c.credentials, login: c.login, standing: c.standing, actor: c.actor(), version: c.version,
+		cameRound: c.isFromNode(), flushes: flushes(cmd), call: k,
+	}
 	c.sentWrite = c.sentWrite || t.flushes
 	args = slices.Clone(args)
 	k.alone, k.isTask = true, true

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,25 +78,6 @@ func Read(g Groups) (command.Catalog, error) {
 		return command.Catalog{}, err
 	}
 	return command.DecodeCatalog(string(first.Catalog))
-}
-
-// A Copy is the catalog that an address has seen last. It may be used side by side, and the zero value is ready.
-type Copy struct{ last atomic.Pointer[string] }
-
-// Refresh returns the catalog of a slot's group, which may be staged. It fetches the code only if that has changed.
-func (c *Copy) Refresh(g Groups, slot uint16) (string, error) {
-	slots := placement.SlotRange{First: slot, Last: slot}
-	held, err := g.Ask(stepOf(slots, command.ShowCatalog, "id"))
-	if last := c.last.Load(); err == nil && last != nil && command.IDOf(*last) == held.id() {
-		return *last, nil
-	} else if err == nil {
-		held, err = g.Ask(stepOf(slots, command.ShowCatalog, "whole"))
-	}
-	catalog := string(held.Catalog)
-	if err == nil {
-		c.last.Store(&catalog)
-	}
-	return catalog, err
 }
 
 // Change returns once the result of an edit has taken effect, or else the edit's error. It may call that several times.

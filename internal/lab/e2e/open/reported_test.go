@@ -77,9 +77,9 @@ func TestBranchNotTakenFailsScript(t *testing.T) {
 	play(t, "branch-not-taken-fails-script")
 }
 
-// B3090.
 func TestKeylessFunctionBorrows(t *testing.T) {
 	beginReported(t)
+	known.Sometimes(t, 3090, showed)
 	play(t, "keyless-function-borrows")
 }
 

@@ -275,29 +275,3 @@ func flatten(v resp.Value) string {
 	}
 	return strings.Join(words, " ")
 }
-
-// B3090.
-func TestAFunctionThatDeclaresNoKeysRunsWhereItsFirstIs(t *testing.T) {
-	t.Parallel()
-	ctx, c := t.Context(), e2e.StartSteadyCluster(t, lab.Config{Nodes: 3, Groups: 6, Plain: true})
-	proxy, err := c.StartProxy(ctx)
-	e2e.NoError(t, err)
-	defer proxy.Stop()
-	viaProxy, addrs := plainClient(t, proxy.Addr, 0), []string{proxy.Addr}
-	for _, n := range c.Nodes {
-		addrs = append(addrs, n.Addr, n.Plain)
-	}
-	for version, key := range e2e.KeysOfGroups(3) {
-		for field := range 5 { // That is too much to lend.
-			e2e.NoError(t, viaProxy.HSet(ctx, key, field, strings.Repeat("x", 900<<10)).Err())
-		}
-		source := fmt.Sprintf(`#!lua name=board
-			redis.register_function('score', function() local n = redis.call('hincrby', %q, 'n', 1) redis.call('publish', 'scores', n) return n end)`, key)
-		e2e.NoError(t, viaProxy.FunctionLoadReplace(ctx, source).Err())
-		for i, addr := range addrs {
-			if got, err := plainClient(t, addr, 0).FCall(ctx, "score", nil).Int(); got != i+1 {
-				t.Fatalf("version %d gave %d at address %d: %v", version, got, i, err)
-			}
-		}
-	}
-}
