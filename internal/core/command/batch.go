@@ -62,15 +62,13 @@ type Batch struct {
 	loadedBytes int   // See CountLoaded.
 	flags       Flags // Those of all the rows together.
 	begun       bool  // It has been run before.
-
-	assumedCatalog string // See Runner.FindSlot.
-	toBeFetched    bool   // Its reply will reach its sender only through its retry record.
-	leftTrail      bool   // See RecordsOnlyTrails.
-	isCounted      bool   // It is the repeat of a pop that could have been withdrawn.
-	judgment       judgment
-	blocks         bool // One of the commands asks to block.
-	pops           bool // One is a pop.
-	rows           []*Row
+	toBeFetched bool  // Its reply will reach its sender only through its retry record.
+	leftTrail   bool  // See RecordsOnlyTrails.
+	isCounted   bool  // It is the repeat of a pop that could have been withdrawn.
+	judgment    judgment
+	blocks      bool // One of the commands asks to block.
+	pops        bool // One is a pop.
+	rows        []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
 	args []byte

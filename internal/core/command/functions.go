@@ -51,7 +51,7 @@ func (r *Row) CallsFunction() bool {
 	return r.Flags&Scripted != 0 && strings.HasPrefix(r.Name, "fcall")
 }
 
-// CallsFunctions reports whether the batch does. Only a group can answer it then, since no other knows that its catalog is current.
+// CallsFunctions reports whether the batch does. Only a group can run it then, since no other has the catalog.
 func (b *Batch) CallsFunctions() bool { return slices.ContainsFunc(b.rows, (*Row).CallsFunction) }
 
 func fcall(c *Call, args [][]byte) error {
@@ -85,14 +85,6 @@ func (c *Call) awaitsRelease() bool {
 
 // IsRelease reports whether the lock is that of a staged catalog.
 func (x *Runner) IsRelease(l *Lock) bool { return l != nil && l == x.call.loans.release }
-
-// Catalog returns that of the group, or the one that Runner.FindSlot was given.
-func (c *Call) Catalog() string {
-	if c.state == nil && c.draft == nil {
-		return c.Batch.assumedCatalog
-	}
-	return c.Tx.Catalog()
-}
 
 // Catalog returns that of the group in which the script runs.
 func (e *Eval) Catalog() string { return e.call.Catalog() }

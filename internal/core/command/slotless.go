@@ -13,7 +13,7 @@ func (x *Runner) RunStateless(b *Batch, now time.Time, r *Reply) {
 	}
 	if r.Err == NeedsSlot && b.Writes() && (b.seed != 0 || x.call.told) {
 		b.Slot = slot
-		x.FindSlot(b, "", now)
+		x.findSlot(b)
 	}
 }
 
@@ -22,21 +22,24 @@ func (x *Runner) runWithoutStore(b *Batch, now time.Time, r *Reply) {
 	x.run(r)
 }
 
-// fixedTime is the TIME for a write whose slot is being found, and so decides its draws too. The slot must depend on nothing
-// but the request and its code, since a copy that a client has resent is known only in the slot of the original.
-var fixedTime = time.Unix(2e9, 0)
+// fixedTimes are the TIMEs for a write whose slot is being found, and so decide its draws too. The slot must depend on nothing
+// but the request, since a copy that a client has resent is known only in the slot of the original.
+// One is after the present and one before it, since a script may use no key until some time, or none after a deadline.
+var fixedTimes = []time.Time{time.Unix(2e9, 0), time.Unix(1e9, 0)}
 
-// FindSlot gives a batch that names no key the Slot of the first key that it uses, if its functions are those of the catalog.
-// The slot's group has the last word on the code, the time and the draws, and borrows whatever other keys those lead to.
-func (x *Runner) FindSlot(b *Batch, catalog string, now time.Time) {
-	trial := *b
-	if trial.seed, trial.assumedCatalog = 0, Released(catalog); b.Policy != nil {
-		unheard := *b.Policy // The group will report what is refused.
-		unheard.Witness, trial.Policy = nil, &unheard
+// findSlot gives a write that names no key the Slot of the first key that it uses at a fixed time, if it uses any.
+// The slot's group has the last word on the time and the draws, and borrows whatever other keys those lead to.
+func (x *Runner) findSlot(b *Batch) {
+	for _, now := range fixedTimes {
+		trial := *b
+		if trial.seed = 0; b.Policy != nil {
+			unheard := *b.Policy // The group will report what is refused.
+			unheard.Witness, trial.Policy = nil, &unheard
+		}
+		var r Reply
+		if x.runWithoutStore(&trial, now, &r); r.Err == NeedsSlot {
+			b.Slot = trial.Slot
+			return
+		}
 	}
-	if b.Writes() {
-		now = fixedTime
-	}
-	x.runWithoutStore(&trial, now, new(Reply))
-	b.Slot = trial.Slot
 }
