@@ -5,7 +5,7 @@ import "time"
 // A blocked request that is woken goes before any later one. If it must first borrow a key or wait for one, it claims the keys
 // that it has waited for. A claim is only in its leader's memory, and only fairness rests on it.
 
-// GiveWayMax is how long a claim keeps every request from a key, and how long after its arrival a request that takes nothing still waits for one.
+// GiveWayMax is how long a claim lasts, and how long after its arrival a request still waits for one.
 const GiveWayMax = 500 * time.Millisecond
 
 // Claim keeps the batches that give way from a key, until the lock is given to Unclaim. Like a gate, it is older than any batch.
@@ -17,24 +17,10 @@ func (x *Runner) Claim(key string) *Lock {
 	return x.call.claims[key]
 }
 
-// ClaimNarrowly is Claim for a lock that stops only Lends. The leader must keep others from taking from the key.
-func (x *Runner) ClaimNarrowly(key string) *Lock {
-	claim := x.Claim(key)
-	claim.narrow = true
-	return claim
-}
-
 // Claimed reports whether the key has a claim that has not ended.
-func (x *Runner) Claimed(key string) bool { return x.ClaimOf(key) != nil }
-
-// ClaimOf returns that claim, or nil.
-func (x *Runner) ClaimOf(key string) *Lock { return x.call.openClaim(key) }
-
-func (l *lending) openClaim(key string) *Lock {
-	if claim := l.claims[key]; claim != nil && !claim.Ended() {
-		return claim
-	}
-	return nil
+func (x *Runner) Claimed(key string) bool {
+	claim := x.call.claims[key]
+	return claim != nil && !claim.Ended()
 }
 
 // Unclaim ends a claim at a log time.
@@ -56,7 +42,7 @@ func (l *lending) forgetClaims(now time.Duration) {
 
 // claimOn returns the claim for which the batch must wait before it uses a key, or nil.
 func (c *Call) claimOn(key []byte) *Lock {
-	if claim := c.claims[string(key)]; claim != nil && !claim.narrow && c.Batch.GivesWay && (!claim.Ended() || c.draft == nil) {
+	if claim := c.claims[string(key)]; claim != nil && c.Batch.GivesWay && (!claim.Ended() || c.draft == nil) {
 		return claim
 	}
 	return nil

@@ -163,9 +163,6 @@ func (c *Call) oldestLock(wanted *loan, mindsGates bool) (oldest *Lock) {
 		if claim := c.claimOn(k.key); claim != nil && wanted.age.givesWay(c.wall) {
 			return claim
 		}
-		if claim := c.openClaim(string(k.key)); claim != nil && mindsGates && wanted.age < wokenAge { // Its borrower may take from the key.
-			return claim
-		}
 		if l := c.loans.byKey[string(k.key)]; c.binds(l) && (oldest == nil || l.age < oldest.age) {
 			oldest = &l.Lock
 		}

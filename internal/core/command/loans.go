@@ -23,11 +23,7 @@ type Lock struct {
 	pace  pace
 
 	brakes bool
-	narrow bool // See Runner.ClaimNarrowly.
 }
-
-// Borrower returns the home of a loan, and 0 for any other lock.
-func (l *Lock) Borrower() placement.GroupID { return l.borrower }
 
 // A pace is how long the latest loans of a key took, if they came one right after another.
 type pace struct {

@@ -29,34 +29,16 @@ func (g *Group) keepPlace(w *waiter) {
 	if !slices.ContainsFunc(w.lines, func(l *line) bool { return slices.Contains(l.foremost(), w) }) {
 		return
 	}
-	room.running = nil
-	room.beginAbsence(w, &absence{commands: string(req.Encoded())}, now)
-}
-
-// keepsTurn is for a request that gives up its claim. If its try has ended for want of another group, the claim waits for the next try.
-func (g *Group) keepsTurn(req *Request) bool {
-	room, c := &g.reign.blocked, req.claim
-	if req.Outcome != Contended || !req.Blocking.InTries || len(c.keys) == 0 {
-		return false
+	if room.absent == nil {
+		room.absent = map[string][]*waiter{}
 	}
-	w := room.admit(c.waiter.since, c.waiter.borrows)
-	for _, l := range c.waiter.lines {
-		room.lineFor(l.lineID).add(w)
-	}
-	room.beginAbsence(w, &absence{string(req.Encoded()), c}, g.host.Now())
-	return true
-}
-
-func (r *waitingRoom) beginAbsence(w *waiter, a *absence, now time.Duration) {
-	if r.absent == nil {
-		r.absent = map[string][]*waiter{}
-	}
-	w.request, w.absence, r.absent[a.commands] = nil, a, append(r.absent[a.commands], w)
+	w.request, w.absence = nil, &absence{commands: string(req.Encoded())}
+	room.running, room.absent[w.absence.commands] = nil, append(room.absent[w.absence.commands], w)
 	for _, l := range w.lines {
 		l.calm()
 	}
 	w.until = now + command.GiveWayMax
-	r.postpone(w, now)
+	room.postpone(w, now)
 }
 
 // awaitsItsTurn reports whether a waiter whose try has run out is to stay in line for now. If it ran while
@@ -76,7 +58,7 @@ func (g *Group) isBehindClaim(w *waiter) bool {
 // standIn takes the place of running an absent waiter. It claims its keys only once.
 func (g *Group) standIn(w *waiter) {
 	if w.absence.claim == nil && g.host.Now() < w.until {
-		if w.absence.claim = g.claim(w, 0); len(w.absence.claim.keys) > 0 {
+		if w.absence.claim = g.claim(w); len(w.absence.claim.keys) > 0 {
 			return
 		}
 	}

@@ -107,7 +107,7 @@ func (g *Group) rerun(w *waiter) bool {
 	blocked.running, req.wasHeld = w, false
 	g.run(req)
 	if req.Writes() && (req.wasHeld || req.attempt != nil && req.attempt.inNoQueue()) {
-		req.claim = g.claim(w, g.awaitedBy(req))
+		req.claim = g.claim(w)
 	} else if g.reign != nil {
 		g.keepPlace(w)
 	}

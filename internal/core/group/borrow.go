@@ -7,7 +7,6 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/membership"
-	"github.com/harrowgate/tappet/internal/core/placement"
 	"github.com/harrowgate/tappet/internal/wire"
 )
 
@@ -70,12 +69,10 @@ type borrower struct {
 	borrowedBytes int
 	outcomes      []*delivery   // They are in order of stamp.
 	unsent        int           // So many of the last have yet to be committed.
-	claims        []*claim      // Some may have ended.
+	claims        []*claim      // They are in the order in which they lapse.
 	retryAt       time.Duration // A declined attempt starts again then, unless this is 0.
 	judgeAt       time.Duration // A request that lingers must give up then, unless this is 0.
 	inTouchAt     int           // The latest tick in which the leader was seen to reach a majority.
-
-	silentSince map[placement.GroupID]time.Duration // No letter has come from these groups since a claim began to wait for them.
 }
 
 func (g *Group) nextAttempt() command.Attempt {

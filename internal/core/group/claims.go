@@ -1,27 +1,16 @@
 package group
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
-	"github.com/harrowgate/tappet/internal/core/kv"
-	"github.com/harrowgate/tappet/internal/core/placement"
 )
 
-// turnMax is how long a woken request keeps its turn while it waits for another group. That group has by then
-// had time for a failover. If it is still silent it is out of service, and must not stop a queue in this one.
-const turnMax = 4500 * time.Millisecond
-
 // A claim keeps a woken request's place at the keys that it has waited for, while it borrows or is held. See L18 of spec/lending.md.
-// At first every request gives way to it. After command.GiveWayMax it is narrowed to those that would take from the keys.
 type claim struct {
-	keys     []claimedKey // There are none once it has ended.
-	waiter   *waiter
-	since    time.Duration
-	awaited  placement.GroupID // The request waits for this group, unless it is 0.
-	narrowed bool
+	keys  []claimedKey // There are none once it has ended.
+	until time.Duration
 }
 
 type claimedKey struct {
@@ -31,38 +20,18 @@ type claimedKey struct {
 
 // claim is for a waiter that has run, and is neither decided nor blocked again, or for one that is absent.
 // If it has just sat out another's claim, it makes none, or those behind it would wait that long for each one before them.
-func (g *Group) claim(w *waiter, awaited placement.GroupID) *claim {
-	r, now := g.reign, g.host.Now()
-	c := &claim{waiter: w, since: now, awaited: awaited}
+func (g *Group) claim(w *waiter) *claim {
+	c, runner := &claim{until: g.host.Now() + command.GiveWayMax}, &g.reign.runner
 	for _, l := range w.lines {
-		if !r.runner.Claimed(l.Key) && l.ofKey.lapsedAt != now {
-			c.keys = append(c.keys, claimedKey{l.Key, r.runner.Claim(l.Key)})
+		if !runner.Claimed(l.Key) && l.ofKey.lapsedAt != g.host.Now() {
+			c.keys = append(c.keys, claimedKey{l.Key, runner.Claim(l.Key)})
 		}
 	}
-	if awaited != 0 {
-		if r.silentSince == nil {
-			r.silentSince = map[placement.GroupID]time.Duration{}
-		}
-		r.silentSince[awaited] = cmp.Or(r.silentSince[awaited], now)
-	}
-	r.claims = append(r.claims, c)
+	g.reign.claims = append(g.reign.claims, c)
 	return c
 }
 
-// awaitedBy is for a woken request that has just run. It returns the group that has one of its keys, or 0.
-func (g *Group) awaitedBy(req *Request) placement.GroupID {
-	if req.Reply.Err == command.Locked {
-		return g.reign.runner.Met().Borrower()
-	}
-	if req.attempt != nil {
-		for lender := range req.Borrowing.Lenders {
-			return lender // A move has only one.
-		}
-	}
-	return 0
-}
-
-// givesWay reports whether a request waits for claims that are not narrowed. One that has made its own does not, so no such wait is circular.
+// givesWay reports whether a request waits for claims. One that has made its own does not, so no such wait is circular.
 // Its time in a forwarder's queue counts, or each part of a pipeline would wait anew.
 func (g *Group) givesWay(req *Request) bool {
 	waited := g.host.Now() - req.submitted()
@@ -72,30 +41,9 @@ func (g *Group) givesWay(req *Request) bool {
 	return req.claim == nil && !req.WholeGroup() && waited < command.GiveWayMax
 }
 
-// overtaken returns another's claim on a key from which the request has taken something in the draft, or nil.
-func (g *Group) overtaken(req *Request, draft *kv.Draft) *command.Lock {
-	if len(g.reign.claims) == 0 || req.errand != nil || req.Flags()&(command.WholeGroup|command.Internal) != 0 {
-		return nil
-	}
-	for change := range draft.Changed() {
-		lock := g.reign.runner.ClaimOf(string(change.Key))
-		if lock == nil || req.claim.has(lock) {
-			continue
-		}
-		if _, _, present := draft.Tx(change.Slot).Get(change.Key); change.Removes || !present {
-			return lock
-		}
-	}
-	return nil
-}
-
-func (c *claim) has(lock *command.Lock) bool {
-	return c != nil && slices.ContainsFunc(c.keys, func(k claimedKey) bool { return k.lock == lock })
-}
-
 // unclaim is for a request that is decided, answered or blocked again.
 func (g *Group) unclaim(req *Request) {
-	if req.claim != nil && g.reign != nil && !g.keepsTurn(req) {
+	if req.claim != nil && g.reign != nil {
 		g.endClaim(req.claim)
 	}
 	req.claim = nil
@@ -111,26 +59,16 @@ func (g *Group) endClaim(c *claim) {
 	c.keys = nil
 }
 
-// lapseClaims keeps a lender that is down from stopping a queue in this group.
+// lapseClaims keeps a lender that is slow or down from stopping a queue in this group.
 func (g *Group) lapseClaims() {
-	r, now := g.reign, g.host.Now()
-	for _, c := range r.claims {
-		switch {
-		case now < c.since+command.GiveWayMax:
-		case c.awaited == 0 || now >= min(c.since, cmp.Or(r.silentSince[c.awaited], now))+turnMax:
-			for _, k := range c.keys {
-				if lines := r.blocked.byKey[k.key]; lines != nil {
-					lines.lapsedAt = now
-				}
+	r, due := g.reign, 0
+	for ; due < len(r.claims) && r.claims[due].until <= g.host.Now(); due++ {
+		for _, k := range r.claims[due].keys {
+			if lines := r.blocked.byKey[k.key]; lines != nil {
+				lines.lapsedAt = g.host.Now()
 			}
-			g.endClaim(c)
-		case !c.narrowed:
-			for i, k := range c.keys {
-				r.runner.Unclaim(k.lock, g.logTime())
-				c.keys[i].lock = r.runner.ClaimNarrowly(k.key)
-			}
-			c.narrowed = true
 		}
+		g.endClaim(r.claims[due])
 	}
-	r.claims = slices.DeleteFunc(r.claims, func(c *claim) bool { return len(c.keys) == 0 })
+	r.claims = slices.Delete(r.claims, 0, due)
 }

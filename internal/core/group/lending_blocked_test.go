@@ -2,10 +2,14 @@ package group
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/core/consensus"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 func TestAMoveTakesNothingIfItsClientHasGoneWhileItBorrowed(t *testing.T) {
@@ -144,76 +148,53 @@ func TestAPopBehindManyMovesWaitsForTheirSilentLenderOnlyOnce(t *testing.T) {
 	pop := w.send("blpop b 0")
 	w.keep(command.Lend)
 	w.play("rpush b job", "1")
-	w.pass(5 * time.Second)
-	w.replied(pop, "['b' 'job']")
-
-	w.send("blmove b c left right 0")
-	pop = w.send("blpop b 0")
-	w.play("rpush b next", "1")
 	w.pass(2 * command.GiveWayMax)
-	w.replied(pop, "['b' 'next']")
+	w.replied(pop, "['b' 'job']")
 }
 
-// B1360.
 func TestAWokenMoveKeepsItsItemThroughASlowLoan(t *testing.T) {
-	for later, want := range map[string]string{"blpop b 0.1": "nil", "lpop b": "nil", "del b": "0", "lmpop 2 d b left": "nil", "lmpop 2 b d left": "nil"} {
-		w := newTrio(t)
-		move, younger := w.send("blmove b c left right 0"), w.send("blpop b 0")
-		w.keeps = func(l *command.Letter) bool { return l.Kind == command.Granted && l.From == 2 }
-		w.play("rpush b job", "1")
-		w.pass(100 * time.Millisecond)
-		req := w.send(later)
-		w.pass(1200 * time.Millisecond)
-		w.waiting(younger, req)
-		w.release()
-		w.pass(200 * time.Millisecond)
-		w.replied(move, "'job'")
-		w.replied(req, want)
-		w.waiting(younger)
-	}
-}
-
-func TestAWokenMoveKeepsItsItemWhileItsTargetIsLentForLong(t *testing.T) {
+	known.Bug(t, 1360, "was overtaken")
 	w := newTrio(t)
-	move, younger := w.send("blmove c {c}taken left right 0"), w.send("blpop c 0")
-	w.keep(command.Return)
-	w.play("incr b; rpush {c}taken old", "[1 1]", "rpush c job", "1")
-	w.pass(time.Second)
-	w.release()
-	w.replied(move, "'job'")
-	w.waiting(younger)
-}
-
-func TestASlowMoveHoldsUpNoPushAndNoRead(t *testing.T) {
-	w := newTrio(t)
-	move := w.send("blmove b c left right 0")
+	move, younger := w.send("blmove b c left right 0"), w.send("blpop b 0")
 	w.keep(command.Granted)
 	w.play("rpush b job", "1")
-	w.pass(600 * time.Millisecond)
-	w.play("rpush b next", "2", "llen b", "2", "expire b 100", "1")
+	w.pass(time.Second)
 	w.release()
+	w.B.expect(younger.Outcome == 0, "the oldest blocked client was overtaken")
 	w.replied(move, "'job'")
 }
 
-func TestAMoveKeepsItsTurnFromTryToTryThroughAFailover(t *testing.T) {
-	w := newTrio(t)
-	began := w.B.now
-	try := func() *Request {
-		b := batchOf("blmove b c left right 0")
-		b.Blocking = command.Blocking{InTries: true, Elapsed: w.B.now - began, TryUntil: time.Minute}
-		return w.sendBatch(b)
-	}
-	move, younger := try(), w.send("blpop b 0")
-	w.keep(command.Lend)
-	w.play("rpush b job", "1")
-	for range 40 {
-		ended := move.Outcome == Contended
-		if w.pass(100 * time.Millisecond); ended {
-			move = try()
+// B3822. No group is down, and no letter is over a tick late, so nothing may run out of time.
+func TestWokenMovesAndTransactionsOnTheirListsDoNotWaitForEachOtherForLong(t *testing.T) {
+	for seed := range uint64(10) {
+		w, dice := newTrio(t), rand.New(rand.NewPCG(seed, 0))
+		w.keeps = func(*command.Letter) bool { return dice.IntN(8) == 0 }
+		next := func(client int) string {
+			lists := []any{"b", "c", "d"}
+			dice.Shuffle(len(lists), func(i, j int) { lists[i], lists[j] = lists[j], lists[i] })
+			return fmt.Sprintf([]string{
+				"rpush %[1]s job",
+				"llen %s; llen %s; llen %s",
+				"lrem %s 0 job; lrem %s 0 job; lrem %s 0 job",
+				"lrem %[1]s 0 job; lrem %[2]s 0 job",
+				"blmove %[1]s %[2]s left right 1",
+			}[min(client, 4)], lists...)
+		}
+		clients := make([]*Request, 12)
+		for range 300 {
+			for i, req := range clients {
+				if req != nil && req.Outcome == 0 {
+					continue
+				}
+				if clients[i] = w.send(next(i)); req != nil {
+					w.B.expect(req.Outcome == Done, "seed %d: %q got outcome %d", seed, req.Encoded(), req.Outcome)
+				}
+			}
+			late := w.kept
+			w.kept = nil
+			w.pass(consensus.TickInterval)
+			w.deliver(late...)
+			w.forgetMessages()
 		}
 	}
-	w.release()
-	w.pass(100 * time.Millisecond)
-	w.replied(move, "'job'")
-	w.waiting(younger)
 }

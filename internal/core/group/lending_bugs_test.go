@@ -127,9 +127,9 @@ func TestAMoveThatBlocksAcrossGroupsHoldsNoLoanWhileItWaits(t *testing.T) {
 
 	w.keep(command.Granted)
 	w.play("rpush b two", "1")
-	expire := w.send("pexpire b 1")
-	w.pass(command.GiveWayMax + 50*time.Millisecond)
-	w.replied(expire, "1")
+	pop := w.send("lpop b")
+	w.pass(command.GiveWayMax)
+	w.replied(pop, "'two'")
 	w.release()
 	w.waiting(second)
 	w.play("rpush d x", "1", "rpush b three", "1", "lrange d 0 -1", "['three' 'x']")

@@ -15,7 +15,6 @@ func (g *Group) Reigns() bool { return g.reign != nil }
 func (g *Group) Receive(l *command.Letter) {
 	g.hearMark(l.Mark)
 	r := g.reign
-	delete(r.silentSince, l.From)
 	own := l.Attempt.Leadership == r.leadership
 	switch a := r.attempts[l.Attempt.Number]; {
 	case l.Kind <= command.Aborted, l.Kind == command.Overdue && !own, l.Kind == command.Inquiry:

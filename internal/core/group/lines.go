@@ -72,8 +72,9 @@ func (r *waitingRoom) keep(req *Request, wants []command.Want, borrows bool, now
 	w := r.running
 	r.running = nil
 	if w == nil {
-		w = r.admit(now-req.Blocking.Elapsed, borrows)
-		w.request = req
+		r.admitted++
+		w = &waiter{request: req, since: now - req.Blocking.Elapsed, number: r.admitted, borrows: borrows}
+		heap.Push(&r.timetable, w)
 		for _, want := range wants {
 			r.lineFor(lineID{req.Slot, want}).add(w)
 		}
@@ -83,14 +84,6 @@ func (r *waitingRoom) keep(req *Request, wants []command.Want, borrows bool, now
 	}
 	w.until = now + patience
 	r.postpone(w, now)
-}
-
-// admit returns a new waiter, which is in no line yet.
-func (r *waitingRoom) admit(since time.Duration, borrows bool) *waiter {
-	r.admitted++
-	w := &waiter{since: since, number: r.admitted, borrows: borrows}
-	heap.Push(&r.timetable, w)
-	return w
 }
 
 func (r *waitingRoom) lineFor(id lineID) *line {

@@ -42,11 +42,6 @@ func (g *Group) decide(req *Request) {
 		g.beginSlices(req)
 		return
 	}
-	if claim := g.overtaken(req, draft); claim != nil {
-		draft.Discard()
-		g.hold(req, claim)
-		return
-	}
 	g.settle(req, draft)
 }
 
