@@ -1,23 +1,17 @@
-# B1360: a blocked move whose loan took over 500 ms was overtaken
+# B1360: a blocked move whose loan takes over 500 ms can be overtaken
 
-It is what [B729](729-blmove-passed-over.md) left, and a model that checked the manual for new exceptions named it.
+**Open.** It is what [B729](729-blmove-passed-over.md) left, and a model that checked the manual for new exceptions named it.
 
-**How it showed.** A `BLMOVE` into another group and then a `BLPOP` wait on one list. If the move's loan took a second, as in a failover, the younger client got the item. The move waited on, and nothing was lost.
+**How it shows.** A `BLMOVE` into another group and then a `BLPOP` wait on one list. If the move's loan takes a second, as in a failover, the younger client gets the item. The move waits on, and nothing is lost.
 
-**Cause.** The move's claim on the list lapsed after 500 ms.
+**Cause.** The move's claim on the list lapses after 500 ms.
 
-**What failed.** We first let claims outlast the move's deadline, and the test passed. But with six moves whose lender was silent, all 80 pushes to their list in the next 8 s got `TRYAGAIN`, though its own group was healthy. We concluded that no fix was complete, which was too quick: a push cannot take a move's turn.
+**What was tried.** We let claims outlast the move's deadline, and the test then passed. But with six moves whose lender was silent, all 80 pushes to their list in the next 8 s got `TRYAGAIN`, though its own group was healthy. With the lapse, all 80 succeeded.
 
-**Fix.** After 500 ms a claim is narrowed, and no longer ended. Pushes and reads then go on. A request whose draft turns out to take from the list is undone and held, and the younger waiters stay in line. A Lend of the list waits too, since its lender cannot know what the home will do.
-A forwarder's try ends after 1.8 s, so the claim waits for the next try, as the place of a pop does.
+In 961d0ffb, a claim was narrowed after 500 ms, and no longer ended. Pushes and reads then went on, while Lends and whatever would take from the list waited for up to 4.5 s, across a forwarder's tries.
+That kept the order through a failover. But on a healthy cluster, moves and transactions then waited for each other until they timed out ([B3822](3822-moves-and-transactions-waited-for-each-other.md)), so 4d01ea47 undid it. Another try must first show that its waits close no cycle.
 
-**What no fix can give.** While the target's group has no majority, the move cannot run, and the list's group must either pass it or stop handing out items. We keep the order for 4.5 s, which covers a failover, and then prefer the promise that a majority serves within 5 s.
-The leader remembers which groups have been silent for that long, so a group that stays down costs each later item only the old 500 ms.
-A pipeline that has already waited 500 ms in its forwarder, and that both pushes to the list and pops from it, still runs as one.
+**Why no fix is complete.** While the target's group has no majority, the move cannot run. The list's group must then either pass it or stop serving that list, and it cannot tell a slow lender from one that has stopped.
+A longer claim would only move the line, and would take later commands nearer to their forwarder's deadline.
 
-**Cost.** During a failover of a move's target, pops of its list wait for up to 4.5 s, where they waited for 0.5 s. Those that cannot block get `TRYAGAIN` after 1.8 s. Other requests pay one comparison, unless their group has a claim.
-
-**Tests.** `group.TestAWokenMoveKeepsItsItemThroughASlowLoan`, which was the marked one, `TestAWokenMoveKeepsItsItemWhileItsTargetIsLentForLong`, `TestAMoveKeepsItsTurnFromTryToTryThroughAFailover` and `TestASlowMoveHoldsUpNoPushAndNoRead`.
-
-Two older tests required the bug, since a home cannot tell a silent lender from a slow one. `TestAPopBehindManyMovesWaitsForTheirSilentLenderOnlyOnce` wanted the younger pop served within a second. It now allows 5 s, and one second for the next item.
-`TestAMoveThatBlocksAcrossGroupsHoldsNoLoanWhileItWaits` had an `LPOP` take a move's item, and now has the list expire.
+**Test.** `group.TestAWokenMoveKeepsItsItemThroughASlowLoan` is marked.

@@ -4,7 +4,7 @@
 
 **Cause.** An address finds such a script's slot by running it up to its first key. The copy drew anew, and so got another slot. A copy is known only in the slot of its original.
 
-**Fix.** If a write has drawn or asked for the time in that run, its slot is found by [a second run](../../internal/core/command/slotless.go) with a fixed time and fixed draws. A function with no keys has only that run.
+**Fix.** If a write has drawn or asked for the time in that run, its slot is found by [a second run](../../internal/core/command/slotless.go) with a fixed time and fixed draws. [B3820](3820-a-script-with-a-deadline-borrowed-its-key.md) added a second such time.
 
 The tester suggested a slot that depends on the request's bytes alone. But most scripts that ask for the time then use a fixed key, and would have had to borrow it.
 
