@@ -65,10 +65,7 @@ func (s *slot) view() frozenSlot {
 func (s *State) Freeze() *Frozen {
 	s.epoch++
 	f := s.view()
-	f.reader, f.parent, f.size, f.added = s.keys.arena.Freeze(), s.noted, s.Size(), s.retries.unsaved()
-	for i := range f.slots {
-		f.slots[i].changed = s.slots.at(f.slots[i].number).keys.changed.lend()
-	}
+	f.reader = s.keys.arena.Freeze()
 	s.keys.keep(f)
 	return f
 }
@@ -88,7 +85,11 @@ func (s *State) view() *Frozen {
 
 // Digest hashes all that could affect a reply. Replicas that applied the same entries have the
 // same digest. It reads the whole state, so it is for tests and audits.
-func (s *State) Digest() uint64 { return digestOf(s.view()) }
+func (s *State) Digest() uint64 {
+	f := s.view()
+	f.notes.set(sourceNote, nil)
+	return digestOf(f)
+}
 
 // WriteTo writes a snapshot, with no checksum.
 func (f *Frozen) WriteTo(out io.Writer) (written int64, err error) {
