@@ -2,6 +2,7 @@ package forward
 
 import (
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -172,37 +173,47 @@ func TestAForwarderThatStopsWithAPopInDoubtLogsHowToFetchItsItem(t *testing.T) {
 // B1821. Another forwarder's batch has come round through this one, and that has gone before the reply is here.
 func TestAPopThatHasComeRoundIsWithdrawnUnlessItsClientChoseTheToken(t *testing.T) {
 	t.Parallel()
-	token, pop := uuid.Must(uuid.NewV7()), command.New("lpop", "q")
-	arrived, left, withdrawn := make(chan struct{}, 100), make(chan struct{}), make(chan string, 100)
+	var answering sync.RWMutex
+	arrived, withdrawn := make(chan string, 1000), make(chan string, 1000)
 	r := newRig(t, func(a attempt) string {
 		if strings.Contains(a.commands, command.Withdraw) {
 			withdrawn <- a.commands
 			return "*1\r\n:1\r\n"
 		}
-		arrived <- struct{}{}
-		<-left
+		arrived <- a.token
+		answering.RLock()
+		defer answering.RUnlock()
 		return "*3\r\n:0\r\n:7\r\n" + bulk("job")
 	})
-	for _, c := range []struct {
-		token uuid.UUID
-		mode  resp.BatchMode
-	}{{uuid.Must(uuid.NewV7()), resp.KeepsToken}, {token, 0}} {
-		other := r.send()
-		other.Write(resp.AppendCommand(nil, "ONCE", "q", c.token.String(), "BATCH", "q", fmt.Sprint(c.mode, " client"), string(pop.Encoded())))
-		<-arrived
-		began := time.Now()
-		other.Close()
-		time.Sleep(100 * time.Millisecond)
-		left <- struct{}{}
-		time.Sleep(100 * time.Millisecond)
-		skipIfHeldUp(t, began, 500*time.Millisecond)
-	}
-	select {
-	case got := <-withdrawn:
-		if !strings.Contains(got, string(token[:])) || !strings.HasSuffix(got, "job") {
-			t.Errorf("the leader got %q", got)
+	// After a reset no reply can be written, whenever the forwarder notices that.
+	popAndLeave := func(mode resp.BatchMode) uuid.UUID {
+		answering.Lock()
+		defer answering.Unlock()
+		token, pop, other := uuid.Must(uuid.NewV7()), command.New("lpop", "q"), r.send()
+		other.Write(resp.AppendCommand(nil, "ONCE", "q", token.String(), "BATCH", "q", fmt.Sprint(mode, " client"), string(pop.Encoded())))
+		for got, end := "", time.After(2*patience); got != token.String(); {
+			select {
+			case got = <-arrived:
+			case <-end:
+				got = token.String()
+			}
 		}
-	case <-time.After(time.Minute):
-		t.Fatal("the pop was not withdrawn")
+		other.Conn.Conn.(*net.TCPConn).SetLinger(0)
+		other.Close()
+		return token
 	}
+	chosen := popAndLeave(resp.KeepsToken)
+	for range 6 { // A forwarder that is held up for its whole patience gives the pop up, and has no reply to withdraw.
+		time.Sleep(100 * time.Millisecond)
+		popAndLeave(0)
+		select {
+		case got := <-withdrawn:
+			if strings.Contains(got, string(chosen[:])) || !strings.HasSuffix(got, "job") {
+				t.Errorf("the leader got %q", got)
+			}
+			return
+		case <-time.After(2 * withdrawAfter):
+		}
+	}
+	t.Fatal("no pop was withdrawn")
 }

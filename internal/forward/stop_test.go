@@ -80,9 +80,11 @@ func (u user) asksForAJobInVain(wait string) {
 	u.t.Helper()
 	began := time.Now()
 	u.send("HSET worker state idle").expect("done")
-	u.send(wait)
-	skipIfHeldUp(u.t, began, rule.RestWithin/2)
-	u.expect("LOADING", "EOF")
+	if v, err := u.send(wait).Replies.Read(); !strings.HasPrefix(v.Text, "LOADING") {
+		skipIfHeldUp(u.t, began, rule.RestWithin)
+		u.t.Fatalf("it got %q, %v", v.Text, err)
+	}
+	u.expect("EOF")
 }
 
 // B3027.

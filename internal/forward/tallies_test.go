@@ -13,6 +13,7 @@ import (
 	rule "github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // nodesPlain is a node's plain address, to which no other node ever vouches.
@@ -57,6 +58,19 @@ func TestThePushThatMakesAQueueHoldsUpNoOtherJob(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestThePushThatMakesAQueueCostsAnotherPushNoError(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 3440, "UNCERTAIN")
+	plain := nodesPlain()
+	own, dead := plain.Tallying.Book.Address(1), []tally.Contender{{Rival: tally.Rival{Address: tally.Address{Node: 2, Process: 3}}}}
+	newRigAt(t, plain, nil, func(a attempt) string {
+		if strings.Contains(a.commands, "sadd") {
+			return "!" + bulk(tally.PutOff(own, tally.Token{7}, true, dead))[1:]
+		}
+		return "+done\r\n"
+	}).send("SELECT 1", "SADD queues new", "LPUSH queue:new job-two").expect("OK", "done", "done")
 }
 
 // B3421. The first connection stays open.
@@ -146,14 +160,24 @@ func TestAStalledLongJobHasItsCopyRefusedAndNoOtherJob(t *testing.T) {
 	push := func(id string) user {
 		return r.send("SELECT 1", "SADD queues mail", "LPUSH queue:mail "+strings.Repeat("x", 200_000)+id)
 	}
+	const stall = 1200 * time.Millisecond
+	began := time.Now()
 	first := push("1")
 	<-arrived
-	time.Sleep(1200 * time.Millisecond)
-	began := time.Now()
+	time.Sleep(stall)
 	close(over)
-	first.expect("OK", "done", "done")
-	other, again := push("2"), push("1")
-	skipIfHeldUp(t, began, rule.RestWithin)
-	other.expect("OK", "done", "done")
-	again.expect("OK", "UNCERTAIN", "UNCERTAIN")
+	var got []string
+	read := func(u user) {
+		for range 3 {
+			v, _ := u.Replies.Read()
+			got = append(got, v.Text[:min(len(v.Text), len("UNCERTAIN"))])
+		}
+	}
+	read(first)
+	read(push("2"))
+	read(push("1"))
+	if strings.Join(got, " ") != "OK done done OK done done OK UNCERTAIN UNCERTAIN" {
+		skipIfHeldUp(t, began, stall+rule.RestWithin) // A pause that long within a job rightly changes the verdict.
+		t.Errorf("the three pushes got %q", got)
+	}
 }

@@ -17,3 +17,4 @@ It sends the rest of the batch afresh, and the leader judges that by its own tal
 **Cost.** Sidekiq still logs an error for such a push, and `perform_async` raises one, although the job is queued. The copy of a push now takes two inquiries before it is refused.
 
 **Test.** `forward.TestThePushThatMakesAQueueHoldsUpNoOtherJob` failed without the fix. It replaces the marked test of that name in package command, which required the leader not to put the batch off. The leader must do so, as the table says.
+`forward.TestThePushThatMakesAQueueCostsAnotherPushNoError` is marked, and shows the error that is left.

@@ -8,3 +8,5 @@ This bug is open. No fix has been built.
 
 **Why it is open.** All workers send equal moves, and each that is stopped hangs up in one. To refuse copies would give the others an error on a healthy cluster, which ends some of them.
 A forwarder could move the job back. But programs use a working list so that they can recover such a job themselves, and it could then be queued twice.
+
+**Test.** `open.TestResentMoveMovesTwoJobs` is marked.

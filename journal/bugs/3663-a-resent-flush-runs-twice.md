@@ -7,3 +7,5 @@ This bug is open. No fix has been built.
 **Cause.** A flush visits every group, outside the path that gives writes their marks and tallies.
 
 **What a fix needs.** The flush could begin with an empty write in a fixed slot, whose tally stays open until the reply has arrived.
+
+**Test.** `open.TestResentFlushRunsTwice` is marked.

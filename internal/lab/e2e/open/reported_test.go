@@ -53,6 +53,18 @@ func TestPopInDoubtIsLost(t *testing.T) {
 	play(t, "pop-in-doubt-is-lost")
 }
 
+func TestResentMoveMovesTwoJobs(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3661, showed)
+	play(t, "resent-move-moves-two-jobs")
+}
+
+func TestResentFlushRunsTwice(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3663, showed)
+	play(t, "resent-flush-runs-twice")
+}
+
 func TestKilledProxyRepeatsWrite(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3024, showed)

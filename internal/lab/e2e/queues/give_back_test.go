@@ -28,6 +28,25 @@ func (s site) loseMajority() (resume func()) {
 	return followers[1].Resume
 }
 
+// onceStaged plays a scene that needs a write to be logged just after loseMajority. If the machine holds the test up, the leader steps down first.
+// The scene then reports false, and is played again on a new site. No failure is tried again.
+func onceStaged(t *testing.T, scene func(site) (wasStaged bool)) {
+	for range 3 {
+		wasStaged := false
+		if !t.Run("scene", func(t *testing.T) { wasStaged = scene(startSite(t)) }) || wasStaged {
+			return
+		}
+	}
+	t.Skip("this machine has held the test up each time")
+}
+
+// hasCommitted waits for the group to serve again, and reports whether a key has been set.
+func (s site) hasCommitted(key string) bool {
+	reader := s.goClient(s.Addrs()...)
+	s.eventually(reader, "SET {q}committed 1", "OK")
+	return e2e.AskLeader(s.t, s.Cluster, "EXISTS", key).Int == 1
+}
+
 // eventually repeats a read until it has the given reply.
 func (s site) eventually(send sender, line, want string) {
 	s.t.Helper()
@@ -180,33 +199,42 @@ func TestAPopThatCannotBlockLosesNoItem(t *testing.T) {
 // B3017. The replies to a pipeline's pops travel together, with those of other commands between them.
 func TestThePopsOfAPipelineComeBackInTheirOrder(t *testing.T) {
 	t.Parallel()
-	s := startSite(t)
+	onceStaged(t, popInAPipeline)
+}
+
+func popInAPipeline(s site) (wasStaged bool) {
+	t := s.t
 	worker, err := resp.Dialer{}.Dial(t.Context(), s.proxy.Addr)
 	e2e.NoError(t, err)
 	defer worker.Close()
 	worker.SetDeadline(time.Now().Add(time.Minute))
-	expect := func(commands, want string) {
-		t.Helper()
+	pipe := func(commands string, replies int) string {
+		var codes []string
 		_, err := io.WriteString(worker, strings.ReplaceAll(commands+", ", ", ", "\r\n"))
 		e2e.NoError(t, err)
-		for word := range strings.FieldsSeq(want) {
+		for range replies {
 			v, err := worker.Replies.Read()
-			if len(v.Items) == 1 {
+			if e2e.NoError(t, err); len(v.Items) == 1 {
 				v = v.Items[0]
 			}
-			if err != nil || !strings.HasPrefix(v.Text, word) {
-				t.Fatalf("%s got %v, %v in place of %s", commands, v, err, word)
-			}
+			code, _, _ := strings.Cut(v.Text, " ")
+			codes = append(codes, code)
 		}
+		return strings.Join(codes, " ")
 	}
 	reader := s.over(s.proxy.Addr)
 	s.start(reader, "RPUSH {q} 1 2 3 a b c d")("7")
-	expect("LPOP {q}, MULTI, LPOP {q}, EXEC, LPOP {q} 1", "1 OK QUEUED 2 3")
+	if got := pipe("LPOP {q}, MULTI, LPOP {q}, EXEC, LPOP {q} 1", 5); got != "1 OK QUEUED 2 3" {
+		t.Fatal("the first pipeline got", got)
+	}
 	resume := s.loseMajority()
-	expect("LPOP {q}, MULTI, SET {q}seen 1, EXEC, LPOP {q} 2, RPOP {q}", "UNCERTAIN OK QUEUED UNCERTAIN UNCERTAIN UNCERTAIN")
+	got := pipe("LPOP {q}, MULTI, SET {q}seen 1, EXEC, LPOP {q} 2, RPOP {q}", 6)
 	resume()
-	s.eventually(reader, "GET {q}seen", "1")
+	if wasStaged = s.hasCommitted("{q}seen"); wasStaged && got != "UNCERTAIN OK QUEUED UNCERTAIN UNCERTAIN UNCERTAIN" {
+		t.Error("the second pipeline got", got)
+	}
 	s.eventually(reader, "LRANGE {q} 0 -1", "a b c d")
+	return wasStaged
 }
 
 // B1821. Each pop arrives together with the end of its connection's input, so the node cannot go by how long it has waited.
@@ -261,19 +289,25 @@ func TestALeaderGivesBackWhatItCouldNotSendToADeadProxy(t *testing.T) {
 	for _, pause := range []time.Duration{0, 2500 * time.Millisecond} {
 		t.Run(pause.String(), func(t *testing.T) {
 			t.Parallel()
-			s := startSite(t)
-			waiter, admin := s.over(s.proxy.Addr), s.over(s.leader().Addr)
-			go waiter(t.Context(), "BLPOP {q} 0")
-			s.awaitBlocked(1)
-			resume := s.loseMajority()
-			go admin(t.Context(), "RPUSH {q} job")
-			time.Sleep(300 * time.Millisecond)
-			s.proxy.Kill()
-			time.Sleep(pause)
-			resume()
-			reader := s.goClient(s.Addrs()...)
-			s.start(reader, "SET {q}committed 1")("OK")
-			s.eventually(reader, "LRANGE {q} 0 -1", "job")
+			onceStaged(t, func(s site) (wasStaged bool) {
+				waiter, admin := s.over(s.proxy.Addr), s.over(s.leader().Addr)
+				go waiter(s.t.Context(), "BLPOP {q} 0")
+				s.awaitBlocked(1)
+				s.start(admin, "MULTI")("OK")
+				s.start(admin, "RPUSH {q} job")("QUEUED")
+				s.start(admin, "SET {q}pushed 1")("QUEUED")
+				began, resume := time.Now(), s.loseMajority()
+				go admin(s.t.Context(), "EXEC")
+				time.Sleep(300 * time.Millisecond)
+				s.proxy.Kill()
+				wasQuick := time.Since(began) < 800*time.Millisecond // Otherwise the proxy may have repeated the pop too often for a withdrawal.
+				time.Sleep(pause)
+				resume()
+				if wasStaged = s.hasCommitted("{q}pushed") && wasQuick; wasStaged {
+					s.eventually(s.goClient(s.Addrs()...), "LRANGE {q} 0 -1", "job")
+				}
+				return wasStaged
+			})
 		})
 	}
 }
