@@ -18,7 +18,7 @@ import (
 func TestTheDefaultLimitFitsTheMachineAndIsNoLowerThanItWas(t *testing.T) {
 	for machine, wasMiB := range map[int64]int64{1 << 30: 136, 4 << 30: 1058, 5 << 30: 1820, 8 << 30: 4278, 16 << 30: 10831, 64 << 30: 50153} {
 		b := boundIn(machine, 0)
-		if b.dataBytes>>20 < wasMiB || neededBytes(b.dataBytes) > b.bytes || b.bytes > usable(machine) {
+		if b.dataBytes>>20 < wasMiB || neededBytes(b.dataBytes) > b.bytes || b.bytes > usable(machine) || b.bytes < machine/8*7 {
 			t.Errorf("in %d MiB, the limit is %d MiB, and the process may hold %d", machine>>20, b.dataBytes>>20, b.bytes>>20)
 		}
 	}

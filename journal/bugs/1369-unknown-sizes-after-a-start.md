@@ -14,6 +14,6 @@ That is a claim with no term, which is sent only from format level 13. If no rep
 We thought of moving nothing onto a node that has a group of unknown size. That would have stopped repairs just when a group has lost its majority.
 
 **Tests.** `view.TestANodeThatHasJustStartedKnowsTheSizesOfItsOwnGroups`, `view.TestAGroupThatHasNeverBeenClaimedIsNotTakenForEmpty` and `controller.TestANodeThatHasJustStartedMovesNoGroupBeforeItHearsOfTheirSizes`.
-The second replaces a marked test of the controller, whose five nodes were up and reported nothing at all. That could not pass together with the third.
+`controller.TestAGroupThatHasNeverHadALeaderIsNotTakenForEmpty` runs a replica, the view and the controller together. It replaces a marked test whose five nodes were up and reported nothing at all, which could not pass together with the third.
 
 **Cost.** Moves and splits can begin up to 5 s later after a start.

@@ -22,6 +22,8 @@ type node struct {
 	heard *news.News
 	down  placement.NodeID
 	now   time.Duration
+
+	watcher *view.Watcher // If it is set, the view comes from what has been heard.
 }
 
 func newNode(m *placement.Map, meta *kv.State) *node {
@@ -35,6 +37,10 @@ func (n *node) News() *news.News   { return n.heard }
 func (n *node) Now() time.Duration { return n.now }
 
 func (n *node) View() *placement.View {
+	if n.watcher != nil {
+		v, _ := n.watcher.Look(n.heard, nil, n.now)
+		return v
+	}
 	v := placement.NewView(n.heard.Map, n.heard.Map.Groups[placement.Meta].Leader)
 	if n.heard.Map.Node(n.down) != nil {
 		v.Peers[n.down-1].Down = true
@@ -44,7 +50,7 @@ func (n *node) View() *placement.View {
 
 func (n *node) Offer(m *placement.Map) {
 	if m.Version > n.heard.Map.Version {
-		n.heard = &news.News{Map: m, Reports: n.heard.Reports}
+		n.heard = &news.News{Map: m, Reports: n.heard.Reports, Up: n.heard.Up}
 	}
 }
 
@@ -209,5 +215,33 @@ func TestANodeThatHasJustStartedMovesNoGroupBeforeItHearsOfTheirSizes(t *testing
 	n.run(n.Round())
 	if n.now += newcomersQuiet; n.run(n.Round()).Map.Moving() == 0 {
 		t.Error("groups that stay silent hold it up for good")
+	}
+}
+
+// B1369. No group has had a leader since the nodes started, and only the replicas on other nodes can tell the controller of their sizes.
+func TestAGroupThatHasNeverHadALeaderIsNotTakenForEmpty(t *testing.T) {
+	const groupBytes = 1000
+	for newcomersLimit, moves := range map[int64]bool{groupBytes / 2: false, 100 * groupBytes: true} {
+		n := newNode(fiveNodes(t), kv.New())
+		n.Controller = New(n)
+		m := n.run(n.Request(joining("n6"))).Map
+		self, member := m.Groups[placement.Meta].Leader, view.NewWatcher(placement.NewView(m, 5))
+		n.watcher = view.NewWatcher(placement.NewView(m, self))
+		replicas := make([]group.Status, len(m.Groups))
+		for g := range replicas {
+			replicas[g].Group, replicas[g].Keys, replicas[g].Bytes = placement.GroupID(g), 1, groupBytes
+		}
+		moved := false
+		for ; n.now < 10*time.Second+newcomersQuiet; n.now += time.Second {
+			_, claims := member.Look(n.heard, replicas, n.now)
+			n.heard = &news.News{
+				Map: n.heard.Map, Up: map[placement.NodeID]bool{1: true, 2: true, 3: true, 4: true, 5: true, 6: true},
+				Reports: map[placement.NodeID]*news.Report{5: {Leads: claims}, 6: {Memory: placement.Memory{Limit: newcomersLimit}}},
+			}
+			moved = n.run(n.Round()).Map.Moving() > 0 || moved
+		}
+		if moved != moves {
+			t.Errorf("groups of %d bytes were moved to a node with a limit of %d: %v", groupBytes, newcomersLimit, moved)
+		}
 	}
 }

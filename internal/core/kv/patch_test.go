@@ -21,7 +21,7 @@ func (files savedFiles) readers() (all []io.Reader) {
 	return all
 }
 
-// add takes a checkpoint, and requires that the files add up to the state, whether they are loaded or merged. It returns the new file's size.
+// add takes a checkpoint, and requires that the files add up to the state. It returns the new file's size.
 func (files *savedFiles) add(t *testing.T, s *State) int {
 	t.Helper()
 	whole := s.FreezeAsCheckpoint(uint64(len(*files)) + 1)
