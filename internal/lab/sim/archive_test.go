@@ -18,7 +18,11 @@ func archiveScenario(t *testing.T, keep time.Duration, spoolBytes int64, story f
 
 func archiveScenarioOn(t *testing.T, nodes int, keep time.Duration, spoolBytes int64, story func(*archive)) {
 	t.Parallel()
-	s := newSimulation(newDice(*first), settings{nodes: nodes, groups: newGroup, logBytes: 16 << 10, hop: ms, sync: 5 * ms}, audience())
+	playArchive(t, *first, nodes, keep, spoolBytes, story)
+}
+
+func playArchive(t *testing.T, seed uint64, nodes int, keep time.Duration, spoolBytes int64, story func(*archive)) {
+	s := newSimulation(newDice(seed), settings{nodes: nodes, groups: newGroup, logBytes: 16 << 10, hop: ms, sync: 5 * ms}, audience())
 	if err := s.play(func() {
 		s.found(s.spreadGroups())
 		s.roaming, s.mergesFrom = roamingTags, newGroup
@@ -201,9 +205,10 @@ func TestAMoveToAnotherCellMakesNoGap(t *testing.T) {
 	})
 }
 
-// The restarts take the old leader's spool.
+// The restarts take the old leader's spool. A move that does not wait makes no gap with about one seed in twelve, so this has three.
 func TestAMoveWhileThePlaceIsDownMakesNoGap(t *testing.T) {
-	archiveScenarioOn(t, 10, 0, 32<<20, func(s *archive) {
+	t.Parallel()
+	story := func(s *archive) {
 		s.down = true
 		s.wait(5 * sec)
 		former := s.moveToTheOtherCell()
@@ -213,7 +218,10 @@ func TestAMoveWhileThePlaceIsDownMakesNoGap(t *testing.T) {
 		s.await("the end of the move", s.hasMoved)
 		s.expectSpans(1)
 		s.expectEveryCut()
-	})
+	}
+	for i := range uint64(3) {
+		playArchive(t, *first+i, 10, 0, 32<<20, story)
+	}
 }
 
 // The spool of the old leader has all that it applied.
