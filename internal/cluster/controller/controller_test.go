@@ -13,6 +13,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A node believes that it leads the meta group, and that all nodes but one are up.
@@ -218,30 +219,47 @@ func TestANodeThatHasJustStartedMovesNoGroupBeforeItHearsOfTheirSizes(t *testing
 	}
 }
 
-// B1369. No group has had a leader since the nodes started, and only the replicas on other nodes can tell the controller of their sizes.
+// B1369. A dead node's replicas are to be rebuilt in the other cell. Its groups have had no leader since the nodes started,
+// so only their replicas can tell the controller whether they fit there.
 func TestAGroupThatHasNeverHadALeaderIsNotTakenForEmpty(t *testing.T) {
 	const groupBytes = 1000
-	for newcomersLimit, moves := range map[int64]bool{groupBytes / 2: false, 100 * groupBytes: true} {
-		n := newNode(fiveNodes(t), kv.New())
-		n.Controller = New(n)
-		m := n.run(n.Request(joining("n6"))).Map
-		self, member := m.Groups[placement.Meta].Leader, view.NewWatcher(placement.NewView(m, 5))
-		n.watcher = view.NewWatcher(placement.NewView(m, self))
-		replicas := make([]group.Status, len(m.Groups))
-		for g := range replicas {
-			replicas[g].Group, replicas[g].Keys, replicas[g].Bytes = placement.GroupID(g), 1, groupBytes
+	for limit, moves := range map[int64]bool{groupBytes / 2: false, 100 * groupBytes: true} {
+		nodes := make([]placement.Node, 10)
+		for i := range nodes {
+			nodes[i].Name = fmt.Sprint("n", i+1)
 		}
+		m, err := placement.Found("c", nodes, 20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m = m.Next()
+		m.Level = format.Fourth
+		near := m.Groups[placement.Meta].Members
+		far := m.Groups[slices.IndexFunc(m.Groups, func(g placement.Group) bool { return !slices.ContainsFunc(near, g.Has) })].Members
+		dead, member := far[0], far[1]
+		m.Nodes[dead-1].Dead = true
+		var replicas []group.Status
+		for _, id := range m.GroupsOn(member) {
+			var r group.Status
+			r.Group, r.Keys, r.Bytes = id, 1, groupBytes
+			replicas = append(replicas, r)
+		}
+
+		n, atMember := newNode(m, kv.New()), view.NewWatcher(placement.NewView(m, member))
+		n.Controller, n.watcher = New(n), view.NewWatcher(placement.NewView(m, m.Groups[placement.Meta].Leader))
 		moved := false
 		for ; n.now < 10*time.Second+newcomersQuiet; n.now += time.Second {
-			_, claims := member.Look(n.heard, replicas, n.now)
-			n.heard = &news.News{
-				Map: n.heard.Map, Up: map[placement.NodeID]bool{1: true, 2: true, 3: true, 4: true, 5: true, 6: true},
-				Reports: map[placement.NodeID]*news.Report{5: {Leads: claims}, 6: {Memory: placement.Memory{Limit: newcomersLimit}}},
+			_, claims := atMember.Look(n.heard, replicas, n.now)
+			n.heard = &news.News{Map: n.heard.Map, Up: map[placement.NodeID]bool{}, Reports: map[placement.NodeID]*news.Report{member: {Leads: claims}}}
+			for _, node := range m.Nodes {
+				if n.heard.Up[node.ID] = node.ID != dead; slices.Contains(near, node.ID) {
+					n.heard.Reports[node.ID] = &news.Report{Memory: placement.Memory{Limit: limit}}
+				}
 			}
 			moved = n.run(n.Round()).Map.Moving() > 0 || moved
 		}
 		if moved != moves {
-			t.Errorf("groups of %d bytes were moved to a node with a limit of %d: %v", groupBytes, newcomersLimit, moved)
+			t.Errorf("groups of %d bytes were moved to nodes with a limit of %d: %v", groupBytes, limit, moved)
 		}
 	}
 }
