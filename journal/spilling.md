@@ -73,5 +73,6 @@ A node that is nearly full and busy now writes up to a group's size to its disk 
 - **Spilling does not shrink the arena.** It leaves vacant places, which the next copies take. A rule by a fixed margin of free memory would so have gone on braking until everything was spilled. The rules compare what is kept with what is free, and let go at once.
 - **The writer of snapshots remembered every large value** in order to number those that retry records share, and so kept them all in memory. It now remembers only the shared ones.
 - **The first runs with the higher default found two more ways past the bound,** in [a start](bugs/3700-a-start-held-too-much-log.md) and in [catching up](bugs/30-a-full-follower.md).
+- **The test with 14 backups peaked at 619 to 675 MiB of its 704** with 32 threads on four cores. We blamed the memory that the heap had yet to give back, and took up to 256 MiB off the budget for that. It then peaked at 610 to 663 in 21 runs, so most of that is garbage, which fills whatever the collector's limit allows. The figures above are from before this change.
 - Spilling a collection also writes the nodes that are still shared. So if large collections fill a node and change everywhere, its writers are slowed more than for strings.
 - A frozen state's retry records are not counted as kept, nor are the first 128 KiB of each size of a group's pages, which are on Go's heap. They show only in the rest of the heap, and shrink the budget.

@@ -19,6 +19,8 @@ const (
 	spillTimesFree, brakeTimesFree = 1, 3
 	// However little is free, so much is not worth spilling. The bound's fixed part has room for it.
 	keptBytesMin = 16 << 20
+	// Old pages pile up faster than the heap gives back the memory that its garbage has had. So this much is left for that, or a quarter of a small bound.
+	unreturnedBytes = 256 << 20
 	// A loop that waits is not heard from, so it waits for no longer than this at a time, even for a disk that has stopped.
 	brakeTimeMax = 50 * time.Millisecond
 )
@@ -113,7 +115,8 @@ func (b *freezeBudget) follow(ctx context.Context, bound func() *processBound) {
 		if metrics.Read(heap); heap[0].Value.Uint64() != cycles {
 			cycles, rest = heap[0].Value.Uint64(), max(0, int64(heap[1].Value.Uint64())-heapData(u))
 		}
-		b.ceiling.Store(u.Used + bound().liveBytesMax(u.Used) - rest)
+		now := bound()
+		b.ceiling.Store(u.Used + now.liveBytesMax(u.Used) - rest - min(unreturnedBytes, now.bytes/4))
 		b.wakeIfExceeded()
 	}
 }
