@@ -20,7 +20,7 @@ It then closed the connections that were logging in, and those that had yet to s
 **What failed.** The first version only answered a check with an error. With checks every 2 s, stops were too short and two new connections were lost.
 HAProxy's `tcp-check expect` seems to wait for the reply that it wants until its timeout, so that the next check comes after 4 s. A failed check is therefore hung up on too.
 
-**Result.** The tester's script passed twice, with 18 restarts and about 1,400 jobs each. With `balance source`, 20 restarts of five nodes lost none of 620 jobs. All these runs had checks every 0.5 s.
+**Result.** The tester's script passed twice, with 18 restarts and about 1,400 jobs each. With `balance source`, 20 restarts of five nodes lost none of 620 jobs. Those runs had checks every 0.5 s. With checks every 2 s and `balance source`, 10 restarts lost none of 553 jobs of RQ and 1,122 of Celery, and no call failed.
 [The next page](3623-a-stop-lost-tasks-at-other-nodes.md#on-valkey) has the same workers on Valkey.
 
 **Cost.** A stop behind a load balancer lasts for three of its checks. A program whose first command is `PING` gets `LOADING` from an address that is stopping.
