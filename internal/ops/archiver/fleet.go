@@ -79,6 +79,7 @@ func followed(fleet placement.Fleet, addresses []string, machines []placement.Ma
 
 func (a *Archiver) followFleet(ctx context.Context) {
 	var checkedAt time.Time
+	follows := true // A cluster that has left its fleet always looks as if it had just moved.
 	for pause.Until(ctx, pause.Beat(controller.CutEvery)) {
 		v := a.Member.View()
 		fleet := v.Map.Archive.Fleet
@@ -92,12 +93,13 @@ func (a *Archiver) followFleet(ctx context.Context) {
 			addresses = append(addresses, address)
 			hasMoved = hasMoved || !v.Peer(n.ID).Down && locate(fleet, []placement.Machine{{Address: address}}) == unknown
 		}
-		if !hasMoved && time.Since(checkedAt) < fleetCheckEvery {
+		if !(hasMoved && follows) && time.Since(checkedAt) < fleetCheckEvery {
 			continue
 		}
 		checkedAt = time.Now()
 		machines := a.survey(ctx)
-		if next := followed(fleet, addresses, machines); locate(fleet, machines) == same && next != fleet {
+		follows = locate(fleet, machines) == same
+		if next := followed(fleet, addresses, machines); follows && next != fleet {
 			_, _ = a.Member.ChangeMap(ctx, controller.Change{Fleet: &placement.FleetChange{From: fleet, To: next}}) // The next round tries again.
 		}
 	}
