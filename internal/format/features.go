@@ -6,6 +6,9 @@ func (l Level) HasMarks() bool { return l >= Third }
 // LogsVerdicts reports whether a group may log which of its replicas were found to differ.
 func (l Level) LogsVerdicts() bool { return l >= Third }
 
+// NamesSources reports whether a snapshot, and the digests of a replica that took it, may say whose state it is a copy of.
+func (l Level) NamesSources() bool { return l >= Fourth }
+
 // HasFunctions reports whether a group may log a catalog of functions.
 func (l Level) HasFunctions() bool { return l >= Third }
 
@@ -77,3 +80,6 @@ func (l Level) PoolsArchiveWork() bool { return l >= Fourth }
 
 // OrdersCuts reports whether marks may fall due at one instant in all groups, and whether cuts may say that theirs did not.
 func (l Level) OrdersCuts() bool { return l >= Fourth }
+
+// HasLulls reports whether a node that is stopping may ask the others to hold back the jobs of their workers.
+func (l Level) HasLulls() bool { return l >= Fourth }

@@ -1,13 +1,18 @@
 package forward
 
 import (
+	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/harrowgate/tappet/internal/core/command"
+	"github.com/harrowgate/tappet/internal/resp"
 )
 
 // A queueLeader has one job. The first pop takes it, if takes is set, and gets no answer.
@@ -131,4 +136,84 @@ func TestAPopBehindASlowCommandIsGivenBackIfItsClientHasLeft(t *testing.T) {
 			await("push")
 		})
 	}
+}
+
+// B3016. The pop's user has been made read-only since.
+func TestItemsThatMayNotBePushedAreLogged(t *testing.T) {
+	t.Parallel()
+	q := &queueLeader{takes: true, popped: make(chan struct{})}
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, "rpush") {
+			return "-NOPERM this user is read-only\r\n"
+		}
+		return q.answer(a)
+	})
+	hasty := r.send("select 1", "brpop q 2")
+	<-q.popped
+	hasty.Close()
+	r.awaitLog(`database=1 command="[rpush q job]"`)
+}
+
+// B2043.
+func TestAForwarderThatStopsWithAPopInDoubtLogsHowToFetchItsItem(t *testing.T) {
+	t.Parallel()
+	tokens := make(chan string, 1000)
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, "brpop") {
+			tokens <- a.token
+		}
+		return silence
+	})
+	r.send("brpop q 0")
+	token := <-tokens
+	r.stop()
+	r.awaitLog(`command="[once q ` + token + ` brpop q 0]"`)
+}
+
+// B1821. Another forwarder's batch has come round through this one, and that has gone before the reply is here.
+func TestAPopThatHasComeRoundIsWithdrawnUnlessItsClientChoseTheToken(t *testing.T) {
+	t.Parallel()
+	var answering sync.RWMutex
+	arrived, withdrawn := make(chan string, 1000), make(chan string, 1000)
+	r := newRig(t, func(a attempt) string {
+		if strings.Contains(a.commands, command.Withdraw) {
+			withdrawn <- a.commands
+			return "*1\r\n:1\r\n"
+		}
+		arrived <- a.token
+		answering.RLock()
+		defer answering.RUnlock()
+		return "*3\r\n:0\r\n:7\r\n" + bulk("job")
+	})
+	// After a reset no reply can be written, whenever the forwarder notices that.
+	popAndLeave := func(mode resp.BatchMode) uuid.UUID {
+		answering.Lock()
+		defer answering.Unlock()
+		token, pop, other := uuid.Must(uuid.NewV7()), command.New("lpop", "q"), r.send()
+		other.Write(resp.AppendCommand(nil, "ONCE", "q", token.String(), "BATCH", "q", fmt.Sprint(mode, " client"), string(pop.Encoded())))
+		for got, end := "", time.After(2*patience); got != token.String(); {
+			select {
+			case got = <-arrived:
+			case <-end:
+				got = token.String()
+			}
+		}
+		other.Conn.Conn.(*net.TCPConn).SetLinger(0)
+		other.Close()
+		return token
+	}
+	chosen := popAndLeave(resp.KeepsToken)
+	for range 6 { // A forwarder that is held up for its whole patience gives the pop up, and has no reply to withdraw.
+		time.Sleep(100 * time.Millisecond)
+		popAndLeave(0)
+		select {
+		case got := <-withdrawn:
+			if strings.Contains(got, string(chosen[:])) || !strings.HasSuffix(got, "job") {
+				t.Errorf("the leader got %q", got)
+			}
+			return
+		case <-time.After(2 * withdrawAfter):
+		}
+	}
+	t.Fatal("no pop was withdrawn")
 }

@@ -72,16 +72,16 @@ func TestADrainLastsUntilItsWorkerAsksForTheNextJob(t *testing.T) {
 	r.stop()
 	time.Sleep(2100 * time.Millisecond)
 	r.send("SELECT 1", "HSET job status finished").expect("OK", "done")
-	worker.asksForAJobInVain()
+	worker.asksForAJobInVain("BLPOP q 0")
 }
 
-// asksForAJobInVain is RQ's worker during a drain. If the machine holds it up, its wait no longer follows its write, and is hung up on.
-func (u user) asksForAJobInVain() {
+// asksForAJobInVain is RQ's worker during a drain. Its wait follows its write at once, so it must get an error before the end (B3422).
+func (u user) asksForAJobInVain(wait string) {
 	u.t.Helper()
 	began := time.Now()
 	u.send("HSET worker state idle").expect("done")
-	v, err := u.send("BLPOP q 5").Replies.Read()
-	if isLate := time.Since(began) >= rule.RestWithin; !strings.HasPrefix(v.Text, "LOADING") && !(isLate && errors.Is(err, io.EOF)) {
+	if v, err := u.send(wait).Replies.Read(); !strings.HasPrefix(v.Text, "LOADING") {
+		skipIfHeldUp(u.t, began, rule.RestWithin)
 		u.t.Fatalf("it got %q, %v", v.Text, err)
 	}
 	u.expect("EOF")
@@ -327,7 +327,7 @@ func TestADrainKeepsNoPopWaitingLongPastItsTimeout(t *testing.T) {
 	skipIfHeldUp(t, began, time.Second)
 	r.stop()
 	u.expect("EOF")
-	r.send("PING").expect("PONG")
+	r.send("ECHO open").expect("open")
 }
 
 // B3422. The same bytes come from a worker of RQ, and from go-redis if a packet ends before the wait.

@@ -13,6 +13,7 @@ import (
 	rule "github.com/harrowgate/tappet/internal/core/patience"
 	"github.com/harrowgate/tappet/internal/core/tally"
 	"github.com/harrowgate/tappet/internal/front"
+	"github.com/harrowgate/tappet/internal/lab/known"
 )
 
 // nodesPlain is a node's plain address, to which no other node ever vouches.
@@ -40,16 +41,36 @@ func TestThePushThatMakesAQueueHoldsUpNoOtherJob(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			plain := nodesPlain()
 			own, dead := plain.Tallying.Book.Address(1), []tally.Contender{{Rival: tally.Rival{Address: tally.Address{Node: 2, Process: 3}}}}
+			var queued atomic.Int64
 			r := newRigAt(t, plain, nil, func(a attempt) string {
 				adds := strings.Contains(a.commands, "sadd")
 				if !strings.Contains(a.commands, command.SpendTallies) && (adds || strings.Contains(a.commands, "job-one")) {
 					return "!" + bulk(tally.PutOff(own, tally.Token{7}, adds && c.isIdle, dead))[1:]
 				}
+				if strings.Contains(a.commands, "lpush") {
+					queued.Add(1)
+				}
 				return "+done\r\n"
 			})
 			r.send("SELECT 1", "SADD queues new", "LPUSH queue:new "+c.job).expect("OK", "UNCERTAIN", c.want)
+			if got := queued.Load(); got > 1 || (got == 1) != (c.want == "done") {
+				t.Errorf("the job was queued %d times", got)
+			}
 		})
 	}
+}
+
+func TestThePushThatMakesAQueueCostsAnotherPushNoError(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 3440, "UNCERTAIN")
+	plain := nodesPlain()
+	own, dead := plain.Tallying.Book.Address(1), []tally.Contender{{Rival: tally.Rival{Address: tally.Address{Node: 2, Process: 3}}}}
+	newRigAt(t, plain, nil, func(a attempt) string {
+		if strings.Contains(a.commands, "sadd") {
+			return "!" + bulk(tally.PutOff(own, tally.Token{7}, true, dead))[1:]
+		}
+		return "+done\r\n"
+	}).send("SELECT 1", "SADD queues new", "LPUSH queue:new job-two").expect("OK", "done", "done")
 }
 
 // B3421. The first connection stays open.
@@ -124,5 +145,39 @@ func TestTheCopyOfALongPipelineOfSaddsIsNotRefusedOneAtATime(t *testing.T) {
 	u.expect(slices.Repeat([]string{"UNCERTAIN"}, count)...)
 	if n := attempts.Load(); n > count/4 {
 		t.Errorf("%d writes took %d batches", count, n)
+	}
+}
+
+// B3594. A job of 200 kB takes several reads, and differs from the stalled one only at its end.
+func TestAStalledLongJobHasItsCopyRefusedAndNoOtherJob(t *testing.T) {
+	t.Parallel()
+	arrived, over := make(chan struct{}, 100), make(chan struct{})
+	r := newRigAt(t, nodesPlain(), nil, func(a attempt) string {
+		arrived <- struct{}{}
+		<-over
+		return "+done\r\n"
+	})
+	push := func(id string) user {
+		return r.send("SELECT 1", "SADD queues mail", "LPUSH queue:mail "+strings.Repeat("x", 200_000)+id)
+	}
+	const stall = 1200 * time.Millisecond
+	began := time.Now()
+	first := push("1")
+	<-arrived
+	time.Sleep(stall)
+	close(over)
+	var got []string
+	read := func(u user) {
+		for range 3 {
+			v, _ := u.Replies.Read()
+			got = append(got, v.Text[:min(len(v.Text), len("UNCERTAIN"))])
+		}
+	}
+	read(first)
+	read(push("2"))
+	read(push("1"))
+	if strings.Join(got, " ") != "OK done done OK done done OK UNCERTAIN UNCERTAIN" {
+		skipIfHeldUp(t, began, stall+rule.RestWithin) // A pause that long within a job rightly changes the verdict.
+		t.Errorf("the three pushes got %q", got)
 	}
 }

@@ -62,13 +62,13 @@ type Batch struct {
 	loadedBytes int   // See CountLoaded.
 	flags       Flags // Those of all the rows together.
 	begun       bool  // It has been run before.
-
-	assumedCatalog string // See Runner.FindSlot.
-	toBeFetched    bool   // Its reply will reach its sender only through its retry record.
-	leftTrail      bool   // See RecordsOnlyTrails.
-	judgment       judgment
-	blocks         bool // One of the commands asks to block.
-	rows           []*Row
+	toBeFetched bool  // Its reply will reach its sender only through its retry record.
+	leftTrail   bool  // See RecordsOnlyTrails.
+	isCounted   bool  // It is the repeat of a pop that could have been withdrawn.
+	judgment    judgment
+	blocks      bool // One of the commands asks to block.
+	pops        bool // One is a pop.
+	rows        []*Row
 	// args has the number of each command's arguments, and then each one behind its length. Retry records hold a
 	// hash of these bytes, so the encoding does not change.
 	args []byte
@@ -115,6 +115,7 @@ func NewTransaction(commands ...Batch) Batch {
 func (b *Batch) Add(row *Row, args [][]byte) {
 	b.flags |= row.Flags
 	b.blocks = b.blocks || row.blocks != nil && row.blocks(args)
+	b.pops = b.pops || row.pops
 	b.rows = append(b.rows, row)
 	b.args = binary.AppendUvarint(b.args, uint64(len(args)))
 	b.args = append(append(b.args, byte(len(row.Name))), row.Name...)
@@ -164,11 +165,17 @@ func (b *Batch) afterWatches(scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return decodeCommands(b.rows[b.watches:], b.args[b.watchBytes:], scratch)
 }
 
+// emptied is for reusing a list of words. One that stayed behind its end would keep a whole command alive.
+func emptied(words [][]byte) [][]byte {
+	clear(words)
+	return words[:0]
+}
+
 func decodeCommands(rows []*Row, args []byte, scratch *[][]byte) iter.Seq2[*Row, [][]byte] {
 	return func(yield func(*Row, [][]byte) bool) {
 		rest := args
 		for _, row := range rows {
-			*scratch, rest = cutArgs(rest, (*scratch)[:0])
+			*scratch, rest = cutArgs(rest, emptied(*scratch))
 			if !yield(row, *scratch) {
 				return
 			}

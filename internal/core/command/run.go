@@ -82,7 +82,7 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 	x.call.halt, x.call.lackedTime, x.call.strays, x.call.sureStrays = OK, false, nil, 0
 	x.call.wary = b.flags&Spans != 0 || len(x.call.loans.all)+len(x.call.claims) > 0 && b.flags&Lends == 0 && b.Database() == 0
 	x.call.wish = wish{wants: x.call.wish.wants[:0], expiry: kv.Never}
-	x.call.onlyReads, x.call.lookups = false, Lookups{}
+	x.call.onlyReads, x.call.withdrawal, x.call.lookups = false, 0, Lookups{}
 	x.call.outbox, x.call.told = outbox{budget: r.Budget}, false
 	if r.Reset(); b.begun { // Nothing is left of the last run's reply, or of its messages.
 		if budget, refunds := r.Budget.(reply.Refunder); refunds {
@@ -103,6 +103,7 @@ func (x *Runner) begin(tx kv.Tx, b *Batch, r *Reply) bool {
 func (x *Runner) run(r *Reply) {
 	c := &x.call
 	x.runGuarded(r)
+	x.args, x.keys = emptied(x.args), emptied(x.keys)
 	if c.halt == Lacking && len(c.strays) > 0 {
 		c.keepTimesForRerun()
 	}
@@ -142,6 +143,7 @@ func (x *Runner) runCommands(r *Reply) {
 		inStep = 0
 	}
 	for row, args := range c.Batch.afterWatches(&x.args) {
+		c.tellsLife = row.pops && c.Batch.Blocking.TellsLife && (!c.Batch.Transaction || c.Batch.Joined && inStep <= 0) && c.level.TellsLives()
 		if c.command, c.draws = int32(len(c.Batch.rows)-left), 0; x.spendOnKeys(row, args) {
 			c.Run(row, args, r)
 			c.mayPause()
@@ -191,7 +193,7 @@ func (x *Runner) Prefetch(s *kv.State, b *Batch, p *kv.Prefetcher) {
 		return
 	}
 	for row, args := range b.Commands(&x.args) {
-		x.keys = row.AppendKeys(x.keys[:0], args)
+		x.keys = row.AppendKeys(emptied(x.keys), args)
 		for _, key := range x.keys {
 			if p.Fetch(s.Tx(b.Slot), key); p.Full() {
 				return

@@ -23,9 +23,9 @@ func TestAnUncertainPopIsFollowedUntilItsEntryIsSettled(t *testing.T) {
 		settle func(*rig)
 		want   int
 	}{
-		"it commits":                    {(*rig).acknowledge, 1},
+		"it commits":                    {(*rig).acknowledge, 2},
 		"the next leader overwrites it": {func(r *rig) { r.overwrite(true) }, 0},
-		"the next leader commits it":    {(*rig).commitUnderAnother, 1},
+		"the next leader commits it":    {(*rig).commitUnderAnother, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, g := newRig(t, false), giver{make(Signal, 3), make(Signal, 3)}
@@ -41,4 +41,23 @@ func TestAnUncertainPopIsFollowedUntilItsEntryIsSettled(t *testing.T) {
 			r.expect(len(g.heir) == c.want, "%d items were given back", len(g.heir))
 		})
 	}
+}
+
+// B1821. Otherwise the next leader, which has not counted it, could let a withdrawal have the item too.
+func TestTheRepeatOfAPopThatCouldBeWithdrawnWaitsForItsCountToCommit(t *testing.T) {
+	r := newRig(t, false)
+	r.send("rpush k a")
+	r.send("lpop k", withToken, asClient)
+	r.commit()
+	var repeats []*Request
+	for range 5 {
+		repeats = append(repeats, r.send("lpop k", withToken))
+	}
+	r.expect(r.reign.unconfirmed.head == nil, "a repeat waits only for a round")
+	r.commit()
+	for _, repeat := range repeats {
+		r.got(repeat, "a")
+	}
+	r.send("lpop k", withToken)
+	r.expect(r.reign.unconfirmed.head != nil, "repeats go on waiting for the disks")
 }

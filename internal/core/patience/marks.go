@@ -11,6 +11,7 @@ import (
 type lease struct {
 	owner *Conn // It is only compared.
 	until time.Duration
+	last  uint64 // This is the latest write that has a mark of its own.
 }
 
 // extend does not revive a lease that another has replaced.
@@ -30,12 +31,13 @@ type mark struct {
 	// The mark of a volley's first write stands for the rest of the volley too.
 	isVolley  bool
 	following []byte // These bytes came behind the write.
-	isCut     bool   // More did, which a Warning has left out.
-	requests  int    // So many requests were taken, from the write on.
-	goesOn    bool   // The rest of its input may yet be taken.
-	bytes     int    // So much of that had been read.
-	hasUnread bool   // More had come.
-	needs     int    // A copy has at least so many bytes behind the write. See Conn.copyNeeds.
+	digest    Digest
+	isCut     bool // More did, which a Warning has left out.
+	requests  int  // So many requests were taken, from the write on.
+	goesOn    bool // The rest of its input may yet be taken.
+	bytes     int  // So much of that had been read.
+	hasUnread bool // More had come.
+	needs     int  // A copy has at least so many bytes behind the write. See Conn.copyNeeds.
 
 	piece *piece // It is set if the mark is for an earlier volley, and stands in for following.
 }
@@ -121,6 +123,10 @@ func (ms *Marks) add(write uint64, m *mark) {
 	ms.byWrite[write] = append(marks, m)
 }
 
+func (ms *Marks) has(write uint64, l *lease) bool {
+	return slices.ContainsFunc(ms.byWrite[write], func(m *mark) bool { return m.lease == l })
+}
+
 func (ms *Marks) addPieces(all []piece, l *lease) {
 	if ms.ofPieces == nil {
 		ms.ofPieces = table{}
@@ -133,7 +139,7 @@ func (ms *Marks) addPieces(all []piece, l *lease) {
 			marks[last].count++
 			continue
 		}
-		made[i] = mark{lease: l, count: 1, requests: int(p.requests), bytes: int(p.lengths[1]), piece: p}
+		made[i] = mark{lease: l, count: 1, requests: int(p.requests), bytes: int(p.lengths[1]), digest: p.digest, piece: p}
 		ms.ofPieces[p.first] = append(marks, &made[i])
 	}
 }

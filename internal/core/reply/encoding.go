@@ -2,6 +2,7 @@ package reply
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/harrowgate/tappet/internal/wire"
 )
@@ -103,6 +104,25 @@ func (v *Values) Load(stored, apart []byte) bool {
 
 // Append appends another reply, as far as the Budget allows. The two then share what that one shares.
 func (v *Values) Append(other *Values) { v.copyValue(other.Cursor()) }
+
+// Value yields the next value, and all that it contains.
+func (c *Cursor) Value() iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		for due := int64(1); due > 0; due-- {
+			item := c.Next()
+			if due += item.Children(); !yield(item) {
+				return
+			}
+		}
+	}
+}
+
+// AddValue adds those.
+func (v *Values) AddValue(items *Cursor) {
+	for item := range items.Value() {
+		v.Add(item)
+	}
+}
 
 func (v *Values) copyValue(c Cursor) (whole bool) {
 	due := int64(1)

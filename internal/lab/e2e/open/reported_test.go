@@ -47,6 +47,24 @@ func TestHealedNodeRefusesClients(t *testing.T) {
 	play(t, "healed-node-refuses-clients")
 }
 
+func TestPopInDoubtIsLost(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 2043, showed)
+	play(t, "pop-in-doubt-is-lost")
+}
+
+func TestResentMoveMovesTwoJobs(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3661, showed)
+	play(t, "resent-move-moves-two-jobs")
+}
+
+func TestResentFlushRunsTwice(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3663, showed)
+	play(t, "resent-flush-runs-twice")
+}
+
 func TestKilledProxyRepeatsWrite(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3024, showed)
@@ -71,9 +89,9 @@ func TestBranchNotTakenFailsScript(t *testing.T) {
 	play(t, "branch-not-taken-fails-script")
 }
 
-// B3090.
 func TestKeylessFunctionBorrows(t *testing.T) {
 	beginReported(t)
+	known.Sometimes(t, 3090, showed)
 	play(t, "keyless-function-borrows")
 }
 
@@ -123,4 +141,28 @@ func TestRushEndsSlowly(t *testing.T) {
 	beginReported(t)
 	known.Sometimes(t, 3603, showed)
 	play(t, "rush-ends-slowly")
+}
+
+// B3422.
+func TestStopRepeatsAWriteBeforeAWait(t *testing.T) {
+	beginReported(t)
+	play(t, "stop-repeats-a-write-before-a-wait")
+}
+
+// B3623.
+func TestAStoppedNodeLosesAJobElsewhere(t *testing.T) {
+	beginReported(t)
+	play(t, "a-stop-elsewhere-loses-a-job")
+}
+
+func TestAStoppedProxyLosesAJobElsewhere(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3801, showed)
+	play(t, "a-stop-elsewhere-loses-a-job", "PROXIES=1")
+}
+
+func TestATimeoutRefusesEarlierWrites(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3800, showed)
+	play(t, "a-timeout-refuses-earlier-writes")
 }

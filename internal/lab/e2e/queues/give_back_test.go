@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/harrowgate/tappet/internal/lab"
 	"github.com/harrowgate/tappet/internal/lab/e2e"
-	"github.com/harrowgate/tappet/internal/lab/known"
 	"github.com/harrowgate/tappet/internal/resp"
 )
 
@@ -24,6 +27,25 @@ func (s site) loseMajority() (resume func()) {
 	followers[0].Kill()
 	followers[1].Pause()
 	return followers[1].Resume
+}
+
+// onceStaged plays a scene that needs a write to be logged just after loseMajority. If the machine holds the test up, the leader steps down first.
+// The scene then reports false, and is played again on a new site. No failure is tried again.
+func onceStaged(t *testing.T, scene func(site) (wasStaged bool)) {
+	for range 3 {
+		wasStaged := false
+		if !t.Run("scene", func(t *testing.T) { wasStaged = scene(startSite(t)) }) || wasStaged {
+			return
+		}
+	}
+	t.Skip("this machine has held the test up each time")
+}
+
+// hasCommitted waits for the group to serve again, and reports whether a key has been set.
+func (s site) hasCommitted(key string) bool {
+	reader := s.goClient(s.Addrs()...)
+	s.eventually(reader, "SET {q}committed 1", "OK")
+	return e2e.AskLeader(s.t, s.Cluster, "EXISTS", key).Int == 1
 }
 
 // eventually repeats a read until it has the given reply.
@@ -45,6 +67,7 @@ func TestAPopThatCommitsTooLateGivesItsItemsBack(t *testing.T) {
 	kinds := map[string]string{
 		"BLPOP {q}none K 0": list, "BRPOP K 0": list, "BLMPOP 0 2 {q}none K LEFT COUNT 2": list, "BLMPOP 0 1 K RIGHT COUNT 9": list,
 		"BZPOPMIN K 0": set, "BZPOPMAX K 0": set, "BZMPOP 0 1 K MIN COUNT 9": set,
+		"LPOP K": list, "RPOP K 2": list, "LMPOP 2 {q}none K LEFT COUNT 9": list, "ZPOPMIN K": set, "ZMPOP 1 K MAX COUNT 2": set,
 	}
 	for _, pause := range []time.Duration{700 * time.Millisecond, 2500 * time.Millisecond} {
 		t.Run(pause.String(), func(t *testing.T) {
@@ -159,8 +182,8 @@ func TestAnItemWhoseKeyHasGotAnotherTypeIsKeptAside(t *testing.T) {
 	})
 }
 
+// B3017.
 func TestAPopThatCannotBlockLosesNoItem(t *testing.T) {
-	known.Bug(t, 2043, "the job is gone")
 	t.Parallel()
 	s := startSite(t)
 	worker := s.over(s.proxy.Addr)
@@ -171,8 +194,123 @@ func TestAPopThatCannotBlockLosesNoItem(t *testing.T) {
 	}
 	resume()
 	s.start(s.goClient(s.Addrs()...), "SET {q}committed 1")("OK")
-	if s.ask("BLPOP {q} 1") != "{q} job" {
-		t.Error("the job is gone")
+	s.eventually(worker, "LRANGE {q} 0 -1", "job")
+}
+
+// B3017. The replies to a pipeline's pops travel together, with those of other commands between them.
+func TestThePopsOfAPipelineComeBackInTheirOrder(t *testing.T) {
+	t.Parallel()
+	onceStaged(t, popInAPipeline)
+}
+
+func popInAPipeline(s site) (wasStaged bool) {
+	t := s.t
+	worker, err := resp.Dialer{}.Dial(t.Context(), s.proxy.Addr)
+	e2e.NoError(t, err)
+	defer worker.Close()
+	worker.SetDeadline(time.Now().Add(time.Minute))
+	pipe := func(commands string, replies int) string {
+		var codes []string
+		_, err := io.WriteString(worker, strings.ReplaceAll(commands+", ", ", ", "\r\n"))
+		e2e.NoError(t, err)
+		for range replies {
+			v, err := worker.Replies.Read()
+			if e2e.NoError(t, err); len(v.Items) == 1 {
+				v = v.Items[0]
+			}
+			code, _, _ := strings.Cut(v.Text, " ")
+			codes = append(codes, code)
+		}
+		return strings.Join(codes, " ")
+	}
+	reader := s.over(s.proxy.Addr)
+	s.start(reader, "RPUSH {q} 1 2 3 a b c d")("7")
+	if got := pipe("LPOP {q}, MULTI, LPOP {q}, EXEC, LPOP {q} 1", 5); got != "1 OK QUEUED 2 3" {
+		t.Fatal("the first pipeline got", got)
+	}
+	resume := s.loseMajority()
+	got := pipe("LPOP {q}, MULTI, SET {q}seen 1, EXEC, LPOP {q} 2, RPOP {q}", 6)
+	resume()
+	// A proxy that is held up in the middle of the pipeline sends only its start, and refuses the rest.
+	if wasStaged = s.hasCommitted("{q}seen"); wasStaged && !regexp.MustCompile("^UNCERTAIN OK QUEUED( UNCERTAIN)+( NOTDONE)*$").MatchString(got) {
+		t.Error("the second pipeline got", got)
+	}
+	s.eventually(reader, "LRANGE {q} 0 -1", "a b c d")
+	return wasStaged && !strings.Contains(got, "NOTDONE")
+}
+
+// B1821. Each pop arrives together with the end of its connection's input, so the node cannot go by how long it has waited.
+func TestAClientThatHangsUpAtOnceLosesNoItemAndOneThatOnlyStopsSendingGetsIt(t *testing.T) {
+	t.Parallel()
+	s := site{Cluster: e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1, Plain: true}), t: t}
+	node, reader := s.Nodes[0], s.over(s.Nodes[0].Addr)
+	for i, addr := range []string{node.Addr, node.Plain, node.Addr, node.Plain} {
+		key, stays := fmt.Sprint("{q}", i), i >= 2
+		s.start(reader, "RPUSH "+key+" a b")("2")
+		worker, err := resp.Dialer{}.Dial(t.Context(), addr)
+		e2e.NoError(t, err)
+		defer worker.Close()
+		_, err = worker.Do(t.Context(), "PING")
+		e2e.NoError(t, err)
+		worker.SetDeadline(time.Now().Add(time.Minute))
+		socket := worker.Conn.(*net.TCPConn)
+		raw, err := socket.SyscallConn()
+		e2e.NoError(t, err)
+		e2e.NoError(t, raw.Control(func(fd uintptr) { err = cork(fd) }))
+		if err != nil {
+			t.Skip("the end cannot be sent in the pop's packet:", err)
+		}
+		_, err = fmt.Fprintf(worker, "INCR %[1]sruns\r\nLPOP %[1]s\r\nLPOP %[1]s\r\n", key)
+		e2e.NoError(t, err)
+		if !stays {
+			worker.Close()
+			s.eventually(reader, "GET "+key+"runs", "1")
+			s.eventually(reader, "LLEN "+key, "2")
+			continue
+		}
+		socket.CloseWrite()
+		if got, err := io.ReadAll(socket); string(got) != ":1\r\n$1\r\na\r\n$1\r\nb\r\n" {
+			t.Errorf("the client got %q, %v", got, err)
+		}
+		s.start(reader, "LLEN "+key)("0")
+	}
+}
+
+// cork sets Linux's TCP_CORK.
+func cork(fd uintptr) error {
+	const tcpCork = 3
+	if runtime.GOOS != "linux" {
+		return errors.ErrUnsupported
+	}
+	return syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, tcpCork, 1)
+}
+
+// B1821. The proxy dies while its pop waits for a commit. That comes either before the leader's deadline, or after it.
+func TestALeaderGivesBackWhatItCouldNotSendToADeadProxy(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{0, 2500 * time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) {
+			t.Parallel()
+			onceStaged(t, func(s site) (wasStaged bool) {
+				waiter, admin := s.over(s.proxy.Addr), s.over(s.leader().Addr)
+				go waiter(s.t.Context(), "BLPOP {q} 0")
+				s.awaitBlocked(1)
+				s.start(admin, "MULTI")("OK")
+				s.start(admin, "RPUSH {q} job")("QUEUED")
+				s.start(admin, "SET {q}pushed 1")("QUEUED")
+				began, resume := time.Now(), s.loseMajority()
+				go admin(s.t.Context(), "EXEC")
+				time.Sleep(300 * time.Millisecond)
+				s.proxy.Kill()
+				wasQuick := time.Since(began) < 800*time.Millisecond // Otherwise the proxy may have repeated the pop too often for a withdrawal.
+				time.Sleep(pause)
+				resume()
+				if wasStaged = s.hasCommitted("{q}pushed") && wasQuick; wasStaged {
+					s.eventually(s.goClient(s.Addrs()...), "LRANGE {q} 0 -1", "job")
+				}
+				return wasStaged
+			})
+		})
 	}
 }
 
