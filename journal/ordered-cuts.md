@@ -48,7 +48,7 @@ go test ./internal/lab/e2e/archiving -run xxx -bench ArchiveCost/on -benchtime 1
 | CPU for an operation, µs | 39.2, 39.4, 38.4, 37.1 | 39.5, 39.1, 38.0, 38.0 |
 | Cuts a second that some time names, and loose ones among them | | 4.07 and none, in each run |
 
-The differences are within the spread of the runs. That build still dated cuts early, and was at most 1.61 s behind, against 1.51 s. We did not measure a cluster across sites, where windows are longer.
+The differences are within the spread of the runs. That build still dated cuts early, and was at most 1.61 s behind, against 1.51 s. [A cell that is far away pays more](bugs/3841-a-far-cell-holds-its-replies.md).
 With an archive, a standby's cuts come 100 ms later, since it must not have a mark logged before that is due.
 
 ## What is left

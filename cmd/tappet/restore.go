@@ -155,8 +155,8 @@ func checkOrder(cut *replay.Cut) error {
 	if cut == nil || !cut.Loose {
 		return nil
 	}
-	return exitError{3, fmt.Errorf("the state of %s is loose, since a node was slow then: of two writes to different groups between %s and %s, "+
-		"it may have only the later one; check those, or restore a time a second or two away", cut.Name(), replay.FormatTime(cut.Time), replay.FormatTime(cut.Until))}
+	return exitError{3, fmt.Errorf("the state of %s is loose, since a node was slow or far from the others: of two writes to different groups between %s and %s, "+
+		"it may have only the later one; check those, or look for another time with --verify --at", cut.Name(), replay.FormatTime(cut.Time), replay.FormatTime(cut.Until))}
 }
 
 func verifyBackup(ctx context.Context, from backup.Source) error {

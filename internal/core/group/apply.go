@@ -202,7 +202,9 @@ func (g *Group) apply(term uint64, entry []byte) {
 	for g.decided.head != nil && g.decided.head.term < term {
 		g.endDecided(g.decided.pop(), Moved)
 	}
-	applyAndAnnounce(g.host, g.replica.Group(), g.state, term, entry)
+	if applyAndAnnounce(g.host, g.replica.Group(), g.state, term, entry) {
+		g.notePublished()
+	}
 	if g.reign != nil {
 		g.reign.overlay.Trim()
 		g.reign.runner.Applied(entry)

@@ -18,9 +18,9 @@ type Bulletin struct {
 	Skipped bool
 }
 
-// applyAndAnnounce is for entries of the given term. It may run aside.
+// applyAndAnnounce is for entries of the given term. It may run aside, and reports whether they have published anything.
 // A new era of a pair of sites counts as a skip, since the earlier messages had other terms at the site that published them.
-func applyAndAnnounce(host Host, id placement.GroupID, state *kv.State, term uint64, entries ...[]byte) {
+func applyAndAnnounce(host Host, id placement.GroupID, state *kv.State, term uint64, entries ...[]byte) (published bool) {
 	era := state.Duty().Era
 	state.Apply(entries...)
 	b := Bulletin{Group: id, Term: termInEra(state, term), Stamp: state.Now(), Notices: state.TakeNotices()}
@@ -28,6 +28,7 @@ func applyAndAnnounce(host Host, id placement.GroupID, state *kv.State, term uin
 		b.Notices, b.Skipped = state.Arrivals(), true
 	}
 	host.Announce(b)
+	return len(b.Notices) > 0
 }
 
 // announceSkip is for a state that has come from a file.

@@ -156,3 +156,19 @@ func TestAWindowKeepsNoReplyPastItsDeadline(t *testing.T) {
 	r.now = w.Until
 	r.expect(len(req.Caller.(Signal)) == 1 && r.Kept(w) == 0, "the reply is held, or the window counts as kept")
 }
+
+// B3842.
+func TestAMessageThatLeavesInAWindowGivesItUp(t *testing.T) {
+	for commitsAfter, kept := range map[time.Duration]bool{15 * time.Millisecond: false, 20 * time.Millisecond: true} {
+		r := newRig(t, false)
+		w, began := r.windowIn(5, 10*time.Millisecond, 20*time.Millisecond), r.now
+		r.Expect(w)
+		r.now = w.From
+		r.submit(batchOf("spublish k sold"))
+		r.Flush()
+		r.now = began + commitsAfter
+		r.acknowledge()
+		r.now = w.Until
+		r.expect(len(r.notices) == 1 && r.Kept(w) != 0 == kept, "with %d messages after %v, it is kept in term %d", len(r.notices), commitsAfter, r.Kept(w))
+	}
+}

@@ -62,6 +62,13 @@ func (g *Group) showsTooMuch(req *Request) bool {
 	return g.mark >= w.Mark && req.Outcome == Done && g.host.Now() < w.Until && (req.attempt != nil || g.State().Mark() >= w.Mark)
 }
 
+// notePublished gives the window up if messages from after the mark have left before it has closed. They cannot be held, since every follower sends them too, though none before its leader.
+func (g *Group) notePublished() {
+	if w := &g.window; g.host.Now() < w.Until && g.state.Mark() >= w.Mark {
+		w.kept = false
+	}
+}
+
 // deliver keeps replies in order. It gives the window up for a request whose deadline would pass.
 func (g *Group) deliver(req *Request, early bool) {
 	w := &g.window

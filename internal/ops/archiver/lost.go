@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/core/archive"
 	"github.com/harrowgate/tappet/internal/core/placement"
@@ -14,7 +15,7 @@ func (a *Archiver) Overruled(ctx context.Context, m *placement.Map, self placeme
 	if !m.IssuesMarks() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute) // The node serves meanwhile, but a late answer still ends it.
 	defer cancel()
 	site := openSite(m, func(error) {})
 	if site.err != nil {

@@ -81,8 +81,14 @@ func loseACell(t *testing.T, keepsGroup0, restarts bool) {
 	destroy(t, kept[0], lost...)
 
 	e2e.Eventually(t, func() error { // Gossip may still say that some groups commit.
-		if _, err := c.Tappet(t.Context(), "recover", url, "--archive", place); !strings.Contains(err.Error(), "again with --accept-loss") {
+		plan, err := c.Tappet(t.Context(), "recover", url, "--archive", place)
+		if !strings.Contains(err.Error(), "again with --accept-loss") {
 			return err
+		}
+		for _, doubt := range []string{"the archive lacks the logs", "A node has not said"} { // A survivor may have yet to lead, or to store its logs.
+			if strings.Contains(string(plan), doubt) {
+				return fmt.Errorf("%.3000s", plan)
+			}
 		}
 		return nil
 	})

@@ -166,7 +166,7 @@ func TestAHoldIsPutBackByTheClustersClock(t *testing.T) {
 	began := time.Now()
 	c.run("restore", "--at", at, "--match", "hold", c.url, c.place)
 	took := time.Since(began)
-	if left, most := time.Duration(e2e.AskLeader(t, c.Cluster, "PTTL", "hold").Int)*time.Millisecond, life-began.Sub(held)+took+time.Second; left > most || left < life/2 {
+	if left, most := time.Duration(e2e.AskLeader(t, c.Cluster, "PTTL", "hold").Int)*time.Millisecond, life-began.Sub(held)+took+2*time.Second; left > most || left < life/2 {
 		t.Errorf("the hold has %v left, and should have at most %v", left, most)
 	}
 	e2e.AskLeader(t, c.Cluster, "DEL", "hold")

@@ -195,6 +195,10 @@ func TestEverySecondIsOneThatTheClientsCouldHaveSeen(t *testing.T) {
 		t.Fatal("too few seconds can be restored")
 	}
 
+	if !slices.ContainsFunc(seconds[len(seconds)/4:], func(at time.Time) bool { return !loose[at] }) { // Those are under load, and some are between faults.
+		t.Fatal("every second of the last three quarters is loose")
+	}
+
 	for _, i := range rand.Perm(len(seconds))[:*restores] {
 		t.Run(replay.FormatTime(seconds[i]), func(t *testing.T) {
 			fresh := e2e.StartCluster(t, lab.Config{Nodes: 1, Groups: 1 + rand.N(groups)})
