@@ -11,4 +11,4 @@ To hold the messages would need the window at every follower, which applies entr
 
 **Cost.** A group that publishes all the time, and commits faster than its window lasts, makes most cuts loose. Their restores say so, and exit 3.
 
-**Test.** `group.TestAMessageThatLeavesInAWindowGivesItUp`.
+**Test.** `group.TestAMessageThatLeavesInAWindowGivesItUp`. The script that found it now gets status 3 for seven times of eight. The first restores the last ordered cut, from before any sale, so the script had to take a missing key for 0.
