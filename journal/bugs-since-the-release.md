@@ -5,7 +5,16 @@ The costs are the opening words of what each page says, and few were measured. [
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
+| [B3880](bugs/3880-a-script-with-a-period-borrows-its-key.md) | A script that writes only between two times borrows its key | **Open** | See its page. |
+| [B3842](bugs/3842-a-message-left-before-its-window-closed.md) | A message left before its window had closed | Fixed | A group that publishes all the time, and commits faster than its window lasts, makes most cuts loose. |
+| [B3841](bugs/3841-a-far-cell-holds-its-replies.md) | With the archive on, a far cell holds its replies four times a second | Fixed | See its page. |
 | [B3840](bugs/3840-a-standby-followed-a-copy.md) | A standby left its running primary for a staging copy of it | Fixed | A standby finds a primary that has moved only after up to nine failed calls, of up to 2 s each. |
+| [B3823](bugs/3823-a-keyless-function-passed-its-pipeline.md) | A function with no declared key passed an earlier command of its pipeline | Fixed | B3090 is open again. |
+| [B3822](bugs/3822-moves-and-transactions-waited-for-each-other.md) | Woken moves and transactions waited for each other on a healthy cluster | Fixed | B1360 is open again. |
+| [B3821](bugs/3821-a-resent-function-ran-twice.md) | A resent function with no declared key ran twice after a deploy | Fixed | B3090 is open again. |
+| [B3820](bugs/3820-a-script-with-a-deadline-borrowed-its-key.md) | A script that checked a deadline had to borrow its key | Fixed | Such a script runs up to its first key once more. |
+| [B3801](bugs/3801-a-stopped-proxy-loses-a-task-at-another.md) | Stopping one of several proxies can lose a task of Celery | **Open** | See its page. |
+| [B3800](bugs/3800-a-timeout-refuses-earlier-writes.md) | A pipeline that times out gets other callers' writes refused | **Open** | See its page. |
 | [B3781](bugs/3781-a-flipped-bit-is-served.md) | A flipped bit can be served | **Open** | See its page. |
 | [B3780](bugs/3780-a-copy-outvoted-the-sound-replica.md) | A wrong state and its copy outvoted the sound replica | Fixed | A snapshot at level 13 has a few more bytes. |
 | [B3766](bugs/3766-costly-patterns-close-others.md) | One user's costly patterns close other users' subscribers | **Open** | See its page. |
@@ -18,15 +27,16 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3720](bugs/3720-items-aside-take-their-keys-life.md) | Items that were kept aside could expire, or be dropped | Fixed | See its page. |
 | [B3701](bugs/3701-edits-were-held-several-times.md) | A huge collection's edits were held several times | Fixed | See its page. |
 | [B3700](bugs/3700-a-start-held-too-much-log.md) | The start of a full node held too much log | Fixed | A node that is nearly full takes checkpoints up to twice as often, and writes a huge group faster. |
+| [B3681](bugs/3681-a-runner-kept-its-commands.md) | A leader kept every one of a series of ever shorter commands | Fixed | A few stores for each command, which we did not time. |
 | [B3680](bugs/3680-full-pools-passed-the-bound.md) | With every pool full, a node passed its bound on memory | Fixed | A command that is arriving can count for twice its size, where it counted for a quarter more. |
 | [B3669](bugs/3669-a-write-behind-a-stalled-pop.md) | A write behind a blocking pop was begun after a cut, when its copy had run | Fixed | After such a cut, the commands behind the wait get `NOTDONE`. |
 | [B3668](bugs/3668-a-firewall-hid-a-lost-reply.md) | A reply that the node's own firewall dropped was not taken for lost | Fixed | One more system call when a followed connection has a backlog and nothing in flight. |
 | [B3666](bugs/3666-a-parked-write-forgot-its-age.md) | After a node's short pause, a job queue's write ran after its copy | Fixed | See its page. |
 | [B3665](bugs/3665-a-key-named-by-a-stream-id.md) | A key that was named by a new stream id was seldom reached | Fixed | Such an id is as old as its request, and not as its last run. |
 | [B3664](bugs/3664-a-watched-transaction-changed-its-home.md) | A watched transaction changed its home | Fixed | See its page. |
-| [B3663](bugs/3663-a-resent-flush-runs-twice.md) | A resent flush runs again | Fixed | See its page. |
+| [B3663](bugs/3663-a-resent-flush-runs-twice.md) | A resent flush runs again | **Open** | See its page. |
 | [B3662](bugs/3662-time-went-back-in-a-convoy.md) | TIME went back in a convoy | Fixed | See its page. |
-| [B3661](bugs/3661-a-resent-move-moves-two-jobs.md) | A resent BLMOVE moves two jobs | Fixed | See its page. |
+| [B3661](bugs/3661-a-resent-move-moves-two-jobs.md) | A resent BLMOVE moves two jobs | **Open** | See its page. |
 | [B3660](bugs/3660-a-resent-script-went-to-another-slot.md) | A resent script with no keys went to another slot, and ran twice | Fixed | Such a script runs once more up to its first key. |
 | [B3654](bugs/3654-a-site-ignores-its-callers-addresses.md) | A site never noted the addresses from which the other called it | Fixed | One more change to the map when the other site's addresses change. |
 | [B3652](bugs/3652-holds-by-the-operators-clock.md) | `restore --match` timed holds by the operator's clock | Fixed | One `TIME`. |
@@ -41,8 +51,11 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3642](bugs/3642-a-promotion-by-a-fast-clock.md) | A promotion claimed writes that were lost | Fixed | One number in each cut. |
 | [B3641](bugs/3641-a-switch-dropped-what-the-archive-lacked.md) | A switch dropped what the archive lacked | Fixed | A switch that closely follows another waits for the new history's first cut. |
 | [B3640](bugs/3640-a-resale-before-an-expiry.md) | A resold ticket came back as its old owner's, unlisted | Fixed | A deploy that writes each key twice has them all listed. |
+| [B3627](bugs/3627-wrong-passwords-held-up-right-ones.md) | While a node was silent, wrong passwords held up right ones at the proxy | Fixed | While a node is silent, up to ten questions can be under way at once. |
 | [B3626](bugs/3626-a-cut-left-a-patient-client-hanging.md) | After a cut of 22 s, a patient client hung for ever | Fixed | See its page. |
 | [B3625](bugs/3625-one-equal-write-refuses-a-connection.md) | One equal write had a connection refused for hours | Fixed | See its page. |
+| [B3623](bugs/3623-a-stop-lost-tasks-at-other-nodes.md) | A rolling restart behind HAProxy lost tasks of Celery | Fixed | Each stop of a node that has a connection in a numbered database takes 0.3 s longer, and delays the jobs of all numbered databases by up to 1.3 s. |
+| [B3622](bugs/3622-a-balancer-sent-jobs-to-a-stopping-node.md) | A rolling restart behind HAProxy failed and lost jobs of RQ | Fixed | A stop behind a load balancer lasts for three of its checks. |
 | [B3621](bugs/3621-a-changed-user-cuts-a-pipeline.md) | A change of a user's rights made go-redis run a pipeline twice | Fixed | See its page. |
 | [B3620](bugs/3620-a-ping-ended-celery.md) | A rolling restart behind HAProxy ended Celery's worker | Fixed | A health check that selects a database no longer sees trouble. |
 | [B3605](bugs/3605-a-hiccup-made-a-write-seem-young.md) | A write that came in a forwarder's hiccup ran twice | Fixed | After a hiccup, a write can seem up to 0.85 s older than it is. |
@@ -56,7 +69,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3590](bugs/3590-a-trail-was-not-renewed.md) | A deleted list came back, since its trail was not renewed | Fixed | See its page. |
 | [B3560](bugs/3560-a-warning-took-another-job-for-a-copy.md) | A warning took another of Sidekiq's jobs for a copy | Fixed | A checksum in each warning of a volley over 256 bytes. |
 | [B3540](bugs/3540-a-switch-left-out-a-new-group.md) | A planned switch of sites left out a new group, and lost its writes | Fixed | Nothing. |
-| [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | Fixed | The push's `SADD` still gets `UNCERTAIN`, but its job is queued. |
+| [B3440](bugs/3440-the-push-that-makes-a-queue.md) | A pause just after a queue's first push makes other nodes refuse theirs | **Open** | See its page. |
 | [B3424](bugs/3424-a-thawed-node-forgets-pieces.md) | A node that pauses within a pipeline runs its start again | Fixed | Such a connection now leaves marks, which delay an equal write by 0.25 s, as those of any late end do. |
 | [B3423](bugs/3423-an-altered-key-came-back-unlisted.md) | A sold seat came back as a hold, with no word | Fixed | If the deploy itself emptied a collection bit by bit, that is listed too, since nothing tells its removals from a sale's. |
 | [B3422](bugs/3422-a-stop-repeats-a-write-before-a-wait.md) | A planned stop repeats a write that a lone wait follows | Mostly fixed | A worker that has just written gets `LOADING` in a stop, in place of a hang-up. |
@@ -112,7 +125,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B3093](bugs/3093-a-half-loaded-library-stayed.md) | A half-loaded library stayed | Fixed | See its page. |
 | [B3092](bugs/3092-unlisted-differences-in-lua.md) | Scripts lack some names that Valkey has | **Open** | See its page. |
 | [B3091](bugs/3091-a-key-named-by-chance-was-never-reached.md) | A key that was named by chance or by the time was never reached | Fixed | See its page. |
-| [B3090](bugs/3090-a-keyless-function-borrows.md) | A function with no declared key borrows its first | Fixed | A call with no key takes one more confirmed read, and runs twice up to its first key. |
+| [B3090](bugs/3090-a-keyless-function-borrows.md) | A function with no declared key borrows its first | **Open** | See its page. |
 | [B3089](bugs/3089-a-branch-not-taken-fails-a-script.md) | A branch that is not taken fails a script | Fixed | Such a script takes one more round, and its lender has first weighed the large key in vain. |
 | [B3088](bugs/3088-an-abandoned-load-rolled-code-back.md) | An abandoned load replaced a later one | Fixed | See its page. |
 | [B3087](bugs/3087-random-draws-were-skewed.md) | A script's random draws were skewed | Fixed | A script that calls `math.random` without a seed of its own gains nothing from trials, and needs a leader even if it uses no key. |
@@ -262,7 +275,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B923](bugs/923-crowd-borrows-one-key.md) | A crowd that borrows one key gets UNCERTAIN | **Open** | A cure needs replies that can pass one another. |
 | [B924](bugs/924-script-flood-starves-callers.md) | A flood of one script times out its other callers | **Open** | The forwarder's part is fixed. A leader cannot tell a quick caller from the others until it has run one of its calls. |
 | [B720](bugs/720-a-wait-outlasted-its-timeout.md) | A wait was answered long after its timeout | **Open** | Its fix lost popped items (B1181). No other has been tried. |
-| [B1360](bugs/1360-a-slow-move-is-overtaken.md) | A blocked move whose loan takes over 500 ms can be overtaken | Fixed | During a failover of a move's target, pops of its list wait for up to 4.5 s, where they waited for 0.5 s. |
+| [B1360](bugs/1360-a-slow-move-is-overtaken.md) | A blocked move whose loan takes over 500 ms can be overtaken | **Open** | See its page. |
 | [B1411](bugs/1411-slow-subscriptions-that-did-not-catch-up.md) | Three kinds of slow subscription did not catch up | Fixed | The subscriptions that wait at one address keep 8 MiB of copies at most. |
 | [B1413](bugs/1413-a-lent-key-holds-up-its-neighbours.md) | Requests for a lent key make a forwarder's healthy writes fail | Fixed | A node now answers a forwarder's batches in any order. Nodes of 1.1.0 still do not. |
 | [B58](bugs/58-unreached.md) | A node that clients cannot reach kept its groups | **Open** | The Go client and the proxy go round, but a stock cluster client cannot. |
