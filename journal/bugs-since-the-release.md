@@ -6,8 +6,9 @@ The costs are the opening words of what each page says, and few were measured. [
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
 | [B3880](bugs/3880-a-script-with-a-period-borrows-its-key.md) | A script that writes only between two times borrows its key | **Open** | See its page. |
+| [B3843](bugs/3843-pops-fill-a-node.md) | Pops can leave more in memory than they free | **Open** | See its page. |
 | [B3842](bugs/3842-a-message-left-before-its-window-closed.md) | A message left before its window had closed | Fixed | A group that publishes all the time, and commits faster than its window lasts, makes most cuts loose. |
-| [B3841](bugs/3841-a-far-cell-holds-its-replies.md) | With the archive on, a far cell holds its replies four times a second | Fixed | See its page. |
+| [B3841](bugs/3841-a-far-cell-holds-its-replies.md) | With the archive on, a far cell holds its replies four times a second | **Open** | See its page. |
 | [B3840](bugs/3840-a-standby-followed-a-copy.md) | A standby left its running primary for a staging copy of it | Fixed | A standby finds a primary that has moved only after up to nine failed calls, of up to 2 s each. |
 | [B3823](bugs/3823-a-keyless-function-passed-its-pipeline.md) | A function with no declared key passed an earlier command of its pipeline | Fixed | B3090 is open again. |
 | [B3822](bugs/3822-moves-and-transactions-waited-for-each-other.md) | Woken moves and transactions waited for each other on a healthy cluster | Fixed | B1360 is open again. |

@@ -9,7 +9,8 @@ Four models that had written none of the code tested `fb829aed` on real processe
 | The clients, with TLS and logins | 165 planned restarts under four job queues, subscribers and pipelines. 177,000 calls of five libraries with retries off, through 59 faults, had no double write at a forwarder. Certificates and passwords were changed under load. | 8: B3620 to B3627 |
 | The operator's tools | The archive in S3 behind a relay with 16,000 faults, through joins, removals, splits, merges and an upgrade from 1.2.0. All 205 restores agreed with its record. The only gap was 2.4 s, at a kill of all nodes. It also made 9 switches and 11 promotions. | 15: B3640 to B3654 |
 | A record against the promises | Over 2 million lines at all three kinds of address, with five runs mixed with 1.2.0 or upgraded. No read was stale, and no write was torn. | 10: B3660 to B3669 |
-FIXTESTERS
+| The fixes of forwarders, scripts and loans | Nine cases of that record, 19,200 keyless calls, and equal writes through pauses and restarts. It also read every test that had changed. | 4: B3820 to B3823, all caused by the fixes |
+| The fixes of the archive, the standby, memory and pops | 265 restores through faults and an upgrade, 226 MiB of spilled pages, and 77,900 popped items, of which none went to two clients. | 4: B3840 to B3843, three of them caused by the fixes |
 
 B3604 is B3626, and B3667 is B3605. Six of the first four testers' finds had come from our own fixes and speed since 1.2.0: B3601, B3602, B3626, B3662, B3664 and B3666. B3648 and B3649 came from a fix too.
 
@@ -35,6 +36,7 @@ Nothing ran over a slow link, since the kernel had no `netem`. Slow disks, the l
 - A pop in doubt lost its item once, when its user's old password was dropped during a pause.
 - Celery's worker exits if its node behind HAProxy is cut off, which looks like B3280.
 - A connection that has once waited keeps its patient probes for good, so a pool of workers may bring B3013 back.
+- In random loads of pops with a proxy being killed, 8 to 21 items were lost in a run, and none without kills. That fits B1821, but was not traced.
 - A restarted node's plain address answered only `CLUSTERDOWN` for about 2 s in a rush.
 - Two subscribers at a proxy were closed in a run that killed all nodes, and some answers came later than 1.8 s on crowded cores. Neither was traced.
 - `tappet salvage` exits 0 with an unproven backup, where `backup --partial` and `restore` exit 3.

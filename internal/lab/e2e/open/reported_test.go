@@ -166,3 +166,15 @@ func TestATimeoutRefusesEarlierWrites(t *testing.T) {
 	known.Sometimes(t, 3800, showed)
 	play(t, "a-timeout-refuses-earlier-writes")
 }
+
+func TestPopsFillANode(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3843, showed)
+	play(t, "pops-fill-a-node")
+}
+
+func TestFarCellHoldsItsReplies(t *testing.T) {
+	beginReported(t)
+	known.Sometimes(t, 3841, showed)
+	play(t, "far-cell-holds-its-replies")
+}
