@@ -38,9 +38,6 @@ func (r *Replica) tickInquiry() {
 	due := r.lostTicks%askAgainTicks == 0 || r.lostTicks < askAgainTicks && r.lostTicks%askTicks == 0
 	if due && !patient {
 		for _, node := range r.acquaintances() {
-			if h := r.host.Health(node); X&32 != 0 && r.config.Votes(r.id) && r.target.Has(r.host.Self()) && (!h.Linked || h.RoundTrip > 2*HeartbeatInterval) && (r.lostTicks == 0 || r.lostTicks%150 != 0) {
-				continue
-			}
 			r.send(Message{Kind: Ask, To: membership.ID(node)})
 		}
 	}

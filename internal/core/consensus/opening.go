@@ -6,24 +6,26 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// The library opens a term with a probe, and sends a follower nothing more until that is answered. On far links and slow disks
-// the group has no time for those answers. So each end sends now what it would send then, and Raft checks it as it would any append or refusal.
+// The library opens a term with a probe, and sends a follower nothing more until that is answered. On far links and slow disks,
+// a group has no time for those answers. So each end sends at once what it would send later, and Raft checks that as it does any append or refusal.
 
-// refuseAhead follows a vote with the answer to the probe that its candidate will send, if the log is too short for that.
+// refuseAhead follows a vote with the answer to the probe that its candidate will send, if this log lacks the end of that one's.
+// That saves a round trip, so near by it is not worth a message.
 func (r *Replica) refuseAhead(request *Message) {
-	if r.tripTicksTo(request.From.Node()) == 0 {
+	if request.Kind != Vote || r.tripTicksTo(request.From.Node()) == 0 {
 		return
 	}
 	r.process()
-	if end := r.log.last(); r.term == request.Term && r.vote == request.From && r.leader == 0 && end != request.position() {
+	voted := r.term == request.Term && r.vote == request.From && r.leader == 0
+	if end := r.log.last(); voted && end.behind(request.position()) {
 		r.hold(Message{Kind: AppendReply, To: request.From, Term: r.term, Reject: true, Index: request.Index, Hint: min(end.Index, request.Index), LogTerm: end.Term})
 	}
 }
 
-// keepRefusal is for one that comes before the election is won. Each voter has one at most.
+// keepRefusal is for one that comes before the election is won. It keeps one for each voter at most.
 func (r *Replica) keepRefusal(m *Message) {
 	known := slices.ContainsFunc(r.refusals, func(kept Message) bool { return kept.From == m.From })
-	if m.Reject && m.Term == r.term && r.vote == r.id && r.leader == 0 && r.config.Votes(m.From) && !known {
+	if m.Reject && m.Term == r.term && r.vote == r.id && r.config.Votes(m.From) && !known {
 		r.refusals = append(r.refusals, *m)
 	}
 }
@@ -36,27 +38,29 @@ func (r *Replica) heedRefusals() {
 	refusals := r.refusals
 	r.refusals = nil
 	for i := range refusals {
-		r.onAppendReply(&refusals[i])
-		r.process()
+		r.stepRaft(&refusals[i])
 	}
 }
 
-// sendAhead has an Early leader's latest entry follow its probes, so that one sync of each follower takes both.
+// sendAhead has the entries of an Early leader follow its probes, so that they need not wait for a follower to sync those.
+// Together they are no more than the library would put in one probe.
 func (r *Replica) sendAhead() {
-	if r.Current() {
+	if r.lead == nil || r.Current() {
 		return
 	}
-	r.process()
 	last := r.log.last().Index
 	for i := range r.lead.followers {
 		f := &r.lead.followers[i]
-		if f.probe.last != last-1 || f.probe.after < r.log.base.Index || r.tracked(f.id).State != tracker.StateProbe {
+		p := &f.probe
+		if p.last == last || p.after < r.log.base.Index || r.log.termAt(p.last) != r.term || r.tracked(f.id).State != tracker.StateProbe {
 			continue
 		}
-		// Together they are no more than the library would put in one probe.
-		if entries := r.log.slice(f.probe.after+1, last+1, messageBytesMax); f.probe.after+uint64(len(entries)) == last {
-			f.probe.last = last
-			r.send(Message{Kind: Append, To: f.id, Term: r.term, LogTerm: r.log.termAt(last - 1), Index: last - 1, Commit: r.commit, Hint: uint64(r.lead.ticks), Entries: entries[len(entries)-1:]})
+		entries := r.log.slice(p.after+1, last+1, messageBytesMax)
+		if p.after+uint64(len(entries)) < last {
+			p.last = 0
+			continue
 		}
+		r.send(Message{Kind: Append, To: f.id, Term: r.term, LogTerm: r.term, Index: p.last, Commit: r.commit, Hint: uint64(r.lead.ticks), Entries: entries[p.last-p.after:]})
+		p.last = last
 	}
 }

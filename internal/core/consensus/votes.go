@@ -35,9 +35,6 @@ func (r *Replica) onVoteRequest(m *Message) {
 			r.balloting, r.overtimeTicks = true, 0
 		}
 	}
-	if m.Kind == Vote && X&2 != 0 {
-		r.refuseAhead(m)
-	}
 }
 
 func (r *Replica) freeToAnswer(m *Message) bool {
@@ -75,8 +72,6 @@ func (r *Replica) addressReply(m Message) Message {
 
 func (r *Replica) onVoteReply(m *Message) {
 	switch {
-	case X&1 != 0 && m.Reject && m.Kind == PreVoteReply && m.Term <= r.term:
-		// It may answer an earlier attempt, and the library would then ignore the same voter's consent to this one.
 	case m.Reject:
 		r.show(m)
 	case m.Kind == VoteReply:
