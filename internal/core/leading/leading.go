@@ -45,6 +45,10 @@ const (
 
 	steadyTime = 2 * time.Second // a successor has been willing for so long, and a group tries one no more often
 
+	// Where disks are slow by turns, a node must have had a rival in so many stretches in a row. That still lets it give way within 2 s.
+	turnStretches = 10
+	turnsTime     = 10 * time.Second // for which a peer's turn is remembered
+
 	// A node may look well only because it leads nothing. If the wait returns in its probation, few groups feel it.
 	restTime      = 25 * time.Second
 	probationTime = 10 * time.Second
@@ -129,7 +133,7 @@ type Policy struct {
 
 	reason        string        // for standing aside; "" if it is willing to lead
 	outdoneUntil  time.Duration // so that a noisy measure does not make that flicker
-	beaten        uint8         // a bit for each of the latest stretches in which it had a rival
+	beaten        uint16        // a bit for each of the latest stretches in which it had a rival
 	rivalledTicks int           // in a row
 	arrears       float64       // of a step
 	steppedAt     time.Duration
@@ -230,7 +234,16 @@ func (p *Policy) outdone(replicas []Replica) bool {
 	}
 	p.rivalledTicks++
 	p.beaten |= 1
-	return bits.OnesCount8(p.beaten) > stretches/2
+	if p.hasItsTurn() {
+		return bits.TrailingZeros16(^p.beaten) >= turnStretches
+	}
+	return bits.OnesCount8(uint8(p.beaten)) > stretches/2
+}
+
+// hasItsTurn reports whether the node's disk is slow, as two peers have just been. Its groups would then most likely be passed on again and again.
+func (p *Policy) hasItsTurn() bool {
+	slowLately := func(peer *peer) bool { return peer.slowAt != 0 && p.Now < peer.slowAt+turnsTime }
+	return p.wait < stuck && !p.Refuses && worse(p.syncs[0], p.lateness) && p.count(slowLately) >= 2
 }
 
 // rivalledInAGroup is for a cell that has no majority without this node. If the cell is larger than a group, that may still have one.

@@ -125,6 +125,7 @@ type peer struct {
 	willingSince              time.Duration // it has been heard, and willing, from then until heardAt
 	wasAway                   bool          // before that; otherwise it is this node that had just started
 	crowdedAt                 time.Duration
+	slowAt                    time.Duration // its own turn and disk last took much longer than this node's
 
 	owed  bool // a report
 	trips series[time.Duration]

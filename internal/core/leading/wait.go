@@ -81,6 +81,9 @@ func (p *Policy) tickMeasure(replicas []Replica) {
 		if peer.heardAt == 0 { // a node that has just started knows nothing of its links, and must not pass for a rival
 			worst = never
 		}
+		if peer.heard() && peer.local < stuck && worse(peer.local, p.present.local) {
+			peer.slowAt = p.Now
+		}
 		peer.rates.note(p.host.Rate(peer.id))
 		p.own.links = append(p.own.links, link{peer.id, min(never, worst+peer.local), peer.rates.most()})
 	}

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/harrowgate/tappet/internal/lab/known"
-)
+import "testing"
 
 // B1381. Other programs keep every disk busy by fits and starts. A node that writes nothing has few syncs to go by.
 func TestNoisyDisksMoveNoIdleLeaders(t *testing.T) {
@@ -22,9 +18,9 @@ func TestNoisyDisksMoveNoIdleLeaders(t *testing.T) {
 	})
 }
 
+// B1384.
 func TestDisksThatAreSlowByTurnsSeldomMoveALeader(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1384, `changed its leader \d+ times in a minute`)
 	scenario(t, dozen, func(c stage) {
 		c.spread()
 		tally, stop := c.tallyWrites(1)
@@ -38,5 +34,26 @@ func TestDisksThatAreSlowByTurnsSeldomMoveALeader(t *testing.T) {
 		for g, changes := range tally.changes {
 			c.expect(len(changes) <= 3, "group %d changed its leader %d times in a minute", g, len(changes))
 		}
+	})
+}
+
+// The longer evidence that is asked of such a node must leave it time to keep the promise about slow leaders.
+func TestADiskThatStaysSlowAfterOthersTurnsGivesWayWithin2s(t *testing.T) {
+	t.Parallel()
+	scenarios(t, 4, dozen, func(c stage) {
+		c.spread()
+		_, stop := c.tallyWrites(1)
+		for _, m := range []*machine{c.n1, c.n2} {
+			m.syncTime = 100 * ms
+			c.wait(sec)
+			m.syncTime = ms
+		}
+		c.wait(c.upTo(5 * sec))
+		c.n3.syncTime = 100 * ms
+		c.wait(2 * sec)
+		for g := range c.groups {
+			c.expect(!c.n3.replica(g).Replica().Leads(), "n3 still leads group %d", g)
+		}
+		stop()
 	})
 }
