@@ -79,6 +79,7 @@ type stepAnswer struct {
 	Mark    placement.Mark     `json:"mark,omitempty"`
 	Holding *libraries.Holding `json:"holding,omitempty"` // This answers a step for the catalog.
 	Silent  bool               `json:"silent,omitempty"`  // The node for which the step was meant has not answered.
+	Unheard bool               `json:"unheard,omitempty"` // The node's map is too old for the step.
 }
 
 // A sentStep is a step on its way to the taker.
@@ -88,16 +89,19 @@ type sentStep struct {
 	For placement.NodeID `json:"for,omitempty"`
 	// Catalog, if it is set, is to be run by the group To instead. See libraries.go.
 	Catalog *libraries.Step `json:"catalog,omitempty"`
+	// Map is the sender's, encoded, if the last step met a node that had not heard of the handoff.
+	Map []byte `json:"map,omitempty"`
 }
 
 // A courier is the host of one mover, or passes on the steps of another node's.
 type courier struct {
 	*Member
 	handoff.Gauge
-	ctx    context.Context
-	line   gossip.Line
-	lineTo placement.NodeID
-	route  handoff.Route
+	ctx     context.Context
+	line    gossip.Line
+	lineTo  placement.NodeID
+	route   handoff.Route
+	unheard bool // by the node that the last step was meant for
 }
 
 func (c *courier) Random() uint64 { return rand.Uint64() }
@@ -116,8 +120,12 @@ func (c *courier) AskGiver(step command.Step) handoff.Answer {
 }
 
 func (c *courier) AskTaker(step command.Step) handoff.Answer {
-	began := time.Now()
-	answer := c.send(sentStep{Step: step})
+	began, sent := time.Now(), sentStep{Step: step}
+	if plan := c.View().Map; c.unheard && plan.Level.StepsCarryMaps() {
+		sent.Map = plan.Encode()
+	}
+	answer := c.send(sent)
+	c.unheard = answer.Unheard
 	c.Note(len(step.Data), time.Since(began), answer.Verdict != 0)
 	if answer.Verdict != 0 {
 		if answer.Verdict == command.Agreed {
@@ -199,6 +207,13 @@ func (m *Member) serveSteps(ctx context.Context, conn net.Conn) {
 		if gossip.ReadFrame(conn, &step, stepBytesMax) != nil {
 			return
 		}
+		if len(step.Map) > 0 {
+			plan, err := placement.Decode(step.Map)
+			if err != nil {
+				return
+			}
+			m.gossip.Offer(plan)
+		}
 		to := m.View().Self
 		if step.For != 0 {
 			to, step.For = handoff.Onward(m.store.Status().Groups, step.To, step.For), 0
@@ -211,7 +226,10 @@ func (m *Member) serveSteps(ctx context.Context, conn net.Conn) {
 
 func (m *Member) takeStep(ctx context.Context, step command.Step) stepAnswer {
 	req := &group.Request{Group: step.To, Batch: step.Batch()}
-	if !m.View().HasHeardOf(step.Handoff) || m.submit(ctx, req) != nil {
+	if !m.View().HasHeardOf(step.Handoff) {
+		return stepAnswer{Unheard: true}
+	}
+	if m.submit(ctx, req) != nil {
 		return stepAnswer{}
 	}
 	verdict := handoff.AnswerTo(req).Verdict

@@ -12,6 +12,7 @@ import (
 	"github.com/harrowgate/tappet/internal/core/command"
 	"github.com/harrowgate/tappet/internal/core/group"
 	"github.com/harrowgate/tappet/internal/core/placement"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 func TestAStepIsNotSentOnAConnectionToAnotherNode(t *testing.T) {
@@ -61,4 +62,33 @@ func TestATakeIsAnsweredOnlyOnceItsNodeRoutesToTheTaker(t *testing.T) {
 			t.Errorf("it answered %+v while it still sent clients to the giver", answer)
 		}
 	})
+}
+
+// B1581. Neither node runs its gossip.
+func TestAStepBringsTheMapToANodeThatHasNotHeardOfItsHandoff(t *testing.T) {
+	for level, informed := range map[format.Level]bool{format.Third: false, format.Spoken.Newest: true} {
+		giver, taker := open(t, t.TempDir()), open(t, t.TempDir())
+		old := foundWith(t, giver.nonce)
+		old.Level = level
+		plan := old.Next()
+		giver.enter(Admission{Self: 1, Map: plan})
+		leader := giver.View().Leaders[2]
+		taker.enter(Admission{Self: leader, Map: old})
+		near, far := net.Pipe()
+		go taker.serveSteps(t.Context(), far)
+
+		c := courier{Member: giver, ctx: t.Context(), lineTo: leader}
+		step := command.Step{Name: command.Take, Handoff: placement.Handoff{To: 2, Version: plan.Version}}
+		var refusal stepAnswer
+		if err := c.line.Ask(t.Context(), func(context.Context) (net.Conn, error) { return near, nil }, sentStep{Step: step}, &refusal, stepBytesMax); err != nil || !refusal.Unheard {
+			t.Fatalf("at level %d, the taker answered %+v: %v", level, refusal, err)
+		}
+		c.unheard = true
+		if c.AskTaker(step); !c.unheard {
+			t.Errorf("at level %d, the courier has not noted that the taker's view is old", level)
+		}
+		if has := taker.gossip.News().Map.Version == plan.Version; has != informed {
+			t.Errorf("at level %d, whether the taker has the map is %v", level, has)
+		}
+	}
 }

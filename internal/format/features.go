@@ -39,6 +39,9 @@ func (l Level) HasPatches() bool { return l >= Fourth }
 // TellsUnclaimedSizes reports whether a node may report the size of its replica of a group that no leader has claimed.
 func (l Level) TellsUnclaimedSizes() bool { return l >= Fourth }
 
+// StepsCarryMaps reports whether a handoff's step may bring the map to a node that has not heard of the handoff.
+func (l Level) StepsCarryMaps() bool { return l >= Fourth }
+
 // HasStandIns reports whether the map may list several zones for leaders, and name those who lead while others are down.
 func (l Level) HasStandIns() bool { return l >= Fourth }
 

@@ -19,6 +19,7 @@ import (
 type courier struct {
 	*process
 	route   handoff.Route
+	unheard bool // by the node that the last step was meant for
 	suspend func(struct{}) bool
 	resume  func() (struct{}, bool)
 }
@@ -104,11 +105,16 @@ func (c *courier) AskTaker(step command.Step) handoff.Answer {
 	to, via := s.machine(leader), s.machine(first)
 	step.Data = bytes.Clone(step.Data)
 	var answer *group.Request
-	waiting := true
+	waiting, unheard, plan := true, false, c.view.Map
+	bringsMap := c.unheard && plan.Level.StepsCarryMaps()
 	c.await(stepTimeout, func(done func()) {
 		arrive := func(p *process) {
+			if bringsMap {
+				p.Offer(plan)
+			}
+			informed := p.view.HasHeardOf(step.Handoff)
 			p.takeStep(step.To, step, func(req *group.Request) {
-				s.carryAlong(to, via, c.machine, func(*process) { answer = req; done() })
+				s.carryAlong(to, via, c.machine, func(*process) { answer, unheard = req, !informed; done() })
 			})
 		}
 		s.carry(c.machine, via, func(p *process) {
@@ -132,7 +138,7 @@ func (c *courier) AskTaker(step command.Step) handoff.Answer {
 		}
 		s.after(stepPause, watchLeader)
 	})
-	waiting = false
+	waiting, c.unheard = false, unheard
 	s.replayParts(step)
 	heard := cmp.Or(answer, new(group.Request))
 	verdict := handoff.AnswerTo(heard).Verdict

@@ -6,7 +6,7 @@ import (
 
 	"github.com/harrowgate/tappet/internal/core/kv"
 	"github.com/harrowgate/tappet/internal/core/placement"
-	"github.com/harrowgate/tappet/internal/lab/known"
+	"github.com/harrowgate/tappet/internal/format"
 )
 
 // A crossing is a handoff of the roaming slots to another cell, from a group whose leader is also the controller.
@@ -18,11 +18,12 @@ type crossing struct {
 const givingGroup, takingGroup = 1, 2
 
 // cross runs a script from the moment at which the map starts the handoff, and then holds the slots to the 5 s.
-func cross(t *testing.T, script func(crossing)) {
+func cross(t *testing.T, level format.Level, script func(crossing)) {
 	s := newSimulation(newDice(*first), settings{nodes: 10, groups: 3, logBytes: 64 << 10, hop: ms, sync: 3 * ms, drift: 0.001}, audience())
 	err := s.play(func() {
 		plan := s.spreadGroups()
 		plan.Groups[placement.Meta] = plan.Groups[givingGroup]
+		plan.Level = level
 		s.found(plan)
 		s.startLoad()
 		s.wait(3 * sec)
@@ -60,13 +61,13 @@ func (c crossing) awaitPause() {
 // B1580.
 func TestSlotsServeThoughOnlyTheirGiverHasHeardOfTheHandoff(t *testing.T) {
 	t.Parallel()
-	cross(t, func(c crossing) { c.giver.shunned = true })
+	cross(t, 0, func(c crossing) { c.giver.shunned = true })
 }
 
 // B1580.
 func TestAGiverWithoutGossipFindsTheTakersNextLeader(t *testing.T) {
 	t.Parallel()
-	cross(t, func(c crossing) {
+	cross(t, 0, func(c crossing) {
 		c.awaitPause()
 		c.tellAllBut(c.giver)
 		c.giver.shunned = true
@@ -78,10 +79,10 @@ func (c crossing) tellAllBut(deaf ...*machine) {
 	each(func(m *machine) { m.process.Offer(c.plan) }, c.allBut(deaf...)...)
 }
 
+// B1581.
 func TestSlotsServeThoughTheTakersNextLeaderHasNoGossip(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 1581, "a moving slot was not served")
-	cross(t, func(c crossing) {
+	cross(t, format.Spoken.Newest, func(c crossing) {
 		for _, id := range c.plan.Groups[takingGroup].Members {
 			c.machine(id).shunned = id != c.taker.id
 		}
