@@ -389,7 +389,6 @@ func TestSlowDisksServeWithin5sThoughTheMapChanges(t *testing.T) {
 // With syncs that vary by half about syncMax, one power cut in 150 misses the 5 s. Here each is as long as those can be.
 func TestAPowerCutWithLeasesAndTheLongestSyncs(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, 37, `acknowledged no write for 5\.`)
 	scenario(t, with(roomy, func(s *settings) { s.groups, s.leases = 5, 1 }), func(c stage) {
 		const longest = syncMax * 3 / 2
 		each(func(m *machine) { m.syncTime = longest }, c.machines...)
