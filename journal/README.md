@@ -36,6 +36,11 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [lending.md](lending.md) | commands across groups, by lending keys |
 | [embargoes.md](embargoes.md) | the order of a feed when a key is lent: hide the write, and hold up no other |
 | [marks.md](marks.md) | cutting all groups' logs at one state |
+| [spilling.md](spilling.md) | the budget of frozen states, and why they spill to a file |
+| [giving-back-any-pop.md](giving-back-any-pop.md) | giving back the item of a pop that does not block |
+| [what-1.2-admitted.md](what-1.2-admitted.md) | what became of each fault that release 1.2.0's own records admitted |
+| [lua-checked-build.md](lua-checked-build.md) | checking Lua's heap at every call |
+| [simulating-libraries.md](simulating-libraries.md) | simulating the load of a library of functions |
 | [ordered-cuts.md](ordered-cuts.md) | making those cuts keep the order of all writes |
 | [archive-writer.md](archive-writer.md) | getting the logs into an archive without the store waiting for it |
 | [standby.md](standby.md) | a second site that follows by whole cuts, and takes over |
@@ -50,7 +55,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [format-level.md](format-level.md) | one number for all formats, and a table of slots in the map |
 | [ending-level-10.md](ending-level-10.md) | upgrading one level at a time, and opening older directories without shutting the way back too soon |
 | [ends-of-connections.md](ends-of-connections.md) | one owner for the end of a connection, and stopping by what is known |
-| [the-default-limit-on-memory.md](the-default-limit-on-memory.md) | why the default leaves room for a copy of all the data |
+| [the-default-limit-on-memory.md](the-default-limit-on-memory.md) | why the default was lowered for a while |
 | [level-13.md](level-13.md) | finding the forms that a closed level had gained, and moving them |
 | [handoff-model.md](handoff-model.md) | the rules for moving a slot that is copied ahead |
 | [naming-the-cluster.md](naming-the-cluster.md) | clients name their cluster, so nodes need not guess |
@@ -165,6 +170,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | Proving it | |
 |---|---|
 | [testers-after-1.2.md](testers-after-1.2.md) | what five testers found, what the fixes cost, and the leads that are left |
+| [testers-at-the-limits.md](testers-at-the-limits.md) | what testers found after the work on speed |
 | [unsteady-queue-tests.md](unsteady-queue-tests.md) | why three tests of job queues failed now and then |
 | [checker-search.md](checker-search.md) | how the checker searches |
 | [checker-cores.md](checker-cores.md) | what a counterexample is, and how it is found |

@@ -126,9 +126,10 @@ func (c *conn) checkLogin() {
 		c.setRights(rights)
 	}
 	if c.rights.Role == security.Nobody || !c.mayKeepTopics(c.checkedAgainst) {
-		c.fail(errNoAuth)
-	} else if c.waits() && (roleFor(c.tail.Flags()) > c.rights.Role || c.rights.Limits != nil && !c.rights.Limits.Equal(before.Limits)) {
-		c.end(sentAway) // That ends the wait.
+		c.loop.warn(c, errNoAuth)
+		c.dismiss(errNoAuth, true)
+	} else if c.waits() && !c.refusing && (roleFor(c.tail.Flags()) > c.rights.Role || c.rights.Limits != nil && !c.rights.Limits.Equal(before.Limits)) {
+		c.dismiss(errRightsChanged, false) // That ends the wait.
 	}
 }
 
@@ -303,12 +304,19 @@ func (c *conn) reply() error {
 	}
 	l := c.loop
 	out, told := l.out[:0], c.pipeline.Told()
-	var popped *call // Its reply ends this write.
-	for popped == nil && c.canReply() && len(out) < writeBytesMax {
+	var room [4]poppedReply
+	popped, sentBytes := room[:0], 0
+	if c.probe == probeAnswered {
+		c.probe, sentBytes = probeOver, 1
+	}
+	for c.canReply() && len(out) < writeBytesMax {
 		k := c.head
 		k.warmNext()
-		c.withholdItems(k)
 		begins := !k.unshown.More()
+		if c.withholdItems(k, begins && len(out) >= sentBytes); begins && c.beginsProbe(k) {
+			out = append(out, k.firstByte())
+			break
+		}
 		if begins {
 			out = k.appendNumber(out)
 		}
@@ -326,7 +334,7 @@ func (c *conn) reply() error {
 			l.observe(k)
 			l.inspect(k)
 			if c.pop(); k.holdsItems() {
-				popped = k
+				popped = append(popped, poppedReply{k, len(out) - sentBytes})
 			} else {
 				k.release()
 			}
@@ -338,16 +346,14 @@ func (c *conn) reply() error {
 	if c.repliedAt = l.ticks; !told {
 		c.toldAt = l.ticks
 	}
-	if popped == nil && c.mayPost() {
-		return l.poller.Post(c.socket, func() error { return c.writeReplies(out) })
+	unsent := out[sentBytes:]
+	if len(popped) > 0 || c.probe == probeSent {
+		return c.writeItems(unsent, popped)
 	}
-	err := c.writeReplies(out)
-	if popped != nil {
-		c.releaseReplies() // Its client could leave meanwhile.
-		c.followItems(popped, err)
-		popped.release()
+	if c.mayPost() {
+		return l.poller.Post(c.socket, func() error { return c.writeReplies(unsent) })
 	}
-	return err
+	return c.writeReplies(unsent)
 }
 
 // mayPost reports whether another thread may send the replies. Others must be waiting, and nothing may depend on just when these leave.
@@ -378,7 +384,7 @@ func (c *conn) transmit(out []byte) error {
 // canReply leaves a large reply where it is until the client reads: there it is no copy.
 // A pop's reply never joins a subscriber's backlog, from where it could not be given back.
 func (c *conn) canReply() bool {
-	if c.head == nil || !c.head.done || c.subscriber.HasBacklog() && (c.subscriber.Behind() > replyBehindMax || c.head.holdsItems()) {
+	if c.head == nil || !c.head.done || c.probe == probeSent || c.subscriber.HasBacklog() && (c.subscriber.Behind() > replyBehindMax || c.head.holdsItems()) {
 		return false
 	}
 	if c.head.replyBytes > 0 || c.head.repeats > 0 {

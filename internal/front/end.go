@@ -55,6 +55,7 @@ type ending struct {
 	phase    phase
 	cause    cause // This is why it is no longer serving.
 	presence presence
+	probe    probe
 	ended    bool // All of the client's input has been read.
 
 	// These are about the writes that a forwarder would run again if they were resent.
@@ -90,6 +91,26 @@ func (c *conn) fail(why string) {
 	c.loop.warn(c, why)
 	c.refuse(why)
 	c.end(sentAway)
+}
+
+// dismiss is for a connection that may run no more commands. If it is told at once, that error is the reply to its next one.
+// A pipeline that has written gets the error for all the rest too. A subscriber must hear no more messages, and so is not kept for that.
+func (c *conn) dismiss(why string, isToldAtOnce bool) {
+	refusesRest := c.mayResendWrites() && c.subscriber == nil
+	if refusesRest && c.waits() {
+		c.cutWait(resp.ErrRecalled)
+	}
+	if refusesRest && c.refusing {
+		return
+	}
+	if isToldAtOnce {
+		c.refuse(why)
+	}
+	if !refusesRest {
+		c.end(sentAway)
+	} else if c.refuseRest(why); isToldAtOnce {
+		c.refused = -1
+	}
 }
 
 // noteEndOfInput is for as soon as that is known, even if some of the input has yet to be read.
@@ -153,7 +174,7 @@ func (c *conn) checkWait() {
 // Workers exit after an error, but reconnect if they get no reply, which is also what Redis gives them.
 func (c *conn) endWithout(k *call) {
 	isDraining := c.server.draining.hasBegun.Load()
-	sendsAway := c.ended || c.phase != serving || c.loop.stopping || isDraining || k.WaitsOutTrouble() || k.Interest == nil
+	sendsAway := c.ended || c.phase != serving || c.refusing || c.loop.stopping || isDraining || k.WaitsOutTrouble() || k.Interest == nil
 	mayBeWorker, isUncertain := k.cameAlone && len(c.following())+len(c.ahead) == 0, bytes.HasPrefix(k.text, []byte("-UNCERTAIN"))
 	switch {
 	case !c.server.isPlain():
@@ -180,7 +201,8 @@ func (c *conn) endWithout(k *call) {
 }
 
 const (
-	errBehindWait = "NOTDONE an earlier command of this pipeline was given up, and the connection is closing; nothing was done"
+	errBehindWait    = "NOTDONE an earlier command of this pipeline was given up, and the connection is closing; nothing was done"
+	errRightsChanged = "NOTDONE this user's rights have changed, and the connection is closing; nothing was done"
 	// Workers outlast this error, since Redis gives it in each restart. To go-redis it is a reply, after which it resends no earlier command.
 	errComeBack = "LOADING this address is stopping or cut off, so connect again; nothing was done"
 )
@@ -216,12 +238,13 @@ func (c *conn) close() {
 	c.endTransaction()
 	c.subscriber.Close()
 	c.checkWait()
-	c.giveBackUnsent()
 	for c.head != nil {
 		if k := c.pop(); k.done {
-			k.discard()
+			c.followItems(k, neverSent)
+			k.release()
 		}
 	}
+	c.giveBackUnsent()
 	c.leaveLoop()
 	c.leaveRule()
 	l.poller.Discard(c.socket)

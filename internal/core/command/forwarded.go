@@ -108,7 +108,7 @@ func mayBeForwardedAlone(name []byte) bool {
 
 func (b *Batch) checkDecoded(args [][]byte, p *Parsed) error {
 	row := Lookup(args[0])
-	if name := args[0]; string(name) == Relay || !b.Transaction && mayBeForwardedAlone(name) { // No other internal command may be forwarded.
+	if name := args[0]; string(name) == Relay || string(name) == Withdraw || !b.Transaction && mayBeForwardedAlone(name) { // No other internal command may be forwarded.
 		row = table[string(name)]
 	}
 	if row == nil && table[string(args[0])] == nil {
