@@ -71,7 +71,7 @@ func TestAStepBringsTheMapToANodeThatHasNotHeardOfItsHandoff(t *testing.T) {
 		old := foundWith(t, giver.nonce)
 		old.Level = level
 		plan := old.Next()
-		giver.enter(Admission{Self: 1, Map: plan})
+		giver.enter(Admission{Self: 5, Map: plan})
 		leader := giver.View().Leaders[2]
 		taker.enter(Admission{Self: leader, Map: old})
 		near, far := net.Pipe()

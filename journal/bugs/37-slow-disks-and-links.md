@@ -134,3 +134,18 @@ The longest stop after a power cut with both faults, varying by half, had a medi
 With both, the median was 5.0 s, so half of the seeds still failed. Where every log is level, as with steady faults, nothing was gained. That did not seem worth a change to the protocol.
 
 The mark for slow disks with leases no longer rests on one seed. `sim.TestAPowerCutWithLeasesAndTheLongestSyncs` has every sync take the 750 ms that an unlucky one draws, and takes 5.5 s with each of 50 seeds.
+
+## Two steps fewer
+
+[A term now opens sooner](../opening-a-term.md), by a round trip and often a sync, with no change to the protocol. With steady syncs of 500 ms and round trips of 400 ms, none of 60 power cuts misses the 5 s, where 17 did.
+Nor does any of 60 splits in which both vary by half, where 21 did.
+
+**Still open,** after a power cut with both faults at once:
+
+| | The least | Measured |
+|---|---|---|
+| With leases | 3S to start, 1 s of promise, and 3R + 2S: 4.7 s | 5.3 s |
+| Varying by half, where each step waits for the fourth of five disks and links | 3S, and 3R + 2S to 4S: 3.7 to 4.7 s at the means, and 5.6 to 7.1 s at the longest | 5.1 s, and 36 of 60 miss |
+| The marked test, which writes only once a leader serves | 4R + 3S to 6S: 3.1 to 4.6 s at the means, and 4.7 to 6.9 s at the longest | 4.8 s; 50 of 150 miss, where 90 did |
+
+So physics does not forbid the 5 s at the means. What stands in the way is that a sync waits for the one before, since only a log's last frame may be torn. A split vote adds about 3 s, and was the worst of those 150 seeds.

@@ -210,3 +210,26 @@ The longest stop in the simulator, as the median of 40 seeds, and how many misse
 
 **Still open.** At 9 kB/s, answers to heartbeats take nine tenths of the link, and some group stays stopped with every seed. `sim.TestAMajorityServesThoughAnUplinkCarriesLittleElse` is marked. A cure would need one heartbeat for all groups.
 Links that are evenly far too thin still cost an election with 2 seeds of 40. The marks that rested on single seeds are gone, and those seeds must now pass.
+
+## Saying less, tried
+
+A model traced the uplink of 9 kB/s. It is over its capacity before any node fails. Answers to heartbeats need 8 kB/s, and acknowledgements and greetings need about 4 more.
+Its queue passes 1 s, so its links are closed as stale, and each new one may send 2 KiB at once. Then nobody hears the node, so it has no round trip to time its elections by.
+It makes about 270 pre-votes a second, half of them for the dead, and 135 answers. Those pass the window, and alone fill the link. Without them, questions and reports do.
+
+`fd6e898b` has three ways to say less. This is the median stop of 10 seeds, with [the quicker opening of a term](../opening-a-term.md) in all rows but the first:
+
+| | 18 kB/s | 12 kB/s | 9 kB/s | 7 kB/s |
+|---|---|---|---|---|
+| Before | 3.2 s | 4.5 s | over 15 s | over 15 s |
+| Now (20 seeds) | 2.8 s | 3.9 s | over 15 s | not run |
+| No pre-votes for a node that is not linked | 2.8 s | 3.9 s | over 15 s | over 15 s |
+| Every second heartbeat answered while a link queues | 2.4 s | 4.0 s | over 15 s | over 15 s |
+| A voter asks a slow or unlinked node for the members only every 3 s | 1.7 s | 3.4 s | over 15 s | over 15 s |
+| All three | 1.8 s | 3.2 s | 6.5 s | over 15 s |
+| All three, with only every third heartbeat answered, on every link | not run | not run | 4.6 s; 2 seeds missed | 8.9 s |
+
+**None was kept.** No row moves a case under the 5 s but the last, which would leave every leader about 300 ms between answers, and that is when it takes a follower for down.
+Fewer questions gain the most, but would delay a voter that must learn of a change of members on any far link. Held back only on links that queue or are not linked, they gave 2.4 s and 4.0 s, and 11 kB/s still missed with all of 20 seeds.
+
+So 9 kB/s is not out of physical reach, but it is out of reach of one heartbeat for each group. **It stays open.**

@@ -216,3 +216,10 @@ The group may have answered that write, so it cannot drop it. A later write may 
 One value of 1 MiB that does not compress takes 5.2 s at 200 kB/s, before any election. Only writes that are known not to depend on it could go sooner, and a group has one log for all of them.
 
 The marked scenario is just inside that limit, at 4.75 s by the table above, and takes 5.2 s with each of 40 seeds. So its mark now requires the bug to show.
+
+## Counted again
+
+[A term now opens a round trip sooner](../opening-a-term.md). A majority that lacks 900 KiB at 300 ms stops for 3.8 s, and for 4.2 s at worst in 20 seeds; it was 4.1 and 4.8 s. The marked scenario has near links, so it is as it was.
+
+At 400 ms and 200 kB/s nothing changed: 700 kB misses the 5 s with 15 seeds of 20, and 1 MiB with 10. In one seed of each, the leader resigned after 2.5 to 3.1 s. Its word to its heir then took 0.8 s, where an empty link needs 0.2.
+The vote took 1 s in place of 0.4, presumably behind the padding that was already in flight. So about 1.2 s go to queues. To end the padding sooner would give the leader a false rival, and was not tried.

@@ -46,3 +46,9 @@ With [B121](121-jitter-and-snapshots.md) mended, the snapshots take 0.4 to 1.0 s
 The last entries of all 60 groups, some MB in all, then go over a link whose window has yet to open. That takes another 1.3 s.
 
 Three things were tried and dropped. Padding the link while the snapshots crossed gained nothing: the median of 25 runs was 4.3 s with it, and 4.2 s without. Nor did [the two steps tried for B37](37-slow-disks-and-links.md#two-more-steps-tried-and-dropped) show here. **It stays open.**
+
+## One round trip fewer
+
+A voter now [says with its vote what it lacks](../opening-a-term.md), so the snapshots begin a round trip sooner. In a simulated form of the case, the median stop of 20 seeds fell from 3.55 to 3.27 s.
+That is 13 round trips, of which 3 are the snapshots' own time, and 2.5 the new connections'. The pre-vote, the vote, the first entry and the write take one each.
+The test on real processes was not run again, and keeps its mark.

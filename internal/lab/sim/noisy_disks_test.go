@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/harrowgate/tappet/internal/lab/known"
+)
 
 // B1381. Other programs keep every disk busy by fits and starts. A node that writes nothing has few syncs to go by.
 func TestNoisyDisksMoveNoIdleLeaders(t *testing.T) {
@@ -21,13 +26,24 @@ func TestNoisyDisksMoveNoIdleLeaders(t *testing.T) {
 // B1384.
 func TestDisksThatAreSlowByTurnsSeldomMoveALeader(t *testing.T) {
 	t.Parallel()
+	disksAreSlowByTurns(t, sec)
+}
+
+// Each turn is as long as a slow leader may keep its groups.
+func TestDisksThatAreSlowByLongTurnsSeldomMoveALeader(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1384, `changed its leader \d+ times in a minute`)
+	disksAreSlowByTurns(t, 2*sec)
+}
+
+func disksAreSlowByTurns(t *testing.T, length time.Duration) {
 	scenario(t, dozen, func(c stage) {
 		c.spread()
 		tally, stop := c.tallyWrites(1)
-		for turn := range 60 {
+		for turn := range int(time.Minute / length) {
 			m := c.machines[turn%len(c.machines)]
 			m.syncTime = 100 * ms
-			c.wait(sec)
+			c.wait(length)
 			m.syncTime = ms
 		}
 		stop()
