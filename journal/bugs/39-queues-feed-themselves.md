@@ -213,7 +213,7 @@ Links that are evenly far too thin still cost an election with 2 seeds of 40. Th
 
 ## Saying less, tried
 
-A model traced the uplink of 9 kB/s. It is over its capacity before any node fails. Answers to heartbeats need 8 kB/s, and acknowledgements and greetings need about 4 more.
+A model traced the uplink of 9 kB/s. It is over its capacity before any node fails. Answers to heartbeats need 8 kB/s, and acknowledgements and greetings an estimated 4 more.
 Its queue passes 1 s, so its links are closed as stale, and each new one may send 2 KiB at once. Then nobody hears the node, so it has no round trip to time its elections by.
 It makes about 270 pre-votes a second, half of them for the dead, and 135 answers. Those pass the window, and alone fill the link. Without them, questions and reports do.
 
@@ -222,7 +222,7 @@ It makes about 270 pre-votes a second, half of them for the dead, and 135 answer
 | | 18 kB/s | 12 kB/s | 9 kB/s | 7 kB/s |
 |---|---|---|---|---|
 | Before | 3.2 s | 4.5 s | over 15 s | over 15 s |
-| Now (20 seeds) | 2.8 s | 3.9 s | over 15 s | not run |
+| Now (20 seeds) | 2.8 s | 3.9 s | not run | not run |
 | No pre-votes for a node that is not linked | 2.8 s | 3.9 s | over 15 s | over 15 s |
 | Every second heartbeat answered while a link queues | 2.4 s | 4.0 s | over 15 s | over 15 s |
 | A voter asks a slow or unlinked node for the members only every 3 s | 1.7 s | 3.4 s | over 15 s | over 15 s |

@@ -50,5 +50,5 @@ Three things were tried and dropped. Padding the link while the snapshots crosse
 ## One round trip fewer
 
 A voter now [says with its vote what it lacks](../opening-a-term.md), so the snapshots begin a round trip sooner. In a simulated form of the case, the median stop of 20 seeds fell from 3.55 to 3.27 s.
-That is 13 round trips, of which 3 are the snapshots' own time, and 2.5 the new connections'. The pre-vote, the vote, the first entry and the write take one each.
+That is 13 round trips, of which 3 are the snapshots' own time, and 2.5 the new connections'. The pre-vote, the vote, the first entry and the write take one each. The rest was not traced.
 The test on real processes was not run again, and keeps its mark.
