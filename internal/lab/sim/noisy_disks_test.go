@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harrowgate/tappet/internal/lab/known"
 )
@@ -22,21 +23,53 @@ func TestNoisyDisksMoveNoIdleLeaders(t *testing.T) {
 	})
 }
 
+// B1384.
 func TestDisksThatAreSlowByTurnsSeldomMoveALeader(t *testing.T) {
 	t.Parallel()
+	disksAreSlowByTurns(t, sec)
+}
+
+// Each turn is as long as a slow leader may keep its groups.
+func TestDisksThatAreSlowByLongTurnsSeldomMoveALeader(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, 1384, `changed its leader \d+ times in a minute`)
+	disksAreSlowByTurns(t, 2*sec)
+}
+
+func disksAreSlowByTurns(t *testing.T, length time.Duration) {
 	scenario(t, dozen, func(c stage) {
 		c.spread()
 		tally, stop := c.tallyWrites(1)
-		for turn := range 60 {
+		for turn := range int(time.Minute / length) {
 			m := c.machines[turn%len(c.machines)]
 			m.syncTime = 100 * ms
-			c.wait(sec)
+			c.wait(length)
 			m.syncTime = ms
 		}
 		stop()
 		for g, changes := range tally.changes {
 			c.expect(len(changes) <= 3, "group %d changed its leader %d times in a minute", g, len(changes))
 		}
+	})
+}
+
+// The longer evidence that is asked of such a node must leave it time to keep the promise about slow leaders.
+func TestADiskThatStaysSlowAfterOthersTurnsGivesWayWithin2s(t *testing.T) {
+	t.Parallel()
+	scenarios(t, 4, dozen, func(c stage) {
+		c.spread()
+		_, stop := c.tallyWrites(1)
+		for _, m := range []*machine{c.n1, c.n2} {
+			m.syncTime = 100 * ms
+			c.wait(sec)
+			m.syncTime = ms
+		}
+		c.wait(c.upTo(5 * sec))
+		c.n3.syncTime = 100 * ms
+		c.wait(2 * sec)
+		for g := range c.groups {
+			c.expect(!c.n3.replica(g).Replica().Leads(), "n3 still leads group %d", g)
+		}
+		stop()
 	})
 }
