@@ -47,11 +47,12 @@ The nodes, the load and the tools shared four cores, often with other tests, so 
 | 1 of 6, on a disk | One slot | Checkpoint 23, backup 44, base 12 | 35,000 to 43,000 | 53 | 4,181 | 4,692 of 5,529 |
 | The same, with no limit on the rate | One slot | Checkpoint, backup 57 | 54,000 to 78,000 | 100 | 4,192 | 4,563 of 5,529 |
 | 1 of 6, on a disk, 20,000 a second | Values of 2,000 bytes | Checkpoint 11, backup 54 | 18,000 to 20,000 | 58 | 973 | 4,274 of 5,529 |
+| 1 of 6, on a disk | One hash | Checkpoint 47, backup 110 | 13,000 to 22,000 | 380 | 1,884 | 4,759 of 5,529 |
 | 3 of 6 | One slot | Scrub 42, in which all agreed | 44,500 | 28 | 4,049 | 4,650 of 5,529 |
 | 3 of 6 | One slot | Catching up after 40 s away, 40 | 24,000 | 46 | 1,584 | 4,690 of 5,529 |
 
 The other rows had their files in memory. **In the first, the archive's base did not finish.** A routine base goes at 32 MiB a second, and its file and a checkpoint's filled a disk of 3.4 times the data, so both had to begin again. The node stayed at 14,029 MiB.
-A reader that spills has since stopped pacing itself.
+A reader that spills has since stopped pacing itself, and that run has not been repeated. Nor has a wiped node been rebuilt at these sizes.
 
 ## What it costs
 
