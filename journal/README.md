@@ -41,6 +41,7 @@ The *second* or *outside auditor* is a test program that is kept outside this re
 | [what-1.2-admitted.md](what-1.2-admitted.md) | what became of each fault that release 1.2.0's own records admitted |
 | [lua-checked-build.md](lua-checked-build.md) | checking Lua's heap at every call |
 | [simulating-libraries.md](simulating-libraries.md) | simulating the load of a library of functions |
+| [opening-a-term.md](opening-a-term.md) | saving round trips in a failover on slow links |
 | [ordered-cuts.md](ordered-cuts.md) | making those cuts keep the order of all writes |
 | [archive-writer.md](archive-writer.md) | getting the logs into an archive without the store waiting for it |
 | [standby.md](standby.md) | a second site that follows by whole cuts, and takes over |

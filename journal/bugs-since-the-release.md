@@ -281,7 +281,7 @@ The costs are the opening words of what each page says, and few were measured. [
 | [B1413](bugs/1413-a-lent-key-holds-up-its-neighbours.md) | Requests for a lent key make a forwarder's healthy writes fail | Fixed | A node now answers a forwarder's batches in any order. Nodes of 1.1.0 still do not. |
 | [B58](bugs/58-unreached.md) | A node that clients cannot reach kept its groups | **Open** | The Go client and the proxy go round, but a stock cluster client cannot. |
 | [B1384](bugs/1384-disks-that-are-slow-by-turns.md) | Disks that are slow by turns move leaders every few seconds | **Open** | It conflicts with the promise that a slow leader gives way. |
-| [B1581](bugs/1581-a-taker-without-gossip.md) | Slots wait if their taker's next leader has no gossip | **Open** | It has shown only in the simulator. No fix has been tried. |
+| [B1581](bugs/1581-a-taker-without-gossip.md) | Slots wait if their taker's next leader has no gossip | Fixed | One step carries a map, until the refusals end. |
 | [B1368](bugs/1368-scrubs-left-out-retry-records.md) | Replicas did not compare their retry records | **Open** | The rest could differ for good after an upgrade, and raise false alarms. |
 | [B1369](bugs/1369-unknown-sizes-after-a-start.md) | A node that had just started took leaderless groups for empty | Fixed | Moves and splits can begin up to 5 s later after a start. |
 | [B1661](bugs/1661-a-stopped-group-slows-a-feed.md) | While another group is stopped, writes to a healthy train's feed wait | Fixed | The whole fix of B1373 removed the wait. |
