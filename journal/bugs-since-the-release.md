@@ -5,6 +5,7 @@ The costs are the opening words of what each page says, and few were measured. [
 
 | Bug | What went wrong | State | Why it is open, or what its fix cost |
 |---|---|---|---|
+| [B3900](bugs/3900-a-programs-ping-passed-for-a-check.md) | A program's `PING` passed for a health check | Fixed | A host that checks less often than every 3 s is no longer told of a drain. |
 | [B3880](bugs/3880-a-script-with-a-period-borrows-its-key.md) | A script that writes only between two times borrows its key | **Open** | See its page. |
 | [B3843](bugs/3843-pops-fill-a-node.md) | Pops can leave more in memory than they free | **Open** | See its page. |
 | [B3842](bugs/3842-a-message-left-before-its-window-closed.md) | A message left before its window had closed | Fixed | A group that publishes all the time, and commits faster than its window lasts, makes most cuts loose. |

@@ -327,7 +327,7 @@ func TestADrainKeepsNoPopWaitingLongPastItsTimeout(t *testing.T) {
 	skipIfHeldUp(t, began, time.Second)
 	r.stop()
 	u.expect("EOF")
-	r.send("ECHO open").expect("open")
+	r.send("PING").expect("PONG")
 }
 
 // B3422. The same bytes come from a worker of RQ, and from go-redis if a packet ends before the wait.

@@ -9,7 +9,8 @@ import (
 
 // A load balancer sends clients to an address until that has failed several health checks, and may hang up on them if the port is closed.
 // So a plain address fails those checks from the start of its drain, and keeps its port open until each host that makes them has had enough.
-// A check is a PING that comes alone, as the first command after a login. Any other PING is a program's, and is spared the error.
+// A check is a PING that is all that a connection sends after its login, but for INFO and QUIT.
+// Only a host that has made such checks gets the error, since programs begin with PING too.
 
 const (
 	// By default, HAProxy checks every 2 s. It takes a server for up after two checks, and for down after three.
@@ -17,6 +18,8 @@ const (
 	checksToPass, checksToFail = 2, 3
 	// lastArrivalTime is for the connections that a load balancer has begun before its last check failed.
 	lastArrivalTime = 100 * time.Millisecond
+
+	checksTimeMax = checksToFail*checkGapMax + lastArrivalTime
 
 	checkersMax = 256
 )
@@ -29,36 +32,53 @@ type checkers struct {
 
 type checker struct {
 	passed, failed int
+	hasPrograms    bool          // Its programs' PINGs cannot be told from checks in time, so failures are not counted.
 	dueBy          time.Duration // If it has not checked again by then, it is not waited for.
 }
 
 // failsCheck answers a health check if that is to fail. It hangs up too, since HAProxy would wait for the reply that it expects until its timeout.
 func (c *conn) failsCheck() bool {
-	fails := c.server.draining.hasBegun.Load()
-	if c.server.checkers.note(c.origin.source, c.loop.now, fails); fails {
+	fails := c.server.checkers.note(c.origin.source, c.loop.now, c.server.draining.hasBegun.Load())
+	if c.seemsCheck = true; fails {
 		c.refuse(errComeBack)
 		c.end(sentAway)
 	}
 	return fails
 }
 
-func (cs *checkers) note(host netip.Prefix, now time.Duration, fails bool) {
+// noteProgram is for each command, which may show that a PING before it was no check.
+func (c *conn) noteProgram(cmd *row) {
+	if !c.seemsCheck || cmd.Name == "quit" || cmd.Name == "info" {
+		return
+	}
+	c.seemsCheck = false
+	cs := &c.server.checkers
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if host, isKnown := cs.all[c.origin.source]; isKnown {
+		host.passed, host.hasPrograms = max(0, host.passed-1), true
+		cs.all[c.origin.source] = host
+	}
+}
+
+func (cs *checkers) note(host netip.Prefix, now time.Duration, isDraining bool) (fails bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	maps.DeleteFunc(cs.all, func(_ netip.Prefix, c checker) bool { return c.dueBy <= now })
 	c, isKnown := cs.all[host]
-	switch {
-	case !isKnown && len(cs.all) == checkersMax, c.failed == checksToFail:
-		return
-	case fails:
-		c.failed++
-	default:
+	switch fails = isDraining && c.passed >= checksToPass; {
+	case !isKnown && len(cs.all) == checkersMax, c.failed == checksToFail, isDraining && !fails:
+		return fails
+	case !fails:
 		c.passed++
+	case !c.hasPrograms:
+		c.failed++
 	}
 	if c.dueBy = now + checkGapMax; c.failed == checksToFail {
 		c.dueBy = now + lastArrivalTime
 	}
 	cs.all[host] = c
+	return fails
 }
 
 // areAwaited reports whether any of them may still be sending clients here.

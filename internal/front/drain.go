@@ -33,7 +33,7 @@ func (s *Server) Drain(ctx context.Context) context.Context {
 	context.AfterFunc(ctx, func() {
 		defer stop()
 		s.draining.hasBegun.Store(true)
-		for end := time.Now().Add(drainTimeMax); s.recallWorkers() && time.Now().Before(end) || s.checkers.areAwaited(s.Now()); {
+		for began := s.Now(); s.recallWorkers() && s.Now()-began < drainTimeMax || s.checkers.areAwaited(s.Now()) && s.Now()-began < checksTimeMax; {
 			time.Sleep(tickStopping)
 		}
 	})

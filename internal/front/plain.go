@@ -131,6 +131,7 @@ func (s *Server) mode() string {
 
 // runPlain runs a command that a plain address treats in its own way, and reports whether it was one.
 func (c *conn) runPlain(cmd *row) bool {
+	c.noteProgram(cmd)
 	why, isFirst := "", !c.hasSpoken
 	switch c.hasSpoken = !isFirst || cmd.Name != "auth"; {
 	case cmd.Name == "ping" && c.database == 0: // No health check selects another, and Celery exits if it gets an error.

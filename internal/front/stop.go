@@ -39,6 +39,7 @@ type connStop struct {
 	heldFrom    time.Duration // The client has been waiting since then for replies that are held, or it is 0.
 	cameWhole   bool          // Its latest input came after a pause, and in one piece.
 	hasSpoken   bool          // It has sent something else than a login.
+	seemsCheck  bool          // That was one PING.
 	heldJob     *call         // The reply to this waits for the end of a lull.
 }
 

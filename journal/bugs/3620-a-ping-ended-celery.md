@@ -6,6 +6,8 @@
 
 **Fix.** Only a `PING` in database 0 is a health check. In a numbered database, where commands wait for the cluster, it gets `PONG`. The tester's script passed through 15 restarts.
 
+**What is left (B3902).** A later reader saw in a test rig that Celery sends one `PING` before its `SELECT` if it has no password. That cannot be told from a health check, and still gets the error.
+
 **Cost.** A health check that selects a database no longer sees trouble. The changelog says so.
 
 **Test.** `forward.TestOnlyAPingInDatabaseZeroIsAHealthCheck`.
